@@ -1,0 +1,1 @@
+//! Battery model, SunSpec driver and SunSpec server.

@@ -1,0 +1,40 @@
+//! `nexbridge site`.
+
+mod commission;
+mod init;
+mod probe;
+mod serve;
+
+use std::process::ExitCode;
+
+#[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true, arg_required_else_help = true)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Option<Command>,
+    #[command(flatten)]
+    serve: Option<serve::ServeArguments>,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Create a key and an enrollment request that contains public data only
+    Init(init::Arguments),
+    /// Read a SunSpec device
+    Probe(probe::Arguments),
+    /// Check a device's sign, scaling, meter and revert timer with a small test power
+    Commission(commission::Arguments),
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    match arguments.command {
+        Some(Command::Init(arguments)) => init::run(arguments),
+        Some(Command::Probe(arguments)) => probe::run(arguments),
+        Some(Command::Commission(arguments)) => commission::run(arguments),
+        None => serve::run(
+            arguments
+                .serve
+                .expect("clap requires the arguments without a subcommand"),
+        ),
+    }
+}

@@ -1,0 +1,1 @@
+//! Offer curves that split a fleet setpoint and balance charge.

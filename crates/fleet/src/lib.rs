@@ -1,0 +1,1 @@
+//! Fleet creation, topology checks, manifest updates and process launch.

@@ -1,0 +1,1 @@
+//! HTTP API, dashboard, metrics and operator clients.

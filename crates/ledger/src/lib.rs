@@ -1,0 +1,1 @@
+//! SQLite storage, statements, export and verification of flow records.

@@ -1,0 +1,1 @@
+//! The I/O loop of a site or gateway process.

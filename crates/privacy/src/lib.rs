@@ -1,0 +1,1 @@
+//! Estimators that attack recorded link traffic.

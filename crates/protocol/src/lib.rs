@@ -1,0 +1,1 @@
+//! Encrypted links, rounds and setpoint flooding, free of I/O.

@@ -1,0 +1,1 @@
+//! Masked push-sum epochs over integer lanes.

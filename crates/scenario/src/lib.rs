@@ -1,0 +1,1 @@
+//! Scenario input, traces, promise checkers and reports.

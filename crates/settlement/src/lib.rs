@@ -1,0 +1,1 @@
+//! Zero-sum flow records between neighbors, free of I/O.

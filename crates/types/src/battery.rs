@@ -1,0 +1,51 @@
+//! What the mesh may know about a battery. The true charge level is not part of it.
+
+use crate::{Energy, Power};
+use serde::{Deserialize, Serialize};
+use std::fmt;
+
+/// Bound of the secret charge offset, in percentage points.
+pub const MAX_CHARGE_OFFSET_PERCENT: f64 = 0.9;
+
+/// Public ratings of a site. Both power limits are magnitudes and may be zero.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Nameplate {
+    pub capacity: Energy,
+    pub max_charge: Power,
+    pub max_discharge: Power,
+}
+
+/// The charge level plus the site's secret offset. It cannot be serialized or printed.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub struct OffsetCharge(f64);
+
+impl OffsetCharge {
+    pub const fn from_percent(percent: f64) -> Self {
+        Self(percent)
+    }
+
+    /// From -0.9 to 100.9.
+    pub const fn get_percent(self) -> f64 {
+        self.0
+    }
+}
+
+impl fmt::Debug for OffsetCharge {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("OffsetCharge(..)")
+    }
+}
+
+/// One poll of a battery, unfiltered: the charge may be quantized and any register may glitch.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct BatteryReading {
+    pub charge: OffsetCharge,
+    /// Metered active power.
+    pub power: Power,
+    /// Cumulative meter register of discharged energy.
+    pub discharged_energy: Energy,
+    /// Cumulative meter register of charged energy.
+    pub charged_energy: Energy,
+    /// False while the inverter reports that it is tripped, off or disconnected.
+    pub is_operating: bool,
+}

@@ -1,0 +1,116 @@
+//! The signed description of a fleet, and the constant-size excerpt that one node needs.
+
+use crate::keys::SignerKey;
+use crate::signed::Signable;
+use crate::{Energy, FleetTime, GatewaySet, Nameplate, NodeId, Power, PublicKeys};
+use serde::{Deserialize, Serialize};
+use std::net::SocketAddr;
+
+/// Links of one node, gateway links included.
+pub const MAX_LINK_COUNT: usize = 64;
+
+/// How an epoch turns mixed mass into fleet totals.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Finish {
+    /// Move all mass to the epoch's initiator. The totals are exact.
+    #[default]
+    Gather,
+    /// Keep mixing, and estimate the totals from the local ratios.
+    Diffuse,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FleetParameters {
+    pub fleet_id: [u8; 16],
+    /// Increases with every change of the manifest.
+    pub revision: u64,
+    /// Signs manifests.
+    pub authority_key: SignerKey,
+    /// Sign setpoints.
+    pub operator_keys: Vec<SignerKey>,
+    pub gateways: GatewaySet,
+    pub site_count: u32,
+    pub total_capacity: Energy,
+    /// Sum over sites of the larger of the two power limits.
+    pub total_rating: Power,
+    /// Start of settlement interval 0. No energy is settled before it.
+    pub settlement_origin: FleetTime,
+    pub settlement_interval_s: u32,
+    /// Price in millionths of the currency unit per kWh.
+    pub tariff_micros_per_kwh: i64,
+    pub finish: Finish,
+    /// Period of the dispatch epochs. A shorter one recovers sooner and costs more CPU and traffic.
+    pub epoch_period_ms: u32,
+}
+
+pub const DEFAULT_EPOCH_PERIOD_MS: u32 = 500;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub id: NodeId,
+    pub keys: PublicKeys,
+    /// The UDP address at which peers reach the node, or `None` if it only connects outward.
+    pub address: Option<SocketAddr>,
+    /// All zero for a gateway.
+    pub nameplate: Nameplate,
+}
+
+/// The whole fleet. Gateways, auditors and tools read it; sites do not.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    pub parameters: FleetParameters,
+    /// Sites and gateways, sorted by id.
+    pub members: Vec<Member>,
+    /// Undirected links, gateway links included, each with the lower id first.
+    pub links: Vec<(NodeId, NodeId)>,
+}
+
+/// One node's excerpt of the manifest. Its size does not depend on the size of the fleet.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeManifest {
+    pub parameters: FleetParameters,
+    pub member: Member,
+    /// Sorted by id.
+    pub neighbors: Vec<Member>,
+}
+
+impl Signable for Manifest {
+    const DOMAIN: &'static str = "nexbridge manifest v1\0";
+}
+
+impl Signable for NodeManifest {
+    const DOMAIN: &'static str = "nexbridge node manifest v1\0";
+}
+
+impl Manifest {
+    pub fn find_member_index(&self, id: NodeId) -> Option<usize> {
+        self.members
+            .binary_search_by_key(&id, |member| member.id)
+            .ok()
+    }
+
+    /// Returns every member's excerpt, in the order of `members`.
+    ///
+    /// # Panics
+    /// If a link names an id that is not a member.
+    pub fn build_node_manifests(&self) -> Vec<NodeManifest> {
+        let mut excerpts: Vec<_> = (self.members.iter())
+            .map(|member| NodeManifest {
+                parameters: self.parameters.clone(),
+                member: member.clone(),
+                neighbors: Vec::new(),
+            })
+            .collect();
+        for &(a, b) in &self.links {
+            let [a, b] =
+                [a, b].map(|id| self.find_member_index(id).expect("links name members only"));
+            excerpts[a].neighbors.push(self.members[b].clone());
+            excerpts[b].neighbors.push(self.members[a].clone());
+        }
+        for excerpt in &mut excerpts {
+            excerpt.neighbors.sort_by_key(|neighbor| neighbor.id);
+        }
+        excerpts
+    }
+}

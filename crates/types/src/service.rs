@@ -1,0 +1,98 @@
+//! The contract between a node and the protocols that share its links, such as settlement.
+
+use crate::{BatteryReading, Energy, FleetTime, GatewaySet, Instant, NodeId, NodeManifest, Power};
+use std::time::Duration;
+
+/// Largest `payload` of a message, chosen so that a datagram fits a 1,280-byte path MTU.
+pub const MAX_MESSAGE_LENGTH: usize = 1150;
+
+/// Selects the service that receives a message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Channel {
+    Settlement = 0,
+    Manifest = 1,
+    Membership = 2,
+}
+
+/// The totals of one finished dispatch epoch, as one node sees them. It contains no charge level.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RoundReport {
+    /// `None` until the component has had contact with a gateway.
+    pub fleet_time: Option<FleetTime>,
+    /// Time since the epoch started, which is the age of the totals.
+    pub age: Duration,
+    /// The node that starts the component's epochs. It changes only after a fault.
+    pub initiator: Option<NodeId>,
+    /// The next hop toward `initiator` in this epoch. `None` at the initiator.
+    pub parent: Option<NodeId>,
+    pub gateways: GatewaySet,
+    /// Whether the component has the gateway majority that delivering a command requires.
+    pub holds_command: bool,
+    /// Whether this site is counted with a working battery and is not drained. False at a gateway.
+    pub is_in_service: bool,
+    /// The unexpired setpoint, if any, regardless of `holds_command`.
+    pub commanded_power: Option<Power>,
+    /// What the component aims to deliver: zero, or the setpoint clamped to the limits below.
+    pub expected_power: Power,
+    pub metered_power: Power,
+    /// A magnitude.
+    pub available_charge: Power,
+    pub available_discharge: Power,
+    /// Sites in the component, in service or not.
+    pub site_count: u32,
+    /// Nameplate capacity of the sites in the component.
+    pub reachable_capacity: Energy,
+    pub in_service_capacity: Energy,
+    /// Sites that are outside the balance band and therefore limited by their power rating.
+    pub unbalanced_site_count: u32,
+}
+
+#[derive(Clone, Debug)]
+pub enum ServiceEvent {
+    /// The link works in both directions. `is_new_session` is true for the first session and after
+    /// the peer has restarted and lost its volatile state.
+    LinkUp {
+        peer: NodeId,
+        is_new_session: bool,
+    },
+    /// The peer has stopped answering.
+    LinkDown {
+        peer: NodeId,
+    },
+    /// An authenticated message on the service's own channel.
+    Message {
+        peer: NodeId,
+        payload: Vec<u8>,
+    },
+    /// The node has adopted a result that counts it. Until the next `Round` or `RoundExpired`, it
+    /// dispatches on that result.
+    Round(RoundReport),
+    /// The node has no usable result, so its battery idles.
+    RoundExpired,
+    /// About once a second at a site. `None` if the battery does not answer.
+    Battery(Option<BatteryReading>),
+    ManifestChanged(Box<NodeManifest>),
+}
+
+#[derive(Clone, Debug)]
+pub enum ServiceOutput {
+    /// Sends an encrypted message that may be lost or reordered, but is never duplicated.
+    Send { peer: NodeId, payload: Vec<u8> },
+    /// Makes the node use a new manifest, which the service has verified and stored.
+    ApplyManifest(Box<NodeManifest>),
+}
+
+/// A protocol that runs on a node's links. No method may block.
+pub trait Service {
+    /// `None` for a service that only observes events.
+    fn get_channel(&self) -> Option<Channel>;
+
+    fn handle_event(&mut self, now: Instant, event: &ServiceEvent);
+
+    /// Called until it returns `None` after every event, timeout and wake-up of the node.
+    /// It must be cheap when there is nothing to do.
+    fn poll_output(&mut self, now: Instant) -> Option<ServiceOutput>;
+
+    /// The time at which `poll_output` must next be called.
+    fn poll_timeout(&self) -> Option<Instant>;
+}
