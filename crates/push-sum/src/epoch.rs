@@ -193,6 +193,11 @@ impl<const N: usize> Epoch<N> {
         }
     }
 
+    /// Whether a transfer has arrived on the link, which shows that the peer has joined.
+    pub fn has_peer_joined(&self, link_index: usize) -> bool {
+        self.links[link_index].received_stage > 0
+    }
+
     /// Whether the peer has chosen this node as its parent.
     pub fn is_child(&self, link_index: usize) -> bool {
         self.links[link_index].is_child

@@ -1,6 +1,7 @@
 //! What one end of a link tells the other about an epoch.
 
-use crate::Mass;
+use crate::{LaneWidth, Mass};
+use bytes::{Buf, BufMut};
 
 /// The number of transfers that one end has made on a link: 1 after the offer, 2 after the commit,
 /// `exchange_count` after mixing, and one more after the gather.
@@ -36,5 +37,63 @@ impl<const N: usize> Message<N> {
                 ..
             }
         )
+    }
+}
+
+const CANCEL_TAG: u8 = 0;
+const ACKNOWLEDGEMENT_TAG: u8 = 1;
+const TRANSFER_TAG: u8 = 2;
+const TRANSFER_TO_PARENT_TAG: u8 = 3;
+
+impl<const N: usize> Message<N> {
+    /// Appends a tag byte and, for a transfer, the stage and the first `lane_count` lanes. The
+    /// length does not depend on the lanes' values.
+    pub fn encode(&self, width: LaneWidth, lane_count: usize, output: &mut impl BufMut) {
+        match self {
+            Self::Cancel => output.put_u8(CANCEL_TAG),
+            Self::GatherAcknowledgement => output.put_u8(ACKNOWLEDGEMENT_TAG),
+            Self::Transfer {
+                stage,
+                running_sum,
+                is_to_parent,
+            } => {
+                output.put_u8(if *is_to_parent {
+                    TRANSFER_TO_PARENT_TAG
+                } else {
+                    TRANSFER_TAG
+                });
+                output.put_u8(*stage);
+                for lane in &running_sum.0[..lane_count] {
+                    match width {
+                        LaneWidth::Bits32 => output.put_i32_le(*lane as i32),
+                        LaneWidth::Bits64 => output.put_i64_le(*lane),
+                    }
+                }
+            }
+        }
+    }
+
+    /// Consumes one message. Returns `None` if it is truncated or has an unknown tag.
+    pub fn decode(width: LaneWidth, lane_count: usize, input: &mut impl Buf) -> Option<Self> {
+        match input.try_get_u8().ok()? {
+            CANCEL_TAG => Some(Self::Cancel),
+            ACKNOWLEDGEMENT_TAG => Some(Self::GatherAcknowledgement),
+            tag @ (TRANSFER_TAG | TRANSFER_TO_PARENT_TAG) => {
+                let stage = input.try_get_u8().ok()?;
+                let mut running_sum = Mass::ZERO;
+                for lane in &mut running_sum.0[..lane_count] {
+                    *lane = match width {
+                        LaneWidth::Bits32 => input.try_get_i32_le().ok()?.into(),
+                        LaneWidth::Bits64 => input.try_get_i64_le().ok()?,
+                    };
+                }
+                Some(Self::Transfer {
+                    stage,
+                    running_sum,
+                    is_to_parent: tag == TRANSFER_TO_PARENT_TAG,
+                })
+            }
+            _ => None,
+        }
     }
 }
