@@ -1,1 +1,5 @@
-//! HTTP API, dashboard, metrics and operator clients.
+//! The gateway's HTTP API and the operator's clients.
+
+pub mod api;
+pub mod client;
+mod clock;

@@ -1,0 +1,244 @@
+//! The JSON bodies of the HTTP API. Positive power means discharge. Times that end in `_ms` are
+//! milliseconds since the Unix epoch on the fleet clock, unless they are durations.
+
+use ed25519_dalek::Signature;
+use nexbridge_types::keys::SignerKey;
+use nexbridge_types::{FleetTime, GatewaySet, Power, Setpoint, Signed};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// A setpoint and the operator's Ed25519 signature over it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SetpointRequest {
+    #[serde(with = "hex")]
+    #[schema(value_type = String, pattern = "^[0-9a-fA-F]{32}$")]
+    pub fleet_id: [u8; 16],
+    /// Must exceed the sequence of every earlier setpoint.
+    pub sequence: u64,
+    pub power_w: i64,
+    pub issued_at_ms: u64,
+    /// Validity from the submission.
+    pub lifetime_ms: u32,
+    /// Bit `i` is gateway `g<i>`. The component with a majority of these delivers the command.
+    pub gateway_mask: u16,
+    #[serde(with = "hex")]
+    #[schema(value_type = String, pattern = "^[0-9a-fA-F]{64}$")]
+    pub operator_key: [u8; 32],
+    #[serde(with = "hex")]
+    #[schema(value_type = String, pattern = "^[0-9a-fA-F]{128}$")]
+    pub signature: [u8; 64],
+}
+
+impl From<&Signed<Setpoint>> for SetpointRequest {
+    fn from(Signed { value, signature }: &Signed<Setpoint>) -> Self {
+        Self {
+            fleet_id: value.fleet_id,
+            sequence: value.sequence,
+            power_w: value.power.0,
+            issued_at_ms: value.issued_at.0,
+            lifetime_ms: value.lifetime_ms,
+            gateway_mask: value.gateways.0,
+            operator_key: value.operator_key.0,
+            signature: signature.to_bytes(),
+        }
+    }
+}
+
+impl From<SetpointRequest> for Signed<Setpoint> {
+    fn from(request: SetpointRequest) -> Self {
+        Self {
+            value: Setpoint {
+                fleet_id: request.fleet_id,
+                sequence: request.sequence,
+                power: Power(request.power_w),
+                issued_at: FleetTime(request.issued_at_ms),
+                lifetime_ms: request.lifetime_ms,
+                gateways: GatewaySet(request.gateway_mask),
+                operator_key: SignerKey(request.operator_key),
+            },
+            signature: Signature::from_bytes(&request.signature),
+        }
+    }
+}
+
+/// The gateway has forwarded the setpoint, or had already received it from the mesh.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Acknowledgement {
+    pub gateway: String,
+    pub sequence: u64,
+    pub fleet_time_ms: u64,
+    pub expires_in_ms: u64,
+    /// Whether the gateway's component has the majority that delivering this setpoint requires.
+    pub holds_command: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum RefusalCode {
+    /// The request cannot be decoded, or a value is out of range.
+    InvalidRequest,
+    /// The access token is missing or wrong.
+    Unauthenticated,
+    /// The signature is invalid, or the key or fleet is not the manifest's.
+    Forbidden,
+    /// `sequence` does not exceed `highest_sequence`.
+    StaleSequence,
+    /// `issued_at_ms` is too far from `fleet_time_ms`.
+    StaleTime,
+    /// An earlier setpoint that names other gateways has not expired.
+    EarlierSetpointActive,
+    RateLimited,
+    Unavailable,
+}
+
+/// The body of every error response.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
+#[error("{message}")]
+pub struct Refusal {
+    pub code: RefusalCode,
+    pub message: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub highest_sequence: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub fleet_time_ms: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub retry_after_ms: Option<u64>,
+}
+
+impl Refusal {
+    pub fn new(code: RefusalCode, message: impl Into<String>) -> Self {
+        Self {
+            code,
+            message: message.into(),
+            highest_sequence: None,
+            fleet_time_ms: None,
+            retry_after_ms: None,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum BalancingState {
+    /// There are no fresh figures, or no site is in service.
+    #[default]
+    Unknown,
+    Balanced,
+    /// Some sites are outside the band and approach it as fast as their power allows.
+    LimitedByPower,
+}
+
+/// The unexpired setpoint.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ActiveSetpoint {
+    pub sequence: u64,
+    pub expires_in_ms: u64,
+    pub gateways: Vec<String>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SettlementProgress {
+    pub interval_s: u32,
+    /// The newest interval that has ended.
+    pub newest_ended_interval: Option<u64>,
+    /// The newest interval that every reachable site has saved on all of its links.
+    pub newest_saved_interval: Option<u64>,
+}
+
+/// One gateway's view of the fleet. Measured figures are null until the first round has finished,
+/// and keep their last values while `is_fresh` is false.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Status {
+    pub gateway: String,
+    pub fleet_time_ms: u64,
+    pub manifest_revision: u64,
+    /// Whether the measured figures come from a recent round.
+    pub is_fresh: bool,
+    /// The age of the measured figures.
+    pub age_s: Option<f64>,
+    /// Whether the figures are fresh and this gateway's component has the gateway majority.
+    pub holds_command: bool,
+    pub setpoint: Option<ActiveSetpoint>,
+    /// The highest sequence that the gateway has seen, expired or not.
+    pub highest_sequence: u64,
+    /// The unclamped command, or 0 without an unexpired setpoint.
+    pub commanded_w: i64,
+    /// Summed metered power of the reachable sites.
+    pub delivered_w: Option<i64>,
+    /// `commanded_w` minus `delivered_w`.
+    pub shortfall_w: Option<i64>,
+    pub available_discharge_w: Option<i64>,
+    /// A magnitude.
+    pub available_charge_w: Option<i64>,
+    /// Sites in the manifest.
+    pub site_count: u32,
+    pub total_capacity_wh: i64,
+    pub reachable_site_count: Option<u32>,
+    pub unreachable_site_count: Option<u32>,
+    pub unreachable_capacity_wh: Option<i64>,
+    /// Capacity that is reachable but drained or without a working battery.
+    pub out_of_service_capacity_wh: Option<i64>,
+    pub gateway_count: u32,
+    pub reachable_gateways: Vec<String>,
+    pub balancing: BalancingState,
+    pub unbalanced_site_count: Option<u32>,
+    pub settlement: SettlementProgress,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum OutageCause {
+    /// The site was drained when it was last reachable.
+    Maintenance,
+    Fault,
+}
+
+/// A site that is unreachable, or reachable but not in service.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Outage {
+    pub site_id: u32,
+    pub capacity_wh: i64,
+    pub is_reachable: bool,
+    pub cause: OutageCause,
+    /// When this gateway first observed the site in this state.
+    pub since_ms: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct OutageList {
+    /// Whether the list agrees with the site count of a fresh round. It lags a fault by seconds.
+    pub is_current: bool,
+    /// Sorted by `site_id`.
+    pub outages: Vec<Outage>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum EventKind {
+    GatewayStarted,
+    ManifestChanged,
+    SetpointChanged,
+    SetpointExpired,
+    FiguresStale,
+    FiguresFresh,
+    CommandLost,
+    CommandHeld,
+    ShortfallStarted,
+    ShortfallEnded,
+    SitesUnreachable,
+    SitesOfflineForMaintenance,
+    SitesDrained,
+    SitesOutOfService,
+    SitesInService,
+}
+
+/// An entry of the gateway's stored event log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Event {
+    pub time_ms: u64,
+    pub kind: EventKind,
+    pub message: String,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub site_ids: Vec<u32>,
+}

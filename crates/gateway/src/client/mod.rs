@@ -1,0 +1,216 @@
+//! Blocking clients of the HTTP API. Do not call them from an asynchronous task.
+
+mod operator;
+
+pub use operator::{OperatorClient, Receipt, Submission};
+
+use crate::api::{Event, OutageList, Refusal, Status};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use reqwest::{Certificate, Method, RequestBuilder, Url};
+use serde::de::DeserializeOwned;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::runtime::Runtime;
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Default)]
+pub struct ClientOptions {
+    /// Base URLs, such as `http://127.0.0.1:8470`.
+    pub urls: Vec<String>,
+    pub access_token: Option<String>,
+    /// PEM certificates to trust besides the public authorities.
+    pub ca_certificates: Option<Vec<u8>>,
+}
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum ClientError {
+    #[error("{0}")]
+    InvalidOptions(String),
+    #[error("no answer: {0}")]
+    Transport(String),
+    #[error("refused: {0}")]
+    Refused(Refusal),
+    #[error("no gateway answered: {0}")]
+    NoGateway(String),
+}
+
+fn describe_root_cause(error: &(dyn std::error::Error + 'static)) -> String {
+    error
+        .source()
+        .map_or_else(|| error.to_string(), describe_root_cause)
+}
+
+impl From<reqwest::Error> for ClientError {
+    fn from(error: reqwest::Error) -> Self {
+        Self::Transport(describe_root_cause(&error))
+    }
+}
+
+/// One gateway and its pool of persistent connections.
+#[derive(Clone)]
+struct Endpoint {
+    http: reqwest::Client,
+    url: Url,
+    access_token: Option<String>,
+}
+
+impl Endpoint {
+    fn build_request(&self, method: Method, path: &str) -> RequestBuilder {
+        let url = self
+            .url
+            .join(path)
+            .expect("API paths are valid relative URLs");
+        let request = self.http.request(method, url);
+        match &self.access_token {
+            Some(token) => request.bearer_auth(token),
+            None => request,
+        }
+    }
+
+    async fn fetch_json<T: DeserializeOwned>(&self, path: &str) -> Result<T, ClientError> {
+        send_request(self.build_request(Method::GET, path)).await
+    }
+}
+
+async fn send_request<T: DeserializeOwned>(request: RequestBuilder) -> Result<T, ClientError> {
+    let response = request.send().await?;
+    let status = response.status();
+    if status.is_success() {
+        return Ok(response.json().await?);
+    }
+    Err(response.json().await.map_or_else(
+        |_| ClientError::Transport(format!("HTTP status {status}")),
+        ClientError::Refused,
+    ))
+}
+
+fn parse_base_url(text: &str, has_access_token: bool) -> Result<Url, ClientError> {
+    let url = (Url::parse(text).ok())
+        .filter(|url| matches!(url.scheme(), "http" | "https"))
+        .ok_or_else(|| {
+            ClientError::InvalidOptions(format!(
+                "gateway URL `{text}` is not of the form http://HOST:PORT or https://HOST:PORT"
+            ))
+        })?;
+    if has_access_token && url.scheme() == "http" && !url.host_str().is_some_and(is_loopback_host) {
+        return Err(ClientError::InvalidOptions(format!(
+            "gateway URL `{text}` would send the access token unencrypted; use https"
+        )));
+    }
+    Ok(url)
+}
+
+pub(crate) fn is_loopback_host(host: &str) -> bool {
+    let address = host.trim_matches(['[', ']']).parse::<std::net::IpAddr>();
+    host.eq_ignore_ascii_case("localhost") || address.is_ok_and(|address| address.is_loopback())
+}
+
+/// Connections to all gateways of a fleet. Clones share them.
+#[derive(Clone)]
+pub struct GatewayClient {
+    runtime: Arc<Runtime>,
+    endpoints: Arc<[Endpoint]>,
+}
+
+impl GatewayClient {
+    /// Validates `options`. It opens no connection, so the gateways need not be running yet.
+    pub fn new(options: &ClientOptions) -> Result<Self, ClientError> {
+        if options.urls.is_empty() {
+            return Err(ClientError::InvalidOptions(
+                "the list of gateway URLs is empty".into(),
+            ));
+        }
+        let build_error = |error: &(dyn std::error::Error + 'static)| {
+            ClientError::InvalidOptions(format!(
+                "cannot create the HTTP client: {}",
+                describe_root_cause(error)
+            ))
+        };
+        let mut builder = reqwest::Client::builder()
+            .no_proxy()
+            .redirect(reqwest::redirect::Policy::none())
+            .timeout(REQUEST_TIMEOUT);
+        let pem = options.ca_certificates.as_deref().unwrap_or_default();
+        for certificate in Certificate::from_pem_bundle(pem).map_err(|error| build_error(&error))? {
+            builder = builder.add_root_certificate(certificate);
+        }
+        let http = builder.build().map_err(|error| build_error(&error))?;
+        let endpoints = (options.urls.iter())
+            .map(|text| {
+                Ok(Endpoint {
+                    http: http.clone(),
+                    url: parse_base_url(text, options.access_token.is_some())?,
+                    access_token: options.access_token.clone(),
+                })
+            })
+            .collect::<Result<_, ClientError>>()?;
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(1)
+            .enable_all()
+            .build()
+            .map_err(|error| build_error(&error))?;
+        Ok(Self {
+            runtime: Arc::new(runtime),
+            endpoints,
+        })
+    }
+
+    pub fn get_url(&self, gateway_index: usize) -> &str {
+        self.endpoints[gateway_index].url.as_str()
+    }
+
+    /// Returns every gateway's status, in the order of `ClientOptions::urls`. A paused gateway
+    /// delays the call by the request timeout of 2 s.
+    pub fn fetch_all_statuses(&self) -> Vec<Result<Status, ClientError>> {
+        let requests = self
+            .endpoints
+            .iter()
+            .map(|endpoint| endpoint.fetch_json("v1/status"));
+        self.runtime
+            .block_on(futures_util::future::join_all(requests))
+    }
+
+    /// Returns the index and status of the first gateway that answers and holds the command. If
+    /// none does, it returns the fresh status with the most reachable sites, or else a stale one.
+    pub fn fetch_best_status(&self) -> Result<(usize, Status), ClientError> {
+        self.runtime.block_on(async {
+            // Spawned requests outlive this call, which keeps their connections in the pool.
+            let mut replies: FuturesUnordered<_> = (self.endpoints.iter().cloned().enumerate())
+                .map(|(index, endpoint)| {
+                    tokio::spawn(async move {
+                        (index, endpoint.fetch_json::<Status>("v1/status").await)
+                    })
+                })
+                .collect();
+            let (mut statuses, mut failures) = (Vec::new(), Vec::new());
+            while let Some(Ok((index, reply))) = replies.next().await {
+                match reply {
+                    Ok(status) if status.holds_command => return Ok((index, status)),
+                    Ok(status) => statuses.push((index, status)),
+                    Err(error) => failures.push(format!("{} ({error})", self.get_url(index))),
+                }
+            }
+            (statuses.into_iter())
+                .max_by_key(|(_, status)| (status.is_fresh, status.reachable_site_count))
+                .ok_or_else(|| ClientError::NoGateway(failures.join(", ")))
+        })
+    }
+
+    pub fn fetch_outages(&self, gateway_index: usize) -> Result<OutageList, ClientError> {
+        self.runtime
+            .block_on(self.endpoints[gateway_index].fetch_json("v1/outages"))
+    }
+
+    /// Returns the newest `limit` stored events, oldest first.
+    pub fn fetch_events(
+        &self,
+        gateway_index: usize,
+        limit: usize,
+    ) -> Result<Vec<Event>, ClientError> {
+        let path = format!("v1/events/history?limit={limit}");
+        self.runtime
+            .block_on(self.endpoints[gateway_index].fetch_json(&path))
+    }
+}
