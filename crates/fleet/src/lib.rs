@@ -1,1 +1,18 @@
 //! Fleet creation, topology checks, manifest updates and process launch.
+
+pub mod build;
+pub mod directory;
+pub mod files;
+mod graph;
+pub mod launch;
+pub mod process_set;
+pub mod validate;
+
+pub use build::{DEFAULT_GATEWAY_COUNT, FleetSettings, build_manifest};
+pub use directory::{FleetDirectory, FleetSpecification, NodeSettings, create_fleet_directory};
+pub use files::{
+    generate_secret_key, read_manifest, read_node_manifest, read_secret_key, write_manifest,
+    write_node_manifest, write_secret_key,
+};
+pub use launch::{NodeLaunch, Role, build_node_command};
+pub use process_set::{ProcessSet, Signal, raise_file_limit};

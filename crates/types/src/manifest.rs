@@ -56,6 +56,14 @@ pub struct Member {
     pub nameplate: Nameplate,
 }
 
+/// A member as it was before it was retired or its key or nameplate changed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FormerMember {
+    pub member: Member,
+    /// The last revision that lists `member`.
+    pub last_revision: u64,
+}
+
 /// The whole fleet. Gateways, auditors and tools read it; sites do not.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
@@ -64,6 +72,8 @@ pub struct Manifest {
     pub members: Vec<Member>,
     /// Undirected links, gateway links included, each with the lower id first.
     pub links: Vec<(NodeId, NodeId)>,
+    /// Oldest first. Entries are never removed, so old records stay verifiable.
+    pub former_members: Vec<FormerMember>,
 }
 
 /// One node's excerpt of the manifest. Its size does not depend on the size of the fleet.
@@ -88,6 +98,32 @@ impl Manifest {
         self.members
             .binary_search_by_key(&id, |member| member.id)
             .ok()
+    }
+
+    pub fn find_member(&self, id: NodeId) -> Option<&Member> {
+        self.find_member_index(id).map(|index| &self.members[index])
+    }
+
+    /// Returns every signing key that `id` has had in this fleet, newest first.
+    pub fn list_signing_keys(&self, id: NodeId) -> impl Iterator<Item = SignerKey> {
+        let former = (self.former_members.iter().rev()).map(|former| &former.member);
+        (self.find_member(id).into_iter())
+            .chain(former.filter(move |member| member.id == id))
+            .map(|member| member.keys.signing)
+    }
+
+    /// Returns the excerpt of `id`, or `None` if it is not a member. Scans all links.
+    pub fn build_node_manifest(&self, id: NodeId) -> Option<NodeManifest> {
+        let mut neighbors: Vec<_> = (self.links.iter())
+            .filter(|&&(a, b)| a == id || b == id)
+            .filter_map(|&(a, b)| self.find_member(if a == id { b } else { a }).cloned())
+            .collect();
+        neighbors.sort_by_key(|neighbor| neighbor.id);
+        Some(NodeManifest {
+            parameters: self.parameters.clone(),
+            member: self.find_member(id)?.clone(),
+            neighbors,
+        })
     }
 
     /// Returns every member's excerpt, in the order of `members`.

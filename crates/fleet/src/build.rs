@@ -1,0 +1,136 @@
+//! Builds the first revision of a manifest. No I/O and no randomness.
+
+use crate::graph::{Graph, UNREACHABLE};
+use crate::validate::{update_totals, validate_manifest};
+use anyhow::Result;
+use nexbridge_types::keys::SignerKey;
+use nexbridge_types::manifest::{DEFAULT_EPOCH_PERIOD_MS, Finish};
+use nexbridge_types::{
+    Energy, FleetParameters, FleetTime, GatewaySet, Manifest, Member, NodeId, Power,
+};
+use std::cmp::Reverse;
+
+pub const DEFAULT_GATEWAY_COUNT: u8 = 3;
+pub const FIRST_REVISION: u64 = 1;
+/// A gateway links to one site in 8, within these bounds.
+const MIN_ENTRY_SITE_COUNT: usize = 4;
+const MAX_ENTRY_SITE_COUNT: usize = 16;
+
+/// The freely chosen fields of `FleetParameters`, where they are described.
+#[derive(Clone, Copy, Debug)]
+pub struct FleetSettings {
+    pub settlement_origin: FleetTime,
+    pub settlement_interval_s: u32,
+    pub tariff_micros_per_kwh: i64,
+    pub finish: Finish,
+    pub epoch_period_ms: u32,
+}
+
+impl FleetSettings {
+    /// Returns the defaults: 5-minute intervals and a tariff of 0.10 per kWh.
+    pub fn new(settlement_origin: FleetTime) -> Self {
+        Self {
+            settlement_origin,
+            settlement_interval_s: 300,
+            tariff_micros_per_kwh: 100_000,
+            finish: Finish::default(),
+            epoch_period_ms: DEFAULT_EPOCH_PERIOD_MS,
+        }
+    }
+}
+
+/// Builds and validates a manifest, and links every gateway to entry sites and to the other gateways.
+///
+/// `members` holds sites and gateways in any order. `site_links` may be in any order and direction.
+/// The fleet id is derived from `authority_key`, so an authority key serves one fleet only.
+pub fn build_manifest(
+    mut members: Vec<Member>,
+    site_links: &[(NodeId, NodeId)],
+    authority_key: SignerKey,
+    operator_keys: Vec<SignerKey>,
+    settings: FleetSettings,
+) -> Result<Manifest> {
+    members.sort_unstable_by_key(|member| member.id);
+    let graph = Graph::new(members.iter().map(|member| member.id), site_links)?;
+    let mut links: Vec<_> = site_links.iter().map(|&(a, b)| order_link(a, b)).collect();
+    let gateways = &members[graph.ids.len()..];
+    let mut gateway_link_counts = vec![0; graph.ids.len()];
+    for (index, gateway) in gateways.iter().enumerate() {
+        let entry_sites = select_entry_sites(&graph, &[], &mut gateway_link_counts);
+        links.extend(
+            entry_sites
+                .into_iter()
+                .map(|vertex| (graph.ids[vertex], gateway.id)),
+        );
+        links.extend(gateways[..index].iter().map(|other| (other.id, gateway.id)));
+    }
+    links.sort_unstable();
+    links.dedup();
+
+    let digest = blake3::derive_key("nexbridge v1 fleet id", &authority_key.0);
+    let mut parameters = FleetParameters {
+        fleet_id: std::array::from_fn(|index| digest[index]),
+        revision: FIRST_REVISION,
+        authority_key,
+        operator_keys,
+        gateways: GatewaySet::default(),
+        site_count: 0,
+        total_capacity: Energy::ZERO,
+        total_rating: Power::ZERO,
+        settlement_origin: settings.settlement_origin,
+        settlement_interval_s: settings.settlement_interval_s,
+        tariff_micros_per_kwh: settings.tariff_micros_per_kwh,
+        finish: settings.finish,
+        epoch_period_ms: settings.epoch_period_ms,
+    };
+    update_totals(&mut parameters, &members);
+    let manifest = Manifest {
+        parameters,
+        members,
+        links,
+        former_members: Vec::new(),
+    };
+    validate_manifest(&manifest)?;
+    Ok(manifest)
+}
+
+pub(crate) fn order_link(a: NodeId, b: NodeId) -> (NodeId, NodeId) {
+    (a.min(b), a.max(b))
+}
+
+/// Returns the entry sites that a gateway needs in addition to `existing`.
+///
+/// Each is the vertex farthest from the previous ones, among those with the fewest gateway links.
+/// A component without an entry site takes precedence.
+pub(crate) fn select_entry_sites(
+    graph: &Graph,
+    existing: &[usize],
+    gateway_link_counts: &mut [u8],
+) -> Vec<usize> {
+    let site_count = graph.ids.len();
+    let target_count = (site_count / 8).clamp(MIN_ENTRY_SITE_COUNT, MAX_ENTRY_SITE_COUNT);
+    let mut distances = vec![UNREACHABLE; site_count];
+    for &vertex in existing {
+        graph.add_source(&mut distances, vertex);
+    }
+    let select_next = |_| {
+        let vertex = (0..site_count)
+            .filter(|&vertex| distances[vertex] > 0)
+            .max_by_key(|&vertex| {
+                let distance = distances[vertex];
+                let load = gateway_link_counts[vertex];
+                (
+                    distance == UNREACHABLE,
+                    Reverse(load),
+                    distance,
+                    graph.get_degree(vertex),
+                )
+            })?;
+        gateway_link_counts[vertex] += 1;
+        graph.add_source(&mut distances, vertex);
+        Some(vertex)
+    };
+    (existing.len()..target_count)
+        .map_while(select_next)
+        .collect()
+}

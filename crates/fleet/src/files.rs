@@ -1,0 +1,184 @@
+//! Key and manifest files. Each starts with the line `nexbridge <kind> v<version>`.
+
+use crate::validate::{validate_manifest, validate_node_manifest};
+use anyhow::{Context, Result, bail, ensure};
+use nexbridge_types::keys::SignerKey;
+use nexbridge_types::signed::Signable;
+use nexbridge_types::{Manifest, NodeManifest, SecretKey, Signed};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use std::fs::{self, File, Permissions};
+use std::io::{Read, Write};
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::path::Path;
+
+/// A file format and its size limit.
+pub(crate) struct Format {
+    pub kind: &'static str,
+    pub max_length: u64,
+}
+
+const FORMAT_VERSION: &str = "1";
+const SECRET_KEY: Format = Format {
+    kind: "secret key",
+    max_length: 1 << 10,
+};
+const MANIFEST: Format = Format {
+    kind: "fleet manifest",
+    max_length: 1 << 30,
+};
+pub(crate) const NODE_MANIFEST: Format = Format {
+    kind: "node manifest",
+    max_length: 1 << 16,
+};
+
+impl Format {
+    pub fn format_header(&self) -> String {
+        format!("nexbridge {} v{FORMAT_VERSION}\n", self.kind)
+    }
+
+    pub fn encode(&self, value: &impl Serialize) -> Vec<u8> {
+        postcard::to_extend(value, self.format_header().into_bytes())
+            .expect("encoding into a Vec is infallible")
+    }
+
+    pub fn decode<T: DeserializeOwned>(&self, content: &[u8]) -> Result<T> {
+        match postcard::take_from_bytes(self.strip_header(content)?) {
+            Ok((value, [])) => Ok(value),
+            _ => bail!("the {} is truncated or corrupt", self.kind),
+        }
+    }
+
+    pub fn strip_header<'a>(&self, content: &'a [u8]) -> Result<&'a [u8]> {
+        let expected_kind = self.kind;
+        let mut parts = content.splitn(2, |byte| *byte == b'\n');
+        let (kind, version) = (parts.next().and_then(|line| str::from_utf8(line).ok()))
+            .and_then(|line| {
+                line.trim_end()
+                    .strip_prefix("nexbridge ")?
+                    .rsplit_once(" v")
+            })
+            .with_context(|| format!("the content is not a nexbridge {expected_kind}"))?;
+        ensure!(
+            kind == expected_kind,
+            "the content has type `{kind}`, expected `{expected_kind}`"
+        );
+        ensure!(
+            version == FORMAT_VERSION,
+            "the {kind} has format version {version}, but this program reads version {FORMAT_VERSION}"
+        );
+        ensure!(
+            content.len() as u64 <= self.max_length,
+            "the {kind} exceeds the limit of {} bytes",
+            self.max_length
+        );
+        Ok(parts.next().unwrap_or_default())
+    }
+
+    /// Passes the content of `path` to `parse` and adds the path to any error.
+    pub fn read_file<T>(&self, path: &Path, parse: impl FnOnce(&[u8]) -> Result<T>) -> Result<T> {
+        let mut content = Vec::new();
+        File::open(path)
+            .and_then(|file| file.take(self.max_length + 1).read_to_end(&mut content))
+            .map_err(anyhow::Error::from)
+            .and_then(|_| parse(&content))
+            .with_context(|| format!("cannot read the {} {}", self.kind, path.display()))
+    }
+}
+
+pub fn generate_secret_key() -> SecretKey {
+    SecretKey::from_bytes(rand::random())
+}
+
+/// Refuses a file that grants any permission to its group or to other users.
+pub fn read_secret_key(path: &Path) -> Result<SecretKey> {
+    SECRET_KEY.read_file(path, |content| {
+        let digits = SECRET_KEY.strip_header(content)?.trim_ascii();
+        let mode = fs::metadata(path)?.permissions().mode() & 0o777;
+        ensure!(
+            mode & 0o077 == 0,
+            "mode {mode:04o} grants access to other users; run `chmod 600` on the file"
+        );
+        // The error of `hex` would quote a character of the secret.
+        let bytes = hex::FromHex::from_hex(digits)
+            .ok()
+            .context("expected 64 hexadecimal digits")?;
+        Ok(SecretKey::from_bytes(bytes))
+    })
+}
+
+/// Creates the file durably with mode 0600. Never overwrites a file.
+pub fn write_secret_key(path: &Path, secret: &SecretKey) -> Result<()> {
+    create_secret_key_file(path, secret)?.sync_all()?;
+    Ok(File::open(get_parent_directory(path))?.sync_all()?)
+}
+
+/// Like `write_secret_key`, for a caller that synchronizes many files at once.
+pub(crate) fn create_secret_key_file(path: &Path, secret: &SecretKey) -> Result<File> {
+    let content = SECRET_KEY.format_header() + &hex::encode(secret.expose_bytes()) + "\n";
+    (File::options()
+        .write(true)
+        .create_new(true)
+        .mode(0o600)
+        .open(path))
+    .and_then(|mut file| file.write_all(content.as_bytes()).map(|()| file))
+    .with_context(|| format!("cannot create the secret key {}", path.display()))
+}
+
+/// Checks the signature against the manifest's own authority key, and validates the structure.
+pub fn read_manifest(path: &Path) -> Result<Signed<Manifest>> {
+    MANIFEST.read_file(path, |content| {
+        let manifest: Signed<Manifest> = MANIFEST.decode(content)?;
+        verify_authority(&manifest, &manifest.value.parameters.authority_key)?;
+        validate_manifest(&manifest.value)?;
+        Ok(manifest)
+    })
+}
+
+/// Checks the signature against the manifest's own authority key, and validates the structure.
+pub fn read_node_manifest(path: &Path) -> Result<Signed<NodeManifest>> {
+    NODE_MANIFEST.read_file(path, |content| {
+        let manifest: Signed<NodeManifest> = NODE_MANIFEST.decode(content)?;
+        verify_authority(&manifest, &manifest.value.parameters.authority_key)?;
+        validate_node_manifest(&manifest.value)?;
+        Ok(manifest)
+    })
+}
+
+pub fn write_manifest(path: &Path, manifest: &Signed<Manifest>) -> Result<()> {
+    replace_file(path, &MANIFEST.encode(manifest))
+}
+
+pub fn write_node_manifest(path: &Path, manifest: &Signed<NodeManifest>) -> Result<()> {
+    replace_file(path, &NODE_MANIFEST.encode(manifest))
+}
+
+pub(crate) fn verify_authority<T: Signable>(signed: &Signed<T>, key: &SignerKey) -> Result<()> {
+    ensure!(
+        signed.is_signed_by(key),
+        "the signature does not match the authority key {}",
+        hex::encode(key.0)
+    );
+    Ok(())
+}
+
+/// Creates or replaces a world-readable file atomically and durably.
+pub(crate) fn replace_file(path: &Path, content: &[u8]) -> Result<()> {
+    let write = || -> std::io::Result<()> {
+        let directory = get_parent_directory(path);
+        let mut file = (tempfile::Builder::new().permissions(Permissions::from_mode(0o644)))
+            .tempfile_in(directory)?;
+        file.write_all(content)?;
+        file.as_file().sync_all()?;
+        file.persist(path)?;
+        File::open(directory)?.sync_all()
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}
+
+pub(crate) fn get_parent_directory(path: &Path) -> &Path {
+    (path
+        .parent()
+        .filter(|parent| !parent.as_os_str().is_empty()))
+    .unwrap_or(Path::new("."))
+}

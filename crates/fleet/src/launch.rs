@@ -1,0 +1,57 @@
+//! Launch settings of a node, and the command line that they produce.
+
+use crate::FleetDirectory;
+use nexbridge_types::NodeId;
+use serde::{Deserialize, Serialize};
+use std::net::SocketAddr;
+use std::path::Path;
+use std::process::Command;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Site {
+        battery: SocketAddr,
+        battery_unit: u8,
+    },
+    Gateway {
+        http: SocketAddr,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeLaunch {
+    /// The local UDP address. It may differ from the manifest's address, as behind NAT.
+    pub listen: SocketAddr,
+    #[serde(flatten)]
+    pub role: Role,
+}
+
+/// Returns the command that runs node `id`. `program` is the path of the `nexbridge` binary.
+pub fn build_node_command(
+    program: &Path,
+    directory: &FleetDirectory,
+    id: NodeId,
+    launch: &NodeLaunch,
+) -> Command {
+    let mut command = Command::new(program);
+    let manifest_path = match launch.role {
+        Role::Site {
+            battery,
+            battery_unit,
+        } => {
+            command.args(["site", "--battery", &battery.to_string()]);
+            command.args(["--battery-unit", &battery_unit.to_string()]);
+            directory.get_node_manifest_path(id)
+        }
+        Role::Gateway { http } => {
+            command.args(["gateway", "--http", &http.to_string()]);
+            directory.get_manifest_path()
+        }
+    };
+    command.args(["--listen", &launch.listen.to_string()]);
+    command.arg("--key").arg(directory.get_key_path(id));
+    command.arg("--manifest").arg(manifest_path);
+    command.arg("--data").arg(directory.get_data_path(id));
+    command
+}
