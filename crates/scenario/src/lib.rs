@@ -1,1 +1,26 @@
 //! Scenario input, traces, promise checkers and reports.
+//!
+//! All times are seconds from time 0, when the fleet is up and a settlement interval begins.
+
+mod error;
+mod fault;
+mod input;
+pub mod mesh;
+mod network;
+mod scenario;
+mod settings;
+mod table;
+mod timeline;
+pub mod traces;
+
+pub use error::FileError;
+pub use fault::{Fault, FaultAction, read_faults, write_faults};
+pub use input::{
+    Link, MAX_SITE_COUNT, SetpointRow, Site, read_links, read_setpoints, read_sites, write_links,
+    write_setpoints, write_sites,
+};
+pub use network::{Delivery, NetworkModel};
+pub use scenario::{SETPOINT_REPEAT_PERIOD_S, Scenario};
+pub use settings::Settings;
+pub use timeline::{DiskState, FaultEvent, NodeChange, build_timeline};
+pub use traces::Traces;

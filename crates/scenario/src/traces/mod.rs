@@ -1,0 +1,35 @@
+//! The evidence that a run produces, in memory and as an output directory.
+
+mod files;
+mod rows;
+
+pub use files::{TraceWriter, read_rows, write_gateway_links, write_rows, write_status};
+pub use rows::{
+    BatteryRow, PowerRow, RecordRow, RecordState, ResourceRow, RunFigures, SaveRow, StatementRow,
+    StatusRow, TraceRow,
+};
+
+use crate::{Fault, SetpointRow};
+use nexbridge_types::NodeId;
+
+/// What the checkers take. An empty list means that the run produced no such evidence.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Traces {
+    /// Sorted by time.
+    pub power: Vec<PowerRow>,
+    /// Sorted by time.
+    pub batteries: Vec<BatteryRow>,
+    /// Submissions at their real times, sorted. Repetitions of a value may be included or omitted.
+    pub setpoints: Vec<SetpointRow>,
+    /// Faults with their real times.
+    pub faults: Vec<Fault>,
+    /// Pairs of gateway and site.
+    pub gateway_links: Vec<(NodeId, NodeId)>,
+    /// Sorted by time.
+    pub status: Vec<StatusRow>,
+    pub records: Vec<RecordRow>,
+    pub statements: Vec<StatementRow>,
+    pub saves: Vec<SaveRow>,
+    pub resources: Vec<ResourceRow>,
+    pub figures: RunFigures,
+}
