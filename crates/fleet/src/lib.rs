@@ -6,6 +6,7 @@ pub mod files;
 mod graph;
 pub mod launch;
 pub mod process_set;
+pub mod update;
 pub mod validate;
 
 pub use build::{DEFAULT_GATEWAY_COUNT, FleetSettings, build_manifest};

@@ -1,0 +1,129 @@
+//! The difference between two consecutive revisions of a manifest.
+
+use crate::files::Format;
+use nexbridge_types::manifest::FormerMember;
+use nexbridge_types::signed::Signable;
+use nexbridge_types::{FleetParameters, Manifest, Member, NodeId, NodeManifest};
+use serde::{Deserialize, Serialize};
+
+/// Limit of an encoded, signed update in bytes.
+pub const MAX_UPDATE_LENGTH: usize = 1 << 16;
+
+pub(crate) const UPDATE: Format = Format {
+    kind: "manifest update",
+    max_length: MAX_UPDATE_LENGTH as u64,
+};
+
+/// Its size depends on the change only, not on the size of the fleet.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ManifestUpdate {
+    /// The parameters of the new revision.
+    pub parameters: FleetParameters,
+    /// BLAKE3 hash of the previous encoded update, or zero in the first update.
+    pub previous_digest: [u8; 32],
+    /// New and changed members, and both ends of every added link.
+    pub members: Vec<Member>,
+    pub removed_members: Vec<NodeId>,
+    pub added_links: Vec<(NodeId, NodeId)>,
+    pub removed_links: Vec<(NodeId, NodeId)>,
+}
+
+impl Signable for ManifestUpdate {
+    const DOMAIN: &'static str = "nexbridge manifest update v1\0";
+}
+
+impl ManifestUpdate {
+    /// Returns the update from `old` to `new`. It ignores `new.former_members`.
+    pub fn compute_difference(old: &Manifest, new: &Manifest, previous_digest: [u8; 32]) -> Self {
+        let subtract_links = |from: &Manifest, other: &Manifest| -> Vec<_> {
+            let links = from.links.iter().copied();
+            links
+                .filter(|link| other.links.binary_search(link).is_err())
+                .collect()
+        };
+        let added_links = subtract_links(new, old);
+        let is_included = |member: &&Member| {
+            old.find_member(member.id) != Some(member)
+                || list_link_peers(&added_links, member.id).next().is_some()
+        };
+        Self {
+            parameters: new.parameters.clone(),
+            previous_digest,
+            members: new.members.iter().filter(is_included).cloned().collect(),
+            removed_members: (old.members.iter().map(|member| member.id))
+                .filter(|id| new.find_member(*id).is_none())
+                .collect(),
+            removed_links: subtract_links(old, new),
+            added_links,
+        }
+    }
+
+    /// `manifest` must have the preceding revision.
+    pub fn apply_to_manifest(&self, manifest: &mut Manifest) {
+        let last_revision = manifest.parameters.revision;
+        let mut former_members = Vec::new();
+        for &id in &self.removed_members {
+            former_members.extend(
+                manifest
+                    .find_member_index(id)
+                    .map(|index| manifest.members.remove(index)),
+            );
+        }
+        for member in &self.members {
+            match manifest
+                .members
+                .binary_search_by_key(&member.id, |member| member.id)
+            {
+                Err(index) => manifest.members.insert(index, member.clone()),
+                Ok(index) => {
+                    let old = std::mem::replace(&mut manifest.members[index], member.clone());
+                    if (old.keys, old.nameplate) != (member.keys, member.nameplate) {
+                        former_members.push(old);
+                    }
+                }
+            }
+        }
+        (manifest.former_members).extend(former_members.into_iter().map(|member| FormerMember {
+            member,
+            last_revision,
+        }));
+        for link in &self.removed_links {
+            if let Ok(index) = manifest.links.binary_search(link) {
+                manifest.links.remove(index);
+            }
+        }
+        for link in &self.added_links {
+            if let Err(index) = manifest.links.binary_search(link) {
+                manifest.links.insert(index, *link);
+            }
+        }
+        manifest.parameters = self.parameters.clone();
+    }
+
+    /// `excerpt` must have the preceding revision. A retired node is left without neighbors.
+    pub fn apply_to_excerpt(&self, excerpt: &mut NodeManifest) {
+        let own_id = excerpt.member.id;
+        let find_member = |id| self.members.iter().find(|member| member.id == id);
+        for member in excerpt.neighbors.iter_mut().chain([&mut excerpt.member]) {
+            if let Some(changed) = find_member(member.id) {
+                member.clone_from(changed);
+            }
+        }
+        for peer in list_link_peers(&self.removed_links, own_id) {
+            excerpt.neighbors.retain(|neighbor| neighbor.id != peer);
+        }
+        let added = list_link_peers(&self.added_links, own_id).filter_map(find_member);
+        excerpt.neighbors.extend(added.cloned());
+        excerpt.neighbors.sort_by_key(|neighbor| neighbor.id);
+        excerpt.parameters = self.parameters.clone();
+    }
+}
+
+/// Returns the other end of each link of `id`.
+pub(crate) fn list_link_peers(
+    links: &[(NodeId, NodeId)],
+    id: NodeId,
+) -> impl Iterator<Item = NodeId> {
+    (links.iter().filter(move |&&(a, b)| a == id || b == id))
+        .map(move |&(a, b)| if a == id { b } else { a })
+}

@@ -1,0 +1,13 @@
+//! Manifest changes on a running fleet.
+//!
+//! The authority signs one `ManifestUpdate` per revision. Every node stores the sequence of updates,
+//! fetches missing ones from its neighbors, and applies each to its own excerpt.
+
+mod delta;
+mod replicator;
+mod service;
+mod store;
+
+pub use delta::{MAX_UPDATE_LENGTH, ManifestUpdate};
+pub use service::ManifestService;
+pub use store::ManifestStore;

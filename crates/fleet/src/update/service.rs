@@ -1,0 +1,126 @@
+//! Connects the replicator to a node's links and to the store.
+
+use super::ManifestStore;
+use super::replicator::{Job, JobResult, Replicator};
+use nexbridge_types::{Channel, Instant, Service, ServiceEvent, ServiceOutput};
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+
+/// Runs each storage job on a thread of its own, so an idle node has no extra thread.
+pub struct ManifestService {
+    replicator: Replicator,
+    store: ManifestStore,
+    result_sender: SyncSender<JobResult>,
+    results: Receiver<JobResult>,
+}
+
+impl ManifestService {
+    /// The node must have been started with `store.get_node_manifest()`. `wake` must make the node
+    /// call `poll_output`; it is called from other threads.
+    pub fn new(store: ManifestStore, wake: impl Fn() + Send + Sync + 'static) -> Self {
+        store.set_wake_function(Box::new(wake));
+        let (result_sender, results) = sync_channel(1);
+        let replicator = Replicator::new(store.get_node_manifest(), store.get_log_revision());
+        Self {
+            replicator,
+            store,
+            result_sender,
+            results,
+        }
+    }
+
+    fn start_job(&mut self, now: Instant, job: Job) {
+        let failure = match job {
+            Job::Store { .. } => JobResult::Stored { is_accepted: false },
+            Job::Load { revision } => JobResult::Loaded {
+                revision,
+                content: None,
+            },
+        };
+        let (store, sender) = (self.store.clone(), self.result_sender.clone());
+        let spawned = std::thread::Builder::new().spawn(move || {
+            // The receiver is gone only if the node has stopped.
+            let _ = sender.send(run_job(&store, job));
+            store.wake_service();
+        });
+        if let Err(error) = spawned {
+            log::warn!("cannot start a thread for manifest storage: {error}");
+            self.replicator.handle_job_result(now, failure);
+        }
+    }
+}
+
+pub(super) fn run_job(store: &ManifestStore, job: Job) -> JobResult {
+    let log_error = |error: &anyhow::Error| log::warn!("manifest update: {error:#}");
+    match job {
+        Job::Store { content } => {
+            let previous_revision = store.get_log_revision();
+            let revision = store.submit_update(&content).inspect_err(log_error);
+            JobResult::Stored {
+                is_accepted: revision.is_ok_and(|revision| revision > previous_revision),
+            }
+        }
+        Job::Load { revision } => JobResult::Loaded {
+            revision,
+            content: store.read_update(revision).inspect_err(log_error).ok(),
+        },
+    }
+}
+
+impl Service for ManifestService {
+    fn get_channel(&self) -> Option<Channel> {
+        Some(Channel::Manifest)
+    }
+
+    fn handle_event(&mut self, now: Instant, event: &ServiceEvent) {
+        match event {
+            &ServiceEvent::LinkUp {
+                peer,
+                is_new_session,
+            } => {
+                self.replicator
+                    .handle_link_change(peer, true, is_new_session);
+            }
+            &ServiceEvent::LinkDown { peer } => {
+                self.replicator.handle_link_change(peer, false, false)
+            }
+            ServiceEvent::Message { peer, payload } => {
+                self.replicator.handle_message(now, *peer, payload)
+            }
+            _ => {}
+        }
+    }
+
+    fn poll_output(&mut self, now: Instant) -> Option<ServiceOutput> {
+        if let Ok(result) = self.results.try_recv() {
+            self.replicator.handle_job_result(now, result);
+        }
+        let revision = self.store.get_log_revision();
+        if revision > self.replicator.get_revision() {
+            self.replicator
+                .handle_stored_revision(now, revision, self.store.get_node_manifest());
+        }
+        let output = self.replicator.poll_output(now);
+        match &output {
+            Some(ServiceOutput::ApplyManifest(manifest)) => {
+                let revision = manifest.parameters.revision;
+                log::info!("applied manifest revision {revision}");
+                if manifest.neighbors.is_empty() {
+                    log::warn!(
+                        "revision {revision} retires this node or replaces its key; all links are closed"
+                    );
+                }
+            }
+            Some(ServiceOutput::Send { .. }) => {}
+            None => {
+                if let Some(job) = self.replicator.poll_job() {
+                    self.start_job(now, job);
+                }
+            }
+        }
+        output
+    }
+
+    fn poll_timeout(&self) -> Option<Instant> {
+        self.replicator.poll_timeout()
+    }
+}

@@ -1,0 +1,237 @@
+//! The durable log of signed updates, and the current manifest that results from it.
+
+use super::delta::{ManifestUpdate, UPDATE};
+use crate::build::FIRST_REVISION;
+use crate::files::{get_parent_directory, replace_file, verify_authority};
+use crate::validate::validate_node_manifest;
+use anyhow::{Context, Result, ensure};
+use nexbridge_types::keys::SignerKey;
+use nexbridge_types::{Manifest, NodeId, NodeManifest, Signed};
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+
+/// One file per update, without gaps from revision 2 to `revision`.
+pub(crate) struct UpdateLog {
+    directory: PathBuf,
+    authority_key: SignerKey,
+    pub revision: u64,
+    /// Hash of the update of `revision`.
+    pub digest: [u8; 32],
+}
+
+impl UpdateLog {
+    /// Returns a log at the first revision. `replay_next` advances it over the stored updates.
+    pub fn new(directory: PathBuf, authority_key: SignerKey) -> Self {
+        Self {
+            directory,
+            authority_key,
+            revision: FIRST_REVISION,
+            digest: [0; 32],
+        }
+    }
+
+    fn get_path(&self, revision: u64) -> PathBuf {
+        self.directory.join(format!("{revision}.update"))
+    }
+
+    pub fn read_update(&self, revision: u64) -> Result<Vec<u8>> {
+        UPDATE.read_file(&self.get_path(revision), |content| Ok(content.to_vec()))
+    }
+
+    pub fn replay_next(&mut self) -> Result<Option<ManifestUpdate>> {
+        let path = self.get_path(self.revision + 1);
+        if !path.exists() {
+            return Ok(None);
+        }
+        UPDATE.read_file(&path, |content| {
+            let update = self.verify_update(content)?;
+            self.check_successor(&update)?;
+            self.advance(content);
+            Ok(Some(update))
+        })
+    }
+
+    fn verify_update(&self, content: &[u8]) -> Result<ManifestUpdate> {
+        let update: Signed<ManifestUpdate> = UPDATE.decode(content)?;
+        verify_authority(&update, &self.authority_key)?;
+        Ok(update.value)
+    }
+
+    fn check_successor(&self, update: &ManifestUpdate) -> Result<()> {
+        ensure!(
+            update.parameters.revision == self.revision + 1
+                && update.previous_digest == self.digest,
+            "revision {} does not continue the stored revision {}",
+            update.parameters.revision,
+            self.revision
+        );
+        Ok(())
+    }
+
+    /// Stores the next update durably. The caller has verified it.
+    pub fn append_update(&mut self, content: &[u8]) -> Result<()> {
+        if self.revision == FIRST_REVISION {
+            fs::create_dir_all(&self.directory)
+                .and_then(|()| File::open(get_parent_directory(&self.directory))?.sync_all())
+                .with_context(|| format!("cannot create {}", self.directory.display()))?;
+        }
+        replace_file(&self.get_path(self.revision + 1), content)?;
+        self.advance(content);
+        Ok(())
+    }
+
+    fn advance(&mut self, content: &[u8]) {
+        self.revision += 1;
+        self.digest = blake3::hash(content).into();
+    }
+}
+
+/// The newer of the installed manifest and the result of the log.
+struct Current {
+    excerpt: NodeManifest,
+    /// At a gateway only.
+    manifest: Option<Arc<Manifest>>,
+}
+
+impl Current {
+    fn apply_update(&mut self, update: &ManifestUpdate) {
+        if update.parameters.revision > self.excerpt.parameters.revision {
+            update.apply_to_excerpt(&mut self.excerpt);
+            if let Some(manifest) = &mut self.manifest {
+                update.apply_to_manifest(Arc::make_mut(manifest));
+            }
+        }
+    }
+}
+
+struct Shared {
+    /// Held during disk I/O, so the event loop never locks it.
+    log: Mutex<UpdateLog>,
+    current: Mutex<Current>,
+    log_revision: AtomicU64,
+    wake: OnceLock<Box<dyn Fn() + Send + Sync>>,
+}
+
+/// A node's manifest with all updates that it has received. Clones share the state.
+#[derive(Clone)]
+pub struct ManifestStore(Arc<Shared>);
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex
+        .lock()
+        .expect("no thread panics while it holds the manifest store")
+}
+
+impl ManifestStore {
+    /// Applies the updates in `data_directory` that are newer than `installed`. Installing an older
+    /// manifest file therefore does not roll the node back.
+    pub fn open_site(installed: NodeManifest, data_directory: &Path) -> Self {
+        Self::open(
+            Current {
+                excerpt: installed,
+                manifest: None,
+            },
+            data_directory,
+        )
+    }
+
+    /// Like `open_site`, and also keeps the full manifest current.
+    pub fn open_gateway(installed: Manifest, id: NodeId, data_directory: &Path) -> Result<Self> {
+        let excerpt = (installed.build_node_manifest(id))
+            .with_context(|| format!("node {id} is not a member of the manifest"))?;
+        Ok(Self::open(
+            Current {
+                excerpt,
+                manifest: Some(Arc::new(installed)),
+            },
+            data_directory,
+        ))
+    }
+
+    fn open(mut current: Current, data_directory: &Path) -> Self {
+        let authority_key = current.excerpt.parameters.authority_key;
+        let mut log = UpdateLog::new(data_directory.join("manifest-updates"), authority_key);
+        while let Some(update) = log.replay_next().unwrap_or_else(|error| {
+            log::warn!("{error:#}; fetching it again from a neighbor");
+            None
+        }) {
+            current.apply_update(&update);
+        }
+        Self(Arc::new(Shared {
+            log_revision: AtomicU64::new(log.revision),
+            log: Mutex::new(log),
+            current: Mutex::new(current),
+            wake: OnceLock::new(),
+        }))
+    }
+
+    pub fn get_node_manifest(&self) -> NodeManifest {
+        lock(&self.0.current).excerpt.clone()
+    }
+
+    /// Returns the current full manifest without copying it. `None` at a site.
+    pub fn get_manifest(&self) -> Option<Arc<Manifest>> {
+        lock(&self.0.current).manifest.clone()
+    }
+
+    /// The newest revision whose update is stored.
+    pub fn get_log_revision(&self) -> u64 {
+        self.0.log_revision.load(Ordering::Acquire)
+    }
+
+    /// Verifies an encoded update and stores it durably, if it is the next one. Blocks on disk I/O.
+    ///
+    /// Returns the newest stored revision. If that is lower than the update's, the caller must
+    /// submit the revisions in between first. Repeating a stored update has no effect.
+    pub fn submit_update(&self, content: &[u8]) -> Result<u64> {
+        let mut log = lock(&self.0.log);
+        let update = log.verify_update(content)?;
+        let revision = update.parameters.revision;
+        if revision <= log.revision {
+            ensure!(
+                log.read_update(revision)
+                    .is_ok_and(|stored| stored == content),
+                "a different revision {revision} is already stored; the newest revision is {}",
+                log.revision
+            );
+        } else if revision == log.revision + 1 {
+            log.check_successor(&update)?;
+            let mut candidate = Current {
+                excerpt: self.get_node_manifest(),
+                manifest: None,
+            };
+            candidate.apply_update(&update);
+            validate_node_manifest(&candidate.excerpt)?;
+            log.append_update(content)?;
+            // Copy and change the full manifest outside the lock that the event loop takes.
+            candidate = Current {
+                excerpt: self.get_node_manifest(),
+                manifest: self.get_manifest(),
+            };
+            candidate.apply_update(&update);
+            let _previous = std::mem::replace(&mut *lock(&self.0.current), candidate);
+            self.0.log_revision.store(revision, Ordering::Release);
+            self.wake_service();
+        }
+        Ok(log.revision)
+    }
+
+    pub(super) fn read_update(&self, revision: u64) -> Result<Vec<u8>> {
+        lock(&self.0.log).read_update(revision)
+    }
+
+    pub(super) fn set_wake_function(&self, wake: Box<dyn Fn() + Send + Sync>) {
+        assert!(
+            self.0.wake.set(wake).is_ok(),
+            "a manifest store has one service"
+        );
+    }
+
+    pub(super) fn wake_service(&self) {
+        if let Some(wake) = self.0.wake.get() {
+            wake();
+        }
+    }
+}
