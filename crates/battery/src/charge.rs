@@ -1,0 +1,87 @@
+//! The true charge level and the secret offset that hides it from the mesh.
+
+use nexbridge_types::battery::MAX_CHARGE_OFFSET_PERCENT;
+use nexbridge_types::{OffsetCharge, SecretKey};
+use std::fmt;
+
+/// A battery's real state of charge. It implements neither `Serialize` nor `Display`.
+///
+/// ```compile_fail
+/// println!("{}", nexbridge_battery::TrueCharge::from_percent(50.0));
+/// ```
+///
+/// ```compile_fail
+/// fn require_serialize(_: impl serde::Serialize) {}
+/// require_serialize(nexbridge_battery::TrueCharge::from_percent(50.0));
+/// ```
+#[derive(Clone, Copy, PartialEq)]
+pub struct TrueCharge(f64);
+
+impl TrueCharge {
+    pub const fn from_percent(percent: f64) -> Self {
+        Self(percent)
+    }
+
+    /// From 0 to 100. For the battery simulator's traces and the owner's `site probe` only.
+    pub const fn expose_percent(self) -> f64 {
+        self.0
+    }
+}
+
+impl fmt::Debug for TrueCharge {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("TrueCharge(..)")
+    }
+}
+
+/// A site's fixed secret charge offset, uniform in ±0.9 percentage points.
+#[derive(Clone, Copy)]
+pub struct ChargeOffset(f64);
+
+impl ChargeOffset {
+    /// The offset depends on the key alone, so averaging over restarts does not remove it.
+    pub fn from_secret(secret: &SecretKey) -> Self {
+        let [a, b, c, d, ..] = secret.derive_secret("nexbridge v1 charge offset");
+        let fraction = f64::from(u32::from_le_bytes([a, b, c, d])) / f64::from(u32::MAX);
+        Self((2.0 * fraction - 1.0) * MAX_CHARGE_OFFSET_PERCENT)
+    }
+
+    pub fn apply(self, charge: TrueCharge) -> OffsetCharge {
+        OffsetCharge::from_percent(charge.0 + self.0)
+    }
+}
+
+impl fmt::Debug for ChargeOffset {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("ChargeOffset(..)")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn offsets_are_uniform_within_the_bound() {
+        let mut histogram = [0; 6];
+        for index in 0..6_000_u16 {
+            let mut bytes = [0; 32];
+            bytes[..2].copy_from_slice(&index.to_le_bytes());
+            let offset = ChargeOffset::from_secret(&SecretKey::from_bytes(bytes));
+            let percent = offset.apply(TrueCharge::from_percent(50.0)).get_percent();
+            assert!((49.1..=50.9).contains(&percent));
+            histogram[((percent - 49.1) / 0.3) as usize] += 1;
+        }
+        assert!(
+            histogram.iter().all(|count| (900..1_100).contains(count)),
+            "{histogram:?}"
+        );
+    }
+
+    #[test]
+    fn debug_output_contains_no_value() {
+        let offset = ChargeOffset::from_secret(&SecretKey::from_bytes([1; 32]));
+        let output = format!("{:?} {offset:?}", TrueCharge::from_percent(42.0));
+        assert_eq!(output, "TrueCharge(..) ChargeOffset(..)");
+    }
+}

@@ -1,0 +1,70 @@
+//! The SunSpec information models 1, 701, 702, 704 and 713, free of I/O.
+
+mod device_map;
+mod discovery;
+pub(crate) mod points;
+mod registers;
+
+pub(crate) use device_map::DeviceMap;
+pub(crate) use discovery::{Discovery, DiscoveryStep};
+pub(crate) use registers::{Registers, ScaleFactor};
+
+use crate::modbus::{Exception, FrameError};
+use crate::{ChargeOffset, TrueCharge};
+use nexbridge_types::{BatteryReading, Energy, Power};
+use std::io;
+
+/// The direction that a positive `WSet` commands, which varies by vendor.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum SetpointSign {
+    #[default]
+    DischargePositive,
+    ChargePositive,
+}
+
+/// One poll of a device, before the charge offset is applied.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Measurement {
+    pub charge: TrueCharge,
+    pub power: Power,
+    pub discharged_energy: Energy,
+    pub charged_energy: Energy,
+    pub is_operating: bool,
+}
+
+impl Measurement {
+    pub(crate) fn to_reading(self, offset: ChargeOffset) -> BatteryReading {
+        BatteryReading {
+            charge: offset.apply(self.charge),
+            power: self.power,
+            discharged_energy: self.discharged_energy,
+            charged_energy: self.charged_energy,
+            is_operating: self.is_operating,
+        }
+    }
+}
+
+/// A failure to use a device. No variant contains a register value, which could be a charge level.
+#[derive(Debug, thiserror::Error)]
+pub enum DeviceError {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error(transparent)]
+    Frame(#[from] FrameError),
+    #[error("no response within the request timeout")]
+    Timeout,
+    #[error("the device returned Modbus exception {0}")]
+    Exception(u8),
+    #[error("no SunSpec marker at register 40000, 0 or 50000; check the unit id")]
+    MissingMarker,
+    #[error("SunSpec model {0} is missing or truncated")]
+    MissingModel(u16),
+    #[error("SunSpec point {0} is not implemented or out of range")]
+    InvalidPoint(&'static str),
+}
+
+impl From<Exception> for DeviceError {
+    fn from(exception: Exception) -> Self {
+        Self::Exception(exception.0)
+    }
+}
