@@ -3,19 +3,19 @@
 use serde::{Deserialize, Serialize};
 
 /// A fault of the inverter or of its readings. Faults of different kinds combine.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Misbehavior {
     /// The power drops to 0 W at once, and the inverter reports a fault.
     Trip,
     /// Both power limits drop to `percent` of their ratings, and the inverter does not report it.
-    Derate { percent: u8 },
+    Derate { percent: f64 },
     /// Writes are acknowledged and have no effect, so the revert timer expires.
     IgnoreSetpoint,
     /// Requests get no response and have no effect.
     StopAnswering,
-    /// The charge reading moves in steps of 1 percentage point.
-    CoarseCharge,
+    /// The charge reading moves in steps of `step_percent` percentage points.
+    CoarseCharge { step_percent: f64 },
     /// The charge reads 0%.
     ZeroCharge,
     /// Both meter registers read 0 Wh, and keep counting internally.
@@ -30,10 +30,10 @@ pub enum Misbehavior {
 #[derive(Clone, Debug, Default)]
 pub(super) struct MisbehaviorState {
     pub is_tripped: bool,
-    pub derate_percent: Option<u8>,
+    pub derate_percent: Option<f64>,
     pub is_ignoring_setpoints: bool,
     pub is_unresponsive: bool,
-    pub has_coarse_charge: bool,
+    pub charge_step_percent: Option<f64>,
     pub has_zero_charge: bool,
     has_zero_meter: bool,
     has_meter_rollover: bool,
@@ -48,11 +48,13 @@ impl MisbehaviorState {
         match misbehavior {
             Misbehavior::Trip => self.is_tripped = is_active,
             Misbehavior::Derate { percent } => {
-                self.derate_percent = is_active.then_some(percent.min(100));
+                self.derate_percent = is_active.then_some(percent.clamp(0.0, 100.0));
             }
             Misbehavior::IgnoreSetpoint => self.is_ignoring_setpoints = is_active,
             Misbehavior::StopAnswering => self.is_unresponsive = is_active,
-            Misbehavior::CoarseCharge => self.has_coarse_charge = is_active,
+            Misbehavior::CoarseCharge { step_percent } => {
+                self.charge_step_percent = (is_active && step_percent > 0.0).then_some(step_percent)
+            }
             Misbehavior::ZeroCharge => self.has_zero_charge = is_active,
             Misbehavior::ZeroMeter => self.has_zero_meter = is_active,
             Misbehavior::MeterReset if is_active => self.meter_origins_wh = meters_wh,

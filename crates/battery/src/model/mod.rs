@@ -148,7 +148,7 @@ impl BatteryModel {
         if self.misbehaviors.is_unresponsive {
             return;
         }
-        if self.clamp_power(command.power, 100) != command.power {
+        if self.clamp_power(command.power, 100.0) != command.power {
             self.violations.power_count += 1;
         }
         if self.misbehaviors.is_ignoring_setpoints {
@@ -170,8 +170,8 @@ impl BatteryModel {
         self.update_target();
     }
 
-    fn clamp_power(&self, power: Power, rating_percent: u8) -> Power {
-        let scale_limit = |limit: Power| Power(limit.0 * i64::from(rating_percent) / 100);
+    fn clamp_power(&self, power: Power, rating_percent: f64) -> Power {
+        let scale_limit = |limit: Power| Power((limit.0 as f64 * rating_percent / 100.0) as i64);
         power.clamp(
             -scale_limit(self.nameplate.max_charge),
             scale_limit(self.nameplate.max_discharge),
@@ -182,7 +182,7 @@ impl BatteryModel {
     fn update_target(&mut self) {
         let mut target = self.clamp_power(
             self.setpoint,
-            self.misbehaviors.derate_percent.unwrap_or(100),
+            self.misbehaviors.derate_percent.unwrap_or(100.0),
         );
         if self.dynamics.is_blocked(target.0 as f64) {
             target = Power::ZERO;
@@ -235,14 +235,15 @@ impl BatteryModel {
     /// The values of the SunSpec registers, or `None` while the device does not answer.
     pub(crate) fn get_measurement(&self) -> Option<Measurement> {
         let misbehaviors = &self.misbehaviors;
-        let charge_percent = match self.get_charge().expose_percent() {
+        let true_percent = self.get_charge().expose_percent();
+        let charge_percent = match misbehaviors.charge_step_percent {
             _ if misbehaviors.has_zero_charge => 0.0,
-            percent if misbehaviors.has_coarse_charge => percent.round(),
-            percent => CHARGE_SCALE.quantize(percent),
+            Some(step) => ((true_percent / step).round() * step).min(100.0),
+            None => true_percent,
         };
         let [discharged_wh, charged_wh] = misbehaviors.get_meter_registers(self.get_meters_wh());
         (!misbehaviors.is_unresponsive).then(|| Measurement {
-            charge: TrueCharge::from_percent(charge_percent),
+            charge: TrueCharge::from_percent(CHARGE_SCALE.quantize(charge_percent)),
             power: Power(
                 self.power_scale
                     .quantize(self.dynamics.response.get_power_w()) as i64,
