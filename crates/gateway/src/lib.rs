@@ -3,3 +3,6 @@
 pub mod api;
 pub mod client;
 mod clock;
+pub mod membership;
+#[cfg(test)]
+mod test_fleet;

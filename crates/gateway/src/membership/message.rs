@@ -1,0 +1,104 @@
+//! The messages of the membership channel, encoded with postcard.
+
+use nexbridge_types::{FleetTime, NodeId};
+use serde::{Deserialize, Serialize};
+
+/// An entry takes at most 6 bytes, so a page and its header fit `MAX_MESSAGE_LENGTH`.
+pub(super) const PAGE_ENTRY_COUNT: usize = 175;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum SiteState {
+    /// A neighbor's report that the site was drained when their link went down. It orders first, so
+    /// that the site's own report takes precedence as the maximum.
+    OfflineDrained,
+    InService,
+    /// Reachable, but without a working battery.
+    OutOfService,
+    Drained,
+}
+
+pub(super) type Entry = (NodeId, SiteState);
+
+/// The constant-size aggregate of a set of sites.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    pub site_count: u32,
+    /// The wrapping sum of the hashes of the sites' ids and states.
+    pub digest: u64,
+    /// Sites that have saved the query's `interval` on all of their links.
+    pub saved_site_count: u32,
+    /// The newest interval that all of the sites have saved on all of their links.
+    pub newest_saved_interval: Option<u64>,
+}
+
+impl Summary {
+    pub(super) fn from_site(entry: Entry, saved_interval: Option<u64>, query: &Query) -> Self {
+        Self {
+            site_count: 1,
+            digest: hash_entry(entry),
+            saved_site_count: u32::from(
+                query.interval.is_some() && saved_interval >= query.interval,
+            ),
+            newest_saved_interval: saved_interval,
+        }
+    }
+
+    pub(super) fn merge(&mut self, other: &Self) {
+        if self.site_count == 0 {
+            *self = *other;
+        } else if other.site_count > 0 {
+            self.site_count = self.site_count.saturating_add(other.site_count);
+            self.digest = self.digest.wrapping_add(other.digest);
+            self.saved_site_count = self.saved_site_count.saturating_add(other.saved_site_count);
+            self.newest_saved_interval =
+                self.newest_saved_interval.min(other.newest_saved_interval);
+        }
+    }
+}
+
+fn hash_entry((id, state): Entry) -> u64 {
+    let hash = blake3::hash(&(u64::from(id.0) << 8 | state as u64).to_le_bytes());
+    u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+}
+
+/// Identifies a census and says what it collects.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Query {
+    pub gateway_index: u8,
+    /// A later census of the same gateway replaces an earlier one.
+    pub started_at: FleetTime,
+    pub interval: Option<u64>,
+    pub is_listing: bool,
+}
+
+/// Part of the result of a subtree.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Page {
+    pub offset: u32,
+    pub entries: Vec<Entry>,
+    /// Present on the last page only.
+    pub summary: Option<Summary>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Body {
+    /// Carries only `Message::is_drained`.
+    Notice,
+    Request {
+        query: Query,
+        time_to_live_ms: u16,
+        /// `None` in the initial flood. Otherwise the sender demands the page at this offset.
+        offset: Option<u32>,
+    },
+    Reply {
+        query: Query,
+        page: Page,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Message {
+    /// The sender's own state, which its neighbors report once it is offline.
+    pub is_drained: bool,
+    pub body: Body,
+}
