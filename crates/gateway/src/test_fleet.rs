@@ -42,5 +42,6 @@ pub fn build_manifest(site_count: u32) -> Manifest {
             })
             .collect(),
         links: Vec::new(),
+        former_members: Vec::new(),
     }
 }
