@@ -1,1 +1,19 @@
 //! Encrypted links, rounds and setpoint flooding, free of I/O.
+//!
+//! A [`Node`] is one site or gateway. The caller feeds it through `handle_*` and drains it through
+//! `poll_*`, with real sockets and clocks or with simulated ones.
+
+mod command;
+mod counters;
+mod fleet_clock;
+mod flood;
+mod link;
+mod node;
+mod rounds;
+pub mod wire;
+
+pub use counters::Counters;
+pub use flood::{SetpointError, SetpointStatus};
+pub use node::{Direction, KeyMismatchError, LinkStatus, Node, PlaintextTap, Transmit};
+pub use rounds::lanes::{self, Masking};
+pub use wire::MAX_DATAGRAM_LENGTH;

@@ -1,0 +1,185 @@
+//! Turns the newest setpoint and the newest result into the power of this node's battery.
+
+use crate::flood::Flood;
+use crate::wire::frame::{EpochId, EpochResult};
+use nexbridge_dispatch::{Controller, LaneUnit, Offer};
+use nexbridge_types::{
+    FleetParameters, FleetTime, GatewaySet, Instant, NodeId, Power, RoundReport, ServiceEvent,
+};
+use std::time::Duration;
+
+/// A result is used for this long plus twice the age at which it arrived, which scales with the mesh.
+const BASE_RESULT_LIFETIME: Duration = Duration::from_secs(4);
+const MAX_RESULT_LIFETIME: Duration = Duration::from_secs(30);
+/// Well inside the inverter's revert timer of 2 s.
+const MAX_WRITE_INTERVAL: Duration = Duration::from_millis(800);
+
+/// A result that counts this node, with the offer that the node made in its epoch.
+pub struct AdoptedResult {
+    pub id: EpochId,
+    pub result: EpochResult,
+    pub offer: Offer,
+    pub started_at: Instant,
+    pub initiator: NodeId,
+    pub parent: Option<NodeId>,
+}
+
+pub struct Command {
+    pub flood: Flood,
+    /// `None` at a gateway.
+    pub controller: Option<Controller>,
+    adopted: Option<(AdoptedResult, Instant)>,
+    /// The newest result seen, adopted or not.
+    newest_result_id: Option<EpochId>,
+    write_at: Instant,
+    unsent_event: Option<ServiceEvent>,
+}
+
+impl Command {
+    pub fn new(now: Instant, controller: Option<Controller>) -> Self {
+        Self {
+            flood: Flood::default(),
+            controller,
+            adopted: None,
+            newest_result_id: None,
+            write_at: now,
+            unsent_event: None,
+        }
+    }
+
+    pub fn is_new_result(&self, id: EpochId) -> bool {
+        self.newest_result_id
+            .is_none_or(|newest| newest.rank != id.rank || newest.sequence < id.sequence)
+    }
+
+    pub fn adopt_result(
+        &mut self,
+        now: Instant,
+        adopted: AdoptedResult,
+        fleet_time: Option<FleetTime>,
+        parameters: &FleetParameters,
+    ) {
+        let (age, gateways) = (now - adopted.started_at, adopted.result.gateways);
+        self.unsent_event = Some(ServiceEvent::Round(RoundReport {
+            fleet_time,
+            age,
+            initiator: Some(adopted.initiator),
+            parent: adopted.parent,
+            gateways,
+            holds_command: self.flood.has_quorum(now, gateways, parameters),
+            is_in_service: adopted.offer.is_in_service(),
+            commanded_power: self.flood.get_commanded_power(now),
+            ..adopted
+                .result
+                .totals
+                .build_report(self.get_target(now, gateways, parameters))
+        }));
+        self.newest_result_id = Some(adopted.id);
+        self.adopted = Some((
+            adopted,
+            now + (BASE_RESULT_LIFETIME + age * 2).min(MAX_RESULT_LIFETIME),
+        ));
+        self.request_write(now);
+    }
+
+    /// Handles a result that does not count this node. If it supersedes the adopted one, other sites
+    /// have taken over this site's share. An island's result supersedes nothing outside the island.
+    pub fn handle_foreign_result(
+        &mut self,
+        now: Instant,
+        id: EpochId,
+        gateways: GatewaySet,
+        parameters: &FleetParameters,
+    ) {
+        self.newest_result_id = Some(id);
+        let is_same_term = self
+            .adopted
+            .as_ref()
+            .is_some_and(|(adopted, _)| adopted.id.rank == id.rank);
+        if is_same_term || self.flood.has_quorum(now, gateways, parameters) {
+            self.drop_result(now);
+        }
+    }
+
+    pub fn drop_result(&mut self, now: Instant) {
+        if self.adopted.take().is_some() {
+            self.unsent_event = Some(ServiceEvent::RoundExpired);
+            self.request_write(now);
+        }
+    }
+
+    pub fn build_offer(
+        &mut self,
+        now: Instant,
+        unit: LaneUnit,
+        parameters: &FleetParameters,
+    ) -> Offer {
+        let result = self.adopted.as_ref().map(|(adopted, _)| &adopted.result);
+        let target = result.map_or(Power::ZERO, |result| {
+            self.get_target(now, result.gateways, parameters)
+        });
+        let totals = result.map(|result| &result.totals);
+        self.controller.as_mut().map_or(Offer::EMPTY, |controller| {
+            controller.build_offer(now, unit, totals, target)
+        })
+    }
+
+    pub fn request_write(&mut self, now: Instant) {
+        self.write_at = now;
+    }
+
+    pub fn handle_timeout(&mut self, now: Instant) {
+        if self
+            .adopted
+            .as_ref()
+            .is_some_and(|(_, expires_at)| now >= *expires_at)
+        {
+            self.drop_result(now);
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        let write_at = self.controller.as_ref().map(|_| self.write_at);
+        self.adopted
+            .as_ref()
+            .map(|(_, expires_at)| *expires_at)
+            .into_iter()
+            .chain(write_at)
+            .min()
+    }
+
+    pub fn poll_event(&mut self) -> Option<ServiceEvent> {
+        self.unsent_event.take()
+    }
+
+    pub fn poll_power(&mut self, now: Instant, parameters: &FleetParameters) -> Option<Power> {
+        if now < self.write_at || self.controller.is_none() {
+            return None;
+        }
+        let refresh_at = now + MAX_WRITE_INTERVAL;
+        self.write_at = self
+            .flood
+            .get_next_expiry(now)
+            .map_or(refresh_at, |expiry| expiry.min(refresh_at));
+        let power = match &self.adopted {
+            Some((AdoptedResult { result, offer, .. }, _)) if self.flood.has_setpoint() => result
+                .totals
+                .compute_site_power(offer, self.get_target(now, result.gateways, parameters)),
+            _ => Power::ZERO,
+        };
+        Some(self.controller.as_mut()?.handle_assignment(now, power))
+    }
+
+    /// The component's power: the command if it holds one, and otherwise zero.
+    fn get_target(
+        &self,
+        now: Instant,
+        gateways: GatewaySet,
+        parameters: &FleetParameters,
+    ) -> Power {
+        self.flood
+            .get_commanded_power(now)
+            .filter(|_| self.flood.has_quorum(now, gateways, parameters))
+            .unwrap_or_default()
+    }
+}

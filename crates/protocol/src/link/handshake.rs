@@ -1,0 +1,165 @@
+//! Noise KK handshakes. Each message ends in a MAC under the static-static secret, so that junk
+//! costs one hash instead of a Diffie-Hellman operation.
+
+use crate::wire::DatagramError;
+use crate::wire::datagram::{HEADER_LENGTH, Header, Kind, TAG_LENGTH};
+use curve25519_dalek::MontgomeryPoint;
+use nexbridge_types::NodeId;
+use rand::Rng;
+use snow::resolvers::{DefaultResolver, FallbackResolver, RingResolver};
+use snow::{Builder, HandshakeState, StatelessTransportState};
+
+const NOISE_PATTERN: &str = "Noise_KK_25519_ChaChaPoly_SHA256";
+const NOISE_MESSAGE_LENGTH: usize = 32 + 8 + TAG_LENGTH;
+const MAC_OFFSET: usize = HEADER_LENGTH + NOISE_MESSAGE_LENGTH;
+
+pub type HandshakeDatagram = [u8; MAC_OFFSET + TAG_LENGTH];
+
+/// This node's side of every link.
+pub struct Identity {
+    pub id: NodeId,
+    pub fleet_id: [u8; 16],
+    pub link_secret: [u8; 32],
+    /// Random per process start, so that peers notice a restart even after a wipe or rollback.
+    pub incarnation: u64,
+}
+
+pub struct Session {
+    pub cipher: StatelessTransportState,
+    pub peer_incarnation: u64,
+}
+
+pub struct Initiation {
+    state: Box<HandshakeState>,
+    pub datagram: HandshakeDatagram,
+}
+
+pub struct Handshaker {
+    peer_key: [u8; 32],
+    mac_key: [u8; 32],
+}
+
+impl Handshaker {
+    pub fn new(identity: &Identity, peer_key: [u8; 32]) -> Self {
+        let shared_secret = MontgomeryPoint(peer_key).mul_clamped(identity.link_secret);
+        Self {
+            peer_key,
+            mac_key: blake3::derive_key("nexbridge v1 handshake mac", shared_secret.as_bytes()),
+        }
+    }
+
+    pub fn verify_mac(&self, datagram: &[u8]) -> Result<HandshakeDatagram, DatagramError> {
+        let datagram =
+            HandshakeDatagram::try_from(datagram).map_err(|_| DatagramError::Malformed)?;
+        let mac = self.compute_mac(&datagram);
+        let difference = mac
+            .iter()
+            .zip(&datagram[MAC_OFFSET..])
+            .fold(0, |bits, (a, b)| bits | (a ^ b));
+        (difference == 0)
+            .then_some(datagram)
+            .ok_or(DatagramError::Forged)
+    }
+
+    /// Returns `None` if the peer's public key is unusable.
+    pub fn initiate(&self, identity: &Identity, rng: &mut impl Rng) -> Option<Initiation> {
+        let mut state = Box::new(self.build_state(identity, true, rng).ok()?);
+        let datagram = self
+            .write_message(identity, Kind::Initiation, &mut state)
+            .ok()?;
+        Some(Initiation { state, datagram })
+    }
+
+    pub fn respond(
+        &self,
+        identity: &Identity,
+        initiation: &HandshakeDatagram,
+        rng: &mut impl Rng,
+    ) -> Result<(Session, HandshakeDatagram), snow::Error> {
+        let mut state = self.build_state(identity, false, rng)?;
+        let peer_incarnation = read_message(&mut state, initiation)?;
+        let response = self.write_message(identity, Kind::Response, &mut state)?;
+        Ok((
+            Session {
+                cipher: state.into_stateless_transport_mode()?,
+                peer_incarnation,
+            },
+            response,
+        ))
+    }
+
+    /// Takes `initiation` only if `response` answers it.
+    pub fn complete(
+        initiation: &mut Option<Initiation>,
+        response: &HandshakeDatagram,
+    ) -> Option<Session> {
+        let peer_incarnation = read_message(&mut initiation.as_mut()?.state, response).ok()?;
+        Some(Session {
+            cipher: initiation
+                .take()?
+                .state
+                .into_stateless_transport_mode()
+                .ok()?,
+            peer_incarnation,
+        })
+    }
+
+    fn build_state(
+        &self,
+        identity: &Identity,
+        is_initiator: bool,
+        rng: &mut impl Rng,
+    ) -> Result<HandshakeState, snow::Error> {
+        let resolver = FallbackResolver::new(Box::new(RingResolver), Box::new(DefaultResolver));
+        // Each handshake draws a fresh key from the node's generator, which keeps a simulation
+        // reproducible. A real process seeds that generator from the operating system.
+        let ephemeral_secret: [u8; 32] = rng.random();
+        let builder = Builder::with_resolver(NOISE_PATTERN.parse()?, Box::new(resolver))
+            .prologue(&identity.fleet_id)?
+            .local_private_key(&identity.link_secret)?
+            .remote_public_key(&self.peer_key)?
+            .fixed_ephemeral_key_for_testing_only(&ephemeral_secret);
+        if is_initiator {
+            builder.build_initiator()
+        } else {
+            builder.build_responder()
+        }
+    }
+
+    fn write_message(
+        &self,
+        identity: &Identity,
+        kind: Kind,
+        state: &mut HandshakeState,
+    ) -> Result<HandshakeDatagram, snow::Error> {
+        let mut datagram = [0; _];
+        Header {
+            kind,
+            sender: identity.id,
+        }
+        .encode(&mut &mut datagram[..]);
+        state.write_message(
+            &identity.incarnation.to_le_bytes(),
+            &mut datagram[HEADER_LENGTH..],
+        )?;
+        let mac = self.compute_mac(&datagram);
+        datagram[MAC_OFFSET..].copy_from_slice(&mac);
+        Ok(datagram)
+    }
+
+    fn compute_mac(&self, datagram: &HandshakeDatagram) -> [u8; TAG_LENGTH] {
+        *blake3::keyed_hash(&self.mac_key, &datagram[..MAC_OFFSET])
+            .as_bytes()
+            .first_chunk()
+            .expect("a hash has 32 bytes")
+    }
+}
+
+fn read_message(
+    state: &mut HandshakeState,
+    datagram: &HandshakeDatagram,
+) -> Result<u64, snow::Error> {
+    let mut incarnation = [0; 8];
+    state.read_message(&datagram[HEADER_LENGTH..MAC_OFFSET], &mut incarnation)?;
+    Ok(u64::from_le_bytes(incarnation))
+}

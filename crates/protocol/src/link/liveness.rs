@@ -1,0 +1,155 @@
+//! Round-trip estimation, the retransmission timer and failure detection for one link.
+//!
+//! There are no heartbeats. When an expected frame is overdue, the node repeats its own as a
+//! request, and the link is down once no datagram has acknowledged a request for a whole timeout.
+//! An acknowledgement proves both directions, so a one-way link is down at both ends.
+
+use crate::wire::datagram::Acknowledgement;
+use nexbridge_types::Instant;
+use std::time::Duration;
+
+const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(60);
+const MIN_RETRY_MARGIN: Duration = Duration::from_millis(20);
+const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// At 2% loss each way, six requests all fail with probability 4e-9.
+const REQUESTS_PER_TIMEOUT: u32 = 6;
+const MIN_LINK_TIMEOUT: Duration = Duration::from_millis(350);
+/// A down link is probed at this interval, which bounds the time to notice that a partition has healed.
+const PROBE_INTERVAL: Duration = Duration::from_millis(300);
+const SEND_HISTORY_LENGTH: u64 = 8;
+
+#[derive(Clone, Copy)]
+struct Request {
+    counter: u64,
+    sent_at: Instant,
+    retry_count: u32,
+}
+
+pub struct Liveness {
+    is_up: bool,
+    next_counter: u64,
+    send_times: [Instant; SEND_HISTORY_LENGTH as usize],
+    /// The oldest request that no datagram has acknowledged.
+    request: Option<Request>,
+    is_request_due: bool,
+    retry_at: Option<Instant>,
+    round_trip: Duration,
+    round_trip_deviation: Duration,
+}
+
+impl Liveness {
+    pub fn new() -> Self {
+        Self {
+            is_up: false,
+            next_counter: 0,
+            send_times: Default::default(),
+            request: None,
+            is_request_due: true,
+            retry_at: None,
+            round_trip: INITIAL_ROUND_TRIP,
+            round_trip_deviation: INITIAL_ROUND_TRIP / 4,
+        }
+    }
+
+    pub fn is_up(&self) -> bool {
+        self.is_up
+    }
+
+    pub fn is_request_due(&self) -> bool {
+        self.is_request_due
+    }
+
+    pub fn get_round_trip(&self) -> Duration {
+        self.round_trip
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        self.retry_at
+    }
+
+    /// Marks the link down until the peer acknowledges a datagram that has yet to be sent.
+    pub fn reset(&mut self) {
+        (self.is_up, self.request, self.is_request_due) = (false, None, true);
+    }
+
+    /// Returns the counter for a datagram that is sent now, and whether it is a request.
+    pub fn record_send(&mut self, now: Instant) -> (u64, bool) {
+        let counter = self.next_counter;
+        self.next_counter += 1;
+        self.send_times[(counter % SEND_HISTORY_LENGTH) as usize] = now;
+        let is_request = std::mem::take(&mut self.is_request_due) || !self.is_up;
+        if is_request {
+            self.request.get_or_insert(Request {
+                counter,
+                sent_at: now,
+                retry_count: 0,
+            });
+            self.retry_at = Some(now + self.get_retry_interval());
+        }
+        (counter, is_request)
+    }
+
+    /// Arms or clears the retransmission timer. `has_just_sent` restarts it.
+    pub fn set_awaiting_reply(&mut self, now: Instant, is_awaiting: bool, has_just_sent: bool) {
+        if self.is_up && self.request.is_none() {
+            let running_timer = self.retry_at.filter(|_| !has_just_sent);
+            self.retry_at =
+                is_awaiting.then(|| running_timer.unwrap_or(now + self.get_retry_interval()));
+        }
+    }
+
+    pub fn handle_acknowledgement(&mut self, now: Instant, acknowledgement: Acknowledgement) {
+        let Some(newest) = self.next_counter.checked_sub(1) else {
+            return;
+        };
+        let lag = u64::from((newest as u16).wrapping_sub(acknowledgement.counter));
+        let Some(counter) = newest.checked_sub(lag) else {
+            return;
+        };
+        if let Some(delay) = acknowledgement
+            .get_exact_delay()
+            .filter(|_| lag < SEND_HISTORY_LENGTH)
+        {
+            let elapsed = now - self.send_times[(counter % SEND_HISTORY_LENGTH) as usize];
+            // The smoothing gains are those of RFC 6298.
+            let sample = elapsed.saturating_sub(delay).min(MAX_RETRY_INTERVAL);
+            self.round_trip_deviation =
+                (self.round_trip_deviation * 3 + self.round_trip.abs_diff(sample)) / 4;
+            self.round_trip = (self.round_trip * 7 + sample) / 8;
+        }
+        if self
+            .request
+            .take_if(|request| counter >= request.counter)
+            .is_some()
+            && !self.is_up
+        {
+            (self.is_up, self.is_request_due, self.retry_at) = (true, false, None);
+        }
+    }
+
+    /// Returns whether the timer has expired, in which case a request is due.
+    pub fn handle_timeout(&mut self, now: Instant) -> bool {
+        if self.retry_at.take_if(|retry_at| now >= *retry_at).is_none() {
+            return false;
+        }
+        self.is_request_due = true;
+        if let Some(request) = &mut self.request {
+            // Counting retries keeps a stall of this process from looking like a silent peer.
+            request.retry_count += 1;
+            self.is_up &= request.retry_count < REQUESTS_PER_TIMEOUT
+                || now - request.sent_at < MIN_LINK_TIMEOUT;
+        }
+        true
+    }
+
+    fn get_retry_interval(&self) -> Duration {
+        let interval = self.round_trip + (self.round_trip_deviation * 4).max(MIN_RETRY_MARGIN);
+        let is_first_probe = self.request.is_some_and(|request| request.retry_count < 2);
+        let floor = if self.is_up || is_first_probe {
+            Duration::ZERO
+        } else {
+            PROBE_INTERVAL
+        };
+        interval.clamp(floor, MAX_RETRY_INTERVAL)
+    }
+}

@@ -1,0 +1,307 @@
+//! An encrypted, authenticated link to one neighbor: sessions, rekeying and address changes.
+
+mod handshake;
+mod liveness;
+mod replay;
+
+pub use handshake::Identity;
+pub use liveness::Liveness;
+
+use crate::wire::DatagramError;
+use crate::wire::datagram::{
+    Acknowledgement, COUNTER_LENGTH, HEADER_LENGTH, Header, Kind, LinkHeader,
+};
+use bytes::{Buf, BufMut};
+use handshake::{HandshakeDatagram, Handshaker, Initiation, Session};
+use nexbridge_types::{Instant, Member};
+use rand::Rng;
+use replay::ReplayWindow;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+const FIRST_HANDSHAKE_RETRY: Duration = Duration::from_millis(200);
+const MAX_HANDSHAKE_RETRY: Duration = Duration::from_secs(1);
+/// Bounds the CPU time that replayed handshake messages can consume.
+const MIN_HANDSHAKE_SPACING: Duration = Duration::from_millis(50);
+/// Sessions are replaced after one to two times this, so that a fleet does not rekey all at once.
+const REKEY_INTERVAL: Duration = Duration::from_secs(3600);
+
+/// A session that this node has accepted and that the initiator has yet to use.
+struct PendingSession {
+    session: Session,
+    initiation: HandshakeDatagram,
+    response: HandshakeDatagram,
+}
+
+pub struct Link {
+    pub peer: Member,
+    pub liveness: Liveness,
+    /// The source of the newest authenticated datagram, initially the manifest's address.
+    address: Option<SocketAddr>,
+    handshaker: Handshaker,
+    initiation: Option<Initiation>,
+    handshake_at: Instant,
+    handshake_retry: Duration,
+    next_handshake_read_at: Instant,
+    unsent_handshake: Option<(SocketAddr, HandshakeDatagram)>,
+    pending: Option<PendingSession>,
+    current: Option<Session>,
+    /// Decrypts datagrams that were in flight during a rekey.
+    previous: Option<Session>,
+    rekey_at: Instant,
+    /// Spans sessions, because counters restart only when the peer does.
+    window: ReplayWindow,
+    highest_received_at: Instant,
+    is_reply_due: bool,
+    has_peer_restarted: bool,
+}
+
+impl Link {
+    pub fn new(now: Instant, identity: &Identity, peer: Member) -> Self {
+        Self {
+            liveness: Liveness::new(),
+            address: peer.address,
+            handshaker: Handshaker::new(identity, peer.keys.link),
+            initiation: None,
+            handshake_at: now,
+            handshake_retry: FIRST_HANDSHAKE_RETRY,
+            next_handshake_read_at: now,
+            unsent_handshake: None,
+            pending: None,
+            current: None,
+            previous: None,
+            rekey_at: now,
+            window: ReplayWindow::default(),
+            highest_received_at: now,
+            is_reply_due: false,
+            has_peer_restarted: false,
+            peer,
+        }
+    }
+
+    /// Returns true once after each first session with a new process of the peer.
+    pub fn take_peer_restart(&mut self) -> bool {
+        std::mem::take(&mut self.has_peer_restarted)
+    }
+
+    /// Returns the plaintext of a data datagram, which starts with its link header.
+    pub fn handle_datagram<'a>(
+        &mut self,
+        now: Instant,
+        identity: &Identity,
+        (source, kind, datagram): (SocketAddr, Kind, &[u8]),
+        plaintext: &'a mut [u8],
+        rng: &mut impl Rng,
+    ) -> Result<Option<&'a [u8]>, DatagramError> {
+        if kind == Kind::Data {
+            return self
+                .handle_data(now, source, datagram, plaintext, rng)
+                .map(Some);
+        }
+        let datagram = self.handshaker.verify_mac(datagram)?;
+        if now < self.next_handshake_read_at {
+            return Ok(None);
+        }
+        if kind == Kind::Initiation {
+            self.handle_initiation(now, identity, source, datagram, rng)?;
+        } else if let Some(session) = Handshaker::complete(&mut self.initiation, &datagram) {
+            self.address = Some(source);
+            self.promote_session(now, session, rng);
+        } else if self.initiation.is_some() {
+            self.next_handshake_read_at = now + MIN_HANDSHAKE_SPACING;
+        }
+        Ok(None)
+    }
+
+    fn handle_initiation(
+        &mut self,
+        now: Instant,
+        identity: &Identity,
+        source: SocketAddr,
+        datagram: HandshakeDatagram,
+        rng: &mut impl Rng,
+    ) -> Result<(), DatagramError> {
+        let reply = match (&self.initiation, &self.pending) {
+            // When both ends initiate, the lower id's handshake is the one that completes.
+            (Some(own), _) if identity.id < self.peer.id => own.datagram,
+            (_, Some(pending)) if pending.initiation == datagram => pending.response,
+            _ => {
+                self.next_handshake_read_at = now + MIN_HANDSHAKE_SPACING;
+                let (session, response) = self
+                    .handshaker
+                    .respond(identity, &datagram, rng)
+                    .map_err(|_| DatagramError::Forged)?;
+                self.pending = Some(PendingSession {
+                    session,
+                    initiation: datagram,
+                    response,
+                });
+                response
+            }
+        };
+        self.unsent_handshake = Some((source, reply));
+        Ok(())
+    }
+
+    fn handle_data<'a>(
+        &mut self,
+        now: Instant,
+        source: SocketAddr,
+        datagram: &[u8],
+        plaintext: &'a mut [u8],
+        rng: &mut impl Rng,
+    ) -> Result<&'a [u8], DatagramError> {
+        let mut ciphertext = &datagram[HEADER_LENGTH..];
+        let counter = ciphertext.try_get_uint_le(COUNTER_LENGTH)?;
+        let mut decrypt = |session: &Session| {
+            session
+                .cipher
+                .read_message(counter, ciphertext, plaintext)
+                .ok()
+        };
+        let length = match self
+            .current
+            .iter()
+            .chain(&self.previous)
+            .find_map(&mut decrypt)
+        {
+            Some(length) => length,
+            None => {
+                let length = self
+                    .pending
+                    .as_ref()
+                    .and_then(|pending| decrypt(&pending.session))
+                    .ok_or(DatagramError::Forged)?;
+                let pending = self
+                    .pending
+                    .take()
+                    .expect("the pending session has just decrypted");
+                self.promote_session(now, pending.session, rng);
+                length
+            }
+        };
+        let plaintext = &plaintext[..length];
+        if !self.window.accept(counter) {
+            return Err(DatagramError::Replayed);
+        }
+        let header = LinkHeader::decode(&mut &*plaintext)?;
+        if self.window.get_highest() == Some(counter) {
+            (self.address, self.highest_received_at) = (Some(source), now);
+        }
+        if let Some(acknowledgement) = header.acknowledgement {
+            self.liveness.handle_acknowledgement(now, acknowledgement);
+        }
+        // A down link answers at once, because every datagram that it sends is a request.
+        self.is_reply_due |= header.is_request || !self.liveness.is_up();
+        if self.liveness.is_up() {
+            self.handshake_at = self
+                .rekey_at
+                .max(self.handshake_at.min(now + MAX_HANDSHAKE_RETRY));
+        }
+        Ok(plaintext)
+    }
+
+    fn promote_session(&mut self, now: Instant, session: Session, rng: &mut impl Rng) {
+        let incarnation = session.peer_incarnation;
+        self.previous = self
+            .current
+            .replace(session)
+            .filter(|old| old.peer_incarnation == incarnation);
+        if self.previous.is_none() {
+            self.pending
+                .take_if(|pending| pending.session.peer_incarnation != incarnation);
+            self.window = ReplayWindow::default();
+            self.liveness.reset();
+            self.has_peer_restarted = true;
+        }
+        self.initiation = None;
+        self.is_reply_due = true;
+        self.rekey_at = now + REKEY_INTERVAL.mul_f64(rng.random_range(1.0..2.0));
+        self.handshake_at = now + MAX_HANDSHAKE_RETRY;
+    }
+
+    /// Returns whether the retransmission timer has expired.
+    pub fn handle_timeout(
+        &mut self,
+        now: Instant,
+        identity: &Identity,
+        rng: &mut impl Rng,
+    ) -> bool {
+        let has_expired = self.liveness.handle_timeout(now);
+        if has_expired && !self.liveness.is_up() {
+            // The peer may have restarted without being able to reach this node.
+            self.handshake_at = self.handshake_at.min(now + MAX_HANDSHAKE_RETRY);
+        }
+        if now >= self.handshake_at {
+            self.handshake_at = now + self.handshake_retry;
+            self.handshake_retry = (self.handshake_retry * 3 / 2).min(MAX_HANDSHAKE_RETRY);
+            let manifest_address = self.peer.address.filter(|_| !self.liveness.is_up());
+            if let Some(address) = manifest_address.or(self.address) {
+                self.initiation = self
+                    .initiation
+                    .take()
+                    .or_else(|| self.handshaker.initiate(identity, rng));
+                self.unsent_handshake = self
+                    .initiation
+                    .as_ref()
+                    .map(|initiation| (address, initiation.datagram));
+            }
+        }
+        has_expired
+    }
+
+    pub fn poll_timeout(&self) -> Instant {
+        self.liveness
+            .poll_timeout()
+            .map_or(self.handshake_at, |retry_at| {
+                retry_at.min(self.handshake_at)
+            })
+    }
+
+    pub fn poll_handshake(&mut self, datagram: &mut [u8]) -> Option<(SocketAddr, usize)> {
+        let (address, handshake) = self.unsent_handshake.take()?;
+        datagram[..handshake.len()].copy_from_slice(&handshake);
+        Some((address, handshake.len()))
+    }
+
+    /// Whether a datagram must be sent even if there is no frame for it.
+    pub fn is_datagram_due(&self) -> bool {
+        self.current.is_some() && (self.is_reply_due || self.liveness.is_request_due())
+    }
+
+    /// Writes the link header into the start of `plaintext`, and encrypts it all into `datagram`.
+    pub fn seal_datagram(
+        &mut self,
+        now: Instant,
+        identity: &Identity,
+        plaintext: &mut [u8],
+        datagram: &mut [u8],
+    ) -> Option<(SocketAddr, usize)> {
+        let (session, address) = (self.current.as_ref()?, self.address?);
+        self.is_reply_due = false;
+        let (counter, is_request) = self.liveness.record_send(now);
+        let delay_ms =
+            u8::try_from((now - self.highest_received_at).as_millis()).unwrap_or(u8::MAX);
+        let acknowledgement = self.window.get_highest().map(|highest| Acknowledgement {
+            counter: highest as u16,
+            delay_ms,
+        });
+        LinkHeader {
+            is_request,
+            acknowledgement,
+        }
+        .encode(&mut &mut *plaintext);
+        let mut output = datagram;
+        Header {
+            kind: Kind::Data,
+            sender: identity.id,
+        }
+        .encode(&mut output);
+        output.put_uint_le(counter, COUNTER_LENGTH);
+        let length = session
+            .cipher
+            .write_message(counter, plaintext, output)
+            .expect("the plaintext fits a datagram");
+        Some((address, HEADER_LENGTH + COUNTER_LENGTH + length))
+    }
+}

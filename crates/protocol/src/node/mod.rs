@@ -1,0 +1,359 @@
+//! One site or gateway: its state, its timers and its local inputs.
+
+mod receive;
+mod services;
+mod transmit;
+
+pub use transmit::Transmit;
+
+use crate::command::Command;
+use crate::flood::PeerFloodState;
+use crate::link::{Identity, Link};
+use crate::rounds::{Context, Rounds};
+use crate::{Counters, Masking, SetpointError, SetpointStatus};
+use nexbridge_dispatch::Controller;
+use nexbridge_types::{
+    BatteryReading, Channel, FleetTime, Instant, Member, NodeId, NodeManifest, Power, SecretKey,
+    ServiceEvent, Setpoint, Signed,
+};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha12Rng;
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// A node that runs this long after its timer was due has been paused.
+const PAUSE_THRESHOLD: Duration = Duration::from_secs(1);
+
+#[derive(Debug, thiserror::Error)]
+#[error("the secret key does not match the public keys that the manifest lists for node {0}")]
+pub struct KeyMismatchError(pub NodeId);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Direction {
+    Sent,
+    Received,
+}
+
+/// Observes the plaintext of every data datagram on this node's own links, with the peer's id.
+pub type PlaintextTap = Box<dyn FnMut(Instant, NodeId, Direction, &[u8]) + Send>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LinkStatus {
+    pub peer: NodeId,
+    pub is_up: bool,
+    pub round_trip: Duration,
+}
+
+struct Neighbor {
+    link: Link,
+    flood: PeerFloodState,
+    outbox: VecDeque<(Channel, Vec<u8>)>,
+    /// Whether the next `LinkUp` is the first with this process of the peer.
+    is_new_session: bool,
+}
+
+/// After any `handle_*` call, the caller runs [`Node::drive_services`], drains [`Node::poll_transmit`],
+/// calls [`Node::poll_power`], and sets its timer to [`Node::poll_timeout`].
+pub struct Node {
+    manifest: NodeManifest,
+    identity: Identity,
+    /// `neighbors`, `peers` and `up_links` share one index, the link index.
+    neighbors: Vec<Neighbor>,
+    peers: Vec<NodeId>,
+    up_links: Vec<bool>,
+    rounds: Rounds,
+    command: Command,
+    /// A message has a channel; every other event goes to all services.
+    events: VecDeque<(Option<Channel>, ServiceEvent)>,
+    transmit_cursor: usize,
+    last_active_at: Instant,
+    counters: Counters,
+    rng: ChaCha12Rng,
+    tap: Option<PlaintextTap>,
+}
+
+impl Node {
+    /// `seed` must be fresh entropy at every start: session keys and masks derive from it.
+    pub fn new(
+        now: Instant,
+        manifest: NodeManifest,
+        secret: &SecretKey,
+        seed: [u8; 32],
+    ) -> Result<Self, KeyMismatchError> {
+        let id = manifest.member.id;
+        if secret.derive_public_keys() != manifest.member.keys {
+            return Err(KeyMismatchError(id));
+        }
+        let mut rng = ChaCha12Rng::from_seed(seed);
+        let mut node = Self {
+            identity: Identity {
+                id,
+                fleet_id: manifest.parameters.fleet_id,
+                link_secret: secret.derive_link_secret(),
+                incarnation: rng.random(),
+            },
+            neighbors: Vec::new(),
+            peers: Vec::new(),
+            up_links: Vec::new(),
+            rounds: Rounds::new(now, id, &manifest.parameters),
+            command: Command::new(
+                now,
+                (!id.is_gateway()).then(|| Controller::new(manifest.member.nameplate)),
+            ),
+            events: VecDeque::new(),
+            transmit_cursor: 0,
+            last_active_at: now,
+            counters: Counters::default(),
+            rng,
+            tap: None,
+            manifest,
+        };
+        node.rebuild_links(now);
+        Ok(node)
+    }
+
+    pub fn get_manifest(&self) -> &NodeManifest {
+        &self.manifest
+    }
+
+    pub fn get_counters(&self) -> Counters {
+        self.counters
+    }
+
+    pub fn get_link_statuses(&self) -> Vec<LinkStatus> {
+        let build_status = |Neighbor { link, .. }: &Neighbor| LinkStatus {
+            peer: link.peer.id,
+            is_up: link.liveness.is_up(),
+            round_trip: link.liveness.get_round_trip(),
+        };
+        self.neighbors.iter().map(build_status).collect()
+    }
+
+    /// The newest setpoint that the node has seen, expired or not.
+    pub fn get_setpoint(&self, now: Instant) -> Option<SetpointStatus> {
+        self.command.flood.get_status(now)
+    }
+
+    pub fn get_fleet_time(&self, now: Instant) -> Option<FleetTime> {
+        self.rounds.get_fleet_time(now)
+    }
+
+    /// The owner's controls. `None` at a gateway.
+    pub fn get_controller_mut(&mut self) -> Option<&mut Controller> {
+        self.command.controller.as_mut()
+    }
+
+    pub fn set_masking(&mut self, masking: Masking) {
+        self.rounds.masking = masking;
+    }
+
+    pub fn set_plaintext_tap(&mut self, tap: PlaintextTap) {
+        self.tap = Some(tap);
+    }
+
+    /// Verifies the operator's setpoint and floods it.
+    pub fn submit_setpoint(
+        &mut self,
+        now: Instant,
+        setpoint: Signed<Setpoint>,
+    ) -> Result<(), SetpointError> {
+        self.detect_pause(now);
+        self.command.request_write(now);
+        self.command
+            .flood
+            .submit(now, setpoint, &self.manifest.parameters)
+            .inspect_err(|_| self.counters.rejected_setpoints += 1)
+    }
+
+    /// Gateways call this about once a second. Sites never read a wall clock.
+    pub fn handle_wall_clock(&mut self, now: Instant, wall_time: FleetTime) {
+        self.rounds
+            .handle_wall_clock(now, wall_time, self.up_links.contains(&true));
+    }
+
+    /// Takes one poll of the battery. `None` means that it does not answer.
+    pub fn handle_battery_reading(&mut self, now: Instant, reading: Option<BatteryReading>) {
+        self.detect_pause(now);
+        if let Some(controller) = &mut self.command.controller {
+            controller.handle_reading(now, reading);
+            self.events
+                .push_back((None, ServiceEvent::Battery(reading)));
+        }
+    }
+
+    /// May be called early.
+    pub fn handle_timeout(&mut self, now: Instant) {
+        self.detect_pause(now);
+        for link_index in 0..self.neighbors.len() {
+            if self.neighbors[link_index]
+                .link
+                .handle_timeout(now, &self.identity, &mut self.rng)
+            {
+                self.update_link_state(now, link_index);
+                if self.up_links[link_index] {
+                    self.counters.retransmissions += 1;
+                    self.repeat_awaited_frames(link_index);
+                }
+            }
+        }
+        self.run_rounds(now, Rounds::handle_timeout);
+        self.command.handle_timeout(now);
+        self.collect_round_event();
+    }
+
+    pub fn poll_timeout(&self) -> Instant {
+        let link_timeouts = self
+            .neighbors
+            .iter()
+            .map(|neighbor| neighbor.link.poll_timeout());
+        link_timeouts
+            .chain(self.command.poll_timeout())
+            .fold(self.rounds.poll_timeout(), Instant::min)
+    }
+
+    /// Returns a power to write to the battery: on every change, and often enough for its revert timer.
+    pub fn poll_power(&mut self, now: Instant) -> Option<Power> {
+        self.detect_pause(now);
+        self.command.poll_power(now, &self.manifest.parameters)
+    }
+
+    /// After a pause, every link must prove itself again. Queued datagrams cannot, so their frames are discarded.
+    fn detect_pause(&mut self, now: Instant) {
+        let last_active_at = std::mem::replace(&mut self.last_active_at, now);
+        if now - last_active_at > PAUSE_THRESHOLD && now - self.poll_timeout() > PAUSE_THRESHOLD {
+            self.counters.pauses += 1;
+            self.rounds.handle_pause(now, &self.manifest.parameters);
+            self.command.drop_result(now);
+            self.collect_round_event();
+            for link_index in 0..self.neighbors.len() {
+                self.neighbors[link_index].link.liveness.reset();
+                self.update_link_state(now, link_index);
+            }
+        }
+    }
+
+    /// Tells rounds and services if the link has gone up or down.
+    fn update_link_state(&mut self, now: Instant, link_index: usize) {
+        let neighbor = &mut self.neighbors[link_index];
+        let (peer, is_up) = (neighbor.link.peer.id, neighbor.link.liveness.is_up());
+        if neighbor.link.take_peer_restart() {
+            (neighbor.flood, neighbor.is_new_session) = (PeerFloodState::default(), true);
+        }
+        if std::mem::replace(&mut self.up_links[link_index], is_up) == is_up {
+            return;
+        }
+        if is_up {
+            let is_new_session = std::mem::take(&mut neighbor.is_new_session);
+            self.events.push_back((
+                None,
+                ServiceEvent::LinkUp {
+                    peer,
+                    is_new_session,
+                },
+            ));
+            self.repeat_awaited_frames(link_index);
+        } else {
+            self.counters.link_failures += 1;
+            neighbor.outbox = VecDeque::new();
+            self.events
+                .push_back((None, ServiceEvent::LinkDown { peer }));
+            self.run_rounds(now, |rounds, context| {
+                rounds.handle_link_failure(context, link_index)
+            });
+        }
+    }
+
+    fn repeat_awaited_frames(&mut self, link_index: usize) {
+        self.rounds.epochs.repeat_awaited_messages(link_index);
+        let peer_state = &mut self.neighbors[link_index].flood;
+        if self.command.flood.is_awaiting_reply(peer_state) {
+            peer_state.repeat_frame();
+        }
+    }
+
+    fn run_rounds(&mut self, now: Instant, step: impl FnOnce(&mut Rounds, &mut Context)) {
+        let mut context = Context {
+            now,
+            parameters: &self.manifest.parameters,
+            peers: &self.peers,
+            up_links: &self.up_links,
+            command: &mut self.command,
+            counters: &mut self.counters,
+            rng: &mut self.rng,
+        };
+        step(&mut self.rounds, &mut context);
+        self.collect_round_event();
+    }
+
+    fn collect_round_event(&mut self) {
+        self.events
+            .extend(self.command.poll_event().map(|event| (None, event)));
+    }
+
+    fn apply_manifest(&mut self, now: Instant, manifest: Box<NodeManifest>) {
+        let old = std::mem::replace(&mut self.manifest, (*manifest).clone());
+        if self
+            .command
+            .flood
+            .drop_revoked_setpoint(&manifest.parameters)
+        {
+            self.command.request_write(now);
+            self.neighbors
+                .iter_mut()
+                .for_each(|neighbor| neighbor.flood = PeerFloodState::default());
+        }
+        if let Some(controller) = self
+            .command
+            .controller
+            .as_mut()
+            .filter(|_| old.member.nameplate != manifest.member.nameplate)
+        {
+            *controller = Controller::new(manifest.member.nameplate);
+        }
+        if old.neighbors != manifest.neighbors {
+            self.rebuild_links(now);
+        }
+        self.events
+            .push_back((None, ServiceEvent::ManifestChanged(manifest)));
+    }
+
+    /// Matches the links to the manifest, and keeps the sessions of neighbors whose keys are unchanged.
+    fn rebuild_links(&mut self, now: Instant) {
+        let mut old_neighbors = std::mem::take(&mut self.neighbors);
+        let build_neighbor = |member: &Member| {
+            let is_same_peer =
+                |old: &Neighbor| (old.link.peer.id, old.link.peer.keys) == (member.id, member.keys);
+            let mut neighbor = match old_neighbors.iter().position(is_same_peer) {
+                Some(index) => old_neighbors.swap_remove(index),
+                None => Neighbor {
+                    link: Link::new(now, &self.identity, member.clone()),
+                    flood: PeerFloodState::default(),
+                    outbox: VecDeque::new(),
+                    is_new_session: true,
+                },
+            };
+            neighbor.link.peer = member.clone();
+            neighbor
+        };
+        self.neighbors = self.manifest.neighbors.iter().map(build_neighbor).collect();
+        for removed in old_neighbors.iter().filter(|old| old.link.liveness.is_up()) {
+            self.events.push_back((
+                None,
+                ServiceEvent::LinkDown {
+                    peer: removed.link.peer.id,
+                },
+            ));
+        }
+        (self.peers, self.up_links) = self
+            .neighbors
+            .iter()
+            .map(|Neighbor { link, .. }| (link.peer.id, link.liveness.is_up()))
+            .unzip();
+        self.transmit_cursor = 0;
+        self.rounds.epochs.detach_all();
+    }
+
+    fn find_link_index(&self, peer: NodeId) -> Option<usize> {
+        self.peers.iter().position(|id| *id == peer)
+    }
+}

@@ -1,0 +1,112 @@
+//! The path from a received datagram to the state that its frames change.
+
+use super::{Direction, Node};
+use crate::wire::datagram::{Header, LinkHeader};
+use crate::wire::frame::{Frame, SetpointId};
+use crate::wire::{DatagramError, MAX_DATAGRAM_LENGTH};
+use nexbridge_types::{Instant, ServiceEvent};
+use std::net::SocketAddr;
+
+impl Node {
+    /// Processes any bytes. A dropped datagram is counted, and the error is for logging only.
+    pub fn handle_datagram(
+        &mut self,
+        now: Instant,
+        source: SocketAddr,
+        datagram: &[u8],
+    ) -> Result<(), DatagramError> {
+        self.detect_pause(now);
+        self.counters.datagrams_received += 1;
+        self.process_datagram(now, source, datagram)
+            .inspect_err(|error| {
+                *match error {
+                    DatagramError::Malformed => &mut self.counters.malformed_datagrams,
+                    DatagramError::Forged => &mut self.counters.forged_datagrams,
+                    DatagramError::Replayed => &mut self.counters.replayed_datagrams,
+                    DatagramError::Incompatible { .. } => &mut self.counters.incompatible_datagrams,
+                } += 1;
+            })
+    }
+
+    fn process_datagram(
+        &mut self,
+        now: Instant,
+        source: SocketAddr,
+        datagram: &[u8],
+    ) -> Result<(), DatagramError> {
+        let header = Header::decode(&mut &*datagram).map_err(|error| match error {
+            DatagramError::Incompatible { sender, .. } if !self.peers.contains(&sender) => {
+                DatagramError::Malformed
+            }
+            error => error,
+        })?;
+        let link_index = self
+            .find_link_index(header.sender)
+            .ok_or(DatagramError::Forged)?;
+        let mut buffer = [0; MAX_DATAGRAM_LENGTH];
+        let link = &mut self.neighbors[link_index].link;
+        let outcome = link.handle_datagram(
+            now,
+            &self.identity,
+            (source, header.kind, datagram),
+            &mut buffer,
+            &mut self.rng,
+        );
+        self.update_link_state(now, link_index);
+        let Some(mut plaintext) = outcome? else {
+            return Ok(());
+        };
+        if let Some(tap) = &mut self.tap {
+            tap(now, header.sender, Direction::Received, plaintext);
+        }
+        let is_request = LinkHeader::decode(&mut plaintext)?.is_request;
+        while !plaintext.is_empty() && self.up_links[link_index] {
+            self.handle_frame(now, link_index, Frame::decode(&mut plaintext)?, is_request);
+        }
+        Ok(())
+    }
+
+    fn handle_frame(&mut self, now: Instant, link_index: usize, frame: Frame, is_request: bool) {
+        match frame {
+            Frame::Epoch(frame) => self.run_rounds(now, |rounds, context| {
+                rounds.handle_frame(context, link_index, &frame, is_request)
+            }),
+            Frame::Setpoint {
+                setpoint,
+                remaining_lifetime_ms,
+            } => {
+                let id = SetpointId::from(&setpoint);
+                if self.command.flood.is_new(id) {
+                    if self
+                        .command
+                        .flood
+                        .accept(
+                            now,
+                            setpoint,
+                            remaining_lifetime_ms,
+                            &self.manifest.parameters,
+                        )
+                        .is_err()
+                    {
+                        self.counters.rejected_setpoints += 1;
+                        return;
+                    }
+                    self.command.request_write(now);
+                }
+                self.neighbors[link_index]
+                    .flood
+                    .handle_acknowledgement(id, is_request);
+            }
+            Frame::SetpointAcknowledgement(id) => self.neighbors[link_index]
+                .flood
+                .handle_acknowledgement(id, false),
+            Frame::Message { channel, payload } => {
+                let event = ServiceEvent::Message {
+                    peer: self.peers[link_index],
+                    payload: payload.to_vec(),
+                };
+                self.events.push_back((Some(channel), event));
+            }
+        }
+    }
+}

@@ -1,0 +1,67 @@
+//! Connects a node to the services that share its links.
+
+use super::Node;
+use nexbridge_types::service::MAX_MESSAGE_LENGTH;
+use nexbridge_types::{Channel, Instant, NodeId, Service, ServiceOutput};
+use std::ops::DerefMut;
+
+const MAX_OUTBOX_LENGTH: usize = 64;
+
+impl Node {
+    /// Delivers the pending events and takes the services' outputs. Events are discarded if `services` is empty.
+    pub fn drive_services<'a>(
+        &mut self,
+        now: Instant,
+        services: &mut [impl DerefMut<Target = dyn Service + 'a>],
+    ) {
+        loop {
+            while let Some((channel, event)) = self.events.pop_front() {
+                for service in services
+                    .iter_mut()
+                    .filter(|service| channel.is_none() || service.get_channel() == channel)
+                {
+                    service.handle_event(now, &event);
+                }
+            }
+            for service in services.iter_mut() {
+                while let Some(output) = service.poll_output(now) {
+                    match output {
+                        ServiceOutput::Send { peer, payload } => {
+                            self.queue_message(
+                                peer,
+                                service
+                                    .get_channel()
+                                    .expect("a service that sends has a channel"),
+                                payload,
+                            );
+                        }
+                        ServiceOutput::ApplyManifest(manifest) => {
+                            self.apply_manifest(now, manifest)
+                        }
+                    }
+                }
+            }
+            if self.events.is_empty() {
+                return;
+            }
+        }
+    }
+
+    fn queue_message(&mut self, peer: NodeId, channel: Channel, payload: Vec<u8>) {
+        assert!(
+            payload.len() <= MAX_MESSAGE_LENGTH,
+            "a {channel:?} message of {} bytes is too long",
+            payload.len()
+        );
+        let link_index = self
+            .find_link_index(peer)
+            .filter(|index| self.up_links[*index]);
+        match link_index
+            .map(|index| &mut self.neighbors[index].outbox)
+            .filter(|outbox| outbox.len() < MAX_OUTBOX_LENGTH)
+        {
+            Some(outbox) => outbox.push_back((channel, payload)),
+            None => self.counters.dropped_messages += 1,
+        }
+    }
+}

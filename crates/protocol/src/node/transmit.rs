@@ -1,0 +1,100 @@
+//! Packs each link's pending frames into datagrams.
+
+use super::{Direction, Node};
+use crate::wire::MAX_DATAGRAM_LENGTH;
+use crate::wire::datagram::{LinkHeader, MAX_PLAINTEXT_LENGTH};
+use crate::wire::frame::{Frame, MAX_CONTROL_FRAME_LENGTH, MESSAGE_OVERHEAD};
+use nexbridge_types::{Instant, NodeId};
+use std::net::SocketAddr;
+
+/// A datagram that [`Node::poll_transmit`] has written to the start of its buffer.
+#[derive(Clone, Copy, Debug)]
+pub struct Transmit {
+    pub peer: NodeId,
+    pub destination: SocketAddr,
+    pub length: usize,
+}
+
+impl Node {
+    /// Must be called until it returns `None`, since it also arms the retransmission timers.
+    pub fn poll_transmit(
+        &mut self,
+        now: Instant,
+        datagram: &mut [u8; MAX_DATAGRAM_LENGTH],
+    ) -> Option<Transmit> {
+        let mut plaintext = [0; MAX_PLAINTEXT_LENGTH];
+        while let Some(neighbor) = self.neighbors.get_mut(self.transmit_cursor) {
+            let link_index = self.transmit_cursor;
+            let written = neighbor.link.poll_handshake(datagram);
+            if let Some((destination, length)) =
+                written.or_else(|| self.write_data(now, link_index, &mut plaintext, datagram))
+            {
+                self.counters.datagrams_sent += 1;
+                self.counters.bytes_sent += length as u64;
+                return Some(Transmit {
+                    peer: self.peers[link_index],
+                    destination,
+                    length,
+                });
+            }
+            self.transmit_cursor += 1;
+        }
+        self.transmit_cursor = 0;
+        None
+    }
+
+    fn write_data(
+        &mut self,
+        now: Instant,
+        link_index: usize,
+        plaintext: &mut [u8],
+        datagram: &mut [u8],
+    ) -> Option<(SocketAddr, usize)> {
+        let mut output = &mut plaintext[LinkHeader::LENGTH..];
+        if self.up_links[link_index] {
+            self.write_frames(now, link_index, &mut output);
+        }
+        let length = MAX_PLAINTEXT_LENGTH - output.len();
+        let link = &mut self.neighbors[link_index].link;
+        if length == LinkHeader::LENGTH && !link.is_datagram_due() {
+            return None;
+        }
+        let written =
+            link.seal_datagram(now, &self.identity, &mut plaintext[..length], datagram)?;
+        if let Some(tap) = &mut self.tap {
+            tap(now, link.peer.id, Direction::Sent, &plaintext[..length]);
+        }
+        Some(written)
+    }
+
+    /// Writes the setpoint first, then epochs, then as many service messages as fit.
+    fn write_frames(&mut self, now: Instant, link_index: usize, output: &mut &mut [u8]) {
+        let neighbor = &mut self.neighbors[link_index];
+        let arrival = now + neighbor.link.liveness.get_round_trip() / 2;
+        let capacity = output.len();
+        if let Some(frame) = self.command.flood.poll_frame(arrival, &mut neighbor.flood) {
+            frame.encode(output);
+        }
+        while output.len() >= MAX_CONTROL_FRAME_LENGTH
+            && let Some(frame) = self.rounds.epochs.poll_frame(arrival, link_index)
+        {
+            Frame::Epoch(frame).encode(output);
+        }
+        let is_awaiting = self.command.flood.is_awaiting_reply(&neighbor.flood)
+            || self.rounds.epochs.is_awaiting_reply(link_index);
+        neighbor
+            .link
+            .liveness
+            .set_awaiting_reply(now, is_awaiting, output.len() < capacity);
+        while let Some((channel, payload)) = neighbor
+            .outbox
+            .pop_front_if(|(_, payload)| payload.len() + MESSAGE_OVERHEAD <= output.len())
+        {
+            Frame::Message {
+                channel,
+                payload: &payload,
+            }
+            .encode(output);
+        }
+    }
+}

@@ -1,0 +1,183 @@
+//! Decides who starts epochs and which epochs a node joins.
+//!
+//! A node follows the best-ranked initiator whose epochs keep arriving. When they stop, it accepts
+//! any other initiator, and after a further delay it starts a term of its own. Gateways rank best
+//! and wait least; a site takes over only in a component without one.
+
+use crate::wire::frame::{EpochId, Rank};
+use nexbridge_types::{Instant, NodeId};
+use rand::Rng;
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// How late the next epoch may be before other initiators are accepted.
+const STALE_MARGIN: Duration = Duration::from_millis(150);
+const GATEWAY_TAKEOVER_DELAY: Duration = Duration::from_millis(30);
+const SITE_TAKEOVER_DELAY: Duration = Duration::from_millis(200);
+/// Spreads takeovers, so that few sites start a term before they hear of another.
+const SITE_TAKEOVER_SPREAD: Duration = Duration::from_millis(200);
+const TERM_HISTORY_LENGTH: usize = 32;
+const LOTTERY_BITS: u32 = 28;
+const GATEWAY_CLASS: u32 = 0;
+const ISOLATED_CLASS: u32 = 15;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Admission {
+    Join,
+    /// This node has not joined the epoch and never will, so its peers must not wait for it.
+    Decline,
+    Ignore,
+}
+
+/// The epochs of one term that this node has joined.
+struct Term {
+    rank: Rank,
+    newest_sequence: u32,
+    /// Bit `i` is set if `newest_sequence - i` was joined.
+    joined: u64,
+}
+
+pub struct Election {
+    id: NodeId,
+    /// Most recently joined first.
+    terms: VecDeque<Term>,
+    is_initiator: bool,
+    newest_joined_at: Instant,
+    /// When this node starts its next epoch, unless another initiator's arrives first.
+    start_at: Instant,
+}
+
+impl Election {
+    pub fn new(now: Instant, id: NodeId, period: Duration) -> Self {
+        Self {
+            id,
+            terms: VecDeque::new(),
+            is_initiator: false,
+            newest_joined_at: now,
+            start_at: now + period * 2,
+        }
+    }
+
+    pub fn is_initiator(&self) -> bool {
+        self.is_initiator
+    }
+
+    pub fn get_current_rank(&self) -> Option<Rank> {
+        self.terms.front().map(|term| term.rank)
+    }
+
+    pub fn poll_timeout(&self) -> Instant {
+        self.start_at
+    }
+
+    /// Decides on an epoch that is not open at this node.
+    pub fn admit_epoch(&self, now: Instant, id: EpochId, period: Duration) -> Admission {
+        if let Some(term) = self.terms.iter().find(|term| term.rank == id.rank)
+            && let Some(age) = term.newest_sequence.checked_sub(id.sequence)
+        {
+            let was_skipped = term
+                .joined
+                .checked_shr(age)
+                .is_some_and(|joined| joined & 1 == 0);
+            return if was_skipped {
+                Admission::Decline
+            } else {
+                Admission::Ignore
+            };
+        }
+        let is_stale = !self.is_initiator && now - self.newest_joined_at >= period + STALE_MARGIN;
+        if is_stale || self.get_current_rank().is_none_or(|rank| id.rank <= rank) {
+            Admission::Join
+        } else {
+            Admission::Ignore
+        }
+    }
+
+    /// Records that this node has joined another initiator's epoch.
+    pub fn follow_epoch(
+        &mut self,
+        now: Instant,
+        id: EpochId,
+        period: Duration,
+        rng: &mut impl Rng,
+    ) {
+        self.record_epoch(now, id);
+        self.is_initiator = false;
+        self.start_at = match self.id.get_gateway_index() {
+            Some(_) if id.rank.0 >> LOTTERY_BITS != GATEWAY_CLASS => now,
+            Some(index) => {
+                now + period + STALE_MARGIN + GATEWAY_TAKEOVER_DELAY * (u32::from(index) + 1)
+            }
+            None => {
+                now + period
+                    + STALE_MARGIN
+                    + SITE_TAKEOVER_DELAY
+                    + SITE_TAKEOVER_SPREAD.mul_f64(rng.random())
+            }
+        };
+    }
+
+    /// Returns the id of an epoch that this node must start now.
+    pub fn poll_start(
+        &mut self,
+        now: Instant,
+        up_link_count: usize,
+        period: Duration,
+        rng: &mut impl Rng,
+    ) -> Option<EpochId> {
+        if now < self.start_at {
+            return None;
+        }
+        let class = match up_link_count {
+            0 => ISOLATED_CLASS,
+            _ if self.id.is_gateway() => GATEWAY_CLASS,
+            count => ISOLATED_CLASS - count.min(8) as u32,
+        };
+        let own_term = self.terms.front().filter(|_| self.is_initiator);
+        let was_isolated =
+            own_term.is_some_and(|term| term.rank.0 >> LOTTERY_BITS == ISOLATED_CLASS);
+        if was_isolated && class != ISOLATED_CLASS {
+            self.wait_for_initiator(now, period);
+            return None;
+        }
+        let id = match own_term.filter(|_| was_isolated || class != ISOLATED_CLASS) {
+            Some(term) if term.newest_sequence < u32::MAX => EpochId {
+                rank: term.rank,
+                sequence: term.newest_sequence + 1,
+            },
+            _ => EpochId {
+                rank: Rank(class << LOTTERY_BITS | rng.random::<u32>() >> (32 - LOTTERY_BITS)),
+                sequence: 0,
+            },
+        };
+        self.record_epoch(now, id);
+        (self.is_initiator, self.start_at) = (true, now + period);
+        Some(id)
+    }
+
+    /// Starts the next epoch early, because it carries a result that the fleet needs at once.
+    pub fn hasten_start(&mut self, period: Duration) {
+        self.start_at = self.start_at.min(self.newest_joined_at + period / 4);
+    }
+
+    /// Stops initiating and listens first, so that a node that returns does not displace a working initiator.
+    pub fn wait_for_initiator(&mut self, now: Instant, period: Duration) {
+        (self.is_initiator, self.newest_joined_at, self.start_at) =
+            (false, Instant::default(), now + period + STALE_MARGIN);
+    }
+
+    fn record_epoch(&mut self, now: Instant, id: EpochId) {
+        let index = self.terms.iter().position(|term| term.rank == id.rank);
+        let earlier = index.and_then(|index| self.terms.remove(index));
+        let joined = earlier
+            .and_then(|term| term.joined.checked_shl(id.sequence - term.newest_sequence))
+            .unwrap_or(0);
+        self.terms.truncate(TERM_HISTORY_LENGTH - 1);
+        self.terms.push_front(Term {
+            rank: id.rank,
+            newest_sequence: id.sequence,
+            joined: joined | 1,
+        });
+        self.newest_joined_at = now;
+    }
+}

@@ -1,0 +1,118 @@
+//! The push-sum lanes of a dispatch epoch, their masks, and their conversion to fleet totals.
+
+use nexbridge_dispatch::{FleetTotals, LANE_COUNT, LaneUnit, Offer};
+use nexbridge_push_sum::{Epoch, LaneWidth, MaskSettings, Mass, Message, Settings};
+use nexbridge_types::manifest::Finish;
+use nexbridge_types::{GatewaySet, NodeId};
+
+/// Gateway `g<i>` contributes 2^`i`.
+pub const GATEWAY_LANE: usize = LANE_COUNT;
+/// Every input is zero, so anything else in the total shows missing or unmixed mass.
+pub const CHECK_LANE: usize = LANE_COUNT + 1;
+/// Only `Finish::Diffuse` uses it. The initiator contributes `DIFFUSE_WEIGHT`.
+const WEIGHT_LANE: usize = LANE_COUNT + 2;
+pub const EPOCH_LANE_COUNT: usize = LANE_COUNT + 3;
+
+pub type DispatchEpoch = Epoch<EPOCH_LANE_COUNT>;
+pub type EpochMessage = Message<EPOCH_LANE_COUNT>;
+
+/// Fraction bits of a diffused lane, which keep the rounding of shares negligible.
+const DIFFUSE_FRACTION_BITS: u32 = 24;
+const DIFFUSE_WEIGHT: i64 = 1 << 40;
+const DIFFUSE_EXCHANGE_COUNT: u8 = 64;
+/// In lane units, where the fleet's size is 2^29 to 2^30: about 0.01% of the fleet's rating.
+const DIFFUSE_CHECK_THRESHOLD: f64 = 65_536.0;
+
+/// Which noise a node adds. A site process always uses `Full`; the others exist so that the privacy
+/// audit can show that its estimators break them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Masking {
+    #[default]
+    Full,
+    /// Only the textbook noise, which a node adds to its own mass and later retracts.
+    NodeOnly,
+    Unmasked,
+}
+
+/// The lane width and the number of leading lanes that are sent.
+pub fn get_wire_layout(finish: Finish) -> (LaneWidth, usize) {
+    match finish {
+        Finish::Gather => (LaneWidth::Bits32, WEIGHT_LANE),
+        Finish::Diffuse => (LaneWidth::Bits64, EPOCH_LANE_COUNT),
+    }
+}
+
+pub fn build_settings(finish: Finish, masking: Masking) -> Settings<EPOCH_LANE_COUNT> {
+    // With gather, the first link mask is uniform over the whole lane, which hides the share perfectly.
+    // With diffuse, masks must die out before the last exchange, which limits their size.
+    let (node_scale, link_scale, exchange_count) = match finish {
+        Finish::Gather => (1 << 28, 1 << 31, 2),
+        Finish::Diffuse => (1 << 48, 1 << 51, DIFFUSE_EXCHANGE_COUNT),
+    };
+    let build_scales = |scale, is_enabled: bool| {
+        std::array::from_fn(|lane| {
+            if lane == CHECK_LANE || (is_enabled && lane != WEIGHT_LANE) {
+                scale
+            } else {
+                0
+            }
+        })
+    };
+    Settings {
+        lane_width: get_wire_layout(finish).0,
+        masks: MaskSettings {
+            node_scale: build_scales(node_scale, masking != Masking::Unmasked),
+            link_scale: build_scales(link_scale, masking == Masking::Full),
+            decay_per_256: 128,
+        },
+        exchange_count,
+        is_gathering: finish == Finish::Gather,
+    }
+}
+
+pub(crate) fn build_input(
+    finish: Finish,
+    id: NodeId,
+    offer: &Offer,
+    is_initiator: bool,
+) -> Mass<EPOCH_LANE_COUNT> {
+    let mut lanes = [0; EPOCH_LANE_COUNT];
+    lanes[..LANE_COUNT].copy_from_slice(&offer.lanes.map(i64::from));
+    lanes[GATEWAY_LANE] = GatewaySet::from_iter([id]).0.into();
+    if finish == Finish::Diffuse {
+        lanes = lanes.map(|lane| lane << DIFFUSE_FRACTION_BITS);
+        lanes[WEIGHT_LANE] = if is_initiator { DIFFUSE_WEIGHT } else { 0 };
+    }
+    Mass(lanes)
+}
+
+pub(crate) struct CheckLaneFailure;
+
+/// Returns the totals once this node can compute them: with gather only the initiator ever can.
+pub(crate) fn read_totals(
+    epoch: &DispatchEpoch,
+    unit: LaneUnit,
+) -> Option<Result<(GatewaySet, FleetTotals), CheckLaneFailure>> {
+    let (lanes, is_valid) = match epoch.get_total() {
+        Some(Mass(lanes)) => (lanes, lanes[CHECK_LANE] == 0),
+        None => {
+            let Mass(lanes) = epoch.get_mixed_mass()?;
+            let scale =
+                (DIFFUSE_WEIGHT >> DIFFUSE_FRACTION_BITS) as f64 / lanes[WEIGHT_LANE] as f64;
+            let is_valid = (lanes[CHECK_LANE] as f64 * scale).abs() < DIFFUSE_CHECK_THRESHOLD;
+            (
+                lanes.map(|lane| (lane as f64 * scale).round() as i64),
+                is_valid,
+            )
+        }
+    };
+    let totals = FleetTotals {
+        lanes: std::array::from_fn(|lane| lanes[lane] as i32),
+        unit,
+    };
+    Some(if is_valid {
+        Ok((GatewaySet(lanes[GATEWAY_LANE] as u16), totals))
+    } else {
+        Err(CheckLaneFailure)
+    })
+}

@@ -1,0 +1,330 @@
+//! The stream of dispatch epochs: starting them, joining them and adopting their results.
+//!
+//! The initiator starts an epoch once per period, whether or not earlier ones have finished. Its
+//! announcement carries the newest result, so results need no datagrams of their own.
+
+mod election;
+pub mod lanes;
+mod open_epochs;
+
+pub use open_epochs::OpenEpochs;
+
+use crate::Counters;
+use crate::command::{AdoptedResult, Command};
+use crate::fleet_clock::FleetClock;
+use crate::wire::frame::{Announcement, EpochFrame, EpochId, EpochResult};
+use election::{Admission, Election};
+use lanes::{DispatchEpoch, Masking};
+use nexbridge_dispatch::LaneUnit;
+use nexbridge_types::manifest::Finish;
+use nexbridge_types::{FleetParameters, FleetTime, Instant, NodeId};
+use open_epochs::OpenEpoch;
+use rand_chacha::ChaCha12Rng;
+use std::time::Duration;
+
+/// Exceeds the error of an epoch's announced age.
+const BOOT_MARGIN: Duration = Duration::from_millis(50);
+/// A gateway sets the fleet time only after this many epochs of its own, by when any competing
+/// gateway has yielded.
+const CLOCK_SETTING_SEQUENCE: u32 = 3;
+
+/// The parts of a node that rounds read and change.
+pub struct Context<'a> {
+    pub now: Instant,
+    pub parameters: &'a FleetParameters,
+    /// Per link: the neighbor, and whether the link is up.
+    pub peers: &'a [NodeId],
+    pub up_links: &'a [bool],
+    pub command: &'a mut Command,
+    pub counters: &'a mut Counters,
+    pub rng: &'a mut ChaCha12Rng,
+}
+
+pub struct Rounds {
+    pub epochs: OpenEpochs,
+    pub masking: Masking,
+    id: NodeId,
+    booted_at: Instant,
+    election: Election,
+    clock: FleetClock,
+    /// The newest epoch that this node has started.
+    newest_own_epoch: Option<EpochId>,
+    /// The newest result of this node's own term, which its next epoch announces.
+    own_result: Option<EpochResult>,
+}
+
+fn get_period(parameters: &FleetParameters) -> Duration {
+    Duration::from_millis(parameters.epoch_period_ms.into())
+}
+
+impl Rounds {
+    pub fn new(now: Instant, id: NodeId, parameters: &FleetParameters) -> Self {
+        Self {
+            epochs: OpenEpochs::default(),
+            masking: Masking::default(),
+            id,
+            booted_at: now,
+            election: Election::new(now, id, get_period(parameters)),
+            clock: FleetClock::default(),
+            newest_own_epoch: None,
+            own_result: None,
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Instant {
+        self.election.poll_timeout()
+    }
+
+    pub fn get_fleet_time(&self, now: Instant) -> Option<FleetTime> {
+        self.clock.get_time(now)
+    }
+
+    /// `is_connected` keeps an isolated gateway from inventing a time that the fleet does not share.
+    pub fn handle_wall_clock(&mut self, now: Instant, wall_time: FleetTime, is_connected: bool) {
+        let is_established = self
+            .newest_own_epoch
+            .is_some_and(|id| id.sequence >= CLOCK_SETTING_SEQUENCE);
+        if is_connected && is_established && self.election.is_initiator() {
+            self.clock.follow_wall_clock(now, wall_time);
+        }
+    }
+
+    /// Forgets every open epoch, because the rest of the fleet has moved on.
+    pub fn handle_pause(&mut self, now: Instant, parameters: &FleetParameters) {
+        self.epochs = OpenEpochs::default();
+        self.election
+            .wait_for_initiator(now, get_period(parameters));
+    }
+
+    pub fn handle_timeout(&mut self, context: &mut Context) {
+        let up_link_count = context.up_links.iter().filter(|is_up| **is_up).count();
+        let Some(id) = self.election.poll_start(
+            context.now,
+            up_link_count,
+            get_period(context.parameters),
+            context.rng,
+        ) else {
+            return;
+        };
+        context.counters.epochs_initiated += 1;
+        self.newest_own_epoch = Some(id);
+        self.own_result.take_if(|_| id.sequence == 0);
+        let announcement = Announcement {
+            initiator: self.id,
+            unit: LaneUnit::from_parameters(context.parameters),
+            age_ms: 0,
+            started_at: self.clock.get_time(context.now),
+            result: self.own_result,
+        };
+        self.open_epoch(context, id, context.parameters.finish, announcement);
+        self.collect_results(context);
+    }
+
+    pub fn handle_frame(
+        &mut self,
+        context: &mut Context,
+        link_index: usize,
+        frame: &EpochFrame,
+        is_request: bool,
+    ) {
+        if let Some(announcement) = frame.announcement
+            && self.epochs.find_mut(frame.id).is_none()
+        {
+            self.consider_epoch(context, link_index, frame, announcement);
+        }
+        if let Some(epoch) = self
+            .epochs
+            .find_mut(frame.id)
+            .filter(|epoch| !epoch.is_detached && epoch.finish == frame.finish)
+        {
+            epoch
+                .engine
+                .handle_message(link_index, &frame.message, context.rng);
+            if is_request {
+                epoch.engine.repeat_message(link_index);
+            }
+            self.collect_results(context);
+        }
+    }
+
+    pub fn handle_link_failure(&mut self, context: &mut Context, link_index: usize) {
+        self.epochs.handle_link_failure(link_index, context.rng);
+        self.collect_results(context);
+    }
+
+    fn consider_epoch(
+        &mut self,
+        context: &mut Context,
+        link_index: usize,
+        frame: &EpochFrame,
+        announcement: Announcement,
+    ) {
+        let (now, period) = (context.now, get_period(context.parameters));
+        // An earlier process of this node may be counted in an epoch that started before this one did.
+        let predates_boot =
+            Duration::from_millis(announcement.age_ms.into()) + BOOT_MARGIN > now - self.booted_at;
+        match self.election.admit_epoch(now, frame.id, period) {
+            Admission::Ignore => {}
+            Admission::Join if !predates_boot => {
+                if let Some(rank) = self
+                    .election
+                    .get_current_rank()
+                    .filter(|rank| frame.id.rank < *rank)
+                {
+                    self.epochs.retain(|epoch| epoch.id.rank != rank);
+                }
+                self.election
+                    .follow_epoch(now, frame.id, period, context.rng);
+                context.counters.epochs_joined += 1;
+                self.open_epoch(context, frame.id, frame.finish, announcement);
+            }
+            Admission::Join | Admission::Decline => {
+                self.epochs.decline(link_index, frame.id, frame.finish)
+            }
+        }
+    }
+
+    fn open_epoch(
+        &mut self,
+        context: &mut Context,
+        id: EpochId,
+        finish: Finish,
+        announcement: Announcement,
+    ) {
+        let is_initiator = self.election.is_initiator();
+        let started_at = Instant(
+            context
+                .now
+                .0
+                .saturating_sub(u64::from(announcement.age_ms) * 1_000),
+        );
+        if let Some(time) = announcement.started_at.filter(|_| !is_initiator) {
+            self.clock.set_time(started_at, time);
+        }
+        if let Some(result) = announcement.result {
+            self.adopt_result(
+                context,
+                EpochId {
+                    rank: id.rank,
+                    sequence: result.sequence,
+                },
+                result,
+            );
+        }
+        let offer = context
+            .command
+            .build_offer(context.now, announcement.unit, context.parameters);
+        let input = lanes::build_input(finish, self.id, &offer, is_initiator);
+        let engine = DispatchEpoch::new(
+            lanes::build_settings(finish, self.masking),
+            input,
+            context.up_links,
+            is_initiator,
+            context.rng,
+        );
+        self.epochs.push(OpenEpoch {
+            id,
+            finish,
+            announcement,
+            started_at,
+            offer,
+            engine,
+            is_detached: false,
+            is_collected: false,
+        });
+    }
+
+    fn adopt_result(&mut self, context: &mut Context, id: EpochId, result: EpochResult) {
+        if !context.command.is_new_result(id) {
+            return;
+        }
+        match self
+            .epochs
+            .find_mut(id)
+            .filter(|epoch| epoch.engine.is_counted())
+        {
+            Some(epoch) => {
+                context.counters.results_adopted += 1;
+                let adopted = AdoptedResult {
+                    id,
+                    result,
+                    offer: epoch.offer,
+                    started_at: epoch.started_at,
+                    initiator: epoch.announcement.initiator,
+                    parent: epoch
+                        .engine
+                        .get_parent()
+                        .filter(|_| !epoch.is_detached)
+                        .map(|index| context.peers[index]),
+                };
+                context.command.adopt_result(
+                    context.now,
+                    adopted,
+                    self.clock.report_time(context.now),
+                    context.parameters,
+                );
+                self.epochs.close_before(id);
+            }
+            None => context.command.handle_foreign_result(
+                context.now,
+                id,
+                result.gateways,
+                context.parameters,
+            ),
+        }
+        // With diffuse, neighbors may still need this node's last message of the epoch itself.
+        self.epochs.retain(|epoch| {
+            epoch.id.rank != id.rank
+                || epoch.id.sequence > id.sequence
+                || (epoch.id == id && epoch.finish == Finish::Diffuse)
+        });
+    }
+
+    /// Reads the totals of the epochs that have just finished at this node.
+    fn collect_results(&mut self, context: &mut Context) {
+        loop {
+            let finished = self
+                .epochs
+                .iterate_attached()
+                .filter(|epoch| !epoch.is_collected)
+                .find_map(|epoch| {
+                    let outcome = lanes::read_totals(&epoch.engine, epoch.announcement.unit)?;
+                    epoch.is_collected = true;
+                    Some((epoch.id, epoch.finish, outcome))
+                });
+            let Some((id, finish, outcome)) = finished else {
+                return;
+            };
+            let Ok((gateways, totals)) = outcome else {
+                context.counters.check_lane_failures += 1;
+                continue;
+            };
+            let result = EpochResult {
+                sequence: id.sequence,
+                gateways,
+                totals,
+            };
+            match finish {
+                Finish::Diffuse => self.adopt_result(context, id, result),
+                Finish::Gather => self.queue_own_result(context, id, result),
+            }
+        }
+    }
+
+    fn queue_own_result(&mut self, context: &mut Context, id: EpochId, result: EpochResult) {
+        let is_current =
+            self.election.is_initiator() && self.election.get_current_rank() == Some(id.rank);
+        if !is_current
+            || self
+                .own_result
+                .is_some_and(|older| older.sequence > id.sequence)
+        {
+            return;
+        }
+        let get_membership =
+            |result: EpochResult| (result.gateways, result.totals.get_site_count());
+        if self.own_result.replace(result).map(get_membership) != Some(get_membership(result)) {
+            self.election.hasten_start(get_period(context.parameters));
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! The epochs that a node has joined and whose results it has yet to see, oldest first.
+
+use super::lanes::DispatchEpoch;
+use crate::wire::frame::{Announcement, EpochFrame, EpochId};
+use nexbridge_dispatch::Offer;
+use nexbridge_push_sum::Message;
+use nexbridge_types::Instant;
+use nexbridge_types::manifest::Finish;
+use rand::Rng;
+use std::collections::VecDeque;
+
+/// At two epochs a second, this lets an epoch take 16 s, three times what a mesh of diameter 80 needs.
+const MAX_OPEN_EPOCH_COUNT: usize = 32;
+const MAX_DECLINE_COUNT: usize = 64;
+
+pub struct OpenEpoch {
+    pub id: EpochId,
+    pub finish: Finish,
+    pub announcement: Announcement,
+    pub started_at: Instant,
+    pub offer: Offer,
+    pub engine: DispatchEpoch,
+    /// Set when the node's links have changed, after which the engine's link indexes are void.
+    pub is_detached: bool,
+    /// Whether this node has read the totals from its own engine.
+    pub is_collected: bool,
+}
+
+#[derive(Default)]
+pub struct OpenEpochs {
+    epochs: VecDeque<OpenEpoch>,
+    unsent_declines: Vec<(usize, EpochId, Finish)>,
+}
+
+impl OpenEpochs {
+    pub fn push(&mut self, epoch: OpenEpoch) {
+        if self.epochs.len() == MAX_OPEN_EPOCH_COUNT {
+            self.epochs.pop_front();
+        }
+        self.epochs.push_back(epoch);
+    }
+
+    pub fn find_mut(&mut self, id: EpochId) -> Option<&mut OpenEpoch> {
+        self.epochs.iter_mut().find(|epoch| epoch.id == id)
+    }
+
+    pub fn iterate_attached(&mut self) -> impl DoubleEndedIterator<Item = &mut OpenEpoch> {
+        self.epochs.iter_mut().filter(|epoch| !epoch.is_detached)
+    }
+
+    pub fn retain(&mut self, is_kept: impl FnMut(&OpenEpoch) -> bool) {
+        self.epochs.retain(is_kept);
+    }
+
+    /// Closes every epoch that was joined before `id`.
+    pub fn close_before(&mut self, id: EpochId) {
+        let index = self
+            .epochs
+            .iter()
+            .position(|epoch| epoch.id == id)
+            .unwrap_or(0);
+        self.epochs.drain(..index);
+    }
+
+    pub fn detach_all(&mut self) {
+        self.iterate_attached()
+            .for_each(|epoch| epoch.is_detached = true);
+        self.unsent_declines.clear();
+    }
+
+    pub fn decline(&mut self, link_index: usize, id: EpochId, finish: Finish) {
+        if self.unsent_declines.len() < MAX_DECLINE_COUNT {
+            self.unsent_declines.push((link_index, id, finish));
+        }
+    }
+
+    pub fn handle_link_failure(&mut self, link_index: usize, rng: &mut impl Rng) {
+        self.iterate_attached()
+            .for_each(|epoch| epoch.engine.handle_link_failure(link_index, rng));
+        self.unsent_declines
+            .retain(|(index, ..)| *index != link_index);
+    }
+
+    pub fn is_awaiting_reply(&self, link_index: usize) -> bool {
+        self.epochs
+            .iter()
+            .any(|epoch| !epoch.is_detached && epoch.engine.is_awaiting_reply(link_index))
+    }
+
+    pub fn repeat_awaited_messages(&mut self, link_index: usize) {
+        for epoch in self
+            .iterate_attached()
+            .filter(|epoch| epoch.engine.is_awaiting_reply(link_index))
+        {
+            epoch.engine.repeat_message(link_index);
+        }
+    }
+
+    /// Returns the next frame for a link. `arrival` is the time at which the peer is expected to receive it.
+    pub fn poll_frame(&mut self, arrival: Instant, link_index: usize) -> Option<EpochFrame> {
+        if let Some(position) = self
+            .unsent_declines
+            .iter()
+            .position(|(index, ..)| *index == link_index)
+        {
+            let (_, id, finish) = self.unsent_declines.swap_remove(position);
+            return Some(EpochFrame {
+                id,
+                finish,
+                announcement: None,
+                message: Message::Cancel,
+            });
+        }
+        self.iterate_attached().find_map(|epoch| {
+            let message = epoch.engine.poll_message(link_index)?;
+            let announcement = (message.is_offer() && !epoch.engine.has_peer_joined(link_index))
+                .then(|| Announcement {
+                    age_ms: u16::try_from(
+                        (arrival - epoch.started_at).as_micros().div_ceil(500) / 2,
+                    )
+                    .unwrap_or(u16::MAX),
+                    ..epoch.announcement
+                });
+            Some(EpochFrame {
+                id: epoch.id,
+                finish: epoch.finish,
+                announcement,
+                message,
+            })
+        })
+    }
+}

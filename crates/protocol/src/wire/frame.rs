@@ -1,0 +1,252 @@
+//! The frames that follow the link header. No frame's length depends on a private value.
+
+use super::DatagramError;
+use crate::lanes::{self, EpochMessage};
+use bytes::{Buf, BufMut};
+use nexbridge_dispatch::{FleetTotals, LANE_COUNT, LaneUnit};
+use nexbridge_types::manifest::Finish;
+use nexbridge_types::service::MAX_MESSAGE_LENGTH;
+use nexbridge_types::{Channel, FleetTime, GatewaySet, NodeId, Setpoint, Signed};
+
+const EPOCH_TAG: u8 = 0x00;
+const ANNOUNCEMENT_FLAG: u8 = 0x01;
+const DIFFUSE_FLAG: u8 = 0x02;
+const SETPOINT_TAG: u8 = 0x04;
+const SETPOINT_ACKNOWLEDGEMENT_TAG: u8 = 0x05;
+const MESSAGE_TAG: u8 = 0x06;
+
+/// Upper bound of the length of any frame other than a service message.
+pub const MAX_CONTROL_FRAME_LENGTH: usize = 280;
+pub const MESSAGE_OVERHEAD: usize = 4;
+
+/// Identifies one node's term as initiator. The lower rank wins when two terms meet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Rank(pub u32);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct EpochId {
+    pub rank: Rank,
+    pub sequence: u32,
+}
+
+/// The totals of a finished epoch of the same term as the announcement that carries them.
+#[derive(Clone, Copy)]
+pub struct EpochResult {
+    pub sequence: u32,
+    pub gateways: GatewaySet,
+    pub totals: FleetTotals,
+}
+
+/// What a node needs in order to join an epoch.
+#[derive(Clone, Copy)]
+pub struct Announcement {
+    pub initiator: NodeId,
+    pub unit: LaneUnit,
+    /// Estimated time from the start of the epoch to the arrival of this frame.
+    pub age_ms: u16,
+    /// Fleet time at the start of the epoch.
+    pub started_at: Option<FleetTime>,
+    pub result: Option<EpochResult>,
+}
+
+/// Orders setpoints. The signature's prefix breaks a tie between two operators.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SetpointId {
+    pub sequence: u64,
+    pub signature_prefix: u32,
+}
+
+impl From<&Signed<Setpoint>> for SetpointId {
+    fn from(signed: &Signed<Setpoint>) -> Self {
+        Self {
+            sequence: signed.value.sequence,
+            signature_prefix: signed.signature.r_bytes().as_slice().get_u32_le(),
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct EpochFrame {
+    pub id: EpochId,
+    pub finish: Finish,
+    pub announcement: Option<Announcement>,
+    pub message: EpochMessage,
+}
+
+pub enum Frame<'a> {
+    Epoch(EpochFrame),
+    Setpoint {
+        setpoint: Signed<Setpoint>,
+        remaining_lifetime_ms: u32,
+    },
+    /// Names the newest setpoint that the sender holds.
+    SetpointAcknowledgement(SetpointId),
+    Message {
+        channel: Channel,
+        payload: &'a [u8],
+    },
+}
+
+impl<'a> Frame<'a> {
+    pub fn encode(&self, output: &mut impl BufMut) {
+        match self {
+            Self::Epoch(frame) => {
+                let announcement_flag = if frame.announcement.is_some() {
+                    ANNOUNCEMENT_FLAG
+                } else {
+                    0
+                };
+                let finish_flag = if frame.finish == Finish::Diffuse {
+                    DIFFUSE_FLAG
+                } else {
+                    0
+                };
+                output.put_u8(EPOCH_TAG | announcement_flag | finish_flag);
+                output.put_u32_le(frame.id.rank.0);
+                output.put_u32_le(frame.id.sequence);
+                if let Some(announcement) = &frame.announcement {
+                    announcement.encode(output);
+                }
+                let (width, lane_count) = lanes::get_wire_layout(frame.finish);
+                frame.message.encode(width, lane_count, output);
+            }
+            Self::Setpoint {
+                setpoint,
+                remaining_lifetime_ms,
+            } => {
+                output.put_u8(SETPOINT_TAG);
+                output.put_u32_le(*remaining_lifetime_ms);
+                let mut buffer = [0; MAX_CONTROL_FRAME_LENGTH];
+                output.put_slice(
+                    postcard::to_slice(setpoint, &mut buffer)
+                        .expect("a setpoint takes at most 151 bytes"),
+                );
+            }
+            Self::SetpointAcknowledgement(id) => {
+                output.put_u8(SETPOINT_ACKNOWLEDGEMENT_TAG);
+                output.put_u64_le(id.sequence);
+                output.put_u32_le(id.signature_prefix);
+            }
+            Self::Message { channel, payload } => {
+                output.put_u8(MESSAGE_TAG);
+                output.put_u8(*channel as u8);
+                output.put_u16_le(payload.len() as u16);
+                output.put_slice(payload);
+            }
+        }
+    }
+
+    /// Consumes one frame.
+    pub fn decode(input: &mut &'a [u8]) -> Result<Self, DatagramError> {
+        match input.try_get_u8()? {
+            tag if tag & !(ANNOUNCEMENT_FLAG | DIFFUSE_FLAG) == EPOCH_TAG => {
+                let id = EpochId {
+                    rank: Rank(input.try_get_u32_le()?),
+                    sequence: input.try_get_u32_le()?,
+                };
+                let finish = if tag & DIFFUSE_FLAG != 0 {
+                    Finish::Diffuse
+                } else {
+                    Finish::Gather
+                };
+                let announcement = (tag & ANNOUNCEMENT_FLAG != 0)
+                    .then(|| Announcement::decode(input))
+                    .transpose()?;
+                let (width, lane_count) = lanes::get_wire_layout(finish);
+                let message = EpochMessage::decode(width, lane_count, input)
+                    .ok_or(DatagramError::Malformed)?;
+                Ok(Self::Epoch(EpochFrame {
+                    id,
+                    finish,
+                    announcement,
+                    message,
+                }))
+            }
+            SETPOINT_TAG => {
+                let remaining_lifetime_ms = input.try_get_u32_le()?;
+                let setpoint;
+                (setpoint, *input) =
+                    postcard::take_from_bytes(input).map_err(|_| DatagramError::Malformed)?;
+                Ok(Self::Setpoint {
+                    setpoint,
+                    remaining_lifetime_ms,
+                })
+            }
+            SETPOINT_ACKNOWLEDGEMENT_TAG => Ok(Self::SetpointAcknowledgement(SetpointId {
+                sequence: input.try_get_u64_le()?,
+                signature_prefix: input.try_get_u32_le()?,
+            })),
+            MESSAGE_TAG => {
+                let channel_number = input.try_get_u8()?;
+                let channel = [Channel::Settlement, Channel::Manifest, Channel::Membership]
+                    .into_iter()
+                    .find(|channel| *channel as u8 == channel_number);
+                let length = usize::from(input.try_get_u16_le()?);
+                match (channel, input.split_off(..length)) {
+                    (Some(channel), Some(payload)) if length <= MAX_MESSAGE_LENGTH => {
+                        Ok(Self::Message { channel, payload })
+                    }
+                    _ => Err(DatagramError::Malformed),
+                }
+            }
+            _ => Err(DatagramError::Malformed),
+        }
+    }
+}
+
+impl Announcement {
+    fn encode(&self, output: &mut impl BufMut) {
+        output.put_u32_le(self.initiator.0);
+        output.put_u8(self.unit.exponent);
+        output.put_u16_le(self.age_ms);
+        output.put_uint_le(self.started_at.map_or(0, |time| time.0), 6);
+        output.put_u8(self.result.is_some().into());
+        if let Some(result) = &self.result {
+            output.put_u32_le(result.sequence);
+            output.put_u16_le(result.gateways.0);
+            output.put_u8(result.totals.unit.exponent);
+            for lane in result.totals.lanes {
+                output.put_i32_le(lane);
+            }
+        }
+    }
+
+    fn decode(input: &mut &[u8]) -> Result<Self, DatagramError> {
+        let (initiator, unit) = (NodeId(input.try_get_u32_le()?), decode_unit(input)?);
+        let (age_ms, started_at_ms) = (input.try_get_u16_le()?, input.try_get_uint_le(6)?);
+        let result = match input.try_get_u8()? {
+            0 => None,
+            1 => {
+                let (sequence, gateways) =
+                    (input.try_get_u32_le()?, GatewaySet(input.try_get_u16_le()?));
+                let mut totals = FleetTotals {
+                    unit: decode_unit(input)?,
+                    lanes: [0; LANE_COUNT],
+                };
+                for lane in &mut totals.lanes {
+                    *lane = input.try_get_i32_le()?;
+                }
+                Some(EpochResult {
+                    sequence,
+                    gateways,
+                    totals,
+                })
+            }
+            _ => return Err(DatagramError::Malformed),
+        };
+        Ok(Self {
+            initiator,
+            unit,
+            age_ms,
+            started_at: (started_at_ms > 0).then_some(FleetTime(started_at_ms)),
+            result,
+        })
+    }
+}
+
+fn decode_unit(input: &mut &[u8]) -> Result<LaneUnit, DatagramError> {
+    let exponent = input.try_get_u8()?;
+    (exponent <= LaneUnit::MAX_EXPONENT)
+        .then_some(LaneUnit { exponent })
+        .ok_or(DatagramError::Malformed)
+}

@@ -1,0 +1,32 @@
+//! The wire format, which `docs/wire-format.md` specifies. All integers are little-endian.
+
+pub mod datagram;
+pub mod frame;
+
+/// Fits the minimum IPv6 MTU of 1,280 bytes.
+pub const MAX_DATAGRAM_LENGTH: usize = 1232;
+pub const WIRE_VERSION: u8 = 1;
+
+/// Why a datagram was dropped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DatagramError {
+    #[error("the datagram is malformed")]
+    Malformed,
+    #[error("the datagram failed authentication")]
+    Forged,
+    #[error("the datagram is a replay")]
+    Replayed,
+    #[error(
+        "node {sender} uses wire format version {version}, but this build supports version {WIRE_VERSION}"
+    )]
+    Incompatible {
+        sender: nexbridge_types::NodeId,
+        version: u8,
+    },
+}
+
+impl From<bytes::TryGetError> for DatagramError {
+    fn from(_: bytes::TryGetError) -> Self {
+        Self::Malformed
+    }
+}
