@@ -1,0 +1,157 @@
+//! The single-threaded loop that connects a node to its socket, battery, services and timers.
+
+use crate::RuntimeHandle;
+use crate::handle::Job;
+use crate::socket::MeshSocket;
+use mio::{Events, Interest, Poll, Token, Waker};
+use nexbridge_battery::BatteryDriver;
+use nexbridge_protocol::Node;
+use nexbridge_types::{Instant, NodeManifest, SecretKey, Service};
+use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook_mio::v1_0::Signals;
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::sync::mpsc::Receiver;
+use std::time::Duration;
+
+const SOCKET_TOKEN: Token = Token(0);
+const BATTERY_TOKEN: Token = Token(1);
+const WAKER_TOKEN: Token = Token(2);
+const SIGNAL_TOKEN: Token = Token(3);
+/// The node's clock starts here instead of at zero, so that times before the start are representable.
+const CLOCK_ORIGIN: Instant = Instant(3_600_000_000);
+
+pub struct RuntimeOptions {
+    pub secret: SecretKey,
+    pub manifest: NodeManifest,
+    pub listen: SocketAddr,
+    /// `None` at a gateway.
+    pub battery: Option<BatteryDriver>,
+}
+
+pub struct Runtime {
+    node: Node,
+    poll: Poll,
+    socket: MeshSocket,
+    battery: Option<BatteryDriver>,
+    services: Vec<Box<dyn Service>>,
+    signals: Signals,
+    handle: RuntimeHandle,
+    jobs: Receiver<Job>,
+    started_at: std::time::Instant,
+}
+
+impl Runtime {
+    pub fn new(
+        RuntimeOptions {
+            secret,
+            manifest,
+            listen,
+            mut battery,
+        }: RuntimeOptions,
+    ) -> io::Result<Self> {
+        let mut seed = [0; 32];
+        getrandom::fill(&mut seed)?;
+        let started_at = std::time::Instant::now();
+        let node = Node::new(CLOCK_ORIGIN, manifest, &secret, seed).map_err(io::Error::other)?;
+        let poll = Poll::new()?;
+        let socket = MeshSocket::bind(listen, poll.registry(), SOCKET_TOKEN)?;
+        if let Some(battery) = &mut battery {
+            battery.register(poll.registry(), BATTERY_TOKEN)?;
+        }
+        let mut signals = Signals::new([SIGINT, SIGTERM])?;
+        poll.registry()
+            .register(&mut signals, SIGNAL_TOKEN, Interest::READABLE)?;
+        let (handle, jobs) = RuntimeHandle::new(Waker::new(poll.registry(), WAKER_TOKEN)?);
+        Ok(Self {
+            node,
+            poll,
+            socket,
+            battery,
+            services: Vec::new(),
+            signals,
+            handle,
+            jobs,
+            started_at,
+        })
+    }
+
+    pub fn add_service(&mut self, service: Box<dyn Service>) {
+        self.services.push(service);
+    }
+
+    pub fn get_handle(&self) -> RuntimeHandle {
+        self.handle.clone()
+    }
+
+    /// Runs until SIGTERM, SIGINT or [`RuntimeHandle::stop`].
+    pub fn run(mut self) -> io::Result<()> {
+        let mut events = Events::with_capacity(4);
+        while !self.handle.is_stopped() {
+            let timeout = if self.socket.is_readable {
+                Duration::ZERO
+            } else {
+                self.compute_deadline() - self.read_clock()
+            };
+            match self.poll.poll(&mut events, Some(timeout)) {
+                Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
+                _ => {}
+            }
+            let now = self.read_clock();
+            for event in &events {
+                match (event.token(), &mut self.battery) {
+                    (SOCKET_TOKEN, _) => self.socket.is_readable = true,
+                    (BATTERY_TOKEN, Some(battery)) => battery.handle_ready(now),
+                    (SIGNAL_TOKEN, _) if self.signals.pending().next().is_some() => {
+                        self.handle.stop()
+                    }
+                    _ => {}
+                }
+            }
+            self.run_pass(now);
+        }
+        Ok(())
+    }
+
+    fn run_pass(&mut self, now: Instant) {
+        if self.socket.is_readable {
+            self.socket.receive_datagrams(now, &mut self.node);
+        }
+        while let Ok(job) = self.jobs.try_recv() {
+            job(&mut self.node, now);
+        }
+        if let Some(battery) = &mut self.battery {
+            battery.handle_timeout(now);
+            while let Some(reading) = battery.poll_reading() {
+                self.node.handle_battery_reading(now, reading);
+            }
+        }
+        if now >= self.node.poll_timeout() {
+            self.node.handle_timeout(now);
+        }
+        // A setpoint is forwarded and applied before any service runs.
+        self.socket.send_datagrams(now, &mut self.node);
+        if let Some(battery) = &mut self.battery
+            && let Some(power) = self.node.poll_power(now)
+        {
+            battery.set_power(now, power);
+        }
+        self.node.drive_services(now, &mut self.services);
+        self.socket.send_datagrams(now, &mut self.node);
+    }
+
+    fn compute_deadline(&self) -> Instant {
+        let service_timeouts = self
+            .services
+            .iter()
+            .filter_map(|service| service.poll_timeout());
+        let battery_timeout = self.battery.as_ref().and_then(BatteryDriver::poll_timeout);
+        service_timeouts
+            .chain(battery_timeout)
+            .fold(self.node.poll_timeout(), Instant::min)
+    }
+
+    fn read_clock(&self) -> Instant {
+        CLOCK_ORIGIN + self.started_at.elapsed()
+    }
+}

@@ -1,0 +1,89 @@
+//! Moves datagrams between a UDP socket and a node.
+
+use mio::net::UdpSocket;
+use nexbridge_protocol::wire::DatagramError;
+use nexbridge_protocol::{MAX_DATAGRAM_LENGTH, Node};
+use nexbridge_types::Instant;
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+/// Reads per pass of the loop, so that a flood cannot starve timers and transmissions.
+const MAX_READ_COUNT: usize = 64;
+const WARNING_INTERVAL: Duration = Duration::from_secs(60);
+
+pub struct MeshSocket {
+    socket: UdpSocket,
+    pub is_readable: bool,
+    next_warning_at: Instant,
+}
+
+impl MeshSocket {
+    pub fn bind(
+        address: SocketAddr,
+        registry: &mio::Registry,
+        token: mio::Token,
+    ) -> io::Result<Self> {
+        let mut socket = UdpSocket::bind(address).map_err(|error| {
+            io::Error::new(
+                error.kind(),
+                format!("cannot listen on UDP address {address}: {error}"),
+            )
+        })?;
+        registry.register(&mut socket, token, mio::Interest::READABLE)?;
+        Ok(Self {
+            socket,
+            is_readable: false,
+            next_warning_at: Instant::default(),
+        })
+    }
+
+    pub fn receive_datagrams(&mut self, now: Instant, node: &mut Node) {
+        // One spare byte makes an oversized datagram fail as such instead of being truncated.
+        let mut buffer = [0; MAX_DATAGRAM_LENGTH + 1];
+        for _ in 0..MAX_READ_COUNT {
+            match self.socket.recv_from(&mut buffer) {
+                Ok((length, source)) => {
+                    if let Err(error @ DatagramError::Incompatible { .. }) =
+                        node.handle_datagram(now, source, &buffer[..length])
+                    {
+                        self.log_warning(now, format_args!("{error}"));
+                    }
+                }
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                    self.is_readable = false;
+                    return;
+                }
+                Err(error) => {
+                    self.log_warning(now, format_args!("cannot receive a datagram: {error}"))
+                }
+            }
+        }
+    }
+
+    /// A datagram that cannot be sent counts as lost, and the protocol repeats it.
+    pub fn send_datagrams(&mut self, now: Instant, node: &mut Node) {
+        let mut buffer = [0; MAX_DATAGRAM_LENGTH];
+        while let Some(transmit) = node.poll_transmit(now, &mut buffer) {
+            if let Err(error) = self
+                .socket
+                .send_to(&buffer[..transmit.length], transmit.destination)
+            {
+                self.log_warning(
+                    now,
+                    format_args!(
+                        "cannot send to node {} at {}: {error}",
+                        transmit.peer, transmit.destination
+                    ),
+                );
+            }
+        }
+    }
+
+    fn log_warning(&mut self, now: Instant, message: std::fmt::Arguments) {
+        if now >= self.next_warning_at {
+            self.next_warning_at = now + WARNING_INTERVAL;
+            log::warn!("{message}");
+        }
+    }
+}
