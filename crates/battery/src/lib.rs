@@ -6,16 +6,22 @@
 
 mod bank;
 mod charge;
+mod client;
+pub mod control;
 mod driver;
 mod modbus;
 mod model;
+mod scenario;
+mod server;
 mod sunspec;
 
 pub use bank::{BatteryBank, POWER_SAMPLE_INTERVAL, PowerSample};
 pub use charge::{ChargeOffset, TrueCharge};
+pub use client::DeviceClient;
 pub use driver::BatteryDriver;
 pub use model::{BatteryModel, BatteryParameters, LimitViolations, Misbehavior};
-pub use sunspec::{DeviceError, Measurement, SetpointSign};
+pub use server::{BatteryServer, Session, SessionError, TraceOptions, UNITS_PER_PORT};
+pub use sunspec::{DeviceError, DeviceInfo, Measurement, SetpointSign};
 
 use std::time::Duration;
 

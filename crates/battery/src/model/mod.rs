@@ -8,6 +8,7 @@ pub use misbehavior::Misbehavior;
 
 use crate::sunspec::{Measurement, ScaleFactor};
 use crate::{ChargeOffset, REVERT_TIMEOUT, TrueCharge};
+use derive_more::{Add, Sum};
 use dynamics::{Dynamics, NEVER};
 use misbehavior::MisbehaviorState;
 use nexbridge_types::{BatteryReading, Energy, Instant, Nameplate, Power};
@@ -28,7 +29,7 @@ pub struct BatteryParameters {
 }
 
 /// Counts of setpoints that the battery could not legally follow.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Add, Sum, Serialize, Deserialize)]
 pub struct LimitViolations {
     /// Setpoints beyond the nameplate power limits.
     pub power_count: u64,

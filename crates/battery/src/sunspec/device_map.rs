@@ -79,14 +79,12 @@ pub(super) fn decode_integer(
     registers: Registers,
     register: Option<f64>,
     scale_offset: usize,
-    point_name: &'static str,
-) -> Result<i64, DeviceError> {
+) -> Option<i64> {
     register
         .zip(registers.get_scale_factor(scale_offset))
         .map(|(register, scale)| scale.decode(register).round())
         .filter(|value| value.abs() <= MAX_MAGNITUDE)
         .map(|value| value as i64)
-        .ok_or(DeviceError::InvalidPoint(point_name))
 }
 
 impl Measurement {
@@ -95,7 +93,9 @@ impl Measurement {
     pub(crate) fn decode(inverter: Registers, battery: Registers) -> Result<Self, DeviceError> {
         let decode_meter = |offset, point_name| {
             let register = inverter.get_u64(offset).map(|value| value as f64);
-            decode_integer(inverter, register, measurement::TOT_WH_SF, point_name).map(Energy)
+            decode_integer(inverter, register, measurement::TOT_WH_SF)
+                .map(Energy)
+                .ok_or(DeviceError::InvalidPoint(point_name))
         };
         let charge_percent = battery
             .get_u16(storage::SOC)
@@ -118,12 +118,10 @@ impl Measurement {
             );
         Ok(Self {
             charge: TrueCharge::from_percent(charge_percent),
-            power: Power(decode_integer(
-                inverter,
-                power_register,
-                measurement::W_SF,
-                "701.W",
-            )?),
+            power: Power(
+                decode_integer(inverter, power_register, measurement::W_SF)
+                    .ok_or(DeviceError::InvalidPoint("701.W"))?,
+            ),
             discharged_energy: decode_meter(measurement::TOT_WH_INJ, "701.TotWhInj")?,
             charged_energy: decode_meter(measurement::TOT_WH_ABS, "701.TotWhAbs")?,
             is_operating: !is_stopped,

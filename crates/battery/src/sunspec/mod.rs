@@ -2,17 +2,20 @@
 
 mod device_map;
 mod discovery;
+mod info;
 pub(crate) mod points;
 mod registers;
 
 pub(crate) use device_map::DeviceMap;
 pub(crate) use discovery::{Discovery, DiscoveryStep};
+pub use info::DeviceInfo;
 pub(crate) use registers::{Registers, ScaleFactor};
 
 use crate::modbus::{Exception, FrameError};
 use crate::{ChargeOffset, TrueCharge};
 use nexbridge_types::{BatteryReading, Energy, Power};
 use std::io;
+use std::str::FromStr;
 
 /// The direction that a positive `WSet` commands, which varies by vendor.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -20,6 +23,18 @@ pub enum SetpointSign {
     #[default]
     DischargePositive,
     ChargePositive,
+}
+
+impl FromStr for SetpointSign {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text {
+            "discharge-positive" => Ok(Self::DischargePositive),
+            "charge-positive" => Ok(Self::ChargePositive),
+            _ => Err("expected discharge-positive or charge-positive"),
+        }
+    }
 }
 
 /// One poll of a device, before the charge offset is applied.

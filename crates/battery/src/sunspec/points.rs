@@ -39,6 +39,7 @@ pub mod measurement {
     pub const TOT_WH_SF: usize = 120;
     pub const SIZE: usize = 155;
 
+    pub const AC_TYPE_THREE_PHASE: u16 = 2;
     pub const INV_ST_OFF: u16 = 0;
     pub const INV_ST_RUNNING: u16 = 3;
     pub const INV_ST_SHUTTING_DOWN: u16 = 5;
@@ -70,7 +71,13 @@ pub mod controls {
     pub const W_SET_ENA_RVRT: usize = 30;
     pub const W_SET_RVRT_TMS: usize = 31;
     pub const W_SET_RVRT_REM: usize = 33;
+    pub const VAR_SET: usize = 38;
+    pub const VAR_SET_RVRT: usize = 40;
+    pub const VAR_SET_PCT: usize = 42;
+    pub const VAR_SET_PCT_RVRT: usize = 43;
+    pub const PF_SF: usize = 53;
     pub const W_SET_SF: usize = 55;
+    pub const VAR_SET_PCT_SF: usize = 58;
     pub const SIZE: usize = 67;
 
     pub const ENABLED: u16 = 1;
