@@ -1,0 +1,142 @@
+//! Authentication, replay protection, rekeying and address changes.
+
+use crate::network::{Network, build_ring_manifest};
+use nexbridge_protocol::wire::DatagramError;
+use nexbridge_types::NodeId;
+use std::net::SocketAddr;
+
+fn capture_datagrams(
+    network: &mut Network,
+    seconds: f64,
+    sender: usize,
+    recipient: usize,
+) -> Vec<Vec<u8>> {
+    network.capture = Some(Vec::new());
+    network.run_for(seconds);
+    let captured = network.capture.take().unwrap().into_iter();
+    captured
+        .filter(|(from, to, _)| (*from, *to) == (sender, recipient))
+        .map(|(.., datagram)| datagram)
+        .collect()
+}
+
+#[test]
+fn replayed_altered_and_truncated_datagrams_are_counted_and_dropped() {
+    let mut network = Network::start(build_ring_manifest(2, 1));
+    let datagram = capture_datagrams(&mut network, 2.0, 0, 1).swap_remove(0);
+    let (now, source) = (network.now, SocketAddr::from(([127, 0, 0, 9], 9)));
+    let node = &mut network.hosts[1].node;
+    assert_eq!(
+        node.handle_datagram(now, source, &datagram),
+        Err(DatagramError::Replayed)
+    );
+    for index in 0..datagram.len() {
+        let mut altered = datagram.clone();
+        altered[index] ^= 1;
+        assert!(
+            node.handle_datagram(now, source, &altered).is_err(),
+            "byte {index} is not authenticated"
+        );
+        assert!(
+            node.handle_datagram(now, source, &datagram[..index])
+                .is_err()
+        );
+    }
+    let counters = node.get_counters();
+    assert_eq!(counters.replayed_datagrams, 1);
+    assert_eq!(
+        counters.forged_datagrams + counters.malformed_datagrams,
+        2 * datagram.len() as u64
+    );
+    network.run_for(3.0);
+    assert_eq!(
+        (
+            network.get_site_count(1),
+            network.hosts[1].observer.link_down_count
+        ),
+        (Some(2), 0)
+    );
+}
+
+#[test]
+fn another_wire_version_is_named() {
+    let mut network = Network::start(build_ring_manifest(2, 1));
+    let source = network.hosts[0].address;
+    let outcome = network.hosts[1]
+        .node
+        .handle_datagram(network.now, source, &[0x23, 0, 0, 0, 0]);
+    assert_eq!(
+        outcome,
+        Err(DatagramError::Incompatible {
+            sender: NodeId(0),
+            version: 2
+        })
+    );
+}
+
+#[test]
+fn replaying_an_earlier_process_does_not_disturb_the_link() {
+    let mut network = Network::start(build_ring_manifest(2, 1));
+    network.hosts[0] = network.start_host(0);
+    let old_datagrams = capture_datagrams(&mut network, 3.0, 0, 1);
+    network.hosts[0] = network.start_host(0);
+    network.run_for(4.0);
+    let (source, link_down_count) = (
+        network.hosts[0].address,
+        network.hosts[1].observer.link_down_count,
+    );
+    for datagram in &old_datagrams {
+        network.hosts[1]
+            .node
+            .handle_datagram(network.now, source, datagram)
+            .ok();
+        network.run_for(0.1);
+    }
+    assert_eq!(
+        (
+            network.get_site_count(1),
+            network.hosts[1].observer.link_down_count
+        ),
+        (Some(2), link_down_count)
+    );
+}
+
+#[test]
+fn sessions_are_rekeyed_without_a_link_failure() {
+    let mut network = Network::start(build_ring_manifest(1, 1));
+    network.capture = Some(Vec::new());
+    network.run_for(2.1 * 3600.0);
+    let response_count = network
+        .capture
+        .iter()
+        .flatten()
+        .filter(|(.., datagram)| datagram[0] == 0x12)
+        .count();
+    assert!(
+        (1..=2).contains(&response_count),
+        "{response_count} handshakes completed"
+    );
+    assert_eq!(
+        (
+            network.get_site_count(0),
+            network.hosts[0].observer.link_down_count
+        ),
+        (Some(1), 0)
+    );
+}
+
+#[test]
+fn site_without_an_address_connects_outward_and_may_move() {
+    for site in [0, 1] {
+        let mut manifest = build_ring_manifest(2, 1);
+        manifest.members[site].address = None;
+        let mut network = Network::start(manifest);
+        assert_eq!(network.get_site_count(2), Some(2));
+        network.hosts[site].address.set_port(5555);
+        network.run_for(4.0);
+        assert_eq!(network.get_site_count(2), Some(2));
+        network.hosts[1 - site] = network.start_host(1 - site);
+        network.run_for(6.0);
+        assert_eq!(network.get_site_count(2), Some(2));
+    }
+}

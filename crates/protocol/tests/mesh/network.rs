@@ -1,0 +1,271 @@
+//! The in-memory network and fleet.
+
+use nexbridge_protocol::{MAX_DATAGRAM_LENGTH, Node};
+use nexbridge_types::manifest::Finish;
+use nexbridge_types::*;
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+const STEP: Duration = Duration::from_millis(5);
+const LINK_DELAY: Duration = Duration::from_millis(20);
+pub const OPERATOR: SecretKey = SecretKey::from_bytes([200; 32]);
+pub const SITE_RATING: Power = Power(1_000_000);
+
+#[derive(Default)]
+pub struct Observer {
+    pub round: Option<RoundReport>,
+    pub link_down_count: usize,
+    pub output: Option<ServiceOutput>,
+}
+
+impl Service for Observer {
+    fn get_channel(&self) -> Option<Channel> {
+        None
+    }
+
+    fn handle_event(&mut self, _now: Instant, event: &ServiceEvent) {
+        match event {
+            ServiceEvent::Round(report) => self.round = Some(*report),
+            ServiceEvent::RoundExpired => self.round = None,
+            ServiceEvent::LinkDown { .. } => self.link_down_count += 1,
+            _ => {}
+        }
+    }
+
+    fn poll_output(&mut self, _now: Instant) -> Option<ServiceOutput> {
+        self.output.take()
+    }
+
+    fn poll_timeout(&self) -> Option<Instant> {
+        None
+    }
+}
+
+pub struct Host {
+    pub node: Node,
+    pub address: SocketAddr,
+    pub observer: Observer,
+    pub power: Power,
+    pub is_paused: bool,
+    inbox: VecDeque<(Instant, SocketAddr, Vec<u8>)>,
+}
+
+/// Hosts are indexed with the sites first and the gateways after them.
+pub struct Network {
+    pub now: Instant,
+    pub manifest: Manifest,
+    pub hosts: Vec<Host>,
+    /// Sender and recipient indexes between which datagrams are lost.
+    pub blocked: Vec<(usize, usize)>,
+    /// Sender, recipient and bytes of every datagram, while this is `Some`.
+    pub capture: Option<Vec<(usize, usize, Vec<u8>)>>,
+    start_count: u8,
+}
+
+fn build_secret(index: usize) -> SecretKey {
+    SecretKey::from_bytes([index as u8; 32])
+}
+
+/// A ring of sites. Gateway `g<i>` links to site `i`.
+pub fn build_ring_manifest(site_count: u32, gateway_count: u8) -> Manifest {
+    let ids: Vec<_> = (0..site_count)
+        .map(NodeId)
+        .chain((0..gateway_count).map(NodeId::from_gateway_index))
+        .collect();
+    let nameplate = Nameplate {
+        capacity: Energy(2_000_000),
+        max_charge: SITE_RATING,
+        max_discharge: SITE_RATING,
+    };
+    let members = ids.iter().enumerate().map(|(index, &id)| Member {
+        id,
+        keys: build_secret(index).derive_public_keys(),
+        address: Some(SocketAddr::from(([127, 0, 0, 1], 1000 + index as u16))),
+        nameplate: if id.is_gateway() {
+            Nameplate::default()
+        } else {
+            nameplate
+        },
+    });
+    let mut links: Vec<_> = (1..site_count)
+        .map(|id| (NodeId(id - 1), NodeId(id)))
+        .collect();
+    links.extend((site_count > 2).then(|| (NodeId(0), NodeId(site_count - 1))));
+    links.extend(
+        (0..gateway_count).map(|index| (NodeId(index.into()), NodeId::from_gateway_index(index))),
+    );
+    let operator_key = OPERATOR.derive_public_keys().signing;
+    let parameters = FleetParameters {
+        fleet_id: [7; 16],
+        revision: 1,
+        authority_key: operator_key,
+        operator_keys: vec![operator_key],
+        gateways: ids.iter().copied().collect(),
+        site_count,
+        total_capacity: Energy(nameplate.capacity.0 * i64::from(site_count)),
+        total_rating: Power(SITE_RATING.0 * i64::from(site_count)),
+        settlement_origin: FleetTime(0),
+        settlement_interval_s: 300,
+        tariff_micros_per_kwh: 0,
+        finish: Finish::Gather,
+        epoch_period_ms: 500,
+    };
+    Manifest {
+        parameters,
+        members: members.collect(),
+        links,
+        former_members: Vec::new(),
+    }
+}
+
+impl Network {
+    /// Starts every node and runs until the fleet has settled.
+    pub fn start(manifest: Manifest) -> Self {
+        let mut network = Self {
+            now: Instant(100_000_000),
+            manifest,
+            hosts: Vec::new(),
+            blocked: Vec::new(),
+            capture: None,
+            start_count: 0,
+        };
+        network.hosts = (0..network.manifest.members.len())
+            .map(|index| network.start_host(index))
+            .collect();
+        network.run_for(8.0);
+        network
+    }
+
+    pub fn start_host(&mut self, index: usize) -> Host {
+        self.start_count += 1;
+        let manifest = self.manifest.build_node_manifests().swap_remove(index);
+        let node = Node::new(
+            self.now,
+            manifest,
+            &build_secret(index),
+            [self.start_count; 32],
+        )
+        .unwrap();
+        let address = SocketAddr::from(([127, 0, 0, 1], 1000 + index as u16));
+        Host {
+            node,
+            address,
+            observer: Observer::default(),
+            power: Power::ZERO,
+            is_paused: false,
+            inbox: VecDeque::new(),
+        }
+    }
+
+    pub fn build_setpoint(&self, sequence: u64, power_w: i64, lifetime_ms: u32) -> Setpoint {
+        let FleetParameters {
+            fleet_id, gateways, ..
+        } = self.manifest.parameters;
+        let operator_key = OPERATOR.derive_public_keys().signing;
+        Setpoint {
+            fleet_id,
+            sequence,
+            power: Power(power_w),
+            issued_at: FleetTime(0),
+            lifetime_ms,
+            gateways,
+            operator_key,
+        }
+    }
+
+    pub fn submit_setpoint(&mut self, index: usize, setpoint: Setpoint) {
+        self.hosts[index]
+            .node
+            .submit_setpoint(self.now, Signed::new(setpoint, &OPERATOR))
+            .unwrap();
+    }
+
+    pub fn partition(&mut self, side: &[usize]) {
+        for other in (0..self.hosts.len()).filter(|index| !side.contains(index)) {
+            self.blocked.extend(
+                side.iter()
+                    .flat_map(|&index| [(index, other), (other, index)]),
+            );
+        }
+    }
+
+    pub fn get_site_count(&self, index: usize) -> Option<u32> {
+        self.hosts[index]
+            .observer
+            .round
+            .map(|round| round.site_count)
+    }
+
+    #[track_caller]
+    pub fn assert_power(&self, indexes: impl IntoIterator<Item = usize>, expected_w: i64) {
+        let total_w: i64 = indexes
+            .into_iter()
+            .map(|index| self.hosts[index].power.0)
+            .sum();
+        assert!(
+            (total_w - expected_w).abs() <= 1000,
+            "total power is {total_w} W, expected {expected_w} W"
+        );
+    }
+
+    pub fn run_for(&mut self, seconds: f64) {
+        let end = self.now + Duration::from_secs_f64(seconds);
+        while self.now < end {
+            self.now += STEP;
+            for index in 0..self.hosts.len() {
+                if !self.hosts[index].is_paused {
+                    self.run_host(index);
+                }
+            }
+        }
+    }
+
+    fn run_host(&mut self, index: usize) {
+        let (now, host) = (self.now, &mut self.hosts[index]);
+        while let Some((_, source, datagram)) =
+            host.inbox.pop_front_if(|(arrival, ..)| *arrival <= now)
+        {
+            host.node.handle_datagram(now, source, &datagram).ok();
+        }
+        if now.0 % 1_000_000 == 0 {
+            let reading = BatteryReading {
+                charge: OffsetCharge::from_percent(50.0),
+                power: host.power,
+                discharged_energy: Energy::ZERO,
+                charged_energy: Energy::ZERO,
+                is_operating: true,
+            };
+            host.node.handle_battery_reading(now, Some(reading));
+            if self.manifest.members[index].id.is_gateway() {
+                // Each gateway's wall clock is off by a different number of minutes.
+                host.node
+                    .handle_wall_clock(now, FleetTime(now.0 / 1000 + 60_000 * index as u64));
+            }
+        }
+        if now >= host.node.poll_timeout() {
+            host.node.handle_timeout(now);
+        }
+        host.node
+            .drive_services(now, &mut [&mut host.observer as &mut dyn Service]);
+        host.power = host.node.poll_power(now).unwrap_or(host.power);
+        let (source, mut buffer) = (host.address, [0; MAX_DATAGRAM_LENGTH]);
+        while let Some(transmit) = self.hosts[index].node.poll_transmit(now, &mut buffer) {
+            let recipient = self
+                .hosts
+                .iter()
+                .position(|host| host.address == transmit.destination);
+            if let Some(recipient) =
+                recipient.filter(|recipient| !self.blocked.contains(&(index, *recipient)))
+            {
+                let datagram = buffer[..transmit.length].to_vec();
+                self.capture
+                    .iter_mut()
+                    .for_each(|capture| capture.push((index, recipient, datagram.clone())));
+                self.hosts[recipient]
+                    .inbox
+                    .push_back((now + LINK_DELAY, source, datagram));
+            }
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! Elections, membership and fleet time.
+
+use crate::network::{Network, build_ring_manifest};
+use nexbridge_types::manifest::Finish;
+use nexbridge_types::{NodeId, ServiceOutput};
+
+fn get_initiator(network: &Network, index: usize) -> NodeId {
+    network.hosts[index]
+        .observer
+        .round
+        .unwrap()
+        .initiator
+        .unwrap()
+}
+
+#[test]
+fn one_way_links_exclude_only_the_site_behind_them() {
+    for blocked in [vec![(2, 3), (4, 3)], vec![(3, 2), (3, 4)]] {
+        let mut network = Network::start(build_ring_manifest(6, 1));
+        network.blocked = blocked;
+        network.run_for(4.0);
+        assert_eq!(
+            [0, 3, 4].map(|index| network.get_site_count(index)),
+            [Some(5), Some(1), Some(5)]
+        );
+        network.blocked.clear();
+        network.run_for(3.0);
+        assert_eq!(
+            [0, 3, 4].map(|index| network.get_site_count(index)),
+            [Some(6); 3]
+        );
+    }
+}
+
+#[test]
+fn another_gateway_takes_over_without_a_dip_or_a_clock_step() {
+    let mut network = Network::start(build_ring_manifest(6, 3));
+    network.submit_setpoint(6, network.build_setpoint(1, 600_000, 60_000));
+    network.run_for(1.0);
+    let get_clock_offset = |network: &Network| {
+        network.hosts[4].node.get_fleet_time(network.now).unwrap().0 as i64
+            - network.now.0 as i64 / 1000
+    };
+    let (initiator, clock_offset) = (get_initiator(&network, 0), get_clock_offset(&network));
+    let index = network.manifest.find_member_index(initiator).unwrap();
+    for step in 0..1000 {
+        match step {
+            0 => network.hosts[index].is_paused = true,
+            500 => network.hosts[index] = network.start_host(index),
+            _ => {}
+        }
+        network.run_for(0.01);
+        network.assert_power(0..6, 600_000);
+    }
+    let successor = get_initiator(&network, 0);
+    assert!(successor.is_gateway() && successor != initiator);
+    assert!((get_clock_offset(&network) - clock_offset).abs() < 50);
+}
+
+#[test]
+fn site_initiates_only_while_no_gateway_is_reachable() {
+    let mut network = Network::start(build_ring_manifest(6, 1));
+    network.partition(&[6]);
+    network.run_for(4.0);
+    assert!(!get_initiator(&network, 3).is_gateway());
+    assert_eq!(network.get_site_count(3), Some(6));
+    network.blocked.clear();
+    network.run_for(4.0);
+    assert!(get_initiator(&network, 3).is_gateway());
+}
+
+#[test]
+fn manifest_change_removes_a_link_without_a_dip() {
+    let mut network = Network::start(build_ring_manifest(6, 1));
+    network.submit_setpoint(6, network.build_setpoint(1, 600_000, 60_000));
+    network.run_for(1.0);
+    network
+        .manifest
+        .links
+        .retain(|link| *link != (NodeId(2), NodeId(3)));
+    for (host, manifest) in network
+        .hosts
+        .iter_mut()
+        .zip(network.manifest.build_node_manifests())
+    {
+        host.observer.output = Some(ServiceOutput::ApplyManifest(Box::new(manifest)));
+    }
+    for _ in 0..800 {
+        network.run_for(0.01);
+        network.assert_power(0..6, 600_000);
+    }
+    assert_eq!(network.hosts[2].node.get_link_statuses().len(), 1);
+}
+
+#[test]
+fn diffuse_finish_follows_a_setpoint() {
+    let mut manifest = build_ring_manifest(4, 1);
+    manifest.parameters.finish = Finish::Diffuse;
+    let mut network = Network::start(manifest);
+    network.submit_setpoint(4, network.build_setpoint(1, 600_000, 60_000));
+    network.run_for(1.0);
+    network.assert_power(0..4, 600_000);
+}

@@ -1,0 +1,125 @@
+//! Ordering, expiry and hand-over of the command.
+
+use crate::network::{Network, OPERATOR, SITE_RATING, build_ring_manifest};
+use nexbridge_protocol::SetpointError;
+use nexbridge_types::{GatewaySet, Power, SecretKey, Setpoint, Signed};
+
+#[test]
+fn setpoint_is_clamped_to_the_fleet_and_expires_despite_restarts() {
+    let mut network = Network::start(build_ring_manifest(6, 1));
+    network.submit_setpoint(6, network.build_setpoint(1, -5_000_000_000, 10_000));
+    network.run_for(0.2);
+    network.assert_power(0..6, -6 * SITE_RATING.0);
+    network.run_for(3.0);
+    network.hosts[3] = network.start_host(3);
+    network.run_for(6.5);
+    assert!(network.hosts[3].power < Power::ZERO);
+    network.run_for(0.5);
+    network.assert_power(0..6, 0);
+}
+
+#[test]
+fn invalid_setpoints_are_rejected_and_counted() {
+    let mut network = Network::start(build_ring_manifest(2, 1));
+    network.submit_setpoint(2, network.build_setpoint(5, 100_000, 10_000));
+    let (valid, stranger) = (
+        network.build_setpoint(6, 1, 10_000),
+        SecretKey::from_bytes([9; 32]),
+    );
+    let stranger_key = stranger.derive_public_keys().signing;
+    let cases = [
+        (
+            Setpoint {
+                sequence: 5,
+                ..valid
+            },
+            &OPERATOR,
+            SetpointError::Stale {
+                sequence: 5,
+                newest_sequence: 5,
+            },
+        ),
+        (
+            Setpoint {
+                fleet_id: [0; 16],
+                ..valid
+            },
+            &OPERATOR,
+            SetpointError::WrongFleet,
+        ),
+        (
+            Setpoint {
+                power: Power(i64::MIN),
+                ..valid
+            },
+            &OPERATOR,
+            SetpointError::OutOfRange,
+        ),
+        (
+            Setpoint {
+                operator_key: stranger_key,
+                ..valid
+            },
+            &stranger,
+            SetpointError::UnknownOperator,
+        ),
+        (valid, &stranger, SetpointError::InvalidSignature),
+    ];
+    for (setpoint, secret, expected_error) in cases {
+        assert_eq!(
+            network.hosts[2]
+                .node
+                .submit_setpoint(network.now, Signed::new(setpoint, secret)),
+            Err(expected_error)
+        );
+    }
+    network.run_for(1.0);
+    network.assert_power(0..2, 100_000);
+    assert_eq!(network.hosts[2].node.get_counters().rejected_setpoints, 5);
+}
+
+#[test]
+fn island_stands_down_and_the_majority_takes_over() {
+    let mut network = Network::start(build_ring_manifest(8, 3));
+    network.submit_setpoint(8, network.build_setpoint(1, 800_000, 60_000));
+    network.run_for(1.0);
+    network.partition(&[2, 3, 4, 5, 10]);
+    network.run_for(3.0);
+    network.assert_power(2..6, 0);
+    network.assert_power([0, 1, 6, 7], 800_000);
+}
+
+#[test]
+fn fewer_gateways_take_effect_only_after_earlier_setpoints_expire() {
+    let mut network = Network::start(build_ring_manifest(8, 3));
+    network.submit_setpoint(8, network.build_setpoint(1, 800_000, 10_000));
+    network.run_for(1.0);
+    network.partition(&[2, 3, 4, 5, 10]);
+    network.run_for(3.0);
+    network.submit_setpoint(
+        10,
+        Setpoint {
+            gateways: GatewaySet(0b100),
+            ..network.build_setpoint(2, 400_000, 60_000)
+        },
+    );
+    network.run_for(5.5);
+    network.assert_power(2..6, 0);
+    network.run_for(1.0);
+    network.assert_power(2..6, 400_000);
+    network.assert_power([0, 1, 6, 7], 0);
+}
+
+#[test]
+fn paused_site_does_not_apply_queued_setpoints() {
+    let mut network = Network::start(build_ring_manifest(6, 1));
+    network.hosts[3].is_paused = true;
+    network.submit_setpoint(6, network.build_setpoint(1, 600_000, 5_000));
+    network.run_for(6.0);
+    network.hosts[3].is_paused = false;
+    for _ in 0..600 {
+        network.run_for(0.005);
+        network.assert_power([3], 0);
+    }
+    assert_eq!(network.get_site_count(3), Some(6));
+}
