@@ -1,6 +1,7 @@
 //! Builds the first revision of a manifest. No I/O and no randomness.
 
-use crate::graph::{Graph, UNREACHABLE};
+use crate::topology::graph::{Graph, UNREACHABLE};
+use crate::update::list_link_peers;
 use crate::validate::{update_totals, validate_manifest};
 use anyhow::Result;
 use nexbridge_types::keys::SignerKey;
@@ -53,19 +54,7 @@ pub fn build_manifest(
     members.sort_unstable_by_key(|member| member.id);
     let graph = Graph::new(members.iter().map(|member| member.id), site_links)?;
     let mut links: Vec<_> = site_links.iter().map(|&(a, b)| order_link(a, b)).collect();
-    let gateways = &members[graph.ids.len()..];
-    let mut gateway_link_counts = vec![0; graph.ids.len()];
-    for (index, gateway) in gateways.iter().enumerate() {
-        let entry_sites = select_entry_sites(&graph, &[], &mut gateway_link_counts);
-        links.extend(
-            entry_sites
-                .into_iter()
-                .map(|vertex| (graph.ids[vertex], gateway.id)),
-        );
-        links.extend(gateways[..index].iter().map(|other| (other.id, gateway.id)));
-    }
-    links.sort_unstable();
-    links.dedup();
+    attach_gateways(&graph, &members, &mut links);
 
     let digest = blake3::derive_key("nexbridge v1 fleet id", &authority_key.0);
     let mut parameters = FleetParameters {
@@ -94,7 +83,40 @@ pub fn build_manifest(
     Ok(manifest)
 }
 
-pub(crate) fn order_link(a: NodeId, b: NodeId) -> (NodeId, NodeId) {
+/// Adds the missing links from each gateway to entry sites and other gateways, and sorts `links`.
+pub(crate) fn attach_gateways(
+    graph: &Graph,
+    members: &[Member],
+    links: &mut Vec<(NodeId, NodeId)>,
+) {
+    let list_entry_sites = |links: &[_], id| -> Vec<_> {
+        list_link_peers(links, id)
+            .filter_map(|peer| graph.find_vertex(peer))
+            .collect()
+    };
+    let gateways = &members[graph.ids.len()..];
+    let mut gateway_link_counts = vec![0; graph.ids.len()];
+    for vertex in gateways
+        .iter()
+        .flat_map(|gateway| list_entry_sites(links, gateway.id))
+    {
+        gateway_link_counts[vertex] += 1;
+    }
+    for (index, gateway) in gateways.iter().enumerate() {
+        let existing = list_entry_sites(links, gateway.id);
+        let added = select_entry_sites(graph, &existing, &mut gateway_link_counts);
+        links.extend(
+            added
+                .into_iter()
+                .map(|vertex| (graph.ids[vertex], gateway.id)),
+        );
+        links.extend(gateways[..index].iter().map(|other| (other.id, gateway.id)));
+    }
+    links.sort_unstable();
+    links.dedup();
+}
+
+fn order_link(a: NodeId, b: NodeId) -> (NodeId, NodeId) {
     (a.min(b), a.max(b))
 }
 
@@ -102,7 +124,7 @@ pub(crate) fn order_link(a: NodeId, b: NodeId) -> (NodeId, NodeId) {
 ///
 /// Each is the vertex farthest from the previous ones, among those with the fewest gateway links.
 /// A component without an entry site takes precedence.
-pub(crate) fn select_entry_sites(
+fn select_entry_sites(
     graph: &Graph,
     existing: &[usize],
     gateway_link_counts: &mut [u8],

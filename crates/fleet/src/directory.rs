@@ -1,7 +1,7 @@
 //! The layout of a fleet directory, and the creation of a fleet with generated keys.
 
 use crate::build::{FleetSettings, build_manifest};
-use crate::files::{NODE_MANIFEST, create_secret_key_file, write_manifest};
+use crate::files::{NODE_MANIFEST, create_secret_key_file, write_manifest, write_secret_key};
 use crate::launch::NodeLaunch;
 use anyhow::{Context, Result, ensure};
 use nexbridge_types::node_id::MAX_GATEWAY_COUNT;
@@ -46,19 +46,55 @@ impl FleetDirectory {
         self.root.join(format!("data/{id}"))
     }
 
-    /// Creates the root and its subdirectories. Refuses a root that already contains a fleet.
-    pub(crate) fn create_layout(&self) -> Result<()> {
-        for path in [self.get_manifest_path(), self.get_authority_key_path()] {
+    pub fn get_plan_path(&self) -> PathBuf {
+        self.root.join("launch.json")
+    }
+
+    /// The battery simulator's input.
+    pub fn get_sites_path(&self) -> PathBuf {
+        self.root.join("sites.csv")
+    }
+
+    /// The manifest file with which node `id` starts.
+    pub fn get_installed_manifest_path(&self, id: NodeId) -> PathBuf {
+        if id.is_gateway() {
+            self.get_manifest_path()
+        } else {
+            self.get_node_manifest_path(id)
+        }
+    }
+
+    pub(crate) fn create_subdirectories(&self, names: &[&str]) -> Result<()> {
+        names.iter().try_for_each(|name| {
+            let path = self.root.join(name);
+            fs::create_dir_all(&path).with_context(|| format!("cannot create {}", path.display()))
+        })
+    }
+
+    /// Creates the root with the authority's files. Refuses a root that already contains a fleet.
+    pub(crate) fn install_authority(
+        &self,
+        manifest: &Signed<Manifest>,
+        authority: &SecretKey,
+        operator: Option<&SecretKey>,
+    ) -> Result<()> {
+        for path in [
+            self.get_manifest_path(),
+            self.get_authority_key_path(),
+            self.get_operator_key_path(),
+        ] {
             ensure!(
                 !path.exists(),
                 "{} exists; choose a directory without a fleet",
                 path.display()
             );
         }
-        ["keys", "manifests", "data"].iter().try_for_each(|name| {
-            let path = self.root.join(name);
-            fs::create_dir_all(&path).with_context(|| format!("cannot create {}", path.display()))
-        })
+        self.create_subdirectories(&["manifests"])?;
+        write_secret_key(&self.get_authority_key_path(), authority)?;
+        if let Some(operator) = operator {
+            write_secret_key(&self.get_operator_key_path(), operator)?;
+        }
+        write_manifest(&self.get_manifest_path(), manifest)
     }
 
     /// Writes a site's manifest without synchronizing it. A gateway uses the full manifest.
@@ -76,6 +112,21 @@ impl FleetDirectory {
             NODE_MANIFEST.encode(&Signed::new(excerpt, authority)),
         )
         .with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    /// Writes each node's key, manifest and empty data directory without synchronizing them.
+    pub(crate) fn install_nodes(
+        &self,
+        nodes: Vec<(NodeManifest, &SecretKey)>,
+        authority: &SecretKey,
+    ) -> Result<()> {
+        self.create_subdirectories(&["keys", "manifests", "data"])?;
+        nodes.into_par_iter().try_for_each(|(excerpt, secret)| {
+            let id = excerpt.member.id;
+            create_secret_key_file(&self.get_key_path(id), secret)?;
+            self.create_subdirectories(&[&format!("data/{id}")])?;
+            self.install_node_manifest(excerpt, authority)
+        })
     }
 }
 
@@ -188,23 +239,17 @@ pub fn create_fleet_directory(
         settings.address
     })?;
     let directory = FleetDirectory::new(std::path::absolute(root)?);
-    directory.create_layout()?;
-    create_secret_key_file(&directory.get_authority_key_path(), &fleet.authority)?;
-    create_secret_key_file(&directory.get_operator_key_path(), &fleet.operator)?;
-    let nodes = (fleet.manifest.build_node_manifests().into_par_iter())
-        .zip(&fleet.secrets)
-        .zip(launches)
-        .filter_map(|((excerpt, secret), launch)| Some((excerpt, secret, launch?)))
-        .map(|(excerpt, secret, launch)| {
-            let id = excerpt.member.id;
-            create_secret_key_file(&directory.get_key_path(id), secret)?;
-            directory.install_node_manifest(excerpt, &fleet.authority)?;
-            fs::create_dir(directory.get_data_path(id))?;
-            Ok((id, launch))
-        })
-        .collect::<Result<_>>()?;
     let manifest = Signed::new(fleet.manifest, &fleet.authority);
-    write_manifest(&directory.get_manifest_path(), &manifest)?;
+    directory.install_authority(&manifest, &fleet.authority, Some(&fleet.operator))?;
+    let excerpts = manifest
+        .value
+        .build_node_manifests()
+        .into_iter()
+        .zip(&fleet.secrets);
+    let (nodes, excerpts) = (excerpts.zip(launches))
+        .filter_map(|(node, launch)| Some(((node.0.member.id, launch?), node)))
+        .unzip();
+    directory.install_nodes(excerpts, &fleet.authority)?;
     Ok(CreatedFleet {
         directory,
         manifest,

@@ -35,23 +35,23 @@ pub fn build_node_command(
     launch: &NodeLaunch,
 ) -> Command {
     let mut command = Command::new(program);
-    let manifest_path = match launch.role {
+    match launch.role {
         Role::Site {
             battery,
             battery_unit,
         } => {
             command.args(["site", "--battery", &battery.to_string()]);
             command.args(["--battery-unit", &battery_unit.to_string()]);
-            directory.get_node_manifest_path(id)
         }
         Role::Gateway { http } => {
             command.args(["gateway", "--http", &http.to_string()]);
-            directory.get_manifest_path()
         }
-    };
+    }
     command.args(["--listen", &launch.listen.to_string()]);
     command.arg("--key").arg(directory.get_key_path(id));
-    command.arg("--manifest").arg(manifest_path);
+    command
+        .arg("--manifest")
+        .arg(directory.get_installed_manifest_path(id));
     command.arg("--data").arg(directory.get_data_path(id));
     command
 }

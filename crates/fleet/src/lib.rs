@@ -1,11 +1,14 @@
 //! Fleet creation, topology checks, manifest updates and process launch.
 
+pub mod authority;
 pub mod build;
+pub mod change;
 pub mod directory;
+pub mod enrollment;
 pub mod files;
-mod graph;
 pub mod launch;
 pub mod process_set;
+pub mod topology;
 pub mod update;
 pub mod validate;
 

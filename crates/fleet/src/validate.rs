@@ -1,13 +1,13 @@
 //! Structural rules of manifests.
 
 use anyhow::{Context, Result, ensure};
+use nexbridge_scenario::MAX_SITE_COUNT;
 use nexbridge_types::manifest::MAX_LINK_COUNT;
 use nexbridge_types::node_id::MAX_GATEWAY_COUNT;
 use nexbridge_types::{Energy, FleetParameters, Manifest, Member, NodeId, NodeManifest, Power};
 use std::collections::HashMap;
 use std::ops::RangeInclusive;
 
-pub const MAX_SITE_COUNT: usize = 1_000_000;
 pub const MAX_OPERATOR_KEY_COUNT: usize = 32;
 /// Bound of every nameplate value in W or Wh, so that the fleet's totals cannot overflow.
 const MAX_NAMEPLATE_VALUE: i64 = 1_000_000_000_000;

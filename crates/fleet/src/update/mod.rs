@@ -9,5 +9,9 @@ mod service;
 mod store;
 
 pub use delta::{MAX_UPDATE_LENGTH, ManifestUpdate};
+pub use replicator::HANDOVER_TIMEOUT;
 pub use service::ManifestService;
 pub use store::ManifestStore;
+
+pub(crate) use delta::{UPDATE, list_link_peers};
+pub(crate) use store::UpdateLog;

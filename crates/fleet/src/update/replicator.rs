@@ -21,7 +21,7 @@ const MAX_REQUEST_COUNT: u32 = 5;
 /// Time before a peer is used again after it has timed out or sent an invalid update.
 const SOURCE_PENALTY: Duration = Duration::from_secs(3);
 /// Longest time that a link outlives its removal. It may be the peer's only path to the update.
-const HANDOVER_TIMEOUT: Duration = Duration::from_secs(5);
+pub const HANDOVER_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Serialize, Deserialize)]
 enum Message<'a> {

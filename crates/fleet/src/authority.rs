@@ -1,0 +1,122 @@
+//! Signs new revisions in the fleet directory that holds the authority key.
+
+use crate::FleetDirectory;
+use crate::change::Change;
+use crate::files::{read_manifest, read_secret_key, write_manifest, write_node_manifest};
+use crate::update::{MAX_UPDATE_LENGTH, ManifestUpdate, UPDATE, UpdateLog};
+use anyhow::{Context, Result, ensure};
+use nexbridge_types::{Manifest, NodeId, SecretKey, Signed};
+use std::fs::File;
+use std::path::PathBuf;
+
+/// Holds an exclusive lock on the authority key, so that no revision number is signed twice.
+pub struct Authority {
+    directory: FleetDirectory,
+    secret: SecretKey,
+    manifest: Manifest,
+    log: UpdateLog,
+    _lock: File,
+}
+
+impl Authority {
+    /// Waits for the lock, and completes a change that was interrupted after its update was stored.
+    pub fn open(directory: &FleetDirectory) -> Result<Self> {
+        let key_path = directory.get_authority_key_path();
+        let secret = read_secret_key(&key_path)?;
+        let lock = File::open(&key_path)?;
+        lock.lock()?;
+        let mut manifest = read_manifest(&directory.get_manifest_path())?.value;
+        let authority_key = manifest.parameters.authority_key;
+        ensure!(
+            secret.derive_public_keys().signing == authority_key,
+            "{} is not the authority key of this fleet",
+            key_path.display()
+        );
+        let file_revision = manifest.parameters.revision;
+        let log_path = directory.root.join("updates");
+        let mut log = UpdateLog::new(log_path.clone(), authority_key);
+        while let Some(update) = log.replay_next()? {
+            if update.parameters.revision > file_revision {
+                update.apply_to_manifest(&mut manifest);
+            }
+        }
+        ensure!(
+            log.revision >= file_revision,
+            "the manifest has revision {file_revision}, but {} ends at revision {}; copy the missing \
+             files from `manifest-updates` in any node's data directory",
+            log_path.display(),
+            log.revision
+        );
+        let authority = Self {
+            directory: directory.clone(),
+            secret,
+            manifest,
+            log,
+            _lock: lock,
+        };
+        if authority.log.revision > file_revision {
+            authority.save_manifest()?;
+        }
+        Ok(authority)
+    }
+
+    pub fn get_manifest(&self) -> &Manifest {
+        &self.manifest
+    }
+
+    /// Signs and stores the next revision. The running fleet learns it through `publish_updates`.
+    pub fn commit_change(&mut self, change: &Change) -> Result<ManifestUpdate> {
+        let next = change.derive_manifest(&self.manifest)?;
+        let update = ManifestUpdate::compute_difference(&self.manifest, &next, self.log.digest);
+        let content = UPDATE.encode(&Signed::new(update.clone(), &self.secret));
+        ensure!(
+            content.len() <= MAX_UPDATE_LENGTH,
+            "the update has {} bytes, more than the limit of {MAX_UPDATE_LENGTH}",
+            content.len()
+        );
+        self.log.append_update(&content)?;
+        update.apply_to_manifest(&mut self.manifest);
+        self.save_manifest()?;
+        Ok(update)
+    }
+
+    fn save_manifest(&self) -> Result<()> {
+        write_manifest(
+            &self.directory.get_manifest_path(),
+            &Signed::new(self.manifest.clone(), &self.secret),
+        )
+    }
+
+    /// Writes the current manifest of node `id` and returns its path.
+    pub fn export_node_manifest(&self, id: NodeId) -> Result<PathBuf> {
+        let excerpt = (self.manifest.build_node_manifest(id))
+            .with_context(|| format!("node {id} is not a member"))?;
+        let path = self.directory.get_installed_manifest_path(id);
+        if !id.is_gateway() {
+            self.directory.create_subdirectories(&["manifests"])?;
+            write_node_manifest(&path, &Signed::new(excerpt, &self.secret))?;
+        }
+        Ok(path)
+    }
+
+    /// Sends one gateway every update that it lacks. `submit` passes an update to the gateway's
+    /// `ManifestStore::submit_update` and returns the result.
+    pub fn publish_updates(&self, mut submit: impl FnMut(&[u8]) -> Result<u64>) -> Result<()> {
+        let newest = self.log.revision;
+        ensure!(
+            newest > crate::build::FIRST_REVISION,
+            "the manifest has not changed since `fleet init`"
+        );
+        let mut stored = submit(&self.log.read_update(newest)?)?;
+        while stored < newest {
+            let next = stored + 1;
+            stored = submit(&self.log.read_update(next)?)?;
+            ensure!(stored >= next, "the gateway did not store revision {next}");
+        }
+        ensure!(
+            stored == newest,
+            "the gateway has revision {stored}, but this directory only has revision {newest}"
+        );
+        Ok(())
+    }
+}

@@ -1,0 +1,72 @@
+//! The diameter, by breadth-first searches from 64 sources at a time, one per bit of a word.
+
+use super::graph::Graph;
+use rayon::prelude::*;
+
+/// An exact diameter takes quadratic time, so larger meshes are searched from a sample of sites.
+const MAX_EXACT_SITE_COUNT: usize = 50_000;
+const SAMPLE_COUNT: usize = 1024;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Diameter {
+    pub hop_count: u32,
+    /// If false, `hop_count` is a lower bound and at least half of the diameter of a connected mesh.
+    pub is_exact: bool,
+}
+
+pub(super) fn compute_diameter(graph: &Graph) -> Diameter {
+    let site_count = graph.ids.len();
+    let is_exact = site_count <= MAX_EXACT_SITE_COUNT;
+    let step = if is_exact {
+        1
+    } else {
+        site_count / SAMPLE_COUNT
+    };
+    let sources: Vec<_> = (0..site_count).step_by(step).collect();
+    let hop_count = (sources.par_chunks(u64::BITS as usize))
+        .map(|sources| compute_max_eccentricity(graph, sources))
+        .max();
+    Diameter {
+        hop_count: hop_count.unwrap_or(0),
+        is_exact,
+    }
+}
+
+fn compute_max_eccentricity(graph: &Graph, sources: &[usize]) -> u32 {
+    let mut visited = vec![0u64; graph.ids.len()];
+    let mut arriving = visited.clone();
+    let mut frontier: Vec<_> = (sources.iter().enumerate())
+        .map(|(bit, &vertex)| (vertex, 1 << bit))
+        .collect();
+    let mut reached = Vec::new();
+    let mut hop_count = 0;
+    loop {
+        for &(vertex, bits) in &frontier {
+            visited[vertex] |= bits;
+        }
+        for (vertex, bits) in frontier.drain(..) {
+            for &neighbor in &graph.neighbors[vertex] {
+                if arriving[neighbor] == 0 {
+                    reached.push(neighbor);
+                }
+                arriving[neighbor] |= bits;
+            }
+        }
+        let take_new_bits = |vertex: usize| {
+            (
+                vertex,
+                std::mem::take(&mut arriving[vertex]) & !visited[vertex],
+            )
+        };
+        frontier.extend(
+            reached
+                .drain(..)
+                .map(take_new_bits)
+                .filter(|entry| entry.1 != 0),
+        );
+        if frontier.is_empty() {
+            return hop_count;
+        }
+        hop_count += 1;
+    }
+}
