@@ -52,7 +52,7 @@ impl FleetDirectory {
 
     /// The battery simulator's input.
     pub fn get_sites_path(&self) -> PathBuf {
-        self.root.join("sites.csv")
+        self.root.join("simulated-sites.csv")
     }
 
     /// The manifest file with which node `id` starts.

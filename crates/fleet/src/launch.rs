@@ -27,6 +27,16 @@ pub struct NodeLaunch {
     pub role: Role,
 }
 
+impl NodeLaunch {
+    /// `None` for a site.
+    pub fn get_http_address(&self) -> Option<SocketAddr> {
+        match self.role {
+            Role::Gateway { http } => Some(http),
+            Role::Site { .. } => None,
+        }
+    }
+}
+
 /// Returns the command that runs node `id`. `program` is the path of the `nexbridge` binary.
 pub fn build_node_command(
     program: &Path,

@@ -6,6 +6,8 @@ pub mod change;
 pub mod directory;
 pub mod enrollment;
 pub mod files;
+pub mod host;
+pub mod init;
 pub mod launch;
 pub mod process_set;
 pub mod topology;

@@ -3,8 +3,10 @@
 mod diameter;
 pub(crate) mod editor;
 pub(crate) mod graph;
+mod placement;
 
 pub use diameter::Diameter;
+pub use placement::assign_hosts;
 
 use anyhow::Result;
 use editor::MeshEditor;
@@ -96,4 +98,12 @@ pub fn propose_links(
     let mut links = editor.graph.list_links();
     links.retain(|link| existing.binary_search(link).is_err());
     Ok(links)
+}
+
+/// Whether the mesh fails a requirement other than the diameter, which takes quadratic time.
+pub fn has_local_defects(ids: impl IntoIterator<Item = NodeId>, links: &[Link]) -> Result<bool> {
+    let graph = Graph::new(ids, links)?;
+    let allowed_degrees = graph.get_required_degree()..=MAX_DEGREE;
+    Ok(graph.find_separations().separations.len() > 1
+        || (graph.neighbors.iter()).any(|neighbors| !allowed_degrees.contains(&neighbors.len())))
 }

@@ -1,0 +1,170 @@
+//! `nexbridge fleet up`, `down`, `restart` and `exec`.
+
+use anyhow::{Context, ensure};
+use nexbridge_fleet::FleetDirectory;
+use nexbridge_fleet::host::{
+    HostPlan, READY_MESSAGE, restart_processes, run_supervisor, start_supervisor, stop_supervisor,
+};
+use nexbridge_types::NodeId;
+use std::io::Write;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+/// A batch of a rolling restart holds one site in this many, half of the dispatch tolerance.
+const SITES_PER_RESTARTED_SITE: usize = 200;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Start this host's batteries, gateways and sites under a supervisor that restarts them
+    Up {
+        /// A fleet directory or a host bundle
+        directory: PathBuf,
+        /// Stay attached until Ctrl-C instead of detaching
+        #[arg(long)]
+        foreground: bool,
+    },
+    /// Stop everything that `fleet up` started
+    Down {
+        /// A fleet directory or a host bundle
+        directory: PathBuf,
+    },
+    /// Restart this host's nodes a few at a time, and stop at the first failure
+    Restart {
+        /// A fleet directory or a host bundle
+        directory: PathBuf,
+        /// The nodes to restart; the default is all
+        nodes: Vec<NodeId>,
+        /// How long each batch must stay up before the next one restarts
+        #[arg(long, value_name = "SECONDS", default_value = "3", value_parser = clap::value_parser!(u64).range(1..))]
+        pause: u64,
+    },
+    /// Run one process of launch.json in the foreground, as the systemd units do
+    Exec {
+        /// A fleet directory or a host bundle
+        directory: PathBuf,
+        /// A node id, or `battery`
+        name: String,
+    },
+    /// The detached process of `fleet up`
+    #[command(hide = true)]
+    Supervise { directory: PathBuf },
+}
+
+pub fn run(command: Command) -> anyhow::Result<()> {
+    let program = std::env::current_exe()?;
+    match command {
+        Command::Up {
+            directory,
+            foreground,
+        } => {
+            let directory = open_directory(&directory)?;
+            let plan = HostPlan::load(&directory)?;
+            if foreground {
+                return run_supervisor(&program, &directory, || print_summary(&directory, &plan));
+            }
+            let mut command = std::process::Command::new(program);
+            command.args(["fleet", "supervise"]).arg(&directory.root);
+            start_supervisor(&directory, command)?;
+            print_summary(&directory, &plan)
+        }
+        Command::Supervise { directory } => {
+            nexbridge_fleet::host::detach_from_terminal()?;
+            // The write fails if `fleet up` was interrupted, which stops all processes.
+            let print_line = |line: &str| Ok(writeln!(std::io::stdout(), "{line}")?);
+            run_supervisor(&program, &open_directory(&directory)?, || {
+                print_line(READY_MESSAGE)
+            })
+            .inspect_err(|error| drop(print_line(&format!("{error:#}"))))
+        }
+        Command::Down { directory } => {
+            let was_running = stop_supervisor(&open_directory(&directory)?)?;
+            println!(
+                "{}",
+                if was_running {
+                    "Stopped all processes."
+                } else {
+                    "The fleet is not up."
+                }
+            );
+            Ok(())
+        }
+        Command::Restart {
+            directory,
+            nodes,
+            pause,
+        } => restart_nodes(
+            &open_directory(&directory)?,
+            nodes,
+            Duration::from_secs(pause),
+        ),
+        Command::Exec { directory, name } => {
+            let directory = open_directory(&directory)?;
+            let entry =
+                (HostPlan::load(&directory)?.processes.remove(&name)).with_context(|| {
+                    format!(
+                        "{} has no process `{name}`",
+                        directory.get_plan_path().display()
+                    )
+                })?;
+            Err(entry
+                .build_command(&program, &directory, &name)?
+                .exec()
+                .into())
+        }
+    }
+}
+
+fn open_directory(path: &Path) -> anyhow::Result<FleetDirectory> {
+    let root = path
+        .canonicalize()
+        .with_context(|| format!("cannot open {}", path.display()))?;
+    Ok(FleetDirectory::new(root))
+}
+
+fn print_summary(directory: &FleetDirectory, plan: &HostPlan) -> anyhow::Result<()> {
+    let mut output = std::io::stdout();
+    let root = directory.root.display();
+    writeln!(
+        output,
+        "Started {} processes. Logs are in {root}/logs.",
+        plan.processes.len()
+    )?;
+    for url in plan.list_gateway_urls() {
+        writeln!(output, "Gateway: {url}")?;
+    }
+    Ok(writeln!(
+        output,
+        "Stop them with: nexbridge fleet down {root}"
+    )?)
+}
+
+fn restart_nodes(
+    directory: &FleetDirectory,
+    mut ids: Vec<NodeId>,
+    pause: Duration,
+) -> anyhow::Result<()> {
+    let local_ids: Vec<_> = HostPlan::load(directory)?
+        .list_nodes()
+        .iter()
+        .map(|node| node.0)
+        .collect();
+    for id in &ids {
+        ensure!(
+            local_ids.contains(id),
+            "node {id} does not run on this host"
+        );
+    }
+    let batch_size = (local_ids.len() / SITES_PER_RESTARTED_SITE).max(1);
+    if ids.is_empty() {
+        ids = local_ids;
+    }
+    let (gateways, sites): (Vec<_>, Vec<_>) = ids.iter().partition(|id| id.is_gateway());
+    let mut restarted_count = 0;
+    for batch in sites.chunks(batch_size).chain(gateways.chunks(1)) {
+        restart_processes(directory, batch, pause)?;
+        restarted_count += batch.len();
+        println!("Restarted {restarted_count} of {} nodes.", ids.len());
+    }
+    Ok(())
+}

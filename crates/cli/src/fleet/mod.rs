@@ -1,0 +1,37 @@
+//! `nexbridge fleet`.
+
+mod check;
+mod host;
+mod init;
+
+use nexbridge_types::keys::SignerKey;
+use std::process::ExitCode;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Create a fleet from sites.csv or from enrollment requests
+    Init(init::Arguments),
+    /// Report a mesh's degrees, diameter and cut points, and propose links
+    Check(check::Arguments),
+    #[command(flatten)]
+    Host(host::Command),
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    match arguments.command {
+        Command::Check(arguments) => return check::run(arguments),
+        Command::Init(arguments) => init::run(arguments)?,
+        Command::Host(command) => host::run(command)?,
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn parse_public_key(text: &str) -> Result<SignerKey, &'static str> {
+    (hex::FromHex::from_hex(text).map(SignerKey)).map_err(|_| "expected 64 hexadecimal digits")
+}

@@ -1,0 +1,133 @@
+//! Starts, stops and directs a detached supervisor.
+
+use super::plan::HostPlan;
+use super::supervisor::{READY_MESSAGE, TERMINATION_TIMEOUT};
+use crate::{FleetDirectory, Signal};
+use anyhow::{Context, Result, bail, ensure};
+use nexbridge_types::NodeId;
+use rustix::process::{Pid, kill_process};
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader, ErrorKind};
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
+
+const SUPERVISOR_TIMEOUT: Duration = TERMINATION_TIMEOUT.saturating_mul(3);
+
+/// Returns the process id of the directory's supervisor. The lock proves that the id is not stale.
+pub fn find_supervisor(directory: &FleetDirectory) -> Result<Option<u32>> {
+    let path = directory.get_lock_path();
+    let file = match File::open(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        result => result.with_context(|| format!("cannot open {}", path.display()))?,
+    };
+    if file.try_lock_shared().is_ok() {
+        return Ok(None);
+    }
+    let process_id = fs::read_to_string(&path)?.parse();
+    Ok(Some(
+        process_id.context("the supervisor is just starting; try again")?,
+    ))
+}
+
+/// Runs `command`, which calls `run_supervisor` and prints one line: `READY_MESSAGE` or the error.
+/// Returns the supervisor's process id. After an error, no process is left.
+pub fn start_supervisor(directory: &FleetDirectory, mut command: Command) -> Result<u32> {
+    directory.create_subdirectories(&["logs"])?;
+    let log_path = directory.get_log_path("supervisor");
+    let log = File::options().append(true).create(true).open(&log_path)?;
+    let mut child = command
+        .stdin(Stdio::null())
+        .stdout(Stdio::piped())
+        .stderr(log)
+        .spawn()?;
+    let output = BufReader::new(child.stdout.take().expect("standard output is piped"));
+    let line = output.lines().next().transpose()?;
+    if line.as_deref() == Some(READY_MESSAGE) {
+        return Ok(child.id());
+    }
+    let status = child.wait()?;
+    bail!(line.unwrap_or_else(|| format!(
+        "the supervisor ended with {status}; see {}",
+        log_path.display()
+    )))
+}
+
+/// Returns once all processes have ended. Returns false if no supervisor was running.
+pub fn stop_supervisor(directory: &FleetDirectory) -> Result<bool> {
+    let Some(process_id) = find_supervisor(directory)? else {
+        return Ok(false);
+    };
+    let pid = Pid::from_raw(process_id.try_into()?).context("the supervisor's process id is 0")?;
+    for signal in [Signal::TERM, Signal::KILL] {
+        kill_process(pid, signal)
+            .with_context(|| format!("cannot signal the supervisor, process {process_id}"))?;
+        if wait_until(|| Ok(find_supervisor(directory)?.is_none()))? {
+            return Ok(true);
+        }
+    }
+    bail!("the supervisor, process {process_id}, did not end after SIGKILL")
+}
+
+/// Restarts `ids` together, and fails unless each new process then stays up for `observation_time`.
+pub fn restart_processes(
+    directory: &FleetDirectory,
+    ids: &[NodeId],
+    observation_time: Duration,
+) -> Result<()> {
+    let read_process_ids = || -> Result<Vec<Option<u32>>> {
+        ensure!(
+            find_supervisor(directory)?.is_some(),
+            "the fleet in {} is not up",
+            directory.root.display()
+        );
+        let table: BTreeMap<String, u32> =
+            serde_json::from_slice(&fs::read(directory.get_process_table_path())?)?;
+        Ok(ids
+            .iter()
+            .map(|id| table.get(&id.to_string()).copied())
+            .collect())
+    };
+    let old = read_process_ids()?;
+    let mut plan = HostPlan::load(directory)?;
+    for id in ids {
+        let entry = (plan.processes.get_mut(&id.to_string()))
+            .with_context(|| format!("node {id} does not run on this host"))?;
+        entry.generation += 1;
+    }
+    plan.save(directory)?;
+    let mut new = Vec::new();
+    let have_started = wait_until(|| {
+        new = read_process_ids()?;
+        Ok(new
+            .iter()
+            .zip(&old)
+            .all(|(new, old)| new.is_some() && new != old))
+    })?;
+    std::thread::sleep(observation_time);
+    ensure!(
+        have_started && read_process_ids()? == new,
+        "not all of the nodes {ids:?} stayed up after their restart; see {}",
+        directory.get_log_path("supervisor").display()
+    );
+    Ok(())
+}
+
+/// Returns false after `SUPERVISOR_TIMEOUT`.
+fn wait_until(mut condition: impl FnMut() -> Result<bool>) -> Result<bool> {
+    let deadline = Instant::now() + SUPERVISOR_TIMEOUT;
+    while !condition()? {
+        if Instant::now() >= deadline {
+            return Ok(false);
+        }
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    Ok(true)
+}
+
+/// Moves the calling process into a session of its own, so that closing the terminal does not end it.
+pub fn detach_from_terminal() -> Result<()> {
+    rustix::process::setsid()
+        .map(drop)
+        .context("cannot create a session")
+}
