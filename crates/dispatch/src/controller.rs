@@ -1,62 +1,292 @@
-//! One site's offers.
+//! One site's offers, from its battery's readings, its owner's settings and the fleet's totals.
 
+use crate::balance::{BalanceInput, Balancer, INNER_BAND_PERCENT};
+use crate::charge_filter::ChargeFilter;
+use crate::health::HealthMonitor;
+use crate::limits::{OwnerLimits, OwnerLimitsError, PowerRange};
 use crate::offer::*;
+use crate::slew::{SlewBudget, SlewLimiter};
 use nexbridge_types::{BatteryReading, Instant, Nameplate, Power};
+use std::time::Duration;
 
-const KNOTS_PERCENT: [f64; KNOT_COUNT] = [1e3, 6.0, 1.0, 0.15, 0.0, -0.15, -1.0, -6.0, -1e3];
-const TIME_CONSTANT_S: f64 = 12.0;
+/// A site whose newest reading is older than this leaves service. One poll may fail.
+const READING_TIMEOUT: Duration = Duration::from_millis(2400);
+/// Near a charge limit, the site offers what it can sustain for these times. The inner knots taper
+/// earlier, so that the site hands over its share slowly while the fleet has power to spare.
+const OUTER_SUSTAIN_TIME_S: f64 = 10.0;
+const INNER_SUSTAIN_TIME_S: f64 = 40.0;
+/// A write never exceeds what the battery can sustain for this time, however old the offer is.
+const WRITE_SUSTAIN_TIME_S: f64 = 2.5;
+/// Without setpoints, as in an island, a site may exceed its slew limit at this interval.
+const UNSYNCHRONIZED_STEP_INTERVAL: Duration = Duration::from_secs(15);
+/// A drain that the slew limit has not finished by then ends with a step.
+const DRAIN_RAMP_TIMEOUT: Duration = Duration::from_secs(120);
+/// After this time without power in its offers or assignments, a draining site is drained.
+const DRAIN_SETTLING_TIME: Duration = Duration::from_secs(3);
+/// Resolution of the level in `STORED_ENERGY_LANE`.
+const LEVEL_RESOLUTION_PERCENT: f64 = 0.0625;
+/// Keeps the sum of `TIME_TO_BAND_LANE` over 100,000 sites within 32 bits.
+const MAX_TIME_TO_BAND_S: f64 = 20_000.0;
 
 pub struct Controller {
     nameplate: Nameplate,
-    reading: Option<BatteryReading>,
+    owner_limits: OwnerLimits,
+    reading: Option<(Instant, BatteryReading)>,
+    charge_filter: Option<ChargeFilter>,
+    health: HealthMonitor,
+    balancer: Balancer,
+    slew_limiter: SlewLimiter,
+    /// The curve of the previous offer.
+    curve: Curve,
+    offered_at: Instant,
+    balancing_since: Instant,
+    /// When the curve may next exceed its slew limit. `None` until the first setpoint.
+    next_step_at: Option<Instant>,
+    is_drain_requested: bool,
+    drain_started_at: Option<Instant>,
+    /// The last time at which an offer or an assignment had power.
+    active_at: Instant,
 }
 
 impl Controller {
     pub fn new(nameplate: Nameplate) -> Self {
         Self {
             nameplate,
+            owner_limits: OwnerLimits::default(),
             reading: None,
+            charge_filter: None,
+            health: HealthMonitor::new(get_rating(&nameplate)),
+            balancer: Balancer::default(),
+            slew_limiter: SlewLimiter::default(),
+            curve: [0.0; KNOT_COUNT],
+            offered_at: Instant::default(),
+            balancing_since: Instant::default(),
+            next_step_at: None,
+            is_drain_requested: false,
+            drain_started_at: None,
+            active_at: Instant::default(),
         }
     }
 
+    /// Replaces the owner's limits. They bind the next write, so a limit below the current power
+    /// leaves the fleet short until the next offer is in use.
+    pub fn set_owner_limits(&mut self, limits: OwnerLimits) -> Result<(), OwnerLimitsError> {
+        limits.validate()?;
+        self.owner_limits = limits;
+        Ok(())
+    }
+
+    /// Ramps the site's offers to zero and takes it out of service, or returns it to service.
+    pub fn set_drained(&mut self, is_drained: bool) {
+        self.is_drain_requested = is_drained;
+        if !is_drained {
+            self.drain_started_at = None;
+        }
+    }
+
+    /// Whether a drain has finished, so that the site can stop without affecting the fleet's power.
+    pub fn is_drained(&self) -> bool {
+        self.drain_started_at.is_some() && self.offered_at - self.active_at >= DRAIN_SETTLING_TIME
+    }
+
+    /// Takes the arrival of a setpoint, renewals included. Until the first one the fleet is idle, and
+    /// the offers have no slew limit.
+    pub fn handle_setpoint(&mut self, now: Instant) {
+        self.next_step_at = Some(now);
+    }
+
     /// Takes one poll of the battery, about once a second. `None` means that it does not answer.
-    pub fn handle_reading(&mut self, _now: Instant, reading: Option<BatteryReading>) {
-        self.reading = reading;
+    pub fn handle_reading(&mut self, now: Instant, reading: Option<BatteryReading>) {
+        let Some(reading) = reading.filter(|reading| reading.charge.get_percent().is_finite())
+        else {
+            return;
+        };
+        if reading.is_operating && self.get_level_percent(now).is_some() {
+            self.health
+                .handle_metered_power(now, reading.power.0 as f64);
+        } else {
+            self.health.clear_writes();
+        }
+        match &mut self.charge_filter {
+            Some(filter) => filter.handle_reading(now, reading, &self.nameplate),
+            None => self.charge_filter = Some(ChargeFilter::new(now, reading)),
+        }
+        self.reading = Some((now, reading));
     }
 
     /// Takes the power that the mesh assigns to the site, and returns the power to write to the battery.
-    pub fn handle_assignment(&mut self, _now: Instant, power: Power) -> Power {
-        power.clamp(-self.nameplate.max_charge, self.nameplate.max_discharge)
+    pub fn handle_assignment(&mut self, now: Instant, power: Power) -> Power {
+        if power != Power::ZERO {
+            self.active_at = now;
+        }
+        let limits = self
+            .get_level_percent(now)
+            .map_or(PowerRange::from_point(0.0), |level| {
+                self.owner_limits
+                    .compute_power_range(&self.nameplate, level, WRITE_SUSTAIN_TIME_S)
+            });
+        Power(self.health.prepare_write(now, power.0 as f64, limits) as i64)
     }
 
     /// Builds the input to a new epoch. `totals` is the newest result and `target` the current fleet power.
     pub fn build_offer(
         &mut self,
-        _now: Instant,
+        now: Instant,
         unit: LaneUnit,
         totals: Option<&FleetTotals>,
-        _target: Power,
+        target: Power,
     ) -> Offer {
-        let mut lanes = [0; LANE_COUNT];
+        if self.is_drain_requested {
+            self.drain_started_at.get_or_insert(now);
+        }
         let capacity = self.nameplate.capacity.0 as f64;
+        let mut lanes = [0; LANE_COUNT];
         lanes[SITE_COUNT_LANE] = 1;
         lanes[REACHABLE_CAPACITY_LANE] = unit.encode(capacity);
-        if let Some(reading) = self.reading.filter(|reading| reading.is_operating) {
-            let level = reading.charge.get_percent();
-            let distance = totals
-                .and_then(FleetTotals::get_mean_charge_percent)
-                .map_or(0.0, |mean| level - mean);
-            let gain = capacity * 36.0 / TIME_CONSTANT_S;
-            let highest = (gain * (level - 0.9)).clamp(0.0, self.nameplate.max_discharge.0 as f64);
-            let lowest = -(gain * (99.1 - level)).clamp(0.0, self.nameplate.max_charge.0 as f64);
-            for (lane, knot) in lanes.iter_mut().zip(KNOTS_PERCENT) {
-                *lane = unit.encode((gain * (distance - knot)).clamp(lowest, highest));
-            }
-            lanes[IN_SERVICE_CAPACITY_LANE] = unit.encode(capacity);
-            lanes[STORED_ENERGY_LANE] = unit.encode(capacity * level / 100.0);
+        if let Some(reading) = self.get_fresh_reading(now) {
             lanes[METERED_POWER_LANE] = unit.encode(reading.power.0 as f64);
-            lanes[UNBALANCED_COUNT_LANE] = i32::from(distance.abs() > 1.1);
         }
+        if let Some(level) = self.get_level_percent(now) {
+            let input = self.build_balance_input(now, level, totals);
+            self.update_curve(now, level, &input, totals, target);
+            lanes[SLEW_DEMAND_LANE] =
+                (self.slew_limiter.get_demand().powi(2) * SLEW_DEMAND_SCALE).round() as i32;
+            let has_left = self.is_drain_requested && self.curve == [0.0; KNOT_COUNT];
+            if !has_left && !self.health.is_stuck() {
+                write_balance_lanes(&mut lanes, unit, level, &input);
+            }
+        } else {
+            self.curve = [0.0; KNOT_COUNT];
+        }
+        for (lane, power) in lanes.iter_mut().zip(self.curve) {
+            *lane = unit.encode(power);
+        }
+        if self.curve != [0.0; KNOT_COUNT] {
+            self.active_at = now;
+        }
+        self.offered_at = now;
         Offer { lanes }
     }
+
+    fn get_fresh_reading(&self, now: Instant) -> Option<BatteryReading> {
+        let (time, reading) = self.reading?;
+        (now - time <= READING_TIMEOUT).then_some(reading)
+    }
+
+    /// Returns the estimate of the offset level while the battery answers and operates.
+    fn get_level_percent(&self, now: Instant) -> Option<f64> {
+        let filter = self.charge_filter.as_ref()?;
+        self.get_fresh_reading(now)?
+            .is_operating
+            .then(|| filter.get_level_percent())
+    }
+
+    fn compute_offer_range(&self, level: f64, duration_s: f64) -> PowerRange {
+        let limits = self
+            .owner_limits
+            .compute_power_range(&self.nameplate, level, duration_s);
+        self.health.get_range().clamp_range(limits)
+    }
+
+    fn build_balance_input(
+        &self,
+        now: Instant,
+        level: f64,
+        totals: Option<&FleetTotals>,
+    ) -> BalanceInput {
+        let mean = totals.and_then(FleetTotals::get_mean_charge_percent);
+        BalanceInput {
+            capacity: self.nameplate.capacity.0.max(1) as f64,
+            distance: mean.map_or(0.0, |mean| level - mean),
+            range: self.compute_offer_range(level, INNER_SUSTAIN_TIME_S),
+            site_count: totals.map_or(1, FleetTotals::get_site_count),
+            horizon_s: totals.map_or(0.0, FleetTotals::get_horizon_s),
+            elapsed_s: (now - self.balancing_since).as_secs_f64(),
+        }
+    }
+
+    fn update_curve(
+        &mut self,
+        now: Instant,
+        level: f64,
+        input: &BalanceInput,
+        totals: Option<&FleetTotals>,
+        target: Power,
+    ) {
+        let range = self.compute_offer_range(level, OUTER_SUSTAIN_TIME_S);
+        if !self.balancer.is_active()
+            || self.next_step_at.is_none()
+            || self.curve == [0.0; KNOT_COUNT]
+        {
+            self.balancing_since = now;
+        }
+        let desired = if self.is_drain_requested {
+            [range.clamp(0.0); KNOT_COUNT]
+        } else {
+            self.balancer.build_curve(input, range)
+        };
+        match (totals, self.next_step_at) {
+            // Without totals the site knows neither the mean nor the budget, and keeps its curve.
+            (None, _) if !self.is_drain_requested => {}
+            (None, _) | (_, None) => self.curve = desired,
+            (Some(totals), Some(next_step_at)) => {
+                let budget = SlewBudget::new(totals, target);
+                let rating = get_rating(&self.nameplate);
+                let change =
+                    self.slew_limiter
+                        .advance_curve(&mut self.curve, &desired, rating, &budget);
+                if now >= next_step_at {
+                    self.next_step_at = Some(now + UNSYNCHRONIZED_STEP_INTERVAL);
+                    let slew_rate = change / (now - self.offered_at).as_secs_f64().clamp(0.1, 2.0);
+                    let needs_step = match self.drain_started_at {
+                        Some(time) => now - time > DRAIN_RAMP_TIMEOUT,
+                        None => input.is_slew_too_slow(
+                            self.curve[CENTER_KNOT],
+                            desired[CENTER_KNOT],
+                            slew_rate,
+                        ),
+                    };
+                    if needs_step {
+                        self.curve = desired;
+                    }
+                }
+            }
+        }
+        // Limits bind at once, and the fleet can call on all of the site's power at once.
+        if !self.is_drain_requested {
+            (self.curve[0], self.curve[KNOT_COUNT - 1]) = (range.lowest, range.highest);
+        }
+        let mut previous = range.lowest;
+        for power in &mut self.curve {
+            *power = range.clamp(*power).max(previous);
+            previous = *power;
+        }
+    }
+}
+
+fn get_rating(nameplate: &Nameplate) -> f64 {
+    nameplate.max_charge.max(nameplate.max_discharge).0 as f64
+}
+
+fn write_balance_lanes(
+    lanes: &mut [i32; LANE_COUNT],
+    unit: LaneUnit,
+    level: f64,
+    input: &BalanceInput,
+) {
+    // A site that cannot approach the mean would pull it away from all others, so its pull is bounded.
+    let excess = input.distance
+        - input
+            .distance
+            .clamp(-INNER_BAND_PERCENT, INNER_BAND_PERCENT);
+    let level = if input.can_approach_mean() {
+        level
+    } else {
+        level - excess
+    };
+    let rounded_level = (level / LEVEL_RESOLUTION_PERCENT).round() * LEVEL_RESOLUTION_PERCENT;
+    lanes[IN_SERVICE_CAPACITY_LANE] = unit.encode(input.capacity).max(1);
+    lanes[STORED_ENERGY_LANE] = unit.encode(input.capacity * rounded_level / 100.0);
+    lanes[UNBALANCED_COUNT_LANE] = i32::from(input.distance.abs() > input.compute_safe_distance());
+    lanes[TIME_TO_BAND_LANE] = input.compute_time_to_band_s().min(MAX_TIME_TO_BAND_S) as i32;
 }

@@ -3,9 +3,20 @@
 //! In every epoch a site commits to an [`Offer`]: its power at each of a few common knots. The mesh
 //! sums the offers into [`FleetTotals`]. For any setpoint, every site finds the position at which the
 //! summed curve equals it and reads its own curve there, so the powers sum to the setpoint.
+//!
+//! A [`Controller`] builds one site's offers. `docs/dispatch.md` describes the control law.
 
+mod balance;
+mod charge_filter;
 mod controller;
+mod health;
+mod limits;
 mod offer;
+mod slew;
 
 pub use controller::Controller;
+pub use limits::{OwnerLimits, OwnerLimitsError};
 pub use offer::{FleetTotals, LANE_COUNT, LaneUnit, Offer};
+
+/// A power of 1 W per Wh of capacity moves the charge level by one point in this time.
+const SECONDS_PER_POINT_AT_1C: f64 = 36.0;

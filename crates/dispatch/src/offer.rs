@@ -2,14 +2,46 @@
 
 use nexbridge_types::{Energy, FleetParameters, Power, RoundReport};
 
-pub(crate) const KNOT_COUNT: usize = 9;
+/// The first lanes hold the offer curve, from full charge power to full discharge power.
+pub(crate) const KNOT_COUNT: usize = 7;
+/// The knot that holds a site's balancing power and no share of the command.
+pub(crate) const CENTER_KNOT: usize = KNOT_COUNT / 2;
 pub(crate) const IN_SERVICE_CAPACITY_LANE: usize = KNOT_COUNT;
 pub(crate) const STORED_ENERGY_LANE: usize = KNOT_COUNT + 1;
 pub(crate) const METERED_POWER_LANE: usize = KNOT_COUNT + 2;
 pub(crate) const REACHABLE_CAPACITY_LANE: usize = KNOT_COUNT + 3;
 pub(crate) const SITE_COUNT_LANE: usize = KNOT_COUNT + 4;
 pub(crate) const UNBALANCED_COUNT_LANE: usize = KNOT_COUNT + 5;
-pub const LANE_COUNT: usize = KNOT_COUNT + 6;
+/// Seconds that the site needs at least, at full power, to reach the band.
+pub(crate) const TIME_TO_BAND_LANE: usize = KNOT_COUNT + 6;
+/// The square of the change that the site asks to make per epoch, as a share of the tolerance floor.
+pub(crate) const SLEW_DEMAND_LANE: usize = KNOT_COUNT + 7;
+pub const LANE_COUNT: usize = KNOT_COUNT + 8;
+
+/// The value of a demand of one tolerance floor in `SLEW_DEMAND_LANE`.
+pub(crate) const SLEW_DEMAND_SCALE: f64 = 16_384.0;
+
+/// Power in W at each knot, non-decreasing.
+pub(crate) type Curve = [f64; KNOT_COUNT];
+
+/// The position at which the summed curve equals a fleet power.
+#[derive(Clone, Copy)]
+pub(crate) struct ClearingPoint {
+    lower_knot: usize,
+    fraction: f64,
+}
+
+impl ClearingPoint {
+    pub(crate) const CENTER: Self = Self {
+        lower_knot: CENTER_KNOT,
+        fraction: 0.0,
+    };
+
+    pub(crate) fn interpolate(self, curve: &Curve) -> f64 {
+        let (lower, upper) = (curve[self.lower_knot], curve[self.lower_knot + 1]);
+        lower + self.fraction * (upper - lower)
+    }
+}
 
 /// Power and energy lanes count in units of 2^`exponent` W or Wh, so that fleet totals fit 32 bits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,11 +65,19 @@ impl LaneUnit {
     }
 
     pub(crate) fn encode(self, value: f64) -> i32 {
-        (value / f64::from(1u32 << self.exponent)) as i32
+        (value / self.get_size() as f64) as i32
     }
 
     pub(crate) fn decode(self, lane: i32) -> i64 {
-        i64::from(lane) << self.exponent
+        i64::from(lane) * self.get_size()
+    }
+
+    fn decode_curve(self, lanes: &[i32; LANE_COUNT]) -> Curve {
+        std::array::from_fn(|knot| self.decode(lanes[knot]) as f64)
+    }
+
+    fn get_size(self) -> i64 {
+        1 << self.exponent.min(Self::MAX_EXPONENT)
     }
 }
 
@@ -68,17 +108,8 @@ pub struct FleetTotals {
 impl FleetTotals {
     /// Returns the power of the site that made `offer`, for a fleet power of `target`.
     pub fn compute_site_power(&self, offer: &Offer, target: Power) -> Power {
-        let get_total = |knot: usize| self.unit.decode(self.lanes[knot]);
-        let get_own = |knot: usize| self.unit.decode(offer.lanes[knot]);
-        let Some(upper) = (0..KNOT_COUNT).find(|knot| get_total(*knot) >= target.0) else {
-            return Power(get_own(KNOT_COUNT - 1));
-        };
-        let Some(lower) = upper.checked_sub(1) else {
-            return Power(get_own(0));
-        };
-        let fraction =
-            (target.0 - get_total(lower)) as f64 / (get_total(upper) - get_total(lower)) as f64;
-        Power(get_own(lower) + (fraction * (get_own(upper) - get_own(lower)) as f64).round() as i64)
+        let curve = self.unit.decode_curve(&offer.lanes);
+        Power(self.find_clearing_point(target).interpolate(&curve).round() as i64)
     }
 
     /// Returns the fields of a report that derive from the totals, for a fleet power of `target`.
@@ -100,6 +131,40 @@ impl FleetTotals {
 
     pub fn get_site_count(&self) -> u32 {
         self.lanes[SITE_COUNT_LANE].max(0) as u32
+    }
+
+    pub(crate) fn get_curve(&self) -> Curve {
+        self.unit.decode_curve(&self.lanes)
+    }
+
+    pub(crate) fn find_clearing_point(&self, target: Power) -> ClearingPoint {
+        let (curve, target) = (self.get_curve(), target.0 as f64);
+        let (lower_knot, fraction) = match curve.iter().position(|total| *total >= target) {
+            None => (KNOT_COUNT - 2, 1.0),
+            Some(0) => (0, 0.0),
+            Some(upper) => {
+                let lower = upper - 1;
+                (
+                    lower,
+                    (target - curve[lower]) / (curve[upper] - curve[lower]),
+                )
+            }
+        };
+        ClearingPoint {
+            lower_knot,
+            fraction,
+        }
+    }
+
+    /// Returns the mean time to the band of the unbalanced sites, which no dispatcher can undercut.
+    pub(crate) fn get_horizon_s(&self) -> f64 {
+        f64::from(self.lanes[TIME_TO_BAND_LANE].max(0))
+            / f64::from(self.lanes[UNBALANCED_COUNT_LANE].max(1))
+    }
+
+    /// Returns the root of the summed squares of the sites' slew demands, in tolerance floors.
+    pub(crate) fn get_slew_demand(&self) -> f64 {
+        (f64::from(self.lanes[SLEW_DEMAND_LANE].max(0)) / SLEW_DEMAND_SCALE).sqrt()
     }
 
     pub(crate) fn get_mean_charge_percent(&self) -> Option<f64> {

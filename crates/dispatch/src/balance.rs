@@ -1,0 +1,166 @@
+//! The curve that a site would offer if it could change its power at once.
+//!
+//! Distances are in points of offset charge from the fleet mean, and speeds in points per second.
+
+use crate::SECONDS_PER_POINT_AT_1C;
+use crate::limits::PowerRange;
+use crate::offer::{Curve, KNOT_COUNT};
+use nexbridge_types::battery::MAX_CHARGE_OFFSET_PERCENT;
+
+const BAND_PERCENT: f64 = 2.0;
+/// Up to this distance a site is within the band whatever its offset, if the offsets average to zero.
+pub(crate) const INNER_BAND_PERCENT: f64 = BAND_PERCENT - MAX_CHARGE_OFFSET_PERCENT;
+/// Beyond this distance a site is outside the band whatever its offset.
+const OUTER_BAND_PERCENT: f64 = BAND_PERCENT + MAX_CHARGE_OFFSET_PERCENT;
+/// The time that every site has to reach the band, less the delay of the offers.
+const MIN_DEADLINE_S: f64 = 55.0;
+/// The horizon after the deadline. It exceeds the delay of the offers, for stability.
+const MIN_HORIZON_S: f64 = 10.0;
+/// A site moves at this multiple of the constant speed that would meet the deadline.
+const URGENCY_GAIN: f64 = 2.0;
+/// Speed and deceleration of a site that is in no danger of missing the deadline.
+const APPROACH_SPEED: f64 = 0.25 / SECONDS_PER_POINT_AT_1C;
+const APPROACH_DECELERATION: f64 = 3e-5;
+/// Balancing must end 600 s after the fleet enters the band, which may be at the outer band.
+const MAX_APPROACH_TIME_S: f64 = 400.0;
+/// Share of the command at each inner knot, in W per Wh, and the least weight that it may get.
+const SHARES: [(f64, f64); KNOT_COUNT - 2] = [
+    (-0.25, 0.5),
+    (-0.0625, 0.0),
+    (0.0, 0.0),
+    (0.0625, 0.0),
+    (0.25, 0.5),
+];
+/// At this distance a site's share doubles toward the mean and vanishes away from it.
+const SHARE_WEIGHT_DISTANCE_PERCENT: f64 = 0.5;
+
+/// One site's position relative to its fleet.
+pub(crate) struct BalanceInput {
+    pub(crate) capacity: f64,
+    pub(crate) distance: f64,
+    /// The powers that the inner knots may have.
+    pub(crate) range: PowerRange,
+    pub(crate) site_count: u32,
+    /// A lower bound of the time that the fleet still needs.
+    pub(crate) horizon_s: f64,
+    /// Time since the site started to balance.
+    pub(crate) elapsed_s: f64,
+}
+
+impl BalanceInput {
+    /// Returns the distance within which the site is in the band. The margin covers the error of the
+    /// charge estimate and the mean of the offsets, which is not zero in a small fleet.
+    pub(crate) fn compute_safe_distance(&self) -> f64 {
+        let margin = 0.05 + 2.0 / f64::from(self.site_count.max(1)).sqrt();
+        (INNER_BAND_PERCENT - margin).max(0.3)
+    }
+
+    /// Returns a lower bound of the time that the site needs to reach the band.
+    pub(crate) fn compute_time_to_band_s(&self) -> f64 {
+        let max_speed = self.get_max_speed();
+        if max_speed > 0.0 {
+            (self.distance.abs() - OUTER_BAND_PERCENT).max(0.0) / max_speed
+        } else {
+            0.0
+        }
+    }
+
+    pub(crate) fn can_approach_mean(&self) -> bool {
+        self.get_max_speed() > 0.0
+    }
+
+    /// Whether a site at `power`, which changes by at most `slew_rate` W/s, would reach the band too
+    /// late, cross it, or balance for too long.
+    pub(crate) fn is_slew_too_slow(&self, power: f64, desired_power: f64, slew_rate: f64) -> bool {
+        let ramp_s = (desired_power - power).abs() / slew_rate;
+        let speed = self.convert_to_speed(power * self.distance.signum());
+        let desired_speed = self.convert_to_speed(desired_power * self.distance.signum());
+        let ramp_distance = (desired_speed - speed).abs() * ramp_s / 2.0;
+        let safe_distance = self.compute_safe_distance();
+        let excess = self.distance.abs() - safe_distance;
+        if excess > 0.0 && speed < desired_speed {
+            let deadline_s = self.get_deadline_s();
+            let slack_s = (deadline_s - excess / desired_speed).max(0.0) + 2.0 + 0.03 * deadline_s;
+            let is_late = speed * deadline_s < excess;
+            is_late && ramp_distance > desired_speed * slack_s
+        } else {
+            let overshoot = speed.abs() * speed.abs() / (2.0 * self.convert_to_speed(slew_rate))
+                - self.distance.abs().copysign(speed);
+            let is_braking = speed < 0.0 || speed > 1.5 * desired_speed;
+            is_braking
+                && excess <= 0.0_f64.max(speed * MIN_HORIZON_S)
+                && (overshoot > safe_distance || ramp_s > MAX_APPROACH_TIME_S / 2.0)
+        }
+    }
+
+    fn get_deadline_s(&self) -> f64 {
+        self.horizon_s
+            .max(MIN_DEADLINE_S - self.elapsed_s)
+            .max(MIN_HORIZON_S)
+    }
+
+    fn get_max_speed(&self) -> f64 {
+        self.convert_to_speed(self.range.get_limit(self.distance))
+    }
+
+    fn convert_to_speed(&self, power: f64) -> f64 {
+        power / (self.capacity * SECONDS_PER_POINT_AT_1C)
+    }
+}
+
+/// Decides whether a site balances, with hysteresis, so that balanced sites do not charge each other.
+#[derive(Default)]
+pub(crate) struct Balancer {
+    is_active: bool,
+}
+
+impl Balancer {
+    pub(crate) fn is_active(&self) -> bool {
+        self.is_active
+    }
+
+    /// Returns the desired curve, whose outer knots are the ends of `outer_range`.
+    pub(crate) fn build_curve(&mut self, input: &BalanceInput, outer_range: PowerRange) -> Curve {
+        // The bias is not clipped to the rating: the further beyond it, the later the site yields.
+        let bias = self.compute_speed(input).copysign(input.distance)
+            * input.capacity
+            * SECONDS_PER_POINT_AT_1C;
+        let mut curve = [outer_range.highest; KNOT_COUNT];
+        curve[0] = outer_range.lowest;
+        let mut previous = f64::NEG_INFINITY;
+        for (knot, (share, min_weight)) in curve[1..].iter_mut().zip(SHARES) {
+            let feedback = input.distance * share.signum() / SHARE_WEIGHT_DISTANCE_PERCENT;
+            let weight = (1.0 + feedback * (1.0 - min_weight)).clamp(min_weight, 2.0 - min_weight);
+            *knot = input
+                .range
+                .clamp(bias + input.capacity * share * weight)
+                .max(previous);
+            previous = *knot;
+        }
+        curve
+    }
+
+    fn compute_speed(&mut self, input: &BalanceInput) -> f64 {
+        let (distance, safe_distance) = (input.distance.abs(), input.compute_safe_distance());
+        let max_speed = input.get_max_speed();
+        let stop_distance = (OUTER_BAND_PERCENT - max_speed * MAX_APPROACH_TIME_S)
+            .max(0.25)
+            .min(safe_distance - 0.15);
+        let start_distance = (stop_distance + 0.3).min(safe_distance - 0.05);
+        self.is_active = distance
+            > if self.is_active {
+                stop_distance
+            } else {
+                start_distance
+            };
+        if !self.is_active {
+            return 0.0;
+        }
+        let approach_speed = (2.0 * APPROACH_DECELERATION * (distance - stop_distance))
+            .sqrt()
+            .min(APPROACH_SPEED)
+            .min(max_speed);
+        let urgent_speed = URGENCY_GAIN * (distance - safe_distance) / input.get_deadline_s();
+        approach_speed.max(urgent_speed)
+    }
+}

@@ -1,0 +1,118 @@
+//! A smooth charge estimate from quantized, glitching readings and the energy meter.
+
+use nexbridge_types::{BatteryReading, Energy, Instant, Nameplate};
+use std::time::Duration;
+
+/// Assumed efficiency of one direction. The readings correct the error that it leaves.
+const ONE_WAY_EFFICIENCY: f64 = 0.95;
+/// The coarsest resolution of a charge reading, assumed until the readings show a finer one.
+const MAX_STEP_PERCENT: f64 = 1.0;
+/// A reading further than this from the estimate is a glitch or a recalibration.
+const MAX_INNOVATION_PERCENT: f64 = 1.25;
+/// A jump that lasts this long is a recalibration.
+const JUMP_TIMEOUT: Duration = Duration::from_secs(30);
+/// After a longer gap between readings, the estimate restarts from the reading.
+const MAX_READING_GAP: Duration = Duration::from_secs(10);
+
+pub(crate) struct ChargeFilter {
+    level_percent: f64,
+    step_percent: f64,
+    /// The newest charge reading that was not rejected as a jump, and its time.
+    accepted_percent: f64,
+    accepted_at: Instant,
+    started_at: Instant,
+    previous: BatteryReading,
+    previous_at: Instant,
+}
+
+impl ChargeFilter {
+    pub(crate) fn new(now: Instant, reading: BatteryReading) -> Self {
+        Self {
+            level_percent: reading.charge.get_percent(),
+            step_percent: MAX_STEP_PERCENT,
+            accepted_percent: reading.charge.get_percent(),
+            accepted_at: now,
+            started_at: now,
+            previous: reading,
+            previous_at: now,
+        }
+    }
+
+    pub(crate) fn get_level_percent(&self) -> f64 {
+        self.level_percent
+    }
+
+    pub(crate) fn handle_reading(
+        &mut self,
+        now: Instant,
+        reading: BatteryReading,
+        nameplate: &Nameplate,
+    ) {
+        let elapsed = now - self.previous_at;
+        let change_percent = self.measure_change_percent(elapsed, &reading, nameplate);
+        self.level_percent += change_percent;
+        (self.previous, self.previous_at) = (reading, now);
+
+        let percent = reading.charge.get_percent();
+        let is_jump = (percent - self.level_percent).abs() > MAX_INNOVATION_PERCENT;
+        // The first reading may itself be the glitch, so a young estimate is trusted only briefly.
+        let jump_timeout = JUMP_TIMEOUT.min(self.accepted_at - self.started_at);
+        if elapsed > MAX_READING_GAP || (is_jump && now - self.accepted_at > jump_timeout) {
+            *self = Self::new(now, reading);
+        } else if !is_jump {
+            self.correct_level(percent, change_percent);
+            self.accepted_at = now;
+        }
+    }
+
+    /// Moves the estimate to the nearest level that is consistent with the reading `percent`.
+    fn correct_level(&mut self, percent: f64, change_percent: f64) {
+        let difference = percent - self.accepted_percent;
+        self.accepted_percent = percent;
+        if difference.abs() > 1e-6 {
+            self.step_percent = self.step_percent.min(difference.abs());
+            // The level crossed the near edge of the reading's interval since the previous poll.
+            let edge = percent - (self.step_percent / 2.0).copysign(difference);
+            let far_end = edge + change_percent.abs().copysign(difference);
+            self.level_percent = self
+                .level_percent
+                .max(edge.min(far_end))
+                .min(edge.max(far_end));
+        }
+        let half_step = self.step_percent / 2.0;
+        self.level_percent = self
+            .level_percent
+            .max(percent - half_step)
+            .min(percent + half_step);
+    }
+
+    /// Returns the change of the level since the previous reading. It comes from the meter registers,
+    /// or from the metered power if a register has reset, rolled over or glitched.
+    fn measure_change_percent(
+        &self,
+        elapsed: Duration,
+        reading: &BatteryReading,
+        nameplate: &Nameplate,
+    ) -> f64 {
+        let hours = elapsed.as_secs_f64() / 3600.0;
+        let rating = nameplate.max_charge.max(nameplate.max_discharge).0 as f64;
+        let max_energy = rating * (hours + 1.0 / 3600.0) + 1.0;
+        let measure_energy = |register: Energy, previous: Energy, power: f64| {
+            let energy = register.0 as f64 - previous.0 as f64;
+            if (0.0..=max_energy).contains(&energy) {
+                energy
+            } else {
+                power.max(0.0).min(rating) * hours
+            }
+        };
+        let power = reading.power.0 as f64;
+        let discharged = measure_energy(
+            reading.discharged_energy,
+            self.previous.discharged_energy,
+            power,
+        );
+        let charged = measure_energy(reading.charged_energy, self.previous.charged_energy, -power);
+        100.0 * (charged * ONE_WAY_EFFICIENCY - discharged / ONE_WAY_EFFICIENCY)
+            / nameplate.capacity.0.max(1) as f64
+    }
+}

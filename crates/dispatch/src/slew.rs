@@ -1,0 +1,101 @@
+//! Limits on the change between successive offers.
+//!
+//! Sites switch to a new result at slightly different times. The changes of their powers sum to zero,
+//! but during the switch the fleet's power is off by a random sum of them, whose deviation is
+//! proportional to the root of their summed squares. The sites share a budget for that root.
+
+use crate::offer::{ClearingPoint, Curve, FleetTotals, KNOT_COUNT};
+use nexbridge_types::Power;
+
+/// The tolerance of the fleet's power, as a share of that power and of the fleet's rating.
+const POWER_TOLERANCE: f64 = 0.01;
+const RATING_TOLERANCE: f64 = 1e-4;
+/// Budgets for the root of the summed squared changes per epoch, in tolerances. The fixed one is split
+/// among all sites, and the shared one among the sites that have announced a demand.
+const FIXED_BUDGET: f64 = 0.3;
+const SHARED_BUDGET: f64 = 0.55;
+/// The largest change of one site per epoch, in tolerances. A late site causes that error by itself.
+const MAX_SITE_CHANGE: f64 = 0.4;
+/// A site asks for at most this share of its rating per epoch.
+const MAX_DEMAND_SHARE: f64 = 0.05;
+/// A site uses a demand only once it has announced it in this many offers, so that the totals count it.
+const ANNOUNCEMENT_COUNT: usize = 4;
+
+/// The part of the slew budget that the totals and the fleet's target power determine.
+pub(crate) struct SlewBudget {
+    fleet_curve: Curve,
+    clearing_point: ClearingPoint,
+    tolerance: f64,
+    tolerance_floor: f64,
+    site_count: f64,
+    fleet_demand: f64,
+}
+
+impl SlewBudget {
+    pub(crate) fn new(totals: &FleetTotals, target: Power) -> Self {
+        let fleet_curve = totals.get_curve();
+        let clearing_point = totals.find_clearing_point(target);
+        // An empty fleet offers no discharge power, so its charge power stands in for the rating.
+        let rating = fleet_curve[KNOT_COUNT - 1].max(-fleet_curve[0] / 2.0);
+        let tolerance_floor = (rating * RATING_TOLERANCE).max(1.0);
+        Self {
+            fleet_curve,
+            clearing_point,
+            tolerance: tolerance_floor
+                .max(POWER_TOLERANCE * clearing_point.interpolate(&fleet_curve).abs()),
+            tolerance_floor,
+            site_count: f64::from(totals.get_site_count().max(1)),
+            fleet_demand: totals.get_slew_demand(),
+        }
+    }
+
+    /// Returns the least tolerance of the fleet powers at which `knot` has an effect, or the current
+    /// tolerance if that is larger.
+    fn get_knot_tolerance(&self, knot: usize) -> f64 {
+        let lower = self.fleet_curve[knot.saturating_sub(1)];
+        let upper = self.fleet_curve[(knot + 1).min(KNOT_COUNT - 1)];
+        self.tolerance.max(POWER_TOLERANCE * lower.max(-upper))
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct SlewLimiter {
+    /// The demands of the latest offers in tolerance floors, newest first.
+    demands: [f64; ANNOUNCEMENT_COUNT],
+}
+
+impl SlewLimiter {
+    pub(crate) fn get_demand(&self) -> f64 {
+        self.demands[0]
+    }
+
+    /// Moves `curve` toward `desired` by one epoch's allowance, and returns the change in W per epoch
+    /// that the site can count on at the clearing point.
+    pub(crate) fn advance_curve(
+        &mut self,
+        curve: &mut Curve,
+        desired: &Curve,
+        rating: f64,
+        budget: &SlewBudget,
+    ) -> f64 {
+        let lags = std::array::from_fn(|knot| (desired[knot] - curve[knot]).abs());
+        let max_demand = (rating * MAX_DEMAND_SHARE / budget.tolerance_floor).min(1.0);
+        self.demands.rotate_right(1);
+        self.demands[0] =
+            (budget.clearing_point.interpolate(&lags) / budget.tolerance_floor).min(max_demand);
+
+        let compute_allowance = |demand: f64| {
+            let shared =
+                SHARED_BUDGET * demand / budget.fleet_demand.max(demand).max(f64::MIN_POSITIVE);
+            shared
+                .max(FIXED_BUDGET / budget.site_count.sqrt())
+                .min(MAX_SITE_CHANGE)
+        };
+        let allowance = compute_allowance(self.demands.into_iter().fold(f64::INFINITY, f64::min));
+        for knot in 0..KNOT_COUNT {
+            let max_change = allowance * budget.get_knot_tolerance(knot);
+            curve[knot] += (desired[knot] - curve[knot]).clamp(-max_change, max_change);
+        }
+        compute_allowance(max_demand) * budget.tolerance
+    }
+}
