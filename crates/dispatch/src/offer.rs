@@ -32,11 +32,6 @@ pub(crate) struct ClearingPoint {
 }
 
 impl ClearingPoint {
-    pub(crate) const CENTER: Self = Self {
-        lower_knot: CENTER_KNOT,
-        fraction: 0.0,
-    };
-
     pub(crate) fn interpolate(self, curve: &Curve) -> f64 {
         let (lower, upper) = (curve[self.lower_knot], curve[self.lower_knot + 1]);
         lower + self.fraction * (upper - lower)

@@ -1,0 +1,245 @@
+//! A fleet of real controllers and battery models on a mesh that is reduced to its timing.
+
+mod measurement;
+mod sites;
+
+pub use measurement::Measurement;
+pub use sites::{SiteParameters, generate_sites};
+
+use nexbridge_battery::{BatteryBank, BatteryModel, ChargeOffset, Misbehavior};
+use nexbridge_dispatch::{Controller, FleetTotals, LANE_COUNT, LaneUnit, Offer};
+use nexbridge_types::{Instant, Power};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use std::collections::VecDeque;
+use std::time::Duration;
+
+const EPOCH_PERIOD: Duration = Duration::from_millis(500);
+pub const SETPOINT_PERIOD_S: usize = 10;
+/// Idle time before the first setpoint.
+const STARTUP_S: usize = 30;
+
+#[derive(Clone, Copy)]
+pub struct MeshTiming {
+    /// Epochs from an offer to its totals.
+    pub delay_epoch_count: usize,
+    /// Standard deviation of the time at which the sites switch to new totals.
+    pub switch_deviation_s: f64,
+    /// Probability that a site switches 100 to 300 ms late.
+    pub straggler_probability: f64,
+}
+
+impl Default for MeshTiming {
+    fn default() -> Self {
+        Self {
+            delay_epoch_count: 2,
+            switch_deviation_s: 0.025,
+            straggler_probability: 0.005,
+        }
+    }
+}
+
+struct Site {
+    controller: Controller,
+    offset: ChargeOffset,
+    /// The offers whose totals have not arrived, oldest first.
+    open_offers: VecDeque<Offer>,
+    adopted: Option<(FleetTotals, Offer)>,
+    target: Option<Power>,
+    poll_phase: Duration,
+    is_running: bool,
+}
+
+#[derive(Clone, Copy)]
+enum Event {
+    Wave,
+    Poll,
+    Setpoint(Power),
+}
+
+pub struct Fleet {
+    pub timing: MeshTiming,
+    pub measurement: Measurement,
+    pub totals: FleetTotals,
+    sites: Vec<Site>,
+    bank: BatteryBank,
+    open_totals: VecDeque<FleetTotals>,
+    now: Instant,
+    rng: ChaCha8Rng,
+}
+
+impl Fleet {
+    /// Returns an idle fleet whose mesh has been running for a while.
+    pub fn new(parameters: &[SiteParameters], timing: MeshTiming, seed: u64) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let sites = parameters.iter().map(|site| Site {
+            controller: Controller::new(site.battery.nameplate),
+            offset: site.offset,
+            open_offers: VecDeque::new(),
+            adopted: None,
+            target: None,
+            poll_phase: Duration::from_secs_f64(rng.random()),
+            is_running: true,
+        });
+        let models: Vec<_> = parameters
+            .iter()
+            .map(|site| BatteryModel::new(site.battery))
+            .collect();
+        let mut fleet = Self {
+            timing,
+            measurement: Measurement::new(&models),
+            totals: FleetTotals {
+                lanes: [0; LANE_COUNT],
+                unit: LaneUnit { exponent: 6 },
+            },
+            sites: sites.collect(),
+            bank: BatteryBank::new(models),
+            open_totals: VecDeque::new(),
+            now: Instant(0),
+            rng,
+        };
+        (0..2 * STARTUP_S).for_each(|_| fleet.run_epoch(None));
+        fleet
+            .bank
+            .start_sampling(fleet.now + nexbridge_battery::POWER_SAMPLE_INTERVAL);
+        fleet
+    }
+
+    /// Issues `command` and runs until the next setpoint is due.
+    pub fn run_setpoint(&mut self, command: Power) {
+        self.measurement
+            .start_setpoint(command, self.bank.advance_all(self.now));
+        for second in 0..SETPOINT_PERIOD_S {
+            self.run_epoch((second == 0).then_some(command));
+            self.run_epoch(None);
+            let samples = self.bank.drain_power_samples(self.now);
+            self.measurement
+                .record_second(&samples, self.bank.advance_all(self.now));
+        }
+    }
+
+    fn run_epoch(&mut self, setpoint: Option<Power>) {
+        let is_due = self.open_totals.len() >= self.timing.delay_epoch_count;
+        let result = is_due.then(|| self.open_totals.pop_front()).flatten();
+        self.totals = result.unwrap_or(self.totals);
+        let mut sum = FleetTotals {
+            lanes: [0; LANE_COUNT],
+            ..self.totals
+        };
+        for index in 0..self.sites.len() {
+            for (now, event) in self.draw_events(index, setpoint).into_iter().flatten() {
+                let site = &mut self.sites[index];
+                match event {
+                    Event::Wave => site.handle_wave(now, result, &mut sum),
+                    _ if !site.is_running => {}
+                    Event::Poll => {
+                        let reading = self.bank.advance_model(index, now).get_reading(site.offset);
+                        site.controller.handle_reading(now, reading);
+                    }
+                    Event::Setpoint(power) => {
+                        site.target = Some(power);
+                        site.controller.handle_setpoint(now);
+                    }
+                }
+                if site.is_running {
+                    self.bank.set_power(index, now, site.compute_power(now));
+                }
+            }
+        }
+        self.open_totals.push_back(sum);
+        self.now += EPOCH_PERIOD;
+    }
+
+    /// Returns the events of the site `index` in the next epoch, in order.
+    fn draw_events(
+        &mut self,
+        index: usize,
+        setpoint: Option<Power>,
+    ) -> [Option<(Instant, Event)>; 3] {
+        let rng = &mut self.rng;
+        // The sum of three uniform variables has a standard deviation of 0.5.
+        let deviation = 2.0 * ((0..3).map(|_| rng.random::<f64>()).sum::<f64>() - 1.5);
+        let mut wave_s = 0.15 + deviation * self.timing.switch_deviation_s;
+        if rng.random_bool(self.timing.straggler_probability) {
+            wave_s += rng.random_range(0.1..0.3);
+        }
+        let get_time = |delay_s: f64| self.now + Duration::from_secs_f64(delay_s.clamp(0.0, 0.499));
+        let poll_time = Instant(self.now.0 / 1_000_000 * 1_000_000) + self.sites[index].poll_phase;
+        let mut events = [
+            Some((get_time(wave_s), Event::Wave)),
+            (self.now..self.now + EPOCH_PERIOD)
+                .contains(&poll_time)
+                .then_some((poll_time, Event::Poll)),
+            setpoint.map(|power| {
+                (
+                    get_time(rng.random_range(0.04..0.15)),
+                    Event::Setpoint(power),
+                )
+            }),
+        ];
+        events.sort_by_key(|event| event.map(|(time, _)| time));
+        events
+    }
+}
+
+/// Faults and owner actions.
+#[allow(
+    dead_code,
+    reason = "the example that shares this module injects no faults"
+)]
+impl Fleet {
+    pub fn get_controller_mut(&mut self, index: usize) -> &mut Controller {
+        &mut self.sites[index].controller
+    }
+
+    pub fn get_battery(&mut self, index: usize) -> &BatteryModel {
+        self.bank.advance_model(index, self.now)
+    }
+
+    pub fn set_misbehavior(&mut self, index: usize, misbehavior: Misbehavior, is_active: bool) {
+        self.bank
+            .set_misbehavior(index, self.now, misbehavior, is_active);
+    }
+
+    pub fn stop_site(&mut self, index: usize) {
+        self.sites[index].is_running = false;
+    }
+
+    pub fn restart_site(&mut self, index: usize) {
+        let controller = Controller::new(self.get_battery(index).get_nameplate());
+        let site = &mut self.sites[index];
+        (site.controller, site.adopted, site.is_running) = (controller, None, true);
+    }
+}
+
+impl Site {
+    /// Adopts `result`, and adds the site's next offer to `sum`.
+    fn handle_wave(&mut self, now: Instant, result: Option<FleetTotals>, sum: &mut FleetTotals) {
+        if let Some(totals) = result {
+            let offer = self
+                .open_offers
+                .pop_front()
+                .filter(|offer| offer.lanes != Offer::EMPTY.lanes);
+            self.adopted = offer.map(|offer| (totals, offer));
+        }
+        let totals = self.adopted.as_ref().map(|(totals, _)| totals);
+        let offer = if self.is_running {
+            self.controller
+                .build_offer(now, sum.unit, totals, self.target.unwrap_or_default())
+        } else {
+            Offer::EMPTY
+        };
+        for (total, lane) in sum.lanes.iter_mut().zip(offer.lanes) {
+            *total = total.wrapping_add(lane);
+        }
+        self.open_offers.push_back(offer);
+    }
+
+    fn compute_power(&mut self, now: Instant) -> Power {
+        let assigned = (self.adopted.zip(self.target))
+            .map_or(Power::ZERO, |((totals, offer), target)| {
+                totals.compute_site_power(&offer, target)
+            });
+        self.controller.handle_assignment(now, assigned)
+    }
+}

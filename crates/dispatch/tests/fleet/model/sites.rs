@@ -1,0 +1,42 @@
+//! Random fleets.
+
+use nexbridge_battery::{BatteryParameters, ChargeOffset, TrueCharge};
+use nexbridge_types::{Energy, Nameplate, Power, SecretKey};
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use std::ops::RangeInclusive;
+
+#[derive(Clone, Copy)]
+pub struct SiteParameters {
+    pub battery: BatteryParameters,
+    pub offset: ChargeOffset,
+}
+
+/// Draws sites from `nameplates`, or of 0.5 to 4 MWh and 0.25C, 0.5C or 1C if it is empty.
+pub fn generate_sites(
+    site_count: usize,
+    nameplates: &[Nameplate],
+    charge_percent: RangeInclusive<f64>,
+    seed: u64,
+) -> Vec<SiteParameters> {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    let generate_site = |_| {
+        let capacity = rng.random_range(500..=4000) * 1000;
+        let rating = Power(capacity >> rng.random_range(0..3));
+        let reference = Nameplate {
+            capacity: Energy(capacity),
+            max_charge: rating,
+            max_discharge: rating,
+        };
+        SiteParameters {
+            battery: BatteryParameters {
+                nameplate: nameplates.choose(&mut rng).copied().unwrap_or(reference),
+                initial_charge: TrueCharge::from_percent(rng.random_range(charge_percent.clone())),
+                round_trip_efficiency_percent: rng.random_range(85.0..95.0),
+            },
+            offset: ChargeOffset::from_secret(&SecretKey::from_bytes(rng.random())),
+        }
+    };
+    (0..site_count).map(generate_site).collect()
+}
