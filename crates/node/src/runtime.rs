@@ -20,6 +20,7 @@ const WAKER_TOKEN: Token = Token(2);
 const SIGNAL_TOKEN: Token = Token(3);
 /// The node's clock starts here instead of at zero, so that times before the start are representable.
 const CLOCK_ORIGIN: Instant = Instant(3_600_000_000);
+const MAX_DRAIN_DURATION: Duration = Duration::from_secs(60);
 
 pub struct RuntimeOptions {
     pub secret: SecretKey,
@@ -39,6 +40,9 @@ pub struct Runtime {
     handle: RuntimeHandle,
     jobs: Receiver<Job>,
     started_at: std::time::Instant,
+    drain_handler: Option<Box<dyn FnOnce()>>,
+    /// Set while the site drains before it stops.
+    drain_deadline: Option<Instant>,
 }
 
 impl Runtime {
@@ -73,6 +77,8 @@ impl Runtime {
             handle,
             jobs,
             started_at,
+            drain_handler: None,
+            drain_deadline: None,
         })
     }
 
@@ -82,6 +88,12 @@ impl Runtime {
 
     pub fn get_handle(&self) -> RuntimeHandle {
         self.handle.clone()
+    }
+
+    /// Makes the first SIGTERM call `handler` and drain the site before the loop ends, so that
+    /// stopping it causes no dip in the fleet's power.
+    pub fn set_drain_handler(&mut self, handler: impl FnOnce() + 'static) {
+        self.drain_handler = Some(Box::new(handler));
     }
 
     /// Runs until SIGTERM, SIGINT or [`RuntimeHandle::stop`].
@@ -102,15 +114,45 @@ impl Runtime {
                 match (event.token(), &mut self.battery) {
                     (SOCKET_TOKEN, _) => self.socket.is_readable = true,
                     (BATTERY_TOKEN, Some(battery)) => battery.handle_ready(now),
-                    (SIGNAL_TOKEN, _) if self.signals.pending().next().is_some() => {
-                        self.handle.stop()
-                    }
+                    (SIGNAL_TOKEN, _) => self.handle_signals(now),
                     _ => {}
                 }
             }
             self.run_pass(now);
+            if self
+                .drain_deadline
+                .is_some_and(|deadline| now >= deadline || self.is_idle(now))
+            {
+                break;
+            }
         }
         Ok(())
+    }
+
+    fn handle_signals(&mut self, now: Instant) {
+        for signal in self.signals.pending() {
+            match (
+                signal,
+                self.drain_handler.take(),
+                self.node.get_controller_mut(),
+            ) {
+                (SIGTERM, Some(handler), Some(controller)) => {
+                    handler();
+                    controller.set_drained(true);
+                    self.drain_deadline = Some(now + MAX_DRAIN_DURATION);
+                }
+                _ => self.handle.stop(),
+            }
+        }
+    }
+
+    /// Whether the fleet does not rely on this site's power.
+    fn is_idle(&mut self, now: Instant) -> bool {
+        self.node.get_setpoint(now).is_none()
+            || self
+                .node
+                .get_controller_mut()
+                .is_none_or(|controller| controller.is_drained())
     }
 
     fn run_pass(&mut self, now: Instant) {

@@ -4,7 +4,8 @@ use crate::flood::Flood;
 use crate::wire::frame::{EpochId, EpochResult};
 use nexbridge_dispatch::{Controller, LaneUnit, Offer};
 use nexbridge_types::{
-    FleetParameters, FleetTime, GatewaySet, Instant, NodeId, Power, RoundReport, ServiceEvent,
+    BatteryReading, FleetParameters, FleetTime, GatewaySet, Instant, NodeId, Power, RoundReport,
+    ServiceEvent,
 };
 use std::time::Duration;
 
@@ -32,6 +33,9 @@ pub struct Command {
     /// The newest result seen, adopted or not.
     newest_result_id: Option<EpochId>,
     write_at: Instant,
+    written_power: Power,
+    /// Set by a battery reading, which may change the power that the controller allows.
+    is_review_due: bool,
     unsent_event: Option<ServiceEvent>,
 }
 
@@ -43,6 +47,8 @@ impl Command {
             adopted: None,
             newest_result_id: None,
             write_at: now,
+            written_power: Power::ZERO,
+            is_review_due: false,
             unsent_event: None,
         }
     }
@@ -124,6 +130,21 @@ impl Command {
         })
     }
 
+    /// Must follow every setpoint that `flood` accepts.
+    pub fn handle_setpoint(&mut self, now: Instant) {
+        self.controller
+            .iter_mut()
+            .for_each(|controller| controller.handle_setpoint(now));
+        self.request_write(now);
+    }
+
+    pub fn handle_reading(&mut self, now: Instant, reading: Option<BatteryReading>) {
+        self.controller
+            .iter_mut()
+            .for_each(|controller| controller.handle_reading(now, reading));
+        self.is_review_due = true;
+    }
+
     pub fn request_write(&mut self, now: Instant) {
         self.write_at = now;
     }
@@ -153,7 +174,18 @@ impl Command {
     }
 
     pub fn poll_power(&mut self, now: Instant, parameters: &FleetParameters) -> Option<Power> {
-        if now < self.write_at || self.controller.is_none() {
+        let is_write_due = now >= self.write_at;
+        if !std::mem::take(&mut self.is_review_due) && !is_write_due {
+            return None;
+        }
+        let power = match &self.adopted {
+            Some((AdoptedResult { result, offer, .. }, _)) if self.flood.has_setpoint() => result
+                .totals
+                .compute_site_power(offer, self.get_target(now, result.gateways, parameters)),
+            _ => Power::ZERO,
+        };
+        let power = self.controller.as_mut()?.handle_assignment(now, power);
+        if std::mem::replace(&mut self.written_power, power) == power && !is_write_due {
             return None;
         }
         let refresh_at = now + MAX_WRITE_INTERVAL;
@@ -161,13 +193,7 @@ impl Command {
             .flood
             .get_next_expiry(now)
             .map_or(refresh_at, |expiry| expiry.min(refresh_at));
-        let power = match &self.adopted {
-            Some((AdoptedResult { result, offer, .. }, _)) if self.flood.has_setpoint() => result
-                .totals
-                .compute_site_power(offer, self.get_target(now, result.gateways, parameters)),
-            _ => Power::ZERO,
-        };
-        Some(self.controller.as_mut()?.handle_assignment(now, power))
+        Some(power)
     }
 
     /// The component's power: the command if it holds one, and otherwise zero.

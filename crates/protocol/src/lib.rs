@@ -16,4 +16,5 @@ pub use counters::Counters;
 pub use flood::{SetpointError, SetpointStatus};
 pub use node::{Direction, KeyMismatchError, LinkStatus, Node, PlaintextTap, Transmit};
 pub use rounds::lanes::{self, Masking};
+pub use rounds::{EpochTap, EpochTapEvent};
 pub use wire::MAX_DATAGRAM_LENGTH;

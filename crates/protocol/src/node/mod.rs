@@ -10,7 +10,7 @@ use crate::command::Command;
 use crate::flood::PeerFloodState;
 use crate::link::{Identity, Link};
 use crate::rounds::{Context, Rounds};
-use crate::{Counters, Masking, SetpointError, SetpointStatus};
+use crate::{Counters, EpochTap, Masking, SetpointError, SetpointStatus};
 use nexbridge_dispatch::Controller;
 use nexbridge_types::{
     BatteryReading, Channel, FleetTime, Instant, Member, NodeId, NodeManifest, Power, SecretKey,
@@ -151,6 +151,10 @@ impl Node {
         self.tap = Some(tap);
     }
 
+    pub fn set_epoch_tap(&mut self, tap: EpochTap) {
+        self.rounds.tap = Some(tap);
+    }
+
     /// Verifies the operator's setpoint and floods it.
     pub fn submit_setpoint(
         &mut self,
@@ -158,11 +162,15 @@ impl Node {
         setpoint: Signed<Setpoint>,
     ) -> Result<(), SetpointError> {
         self.detect_pause(now);
-        self.command.request_write(now);
-        self.command
+        let outcome = self
+            .command
             .flood
-            .submit(now, setpoint, &self.manifest.parameters)
-            .inspect_err(|_| self.counters.rejected_setpoints += 1)
+            .submit(now, setpoint, &self.manifest.parameters);
+        match outcome {
+            Ok(()) => self.command.handle_setpoint(now),
+            Err(_) => self.counters.rejected_setpoints += 1,
+        }
+        outcome
     }
 
     /// Gateways call this about once a second. Sites never read a wall clock.
@@ -174,11 +182,9 @@ impl Node {
     /// Takes one poll of the battery. `None` means that it does not answer.
     pub fn handle_battery_reading(&mut self, now: Instant, reading: Option<BatteryReading>) {
         self.detect_pause(now);
-        if let Some(controller) = &mut self.command.controller {
-            controller.handle_reading(now, reading);
-            self.events
-                .push_back((None, ServiceEvent::Battery(reading)));
-        }
+        self.command.handle_reading(now, reading);
+        self.events
+            .push_back((None, ServiceEvent::Battery(reading)));
     }
 
     /// May be called early.

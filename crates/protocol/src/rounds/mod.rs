@@ -15,7 +15,7 @@ use crate::fleet_clock::FleetClock;
 use crate::wire::frame::{Announcement, EpochFrame, EpochId, EpochResult};
 use election::{Admission, Election};
 use lanes::{DispatchEpoch, Masking};
-use nexbridge_dispatch::LaneUnit;
+use nexbridge_dispatch::{LaneUnit, Offer};
 use nexbridge_types::manifest::Finish;
 use nexbridge_types::{FleetParameters, FleetTime, Instant, NodeId};
 use open_epochs::OpenEpoch;
@@ -40,7 +40,23 @@ pub struct Context<'a> {
     pub rng: &'a mut ChaCha12Rng,
 }
 
+/// What a simulator needs in order to recompute every result from the inputs.
+pub enum EpochTapEvent {
+    /// The node has a route, so the epoch's total must include `offer`.
+    Counted {
+        id: EpochId,
+        offer: Offer,
+    },
+    Adopted {
+        id: EpochId,
+        result: EpochResult,
+    },
+}
+
+pub type EpochTap = Box<dyn FnMut(EpochTapEvent) + Send>;
+
 pub struct Rounds {
+    pub tap: Option<EpochTap>,
     pub epochs: OpenEpochs,
     pub masking: Masking,
     id: NodeId,
@@ -62,6 +78,7 @@ impl Rounds {
         Self {
             epochs: OpenEpochs::default(),
             masking: Masking::default(),
+            tap: None,
             id,
             booted_at: now,
             election: Election::new(now, id, get_period(parameters)),
@@ -137,9 +154,20 @@ impl Rounds {
             .find_mut(frame.id)
             .filter(|epoch| !epoch.is_detached && epoch.finish == frame.finish)
         {
+            let was_counted = epoch.engine.is_counted();
             epoch
                 .engine
                 .handle_message(link_index, &frame.message, context.rng);
+            if let Some(tap) = self
+                .tap
+                .as_mut()
+                .filter(|_| !was_counted && epoch.engine.is_counted())
+            {
+                tap(EpochTapEvent::Counted {
+                    id: frame.id,
+                    offer: epoch.offer,
+                });
+            }
             if is_request {
                 epoch.engine.repeat_message(link_index);
             }
@@ -222,6 +250,9 @@ impl Rounds {
             is_initiator,
             context.rng,
         );
+        if let Some(tap) = self.tap.as_mut().filter(|_| is_initiator) {
+            tap(EpochTapEvent::Counted { id, offer });
+        }
         self.epochs.push(OpenEpoch {
             id,
             finish,
@@ -245,6 +276,9 @@ impl Rounds {
         {
             Some(epoch) => {
                 context.counters.results_adopted += 1;
+                if let Some(tap) = &mut self.tap {
+                    tap(EpochTapEvent::Adopted { id, result });
+                }
                 let adopted = AdoptedResult {
                     id,
                     result,
