@@ -34,6 +34,13 @@ pub struct Site {
     pub round_trip_efficiency_percent: f64,
 }
 
+impl Site {
+    /// The losses are split equally between charge and discharge.
+    pub fn get_one_way_efficiency(&self) -> f64 {
+        (self.round_trip_efficiency_percent / 100.0).sqrt()
+    }
+}
+
 /// An undirected link, with the lower id first.
 pub type Link = (NodeId, NodeId);
 

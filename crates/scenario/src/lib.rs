@@ -2,8 +2,10 @@
 //!
 //! All times are seconds from time 0, when the fleet is up and a settlement interval begins.
 
+pub mod check;
 mod error;
 mod fault;
+mod html;
 mod input;
 pub mod mesh;
 mod network;
@@ -13,8 +15,10 @@ mod table;
 mod timeline;
 pub mod traces;
 
+pub use check::{Report, Verdict, check_promises};
 pub use error::FileError;
 pub use fault::{Fault, FaultAction, read_faults, write_faults};
+pub use html::write_report;
 pub use input::{
     Link, MAX_SITE_COUNT, SetpointRow, Site, read_links, read_setpoints, read_sites, write_links,
     write_setpoints, write_sites,

@@ -132,4 +132,6 @@ pub struct RunFigures {
     pub audited_result_count: Option<u64>,
     /// Audited results that differed from the sum of their inputs.
     pub wrong_result_count: Option<u64>,
+    /// Further figures by name, which the report shows unchanged.
+    pub other: std::collections::BTreeMap<String, f64>,
 }

@@ -1,0 +1,328 @@
+//! P2: time to balance, staying in the band, and circulating power.
+
+use super::reference::CentralDispatcher;
+use super::run::{Snapshot, slice_by_time};
+use super::topology::{STOPPED, Segment};
+use super::{BalancePhase, DISPATCH_DEADLINE_S, Figures, Rule, Run};
+use crate::Site;
+use std::collections::BTreeMap;
+
+pub(crate) const BAND_POINTS: f64 = 2.0;
+const DEADLINE_S: f64 = 60.0;
+/// The 60 s apply if the central dispatcher needs at most this time.
+const MAX_FAST_REFERENCE_S: f64 = 50.0;
+/// A fleet that has just touched the edge of the band may exceed it by this much.
+const ENTRY_HYSTERESIS_POINTS: f64 = 0.05;
+const THROUGHPUT_DELAY_S: f64 = 600.0;
+const THROUGHPUT_WINDOW_S: f64 = 300.0;
+const MIN_THROUGHPUT_SAMPLE_COUNT: usize = 30;
+const MAX_THROUGHPUT_RATIO: f64 = 1.02;
+
+/// The sites of one component that have no battery fault.
+struct Group<'a> {
+    run: &'a Run<'a>,
+    site_indexes: Vec<usize>,
+    holds_command: bool,
+}
+
+struct BalanceRules {
+    time: Rule,
+    band: Rule,
+    throughput: Rule,
+    status: Rule,
+    phases: Vec<BalancePhase>,
+}
+
+pub(super) fn check_balance(run: &Run, figures: &mut Figures) -> Vec<Rule> {
+    let mut rules = BalanceRules {
+        time: Rule::new(
+            "balance_time",
+            "the run ended or the membership changed before the band or its deadline",
+        ),
+        band: Rule::new(
+            "stay_in_band",
+            "the fleet was never in the band with a command within its limits",
+        ),
+        throughput: Rule::new(
+            "no_circulation",
+            "the fleet was not in the band for 900 s with stable membership",
+        ),
+        status: Rule::new(
+            "power_limited_status",
+            "battery power never delayed balancing beyond 60 s",
+        ),
+        phases: Vec::new(),
+    };
+    // A fleet is idle until its first setpoint.
+    let active_s = run
+        .changes
+        .first()
+        .map_or(f64::INFINITY, |change| change.time_s.floor());
+    for period in run.topology.segments.chunk_by(Segment::has_same_membership) {
+        let snapshots = run.get_snapshots(
+            period[0].start_s.max(active_s),
+            period[period.len() - 1].end_s,
+        );
+        if snapshots.len() > 1 {
+            for group in list_groups(run, &period[0]) {
+                group.check_period(snapshots, &mut rules);
+            }
+        }
+    }
+    figures.balance_phases = rules.phases;
+    figures.final_spread_points = run.snapshots.last().and_then(|snapshot| {
+        run.measure_connected_charge(snapshot)
+            .map(|(lowest, highest)| highest.max(-lowest))
+    });
+    vec![rules.time, rules.band, rules.throughput, rules.status]
+}
+
+fn list_groups<'a>(run: &'a Run, segment: &Segment) -> impl Iterator<Item = Group<'a>> {
+    let mut labels = segment.expand_labels();
+    for (site_index, _) in &segment.battery_faults {
+        labels[*site_index] = STOPPED;
+    }
+    let mut indexes_by_label = BTreeMap::<_, Vec<_>>::new();
+    for (site_index, label) in labels
+        .into_iter()
+        .enumerate()
+        .filter(|(_, label)| *label != STOPPED)
+    {
+        indexes_by_label.entry(label).or_default().push(site_index);
+    }
+    let holder = segment.holder;
+    let groups = indexes_by_label
+        .into_iter()
+        .map(move |(label, site_indexes)| Group {
+            run,
+            site_indexes,
+            holds_command: Some(label) == holder,
+        });
+    groups.filter(|group| group.holds_command || group.site_indexes.len() > 1)
+}
+
+impl Run<'_> {
+    /// The lowest and the highest charge of the connected sites, in points relative to their mean.
+    pub(crate) fn measure_connected_charge(&self, snapshot: &Snapshot) -> Option<(f64, f64)> {
+        let mut groups = list_groups(self, self.topology.get_segment(snapshot.time_s));
+        groups
+            .find(|group| group.holds_command)
+            .map(|group| group.measure_deviations(snapshot))
+    }
+}
+
+impl Group<'_> {
+    fn list_levels<'s>(
+        &'s self,
+        snapshot: &'s Snapshot,
+    ) -> impl Iterator<Item = (&'s Site, f64)> + Clone {
+        self.site_indexes.iter().map(|index| {
+            (
+                &self.run.scenario.sites[*index],
+                snapshot.rows[*index].soc_percent,
+            )
+        })
+    }
+
+    /// The mean is weighted by capacity.
+    fn measure_deviations(&self, snapshot: &Snapshot) -> (f64, f64) {
+        let (mut capacity, mut stored, mut lowest, mut highest) =
+            (0.0, 0.0, f64::INFINITY, f64::NEG_INFINITY);
+        for (site, level) in self.list_levels(snapshot) {
+            capacity += site.nameplate.capacity.0 as f64;
+            stored += site.nameplate.capacity.0 as f64 * level;
+            (lowest, highest) = (lowest.min(level), highest.max(level));
+        }
+        (lowest - stored / capacity, highest - stored / capacity)
+    }
+
+    fn measure_spread(&self, snapshot: &Snapshot) -> f64 {
+        let (lowest, highest) = self.measure_deviations(snapshot);
+        highest.max(-lowest)
+    }
+
+    fn list_commands(&self, start_s: f64, end_s: f64) -> Vec<(f64, f64)> {
+        if self.holds_command {
+            self.run.list_commands(start_s, end_s)
+        } else {
+            vec![(end_s - start_s, 0.0)]
+        }
+    }
+
+    /// Whether every site's capacity share of every command in the interval is within its limits.
+    fn are_shares_within_limits(&self, start_s: f64, end_s: f64) -> bool {
+        let nameplates = self
+            .site_indexes
+            .iter()
+            .map(|index| self.run.scenario.sites[*index].nameplate);
+        let capacity_wh: f64 = nameplates
+            .clone()
+            .map(|nameplate| nameplate.capacity.0 as f64)
+            .sum();
+        self.list_commands(start_s, end_s)
+            .into_iter()
+            .all(|(_, command_w)| {
+                nameplates.clone().all(|nameplate| {
+                    let share_w = command_w * nameplate.capacity.0 as f64 / capacity_wh;
+                    (-nameplate.max_charge.0 as f64..=nameplate.max_discharge.0 as f64)
+                        .contains(&share_w)
+                })
+            })
+    }
+
+    fn format_name(&self) -> String {
+        match self.holds_command {
+            true => "the connected sites".to_owned(),
+            false => format!(
+                "the island of site {}",
+                self.run.scenario.sites[self.site_indexes[0]].id
+            ),
+        }
+    }
+
+    /// Alternates between approaching the band and staying in it. Only a command beyond a site's
+    /// limits permits a new approach.
+    fn check_period(&self, mut snapshots: &[Snapshot], rules: &mut BalanceRules) {
+        while let Some(entry_index) = self.check_approach(snapshots, rules) {
+            let strict_s = (snapshots[0].time_s + DEADLINE_S)
+                .max(snapshots[entry_index].time_s + DISPATCH_DEADLINE_S);
+            snapshots = &snapshots[entry_index..];
+            let exit_index = snapshots.iter().position(|snapshot| {
+                let margin = if snapshot.time_s < strict_s {
+                    ENTRY_HYSTERESIS_POINTS
+                } else {
+                    0.0
+                };
+                self.measure_spread(snapshot) > BAND_POINTS + margin
+            });
+            let (inside, outside) = snapshots.split_at(exit_index.unwrap_or(snapshots.len()));
+            self.check_throughput(inside, &mut rules.throughput);
+            let Some(exit) = outside.first() else {
+                if inside.len() > 1 {
+                    rules.band.expect(true, String::new);
+                }
+                return;
+            };
+            if self.are_shares_within_limits(
+                inside[inside.len() - 1].time_s - DISPATCH_DEADLINE_S,
+                exit.time_s,
+            ) {
+                rules.band.expect(false, || {
+                    format!(
+                        "{} left the band at {} s, with a site {:.3} points from the mean",
+                        self.format_name(),
+                        exit.time_s,
+                        self.measure_spread(exit)
+                    )
+                });
+            }
+            snapshots = outside;
+        }
+    }
+
+    /// Returns the index of the first snapshot in the band.
+    fn check_approach(&self, snapshots: &[Snapshot], rules: &mut BalanceRules) -> Option<usize> {
+        let start_s = snapshots[0].time_s;
+        let entry_index = snapshots
+            .iter()
+            .position(|snapshot| self.measure_spread(snapshot) <= BAND_POINTS);
+        let Some(last_outside) = snapshots[..entry_index.unwrap_or(snapshots.len())].last() else {
+            if self.holds_command {
+                rules.time.expect(true, String::new);
+            }
+            return entry_index;
+        };
+        let outside_s = last_outside.time_s - start_s;
+        let balance_time_s = entry_index.map(|index| snapshots[index].time_s - start_s);
+        let reference_time_s = CentralDispatcher::new(self.list_levels(&snapshots[0]))
+            .find_balance_time(balance_time_s.unwrap_or(outside_s), |time_s| {
+                self.list_commands(start_s, start_s + time_s)
+            });
+        let deadline_s = match reference_time_s {
+            Some(time_s) if time_s <= MAX_FAST_REFERENCE_S => DEADLINE_S,
+            Some(time_s) => 1.05 * time_s + 10.0,
+            None => f64::INFINITY,
+        };
+        if outside_s >= deadline_s
+            || self.holds_command
+                && balance_time_s.is_some_and(|time_s| time_s <= deadline_s.ceil())
+        {
+            rules.time.expect(outside_s < deadline_s, || {
+                format!(
+                    "{}: a site is {:.3} points from the mean {outside_s:.0} s after {start_s} s; a central dispatcher \
+                     needs {:.1} s, so the deadline is {deadline_s:.1} s",
+                    self.format_name(),
+                    self.measure_spread(last_outside),
+                    reference_time_s.unwrap_or(f64::INFINITY)
+                )
+            });
+        }
+        if self.holds_command {
+            if deadline_s > DEADLINE_S && outside_s >= DEADLINE_S {
+                self.check_limited_status(start_s, last_outside.time_s, &mut rules.status);
+            }
+            let initial_spread_points = self.measure_spread(&snapshots[0]);
+            rules.phases.push(BalancePhase {
+                start_s,
+                initial_spread_points,
+                balance_time_s,
+                reference_time_s,
+            });
+        }
+        entry_index
+    }
+
+    /// Most status rows report the limit until the last 60 s of the approach.
+    fn check_limited_status(&self, start_s: f64, end_s: f64, rule: &mut Rule) {
+        let from_s = start_s + DISPATCH_DEADLINE_S;
+        let to_s = (end_s - DEADLINE_S).max(from_s + DISPATCH_DEADLINE_S);
+        let rows = slice_by_time(&self.run.traces.status, from_s, to_s, |row| row.time_s);
+        let limited_count = rows
+            .iter()
+            .filter(|row| row.is_balancing_power_limited == Some(true))
+            .count();
+        rule.expect(2 * limited_count > rows.len(), || {
+            format!("only {limited_count} of {} status rows from {from_s} s to {to_s} s say that balancing is limited by power", rows.len())
+        });
+    }
+
+    /// `snapshots` start with the entry into the band.
+    fn check_throughput(&self, snapshots: &[Snapshot], rule: &mut Rule) {
+        let snapshots = slice_by_time(
+            snapshots,
+            snapshots[0].time_s + THROUGHPUT_DELAY_S,
+            f64::INFINITY,
+            |snapshot| snapshot.time_s,
+        );
+        // Prefix sums of the sites' and the command's absolute power.
+        let mut sums_w = vec![(0.0, 0.0)];
+        for snapshot in snapshots {
+            let moved_w: f64 = self
+                .site_indexes
+                .iter()
+                .map(|index| snapshot.rows[*index].power_w.abs())
+                .sum();
+            let command_w = if self.holds_command {
+                self.run.get_command_w(snapshot.time_s.next_down())
+            } else {
+                0.0
+            };
+            let (moved_sum_w, command_sum_w) = sums_w[sums_w.len() - 1];
+            sums_w.push((moved_sum_w + moved_w, command_sum_w + command_w.abs()));
+        }
+        for (first, snapshot) in snapshots.iter().enumerate() {
+            let end = snapshots
+                .partition_point(|other| other.time_s < snapshot.time_s + THROUGHPUT_WINDOW_S);
+            let end = end.max(first + MIN_THROUGHPUT_SAMPLE_COUNT);
+            if end >= snapshots.len() {
+                break;
+            }
+            let sample_count = (end - first) as f64;
+            let moved_w = (sums_w[end].0 - sums_w[first].0) / sample_count;
+            let command_w = (sums_w[end].1 - sums_w[first].1) / sample_count;
+            rule.expect(moved_w <= MAX_THROUGHPUT_RATIO * command_w + self.run.expected.floor_w, || {
+                format!("{} moved a mean of {moved_w:.0} W for a command of {command_w:.0} W in the 5 minutes from {} s", self.format_name(), snapshot.time_s)
+            });
+        }
+    }
+}

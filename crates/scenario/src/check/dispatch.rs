@@ -1,0 +1,122 @@
+//! P1: summed power, islands and limits.
+
+use super::timing::{Excursion, get_expected_w};
+use super::topology::STOPPED;
+use super::{DISPATCH_DEADLINE_S, Rule, Run};
+use crate::FaultAction;
+use crate::traces::BatteryRow;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Every excursion ends within 10 s of the setpoint change or fault event that precedes it.
+///
+/// Neither a later event nor the repetition of a setpoint extends that deadline.
+pub(super) fn check_tolerance(run: &Run, excursions: &[Excursion]) -> Rule {
+    let mut rule = Rule::new(
+        "power_tolerance",
+        "the run ended before a response or its deadline",
+    );
+    for Excursion {
+        start_s,
+        end_s,
+        cause_s,
+        last_sample,
+    } in excursions
+    {
+        let is_open = *end_s >= run.duration_s;
+        // The margin covers a setpoint that was submitted slightly later than 10 s before the end.
+        let is_late = end_s - cause_s > DISPATCH_DEADLINE_S + if is_open { -0.1 } else { 1e-6 };
+        if is_late || !is_open {
+            rule.expect(!is_late, || {
+                let expected_w = get_expected_w(run, last_sample);
+                format!(
+                    "power is out of tolerance from {start_s:.2} s to {end_s:.2} s, after the setpoint or fault at \
+                     {cause_s:.2} s: last {:.0} W, expected {expected_w:.0} W within {:.0} W",
+                    last_sample.total_power_w,
+                    run.expected.get_tolerance_w(expected_w)
+                )
+            });
+        }
+    }
+    if excursions.is_empty() && !run.power.is_empty() {
+        rule.expect(true, String::new);
+    }
+    rule
+}
+
+/// From 10 s after a fault event, each island and the set of stopped sites have zero net power.
+pub(super) fn check_islands(run: &Run) -> Rule {
+    let mut rule = Rule::new(
+        "islands_idle",
+        "no site was disconnected for 10 s without another fault event",
+    );
+    for segment in &run.topology.segments {
+        let labels = segment.expand_labels();
+        // A stuck inverter delivers power that its site did not command.
+        let stuck = segment
+            .battery_faults
+            .iter()
+            .filter(|(_, index)| run.traces.faults[*index].action == FaultAction::BatteryIgnore);
+        let exempt_labels: BTreeSet<_> = stuck
+            .map(|(site_index, _)| labels[*site_index])
+            .chain(segment.holder)
+            .collect();
+        for snapshot in run.get_snapshots(segment.start_s + DISPATCH_DEADLINE_S, segment.end_s) {
+            let mut sums_w = BTreeMap::<_, f64>::new();
+            for (row, label) in snapshot.rows.iter().zip(&labels) {
+                if !exempt_labels.contains(label) {
+                    *sums_w.entry(*label).or_default() += row.power_w;
+                }
+            }
+            let time_s = snapshot.time_s;
+            let expected_w = run
+                .expected
+                .clamp_command(time_s, run.get_command_w(time_s))
+                .required_w;
+            for (label, sum_w) in sums_w {
+                rule.expect(
+                    sum_w.abs() <= run.expected.get_tolerance_w(expected_w),
+                    || match label {
+                        STOPPED => {
+                            format!("the dead or paused sites deliver {sum_w:.0} W at {time_s} s")
+                        }
+                        _ => format!(
+                            "the island of site {} delivers {sum_w:.0} W at {time_s} s",
+                            snapshot.rows[label as usize].site_id
+                        ),
+                    },
+                );
+            }
+        }
+    }
+    rule
+}
+
+pub(super) fn check_limits(run: &Run) -> Rule {
+    let mut rule = Rule::new("battery_limits", "batteries.csv has no rows");
+    for snapshot in &run.snapshots {
+        for (row, site) in snapshot.rows.iter().zip(&run.scenario.sites) {
+            let BatteryRow {
+                time_s,
+                site_id,
+                power_w,
+                soc_percent,
+                ..
+            } = *row;
+            let (charge_w, discharge_w) = (
+                site.nameplate.max_charge.0 as f64,
+                site.nameplate.max_discharge.0 as f64,
+            );
+            let is_valid = (-charge_w - 1.0..=discharge_w + 1.0).contains(&power_w)
+                && (0.0..=100.0).contains(&soc_percent);
+            rule.expect(is_valid, || {
+                format!("site {site_id} is at {power_w:.0} W and {soc_percent:.2}% at {time_s} s; its limits are -{charge_w} W and {discharge_w} W")
+            });
+        }
+    }
+    if let Some(count) = run.traces.figures.limit_violation_count {
+        rule.expect(count == 0, || {
+            format!("the batteries received {count} setpoints beyond a power or charge limit")
+        });
+    }
+    rule
+}

@@ -1,0 +1,105 @@
+//! One checker per promise. They read traces only, and share no code with the protocol.
+
+mod balance;
+mod dispatch;
+mod expected;
+mod ledger;
+mod reference;
+mod report;
+mod run;
+mod statements;
+mod status;
+mod timing;
+mod topology;
+
+pub use report::{BalancePhase, Distribution, Figures, Promise, Report, Rule, Verdict};
+
+pub(crate) use balance::BAND_POINTS;
+pub(crate) use run::Run;
+
+use crate::traces::ResourceRow;
+use crate::{Scenario, Traces};
+
+/// P1: power is within tolerance this long after a setpoint or a fault.
+const DISPATCH_DEADLINE_S: f64 = 10.0;
+
+/// Evaluates every promise. Does no I/O.
+pub fn check_promises(scenario: &Scenario, traces: &Traces) -> Report {
+    check_run(&Run::new(scenario, traces))
+}
+
+pub(crate) fn check_run(run: &Run) -> Report {
+    let mut figures = summarize_resources(run.traces);
+    let excursions = timing::find_excursions(run);
+    timing::measure_timing(run, &excursions, &mut figures);
+    let dispatch_rules = vec![
+        dispatch::check_tolerance(run, &excursions),
+        run.check_evidence(),
+        dispatch::check_islands(run),
+        dispatch::check_limits(run),
+        status::check_status(run),
+    ];
+    let mut balance_rules = balance::check_balance(run, &mut figures);
+    balance_rules.push(run.check_evidence());
+    let (record_rules, record_survival) = ledger::check_records(run, &mut figures);
+    let (statement_rules, restart_energy) = statements::check_statements(run, &mut figures);
+    let settlement_rules = record_rules.into_iter().chain(statement_rules).collect();
+    let restart_rules = vec![
+        restart_energy,
+        record_survival,
+        check_mass(run.traces),
+        check_exits(run.traces),
+    ];
+    Report {
+        site_count: run.scenario.sites.len(),
+        duration_s: run.scenario.settings.duration_s,
+        promises: vec![
+            Promise::new("P1", "Dispatch", dispatch_rules, 1),
+            Promise::new("P2", "Balance", balance_rules, 1),
+            Promise::new("P3", "Settlement", settlement_rules, 1),
+            Promise::new("P4", "Restart", restart_rules, 3),
+        ],
+        figures,
+    }
+}
+
+fn check_mass(traces: &Traces) -> Rule {
+    let mut rule = Rule::new(
+        "mass_conservation",
+        "only the simulator audits epoch results",
+    );
+    let wrong_count = traces.figures.wrong_result_count.unwrap_or(0);
+    let audited_count = traces.figures.audited_result_count.unwrap_or(0);
+    if audited_count + wrong_count > 0 {
+        rule.expect(wrong_count == 0, || {
+            format!(
+                "{wrong_count} of {audited_count} epoch results differ from the sum of their inputs"
+            )
+        });
+    }
+    rule
+}
+
+fn check_exits(traces: &Traces) -> Rule {
+    let mut rule = Rule::new("no_unexpected_exit", "the run did not count process exits");
+    if let Some(exit_count) = traces.figures.unexpected_exit_count {
+        rule.expect(exit_count == 0, || {
+            format!("{exit_count} processes exited without an injected fault")
+        });
+    }
+    rule
+}
+
+fn summarize_resources(traces: &Traces) -> Figures {
+    let summarize = |get_value: fn(&ResourceRow) -> Option<f64>| {
+        Distribution::new(traces.resources.iter().filter_map(get_value).collect())
+    };
+    Figures {
+        startup_s: traces.figures.startup_s,
+        site_cpu_percent: summarize(|row| row.cpu_percent),
+        site_pss_mib: summarize(|row| row.pss_bytes.map(|bytes| bytes / f64::from(1 << 20))),
+        site_sent_kb_per_s: summarize(|row| row.sent_bytes_per_s.map(|bytes| bytes / 1e3)),
+        other: traces.figures.other.clone(),
+        ..Figures::default()
+    }
+}

@@ -1,0 +1,216 @@
+//! A scenario and its traces, indexed for the checkers.
+
+use super::Rule;
+use super::expected::ExpectedPower;
+use super::topology::Topology;
+use crate::traces::{BatteryRow, PowerRow};
+use crate::{Scenario, SetpointRow, Traces};
+use std::borrow::Cow;
+
+/// The longest accepted gap in `power.csv`.
+const MAX_POWER_GAP_S: f64 = 0.101;
+
+/// The battery rows of one time, by site index.
+pub(crate) struct Snapshot<'a> {
+    pub time_s: f64,
+    pub rows: Cow<'a, [BatteryRow]>,
+}
+
+pub(crate) struct Run<'a> {
+    pub scenario: &'a Scenario,
+    pub traces: &'a Traces,
+    pub duration_s: f64,
+    /// The samples from time 0 to the end of the run.
+    pub power: &'a [PowerRow],
+    /// The setpoints without repetitions of an unchanged value.
+    pub changes: Vec<SetpointRow>,
+    /// Sorted times of the starts and ends of faults.
+    pub(super) fault_times: Vec<f64>,
+    pub snapshots: Vec<Snapshot<'a>>,
+    incomplete_snapshot_times: Vec<f64>,
+    pub(super) topology: Topology,
+    pub expected: ExpectedPower,
+}
+
+fn remove_repetitions(setpoints: &[SetpointRow], duration_s: f64) -> Vec<SetpointRow> {
+    let mut changes = setpoints.to_vec();
+    changes.retain(|setpoint| setpoint.time_s < duration_s);
+    changes.dedup_by_key(|setpoint| setpoint.power);
+    changes
+}
+
+/// The elements whose time is in the closed interval. `items` must be sorted by time.
+pub(super) fn slice_by_time<T>(
+    items: &[T],
+    start_s: f64,
+    end_s: f64,
+    get_time: impl Fn(&T) -> f64,
+) -> &[T] {
+    let items = &items[items.partition_point(|item| get_time(item) < start_s)..];
+    &items[..items.partition_point(|item| get_time(item) <= end_s)]
+}
+
+impl<'a> Run<'a> {
+    pub fn new(scenario: &'a Scenario, traces: &'a Traces) -> Self {
+        let duration_s = scenario.settings.duration_s;
+        let fault_times = traces
+            .faults
+            .iter()
+            .flat_map(|fault| [fault.time_s, fault.get_end_s()]);
+        let mut fault_times: Vec<_> = fault_times.filter(|time_s| *time_s < duration_s).collect();
+        fault_times.sort_by(f64::total_cmp);
+        let (mut snapshots, mut incomplete_snapshot_times) = (Vec::new(), Vec::new());
+        let batteries = slice_by_time(&traces.batteries, 0.0, duration_s, |row| row.time_s);
+        for rows in batteries.chunk_by(|left, right| right.time_s - left.time_s < 1e-3) {
+            let time_s = rows[0].time_s;
+            let mut rows = Cow::from(rows);
+            if !rows.is_sorted_by_key(|row| row.site_id) {
+                rows.to_mut().sort_by_key(|row| row.site_id);
+            }
+            if rows
+                .iter()
+                .map(|row| row.site_id)
+                .eq(scenario.sites.iter().map(|site| site.id))
+            {
+                snapshots.push(Snapshot { time_s, rows });
+            } else {
+                incomplete_snapshot_times.push(time_s);
+            }
+        }
+        let topology = Topology::new(scenario, traces, &fault_times);
+        Self {
+            scenario,
+            traces,
+            duration_s,
+            power: slice_by_time(&traces.power, 0.0, duration_s, |row| row.time_s),
+            changes: remove_repetitions(&traces.setpoints, duration_s),
+            fault_times,
+            expected: ExpectedPower::new(scenario, &traces.faults, &topology, &snapshots),
+            snapshots,
+            incomplete_snapshot_times,
+            topology,
+        }
+    }
+
+    /// The unclamped command in watts, which is 0 before the first setpoint.
+    pub fn get_command_w(&self, time_s: f64) -> f64 {
+        let count = self
+            .changes
+            .partition_point(|change| change.time_s <= time_s);
+        self.changes[..count]
+            .last()
+            .map_or(0.0, |change| change.power.0 as f64)
+    }
+
+    /// Every command that is in force in the interval, as its duration and its power in watts.
+    pub(super) fn list_commands(&self, start_s: f64, end_s: f64) -> Vec<(f64, f64)> {
+        let changes = slice_by_time(&self.changes, start_s.next_up(), end_s, |change| {
+            change.time_s
+        });
+        let times = changes.iter().map(|change| change.time_s);
+        let periods = [start_s]
+            .into_iter()
+            .chain(times.clone())
+            .zip(times.chain([end_s]));
+        periods
+            .map(|(from_s, to_s)| (to_s - from_s, self.get_command_w(from_s)))
+            .collect()
+    }
+
+    pub(super) fn get_power(&self, start_s: f64, end_s: f64) -> &[PowerRow] {
+        slice_by_time(self.power, start_s, end_s, |row| row.time_s)
+    }
+
+    /// The integral of the summed power over the interval.
+    pub(super) fn integrate_power_wh(&self, start_s: f64, end_s: f64) -> f64 {
+        let trapezoids = self.get_power(start_s, end_s).windows(2);
+        trapezoids
+            .map(|pair| {
+                (pair[0].total_power_w + pair[1].total_power_w) * (pair[1].time_s - pair[0].time_s)
+            })
+            .sum::<f64>()
+            / 7200.0
+    }
+
+    pub(super) fn get_snapshots(&self, start_s: f64, end_s: f64) -> &[Snapshot<'a>] {
+        slice_by_time(&self.snapshots, start_s, end_s, |snapshot| snapshot.time_s)
+    }
+
+    /// Whether a fault starts or ends in the interval.
+    pub(super) fn has_fault_event(&self, start_s: f64, end_s: f64) -> bool {
+        !slice_by_time(&self.fault_times, start_s, end_s, |time_s| *time_s).is_empty()
+    }
+
+    /// Fails if the traces do not cover the scenario.
+    pub(super) fn check_evidence(&self) -> Rule {
+        let mut rule = Rule::new("complete_traces", "");
+        let Self {
+            scenario,
+            traces,
+            duration_s,
+            ..
+        } = *self;
+        let mut previous_s = 0.0;
+        for time_s in self.power.iter().map(|row| row.time_s).chain([duration_s]) {
+            if time_s - previous_s > MAX_POWER_GAP_S {
+                rule.expect(false, || {
+                    format!("power.csv has no sample from {previous_s:.2} s to {time_s:.2} s")
+                });
+            }
+            previous_s = time_s;
+        }
+        for time_s in &self.incomplete_snapshot_times {
+            rule.expect(false, || {
+                format!("batteries.csv does not list every site exactly once at {time_s} s")
+            });
+        }
+        // A thinned trace may end up to one of its own periods early.
+        let period_s = self
+            .snapshots
+            .windows(2)
+            .map(|pair| pair[1].time_s - pair[0].time_s)
+            .fold(1.0, f64::max);
+        let is_covered = self
+            .snapshots
+            .first()
+            .is_some_and(|first| first.time_s < 1e-3)
+            && self
+                .snapshots
+                .last()
+                .is_some_and(|last| last.time_s + period_s + 1e-3 >= duration_s);
+        rule.expect(is_covered, || {
+            format!("batteries.csv does not cover the run from 0 s to {duration_s} s")
+        });
+        rule.expect(!traces.gateway_links.is_empty(), || {
+            "gateway_links.csv has no rows".to_owned()
+        });
+        // An action that is due in the last second may really happen after the end.
+        let due_s = duration_s - 1.0;
+        let planned_changes = remove_repetitions(&scenario.setpoints, due_s);
+        for (index, SetpointRow { time_s, power }) in planned_changes.into_iter().enumerate() {
+            rule.expect(
+                self.changes
+                    .get(index)
+                    .is_some_and(|change| change.power == power),
+                || {
+                    format!(
+                        "setpoints.csv lacks the scenario's setpoint of {} W at {time_s} s",
+                        power.0
+                    )
+                },
+            );
+        }
+        let planned_count = scenario
+            .faults
+            .iter()
+            .filter(|fault| fault.time_s < due_s)
+            .count();
+        rule.expect(traces.faults.len() >= planned_count, || {
+            format!(
+                "faults.csv has {} of the scenario's {planned_count} faults",
+                traces.faults.len()
+            )
+        });
+        rule
+    }
+}

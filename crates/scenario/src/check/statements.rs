@@ -1,0 +1,357 @@
+//! P3 and P4: each site's statements against its records and the battery models' meters.
+//!
+//! The comparisons are cumulative, because corrections go into later intervals.
+
+use super::ledger::{SAVE_DEADLINE_S, orient_record};
+use super::{DISPATCH_DEADLINE_S, Figures, Rule, Run};
+use crate::traces::StatementRow;
+use std::collections::BTreeMap;
+
+/// A site's view of an interval boundary may be off by this much.
+const BOUNDARY_ERROR_S: f64 = 1.5;
+/// The mesh's view of the time at which a site left or joined may be off by this much.
+const MEMBERSHIP_ERROR_S: f64 = 5.0;
+/// Resolution of the energy registers at both ends of a difference.
+const METER_ROUNDING_WH: f64 = 2.0;
+/// Accepted error of the fair share, relative to the share of the fleet's absolute energy.
+const FAIR_SHARE_ERROR: f64 = 0.01;
+const MAX_CARRIED_FRACTION: f64 = 0.001;
+
+#[derive(Clone, Default)]
+struct Account {
+    statements: BTreeMap<u64, StatementRow>,
+    /// By interval, the energy for which the site is paid, saved and pending.
+    recorded_wh: BTreeMap<u64, i128>,
+    is_restarted: bool,
+    /// The site lost its disk, and some link has not had time to catch up.
+    is_recovering: bool,
+    /// Sums of the statements up to the current interval.
+    metered_wh: f64,
+    fair_share_wh: f64,
+    /// The true fair share up to the current interval, and the accepted error.
+    expected_share_wh: f64,
+    share_tolerance_wh: f64,
+}
+
+/// Returns the rules of P3, and the rule of P4 on the energy of restarted sites.
+pub(super) fn check_statements(run: &Run, figures: &mut Figures) -> (Vec<Rule>, Rule) {
+    let mut identity = Rule::new("position_identity", "there are no statements");
+    let mut metered = Rule::new(
+        "metered_energy",
+        "no site was connected at the end of an interval",
+    );
+    let mut fair_share = Rule::new(
+        "fair_share",
+        "no site was connected at the end of an interval",
+    );
+    let mut carried = Rule::new(
+        "carried_balance",
+        "the sites were never all connected for an interval and 30 s",
+    );
+    let mut restarted = Rule::new(
+        "restart_counts_energy_once",
+        "no restarted site has a later statement",
+    );
+    let mut accounts = build_accounts(run, &mut identity);
+    for account in &accounts {
+        figures.carried_wh = account
+            .statements
+            .values()
+            .last()
+            .map_or(0, |last| last.carried_wh.saturating_abs())
+            .saturating_add(figures.carried_wh);
+    }
+    check_identities(run, &accounts, &mut identity);
+
+    let mut moved_wh = 0.0;
+    for interval in (0..).take_while(|interval| run.get_interval_end_s(*interval) <= run.duration_s)
+    {
+        let end_s = run.get_interval_end_s(interval);
+        let start_s = end_s - f64::from(run.scenario.settings.settlement_interval_s);
+        let is_due = end_s + SAVE_DEADLINE_S <= run.duration_s;
+        accrue_fair_shares(run, start_s, end_s, &mut accounts);
+        let boundary = Boundary::new(run, end_s);
+        for pair in run.get_snapshots(start_s, end_s).windows(2) {
+            let rows = pair[0].rows.iter().zip(pair[1].rows.iter());
+            moved_wh += rows
+                .map(|(before, after)| (after.net_energy_wh - before.net_energy_wh).abs())
+                .sum::<f64>();
+        }
+        let mut carried_wh = Some(0.0).filter(|_| is_due);
+        for (index, (account, site)) in accounts.iter_mut().zip(&run.scenario.sites).enumerate() {
+            let statement = account.statements.get(&interval);
+            account.metered_wh += statement.map_or(0.0, |statement| statement.metered_wh as f64);
+            account.fair_share_wh +=
+                statement.map_or(0.0, |statement| statement.fair_share_wh as f64);
+            let is_connected_since = |from_s| {
+                !account.is_recovering
+                    && run
+                        .topology
+                        .is_connected_throughout(index, from_s, end_s + SAVE_DEADLINE_S)
+            };
+            carried_wh = carried_wh
+                .zip(statement)
+                .filter(|_| is_connected_since(start_s))
+                .map(|(sum_wh, statement)| sum_wh + (statement.carried_wh as f64).abs());
+            if !is_connected_since(end_s - DISPATCH_DEADLINE_S) || statement.is_none() && !is_due {
+                continue;
+            }
+            let id = site.id;
+            if statement.is_none() {
+                metered.expect(false, || {
+                    format!("site {id} has no statement for interval {interval}")
+                });
+                continue;
+            }
+            let Account {
+                metered_wh,
+                fair_share_wh,
+                expected_share_wh,
+                ..
+            } = *account;
+            let tolerance_wh = account.share_tolerance_wh
+                + boundary.peak_share * site.nameplate.capacity.0 as f64 * BOUNDARY_ERROR_S
+                    / 3600.0;
+            fair_share.expect((fair_share_wh - expected_share_wh).abs() <= tolerance_wh, || {
+                format!("site {id} states a fair share of {fair_share_wh} Wh up to interval {interval}, expected {expected_share_wh:.0} Wh within {tolerance_wh:.0} Wh")
+            });
+            let Some((expected_wh, tolerance_wh)) = boundary.read_meter(index) else {
+                continue;
+            };
+            let is_correct = (metered_wh - expected_wh).abs() <= tolerance_wh;
+            let describe = || {
+                format!(
+                    "site {id} states {metered_wh} Wh up to interval {interval}, but its meter shows {expected_wh:.0} Wh within {tolerance_wh:.0} Wh"
+                )
+            };
+            metered.expect(is_correct, describe);
+            if account.is_restarted && !run.topology.is_connected_throughout(index, 0.0, end_s) {
+                restarted.expect(is_correct, describe);
+            }
+        }
+        if let Some(carried_wh) = carried_wh {
+            carried.expect(carried_wh <= MAX_CARRIED_FRACTION * moved_wh, || {
+                format!("{carried_wh} Wh are carried after interval {interval}, more than 0.1% of the {moved_wh:.0} Wh that the fleet moved")
+            });
+        }
+    }
+    (vec![identity, metered, fair_share, carried], restarted)
+}
+
+fn build_accounts(run: &Run, identity: &mut Rule) -> Vec<Account> {
+    let Run {
+        scenario, traces, ..
+    } = run;
+    let mut accounts = vec![Account::default(); scenario.sites.len()];
+    for row in &traces.statements {
+        let index = scenario.find_site_index(row.site_id);
+        if index.is_none_or(|index| {
+            accounts[index]
+                .statements
+                .insert(row.interval, *row)
+                .is_some()
+        }) {
+            identity.expect(false, || format!("the statement of site {} for interval {} is a duplicate, or the site is unknown", row.site_id, row.interval));
+        }
+    }
+    for row in &traces.records {
+        let record = orient_record(
+            row.holder,
+            (row.site_a, row.site_b),
+            row.interval,
+            row.energy_wh,
+        );
+        if let Some((index, (_, energy_wh))) = scenario.find_site_index(row.holder).zip(record) {
+            *accounts[index].recorded_wh.entry(row.interval).or_default() += i128::from(energy_wh);
+        }
+    }
+    let killed = traces
+        .faults
+        .iter()
+        .filter(|fault| fault.action.is_kill())
+        .flat_map(|fault| &fault.nodes);
+    for index in killed.filter_map(|id| scenario.find_site_index(*id)) {
+        accounts[index].is_restarted = true;
+    }
+    let disk_losses = run.list_disk_losses();
+    for ends in scenario.links.iter().flat_map(|&(a, b)| [[a, b], [b, a]]) {
+        if let Some((end_s, index)) = disk_losses
+            .get(&ends[0])
+            .zip(scenario.find_site_index(ends[0]))
+        {
+            accounts[index].is_recovering |=
+                run.find_save_deadline_s(&ends, *end_s) > run.duration_s;
+        }
+    }
+    accounts
+}
+
+/// After each statement, exactly: positions = saved records + pending records + carried balance.
+fn check_identities(run: &Run, accounts: &[Account], rule: &mut Rule) {
+    for (account, site) in accounts
+        .iter()
+        .zip(&run.scenario.sites)
+        .filter(|(account, _)| !account.is_recovering)
+    {
+        let (mut position_wh, mut recorded_wh) = (0, 0);
+        let mut records = account.recorded_wh.iter().peekable();
+        for (interval, statement) in &account.statements {
+            position_wh += i128::from(statement.metered_wh) - i128::from(statement.fair_share_wh);
+            while let Some((_, energy_wh)) = records.next_if(|(other, _)| *other <= interval) {
+                recorded_wh += energy_wh;
+            }
+            rule.expect(position_wh == recorded_wh + i128::from(statement.carried_wh), || {
+                format!(
+                    "site {} up to interval {interval}: positions are {position_wh} Wh, but records are {recorded_wh} Wh and {} Wh are carried",
+                    site.id, statement.carried_wh
+                )
+            });
+        }
+        if let Some((interval, energy_wh)) = records.find(|(_, energy_wh)| **energy_wh != 0) {
+            rule.expect(false, || format!("site {} has records of {energy_wh} Wh but no statement for interval {interval}", site.id));
+        }
+    }
+}
+
+/// The highest absolute fleet power in the interval, in watts.
+fn find_peak_power_w(run: &Run, start_s: f64, end_s: f64) -> f64 {
+    run.get_power(start_s, end_s)
+        .iter()
+        .map(|sample| sample.total_power_w.abs())
+        .fold(0.0, f64::max)
+}
+
+fn sum_capacity_wh(run: &Run, selection: impl IntoIterator<Item = bool>) -> f64 {
+    let sites = run
+        .scenario
+        .sites
+        .iter()
+        .zip(selection)
+        .filter(|(_, is_selected)| *is_selected);
+    sites
+        .map(|(site, _)| site.nameplate.capacity.0 as f64)
+        .sum()
+}
+
+/// Splits the fleet's energy in the interval among the connected sites in proportion to capacity.
+fn accrue_fair_shares(run: &Run, start_s: f64, end_s: f64, accounts: &mut [Account]) {
+    accounts
+        .iter_mut()
+        .for_each(|account| account.share_tolerance_wh += METER_ROUNDING_WH);
+    for segment in run.topology.get_segments(start_s, end_s.next_down()) {
+        let (from_s, to_s) = (segment.start_s.max(start_s), segment.end_s.min(end_s));
+        let connected = segment.expand_connected();
+        let previous = if segment.start_s < start_s {
+            segment
+        } else {
+            run.topology.get_segment(from_s.next_down())
+        };
+        let was_connected = previous.expand_connected();
+        let mut has_changed: Vec<_> = connected
+            .iter()
+            .zip(&was_connected)
+            .map(|(now, before)| now != before)
+            .collect();
+        // A site whose battery has a fault may count as out of service.
+        let mut is_faulty = vec![false; connected.len()];
+        for (index, _) in &segment.battery_faults {
+            (is_faulty[*index], has_changed[*index]) = (true, true);
+        }
+        let capacity_wh = sum_capacity_wh(run, connected.iter().copied());
+        let divisor_wh = if capacity_wh > 0.0 {
+            capacity_wh
+        } else {
+            sum_capacity_wh(run, was_connected).max(1.0)
+        };
+        let changed_fraction = sum_capacity_wh(run, has_changed.iter().copied()) / divisor_wh;
+        let faulty_wh = sum_capacity_wh(run, is_faulty.iter().copied());
+        let energy_share = run.integrate_power_wh(from_s, to_s) / divisor_wh;
+        let gross_share =
+            find_peak_power_w(run, from_s, to_s) * (to_s - from_s) / 3600.0 / divisor_wh;
+        let transition_share = find_peak_power_w(
+            run,
+            from_s - MEMBERSHIP_ERROR_S,
+            from_s + MEMBERSHIP_ERROR_S,
+        ) * MEMBERSHIP_ERROR_S
+            / 3600.0
+            / divisor_wh;
+        for (index, (account, site)) in accounts.iter_mut().zip(&run.scenario.sites).enumerate() {
+            let site_wh = site.nameplate.capacity.0 as f64;
+            if connected[index] {
+                let faulty_fraction = if is_faulty[index] {
+                    1.0
+                } else {
+                    faulty_wh / (divisor_wh - faulty_wh).max(1.0)
+                };
+                account.expected_share_wh += site_wh * energy_share;
+                account.share_tolerance_wh += site_wh
+                    * (gross_share * (FAIR_SHARE_ERROR + faulty_fraction)
+                        + transition_share * changed_fraction);
+            }
+            if has_changed[index] {
+                account.share_tolerance_wh += site_wh * transition_share;
+            }
+        }
+    }
+}
+
+/// The end of an interval.
+struct Boundary<'a> {
+    run: &'a Run<'a>,
+    time_s: f64,
+    /// The highest fleet power near the boundary, in watts per watt-hour of connected capacity.
+    peak_share: f64,
+    /// Sorted indexes of the sites whose registers cannot be read near the boundary.
+    unreadable_indexes: Vec<usize>,
+}
+
+impl<'a> Boundary<'a> {
+    fn new(run: &'a Run<'a>, time_s: f64) -> Self {
+        use crate::FaultAction::{BatterySilent, MeterReset, MeterRollover, MeterZero};
+        let faults = run.traces.faults.iter().filter(|fault| {
+            let end_s = match fault.action {
+                BatterySilent | MeterZero => fault.get_end_s(),
+                MeterReset | MeterRollover => fault.time_s,
+                _ => return false,
+            };
+            fault.time_s <= time_s + BOUNDARY_ERROR_S && end_s >= time_s - DISPATCH_DEADLINE_S
+        });
+        let mut unreadable_indexes: Vec<_> = faults
+            .flat_map(|fault| &fault.nodes)
+            .filter_map(|id| run.scenario.find_site_index(*id))
+            .collect();
+        unreadable_indexes.sort_unstable();
+        let capacity_wh = sum_capacity_wh(run, run.topology.get_segment(time_s).expand_connected());
+        let peak_share =
+            find_peak_power_w(run, time_s - BOUNDARY_ERROR_S, time_s + BOUNDARY_ERROR_S)
+                / capacity_wh.max(1.0);
+        Self {
+            run,
+            time_s,
+            peak_share,
+            unreadable_indexes,
+        }
+    }
+
+    /// The site's true net energy since time 0, and the error that the timing of its reading allows.
+    fn read_meter(&self, site_index: usize) -> Option<(f64, f64)> {
+        let Self { run, time_s, .. } = *self;
+        let snapshot = run.get_snapshots(time_s - 1e-3, time_s + 1e-3).first()?;
+        let nameplate = run.scenario.sites[site_index].nameplate;
+        let nearby = run.get_snapshots(time_s - 2.0, time_s + 2.0);
+        let peak_w = match nearby.len() {
+            5.. => nearby
+                .iter()
+                .map(|snapshot| snapshot.rows[site_index].power_w.abs())
+                .fold(0.0, f64::max),
+            _ => nameplate.max_charge.max(nameplate.max_discharge).0 as f64,
+        };
+        let energy_wh = snapshot.rows[site_index].net_energy_wh
+            - run.snapshots[0].rows[site_index].net_energy_wh;
+        let is_readable = self.unreadable_indexes.binary_search(&site_index).is_err();
+        is_readable.then_some((
+            energy_wh,
+            METER_ROUNDING_WH + peak_w * BOUNDARY_ERROR_S / 3600.0,
+        ))
+    }
+}

@@ -1,0 +1,167 @@
+//! P1: the gateway's status is true, fresh, and hides no shortfall.
+
+use super::{DISPATCH_DEADLINE_S, Rule, Run};
+use crate::traces::StatusRow;
+
+const MAX_ROW_GAP_S: f64 = 5.0;
+/// The inputs of a figure may predate its stated age by this much.
+const AGE_MARGIN_S: f64 = 2.0;
+/// A row's time may precede the gateway's reply by this much.
+const POLL_MARGIN_S: f64 = 0.5;
+
+pub(super) fn check_status(run: &Run) -> Rule {
+    let mut rule = Rule::new("truthful_status", "no component ever held the command");
+    let mut previous_s = 0.0;
+    let mut last_exact_s = 0.0;
+    let rows = super::run::slice_by_time(&run.traces.status, 0.0, run.duration_s, |row| row.time_s);
+    for row in rows {
+        check_gap(run, previous_s, row.time_s, &mut rule);
+        previous_s = row.time_s;
+        let outcome = check_row(run, row, &mut last_exact_s);
+        rule.expect(outcome.is_ok(), || {
+            format!("status at {:.2} s: {}", row.time_s, outcome.unwrap_err())
+        });
+    }
+    check_gap(run, previous_s, run.duration_s, &mut rule);
+    rule
+}
+
+fn check_gap(run: &Run, start_s: f64, end_s: f64, rule: &mut Rule) {
+    for segment in run.topology.get_segments(start_s, end_s) {
+        let (from_s, to_s) = (start_s.max(segment.start_s), end_s.min(segment.end_s));
+        if segment.holder.is_some() && to_s - from_s > MAX_ROW_GAP_S {
+            rule.expect(false, || {
+                format!("status.jsonl has no row from {from_s:.2} s to {to_s:.2} s")
+            });
+        }
+    }
+}
+
+macro_rules! ensure {
+    ($condition:expr, $($message:tt)+) => {
+        let is_satisfied: bool = $condition;
+        if !is_satisfied {
+            return Err(format!($($message)+));
+        }
+    };
+}
+
+/// `last_exact_s` is the last time at which the row was complete, or was not required to be.
+fn check_row(run: &Run, row: &StatusRow, last_exact_s: &mut f64) -> Result<(), String> {
+    let time_s = row.time_s;
+    let segment = run.topology.get_segment(time_s);
+    let is_stable = !run.has_fault_event(time_s - DISPATCH_DEADLINE_S, time_s + POLL_MARGIN_S);
+    let must_be_fresh = is_stable && segment.holder.is_some() && time_s >= DISPATCH_DEADLINE_S;
+    if !must_be_fresh {
+        *last_exact_s = time_s;
+    }
+    let is_commanded = |power_w: i64, start_s: f64| {
+        let commands = run.list_commands(start_s, time_s + POLL_MARGIN_S);
+        commands
+            .iter()
+            .any(|(_, command_w)| (command_w - power_w as f64).abs() <= 1.0)
+    };
+    let commanded_w = row.commanded_w.unwrap_or(0);
+    ensure!(
+        !is_stable
+            || segment.max_visible_site_count == 0
+            || is_commanded(commanded_w, time_s - AGE_MARGIN_S),
+        "commanded_w is {commanded_w}, but the setpoint is {} W",
+        run.get_command_w(time_s)
+    );
+    let StatusRow {
+        delivered_w: Some(delivered_w),
+        shortfall_w: Some(shortfall_w),
+        reachable_site_count: Some(reachable_count),
+        unreachable_site_count: Some(unreachable_count),
+        unreachable_capacity_wh: Some(unreachable_wh),
+        age_s: Some(age_s),
+        ..
+    } = *row
+    else {
+        ensure!(
+            !must_be_fresh,
+            "figures are missing although the mesh has been stable for 10 s"
+        );
+        return Ok(());
+    };
+    ensure!(age_s >= 0.0, "age_s is {age_s}");
+    ensure!(
+        !must_be_fresh || age_s <= DISPATCH_DEADLINE_S,
+        "age_s is {age_s} although the mesh has been stable for 10 s"
+    );
+    let oldest_s = time_s - age_s - AGE_MARGIN_S;
+    let implied_command_w = delivered_w.saturating_add(shortfall_w);
+    ensure!(
+        implied_command_w == commanded_w || is_commanded(implied_command_w, oldest_s),
+        "shortfall_w is {shortfall_w}, but commanded_w is {commanded_w} and delivered_w is {delivered_w}"
+    );
+    let sites = &run.scenario.sites;
+    let reachable_count = reachable_count as usize;
+    ensure!(
+        reachable_count + unreachable_count as usize == sites.len(),
+        "{reachable_count} reachable and {unreachable_count} unreachable sites do not add up to {}",
+        sites.len()
+    );
+    let segments = run.topology.get_segments(oldest_s, time_s + POLL_MARGIN_S);
+    let visible_count = segments
+        .iter()
+        .map(|segment| segment.max_visible_site_count)
+        .max()
+        .unwrap_or(0);
+    ensure!(
+        reachable_count <= visible_count || oldest_s < 0.0,
+        "{reachable_count} sites are reported reachable with age_s {age_s}, but at most {visible_count} were"
+    );
+    if !is_stable || segments.len() > 1 {
+        return Ok(());
+    }
+    if segment.holder.is_some() {
+        let connected = segment.expand_connected();
+        let connected_count = connected
+            .iter()
+            .filter(|is_connected| **is_connected)
+            .count();
+        ensure!(
+            reachable_count <= connected_count,
+            "{reachable_count} sites are reported reachable, but {connected_count} are connected"
+        );
+        if reachable_count < connected_count {
+            // A false suspicion may exclude a site briefly, and so may a battery that does not answer.
+            ensure!(
+                time_s - *last_exact_s <= DISPATCH_DEADLINE_S
+                    || connected_count - reachable_count <= segment.battery_faults.len(),
+                "{reachable_count} of {connected_count} connected sites are reported reachable, too few since {last_exact_s:.2} s"
+            );
+            return Ok(());
+        }
+        *last_exact_s = time_s;
+        let disconnected = sites
+            .iter()
+            .zip(connected)
+            .filter(|(_, is_connected)| !is_connected);
+        let expected_wh: i64 = disconnected
+            .map(|(site, _)| site.nameplate.capacity.0)
+            .sum();
+        ensure!(
+            unreachable_wh == expected_wh,
+            "unreachable_capacity_wh is {unreachable_wh}, expected {expected_wh}"
+        );
+    }
+    let powers = run
+        .get_power(oldest_s, time_s + POLL_MARGIN_S)
+        .iter()
+        .map(|sample| sample.total_power_w);
+    let (lowest_w, highest_w) = (
+        powers.clone().fold(f64::INFINITY, f64::min),
+        powers.fold(f64::NEG_INFINITY, f64::max),
+    );
+    let tolerance_w = run
+        .expected
+        .get_tolerance_w(lowest_w.abs().max(highest_w.abs()));
+    ensure!(
+        (lowest_w - tolerance_w..=highest_w + tolerance_w).contains(&(delivered_w as f64)),
+        "delivered_w is {delivered_w} with age_s {age_s}, but the meters show {lowest_w:.0} to {highest_w:.0} W"
+    );
+    Ok(())
+}

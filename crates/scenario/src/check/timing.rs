@@ -1,0 +1,232 @@
+//! Response time, recovery time and tracking accuracy, from the summed battery power.
+
+use super::run::slice_by_time;
+use super::{DISPATCH_DEADLINE_S, Distribution, Figures, Run};
+use crate::traces::PowerRow;
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+/// Power that is within tolerance for less time only crosses the band.
+const MIN_SETTLED_S: f64 = 0.1;
+/// The effect of a fault can be delayed this long, because the battery of a dead site keeps its
+/// setpoint until the revert timer expires.
+const MAX_FAULT_LATENCY_S: f64 = 3.0;
+/// The dispatch error excludes this time after a setpoint change.
+const TRANSIENT_S: f64 = 1.5;
+const PRECISION_PERIOD_S: f64 = 10.0;
+
+/// A maximal period in which the summed power is out of tolerance.
+pub(super) struct Excursion {
+    pub start_s: f64,
+    /// The first sample that is within tolerance again, or the end of the run.
+    pub end_s: f64,
+    /// The latest setpoint change or fault event at or before the start, otherwise time 0.
+    pub cause_s: f64,
+    pub last_sample: PowerRow,
+}
+
+/// The value in the expected range that is nearest to the sample.
+pub(super) fn get_expected_w(run: &Run, sample: &PowerRow) -> f64 {
+    let range = run
+        .expected
+        .clamp_command(sample.time_s, run.get_command_w(sample.time_s));
+    range.get_nearest_w(sample.total_power_w)
+}
+
+pub(super) fn find_excursions(run: &Run) -> Vec<Excursion> {
+    let change_times = run.changes.iter().map(|change| change.time_s);
+    let mut cause_times: Vec<_> = change_times
+        .chain(run.fault_times.iter().copied())
+        .chain([0.0])
+        .collect();
+    cause_times.sort_by(f64::total_cmp);
+    let mut excursions: Vec<Excursion> = Vec::new();
+    for (index, sample) in run.power.iter().enumerate() {
+        let expected_w = get_expected_w(run, sample);
+        if (sample.total_power_w - expected_w).abs() <= run.expected.get_tolerance_w(expected_w) {
+            continue;
+        }
+        let start_s = sample.time_s;
+        let end_s = run
+            .power
+            .get(index + 1)
+            .map_or(run.duration_s, |next| next.time_s);
+        let cause_s = cause_times[cause_times.partition_point(|time_s| *time_s <= start_s) - 1];
+        match excursions.last_mut() {
+            Some(last)
+                if last.end_s == start_s
+                    || start_s - last.end_s < MIN_SETTLED_S && cause_s <= last.end_s =>
+            {
+                (last.end_s, last.last_sample) = (end_s, *sample);
+            }
+            _ => excursions.push(Excursion {
+                start_s,
+                end_s,
+                cause_s,
+                last_sample: *sample,
+            }),
+        }
+    }
+    excursions
+}
+
+pub(super) fn measure_timing(run: &Run, excursions: &[Excursion], figures: &mut Figures) {
+    let recoveries = measure_recoveries(run, excursions, figures);
+    measure_responses(run, &recoveries, figures);
+    let steady_samples = run.power.iter().filter(|sample| {
+        let time_s = sample.time_s;
+        slice_by_time(&run.changes, time_s - TRANSIENT_S, time_s, |change| {
+            change.time_s
+        })
+        .is_empty()
+            && !run.has_fault_event(time_s - DISPATCH_DEADLINE_S, time_s)
+    });
+    let errors_kw = steady_samples
+        .map(|sample| (sample.total_power_w - get_expected_w(run, sample)).abs() / 1e3);
+    figures.dispatch_error_kw = Distribution::new(errors_kw.collect());
+    figures.precision_score = compute_precision_score(run);
+}
+
+/// Returns the periods from each fault event to its recovery, sorted by start.
+///
+/// A recovery lasts until the end of the last excursion that begins in the 10 s after the event and
+/// before the next event can have an effect. An excursion that begins with a setpoint change counts
+/// only if it is longer than such excursions are without a fault.
+fn measure_recoveries(
+    run: &Run,
+    excursions: &[Excursion],
+    figures: &mut Figures,
+) -> Vec<Range<f64>> {
+    let is_response = |excursion: &Excursion| {
+        let Excursion {
+            cause_s, start_s, ..
+        } = *excursion;
+        start_s - cause_s < MIN_SETTLED_S
+            && !slice_by_time(&run.changes, cause_s, cause_s, |change| change.time_s).is_empty()
+    };
+    let fault_free_responses = excursions.iter().filter(|excursion| {
+        is_response(excursion)
+            && !run.has_fault_event(excursion.start_s - DISPATCH_DEADLINE_S, excursion.end_s)
+    });
+    let longest_s = fault_free_responses
+        .map(|excursion| excursion.end_s - excursion.start_s)
+        .reduce(f64::max);
+    let max_response_s = longest_s.map_or(1.0, |longest_s| 1.25 * longest_s);
+
+    let mut recoveries = Vec::new();
+    let mut times_by_event = BTreeMap::<_, Vec<_>>::new();
+    for fault in &run.traces.faults {
+        for (time_s, edge) in [(fault.time_s, "start"), (fault.get_end_s(), "end")] {
+            if time_s >= run.duration_s {
+                continue;
+            }
+            let next_index = run
+                .fault_times
+                .partition_point(|other_s| *other_s <= time_s);
+            let next_s = run
+                .fault_times
+                .get(next_index)
+                .map_or(f64::INFINITY, |next_s| *next_s);
+            let horizon_s =
+                next_s.clamp(time_s + MAX_FAULT_LATENCY_S, time_s + DISPATCH_DEADLINE_S);
+            let later =
+                &excursions[excursions.partition_point(|excursion| excursion.end_s <= time_s)..];
+            let attributed = later
+                .iter()
+                .take_while(|excursion| excursion.start_s < horizon_s)
+                .filter(|excursion| {
+                    !is_response(excursion) || excursion.end_s - excursion.start_s > max_response_s
+                });
+            let end_s = attributed
+                .last()
+                .map_or(time_s, |excursion| excursion.end_s);
+            times_by_event
+                .entry(format!("{} {edge}", fault.action))
+                .or_default()
+                .push(end_s - time_s);
+            recoveries.push(time_s..end_s);
+        }
+    }
+    figures.recovery_time_s =
+        Distribution::new(times_by_event.values().flatten().copied().collect());
+    let distributions = times_by_event
+        .into_iter()
+        .filter_map(|(event, times)| Some((event, Distribution::new(times)?)));
+    figures.recovery_time_s_by_event = distributions.collect();
+    recoveries.retain(|recovery| !recovery.is_empty());
+    recoveries.sort_by(|left, right| left.start.total_cmp(&right.start));
+    recoveries
+}
+
+fn measure_responses(run: &Run, recoveries: &[Range<f64>], figures: &mut Figures) {
+    let (mut times, mut overlapped_times) = (Vec::new(), Vec::new());
+    let mut recoveries = recoveries.iter().peekable();
+    let mut recovery_end_s = f64::NEG_INFINITY;
+    for (index, change) in run.changes.iter().enumerate() {
+        let start_s = change.time_s;
+        let next_s = run
+            .changes
+            .get(index + 1)
+            .map_or(run.duration_s, |next| next.time_s);
+        let previous_command_w = run.get_command_w(start_s.next_down());
+        let samples = run.get_power(start_s, next_s.next_down());
+        if samples.is_empty() || previous_command_w == change.power.0 as f64 {
+            continue;
+        }
+        let previous_w = run
+            .expected
+            .clamp_command(start_s.next_down(), previous_command_w)
+            .required_w;
+        let settled_index = samples.iter().rposition(|sample| {
+            let expected_w = get_expected_w(run, sample);
+            (sample.total_power_w - expected_w).abs()
+                > run
+                    .expected
+                    .get_tolerance_w(expected_w.abs().max(previous_w.abs()))
+        });
+        let settled_s = match settled_index.map(|index| samples.get(index + 1)) {
+            None => start_s,
+            Some(Some(sample)) => sample.time_s,
+            Some(None) if next_s == run.duration_s && next_s - start_s < TRANSIENT_S => continue,
+            Some(None) => {
+                figures.unfinished_response_count += 1;
+                next_s
+            }
+        };
+        while let Some(recovery) = recoveries.next_if(|recovery| recovery.start < next_s) {
+            recovery_end_s = recovery_end_s.max(recovery.end);
+        }
+        let list = if recovery_end_s > start_s {
+            &mut overlapped_times
+        } else {
+            &mut times
+        };
+        list.push(settled_s - start_s);
+    }
+    figures.response_time_s = Distribution::new(times);
+    figures.overlapped_response_time_s = Distribution::new(overlapped_times);
+}
+
+/// PJM's precision score, on 10 s means and with no allowance for latency: 1 minus the mean absolute
+/// error divided by the mean absolute command.
+fn compute_precision_score(run: &Run) -> Option<f64> {
+    let (mut error_sum_w, mut command_sum_w) = (0.0, 0.0);
+    let get_period = |sample: &PowerRow| (sample.time_s / PRECISION_PERIOD_S).floor();
+    for samples in run
+        .power
+        .chunk_by(|left, right| get_period(left) == get_period(right))
+    {
+        let command_w: f64 = samples
+            .iter()
+            .map(|sample| run.get_command_w(sample.time_s))
+            .sum();
+        error_sum_w += (samples
+            .iter()
+            .map(|sample| sample.total_power_w)
+            .sum::<f64>()
+            - command_w)
+            .abs();
+        command_sum_w += command_w.abs();
+    }
+    (command_sum_w > 0.0).then(|| (1.0 - error_sum_w / command_sum_w).max(0.0))
+}
