@@ -1,6 +1,7 @@
 //! The error of every file operation in this crate.
 
 use std::fmt::Display;
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 /// A file that is unreadable, unwritable or invalid.
@@ -39,4 +40,20 @@ impl<T, E: Display> WithPath<T> for Result<T, E> {
     fn with_path(self, path: &Path) -> Result<T, FileError> {
         self.map_err(|error| FileError::new(path, error))
     }
+}
+
+/// Returns a message that names the parameter and its value if the value is outside `range`.
+pub(crate) fn check_range(
+    name: &str,
+    value: f64,
+    range: RangeInclusive<f64>,
+) -> Result<(), String> {
+    if range.contains(&value) {
+        return Ok(());
+    }
+    Err(format!(
+        "{name} `{value}` is outside the range {} to {}",
+        range.start(),
+        range.end()
+    ))
 }

@@ -11,7 +11,7 @@ use strum::VariantNames;
 
 const COLUMNS: [&str; 5] = ["time_s", "action", "sites", "duration_s", "value"];
 /// Upper bound of the sum of the lengths of all `sites` lists, after ranges are expanded.
-const MAX_TOTAL_NODE_COUNT: usize = 50_000_000;
+pub(crate) const MAX_TOTAL_NODE_COUNT: usize = 50_000_000;
 
 #[derive(
     Clone,

@@ -5,6 +5,7 @@
 pub mod check;
 mod error;
 mod fault;
+mod generate;
 mod html;
 mod input;
 pub mod mesh;
@@ -18,6 +19,9 @@ pub mod traces;
 pub use check::{Report, Verdict, check_promises};
 pub use error::FileError;
 pub use fault::{Fault, FaultAction, read_faults, write_faults};
+pub use generate::{
+    FaultPreset, GenerateError, GeneratorOptions, SetpointPattern, generate_scenario,
+};
 pub use html::write_report;
 pub use input::{
     Link, MAX_SITE_COUNT, SetpointRow, Site, read_links, read_setpoints, read_sites, write_links,

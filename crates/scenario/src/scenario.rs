@@ -23,6 +23,14 @@ pub struct Scenario {
 }
 
 impl Scenario {
+    pub const FILE_NAMES: [&str; 5] = [
+        "scenario.toml",
+        "sites.csv",
+        "links.csv",
+        "setpoints.csv",
+        "faults.csv",
+    ];
+
     pub fn load(directory: &Path) -> Result<Self, FileError> {
         let settings = Settings::load(&directory.join("scenario.toml"))?;
         let sites = input::read_sites(&directory.join("sites.csv"))?;

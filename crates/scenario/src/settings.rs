@@ -1,6 +1,6 @@
 //! `scenario.toml`.
 
-use crate::error::{FileError, WithPath};
+use crate::error::{FileError, WithPath, check_range};
 use crate::table::read_text;
 use nexbridge_types::manifest::{DEFAULT_EPOCH_PERIOD_MS, Finish};
 use nexbridge_types::node_id::MAX_GATEWAY_COUNT;
@@ -98,11 +98,7 @@ impl Settings {
             ),
         ];
         for (key, value, minimum, maximum) in limits {
-            if !(minimum..=maximum).contains(&value) {
-                let message =
-                    format!("{key} `{value}` is outside the range {minimum} to {maximum}");
-                return Err((key, message));
-            }
+            check_range(key, value, minimum..=maximum).map_err(|message| (key, message))?;
         }
         Ok(())
     }

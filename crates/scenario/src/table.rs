@@ -1,6 +1,6 @@
 //! The one reader of CSV input, which accepts files as spreadsheets save them.
 
-use crate::error::{FileError, WithPath};
+use crate::error::{FileError, WithPath, check_range};
 use nexbridge_types::NodeId;
 use std::cell::OnceCell;
 use std::fmt::Display;
@@ -206,10 +206,7 @@ impl Row<'_> {
             }
             (Some(value), _) | (_, Some(value)) => value,
         };
-        if !range.contains(&value) {
-            let reason = format!("is outside the range {} to {}", range.start(), range.end());
-            return Err(self.reject_value(column, reason));
-        }
+        check_range(column, value, range).map_err(|message| self.build_error(message))?;
         Ok(Some(value))
     }
 
