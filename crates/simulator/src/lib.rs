@@ -1,1 +1,16 @@
-//! Deterministic simulation of a fleet on virtual time.
+//! Deterministic simulation of a fleet: the production protocol code on virtual time, network and disk.
+//!
+//! The outcome depends on the scenario and the seed only, never on the thread count.
+
+mod capture;
+mod clock;
+mod host;
+mod mailbox;
+mod operator;
+mod process;
+mod shard;
+mod simulation;
+mod world;
+
+pub use capture::{Capture, CaptureKind};
+pub use simulation::{Outcome, Simulation, SimulationOptions};
