@@ -136,3 +136,6 @@ fn restore_links(old: &Manifest, new: &mut Manifest, affected: &[NodeId]) -> Res
     attach_gateways(&graph, &new.members, &mut new.links);
     Ok(())
 }
+
+#[cfg(test)]
+mod tests;

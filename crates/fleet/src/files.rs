@@ -163,7 +163,7 @@ pub(crate) fn verify_authority<T: Signable>(signed: &Signed<T>, key: &SignerKey)
 }
 
 /// Creates or replaces a world-readable file atomically and durably.
-pub(crate) fn replace_file(path: &Path, content: &[u8]) -> Result<()> {
+pub fn replace_file(path: &Path, content: &[u8]) -> Result<()> {
     let write = || -> std::io::Result<()> {
         let directory = get_parent_directory(path);
         let mut file = (tempfile::Builder::new().permissions(Permissions::from_mode(0o644)))
@@ -182,3 +182,6 @@ pub(crate) fn get_parent_directory(path: &Path) -> &Path {
         .filter(|parent| !parent.as_os_str().is_empty()))
     .unwrap_or(Path::new("."))
 }
+
+#[cfg(test)]
+mod tests;

@@ -10,6 +10,8 @@ pub mod host;
 pub mod init;
 pub mod launch;
 pub mod process_set;
+#[cfg(test)]
+mod test_fleet;
 pub mod topology;
 pub mod update;
 pub mod validate;

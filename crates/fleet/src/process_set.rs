@@ -111,13 +111,13 @@ impl<K: Ord + Clone + Debug + Send> ProcessSet<K> {
         }
     }
 
-    /// Sends SIGTERM to `keys`, paused or not, and kills those that are left after `timeout`.
-    /// Returns the number that had to be killed.
+    /// Sends SIGINT to `keys`, paused or not, and kills those that are left after `timeout`.
+    /// Returns the number that had to be killed. SIGTERM would make a site drain first.
     pub fn terminate(&mut self, keys: &[K], timeout: Duration) -> usize {
         let deadline = Instant::now() + timeout;
         let mut remaining = keys.to_vec();
         remaining.retain(|key| {
-            self.send_signal(key, Signal::TERM) && self.send_signal(key, Signal::CONT)
+            self.send_signal(key, Signal::INT) && self.send_signal(key, Signal::CONT)
         });
         while !remaining.is_empty() && Instant::now() < deadline {
             std::thread::sleep(Duration::from_millis(10));

@@ -12,7 +12,7 @@ use std::io::{BufRead, BufReader, ErrorKind};
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
-const SUPERVISOR_TIMEOUT: Duration = TERMINATION_TIMEOUT.saturating_mul(3);
+const SUPERVISOR_TIMEOUT: Duration = TERMINATION_TIMEOUT.saturating_mul(2);
 
 /// Returns the process id of the directory's supervisor. The lock proves that the id is not stale.
 pub fn find_supervisor(directory: &FleetDirectory) -> Result<Option<u32>> {

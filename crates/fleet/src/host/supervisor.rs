@@ -2,7 +2,7 @@
 
 use super::plan::{HostPlan, Program};
 use crate::files::replace_file;
-use crate::{FleetDirectory, ProcessSet, raise_file_limit};
+use crate::{FleetDirectory, ProcessSet, Signal, raise_file_limit};
 use anyhow::{Context, Result, bail, ensure};
 use signal_hook::consts::{SIGCHLD, SIGHUP, SIGINT, SIGTERM};
 use std::collections::BTreeMap;
@@ -20,7 +20,8 @@ pub const READY_MESSAGE: &str = "ready";
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A process that exits this soon after the start fails the whole start.
 const STARTUP_PERIOD: Duration = Duration::from_secs(1);
-pub(super) const TERMINATION_TIMEOUT: Duration = Duration::from_secs(10);
+/// Longer than a site takes to drain after SIGTERM.
+pub(super) const TERMINATION_TIMEOUT: Duration = Duration::from_secs(15);
 /// The restart delay doubles up to this, and resets once a process has run this long.
 const MAX_RESTART_DELAY: Duration = Duration::from_secs(30);
 const MIN_RESTART_DELAY: Duration = Duration::from_millis(100);
@@ -39,6 +40,8 @@ struct Supervisor<'a> {
     plan: HostPlan,
     processes: ProcessSet<String>,
     schedules: BTreeMap<String, Schedule>,
+    /// Processes that have been sent SIGTERM, and when each is killed.
+    kill_deadlines: BTreeMap<String, Instant>,
 }
 
 /// Runs the directory's processes until SIGTERM, SIGINT or SIGHUP. None of them outlives the call.
@@ -69,6 +72,7 @@ pub fn run_supervisor(
         plan,
         processes,
         schedules: BTreeMap::new(),
+        kill_deadlines: BTreeMap::new(),
     };
     supervisor.start_due_processes()?;
     std::thread::sleep(STARTUP_PERIOD);
@@ -95,6 +99,7 @@ pub fn run_supervisor(
                 Err(error) => log::error!("{error:#}; keeping the previous settings"),
             }
         }
+        supervisor.kill_overdue_processes();
         if let Err(error) = supervisor.start_due_processes() {
             log::error!("{error:#}");
             std::thread::sleep(Duration::from_secs(1));
@@ -153,7 +158,7 @@ fn check_ports(plan: &HostPlan) -> Result<()> {
 
 impl Supervisor<'_> {
     fn start_due_processes(&mut self) -> Result<()> {
-        if self.processes.list_keys().count() == self.plan.processes.len() {
+        if self.processes.list_keys().eq(self.plan.processes.keys()) {
             return Ok(());
         }
         let now = Instant::now();
@@ -195,6 +200,9 @@ impl Supervisor<'_> {
         let now = Instant::now();
         let exited = self.processes.reap_exited();
         for (name, status) in &exited {
+            if self.kill_deadlines.remove(name).is_some() {
+                continue;
+            }
             let schedule = self
                 .schedules
                 .get_mut(name)
@@ -216,18 +224,29 @@ impl Supervisor<'_> {
         }
     }
 
+    /// Stops the processes whose entries differ. They restart at once if `plan` still lists them.
     fn replace_plan(&mut self, plan: HostPlan) {
-        let outdated: Vec<_> = (self.plan.processes.iter())
-            .filter(|&(name, entry)| plan.processes.get(name) != Some(entry))
-            .map(|(name, _)| name.clone())
-            .collect();
-        log::info!("launch.json changed; stopping the processes {outdated:?}");
-        self.processes.terminate(&outdated, TERMINATION_TIMEOUT);
-        for name in &outdated {
+        for (name, entry) in &self.plan.processes {
+            if plan.processes.get(name) == Some(entry) {
+                continue;
+            }
             self.schedules.remove(name);
+            if !self.kill_deadlines.contains_key(name)
+                && self.processes.send_signal(name, Signal::TERM)
+            {
+                log::info!("stopping process {name}, whose entry in launch.json changed");
+                self.kill_deadlines
+                    .insert(name.clone(), Instant::now() + TERMINATION_TIMEOUT);
+            }
         }
         self.plan = plan;
-        self.save_process_table();
+    }
+
+    fn kill_overdue_processes(&self) {
+        let now = Instant::now();
+        for (name, _) in self.kill_deadlines.iter().filter(|entry| *entry.1 <= now) {
+            self.processes.send_signal(name, Signal::KILL);
+        }
     }
 
     fn save_process_table(&self) {

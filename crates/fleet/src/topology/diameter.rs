@@ -23,8 +23,9 @@ pub(super) fn compute_diameter(graph: &Graph) -> Diameter {
         site_count / SAMPLE_COUNT
     };
     let sources: Vec<_> = (0..site_count).step_by(step).collect();
+    let adjacency = Adjacency::new(graph);
     let hop_count = (sources.par_chunks(u64::BITS as usize))
-        .map(|sources| compute_max_eccentricity(graph, sources))
+        .map(|sources| compute_max_eccentricity(&adjacency, sources))
         .max();
     Diameter {
         hop_count: hop_count.unwrap_or(0),
@@ -32,8 +33,34 @@ pub(super) fn compute_diameter(graph: &Graph) -> Diameter {
     }
 }
 
-fn compute_max_eccentricity(graph: &Graph, sources: &[usize]) -> u32 {
-    let mut visited = vec![0u64; graph.ids.len()];
+/// Contiguous adjacency lists, which fit the cache where `Graph` does not.
+struct Adjacency {
+    offsets: Vec<u32>,
+    neighbors: Vec<u32>,
+}
+
+impl Adjacency {
+    fn new(graph: &Graph) -> Self {
+        let (mut offsets, mut neighbors) = (vec![0], Vec::new());
+        for list in &graph.neighbors {
+            neighbors.extend(list.iter().map(|&neighbor| neighbor as u32));
+            offsets.push(neighbors.len() as u32);
+        }
+        Self { offsets, neighbors }
+    }
+
+    fn iterate_neighbors(&self, vertex: usize) -> impl Iterator<Item = usize> {
+        let range = self.offsets[vertex] as usize..self.offsets[vertex + 1] as usize;
+        self.neighbors[range]
+            .iter()
+            .map(|&neighbor| neighbor as usize)
+    }
+}
+
+fn compute_max_eccentricity(adjacency: &Adjacency, sources: &[usize]) -> u32 {
+    let vertex_count = adjacency.offsets.len() - 1;
+    let all_bits = u64::MAX >> (64 - sources.len());
+    let mut visited = vec![0u64; vertex_count];
     let mut arriving = visited.clone();
     let mut frontier: Vec<_> = (sources.iter().enumerate())
         .map(|(bit, &vertex)| (vertex, 1 << bit))
@@ -44,26 +71,32 @@ fn compute_max_eccentricity(graph: &Graph, sources: &[usize]) -> u32 {
         for &(vertex, bits) in &frontier {
             visited[vertex] |= bits;
         }
-        for (vertex, bits) in frontier.drain(..) {
-            for &neighbor in &graph.neighbors[vertex] {
-                if arriving[neighbor] == 0 {
-                    reached.push(neighbor);
-                }
-                arriving[neighbor] |= bits;
+        if frontier.len() > vertex_count / 8 {
+            // A sequential scan is faster than following the edges of a large frontier.
+            frontier.clear();
+            for vertex in (0..vertex_count).filter(|&vertex| visited[vertex] != all_bits) {
+                let bits = (adjacency.iterate_neighbors(vertex))
+                    .fold(0, |bits, neighbor| bits | visited[neighbor]);
+                frontier.push((vertex, bits & !visited[vertex]));
             }
+        } else {
+            for (vertex, bits) in frontier.drain(..) {
+                for neighbor in adjacency.iterate_neighbors(vertex) {
+                    if arriving[neighbor] == 0 {
+                        reached.push(neighbor);
+                    }
+                    arriving[neighbor] |= bits;
+                }
+            }
+            let take_new_bits = |vertex: usize| {
+                (
+                    vertex,
+                    std::mem::take(&mut arriving[vertex]) & !visited[vertex],
+                )
+            };
+            frontier.extend(reached.drain(..).map(take_new_bits));
         }
-        let take_new_bits = |vertex: usize| {
-            (
-                vertex,
-                std::mem::take(&mut arriving[vertex]) & !visited[vertex],
-            )
-        };
-        frontier.extend(
-            reached
-                .drain(..)
-                .map(take_new_bits)
-                .filter(|entry| entry.1 != 0),
-        );
+        frontier.retain(|entry| entry.1 != 0);
         if frontier.is_empty() {
             return hop_count;
         }

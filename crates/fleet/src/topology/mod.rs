@@ -107,3 +107,6 @@ pub fn has_local_defects(ids: impl IntoIterator<Item = NodeId>, links: &[Link]) 
     Ok(graph.find_separations().separations.len() > 1
         || (graph.neighbors.iter()).any(|neighbors| !allowed_degrees.contains(&neighbors.len())))
 }
+
+#[cfg(test)]
+mod tests;

@@ -7,6 +7,8 @@ mod delta;
 mod replicator;
 mod service;
 mod store;
+#[cfg(test)]
+mod tests;
 
 pub use delta::{MAX_UPDATE_LENGTH, ManifestUpdate};
 pub use replicator::HANDOVER_TIMEOUT;

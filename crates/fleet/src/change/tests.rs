@@ -1,0 +1,153 @@
+use super::*;
+use crate::authority::Authority;
+use crate::test_fleet::{
+    assert_error, build_specification, create_authority, generate_member, get_address,
+};
+use crate::topology::TopologyReport;
+use crate::update::ManifestUpdate;
+use nexbridge_scenario::mesh::{MeshKind, generate_mesh};
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+#[test]
+fn random_changes_keep_the_mesh_healthy_and_every_excerpt_equal_to_the_manifest() {
+    for (seed, site_count) in [1, 2, 5, 6, 12, 40, 150].into_iter().enumerate() {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed as u64);
+        let mut manifest = build_specification(site_count, None)
+            .generate_fleet(|id| Some(get_address(id)))
+            .unwrap()
+            .manifest;
+        for step in 0..80 {
+            let sites = &manifest.members[..manifest.parameters.site_count as usize];
+            let existing_id = sites.choose(&mut rng).unwrap().id;
+            let change = match rng.random_range(0..5) {
+                _ if step == 20 => Change::Add(generate_member(NodeId::from_gateway_index(3))),
+                _ if step == 40 => Change::Retire(NodeId::from_gateway_index(1)),
+                0 => Change::Rekey(generate_member(existing_id)),
+                1 | 2 if sites.len() > 1 => Change::Retire(existing_id),
+                _ => Change::Add(generate_member(NodeId(1000 + step))),
+            };
+            let context = format!("seed {seed}, step {step}");
+            let expected = change.derive_manifest(&manifest).expect(&context);
+            let update = ManifestUpdate::compute_difference(&manifest, &expected, [0; 32]);
+            for mut excerpt in manifest.build_node_manifests() {
+                update.apply_to_excerpt(&mut excerpt);
+                match expected.build_node_manifest(excerpt.member.id) {
+                    Some(expected) => assert_eq!(excerpt, expected, "{context}"),
+                    None => assert_eq!(excerpt.neighbors, [], "{context}"),
+                }
+            }
+            update.apply_to_manifest(&mut manifest);
+            assert_eq!(
+                (&manifest.members, &manifest.links),
+                (&expected.members, &expected.links)
+            );
+            let report = TopologyReport::new(
+                manifest.members.iter().map(|member| member.id),
+                &manifest.links,
+            )
+            .unwrap();
+            assert!(report.is_healthy(), "{context}: {report:?}");
+        }
+    }
+}
+
+#[test]
+fn site_joins_a_mesh_without_a_free_link() {
+    let links = (0..20).flat_map(|a| (1..=4).map(move |step| (NodeId(a), NodeId((a + step) % 20))));
+    let (_temporary, _, mut authority) =
+        create_authority(&build_specification(20, Some(links.collect())));
+    let member = Member {
+        address: None,
+        ..generate_member(NodeId(20))
+    };
+    authority.commit_change(&Change::Add(member)).unwrap();
+    let report = TopologyReport::new((0..21).map(NodeId), &authority.get_manifest().links).unwrap();
+    assert_eq!(report.site_counts_by_degree, [(4, 1), (8, 20)].into());
+}
+
+#[test]
+fn update_length_does_not_depend_on_the_site_count() {
+    let measure_length = |site_count| {
+        let mut specification = build_specification(site_count, Some(Vec::new()));
+        specification.links = generate_mesh(
+            MeshKind::SmallWorld,
+            &crate::test_fleet::list_ids(site_count),
+            0,
+        );
+        let old = specification
+            .generate_fleet(|id| Some(get_address(id)))
+            .unwrap()
+            .manifest;
+        let new = Change::Add(generate_member(NodeId(50_000)))
+            .derive_manifest(&old)
+            .unwrap();
+        postcard::to_stdvec(&ManifestUpdate::compute_difference(&old, &new, [0; 32]))
+            .unwrap()
+            .len()
+    };
+    assert!(measure_length(4000) < measure_length(200) + 32);
+}
+
+#[test]
+fn former_keys_stay_in_the_manifest_and_cannot_return() {
+    let (_temporary, directory, mut authority) = create_authority(&build_specification(8, None));
+    let id = NodeId(3);
+    let first = authority.get_manifest().find_member(id).unwrap().clone();
+    let second = generate_member(id);
+    authority
+        .commit_change(&Change::Rekey(second.clone()))
+        .unwrap();
+    assert_error(
+        authority.commit_change(&Change::Rekey(first.clone())),
+        "already been used by node 3",
+    );
+    authority.commit_change(&Change::Retire(id)).unwrap();
+    assert_error(
+        authority.commit_change(&Change::Add(generate_member(id))),
+        "cannot be reused",
+    );
+    let manifest = crate::read_manifest(&directory.get_manifest_path())
+        .unwrap()
+        .value;
+    assert_eq!(manifest.parameters.revision, 3);
+    assert_eq!(
+        manifest.list_signing_keys(id).collect::<Vec<_>>(),
+        [second.keys.signing, first.keys.signing]
+    );
+}
+
+#[test]
+fn last_site_and_last_operator_key_cannot_be_removed() {
+    let (_temporary, _, mut authority) = create_authority(&build_specification(1, None));
+    let key = authority.get_manifest().parameters.operator_keys[0];
+    assert_error(
+        authority.commit_change(&Change::RemoveOperator(key)),
+        "0 operator keys",
+    );
+    assert_error(
+        authority.commit_change(&Change::Retire(NodeId(0))),
+        "0 sites",
+    );
+    assert_error(
+        authority.commit_change(&Change::Retire(NodeId(9))),
+        "node 9 is not a member",
+    );
+}
+
+#[test]
+fn interrupted_change_is_completed_and_a_lost_log_is_reported() {
+    let (_temporary, directory, mut authority) = create_authority(&build_specification(8, None));
+    let old_file = std::fs::read(directory.get_manifest_path()).unwrap();
+    authority.commit_change(&Change::Retire(NodeId(1))).unwrap();
+    let expected = authority.get_manifest().clone();
+    drop(authority);
+    std::fs::write(directory.get_manifest_path(), old_file).unwrap();
+    assert_eq!(
+        Authority::open(&directory).unwrap().get_manifest(),
+        &expected
+    );
+    std::fs::remove_dir_all(directory.root.join("updates")).unwrap();
+    assert_error(Authority::open(&directory), "ends at revision 1");
+}

@@ -1,0 +1,347 @@
+//! Replication on virtual time, with real stores and a lossy, reordering network.
+
+use super::ManifestStore;
+use super::replicator::Replicator;
+use super::service::run_job;
+use crate::authority::Authority;
+use crate::change::Change;
+use crate::test_fleet::{assert_error, build_specification, create_authority, generate_member};
+use crate::{FleetDirectory, read_manifest, read_node_manifest};
+use nexbridge_types::service::MAX_MESSAGE_LENGTH;
+use nexbridge_types::{Instant, NodeId, NodeManifest, ServiceOutput};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::time::Duration;
+
+const GATEWAY: NodeId = NodeId::from_gateway_index(0);
+
+struct TestNode {
+    store: ManifestStore,
+    replicator: Replicator,
+    applied: NodeManifest,
+}
+
+struct TestMesh {
+    directory: FleetDirectory,
+    nodes: BTreeMap<NodeId, TestNode>,
+    /// Directed pairs for which `LinkUp` has been delivered.
+    links: BTreeSet<(NodeId, NodeId)>,
+    /// Arrival time, source, destination and payload.
+    in_flight: Vec<(Instant, NodeId, NodeId, Vec<u8>)>,
+    sent_count: usize,
+    now: Instant,
+    rng: ChaCha8Rng,
+}
+
+fn open_store(directory: &FleetDirectory, id: NodeId) -> ManifestStore {
+    let (path, data_path) = (
+        directory.get_installed_manifest_path(id),
+        directory.get_data_path(id),
+    );
+    if id.is_gateway() {
+        ManifestStore::open_gateway(read_manifest(&path).unwrap().value, id, &data_path).unwrap()
+    } else {
+        ManifestStore::open_site(read_node_manifest(&path).unwrap().value, &data_path)
+    }
+}
+
+impl TestMesh {
+    /// Starts the sites and `GATEWAY`.
+    fn new(directory: &FleetDirectory, site_count: u32, seed: u64) -> Self {
+        let mut mesh = Self {
+            directory: directory.clone(),
+            nodes: BTreeMap::new(),
+            links: BTreeSet::new(),
+            in_flight: Vec::new(),
+            sent_count: 0,
+            now: Instant(0),
+            rng: ChaCha8Rng::seed_from_u64(seed),
+        };
+        (0..site_count)
+            .map(NodeId)
+            .chain([GATEWAY])
+            .for_each(|id| mesh.start_node(id));
+        mesh
+    }
+
+    fn start_node(&mut self, id: NodeId) {
+        let store = open_store(&self.directory, id);
+        let applied = store.get_node_manifest();
+        let replicator = Replicator::new(applied.clone(), store.get_log_revision());
+        self.nodes.insert(
+            id,
+            TestNode {
+                store,
+                replicator,
+                applied,
+            },
+        );
+        self.links.retain(|&(a, b)| a != id && b != id);
+    }
+
+    fn publish_updates(&mut self, authority: &Authority) {
+        authority
+            .publish_updates(|content| self.nodes[&GATEWAY].store.submit_update(content))
+            .unwrap();
+    }
+
+    /// A link works while each end lists the other with its current keys.
+    fn update_links(&mut self) {
+        let lists_peer = |a, b| {
+            let (a, b): (&TestNode, &TestNode) = (self.nodes.get(&a)?, self.nodes.get(&b)?);
+            a.applied
+                .neighbors
+                .iter()
+                .find(|neighbor| neighbor.keys == b.applied.member.keys)
+        };
+        let links: BTreeSet<_> = (self.nodes.iter())
+            .flat_map(|(&id, node)| {
+                node.applied
+                    .neighbors
+                    .iter()
+                    .map(move |neighbor| (id, neighbor.id))
+            })
+            .filter(|&(a, b)| lists_peer(a, b).and(lists_peer(b, a)).is_some())
+            .collect();
+        for &(id, peer) in links.symmetric_difference(&self.links) {
+            let is_up = links.contains(&(id, peer));
+            if let Some(node) = self.nodes.get_mut(&id) {
+                node.replicator.handle_link_change(peer, is_up, is_up);
+            }
+        }
+        self.links = links;
+    }
+
+    /// Loses 20% of the messages. Polls a node only when the `Service` contract requires it.
+    fn run_for(&mut self, duration_s: u64) {
+        for step in 0..duration_s * 20 {
+            self.now += Duration::from_millis(50);
+            let now = self.now;
+            let old_links = self.links.clone();
+            self.update_links();
+            let mut woken: BTreeSet<_> = old_links
+                .symmetric_difference(&self.links)
+                .map(|link| link.0)
+                .collect();
+            for (_, source, id, payload) in
+                self.in_flight.extract_if(.., |message| message.0 <= now)
+            {
+                if self.links.contains(&(source, id)) {
+                    self.nodes
+                        .get_mut(&id)
+                        .unwrap()
+                        .replicator
+                        .handle_message(now, source, &payload);
+                    woken.insert(id);
+                }
+            }
+            for (&id, node) in &mut self.nodes {
+                let is_due = node
+                    .replicator
+                    .poll_timeout()
+                    .is_some_and(|timeout| timeout <= now);
+                if step > 0 && !is_due && !woken.contains(&id) {
+                    continue;
+                }
+                for (peer, payload) in node.drain_messages(now) {
+                    assert!(payload.len() <= MAX_MESSAGE_LENGTH);
+                    self.sent_count += 1;
+                    if self.rng.random_bool(0.8) {
+                        let delay = Duration::from_millis(self.rng.random_range(0..200));
+                        self.in_flight.push((now + delay, id, peer, payload));
+                    }
+                }
+            }
+        }
+    }
+
+    #[track_caller]
+    fn assert_converged(&mut self, authority: &Authority) {
+        self.run_for(60);
+        for (id, node) in &self.nodes {
+            if let Some(expected) = authority.get_manifest().build_node_manifest(*id) {
+                assert_eq!(
+                    node.applied.parameters.revision, expected.parameters.revision,
+                    "node {id}"
+                );
+                assert_eq!(node.applied, expected);
+            }
+        }
+        assert_eq!(
+            *self.nodes[&GATEWAY].store.get_manifest().unwrap(),
+            *authority.get_manifest()
+        );
+    }
+}
+
+impl TestNode {
+    fn drain_messages(&mut self, now: Instant) -> Vec<(NodeId, Vec<u8>)> {
+        let mut messages = Vec::new();
+        loop {
+            let revision = self.store.get_log_revision();
+            if revision > self.replicator.get_revision() {
+                self.replicator.handle_stored_revision(
+                    now,
+                    revision,
+                    self.store.get_node_manifest(),
+                );
+            }
+            while let Some(output) = self.replicator.poll_output(now) {
+                match output {
+                    ServiceOutput::Send { peer, payload } => messages.push((peer, payload)),
+                    ServiceOutput::ApplyManifest(manifest) => self.applied = *manifest,
+                }
+            }
+            let Some(job) = self.replicator.poll_job() else {
+                assert!(
+                    self.replicator
+                        .poll_timeout()
+                        .is_none_or(|timeout| timeout > now)
+                );
+                return messages;
+            };
+            self.replicator
+                .handle_job_result(now, run_job(&self.store, job));
+        }
+    }
+}
+
+#[test]
+fn updates_reach_running_offline_wiped_and_new_sites_and_then_traffic_stops() {
+    for seed in 0..3 {
+        let (_temporary, directory, mut authority) =
+            create_authority(&build_specification(20, None));
+        let mut mesh = TestMesh::new(&directory, 20, seed);
+        mesh.run_for(5);
+        assert_eq!(mesh.sent_count, 0);
+
+        mesh.nodes.remove(&NodeId(5));
+        // Enough operator keys to make the later updates longer than one chunk.
+        let operator_keys =
+            (0..8).map(|_| Change::AddOperator(generate_member(NodeId(0)).keys.signing));
+        let changes = [
+            Change::Add(generate_member(NodeId(20))),
+            Change::Retire(NodeId(7)),
+            Change::Add(generate_member(NodeId::from_gateway_index(3))),
+            Change::Rekey(generate_member(NodeId(9))),
+        ];
+        for change in operator_keys.chain(changes) {
+            authority.commit_change(&change).unwrap();
+        }
+        mesh.publish_updates(&authority);
+        mesh.run_for(30);
+        for id in [9, 20].map(NodeId) {
+            authority.export_node_manifest(id).unwrap();
+            mesh.start_node(id);
+        }
+        mesh.start_node(NodeId(5));
+        mesh.assert_converged(&authority);
+
+        fs::remove_dir_all(directory.get_data_path(NodeId(3))).unwrap();
+        fs::write(
+            directory
+                .get_data_path(NodeId(4))
+                .join("manifest-updates/5.update"),
+            "corrupt",
+        )
+        .unwrap();
+        for (id, revision) in [(3, 1), (4, 4), (6, 13)] {
+            mesh.start_node(NodeId(id));
+            assert_eq!(
+                mesh.nodes[&NodeId(id)].applied.parameters.revision,
+                revision
+            );
+        }
+        mesh.assert_converged(&authority);
+        mesh.run_for(200);
+        let sent_count = mesh.sent_count;
+        mesh.run_for(60);
+        assert_eq!(mesh.sent_count, sent_count, "seed {seed}");
+    }
+}
+
+#[test]
+fn retired_cut_point_forwards_its_own_retirement() {
+    let chain = (1..30).map(|id| (NodeId(id - 1), NodeId(id))).collect();
+    let (_temporary, directory, mut authority) =
+        create_authority(&build_specification(30, Some(chain)));
+    let mut mesh = TestMesh::new(&directory, 30, 0);
+    // Only sites 26 to 29 run. Site 28 is their only entry site, so the only path to 26 is through 27.
+    mesh.nodes.retain(|id, _| id.0 >= 26);
+    mesh.run_for(1);
+    assert_eq!(
+        mesh.links
+            .iter()
+            .filter(|link| link.0 == GATEWAY)
+            .collect::<Vec<_>>(),
+        [&(GATEWAY, NodeId(28))]
+    );
+    authority
+        .commit_change(&Change::Retire(NodeId(27)))
+        .unwrap();
+    mesh.publish_updates(&authority);
+    mesh.assert_converged(&authority);
+    assert_eq!(mesh.nodes[&NodeId(27)].applied.neighbors, []);
+}
+
+#[test]
+fn store_refuses_foreign_forked_and_older_updates() {
+    let mut specification = build_specification(8, None);
+    let create_updates = |specification: &_, retired_ids: [u32; 2]| {
+        let (_temporary, directory, mut authority) = create_authority(specification);
+        retired_ids.map(|id| {
+            let revision = authority
+                .commit_change(&Change::Retire(NodeId(id)))
+                .unwrap()
+                .parameters
+                .revision;
+            fs::read(directory.root.join(format!("updates/{revision}.update"))).unwrap()
+        })
+    };
+    let (_temporary, directory, _) = create_authority(&specification);
+    let [second, third] = create_updates(&specification, [1, 2]);
+    let [forked_second, forked_third] = create_updates(&specification, [3, 4]);
+    specification.key_seed = Some(2);
+    let [foreign, _] = create_updates(&specification, [1, 2]);
+
+    let store = open_store(&directory, GATEWAY);
+    assert_error(store.submit_update(&foreign), "signature does not match");
+    assert_eq!(store.submit_update(&third).unwrap(), 1);
+    assert_eq!(store.submit_update(&second).unwrap(), 2);
+    assert_error(
+        store.submit_update(&forked_second),
+        "a different revision 2",
+    );
+    assert_error(store.submit_update(&forked_third), "does not continue");
+    assert_eq!(store.submit_update(&third).unwrap(), 3);
+    assert_eq!(store.submit_update(&second).unwrap(), 3);
+    assert_eq!(store.get_manifest().unwrap().parameters.site_count, 6);
+    // The installed file still has revision 1.
+    assert_eq!(
+        open_store(&directory, GATEWAY).get_manifest(),
+        store.get_manifest()
+    );
+}
+
+#[test]
+fn invalid_messages_from_one_neighbor_do_not_prevent_convergence() {
+    let (_temporary, directory, mut authority) = create_authority(&build_specification(6, None));
+    let mut mesh = TestMesh::new(&directory, 6, 0);
+    mesh.run_for(1);
+    let (source, id) = *mesh.links.first().unwrap();
+    for _ in 0..5000 {
+        // Small bytes decode as valid variants, revisions and lengths.
+        let payload = (0..mesh.rng.random_range(0..12))
+            .map(|_| mesh.rng.random_range(0..4))
+            .collect();
+        let arrival = mesh.now + Duration::from_millis(mesh.rng.random_range(0..10_000));
+        mesh.in_flight.push((arrival, source, id, payload));
+    }
+    mesh.run_for(5);
+    assert_eq!(mesh.nodes[&id].store.get_log_revision(), 1);
+    authority.commit_change(&Change::Retire(NodeId(5))).unwrap();
+    mesh.publish_updates(&authority);
+    mesh.assert_converged(&authority);
+}
