@@ -7,8 +7,11 @@
 mod bank;
 mod charge;
 mod client;
+pub mod commission;
 pub mod control;
 mod driver;
+#[cfg(test)]
+mod fuzz_tests;
 mod modbus;
 mod model;
 mod scenario;

@@ -28,6 +28,9 @@ pub struct Arguments {
     /// Whole seconds between the rows of one site in batteries.csv
     #[arg(long, value_name = "SECONDS", default_value = "1")]
     trace_interval: NonZeroU32,
+    /// Save charge and meters to this file every second, and resume from it if it exists
+    #[arg(long, value_name = "FILE")]
+    state: Option<PathBuf>,
     /// Maximum number of server threads; each port is served by one
     #[arg(long, value_name = "COUNT", default_value = "8")]
     threads: NonZeroUsize,
@@ -47,7 +50,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         output_directory,
         row_interval_s: arguments.trace_interval,
     });
-    let session = Session::new(&server, trace_options)?;
+    let session = Session::new(&server, trace_options, arguments.state)?;
     print_event(&Event::Ready {
         devices: server.get_devices().to_vec(),
     })?;

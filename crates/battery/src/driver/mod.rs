@@ -56,6 +56,8 @@ pub struct BatteryDriver {
     is_write_rejected: bool,
     /// Start of the latest poll, or time of the latest report of a missing reading.
     poll_time: Option<Instant>,
+    /// Model 713 between the two reads of a poll. A setpoint may be written in between.
+    storage: Option<Vec<u16>>,
     reading: Option<Option<BatteryReading>>,
     /// Limits logging to one line per outage.
     is_failure_logged: bool,
@@ -78,6 +80,7 @@ impl BatteryDriver {
             pending_setpoint: None,
             is_write_rejected: false,
             poll_time: None,
+            storage: None,
             reading: None,
             is_failure_logged: false,
         }
@@ -125,7 +128,7 @@ impl BatteryDriver {
         self.handle_result(now, result);
         let poll_time = *self.poll_time.get_or_insert(now);
         if self.device.is_none() && now - poll_time >= MAX_POLL_INTERVAL {
-            self.report_reading(now, None);
+            self.report_missing_reading(now);
         }
     }
 
@@ -179,7 +182,7 @@ impl BatteryDriver {
         Ok(())
     }
 
-    /// If the connection is idle, sends the pending setpoint or else an overdue poll.
+    /// If the connection is idle, sends the pending setpoint or else a read that is due.
     fn start_next_request(&mut self, now: Instant) -> Result<(), DeviceError> {
         let (Operation::Idle, Some(device)) = (&self.operation, self.device) else {
             return Ok(());
@@ -190,27 +193,32 @@ impl BatteryDriver {
                 device.build_setpoint_request(power, self.sign),
                 Operation::Write,
             ),
-            _ => self.start_poll(now, MAX_POLL_INTERVAL),
+            _ => self.start_read(now, device, MAX_POLL_INTERVAL),
         }
     }
 
-    /// Starts a poll if the previous one is at least `min_age` old and no setpoint is pending.
-    fn start_poll(&mut self, now: Instant, min_age: Duration) -> Result<(), DeviceError> {
-        let is_due = self.poll_time.is_none_or(|time| now - time >= min_age);
-        // A caller that always has a setpoint pending must not starve the polls.
-        let is_overdue = self
-            .poll_time
-            .is_none_or(|time| now - time >= MAX_POLL_INTERVAL);
-        match self.device {
-            Some(device) if is_overdue || (is_due && self.pending_setpoint.is_none()) => {
-                self.poll_time = Some(now);
-                self.send_request(
-                    now,
-                    device.storage.build_read_request(),
-                    Operation::ReadStorage,
-                )
-            }
-            _ => Ok(()),
+    /// Continues the current poll, or starts one if the previous one is at least `min_age` old.
+    fn start_read(
+        &mut self,
+        now: Instant,
+        device: DeviceMap,
+        min_age: Duration,
+    ) -> Result<(), DeviceError> {
+        if let Some(storage) = self.storage.take() {
+            self.send_request(
+                now,
+                device.measurement.build_read_request(),
+                Operation::ReadMeasurement { storage },
+            )
+        } else if self.poll_time.is_none_or(|time| now - time >= min_age) {
+            self.poll_time = Some(now);
+            self.send_request(
+                now,
+                device.storage.build_read_request(),
+                Operation::ReadStorage,
+            )
+        } else {
+            Ok(())
         }
     }
 
@@ -242,7 +250,13 @@ impl BatteryDriver {
                     Ok(())
                 }
             },
-            (Operation::Write, _) => {
+            // This process was paused with a request in flight, and any values are out of date.
+            _ if now - self.request_time >= REQUEST_TIMEOUT => {
+                self.storage = None;
+                self.poll_time = None;
+                Ok(())
+            }
+            (Operation::Write, Some(device)) => {
                 if let (Err(exception), false) = (&response, self.is_write_rejected) {
                     log::warn!(
                         "battery {} rejected a setpoint with Modbus exception {}",
@@ -251,16 +265,16 @@ impl BatteryDriver {
                     );
                 }
                 self.is_write_rejected = response.is_err();
-                self.start_poll(now, MIN_POLL_INTERVAL)
+                // A pending setpoint precedes a new poll, but must not starve the polls.
+                let min_age = match self.pending_setpoint {
+                    Some(_) => MAX_POLL_INTERVAL,
+                    None => MIN_POLL_INTERVAL,
+                };
+                self.start_read(now, device, min_age)
             }
-            // This process was paused with a read in flight, and the values are out of date.
-            _ if now - self.request_time >= REQUEST_TIMEOUT => {
-                self.poll_time = None;
+            (Operation::ReadStorage, _) => {
+                self.storage = Some(response?);
                 Ok(())
-            }
-            (Operation::ReadStorage, Some(device)) => {
-                let operation = Operation::ReadMeasurement { storage: response? };
-                self.send_request(now, device.measurement.build_read_request(), operation)
             }
             (Operation::ReadMeasurement { storage }, _) => {
                 self.handle_measurement(Measurement::decode(
@@ -269,7 +283,7 @@ impl BatteryDriver {
                 ));
                 Ok(())
             }
-            (Operation::Idle | Operation::ReadStorage, _) => Ok(()),
+            (Operation::Idle | Operation::Write, _) => Ok(()),
         }
     }
 
@@ -288,9 +302,9 @@ impl BatteryDriver {
         }));
     }
 
-    fn report_reading(&mut self, now: Instant, reading: Option<BatteryReading>) {
+    fn report_missing_reading(&mut self, now: Instant) {
         self.poll_time = Some(now);
-        self.reading = Some(reading);
+        self.reading = Some(None);
     }
 
     /// On an error, closes the connection and schedules the next one.
@@ -298,11 +312,12 @@ impl BatteryDriver {
         let Err(error) = result else { return };
         self.log_failure(&error);
         if self.device.take().is_some() {
-            self.report_reading(now, None);
+            self.report_missing_reading(now);
         }
         self.connection = None;
         self.operation = Operation::Idle;
         self.pending_setpoint = None;
+        self.storage = None;
         self.is_write_rejected = false;
         self.reconnect_time = now + self.reconnect_delay;
         self.reconnect_delay = (2 * self.reconnect_delay).min(MAX_RECONNECT_DELAY);

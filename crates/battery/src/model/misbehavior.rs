@@ -38,7 +38,7 @@ pub(super) struct MisbehaviorState {
     has_zero_meter: bool,
     has_meter_rollover: bool,
     /// The true discharged and charged energy at which the registers were zero.
-    meter_origins_wh: [i64; 2],
+    pub meter_origins_wh: [i64; 2],
 }
 
 impl MisbehaviorState {

@@ -2,9 +2,11 @@
 
 mod dynamics;
 mod misbehavior;
+mod saved_state;
 
 pub(crate) use dynamics::{Response, compute_decay};
 pub use misbehavior::Misbehavior;
+pub(crate) use saved_state::SavedState;
 
 use crate::sunspec::{Measurement, ScaleFactor};
 use crate::{ChargeOffset, REVERT_TIMEOUT, TrueCharge};

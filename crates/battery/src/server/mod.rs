@@ -3,17 +3,19 @@
 mod device;
 mod session;
 mod shard;
+mod state_file;
 mod worker;
 
 pub use session::{Session, SessionError, TraceOptions};
+pub(crate) use shard::Shard;
 
 use crate::control::DeviceAddress;
-use crate::{LimitViolations, Misbehavior};
+use crate::{BatteryModel, LimitViolations, Misbehavior};
 use mio::Waker;
 use mio::net::TcpListener;
 use nexbridge_scenario::Site;
 use nexbridge_types::{Instant, NodeId};
-use shard::Shard;
+
 use socket2::{Domain, Socket, Type};
 use std::io;
 use std::net::SocketAddr;
@@ -25,8 +27,8 @@ use worker::Worker;
 /// Modbus allows unit ids from 1 to 247.
 pub const UNITS_PER_PORT: usize = 247;
 
-/// Clock reading at start-up. It is not zero, so that time 0 of a trace may precede it.
-const START_TIME: Instant = Instant(1 << 40);
+/// Clock reading at start-up. It exceeds any current Unix time, so that time 0 may precede it.
+const START_TIME: Instant = Instant(1 << 52);
 
 struct SharedState {
     start: std::time::Instant,
@@ -147,7 +149,13 @@ impl BatteryServer {
     pub fn get_violations(&self) -> LimitViolations {
         self.state
             .lock_each_shard()
-            .map(|(mut shard, now)| shard.get_violations(now))
+            .map(|(mut shard, now)| {
+                shard
+                    .advance_models(now)
+                    .iter()
+                    .map(BatteryModel::get_violations)
+                    .sum::<LimitViolations>()
+            })
             .sum()
     }
 }

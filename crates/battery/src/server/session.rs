@@ -7,15 +7,19 @@ use crate::{LimitViolations, POWER_SAMPLE_INTERVAL};
 use nexbridge_scenario::FileError;
 use nexbridge_scenario::traces::{BatteryRow, PowerRow, TraceWriter};
 use nexbridge_types::{Instant, NodeId};
+use std::io;
 use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::thread;
 use std::time::{Duration, SystemTime};
 
-/// Also the most that the traces lose if the process is killed.
+/// Also the most that the traces and the state file lose if the process is killed.
 const FLUSH_INTERVAL: Duration = Duration::from_secs(1);
-const MAX_ORIGIN_AGE: Duration = Duration::from_secs(60);
+/// If time 0 is at most this old, the traces begin there with the batteries' current state.
+/// Otherwise they begin at the current time.
+const MAX_BACKFILL: Duration = Duration::from_secs(2);
+const MAX_ORIGIN_DELAY: Duration = Duration::from_secs(86_400);
 
 #[derive(Clone, Debug)]
 pub struct TraceOptions {
@@ -33,8 +37,10 @@ pub enum SessionError {
     UnknownSite(NodeId),
     #[error("the start command was sent twice")]
     DuplicateStart,
-    #[error("origin_unix_us {0} is more than 60 s in the past")]
-    OriginTooOld(u64),
+    #[error("origin_unix_us {0} is more than a day in the future")]
+    OriginTooLate(u64),
+    #[error("cannot use the state file {0}")]
+    StateFile(PathBuf, #[source] io::Error),
     #[error("{0} must be from 0.01 to 1e9, not {1}")]
     InvalidDuration(&'static str, f64),
 }
@@ -51,6 +57,7 @@ struct TraceFiles {
 pub struct Session<'a> {
     server: &'a BatteryServer,
     trace: Option<TraceFiles>,
+    state_path: Option<PathBuf>,
 }
 
 fn parse_duration(
@@ -65,12 +72,23 @@ fn parse_duration(
     }
 }
 
+fn get_next_sample_time(origin: Instant, now: Instant) -> Instant {
+    let interval_us = POWER_SAMPLE_INTERVAL.as_micros() as u64;
+    Instant(origin.0 + (now.0 - origin.0 + 1).next_multiple_of(interval_us))
+}
+
 impl<'a> Session<'a> {
-    /// Creates the trace files, if any.
+    /// Restores the batteries from `state_path` if that file exists, and creates the trace files.
     pub fn new(
         server: &'a BatteryServer,
         options: Option<TraceOptions>,
+        state_path: Option<PathBuf>,
     ) -> Result<Self, SessionError> {
+        if let Some(path) = &state_path {
+            server
+                .restore_state(path)
+                .map_err(|error| SessionError::StateFile(path.clone(), error))?;
+        }
         let create_files = |options: TraceOptions| -> Result<_, FileError> {
             Ok(TraceFiles {
                 power: TraceWriter::create(&options.output_directory)?,
@@ -82,6 +100,7 @@ impl<'a> Session<'a> {
         Ok(Self {
             server,
             trace: options.map(create_files).transpose()?,
+            state_path,
         })
     }
 
@@ -92,6 +111,7 @@ impl<'a> Session<'a> {
             let now = self.server.state.get_time();
             if now >= flush_time {
                 self.write_traces(now)?;
+                self.save_state()?;
                 flush_time = now + FLUSH_INTERVAL;
             }
             match commands.recv_timeout(flush_time - now) {
@@ -117,7 +137,17 @@ impl<'a> Session<'a> {
             }
         }
         self.finish_traces()?;
+        self.save_state()?;
         Ok(self.server.get_violations())
+    }
+
+    fn save_state(&self) -> Result<(), SessionError> {
+        let Some(path) = &self.state_path else {
+            return Ok(());
+        };
+        self.server
+            .save_state(path)
+            .map_err(|error| SessionError::StateFile(path.clone(), error))
     }
 
     fn start_traces(
@@ -132,14 +162,19 @@ impl<'a> Session<'a> {
         let wall_origin = SystemTime::UNIX_EPOCH + Duration::from_micros(origin_unix_us);
         let now = self.server.state.get_time();
         let origin = match SystemTime::now().duration_since(wall_origin) {
-            Ok(age) if age > MAX_ORIGIN_AGE => {
-                return Err(SessionError::OriginTooOld(origin_unix_us));
+            Err(delay) if delay.duration() > MAX_ORIGIN_DELAY => {
+                return Err(SessionError::OriginTooLate(origin_unix_us));
             }
             Ok(age) => Instant(now.0 - age.as_micros() as u64),
             Err(delay) => now + delay.duration(),
         };
         let schedule = TraceSchedule {
             origin,
+            start: if now - origin <= MAX_BACKFILL {
+                origin
+            } else {
+                get_next_sample_time(origin, now)
+            },
             end: duration.map_or(Instant(u64::MAX), |duration| origin + duration),
             row_intervals: [
                 trace.row_interval,
@@ -166,7 +201,7 @@ impl<'a> Session<'a> {
         else {
             return Ok(());
         };
-        if time < schedule.origin {
+        if time < schedule.start {
             return Ok(());
         }
         let mut power_rows = Vec::new();
@@ -213,9 +248,7 @@ impl<'a> Session<'a> {
             return Ok(());
         }
         if schedule.end - now > FLUSH_INTERVAL {
-            let elapsed_us = (now.0 - schedule.origin.0 + 1)
-                .next_multiple_of(POWER_SAMPLE_INTERVAL.as_micros() as u64);
-            schedule.end = Instant(schedule.origin.0 + elapsed_us);
+            schedule.end = get_next_sample_time(schedule.origin, now);
         }
         let end = schedule.end;
         for (mut shard, _) in shards {

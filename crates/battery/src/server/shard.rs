@@ -2,9 +2,8 @@
 
 use super::device::Device;
 use crate::modbus::{Exception, Frame};
-use crate::{
-    BatteryBank, BatteryModel, BatteryParameters, LimitViolations, Misbehavior, PowerSample,
-};
+use crate::model::SavedState;
+use crate::{BatteryBank, BatteryModel, BatteryParameters, Misbehavior, PowerSample};
 use nexbridge_scenario::Site;
 use nexbridge_scenario::traces::BatteryRow;
 use nexbridge_types::{Instant, NodeId};
@@ -15,6 +14,8 @@ use std::time::Duration;
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct TraceSchedule {
     pub origin: Instant,
+    /// Time of the first power sample, which is after `origin` in a process that started late.
+    pub start: Instant,
     pub end: Instant,
     /// Battery rows are taken at every multiple of each interval, and at `end`.
     pub row_intervals: [Duration; 2],
@@ -34,7 +35,7 @@ impl TraceSchedule {
     }
 }
 
-pub(super) struct Shard {
+pub(crate) struct Shard {
     site_ids: Vec<NodeId>,
     devices: Vec<Device>,
     bank: BatteryBank,
@@ -64,8 +65,13 @@ impl Shard {
     }
 
     pub fn start_trace(&mut self, schedule: TraceSchedule) {
-        self.bank.start_sampling(schedule.origin);
-        self.next_rows = Some((schedule, schedule.origin));
+        self.bank.start_sampling(schedule.start);
+        let row_time = if schedule.start == schedule.origin {
+            Some(schedule.origin)
+        } else {
+            schedule.get_next_row_time(schedule.start)
+        };
+        self.next_rows = row_time.map(|time| (schedule, time));
     }
 
     /// Takes the battery rows that are due. It must precede anything that advances a model to
@@ -85,7 +91,7 @@ impl Shard {
     /// Moves the end of the trace to `end`, which must be later than every earlier call's `now`.
     pub fn end_trace(&mut self, end: Instant) {
         if let Some((schedule, time)) = &mut self.next_rows {
-            schedule.end = schedule.end.min(end).max(schedule.origin);
+            schedule.end = schedule.end.min(end);
             *time = schedule.end.min(*time);
         }
     }
@@ -116,12 +122,24 @@ impl Shard {
             .set_misbehavior(index, now, misbehavior, is_active);
     }
 
-    pub fn get_violations(&mut self, now: Instant) -> LimitViolations {
-        self.bank
-            .advance_all(now)
-            .iter()
-            .map(BatteryModel::get_violations)
-            .sum()
+    pub fn save_states(&mut self, now: Instant) -> impl Iterator<Item = (NodeId, SavedState)> {
+        self.site_ids.iter().copied().zip(
+            self.bank
+                .advance_all(now)
+                .iter()
+                .map(BatteryModel::save_state),
+        )
+    }
+
+    pub fn restore_states(&mut self, now: Instant, get_state: impl Fn(NodeId) -> SavedState) {
+        for (index, &site_id) in self.site_ids.iter().enumerate() {
+            self.bank
+                .update_model(index, now, |model| model.restore_state(get_state(site_id)));
+        }
+    }
+
+    pub fn advance_models(&mut self, now: Instant) -> &[BatteryModel] {
+        self.bank.advance_all(now)
     }
 
     /// Appends the response to `output`, unless the addressed device has stopped answering.

@@ -1,0 +1,468 @@
+"""Tests the SunSpec client and server against independent implementations.
+
+The client runs against a pymodbus server whose register layout comes from pysunspec2's model
+definitions. The battery simulator runs against the pysunspec2 and pymodbus clients.
+"""
+
+import asyncio
+import csv
+import json
+import os
+import struct
+import subprocess
+import threading
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+import pytest
+from pymodbus.client import ModbusTcpClient
+from pymodbus.constants import ExcCodes
+from pymodbus.server import ModbusTcpServer
+from pymodbus.simulator import DataType, SimData, SimDevice
+from sunspec2.device import Model  # type: ignore[import-untyped]
+from sunspec2.modbus.client import (  # type: ignore[import-untyped]
+    SunSpecModbusClientDeviceTCP,
+)
+
+BINARY = os.environ["NEXBRIDGE_BINARY"]
+HOST = "127.0.0.1"
+TIMEOUT_S = 60
+UNIT_ID = 9
+SITES_CSV = """\
+site_id,capacity_kwh,max_charge_kw,max_discharge_kw,initial_soc_percent,round_trip_efficiency_percent
+3,1000,500,500,50,90
+70,4000,2000,4000,20,81
+"""
+
+
+def build_models() -> dict[int, Any]:
+    """A discharge-only battery with other scale factors and model order than the simulator."""
+    points: dict[int, dict[str, int | str]] = {
+        1: {"Mn": "Example Power", "Md": "EP-900", "SN": "A-17"},
+        713: {"WHRtg": 1800, "WH_SF": 3, "SoC": 634, "Pct_SF": -1},
+        703: {},
+        704: {"WSet": 0, "WSet_SF": 1, "WSetRvrtTms": 0},
+        702: {"WMaxRtg": 900, "WChaRteMaxRtg": 0, "W_SF": 3},
+        701: {
+            "W": -123,
+            "W_SF": 2,
+            "TotWhInj": 5 * 2**32,
+            "TotWhAbs": 70,
+            "TotWh_SF": -1,
+        },
+    }
+    models = {model_id: Model(model_id) for model_id in points}
+    for model_id, model in models.items():
+        for name, value in {
+            "ID": model_id,
+            "L": model.len - 2,
+            **points[model_id],
+        }.items():
+            model.points[name].value = value
+    return models
+
+
+@dataclass
+class Inverter:
+    """A device without lag. The defaults conform to SunSpec; other values are defects."""
+
+    models: dict[int, Any] = field(default_factory=build_models)
+    base_address: int = 40000
+    power_gain: float = 1.0
+    meter_gain: float = 1.0
+    has_revert_timer: bool = True
+    setpoints_w: list[float] = field(default_factory=list)
+    revert_time: float = 0.0
+    update_time: float = 0.0
+    energy_wh: float = 0.0
+
+    def encode_registers(self) -> list[int]:
+        body = b"".join(model.get_mb() for model in self.models.values())
+        data = b"SunS" + body + b"\xff\xff\x00\x00"
+        return list(struct.unpack(f">{len(data) // 2}H", data))
+
+    def update_measurements(self) -> None:
+        now = time.monotonic()
+        if self.setpoints_w:
+            power_w = self.power_gain * self.setpoints_w[-1]
+            end_time = min(now, self.revert_time) if self.has_revert_timer else now
+            self.energy_wh += power_w * max(0.0, end_time - self.update_time) / 3600
+            self.models[701].W.cvalue = power_w if end_time == now else 0
+            self.models[701].TotWhInj.cvalue = 1000 + self.meter_gain * abs(
+                self.energy_wh
+            )
+        self.update_time = now
+
+    def write_controls(self, index: int, values: list[int]) -> ExcCodes | None:
+        registers = self.encode_registers()
+        registers[index : index + len(values)] = values
+        start = 2 + sum(self.models[model_id].len for model_id in (1, 713, 703))
+        controls = self.models[704]
+        controls.set_mb(
+            struct.pack(f">{controls.len}H", *registers[start : start + controls.len])
+        )
+        names = ("WSetEna", "WSetMod", "WSetRvrt", "WSetEnaRvrt")
+        if [controls.points[name].value for name in names] != [1, 1, 0, 1]:
+            return ExcCodes.ILLEGAL_VALUE
+        self.setpoints_w.append(controls.WSet.cvalue)
+        self.revert_time = time.monotonic() + controls.WSetRvrtTms.value
+        return None
+
+    async def handle_request(
+        self,
+        _function_code: int,
+        start_address: int,
+        address: int,
+        _count: int,
+        registers: list[int],
+        values: list[int] | list[bool] | None,
+    ) -> ExcCodes | None:
+        self.update_measurements()
+        if values is not None:
+            return self.write_controls(address - self.base_address, list(values))
+        encoded = self.encode_registers()
+        index = self.base_address - start_address
+        registers[index : index + len(encoded)] = encoded
+        return None
+
+
+@contextmanager
+def serve_inverter(inverter: Inverter) -> Iterator[int]:
+    """Yields the port of a pymodbus server for `inverter`."""
+
+    async def start_server() -> ModbusTcpServer:
+        values = inverter.encode_registers()
+        data = SimData(
+            inverter.base_address, values=values, datatype=DataType.REGISTERS
+        )
+        device = SimDevice(UNIT_ID, simdata=[data], action=inverter.handle_request)
+        server = ModbusTcpServer(device, address=(HOST, 0))
+        await server.serve_forever(background=True)
+        return server
+
+    loop = asyncio.new_event_loop()
+    server = loop.run_until_complete(start_server())
+    thread = threading.Thread(target=loop.run_forever)
+    thread.start()
+    try:
+        assert isinstance(server.transport, asyncio.Server)
+        yield server.transport.sockets[0].getsockname()[1]
+    finally:
+        asyncio.run_coroutine_threadsafe(server.shutdown(), loop).result(TIMEOUT_S)
+        loop.call_soon_threadsafe(loop.stop)
+        thread.join()
+        loop.close()
+
+
+def run_site_command(
+    inverter: Inverter, *arguments: str
+) -> subprocess.CompletedProcess[str]:
+    with serve_inverter(inverter) as port:
+        device = ["--battery", f"{HOST}:{port}", "--battery-unit", str(UNIT_ID)]
+        command = [BINARY, "site", *arguments, *device]
+        return subprocess.run(
+            command, capture_output=True, text=True, timeout=TIMEOUT_S, check=False
+        )
+
+
+@pytest.mark.parametrize("base_address", [40000, 0, 50000])
+def test_probe_decodes_an_independent_device(base_address: int) -> None:
+    inverter = Inverter(base_address=base_address)
+    result = run_site_command(inverter, "probe")
+    assert result.returncode == 0, result.stderr
+    fields = (line.split(":", 1) for line in result.stdout.splitlines())
+    assert {label: value.strip() for label, value in fields} == {
+        "Manufacturer": "Example Power",
+        "Model": "EP-900",
+        "Version": "not implemented",
+        "Serial number": "A-17",
+        "Capacity": "1800 kWh",
+        "Max charge": "0 kW",
+        "Max discharge": "900 kW",
+        "Operating": "yes",
+        "State of charge": "63.4%",
+        "Power": "-12.3 kW",
+        "Discharged energy": "2147483.648 kWh",
+        "Charged energy": "0.007 kWh",
+    }
+    assert not inverter.setpoints_w
+
+
+@pytest.mark.parametrize(
+    ("model_id", "point", "expected_error"),
+    [
+        (713, None, "model 713 is missing"),
+        (713, "SoC", "713.SoC is not implemented"),
+        (701, "W_SF", "701.W is not implemented"),
+        (701, "TotWhAbs", "701.TotWhAbs is not implemented"),
+        (704, "WSetRvrtTms", "704.WSetRvrtTms is not implemented"),
+    ],
+)
+def test_probe_names_a_missing_point(
+    model_id: int, point: str | None, expected_error: str
+) -> None:
+    inverter = Inverter()
+    if point is None:
+        del inverter.models[model_id]
+    else:
+        inverter.models[model_id].points[point].value = None
+    result = run_site_command(inverter, "probe")
+    assert result.returncode == 2
+    assert expected_error in result.stderr
+
+
+def test_commission_detects_each_defect() -> None:
+    cases = [
+        (Inverter(), "discharge-positive", "PASS meter"),
+        (Inverter(power_gain=-1), "charge-positive", "PASS meter"),
+        (Inverter(power_gain=-1), "discharge-positive", "FAIL sign"),
+        (Inverter(power_gain=0), "discharge-positive", "FAIL sign"),
+        (Inverter(power_gain=10), "discharge-positive", "FAIL scaling"),
+        (Inverter(power_gain=0.9), "discharge-positive", "FAIL scaling"),
+        (Inverter(has_revert_timer=False), "discharge-positive", "FAIL revert timer"),
+        (Inverter(meter_gain=2), "discharge-positive", "FAIL meter"),
+    ]
+    with ThreadPoolExecutor(len(cases)) as executor:
+        futures = [
+            executor.submit(
+                run_site_command, inverter, "commission", "--battery-sign", sign
+            )
+            for inverter, sign, _ in cases
+        ]
+    for (inverter, _, expected), future in zip(cases, futures, strict=True):
+        result = future.result()
+        assert result.returncode == int(expected.startswith("FAIL")), result
+        assert result.stdout.splitlines()[-1].startswith(expected), result
+        assert max(map(abs, inverter.setpoints_w)) == 18_000
+        assert inverter.setpoints_w[-1] == 0
+
+
+class Simulator:
+    """A running `nexbridge battery --control`."""
+
+    def __init__(self, process: subprocess.Popen[str]) -> None:
+        assert process.stdout is not None
+        self.process = process
+        self.devices = json.loads(process.stdout.readline())["devices"]
+        self.port = int(self.devices[0]["address"].rsplit(":", 1)[1])
+
+    def send_command(self, **command: object) -> None:
+        assert self.process.stdin is not None
+        print(json.dumps(command), file=self.process.stdin, flush=True)
+
+    def scan_models(self, unit_id: int) -> dict[int, Any]:
+        device = SunSpecModbusClientDeviceTCP(
+            unit_id, HOST, self.port, timeout=TIMEOUT_S
+        )
+        device.scan()
+        return {model.model_id: model for model in device.model_list}
+
+    def finish_run(self) -> Any:
+        """Closes standard input and returns the violation counts."""
+        output, _ = self.process.communicate(timeout=TIMEOUT_S)
+        assert self.process.returncode == 0
+        return json.loads(output)["violations"]
+
+
+@contextmanager
+def start_simulator(directory: Path) -> Iterator[Simulator]:
+    (directory / "sites.csv").write_text(SITES_CSV)
+    arguments = "battery --sites sites.csv --output . --state state.json --trace-interval 2 --control"
+    with subprocess.Popen(
+        [BINARY, *arguments.split()],
+        cwd=directory,
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        text=True,
+    ) as process:
+        try:
+            yield Simulator(process)
+        finally:
+            process.kill()
+
+
+def wait_until(model: Any, condition: Callable[[], bool]) -> None:
+    """Reads `model` until `condition` holds."""
+    deadline = time.monotonic() + TIMEOUT_S
+    model.read()
+    while not condition():
+        assert time.monotonic() < deadline, model
+        time.sleep(0.02)
+        model.read()
+
+
+def write_setpoint(controls: Any, power_w: int, revert_timeout_s: int) -> None:
+    controls.WSet.cvalue = power_w
+    controls.WSetRvrtTms.value = revert_timeout_s
+    controls.write()
+    controls.WSetEna.value = 1
+    controls.write()
+
+
+def read_trace(path: Path) -> list[dict[str, float]]:
+    with path.open() as file:
+        return [
+            {name: float(value) for name, value in row.items()}
+            for row in csv.DictReader(file)
+        ]
+
+
+def test_simulator_implements_exactly_the_documented_points(tmp_path: Path) -> None:
+    with start_simulator(tmp_path) as simulator:
+        models = simulator.scan_models(unit_id=2)
+    assert list(models) == [1, 701, 702, 704, 713]
+    assert (models[1].SN.value, models[1].DA.value) == ("site-70", 2)
+    values = {
+        name: point.cvalue
+        for model_id in (701, 702, 704, 713)
+        for name, point in models[model_id].points.items()
+        if point.value is not None
+        and name not in ("ID", "L")
+        and not name.endswith("_SF")
+    }
+    zero_points = "W TotWhInj TotWhAbs WSetEna WSet WSetRvrt WSetEnaRvrt WSetRvrtTms WSetRvrtRem Sta"
+    assert values == dict.fromkeys(zero_points.split(), 0) | {
+        "ACType": 2,
+        "St": 1,
+        "InvSt": 3,
+        "ConnSt": 1,
+        "WMaxRtg": 4_000_000,
+        "WChaRteMaxRtg": 2_000_000,
+        "WDisChaRteMaxRtg": 4_000_000,
+        "CtrlModes": 2,
+        "WSetMod": 1,
+        "WHRtg": 4_000_000,
+        "SoC": 20,
+    }
+
+
+def test_simulator_reverts_and_its_traces_match_its_meter(tmp_path: Path) -> None:
+    with start_simulator(tmp_path) as simulator:
+        models = simulator.scan_models(unit_id=2)
+        meter, controls = models[701], models[704]
+        simulator.send_command(
+            command="start",
+            origin_unix_us=time.time_ns() // 1000,
+            settlement_interval_s=1.5,
+        )
+        time.sleep(0.3)
+        write_setpoint(controls, -1_800_000, revert_timeout_s=2)
+        wait_until(meter, lambda: meter.W.cvalue == -1_800_000)
+        wait_until(meter, lambda: meter.W.cvalue == 0)
+        controls.read()
+        assert (controls.WSetEna.value, controls.WSetRvrtRem.value) == (0, 0)
+        assert (meter.TotWhInj.cvalue, meter.TotWhAbs.cvalue) == pytest.approx(
+            (0, 1000), abs=1
+        )
+        assert simulator.finish_run() == {"power_count": 0, "charge_count": 0}
+
+    power = read_trace(tmp_path / "power.csv")
+    assert [row["time_s"] for row in power] == [
+        tick / 100 for tick in range(len(power))
+    ]
+    assert sum(row["total_power_w"] for row in power) / 360_000 == pytest.approx(
+        -1000, abs=0.5
+    )
+    rows = [
+        row for row in read_trace(tmp_path / "batteries.csv") if row["site_id"] == 70
+    ]
+    assert [row["time_s"] for row in rows[:3]] == [0, 1.5, 2]
+    assert rows[-1]["time_s"] == power[-1]["time_s"]
+    assert rows[-1]["soc_percent"] == pytest.approx(20 + 100 * 900 / 4e6, abs=1e-5)
+    for row in rows:
+        assert row["power_w"] == pytest.approx(
+            power[round(row["time_s"] * 100)]["total_power_w"], abs=1
+        )
+
+
+def test_simulator_resumes_its_meters_and_violation_counts(tmp_path: Path) -> None:
+    with start_simulator(tmp_path) as simulator:
+        models = simulator.scan_models(unit_id=1)
+        meter = models[701]
+        write_setpoint(models[704], 600_000, revert_timeout_s=0)
+        wait_until(meter, lambda: meter.W.cvalue == 500_000)
+        simulator.send_command(
+            command="set_misbehavior", site_id=3, misbehavior="trip", is_active=True
+        )
+        wait_until(meter, lambda: meter.InvSt.value == 6)
+        assert meter.TotWhInj.cvalue > 0
+        assert simulator.finish_run() == {"power_count": 1, "charge_count": 0}
+    with start_simulator(tmp_path) as simulator:
+        origin_unix_us = time.time_ns() // 1000 - 3_600_000_000
+        simulator.send_command(command="start", origin_unix_us=origin_unix_us)
+        assert (
+            simulator.scan_models(unit_id=1)[701].TotWhInj.cvalue
+            == meter.TotWhInj.cvalue
+        )
+        assert simulator.finish_run()["power_count"] == 1
+    assert 3600 <= read_trace(tmp_path / "power.csv")[0]["time_s"] < 3600 + TIMEOUT_S
+
+
+def test_simulator_rejects_invalid_requests(tmp_path: Path) -> None:
+    with (
+        start_simulator(tmp_path) as simulator,
+        ModbusTcpClient(HOST, port=simulator.port) as client,
+    ):
+        setpoint_mode_address = 40300
+        responses = [
+            client.read_coils(0),
+            client.read_holding_registers(39999, count=2),
+            client.write_register(40000, 1),
+            client.write_register(setpoint_mode_address, 0),
+            client.read_holding_registers(40000, device_id=3),
+            client.write_register(setpoint_mode_address, 1),
+        ]
+    codes = [getattr(response, "exception_code", None) for response in responses]
+    assert codes == [1, 2, 2, 3, 11, None]
+
+
+def test_commission_passes_on_the_simulator(tmp_path: Path) -> None:
+    with start_simulator(tmp_path) as simulator:
+        command = [
+            BINARY,
+            "site",
+            "commission",
+            "--battery",
+            f"{HOST}:{simulator.port}",
+        ]
+        output = subprocess.check_output(command, text=True, timeout=TIMEOUT_S)
+        assert simulator.finish_run() == {"power_count": 0, "charge_count": 0}
+    assert "PASS scaling: commanded 10000 W, metered 10000 W" in output
+    assert "PASS scaling: commanded -10000 W, metered -10000 W" in output
+
+
+@pytest.mark.parametrize(
+    ("line", "expected_error"),
+    [
+        ('{"command":"stop"}', "line 1: invalid command"),
+        (
+            '{"command":"start","origin_unix_us":0,"duration_s":-1}',
+            "duration_s must be from",
+        ),
+        (
+            '{"command":"set_misbehavior","site_id":4,"misbehavior":"trip","is_active":true}',
+            "site 4 is not served",
+        ),
+    ],
+)
+def test_simulator_exits_on_an_invalid_command(
+    tmp_path: Path, line: str, expected_error: str
+) -> None:
+    sites_path = tmp_path / "sites.csv"
+    sites_path.write_text(SITES_CSV)
+    command = [BINARY, "battery", "--sites", str(sites_path), "--control"]
+    result = subprocess.run(
+        command,
+        input=line,
+        capture_output=True,
+        text=True,
+        timeout=TIMEOUT_S,
+        check=False,
+    )
+    assert result.returncode == 2
+    assert expected_error in result.stderr
