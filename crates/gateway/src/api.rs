@@ -86,8 +86,6 @@ pub enum RefusalCode {
     StaleSequence,
     /// `issued_at_ms` is too far from `fleet_time_ms`.
     StaleTime,
-    /// An earlier setpoint that names other gateways has not expired.
-    EarlierSetpointActive,
     RateLimited,
     Unavailable,
 }
@@ -102,8 +100,6 @@ pub struct Refusal {
     pub highest_sequence: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub fleet_time_ms: Option<u64>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub retry_after_ms: Option<u64>,
 }
 
 impl Refusal {
@@ -113,7 +109,6 @@ impl Refusal {
             message: message.into(),
             highest_sequence: None,
             fleet_time_ms: None,
-            retry_after_ms: None,
         }
     }
 }
@@ -140,8 +135,12 @@ pub struct ActiveSetpoint {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct SettlementProgress {
     pub interval_s: u32,
-    /// The newest interval that has ended.
-    pub newest_ended_interval: Option<u64>,
+    /// The newest interval that had been over for 10 s when the sites were last counted.
+    pub due_interval: Option<u64>,
+    /// Sites that had saved `due_interval` on all of their links.
+    pub saved_site_count: u32,
+    /// Sites that were reachable then.
+    pub counted_site_count: u32,
     /// The newest interval that every reachable site has saved on all of its links.
     pub newest_saved_interval: Option<u64>,
 }
@@ -151,6 +150,8 @@ pub struct SettlementProgress {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Status {
     pub gateway: String,
+    /// Hexadecimal.
+    pub fleet_id: String,
     pub fleet_time_ms: u64,
     pub manifest_revision: u64,
     /// Whether the measured figures come from a recent round.
@@ -213,7 +214,7 @@ pub struct OutageList {
     pub outages: Vec<Outage>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum EventKind {
     GatewayStarted,
@@ -241,4 +242,19 @@ pub struct Event {
     pub message: String,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub site_ids: Vec<u32>,
+}
+
+/// Commanded and delivered power at one time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PowerSample {
+    pub time_ms: u64,
+    pub commanded_w: i64,
+    /// Null while the figures were not fresh.
+    pub delivered_w: Option<i64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ManifestReceipt {
+    /// The newest revision that the gateway has stored.
+    pub revision: u64,
 }

@@ -45,3 +45,16 @@ pub fn build_manifest(site_count: u32) -> Manifest {
         former_members: Vec::new(),
     }
 }
+
+pub fn build_setpoint(sequence: u64, issued_at_ms: u64) -> Setpoint {
+    let parameters = build_manifest(0).parameters;
+    Setpoint {
+        fleet_id: parameters.fleet_id,
+        sequence,
+        power: Power(1_000),
+        issued_at: FleetTime(issued_at_ms),
+        lifetime_ms: 10_000,
+        gateways: parameters.gateways,
+        operator_key: parameters.operator_keys[0],
+    }
+}

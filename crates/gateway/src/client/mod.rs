@@ -1,10 +1,12 @@
 //! Blocking clients of the HTTP API. Do not call them from an asynchronous task.
 
+mod hold;
 mod operator;
 
+pub use hold::{Holder, RENEWED_LIFETIME};
 pub use operator::{OperatorClient, Receipt, Submission};
 
-use crate::api::{Event, OutageList, Refusal, Status};
+use crate::api::{Event, ManifestReceipt, OutageList, Refusal, Status};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use reqwest::{Certificate, Method, RequestBuilder, Url};
@@ -14,6 +16,7 @@ use std::time::Duration;
 use tokio::runtime::Runtime;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+const MANIFEST_UPDATE_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Default)]
 pub struct ClientOptions {
@@ -157,6 +160,10 @@ impl GatewayClient {
         })
     }
 
+    pub fn get_gateway_count(&self) -> usize {
+        self.endpoints.len()
+    }
+
     pub fn get_url(&self, gateway_index: usize) -> &str {
         self.endpoints[gateway_index].url.as_str()
     }
@@ -212,5 +219,20 @@ impl GatewayClient {
         let path = format!("v1/events/history?limit={limit}");
         self.runtime
             .block_on(self.endpoints[gateway_index].fetch_json(&path))
+    }
+
+    /// Submits an encoded manifest update and returns the newest revision that the gateway has stored.
+    pub fn submit_manifest_update(
+        &self,
+        gateway_index: usize,
+        update: &[u8],
+    ) -> Result<u64, ClientError> {
+        let request = self.endpoints[gateway_index]
+            .build_request(Method::POST, "v1/manifest-updates")
+            .header(reqwest::header::CONTENT_TYPE, "application/octet-stream")
+            .timeout(MANIFEST_UPDATE_TIMEOUT)
+            .body(update.to_vec());
+        let receipt: ManifestReceipt = self.runtime.block_on(send_request(request))?;
+        Ok(receipt.revision)
     }
 }

@@ -8,7 +8,7 @@ use futures_util::stream::FuturesUnordered;
 use nexbridge_types::{FleetParameters, FleetTime, GatewaySet, Power, SecretKey, Setpoint, Signed};
 use reqwest::Method;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::sync::watch;
 
 /// A command advances the sequence by at least this and a renewal by 1, so that the renewals of a
@@ -17,7 +17,8 @@ const COMMAND_SEQUENCE_STRIDE: u64 = 1_000_000;
 /// The first attempt, and one correction each for the sequence and the clock.
 const MAX_ATTEMPT_COUNT: usize = 3;
 /// A setpoint is signed again if the gateways' clocks turn out to differ from it by more than this.
-const MAX_CLOCK_ERROR_MS: u64 = 2_000;
+const MAX_CLOCK_ERROR_MS: u64 = 250;
+const REPLY_WINDOW: Duration = Duration::from_millis(300);
 
 /// The gateways' answers to one setpoint.
 #[derive(Clone, Debug)]
@@ -25,13 +26,40 @@ pub struct Receipt {
     pub setpoint: Setpoint,
     /// In the order of `ClientOptions::urls`. `None` while a gateway has not answered.
     pub replies: Vec<Option<Result<Acknowledgement, ClientError>>>,
-    /// Whether another client has issued a newer setpoint.
-    pub is_superseded: bool,
+    pub is_renewal: bool,
 }
 
 impl Receipt {
     pub fn iter_acknowledgements(&self) -> impl Iterator<Item = &Acknowledgement> {
         self.replies.iter().flatten().flatten()
+    }
+
+    pub fn is_acknowledged(&self) -> bool {
+        self.iter_acknowledgements().next().is_some()
+    }
+
+    /// Names the gateways that have acknowledged the setpoint, and why the others have not.
+    pub fn describe_replies(&self, client: &GatewayClient) -> String {
+        let names: Vec<_> = self
+            .iter_acknowledgements()
+            .map(|reply| reply.gateway.as_str())
+            .collect();
+        let mut parts = vec![match (self.is_delivered(), self.is_acknowledged()) {
+            (true, _) => format!("acknowledged by {}", names.join(", ")),
+            (false, true) => format!(
+                "acknowledged by {}, but NOT DELIVERED for lack of a gateway majority",
+                names.join(", ")
+            ),
+            (false, false) => "NOT ACKNOWLEDGED".into(),
+        }];
+        for (index, reply) in self.replies.iter().enumerate() {
+            match reply {
+                Some(Ok(_)) => {}
+                Some(Err(error)) => parts.push(format!("{} {error}", client.get_url(index))),
+                None => parts.push(format!("{} no answer yet", client.get_url(index))),
+            }
+        }
+        parts.join("; ")
     }
 
     /// Whether a gateway whose component holds the command has acknowledged the setpoint.
@@ -44,27 +72,30 @@ impl Receipt {
 /// A setpoint in flight. Dropping it does not cancel the requests.
 pub struct Submission {
     receipts: watch::Receiver<Receipt>,
+    submitted_at: Instant,
     client: GatewayClient,
 }
 
 impl Submission {
     /// Blocks until the setpoint is delivered, or every gateway has answered or timed out.
     pub fn wait_for_delivery(&mut self) -> Receipt {
-        self.wait_until(Receipt::is_delivered)
-    }
-
-    /// Blocks until every gateway has answered or timed out.
-    pub fn wait_for_all_replies(&mut self) -> Receipt {
-        self.wait_until(|_| false)
-    }
-
-    fn wait_until(&mut self, condition: fn(&Receipt) -> bool) -> Receipt {
         // An error means that the sending task has finished, so the receipt is final.
         drop(
             self.client
                 .runtime
-                .block_on(self.receipts.wait_for(condition)),
+                .block_on(self.receipts.wait_for(Receipt::is_delivered)),
         );
+        self.receipts.borrow().clone()
+    }
+
+    /// Like `wait_for_delivery`, and also waits for the other gateways until 300 ms after the submission.
+    pub fn wait_for_replies(&mut self) -> Receipt {
+        self.wait_for_delivery();
+        let deadline = (self.submitted_at + REPLY_WINDOW).into();
+        let all_replies = async {
+            drop(tokio::time::timeout_at(deadline, self.receipts.wait_for(|_| false)).await)
+        };
+        self.client.runtime.block_on(all_replies);
         self.receipts.borrow().clone()
     }
 }
@@ -96,9 +127,11 @@ impl Issuer {
         self.newest.sequence = if is_renewal {
             self.newest.sequence.saturating_add(1)
         } else {
+            // The fraction of the second separates two clients that correct at the same time.
+            let wall_time = read_wall_clock();
             (self.newest.sequence.max(self.highest_sequence))
-                .saturating_add(COMMAND_SEQUENCE_STRIDE)
-                .max(read_wall_clock().as_micros() as u64)
+                .saturating_add(COMMAND_SEQUENCE_STRIDE + u64::from(wall_time.subsec_micros()))
+                .max(wall_time.as_micros() as u64)
         };
         self.newest.issued_at = self.estimate_fleet_time();
         Signed::new(self.newest.clone(), &self.secret)
@@ -186,6 +219,12 @@ impl OperatorClient {
         self.start_submission(None, lifetime)
     }
 
+    /// Whether a gateway has reported a newer setpoint of another client.
+    pub fn is_superseded(&self) -> bool {
+        let issuer = lock_issuer(&self.issuer);
+        issuer.highest_sequence > issuer.newest.sequence
+    }
+
     fn start_submission(&self, new_power: Option<Power>, lifetime: Duration) -> Submission {
         let is_renewal = new_power.is_none();
         let signed = {
@@ -195,22 +234,23 @@ impl OperatorClient {
             issuer.sign_next(is_renewal)
         };
         let endpoints = self.client.endpoints.clone();
-        let (sender, receipts) = watch::channel(build_receipt(&signed, &endpoints));
+        let (sender, receipts) = watch::channel(build_receipt(&signed, &endpoints, is_renewal));
         let task =
             send_with_corrections(endpoints, self.issuer.clone(), signed, is_renewal, sender);
         self.client.runtime.spawn(task);
         Submission {
             receipts,
+            submitted_at: Instant::now(),
             client: self.client.clone(),
         }
     }
 }
 
-fn build_receipt(signed: &Signed<Setpoint>, endpoints: &[Endpoint]) -> Receipt {
+fn build_receipt(signed: &Signed<Setpoint>, endpoints: &[Endpoint], is_renewal: bool) -> Receipt {
     Receipt {
         setpoint: signed.value.clone(),
         replies: vec![None; endpoints.len()],
-        is_superseded: false,
+        is_renewal,
     }
 }
 
@@ -237,13 +277,10 @@ async fn send_with_corrections(
                 && attempt < MAX_ATTEMPT_COUNT
             {
                 signed = issuer.sign_next(is_renewal);
-                receipts.send_replace(build_receipt(&signed, &endpoints));
+                receipts.send_replace(build_receipt(&signed, &endpoints, is_renewal));
                 continue 'attempts;
             }
-            receipts.send_modify(|receipt| {
-                receipt.replies[index] = Some(reply);
-                receipt.is_superseded = issuer.highest_sequence > issuer.newest.sequence;
-            });
+            receipts.send_modify(|receipt| receipt.replies[index] = Some(reply));
         }
         return;
     }

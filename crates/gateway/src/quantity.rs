@@ -1,0 +1,105 @@
+//! Power and energy as operators type and read them.
+
+use nexbridge_types::Power;
+use nexbridge_types::setpoint::MAX_SETPOINT_POWER;
+
+const PREFIXES: [(&str, f64); 4] = [("G", 1e9), ("M", 1e6), ("k", 1e3), ("", 1.0)];
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ParsePowerError {
+    #[error("power `{0}` has no unit; append W, kW, MW or GW, as in 180MW")]
+    MissingUnit(String),
+    #[error("`{0}` is not a unit of power; use W, kW, MW or GW")]
+    UnknownUnit(String),
+    #[error("`mW` means milliwatts; write MW for megawatts")]
+    Milliwatts,
+    #[error("the comma in `{0}` is ambiguous; use a decimal point and no thousands separator")]
+    AmbiguousComma(String),
+    #[error("power `{0}` is not a number and a unit, such as 180MW or -40MW")]
+    InvalidNumber(String),
+    #[error("power `{0}` exceeds the limit of 10,000 GW")]
+    OutOfRange(String),
+}
+
+/// Parses text such as `180MW` or `-1.5 GW`. Only zero needs no unit.
+pub fn parse_power(text: &str) -> Result<Power, ParsePowerError> {
+    let text = text.trim();
+    let number = text.trim_end_matches(char::is_alphabetic);
+    let unit = &text[number.len()..];
+    if number.contains(',') {
+        return Err(ParsePowerError::AmbiguousComma(text.into()));
+    }
+    let value: f64 = (number.trim().replace('−', "-").parse().ok())
+        .filter(|value: &f64| value.is_finite())
+        .ok_or_else(|| ParsePowerError::InvalidNumber(text.into()))?;
+    let scale = match unit {
+        "" if value == 0.0 => 1.0,
+        "" => return Err(ParsePowerError::MissingUnit(text.into())),
+        "mW" => return Err(ParsePowerError::Milliwatts),
+        _ => {
+            (PREFIXES.iter())
+                .find(|(prefix, _)| unit.eq_ignore_ascii_case(&format!("{prefix}W")))
+                .ok_or_else(|| ParsePowerError::UnknownUnit(unit.into()))?
+                .1
+        }
+    };
+    convert_to_power(value * scale).ok_or_else(|| ParsePowerError::OutOfRange(text.into()))
+}
+
+/// Returns `None` unless `watts` is a number within the range of a setpoint.
+pub(crate) fn convert_to_power(watts: f64) -> Option<Power> {
+    (watts.abs() <= MAX_SETPOINT_POWER.0 as f64).then(|| Power(watts.round() as i64))
+}
+
+/// Formats `value` with a metric prefix and at most three decimals, as in `179.982 MW`.
+pub fn format_quantity(value: i64, unit: &str) -> String {
+    let value = value as f64;
+    let (prefix, scale) = PREFIXES
+        .into_iter()
+        .find(|(_, scale)| value.abs() >= *scale)
+        .unwrap_or(("", 1.0));
+    format!("{} {prefix}{unit}", (value / scale * 1e3).round() / 1e3)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::ParsePowerError::*;
+    use super::*;
+
+    #[test]
+    fn ordinary_spellings_are_parsed() {
+        for (text, expected_w) in [
+            ("180MW", 180_000_000),
+            ("-40MW", -40_000_000),
+            ("−40 mw\r", -40_000_000),
+            ("+1.5gw", 1_500_000_000),
+            ("0.007kW", 7),
+            ("1e3 W", 1_000),
+            ("0", 0),
+        ] {
+            assert_eq!(parse_power(text), Ok(Power(expected_w)), "{text}");
+        }
+    }
+
+    #[test]
+    fn ambiguous_input_is_refused_with_its_cause() {
+        for (text, expected_error) in [
+            ("180", MissingUnit("180".into())),
+            ("180MWh", UnknownUnit("MWh".into())),
+            ("180mW", Milliwatts),
+            ("1,500MW", AmbiguousComma("1,500MW".into())),
+            ("NaN MW", InvalidNumber("NaN MW".into())),
+            ("", InvalidNumber(String::new())),
+            ("10001GW", OutOfRange("10001GW".into())),
+        ] {
+            assert_eq!(parse_power(text), Err(expected_error));
+        }
+    }
+
+    #[test]
+    fn quantities_get_a_prefix() {
+        assert_eq!(format_quantity(179_982_400, "W"), "179.982 MW");
+        assert_eq!(format_quantity(-2_000, "Wh"), "-2 kWh");
+        assert_eq!(format_quantity(0, "W"), "0 W");
+    }
+}

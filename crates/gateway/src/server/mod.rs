@@ -1,0 +1,135 @@
+//! The gateway process: the mesh node on the calling thread, HTTP on a second and storage on a third.
+
+mod access;
+mod admission;
+mod alarms;
+mod listener;
+mod metrics;
+mod monitor;
+mod roster;
+mod routes;
+mod state;
+mod storage;
+mod view;
+
+pub use access::read_access_token;
+pub use listener::{HttpOptions, TlsFiles};
+pub use storage::URL_FILE_NAME;
+
+use crate::membership::MembershipService;
+use admission::Admission;
+use anyhow::{Context, Result};
+use listener::Listener;
+use nexbridge_fleet::update::{ManifestService, ManifestStore};
+use nexbridge_node::{Runtime, RuntimeOptions};
+use nexbridge_types::{Manifest, NodeId, SecretKey};
+use roster::Roster;
+use state::{GatewayState, RoundObserver, StorageRequest};
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, mpsc};
+use std::time::Instant;
+use storage::Storage;
+use view::FleetView;
+
+const STORAGE_QUEUE_LENGTH: usize = 1024;
+const NOTIFICATION_QUEUE_LENGTH: usize = 64;
+/// For history reads and manifest updates.
+const MAX_BLOCKING_THREAD_COUNT: usize = 2;
+
+pub struct GatewayOptions {
+    pub secret: SecretKey,
+    /// The installed manifest. Stored updates are applied on top of it.
+    pub manifest: Manifest,
+    pub data_directory: PathBuf,
+    /// The UDP address of the mesh links.
+    pub listen: SocketAddr,
+    pub http: HttpOptions,
+    /// For tests: a file with the seconds to add to the wall clock.
+    pub clock_offset_path: Option<PathBuf>,
+}
+
+/// Runs a gateway until SIGTERM or SIGINT.
+pub fn run_gateway(options: GatewayOptions) -> Result<()> {
+    let gateway_index = find_gateway_index(&options.manifest, &options.secret)?;
+    let id = NodeId::from_gateway_index(gateway_index);
+    let http_runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(1)
+        .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
+        .enable_all()
+        .build()?;
+    let listener = http_runtime.block_on(Listener::bind(&options.http))?;
+    let storage = Storage::open(&options.data_directory)?;
+    let manifests = ManifestStore::open_gateway(options.manifest, id, &options.data_directory)?;
+    let manifest = manifests.get_node_manifest();
+    let parameters = manifest.parameters.clone();
+    let mut runtime = Runtime::new(RuntimeOptions {
+        secret: options.secret,
+        manifest,
+        listen: options.listen,
+        battery: None,
+    })
+    .with_context(|| format!("cannot start the node on {}", options.listen))?;
+
+    let admission = Admission::new(storage.read_watermark(), Instant::now());
+    let roster = Roster {
+        outages: storage.read_outages(),
+        ..Roster::default()
+    };
+    let (storage_requests, storage_queue) = mpsc::sync_channel(STORAGE_QUEUE_LENGTH);
+    let state = Arc::new(GatewayState {
+        view: Mutex::new(FleetView::new(id, parameters.clone(), admission, roster)),
+        node: runtime.get_handle(),
+        manifests: manifests.clone(),
+        storage,
+        storage_requests,
+        notifications: tokio::sync::broadcast::Sender::new(NOTIFICATION_QUEUE_LENGTH),
+        metrics: metrics::RequestMetrics::new(),
+    });
+    let (handle, census_state) = (runtime.get_handle(), state.clone());
+    let handle_census = Box::new(move |result| census_state.handle_census(result));
+    runtime.add_service(Box::new(RoundObserver(state.clone())));
+    runtime.add_service(Box::new(ManifestService::new(manifests, move || {
+        handle.wake()
+    })));
+    runtime.add_service(Box::new(MembershipService::with_collector(
+        gateway_index,
+        parameters,
+        handle_census,
+    )));
+
+    state.storage.write_url(&listener.url)?;
+    log::info!(
+        "gateway {id} serves its API and dashboard at {}",
+        listener.url
+    );
+    monitor::synchronize_node(&state, options.clock_offset_path.as_deref());
+    http_runtime.spawn(monitor::monitor_fleet(
+        state.clone(),
+        options.clock_offset_path,
+    ));
+    http_runtime.spawn(listener.serve(state.clone()));
+    std::thread::scope(|scope| {
+        scope.spawn(|| state.process_storage_requests(storage_queue));
+        let outcome = runtime.run();
+        http_runtime.shutdown_background();
+        state
+            .storage_requests
+            .send(StorageRequest::Stop)
+            .expect("the storage thread runs until this request");
+        Ok(outcome?)
+    })
+}
+
+fn find_gateway_index(manifest: &Manifest, secret: &SecretKey) -> Result<u8> {
+    let keys = secret.derive_public_keys();
+    (manifest.members.iter())
+        .find(|member| member.keys == keys)
+        .and_then(|member| member.id.get_gateway_index())
+        .with_context(|| {
+            format!(
+                "the key {} belongs to no gateway of the manifest",
+                hex::encode(keys.signing.0)
+            )
+        })
+}

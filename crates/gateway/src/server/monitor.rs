@@ -1,0 +1,60 @@
+//! The gateway's periodic work: the wall clock, events, the power history and the status stream.
+
+use super::alarms::Alarms;
+use super::state::{GatewayState, Notification};
+use crate::api::PowerSample;
+use crate::clock::read_wall_clock;
+use nexbridge_types::FleetTime;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use tokio::time::MissedTickBehavior;
+
+const PERIOD: Duration = Duration::from_millis(500);
+/// Five minutes.
+const MAX_POWER_SAMPLE_COUNT: usize = 600;
+
+/// Gives the node the wall clock, and copies the node's state into the view.
+pub(super) fn synchronize_node(state: &Arc<GatewayState>, clock_offset_path: Option<&Path>) {
+    let offset_s: f64 = clock_offset_path
+        .and_then(|path| std::fs::read_to_string(path).ok()?.trim().parse().ok())
+        .unwrap_or(0.0);
+    let job_state = state.clone();
+    // If the node's queue is full, the next period repeats the job.
+    let _ = state.node.submit(move |node, now| {
+        let wall_time_ms = (read_wall_clock().as_secs_f64() + offset_s) * 1e3;
+        node.handle_wall_clock(now, FleetTime(wall_time_ms as u64));
+        job_state.lock_view().read_node(node, now);
+    });
+}
+
+pub(super) async fn monitor_fleet(state: Arc<GatewayState>, clock_offset_path: Option<PathBuf>) {
+    let mut alarms = Alarms::default();
+    let mut ticks = tokio::time::interval(PERIOD);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    loop {
+        ticks.tick().await;
+        synchronize_node(&state, clock_offset_path.as_deref());
+        let (now, mut view) = (Instant::now(), state.lock_view());
+        let status = view.build_status(now);
+        if view.power_samples.len() == MAX_POWER_SAMPLE_COUNT {
+            view.power_samples.pop_front();
+        }
+        view.power_samples.push_back(PowerSample {
+            time_ms: status.fleet_time_ms,
+            commanded_w: status.commanded_w,
+            delivered_w: status.delivered_w.filter(|_| status.is_fresh),
+        });
+        let events = alarms.detect_events(now, &status, view.parameters.total_rating);
+        drop(view);
+        events
+            .into_iter()
+            .for_each(|event| state.record_event(event));
+        state.request_save();
+        drop(
+            state
+                .notifications
+                .send(Notification::Status(Arc::new(status))),
+        );
+    }
+}
