@@ -1,1 +1,43 @@
-//! Zero-sum flow records between neighbors, free of I/O.
+//! Zero-sum flow records between neighbors, free of I/O. `docs/settlement.md` describes the protocol.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `account` | Turns meter readings and round reports into cumulative totals per interval |
+//! | `clearing` | Runs one masked push-sum epoch per interval, whose net transfers are the flows |
+//! | `exchange` | Agrees on and signs one record at a time on one link |
+//! | `link` | Sends the exchange's state reliably, and replicates and restores ledger entries |
+//! | `book`, `store` | The durable state, and the requests that a store executes |
+//! | `machine` | [`Settlement`], which connects the above |
+//! | `view` | Derives statements and balances from a stored ledger |
+//!
+//! Safety does not depend on the epoch: any flow that both ends sign keeps the fleet's sum at zero,
+//! and whatever the records leave of a position is the carried balance.
+
+mod account;
+mod book;
+mod clearing;
+mod codec;
+pub mod exchange;
+mod keys;
+mod link;
+mod machine;
+mod memory;
+mod record;
+mod statement;
+pub mod store;
+pub mod view;
+mod wire;
+
+pub use account::{Checkpoint, Schedule, Totals};
+pub use book::{Identity, LinkStatus, Summary};
+pub use codec::{decode, decode_checked, encode, encode_checked};
+pub use keys::SiteKeys;
+pub use machine::Settlement;
+pub use memory::{MemoryDisk, MemoryService};
+pub use record::{FlowRecord, Hash, SavedRecord, SignedRecord};
+pub use statement::{Outcome, Statement};
+
+/// The number of a site, as in `NodeId`.
+pub type SiteId = u32;
+/// The index of a settlement interval, from 0.
+pub type Interval = u32;

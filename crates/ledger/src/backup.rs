@@ -1,0 +1,63 @@
+//! Consistent copies of a ledger, and their installation in a data directory.
+
+use crate::database::{LEDGER_FILE_NAME, LedgerReader};
+use crate::error::{ErrorKind, LedgerError};
+use crate::worker::lock_checkpoint_file;
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+
+/// Writes a consistent copy of the ledger at `source`, whose site may be running, to a new file.
+pub fn back_up_ledger(source: &Path, destination_file: &Path) -> Result<(), LedgerError> {
+    let reader = LedgerReader::open(source)?;
+    let write_copy = || {
+        if destination_file.try_exists()? {
+            return Err(ErrorKind::AlreadyExists);
+        }
+        let temporary = tempfile::NamedTempFile::new_in(get_parent(destination_file))?;
+        reader.connection.execute_batch("COMMIT")?;
+        (reader.connection).execute("VACUUM INTO ?", [temporary.path().to_string_lossy()])?;
+        temporary.as_file().sync_all()?;
+        (temporary.persist_noclobber(destination_file)).map_err(io::Error::from)?;
+        Ok(File::open(get_parent(destination_file))?.sync_all()?)
+    };
+    write_copy().map_err(|kind: ErrorKind| kind.with_path(destination_file))
+}
+
+/// Installs a backup in the data directory of a stopped site. An existing ledger is renamed, never
+/// deleted. At its next start the site fetches everything newer from its neighbors.
+pub fn restore_ledger(source_file: &Path, data_directory: &Path) -> Result<(), LedgerError> {
+    LedgerReader::open(source_file)?;
+    let prepare_directory = || {
+        let lock = lock_checkpoint_file(data_directory)?;
+        rename_ledger(data_directory, "replaced")?;
+        Ok(lock)
+    };
+    let _lock = prepare_directory().map_err(|kind: ErrorKind| kind.with_path(data_directory))?;
+    back_up_ledger(source_file, &data_directory.join(LEDGER_FILE_NAME))
+}
+
+/// Renames the ledger and its log to `<label>-<index>.sqlite`, with the first unused index.
+pub(crate) fn rename_ledger(directory: &Path, label: &str) -> io::Result<PathBuf> {
+    let name = (1u64..)
+        .map(|index| format!("{label}-{index}.sqlite"))
+        .find(|name| !directory.join(name).exists())
+        .expect("the range is unbounded");
+    // The log goes first, because SQLite would apply a leftover one to the next ledger.
+    for suffix in ["-wal", "-shm", ""] {
+        let [from, to] =
+            [LEDGER_FILE_NAME, &name].map(|stem| directory.join(stem.to_owned() + suffix));
+        match fs::rename(from, to) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+            _ => {}
+        }
+    }
+    Ok(directory.join(name))
+}
+
+fn get_parent(path: &Path) -> &Path {
+    (path
+        .parent()
+        .filter(|parent| !parent.as_os_str().is_empty()))
+    .unwrap_or(Path::new("."))
+}

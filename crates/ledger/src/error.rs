@@ -1,0 +1,51 @@
+//! Errors of a ledger file.
+
+use rusqlite::ErrorCode;
+use std::path::{Path, PathBuf};
+
+#[derive(Debug, thiserror::Error)]
+#[error("{}: {kind}", path.display())]
+pub struct LedgerError {
+    pub path: PathBuf,
+    pub kind: ErrorKind,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ErrorKind {
+    #[error("there is no ledger; a site writes one at the end of its first interval")]
+    Missing,
+    #[error("the ledger is corrupt: {0}")]
+    Corrupt(String),
+    #[error("the ledger has schema version {0}, which needs a newer nexbridge")]
+    NewerSchema(i32),
+    #[error("the ledger belongs to site {0} of another fleet or schedule, or to another site")]
+    ForeignIdentity(u32),
+    #[error("the file already exists")]
+    AlreadyExists,
+    #[error("another process is using this data directory")]
+    Locked,
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+    #[error(transparent)]
+    Sqlite(rusqlite::Error),
+}
+
+impl From<rusqlite::Error> for ErrorKind {
+    fn from(error: rusqlite::Error) -> Self {
+        match error.sqlite_error_code() {
+            Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase) => {
+                Self::Corrupt(error.to_string())
+            }
+            _ => Self::Sqlite(error),
+        }
+    }
+}
+
+impl ErrorKind {
+    pub(crate) fn with_path(self, path: &Path) -> LedgerError {
+        LedgerError {
+            path: path.to_owned(),
+            kind: self,
+        }
+    }
+}

@@ -1,0 +1,175 @@
+//! The thread that executes store requests, so that no disk operation delays the node's loop.
+
+use crate::backup::rename_ledger;
+use crate::database::{LEDGER_FILE_NAME, LedgerWriter};
+use crate::error::ErrorKind;
+use nexbridge_settlement::store::{StoreRequest, StoreResponse};
+use nexbridge_settlement::{Checkpoint, Identity, decode_checked, encode_checked};
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender};
+use std::time::{Duration, Instant};
+
+const CHECKPOINT_FILE_NAME: &str = "checkpoint";
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A lasting error is logged on every this many retries.
+const RETRIES_PER_LOG: u64 = 60;
+
+pub(crate) enum Job {
+    Request(Box<StoreRequest>),
+    Checkpoint(Box<Checkpoint>),
+}
+
+/// Opens the checkpoint file, whose lock excludes a second writer of the data directory.
+pub(crate) fn lock_checkpoint_file(directory: &Path) -> Result<File, ErrorKind> {
+    // A ledger's energy per interval reveals the battery's charge trajectory.
+    (fs::DirBuilder::new().recursive(true).mode(0o700)).create(directory)?;
+    let file = (File::options()
+        .read(true)
+        .write(true)
+        .create(true)
+        .truncate(false))
+    .open(directory.join(CHECKPOINT_FILE_NAME))?;
+    match file.try_lock() {
+        Ok(()) => Ok(file),
+        Err(TryLockError::WouldBlock) => Err(ErrorKind::Locked),
+        Err(TryLockError::Error(error)) => Err(error.into()),
+    }
+}
+
+pub(crate) struct Worker {
+    pub directory: PathBuf,
+    pub identity: Identity,
+    pub jobs: Receiver<Job>,
+    pub responses: SyncSender<StoreResponse>,
+    pub wake: Box<dyn Fn() + Send>,
+}
+
+#[derive(Default)]
+struct Files {
+    checkpoint: Option<File>,
+    /// `None` until there is a ledger. A new site creates it with its first commit.
+    writer: Option<LedgerWriter>,
+}
+
+impl Worker {
+    /// Returns when the service has been dropped.
+    pub fn run(self) -> Option<()> {
+        let mut files = Files::default();
+        let mut response = self.retry_operation(&mut files, Self::open_ledger)?;
+        loop {
+            self.responses.send(response).ok()?;
+            (self.wake)();
+            let request = loop {
+                match self.jobs.recv().ok()? {
+                    Job::Request(request) => break request,
+                    Job::Checkpoint(checkpoint) => self.write_checkpoint(&files, &checkpoint),
+                }
+            };
+            response = self.retry_operation(&mut files, |worker, files| {
+                worker.execute_request(files, &request)
+            })?;
+        }
+    }
+
+    /// Repeats `operation` until it succeeds. A corrupt ledger is replaced by an empty one instead.
+    fn retry_operation(
+        &self,
+        files: &mut Files,
+        operation: impl Fn(&Self, &mut Files) -> Result<StoreResponse, ErrorKind>,
+    ) -> Option<StoreResponse> {
+        let path = self.directory.join(LEDGER_FILE_NAME);
+        for retry_count in 0.. {
+            let result = operation(self, files).or_else(|error| match error {
+                ErrorKind::Corrupt(_) => {
+                    files.writer = None;
+                    let new_path = rename_ledger(&self.directory, "corrupt")?;
+                    let (error, new_path) = (error.with_path(&path), new_path.display());
+                    log::error!("{error}; renamed it to {new_path}, and recovering from neighbors");
+                    self.open_ledger(files)
+                }
+                error => Err(error),
+            });
+            match result {
+                Ok(response) if retry_count == 0 => return Some(response),
+                Ok(response) => {
+                    log::info!("{}: settlement has resumed", path.display());
+                    return Some(response);
+                }
+                Err(error) if retry_count % RETRIES_PER_LOG == 0 => {
+                    log::error!("settlement is suspended: {}", error.with_path(&path));
+                }
+                Err(_) => {}
+            }
+            self.wait_for_retry(files)?;
+        }
+        None
+    }
+
+    fn wait_for_retry(&self, files: &Files) -> Option<()> {
+        let deadline = Instant::now() + RETRY_DELAY;
+        loop {
+            match (self.jobs).recv_timeout(deadline.saturating_duration_since(Instant::now())) {
+                Ok(Job::Checkpoint(checkpoint)) => self.write_checkpoint(files, &checkpoint),
+                Ok(Job::Request(_)) => unreachable!("one request is outstanding at a time"),
+                Err(RecvTimeoutError::Timeout) => return Some(()),
+                Err(RecvTimeoutError::Disconnected) => return None,
+            }
+        }
+    }
+
+    fn open_ledger(&self, files: &mut Files) -> Result<StoreResponse, ErrorKind> {
+        if files.checkpoint.is_none() {
+            files.checkpoint = Some(lock_checkpoint_file(&self.directory)?);
+        }
+        let mut summary = None;
+        if self.directory.join(LEDGER_FILE_NAME).try_exists()? {
+            let (writer, stored) = LedgerWriter::open(&self.directory)?;
+            if let Some(foreign) = stored.as_ref().filter(|s| s.identity != self.identity) {
+                return Err(ErrorKind::ForeignIdentity(foreign.identity.site));
+            }
+            (files.writer, summary) = (Some(writer), stored.map(Box::new));
+        }
+        let bytes = fs::read(self.directory.join(CHECKPOINT_FILE_NAME))?;
+        let checkpoint = decode_checked::<(Identity, Checkpoint)>(&bytes)
+            .filter(|(identity, _)| *identity == self.identity)
+            .map(|(_, checkpoint)| Box::new(checkpoint));
+        Ok(StoreResponse::Opened {
+            summary,
+            checkpoint,
+        })
+    }
+
+    fn execute_request(
+        &self,
+        files: &mut Files,
+        request: &StoreRequest,
+    ) -> Result<StoreResponse, ErrorKind> {
+        let writer = match &mut files.writer {
+            Some(writer) => writer,
+            empty => empty.insert(LedgerWriter::open(&self.directory)?.0),
+        };
+        if let Some(commit) = &request.commit {
+            writer.write_commit(commit)?;
+        }
+        let results = request.reads.iter().map(|read| writer.read_entries(read));
+        Ok(StoreResponse::Completed(results.collect::<Result<_, _>>()?))
+    }
+
+    /// Overwrites the file in place, which needs no free space. The checksum exposes a torn write.
+    fn write_checkpoint(&self, files: &Files, checkpoint: &Checkpoint) {
+        let bytes = encode_checked(&(self.identity, checkpoint));
+        let write_bytes = |file: &File| -> io::Result<()> {
+            file.write_all_at(&bytes, 0)?;
+            if file.metadata()?.len() > bytes.len() as u64 {
+                file.set_len(bytes.len() as u64)?;
+            }
+            Ok(())
+        };
+        if let Some(Err(error)) = files.checkpoint.as_ref().map(write_bytes) {
+            log::debug!("cannot write the checkpoint: {error}");
+        }
+    }
+}

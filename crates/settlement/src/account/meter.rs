@@ -1,0 +1,229 @@
+//! Filters the two cumulative meter registers, so that a glitch, reset or rollover books no energy.
+
+use nexbridge_types::{BatteryReading, Instant, Nameplate};
+use std::time::Duration;
+
+/// The coarsest register step that is accepted regardless of the elapsed time.
+const MAX_RESOLUTION_WH: i64 = 10_000;
+/// How long a register must count consistently from an implausible value before that is believed.
+const RESET_CONFIRMATION_TIME: Duration = Duration::from_secs(5);
+
+/// Discharged and charged energy in watt-hours.
+pub(super) type Registers = [i64; 2];
+
+/// The largest increase of a register that the battery can have caused.
+#[derive(Clone, Copy)]
+pub(super) struct Plausibility {
+    max_power_w: i64,
+    resolution_wh: i64,
+}
+
+impl Plausibility {
+    pub fn new(nameplate: &Nameplate) -> Self {
+        Self {
+            max_power_w: nameplate.max_charge.max(nameplate.max_discharge).0 * 2,
+            resolution_wh: (nameplate.capacity.0 / 100).clamp(1_000, MAX_RESOLUTION_WH),
+        }
+    }
+
+    fn is_plausible(self, from_wh: i64, to_wh: i64, elapsed: Duration) -> bool {
+        let limit_wh = i128::from(self.max_power_w) * elapsed.as_millis() as i128 / 3_600_000;
+        let increase_wh = i128::from(to_wh) - i128::from(from_wh);
+        (0..=limit_wh + i128::from(self.resolution_wh)).contains(&increase_wh)
+    }
+
+    /// The energy between two trusted values. After a reset or rollover, only the part that the
+    /// register has counted from zero is known.
+    pub fn get_increase_wh(self, from_wh: i64, to_wh: i64, elapsed: Duration) -> i64 {
+        if self.is_plausible(from_wh, to_wh, elapsed) {
+            to_wh - from_wh
+        } else if to_wh < from_wh / 2 && self.is_plausible(0, to_wh, elapsed) {
+            to_wh
+        } else {
+            0
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Sample {
+    time: Instant,
+    value_wh: i64,
+}
+
+struct Register {
+    first_wh: i64,
+    accepted: Sample,
+    /// The first and the latest of a run of consistent values that contradict `accepted`.
+    suspect_run: Option<(Sample, Sample)>,
+    /// Whether a second value has confirmed `first_wh`.
+    is_confirmed: bool,
+    total_wh: i64,
+}
+
+impl Register {
+    fn new(sample: Sample) -> Self {
+        Self {
+            first_wh: sample.value_wh,
+            accepted: sample,
+            suspect_run: None,
+            is_confirmed: false,
+            total_wh: 0,
+        }
+    }
+
+    fn handle_sample(&mut self, sample: Sample, limits: Plausibility) {
+        let follows = |earlier: Sample| {
+            limits.is_plausible(
+                earlier.value_wh,
+                sample.value_wh,
+                sample.time - earlier.time,
+            )
+        };
+        if follows(self.accepted) {
+            self.is_confirmed |= sample.value_wh != 0;
+            self.total_wh += sample.value_wh - self.accepted.value_wh;
+            (self.accepted, self.suspect_run) = (sample, None);
+            return;
+        }
+        let start = match self.suspect_run {
+            Some((start, latest)) if follows(latest) => start,
+            _ => sample,
+        };
+        self.suspect_run = Some((start, sample));
+        // A register that stays at one value is indistinguishable from a stuck read, and waiting
+        // loses nothing, because it has counted nothing.
+        let has_counted = sample.value_wh != start.value_wh;
+        if !self.is_confirmed && sample.time > start.time && sample.value_wh != 0 {
+            self.first_wh = start.value_wh;
+        } else if has_counted && sample.time - start.time >= RESET_CONFIRMATION_TIME {
+            let elapsed = start.time - self.accepted.time;
+            self.total_wh +=
+                limits.get_increase_wh(self.accepted.value_wh, start.value_wh, elapsed);
+        } else {
+            return;
+        }
+        self.total_wh += sample.value_wh - start.value_wh;
+        (self.accepted, self.suspect_run, self.is_confirmed) = (sample, None, true);
+    }
+}
+
+/// The energy metered since the first reading of this process.
+pub(super) struct Meter {
+    registers: [Register; 2],
+    pub first_time: Instant,
+    pub last_time: Instant,
+}
+
+fn split_reading(time: Instant, reading: &BatteryReading) -> [Sample; 2] {
+    [reading.discharged_energy, reading.charged_energy].map(|energy| Sample {
+        time,
+        value_wh: energy.0.max(0),
+    })
+}
+
+impl Meter {
+    pub fn new(now: Instant, reading: &BatteryReading) -> Self {
+        Self {
+            registers: split_reading(now, reading).map(Register::new),
+            first_time: now,
+            last_time: now,
+        }
+    }
+
+    pub fn handle_reading(&mut self, now: Instant, reading: &BatteryReading, limits: Plausibility) {
+        for (register, sample) in self.registers.iter_mut().zip(split_reading(now, reading)) {
+            register.handle_sample(sample, limits);
+        }
+        self.last_time = now;
+    }
+
+    /// Discards the energy so far.
+    pub fn reset_total(&mut self) {
+        self.first_time = self.last_time;
+        for register in &mut self.registers {
+            (register.first_wh, register.total_wh) = (register.accepted.value_wh, 0);
+        }
+    }
+
+    pub fn get_net_wh(&self) -> i64 {
+        self.registers[0].total_wh - self.registers[1].total_wh
+    }
+
+    pub fn get_first_registers(&self) -> Registers {
+        self.registers.each_ref().map(|register| register.first_wh)
+    }
+
+    pub fn get_last_registers(&self) -> Registers {
+        (self.registers.each_ref()).map(|register| register.accepted.value_wh)
+    }
+
+    /// The time of the older of the two values in [`Self::get_last_registers`].
+    pub fn get_accepted_time(&self) -> Instant {
+        (self.registers[0].accepted.time).min(self.registers[1].accepted.time)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use nexbridge_types::{Energy, Power};
+
+    /// Feeds one value per second to a 720 kW battery's register, which counts 200 Wh a second.
+    fn measure_total_wh(values_wh: impl IntoIterator<Item = i64>) -> i64 {
+        let limits = Plausibility::new(&Nameplate {
+            capacity: Energy(1_000_000),
+            max_charge: Power(720_000),
+            max_discharge: Power(720_000),
+        });
+        let mut samples = (values_wh.into_iter().zip(0..)).map(|(value_wh, second)| Sample {
+            time: Instant(second * 1_000_000),
+            value_wh,
+        });
+        let mut register = Register::new(samples.next().unwrap());
+        samples.for_each(|sample| register.handle_sample(sample, limits));
+        register.total_wh
+    }
+
+    fn count_from(start_wh: i64) -> impl Iterator<Item = (i64, i64)> {
+        (0..=100).map(move |second| (second, start_wh + 200 * second))
+    }
+
+    #[test]
+    fn glitch_of_any_duration_changes_nothing() {
+        for start_wh in [100, 5_000_000] {
+            for glitch_wh in [0, i64::from(u32::MAX), i64::MAX, -1] {
+                for duration_s in [1, 4, 60] {
+                    let values = count_from(start_wh).map(|(second, value_wh)| {
+                        let is_glitch = (10..10 + duration_s).contains(&second);
+                        if is_glitch { glitch_wh } else { value_wh }
+                    });
+                    assert_eq!(measure_total_wh(values), 20_000, "{glitch_wh} {duration_s}");
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn glitch_in_first_reading_is_not_the_baseline() {
+        let values =
+            count_from(5_000_000).map(|(second, value_wh)| if second < 2 { 0 } else { value_wh });
+        assert_eq!(measure_total_wh(values), 19_600);
+    }
+
+    #[test]
+    fn rollover_loses_at_most_one_reading() {
+        let modulus = 1 << 32;
+        let values = count_from(modulus - 4_050).map(|(_, value_wh)| value_wh % modulus);
+        assert_eq!(measure_total_wh(values), 20_000 - 50);
+    }
+
+    #[test]
+    fn replaced_meter_books_no_jump() {
+        for jump_wh in [-3_000_000, 3_000_000] {
+            let values = count_from(5_000_000)
+                .map(|(second, value_wh)| value_wh + if second > 50 { jump_wh } else { 0 });
+            assert_eq!(measure_total_wh(values), 20_000 - 200);
+        }
+    }
+}

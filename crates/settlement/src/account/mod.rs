@@ -1,0 +1,297 @@
+//! A site's cumulative metered energy and accrued share at the end of each interval.
+//!
+//! The totals are the sum of two parts: what this process has observed, and a base taken from the
+//! checkpoints of earlier processes. A better checkpoint may replace the base at any time.
+
+mod meter;
+mod segment;
+mod share;
+
+pub use segment::{Checkpoint, Totals};
+
+use crate::Interval;
+use borsh::{BorshDeserialize, BorshSerialize};
+use meter::{Meter, Plausibility};
+use nexbridge_types::{BatteryReading, FleetParameters, Instant, Nameplate, RoundReport};
+use segment::{MeterSample, Segment};
+use share::Share;
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// How long the end of an interval waits for the next meter reading.
+const READING_TIMEOUT: Duration = Duration::from_millis(2_500);
+/// Closed intervals kept while no statement can be written. Beyond that, the oldest are combined.
+const MAX_CLOSED_COUNT: usize = 300;
+
+/// Maps fleet time to intervals.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Schedule {
+    pub origin_ms: u64,
+    pub interval_ms: u64,
+}
+
+impl Schedule {
+    pub fn new(parameters: &FleetParameters) -> Self {
+        Self {
+            origin_ms: parameters.settlement_origin.0,
+            interval_ms: u64::from(parameters.settlement_interval_s.max(1)) * 1000,
+        }
+    }
+
+    /// Times before the origin belong to interval 0.
+    pub fn get_interval(self, time_ms: u64) -> Interval {
+        let index = time_ms.saturating_sub(self.origin_ms) / self.interval_ms;
+        index.try_into().unwrap_or(Interval::MAX - 1)
+    }
+
+    pub fn get_start_ms(self, interval: Interval) -> u64 {
+        self.origin_ms + u64::from(interval) * self.interval_ms
+    }
+
+    pub fn get_end_ms(self, interval: Interval) -> u64 {
+        self.get_start_ms(interval) + self.interval_ms
+    }
+
+    /// A crash misplaces at most half a period of the site's share. A shorter period costs traffic.
+    pub fn get_checkpoint_period(self) -> Duration {
+        Duration::from_millis((self.interval_ms / 60).clamp(1_000, 5_000))
+    }
+}
+
+/// Fleet time, extrapolated from the latest round.
+#[derive(Clone, Copy)]
+pub(crate) struct Clock {
+    offset_ms: i128,
+}
+
+impl Clock {
+    pub fn to_fleet_ms(self, time: Instant) -> u64 {
+        (i128::from(time.0 / 1000) + self.offset_ms).max(0) as u64
+    }
+
+    /// Saturates at the origin of the monotonic clock.
+    pub fn to_instant(self, fleet_ms: u64) -> Instant {
+        Instant(((i128::from(fleet_ms) - self.offset_ms) * 1000).clamp(0, i64::MAX.into()) as u64)
+    }
+}
+
+/// The end of an interval that awaits its meter reading.
+struct Boundary {
+    interval: Interval,
+    time: Instant,
+    timeout: Instant,
+    totals: Totals,
+}
+
+pub(crate) struct Account {
+    pub schedule: Schedule,
+    pub nameplate: Nameplate,
+    pub clock: Option<Clock>,
+    process_id: u64,
+    started_at: Instant,
+    meter: Option<Meter>,
+    share: Share,
+    base: Option<Segment>,
+    open_interval: Option<Interval>,
+    boundary: Option<Boundary>,
+    /// This process's totals at the ends of intervals, oldest first.
+    closed: VecDeque<(Interval, Totals)>,
+}
+
+impl Account {
+    pub fn new(now: Instant, schedule: Schedule, nameplate: Nameplate, process_id: u64) -> Self {
+        Self {
+            schedule,
+            nameplate,
+            clock: None,
+            process_id,
+            started_at: now,
+            meter: None,
+            share: Share::default(),
+            base: None,
+            open_interval: None,
+            boundary: None,
+            closed: VecDeque::new(),
+        }
+    }
+
+    pub fn handle_reading(&mut self, now: Instant, reading: &BatteryReading) {
+        self.advance_time(now);
+        let limits = self.get_limits();
+        let meter = self.meter.get_or_insert_with(|| Meter::new(now, reading));
+        let (previous_time, previous_wh) = (meter.last_time, meter.get_net_wh());
+        meter.handle_reading(now, reading, limits);
+        let increase_wh = meter.get_net_wh() - previous_wh;
+        if let Some(mut boundary) = self.boundary.take() {
+            let gap = now - previous_time;
+            // Across a longer gap the site was paused, and its battery stopped early in the gap.
+            let share_before_boundary = if gap > READING_TIMEOUT || gap.is_zero() {
+                1.0
+            } else {
+                (boundary.time - previous_time).div_duration_f64(gap)
+            };
+            let part_wh = (increase_wh as f64 * share_before_boundary).round() as i64;
+            boundary.totals.metered_wh = previous_wh + part_wh;
+            self.close_interval(&boundary);
+        }
+    }
+
+    pub fn handle_report(&mut self, now: Instant, report: &RoundReport) {
+        if let Some(fleet_time) = report.fleet_time {
+            let offset_ms = i128::from(fleet_time.0) - i128::from(now.0 / 1000);
+            self.clock = Some(Clock { offset_ms });
+        }
+        self.advance_time(now);
+        (self.share).handle_report(now, report, self.nameplate.capacity);
+    }
+
+    pub fn handle_expiry(&mut self, now: Instant) {
+        self.advance_time(now);
+        self.share.handle_expiry(now);
+    }
+
+    pub fn handle_checkpoint(&mut self, checkpoint: &Checkpoint) {
+        if checkpoint.process_id != self.process_id {
+            let (segment, limits) = (checkpoint.segment, self.get_limits());
+            let merged = (self.base).map(|base| base.merge_segment(segment, limits));
+            self.base = merged.or(Some(segment));
+        }
+    }
+
+    pub fn advance_time(&mut self, now: Instant) {
+        let Some(clock) = self.clock else { return };
+        let now_ms = clock.to_fleet_ms(now);
+        let has_history = !self.closed.is_empty() || self.base.is_some_and(|b| b.observed_ms > 0);
+        if now_ms < self.schedule.origin_ms && !has_history {
+            (self.started_at, self.base) = (now, None);
+            self.share.reset_total(now);
+            self.meter.iter_mut().for_each(Meter::reset_total);
+        }
+        if let Some(boundary) = self.boundary.take_if(|boundary| now >= boundary.timeout) {
+            self.close_interval(&boundary);
+        }
+        let interval = self.schedule.get_interval(now_ms);
+        let open_interval = self.open_interval.unwrap_or(interval.saturating_sub(1));
+        if self.boundary.is_some() {
+            return;
+        }
+        self.open_interval = Some(open_interval.max(interval));
+        if interval > open_interval {
+            let time = clock.to_instant(self.schedule.get_end_ms(open_interval));
+            let boundary = Boundary {
+                interval: open_interval,
+                time,
+                timeout: now + READING_TIMEOUT,
+                totals: self.get_own_totals(time, Duration::ZERO),
+            };
+            self.boundary = Some(boundary);
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        match &self.boundary {
+            Some(boundary) => Some(boundary.timeout),
+            None => Some((self.clock?).to_instant(self.schedule.get_end_ms(self.open_interval?))),
+        }
+    }
+
+    /// The newest interval whose totals are known.
+    pub fn get_closed_interval(&self) -> Option<Interval> {
+        self.closed.back()?;
+        let boundary = self.boundary.as_ref();
+        (boundary.map(|boundary| boundary.interval))
+            .or(self.open_interval)?
+            .checked_sub(1)
+    }
+
+    /// The interval in which the account began.
+    pub fn get_first_interval(&self) -> Option<Interval> {
+        let own_start_ms = self.clock?.to_fleet_ms(self.started_at);
+        let start_ms = self.base.map_or(own_start_ms, |base| base.start_ms);
+        Some(self.schedule.get_interval(start_ms))
+    }
+
+    /// The cumulative totals at the end of `interval`, or `None` if no checkpoint is that old.
+    pub fn get_totals(&self, now: Instant, interval: Interval) -> Option<Totals> {
+        let own = self.build_own_segment(now, Duration::ZERO)?;
+        let closed = self.closed.iter().rfind(|(index, _)| *index <= interval);
+        let own_totals = closed.map(|(_, totals)| *totals).unwrap_or_default();
+        let Some(base) = self.base else {
+            return closed.map(|_| own_totals);
+        };
+        match base.boundary {
+            Some((index, totals)) if interval <= index => (interval == index).then_some(totals),
+            _ => Some(base.extend_totals(&own, self.get_limits()) + own_totals),
+        }
+    }
+
+    /// Forgets totals that no interval from `interval` on needs.
+    pub fn discard_totals_before(&mut self, interval: Interval) {
+        while (self.closed.get(1)).is_some_and(|(index, _)| *index <= interval) {
+            self.closed.pop_front();
+        }
+    }
+
+    /// The share runs half a period ahead, which is the expected time of a crash after this point.
+    pub fn build_checkpoint(&self, now: Instant) -> Option<Checkpoint> {
+        let own = self.build_own_segment(now, self.schedule.get_checkpoint_period() / 2)?;
+        Some(Checkpoint {
+            process_id: self.process_id,
+            segment: (self.base).map_or(own, |base| base.append_segment(&own, self.get_limits())),
+        })
+    }
+
+    fn get_limits(&self) -> Plausibility {
+        Plausibility::new(&self.nameplate)
+    }
+
+    fn get_own_totals(&self, time: Instant, lead_time: Duration) -> Totals {
+        let (accrued_share_wh, service_kwh_s) = self.share.get_totals(time, lead_time);
+        Totals {
+            metered_wh: self.meter.as_ref().map_or(0, Meter::get_net_wh),
+            accrued_share_wh,
+            service_kwh_s,
+        }
+    }
+
+    fn build_own_segment(&self, now: Instant, lead_time: Duration) -> Option<Segment> {
+        let clock = self.clock?;
+        let samples = self.meter.as_ref().map(|meter| {
+            [
+                (meter.first_time, meter.get_first_registers()),
+                (meter.get_accepted_time(), meter.get_last_registers()),
+            ]
+            .map(|(time, registers)| MeterSample {
+                time_ms: clock.to_fleet_ms(time),
+                registers,
+            })
+        });
+        Some(Segment {
+            start_ms: clock.to_fleet_ms(self.started_at),
+            end_ms: clock.to_fleet_ms(now),
+            observed_ms: (now - self.started_at).as_millis() as u64,
+            samples,
+            totals: self.get_own_totals(now, lead_time),
+            boundary: (self.closed.back().copied()).filter(|_| self.has_observed_boundary(clock)),
+        })
+    }
+
+    /// False while the only closed interval is the one that ended before this process started.
+    fn has_observed_boundary(&self, clock: Clock) -> bool {
+        let first_interval = (self.schedule).get_interval(clock.to_fleet_ms(self.started_at));
+        (self.closed.back()).is_some_and(|(interval, _)| *interval >= first_interval)
+    }
+
+    fn close_interval(&mut self, boundary: &Boundary) {
+        if self.closed.len() >= MAX_CLOSED_COUNT {
+            self.closed.remove(1);
+        }
+        let has_ended_before_start = boundary.time <= self.started_at;
+        let totals = if has_ended_before_start {
+            Totals::default()
+        } else {
+            boundary.totals
+        };
+        self.closed.push_back((boundary.interval, totals));
+    }
+}

@@ -1,0 +1,259 @@
+//! The site's ledger state in memory, and its queue of changes for the store.
+
+use crate::exchange::Chain;
+use crate::store::{Commit, Entry, Read, Series, StoreRequest};
+use crate::{Checkpoint, Interval, SavedRecord, Schedule, SiteId, Statement, Totals, encode};
+use borsh::{BorshDeserialize, BorshSerialize};
+use nexbridge_types::{Instant, NodeManifest};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// The minimum time between commits, during which the changes of all links accumulate.
+const COMMIT_SPACING: Duration = Duration::from_millis(300);
+/// Queued entries beyond which no statement is written.
+const MAX_QUEUED_ENTRY_COUNT: usize = 256;
+
+/// What a ledger belongs to. A site refuses a ledger with a different identity.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Identity {
+    pub fleet_id: [u8; 16],
+    pub site: SiteId,
+    pub schedule: Schedule,
+}
+
+impl Identity {
+    pub fn new(manifest: &NodeManifest) -> Self {
+        Self {
+            fleet_id: manifest.parameters.fleet_id,
+            site: manifest.member.id.0,
+            schedule: Schedule::new(&manifest.parameters),
+        }
+    }
+}
+
+/// The state of a link that is in the manifest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum LinkStatus {
+    /// The site has not compared the link's chain with the counterparty since it started.
+    CatchingUp,
+    CaughtUp,
+    /// The two ends hold different records for one interval. Neither signs on the link.
+    Forked,
+}
+
+/// The sealed entries that a site holds for one neighbor.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HeldBackups {
+    /// The owner's signing key. After a change of key, the owner seals everything again.
+    pub owner_key: [u8; 32],
+    /// The newest interval per subject.
+    pub heads: BTreeMap<SiteId, Interval>,
+}
+
+/// Everything that a site reads at its start. Its size does not depend on the ledger's age.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Summary {
+    pub identity: Identity,
+    pub first_statement: Option<Interval>,
+    pub last_statement: Option<Interval>,
+    /// The sums over all statements.
+    pub totals: Totals,
+    pub correction_wh: i64,
+    /// From the newest statement that this site wrote.
+    pub checkpoint: Option<Checkpoint>,
+    /// Includes former neighbors.
+    pub chains: BTreeMap<SiteId, Chain>,
+    /// Current neighbors only. A pending record with any other site is released.
+    pub links: BTreeMap<SiteId, LinkStatus>,
+    pub backups: BTreeMap<SiteId, HeldBackups>,
+}
+
+impl Summary {
+    pub fn new(identity: Identity) -> Self {
+        Self {
+            identity,
+            first_statement: None,
+            last_statement: None,
+            totals: Totals::default(),
+            correction_wh: 0,
+            checkpoint: None,
+            chains: BTreeMap::new(),
+            links: BTreeMap::new(),
+            backups: BTreeMap::new(),
+        }
+    }
+
+    /// The sum of the positions in all statements.
+    pub fn get_position_wh(&self) -> i64 {
+        self.totals.metered_wh - self.totals.accrued_share_wh - self.correction_wh
+    }
+
+    pub fn get_saved_wh(&self) -> i64 {
+        self.chains.values().map(|chain| chain.saved_wh).sum()
+    }
+
+    /// The newest interval that is saved on every current link.
+    pub fn get_saved_interval(&self) -> Option<Interval> {
+        let get_interval = |peer| self.chains.get(peer)?.get_saved_interval();
+        (self.links.keys().map(get_interval).min()).unwrap_or(self.last_statement)
+    }
+
+    /// Whether every link has caught up, so that the ledger lacks no record.
+    pub fn is_complete(&self) -> bool {
+        (self.links.values()).all(|status| *status == LinkStatus::CaughtUp)
+    }
+
+    fn is_empty(&self) -> bool {
+        self.last_statement.is_none() && self.chains.values().all(|c| *c == Chain::default())
+    }
+}
+
+/// Numbers the store requests, from 1.
+pub(crate) type RequestNumber = u64;
+
+pub(crate) struct Book {
+    pub summary: Summary,
+    /// Statements up to this interval need not be restored from a neighbor.
+    pub restored_statement: Option<Interval>,
+    /// The first statement that this process wrote.
+    first_own_statement: Option<Interval>,
+    is_changed: bool,
+    is_urgent: bool,
+    entries: Vec<(Series, Entry)>,
+    /// Each read with the neighbor for which it is.
+    reads: Vec<(SiteId, Read)>,
+    outstanding_reads: Option<Vec<(SiteId, Read)>>,
+    issued_count: RequestNumber,
+    earliest_commit: Instant,
+}
+
+impl Book {
+    pub fn new(summary: Summary) -> Self {
+        Self {
+            restored_statement: summary.last_statement,
+            summary,
+            first_own_statement: None,
+            is_changed: false,
+            is_urgent: false,
+            entries: Vec::new(),
+            reads: Vec::new(),
+            outstanding_reads: None,
+            issued_count: 0,
+            earliest_commit: Instant::default(),
+        }
+    }
+
+    pub fn get_chain(&mut self, peer: SiteId) -> &mut Chain {
+        self.summary.chains.entry(peer).or_default()
+    }
+
+    /// The neighbor that holds the third copy of the records with `peer`: the next by id, cyclically.
+    pub fn find_holder(&self, peer: SiteId) -> Option<SiteId> {
+        let others = (self.summary.links.keys().copied()).filter(|id| *id != peer);
+        others.min_by_key(|id| id.wrapping_sub(peer))
+    }
+
+    /// Schedules a commit of the summary, and returns the request that will carry it.
+    pub fn mark_changed(&mut self) -> RequestNumber {
+        self.is_changed = true;
+        self.issued_count + 1
+    }
+
+    /// Makes the next commit skip the spacing, for a link that has a backlog.
+    pub fn expedite_commit(&mut self) {
+        self.is_urgent = true;
+    }
+
+    pub fn is_completed(&self, request: RequestNumber) -> bool {
+        request + u64::from(self.outstanding_reads.is_some()) <= self.issued_count
+    }
+
+    pub fn is_queue_full(&self) -> bool {
+        self.entries.len() >= MAX_QUEUED_ENTRY_COUNT
+    }
+
+    /// `None` removes the link. A change to an empty ledger causes no commit by itself, so that a
+    /// new fleet starts without disk writes.
+    pub fn set_link_status(&mut self, peer: SiteId, status: Option<LinkStatus>) {
+        let previous = match status {
+            Some(status) => self.summary.links.insert(peer, status),
+            None => self.summary.links.remove(&peer),
+        };
+        self.is_changed |= previous != status && !self.summary.is_empty();
+    }
+
+    pub fn write_entry(&mut self, series: Series, entry: Entry) -> RequestNumber {
+        self.entries.push((series, entry));
+        self.mark_changed()
+    }
+
+    pub fn write_record(&mut self, saved: &SavedRecord) -> RequestNumber {
+        let record = &saved.signed.record;
+        let peer = record.get_counterparty(self.summary.identity.site);
+        let (interval, bytes) = (record.interval, encode(saved));
+        self.write_entry(Series::Records { peer }, Entry { interval, bytes })
+    }
+
+    pub fn write_own_statement(&mut self, statement: &Statement) {
+        self.first_own_statement.get_or_insert(statement.interval);
+        self.summary.checkpoint = Some(statement.checkpoint);
+        self.write_statement(statement);
+    }
+
+    /// Statements must arrive in order. One for an interval that is already stored is dropped.
+    pub fn restore_statement(&mut self, statement: &Statement) {
+        let interval = statement.interval;
+        if Some(interval) > self.restored_statement {
+            self.restored_statement = Some(interval);
+            if (self.first_own_statement).is_none_or(|first| interval < first) {
+                self.write_statement(statement);
+            }
+        }
+    }
+
+    pub fn queue_read(&mut self, peer: SiteId, read: Read) -> RequestNumber {
+        self.reads.push((peer, read));
+        self.issued_count + 1
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        (self.is_changed && self.outstanding_reads.is_none()).then_some(self.earliest_commit)
+    }
+
+    pub fn poll_request(&mut self, now: Instant) -> Option<StoreRequest> {
+        let is_due = if self.is_changed {
+            self.is_urgent || now >= self.earliest_commit
+        } else {
+            !self.reads.is_empty()
+        };
+        if !is_due || self.outstanding_reads.is_some() {
+            return None;
+        }
+        let commit = std::mem::take(&mut self.is_changed).then(|| {
+            (self.earliest_commit, self.is_urgent) = (now + COMMIT_SPACING, false);
+            Commit {
+                summary: self.summary.clone(),
+                entries: std::mem::take(&mut self.entries),
+            }
+        });
+        let reads = self.reads.iter().map(|(_, read)| read.clone()).collect();
+        self.outstanding_reads = Some(std::mem::take(&mut self.reads));
+        self.issued_count += 1;
+        Some(StoreRequest { commit, reads })
+    }
+
+    /// Returns the reads of the request that the store has completed.
+    pub fn complete_request(&mut self) -> Vec<(SiteId, Read)> {
+        self.outstanding_reads.take().unwrap_or_default()
+    }
+
+    fn write_statement(&mut self, statement: &Statement) {
+        let (summary, interval) = (&mut self.summary, statement.interval);
+        summary.totals += statement.totals;
+        summary.correction_wh += statement.correction_wh;
+        summary.first_statement = Some(summary.first_statement.unwrap_or(interval).min(interval));
+        summary.last_statement = summary.last_statement.max(Some(interval));
+        let bytes = encode(statement);
+        self.write_entry(Series::Statements, Entry { interval, bytes });
+    }
+}

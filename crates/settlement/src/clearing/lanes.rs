@@ -1,0 +1,209 @@
+//! What a clearing epoch sums, and how its net transfers become flows.
+//!
+//! An epoch is linear: a site's net transfers sum to its input, in every lane. A linear combination
+//! of the lanes whose fleet total is zero therefore yields flows that sum, at each site, to that
+//! combination of its own inputs. The coefficients come from the fleet totals.
+
+use crate::{Outcome, Schedule};
+use borsh::{BorshDeserialize, BorshSerialize};
+use nexbridge_push_sum::{LaneWidth, MaskSettings, Mass, Settings};
+use nexbridge_types::FleetParameters;
+use nexbridge_types::manifest::MAX_LINK_COUNT;
+
+pub(super) const LANE_COUNT: usize = 8;
+/// Fractional bits of the terms of a flow, which is rounded once.
+const FRACTION_BITS: u32 = 16;
+/// The bound of a mask, in units of the energy that an average site can move in one interval.
+/// Larger masks hide a position better, and are a larger debt until the record is saved.
+const MASK_FACTOR: i128 = 2;
+/// 1 TWh, far above any balance, so that sums of records cannot overflow.
+const MAX_FLOW_WH: u64 = 1_000_000_000_000;
+/// Half a watt-hour per link, and one for the correction itself.
+const MAX_ROUNDING_WH: u64 = MAX_LINK_COUNT as u64 / 2 + 1;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Lanes {
+    /// The balance if it is positive.
+    pub credit_wh: i64,
+    /// The magnitude of the balance if it is negative.
+    pub debit_wh: i64,
+    /// The part of the fleet's discrepancy that is already booked.
+    pub correction_wh: i64,
+    pub service_kwh_s: i64,
+    /// Metered energy minus accrued share, less the records with former neighbors.
+    pub discrepancy_wh: i64,
+    pub site_count: i64,
+    /// One more than the manifest revision, or zero if the site does not know its balance.
+    pub readiness: i64,
+    /// Zero. A nonzero total shows that mass is missing.
+    pub check: i64,
+}
+
+impl From<Lanes> for Mass<LANE_COUNT> {
+    fn from(lanes: Lanes) -> Self {
+        Self([
+            lanes.credit_wh,
+            lanes.debit_wh,
+            lanes.correction_wh,
+            lanes.service_kwh_s,
+            lanes.discrepancy_wh,
+            lanes.site_count,
+            lanes.readiness,
+            lanes.check,
+        ])
+    }
+}
+
+impl From<Mass<LANE_COUNT>> for Lanes {
+    fn from(Mass(lanes): Mass<LANE_COUNT>) -> Self {
+        Self {
+            credit_wh: lanes[0],
+            debit_wh: lanes[1],
+            correction_wh: lanes[2],
+            service_kwh_s: lanes[3],
+            discrepancy_wh: lanes[4],
+            site_count: lanes[5],
+            readiness: lanes[6],
+            check: lanes[7],
+        }
+    }
+}
+
+pub(super) fn build_epoch_settings(parameters: &FleetParameters) -> Settings<LANE_COUNT> {
+    let scale_mask = |fleet_total: i64, divisor: i128| {
+        let interval_ms = i128::from(Schedule::new(parameters).interval_ms);
+        let site_mean = i128::from(fleet_total) / i128::from(parameters.site_count.max(1));
+        (MASK_FACTOR * site_mean * interval_ms / divisor).clamp(1, 1 << 40) as i64
+    };
+    let energy_wh = scale_mask(parameters.total_rating.0, 3_600_000);
+    // Lanes that enter no flow get masks that span the modulus and hide perfectly.
+    let Mass(scale) = Mass::from(Lanes {
+        credit_wh: energy_wh,
+        debit_wh: energy_wh,
+        correction_wh: energy_wh / 4,
+        service_kwh_s: scale_mask(parameters.total_capacity.0, 1_000_000),
+        discrepancy_wh: i64::MAX,
+        site_count: 0,
+        readiness: 0,
+        check: i64::MAX,
+    });
+    Settings {
+        lane_width: LaneWidth::Bits64,
+        masks: MaskSettings {
+            node_scale: scale,
+            link_scale: scale,
+            decay_per_256: 224,
+        },
+        exchange_count: 2,
+        is_gathering: true,
+    }
+}
+
+/// The linear combination that one epoch's totals define.
+pub(crate) struct Allocation {
+    totals: Lanes,
+    fleet_site_count: u32,
+    /// Whether the discrepancy is distributed, which requires every site.
+    is_complete: bool,
+    /// The credits (if positive) or debits (if negative) that have no counterpart and are carried.
+    excess_wh: i128,
+}
+
+fn multiply_ratio(value: i64, numerator: i128, denominator: i64) -> Option<i128> {
+    match numerator {
+        0 => Some(0),
+        _ => (i128::from(value) << FRACTION_BITS)
+            .checked_mul(numerator)?
+            .checked_div(denominator.into()),
+    }
+}
+
+/// Rounds half away from zero, so that the two ends of a link obtain opposite values.
+fn round_fraction(value: i128) -> Option<i64> {
+    let half = value.signum() << (FRACTION_BITS - 1);
+    (value.checked_add(half)? / (1 << FRACTION_BITS))
+        .try_into()
+        .ok()
+}
+
+impl Allocation {
+    pub fn new(totals: Lanes, parameters: &FleetParameters) -> Self {
+        let [credit_wh, debit_wh] = [totals.credit_wh, totals.debit_wh].map(i128::from);
+        let unbooked_wh = i128::from(totals.discrepancy_wh) - i128::from(totals.correction_wh);
+        let site_count = i128::from(parameters.site_count);
+        let is_complete = i128::from(totals.site_count) == site_count
+            && i128::from(totals.readiness) == site_count * (i128::from(parameters.revision) + 1)
+            && (totals.service_kwh_s > 0 || totals.discrepancy_wh == 0)
+            && (-debit_wh..=credit_wh).contains(&unbooked_wh);
+        Self {
+            totals,
+            fleet_site_count: parameters.site_count,
+            is_complete,
+            excess_wh: credit_wh - debit_wh - if is_complete { unbooked_wh } else { 0 },
+        }
+    }
+
+    /// The flow of a link with the given net transfer, or zero if a peer's values overflow.
+    pub fn compute_flow_wh(&self, transfer: &Lanes) -> i64 {
+        (self.combine_lanes(transfer).and_then(round_fraction))
+            .filter(|flow_wh| flow_wh.unsigned_abs() <= MAX_FLOW_WH)
+            .unwrap_or(0)
+    }
+
+    /// The change in the site's part of the discrepancy. `cleared_wh` is the sum of its flows.
+    pub fn compute_correction_wh(&self, input: &Lanes, cleared_wh: i64) -> i64 {
+        if !self.is_complete {
+            return 0;
+        }
+        let Some(part_wh) = self.compute_part(input).and_then(round_fraction) else {
+            return 0;
+        };
+        let correction_wh = part_wh.saturating_sub(input.correction_wh);
+        // Each flow is rounded. Booking that error here leaves exactly nothing carried, and the next
+        // correction takes it back, so it does not accumulate.
+        let remainder_wh = input.credit_wh - input.debit_wh - cleared_wh;
+        let is_rounding_error = remainder_wh.abs_diff(correction_wh) <= MAX_ROUNDING_WH;
+        if self.excess_wh == 0 && is_rounding_error {
+            remainder_wh
+        } else {
+            correction_wh
+        }
+    }
+
+    pub fn build_outcome(&self, cleared_wh: i64) -> Outcome {
+        let complete_totals = Some(self.totals).filter(|_| self.is_complete);
+        Outcome {
+            site_count: self.totals.site_count.try_into().unwrap_or(0),
+            fleet_site_count: self.fleet_site_count,
+            is_complete: self.is_complete,
+            discrepancy_wh: complete_totals.map_or(0, |totals| totals.discrepancy_wh),
+            fleet_service_kwh_s: complete_totals.map_or(0, |totals| totals.service_kwh_s),
+            cleared_wh,
+        }
+    }
+
+    /// The push-sum ratio of discrepancy to service, times the service in `lanes`.
+    fn compute_part(&self, lanes: &Lanes) -> Option<i128> {
+        let discrepancy_wh = self.totals.discrepancy_wh.into();
+        multiply_ratio(
+            lanes.service_kwh_s,
+            discrepancy_wh,
+            self.totals.service_kwh_s,
+        )
+    }
+
+    fn combine_lanes(&self, lanes: &Lanes) -> Option<i128> {
+        let balance_wh = i128::from(lanes.credit_wh) - i128::from(lanes.debit_wh);
+        let carried = if self.excess_wh > 0 {
+            multiply_ratio(lanes.credit_wh, self.excess_wh, self.totals.credit_wh)?
+        } else {
+            multiply_ratio(lanes.debit_wh, self.excess_wh, self.totals.debit_wh)?
+        };
+        let cleared = (balance_wh << FRACTION_BITS).checked_sub(carried)?;
+        if !self.is_complete {
+            return Some(cleared);
+        }
+        (cleared.checked_add(i128::from(lanes.correction_wh) << FRACTION_BITS))?
+            .checked_sub(self.compute_part(lanes)?)
+    }
+}

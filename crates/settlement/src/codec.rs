@@ -1,0 +1,26 @@
+//! Borsh encoding. Its integers have a fixed width, so no length depends on a private value.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+pub fn encode(value: &impl BorshSerialize) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    (value.serialize(&mut bytes)).expect("encoding into a Vec is infallible");
+    bytes
+}
+
+/// Returns `None` unless `bytes` is exactly one value.
+pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Option<T> {
+    borsh::from_slice(bytes).ok()
+}
+
+/// Appends a BLAKE3 checksum, which detects torn writes and corruption.
+pub fn encode_checked(value: &impl BorshSerialize) -> Vec<u8> {
+    let mut bytes = encode(value);
+    bytes.extend(blake3::hash(&bytes).as_bytes());
+    bytes
+}
+
+pub fn decode_checked<T: BorshDeserialize>(bytes: &[u8]) -> Option<T> {
+    let (content, checksum) = bytes.split_last_chunk::<{ blake3::OUT_LEN }>()?;
+    (blake3::hash(content) == *checksum).then(|| decode(content))?
+}

@@ -1,0 +1,278 @@
+//! The signing exchange on one link. `tests/exchange_model.rs` model-checks it.
+//!
+//! | Step | Site | Stores | Then announces |
+//! |---|---|---|---|
+//! | 1 | a | | `Offer`: its flow |
+//! | 2 | b | the amount: the flow if it equals its own, otherwise zero | `Agreement` |
+//! | 3 | a | the amount | `Signature` |
+//! | 4 | b | both signatures | the signed record |
+//! | 5 | a | the record as saved | its new head |
+//! | 6 | b | the record as saved | |
+//!
+//! Both ends hold the amount durably before either releases a signature, so an end that loses its
+//! disk learns from the other what it may have signed. The caller must store the [`Chain`] before it
+//! sends anything derived from it.
+
+use crate::keys::Approval;
+use crate::{FlowRecord, Hash, Interval, SignedRecord, SiteId, SiteKeys};
+use borsh::{BorshDeserialize, BorshSerialize};
+use nexbridge_types::keys::SignerKey;
+
+/// One end of a link.
+pub struct Party<'a> {
+    pub keys: &'a SiteKeys,
+    pub fleet_id: [u8; 16],
+    pub site: SiteId,
+    pub peer: SiteId,
+    pub peer_key: SignerKey,
+}
+
+impl Party<'_> {
+    pub fn is_site_a(&self) -> bool {
+        self.site < self.peer
+    }
+}
+
+/// The amount that an epoch assigned to a link, as one end computed it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Flow {
+    pub interval: Interval,
+    /// Positive means that this end is paid.
+    pub receivable_wh: i64,
+    pub tariff_micros_per_kwh: i64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Head {
+    pub interval: Interval,
+    pub hash: Hash,
+}
+
+/// An amount that is not yet signed by both ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Agreement {
+    pub record: FlowRecord,
+    /// Issued by the peer and returned to it with every later proposal.
+    peer_approval: Approval,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Proposal {
+    Offer {
+        record: FlowRecord,
+        approval_a: Approval,
+    },
+    Agreement {
+        record: FlowRecord,
+        approval_a: Approval,
+        approval_b: Approval,
+    },
+    Signature {
+        record: FlowRecord,
+        approval_b: Approval,
+        signature_a: [u8; 64],
+    },
+}
+
+/// One end's durable state of a link.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Chain {
+    pub saved_head: Option<Head>,
+    /// The sum of the saved records, positive if this end is paid.
+    pub saved_wh: i64,
+    /// Follows `saved_head`. It has both signatures, but the peer has not confirmed storing it.
+    pub unconfirmed: Option<SignedRecord>,
+    /// Follows `saved_head`. Excludes `unconfirmed`.
+    pub agreement: Option<Agreement>,
+}
+
+fn build_head(record: &FlowRecord) -> Head {
+    Head {
+        interval: record.interval,
+        hash: record.compute_hash(),
+    }
+}
+
+impl Chain {
+    /// The newest record with both signatures.
+    pub fn get_head(&self) -> Option<Head> {
+        (self.unconfirmed.map(|signed| build_head(&signed.record))).or(self.saved_head)
+    }
+
+    pub fn get_saved_interval(&self) -> Option<Interval> {
+        self.saved_head.map(|head| head.interval)
+    }
+
+    pub fn get_pending_record(&self) -> Option<FlowRecord> {
+        (self.unconfirmed.map(|signed| signed.record))
+            .or(self.agreement.map(|agreement| agreement.record))
+    }
+
+    /// The newest interval that has a saved or pending record.
+    pub fn get_recorded_interval(&self) -> Option<Interval> {
+        (self.get_pending_record().map(|record| record.interval)).or(self.get_saved_interval())
+    }
+
+    /// What this end announces. `next_flow` is the oldest flow after the head, if there is one.
+    pub fn build_proposal(&self, party: &Party, next_flow: Option<Flow>) -> Option<Proposal> {
+        match (self.agreement, party.is_site_a()) {
+            (Some(agreement), true) => Some(Proposal::Signature {
+                record: agreement.record,
+                approval_b: agreement.peer_approval,
+                signature_a: party.keys.sign_record(&agreement.record),
+            }),
+            (Some(agreement), false) => Some(Proposal::Agreement {
+                record: agreement.record,
+                approval_a: agreement.peer_approval,
+                approval_b: party.keys.approve_record(&agreement.record),
+            }),
+            (None, true) => next_flow.map(|flow| {
+                let record = self.build_record(party, flow);
+                let approval_a = party.keys.approve_record(&record);
+                Proposal::Offer { record, approval_a }
+            }),
+            (None, false) => None,
+        }
+    }
+
+    /// Takes the next step, if the peer's proposal allows one, and returns whether `self` changed.
+    ///
+    /// `find_flow` returns this end's flow for an interval: zero if it has none, and `None` if it
+    /// has not yet decided that interval.
+    pub fn handle_proposal(
+        &mut self,
+        party: &Party,
+        proposal: &Proposal,
+        find_flow: impl Fn(Interval) -> Option<Flow>,
+    ) -> bool {
+        let (Proposal::Offer { record, .. }
+        | Proposal::Agreement { record, .. }
+        | Proposal::Signature { record, .. }) = *proposal;
+        if self.unconfirmed.is_some() || !self.is_successor(party, &record) {
+            return false;
+        }
+        let flow = find_flow(record.interval);
+        let is_verified = |approval| {
+            party.keys.has_approved(&record, approval) || (record.energy_wh == 0 && flow.is_some())
+        };
+        let zeroed = FlowRecord {
+            energy_wh: 0,
+            ..record
+        };
+        let (record, peer_approval) = match (proposal, party.is_site_a(), self.agreement) {
+            (Proposal::Offer { approval_a, .. }, false, None) => match flow {
+                Some(flow) if self.build_record(party, flow) == record => (record, *approval_a),
+                Some(_) => (zeroed, *approval_a),
+                None => return false,
+            },
+            (
+                Proposal::Agreement {
+                    approval_a,
+                    approval_b,
+                    ..
+                },
+                true,
+                None,
+            ) => match flow {
+                _ if is_verified(approval_a) => (record, *approval_b),
+                // Site a has changed its key since the offer, and cannot verify the amount.
+                Some(_) => (zeroed, *approval_b),
+                None => return false,
+            },
+            (
+                Proposal::Signature {
+                    approval_b,
+                    signature_a,
+                    ..
+                },
+                false,
+                agreement,
+            ) => {
+                let is_agreed = agreement.is_some_and(|agreement| agreement.record == record);
+                if !(is_agreed || is_verified(approval_b))
+                    || !record.is_signed_by(&party.peer_key, signature_a)
+                {
+                    return false;
+                }
+                self.agreement = None;
+                self.unconfirmed = Some(SignedRecord {
+                    record,
+                    signature_a: *signature_a,
+                    signature_b: party.keys.sign_record(&record),
+                });
+                return true;
+            }
+            _ => return false,
+        };
+        self.agreement = Some(Agreement {
+            record,
+            peer_approval,
+        });
+        true
+    }
+
+    /// Returns the record that is now saved, if the peer's durable head shows that it has it.
+    pub fn handle_peer_head(&mut self, party: &Party, head: Option<Head>) -> Option<SignedRecord> {
+        let signed = self.unconfirmed.filter(|_| head == self.get_head())?;
+        self.append_saved_record(party, &signed).then_some(signed)
+    }
+
+    /// Saves a record that the peer holds durably, if it is authentic and extends the chain.
+    pub fn handle_peer_record(&mut self, party: &Party, signed: &SignedRecord) -> bool {
+        let record = &signed.record;
+        let (own_signature, peer_signature) = if party.is_site_a() {
+            (&signed.signature_a, &signed.signature_b)
+        } else {
+            (&signed.signature_b, &signed.signature_a)
+        };
+        // A restored record may carry a former key of the peer, which this site no longer knows.
+        // Its own signature suffices to show that it accepted the amount.
+        let is_authentic = || {
+            if self.get_pending_record() == Some(*record) {
+                record.is_signed_by(&party.peer_key, peer_signature)
+            } else {
+                record.is_signed_by(&party.keys.get_signer_key(), own_signature)
+            }
+        };
+        self.is_successor(party, record)
+            && is_authentic()
+            && self.append_saved_record(party, signed)
+    }
+
+    /// Appends a record that is known to be saved, if it extends the chain.
+    pub fn append_saved_record(&mut self, party: &Party, signed: &SignedRecord) -> bool {
+        let is_successor = self.is_successor(party, &signed.record);
+        if is_successor {
+            *self = Self {
+                saved_head: Some(build_head(&signed.record)),
+                saved_wh: self.saved_wh + signed.record.get_receivable_wh(party.site),
+                unconfirmed: None,
+                agreement: None,
+            };
+        }
+        is_successor
+    }
+
+    fn is_successor(&self, party: &Party, record: &FlowRecord) -> bool {
+        let flow = Flow {
+            interval: record.interval,
+            receivable_wh: record.get_receivable_wh(party.site),
+            tariff_micros_per_kwh: record.tariff_micros_per_kwh,
+        };
+        Some(record.interval) > self.get_saved_interval()
+            && *record == self.build_record(party, flow)
+    }
+
+    fn build_record(&self, party: &Party, flow: Flow) -> FlowRecord {
+        let sign = if party.is_site_a() { 1 } else { -1 };
+        FlowRecord {
+            fleet_id: party.fleet_id,
+            site_a: party.site.min(party.peer),
+            site_b: party.site.max(party.peer),
+            interval: flow.interval,
+            energy_wh: flow.receivable_wh.saturating_mul(sign),
+            tariff_micros_per_kwh: flow.tariff_micros_per_kwh,
+            previous_hash: self.saved_head.map_or([0; 32], |head| head.hash),
+        }
+    }
+}

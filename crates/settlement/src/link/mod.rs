@@ -1,0 +1,303 @@
+//! Settlement with one neighbor: catching up after a start, and driving the signing exchange.
+
+mod replication;
+mod transport;
+
+use crate::account::Account;
+use crate::book::{Book, RequestNumber};
+use crate::exchange::{Flow, Party};
+use crate::wire::{Evidence, LinkState, Sync};
+use crate::{Interval, LinkStatus, SavedRecord, SiteId, SiteKeys};
+use nexbridge_types::keys::SignerKey;
+use nexbridge_types::{Instant, Member, NodeManifest};
+use rand_chacha::ChaCha20Rng;
+use replication::Fetch;
+use std::time::Duration;
+use transport::Transport;
+
+/// After an outage, a link gets zero records for at most this many past intervals.
+const MAX_BACKLOG: Interval = 64;
+/// A link that is further behind than this is assigned no new flow.
+const MAX_BACKLOG_FOR_FLOW: Interval = 3;
+/// How long two restarted ends wait for the second holder once the first has been checked.
+const HOLDER_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_CHECKPOINT_LENGTH: usize = 256;
+
+/// The state that all links of a site share.
+pub(crate) struct Context<'a> {
+    pub now: Instant,
+    pub manifest: &'a NodeManifest,
+    pub keys: &'a SiteKeys,
+    pub account: &'a mut Account,
+    pub book: &'a mut Book,
+    pub rng: &'a mut ChaCha20Rng,
+    /// The neighbors whose chains have grown, each with the request that stores the change.
+    pub grown_chains: Vec<(SiteId, RequestNumber)>,
+}
+
+impl Context<'_> {
+    fn get_site(&self) -> SiteId {
+        self.manifest.member.id.0
+    }
+
+    fn get_fleet_ms(&self) -> Option<u64> {
+        Some(self.account.clock?.to_fleet_ms(self.now))
+    }
+
+    fn get_saved_interval(&self, peer: SiteId) -> Option<Interval> {
+        self.book.summary.chains.get(&peer)?.get_saved_interval()
+    }
+
+    fn save_record(&mut self, saved: &SavedRecord) {
+        let peer = saved.signed.record.get_counterparty(self.get_site());
+        let request = self.book.write_record(saved);
+        self.grown_chains.push((peer, request));
+    }
+}
+
+pub(crate) struct Link {
+    pub peer: SiteId,
+    pub peer_key: SignerKey,
+    /// Whether the state to announce may have changed.
+    pub is_stale: bool,
+    /// Whether this site has everything that the peer holds for it.
+    pub is_restored: bool,
+    /// Nothing is sent until the store has completed this request.
+    pub required_request: RequestNumber,
+    pub held_checkpoint: Option<Vec<u8>>,
+    /// No record is proposed for an earlier interval, because the link did not exist.
+    first_interval: Interval,
+    status: LinkStatus,
+    evidence: Evidence,
+    holder_timeout: Option<Instant>,
+    transport: Transport,
+    peer_state: Option<LinkState>,
+    /// Flows that have no record yet. They are volatile: if an end loses one, the record is zero.
+    flows: Vec<Flow>,
+    fetches: Vec<Fetch>,
+    unusable_subjects: Vec<SiteId>,
+}
+
+impl Link {
+    pub fn new(neighbor: &Member, session: u64, first_interval: Interval) -> Self {
+        Self {
+            peer: neighbor.id.0,
+            peer_key: neighbor.keys.signing,
+            is_stale: true,
+            is_restored: false,
+            required_request: 0,
+            held_checkpoint: None,
+            first_interval,
+            status: LinkStatus::CatchingUp,
+            evidence: Evidence::AwaitingHolder,
+            holder_timeout: None,
+            transport: Transport::new(session),
+            peer_state: None,
+            flows: Vec::new(),
+            fetches: Vec::new(),
+            unusable_subjects: Vec::new(),
+        }
+    }
+
+    pub fn handle_sync(&mut self, context: &mut Context, message: Sync) {
+        let Some(delivery) = self.transport.handle_message(context.now, message) else {
+            return;
+        };
+        let mut state = delivery.state;
+        if delivery.is_new_session {
+            self.holder_timeout = Some(context.now + HOLDER_TIMEOUT);
+        }
+        let sealed = state.checkpoint.take();
+        if let Some(checkpoint) = sealed.and_then(|sealed| context.keys.open_value(&sealed)) {
+            context.account.handle_checkpoint(&checkpoint);
+        }
+        for batch in std::mem::take(&mut state.batches) {
+            self.handle_batch(context, batch);
+        }
+        self.peer_state = Some(state);
+        self.is_restored |= self.list_restore_requests(context).is_empty();
+        self.is_stale = true;
+    }
+
+    pub fn handle_checkpoint(&mut self, sealed: Vec<u8>) {
+        if sealed.len() <= MAX_CHECKPOINT_LENGTH {
+            self.held_checkpoint = Some(sealed);
+        }
+    }
+
+    /// `is_holder_restored` is `None` if there is no holder.
+    pub fn update_evidence(&mut self, is_holder_restored: Option<bool>) {
+        let evidence = match is_holder_restored {
+            _ if self.evidence == Evidence::CaughtUp => Evidence::CaughtUp,
+            Some(true) => Evidence::CheckedHolder,
+            Some(false) => Evidence::AwaitingHolder,
+            None => Evidence::NoHolder,
+        };
+        self.is_stale |= std::mem::replace(&mut self.evidence, evidence) != evidence;
+    }
+
+    /// Whether the sum of the link's records is known to be up to date.
+    pub fn is_balance_known(&self) -> bool {
+        matches!(self.evidence, Evidence::CaughtUp | Evidence::CheckedHolder)
+    }
+
+    /// Whether a flow for `interval` would soon be recorded.
+    pub fn can_record(&self, book: &Book, interval: Interval) -> bool {
+        let summary = &book.summary;
+        let saved = (summary.chains.get(&self.peer)).and_then(|chain| chain.get_saved_interval());
+        let first = (self.first_interval).max(summary.first_statement.unwrap_or(interval));
+        let next = saved.map_or(first, |saved| saved.saturating_add(1));
+        self.status == LinkStatus::CaughtUp
+            && interval.checked_sub(next) <= Some(MAX_BACKLOG_FOR_FLOW)
+            && Some(interval) > saved
+    }
+
+    pub fn add_flow(&mut self, flow: Flow) {
+        self.flows.push(flow);
+    }
+
+    /// Returns the unrecorded flows to the carried balance.
+    pub fn discard_flows(&mut self) {
+        self.is_stale |= !std::mem::take(&mut self.flows).is_empty();
+    }
+
+    /// The energy in the link's pending record and unrecorded flows, positive if this site is paid.
+    pub fn get_unsaved_wh(&self, book: &Book) -> i64 {
+        let chain = book.summary.chains.get(&self.peer);
+        let recorded = chain.and_then(|chain| chain.get_recorded_interval());
+        let pending = chain.and_then(|chain| chain.get_pending_record());
+        let flows = (self.flows.iter()).filter(|flow| Some(flow.interval) > recorded);
+        flows.map(|flow| flow.receivable_wh).sum::<i64>()
+            + pending.map_or(0, |r| r.get_receivable_wh(book.summary.identity.site))
+    }
+
+    /// Takes the steps of the exchange that the peer's latest state allows.
+    pub fn advance_exchange(&mut self, context: &mut Context) {
+        self.is_stale |= (self.holder_timeout.take_if(|time| context.now >= *time)).is_some();
+        let Some(peer_state) = self.peer_state.as_ref().filter(|_| self.is_stale) else {
+            return;
+        };
+        let (peer_head, peer_evidence, proposal) =
+            (peer_state.head, peer_state.evidence, peer_state.proposal);
+        self.is_restored |= self.list_restore_requests(context).is_empty();
+        let party = self.build_party(context);
+        if let Some(signed) =
+            (context.book.get_chain(self.peer)).handle_peer_head(&party, peer_head)
+        {
+            context.save_record(&SavedRecord {
+                signed,
+                saved_at_ms: context.get_fleet_ms(),
+            });
+        }
+        let head = context.book.get_chain(self.peer).get_head();
+        if head == peer_head && self.can_trust_head(peer_evidence) {
+            (self.status, self.evidence) = (LinkStatus::CaughtUp, Evidence::CaughtUp);
+            self.holder_timeout = None;
+        } else if let (Some(own), Some(other)) = (head, peer_head)
+            && own.interval == other.interval
+            && own.hash != other.hash
+            && std::mem::replace(&mut self.status, LinkStatus::Forked) != LinkStatus::Forked
+        {
+            log::error!(
+                "site {} holds a different record for interval {}; the link settles nothing more",
+                self.peer,
+                own.interval
+            );
+        }
+        context.book.set_link_status(self.peer, Some(self.status));
+        let saved = context.get_saved_interval(self.peer);
+        self.flows.retain(|flow| Some(flow.interval) > saved);
+        if let Some(proposal) = proposal.filter(|_| self.status == LinkStatus::CaughtUp) {
+            let mut chain = context.book.get_chain(self.peer).clone();
+            if chain.handle_proposal(&party, &proposal, |index| self.find_flow(context, index)) {
+                if chain.get_recorded_interval() < context.book.summary.last_statement {
+                    context.book.expedite_commit();
+                }
+                *context.book.get_chain(self.peer) = chain;
+                self.required_request = context.book.mark_changed();
+            }
+        }
+    }
+
+    /// Returns a message only if everything that it reveals is durable.
+    pub fn poll_message(&mut self, context: &mut Context) -> Option<Sync> {
+        if self.is_stale {
+            self.fetch_entries(context);
+        }
+        if !context.book.is_completed(self.required_request) {
+            return None;
+        }
+        if std::mem::take(&mut self.is_stale) {
+            let state = self.build_state(context);
+            self.transport.set_state(context.now, state);
+        }
+        self.transport.poll_message(context.now)
+    }
+
+    pub fn poll_timeout(&self, book: &Book) -> Option<Instant> {
+        let transport_timeout =
+            (self.transport.poll_timeout()).filter(|_| book.is_completed(self.required_request));
+        transport_timeout
+            .into_iter()
+            .chain(self.holder_timeout)
+            .min()
+    }
+
+    /// Whether equal heads show that the link lacks no record. They do not if both ends have lost
+    /// the same records, which only a third copy reveals.
+    fn can_trust_head(&self, peer_evidence: Evidence) -> bool {
+        let has_evidence = |kind| self.evidence == kind || peer_evidence == kind;
+        has_evidence(Evidence::CaughtUp)
+            || !has_evidence(Evidence::AwaitingHolder)
+            || (has_evidence(Evidence::CheckedHolder) && self.holder_timeout.is_none())
+    }
+
+    fn build_party<'a>(&self, context: &Context<'a>) -> Party<'a> {
+        Party {
+            keys: context.keys,
+            fleet_id: context.manifest.parameters.fleet_id,
+            site: context.get_site(),
+            peer: self.peer,
+            peer_key: self.peer_key,
+        }
+    }
+
+    fn find_flow(&self, context: &Context, interval: Interval) -> Option<Flow> {
+        let assigned = self.flows.iter().find(|flow| flow.interval == interval);
+        (Some(interval) <= context.book.summary.last_statement).then(|| {
+            assigned.copied().unwrap_or(Flow {
+                interval,
+                receivable_wh: 0,
+                tariff_micros_per_kwh: context.manifest.parameters.tariff_micros_per_kwh,
+            })
+        })
+    }
+
+    fn find_next_flow(&self, context: &Context) -> Option<Flow> {
+        let summary = &context.book.summary;
+        let next = match context.get_saved_interval(self.peer) {
+            Some(saved) => saved.checked_add(1)?,
+            None => summary.first_statement?,
+        };
+        let oldest = summary.last_statement?.saturating_sub(MAX_BACKLOG - 1);
+        self.find_flow(context, next.max(oldest).max(self.first_interval))
+    }
+
+    fn build_state(&self, context: &mut Context) -> LinkState {
+        let (party, next_flow) = (self.build_party(context), self.find_next_flow(context));
+        let chain = context.book.get_chain(self.peer);
+        let mut state = LinkState {
+            head: chain.get_head(),
+            evidence: self.evidence,
+            proposal: (self.status == LinkStatus::CaughtUp)
+                .then(|| chain.build_proposal(&party, next_flow))
+                .flatten(),
+            held_heads: self.list_held_heads(context),
+            restore_requests: self.list_restore_requests(context),
+            checkpoint: (self.held_checkpoint.clone()).filter(|_| !self.transport.is_acknowledged),
+            batches: Vec::new(),
+        };
+        self.add_batches(context, &mut state);
+        state
+    }
+}

@@ -1,0 +1,254 @@
+//! Copies ledger entries over a link: its records, backups for the peer to hold, and restores.
+//!
+//! Every stream is ordered by interval, so the end that has newer entries sends those that follow
+//! the other end's head.
+
+use super::{Context, Link};
+use crate::book::HeldBackups;
+use crate::store::{Entry, Read, Series};
+use crate::wire::{Batch, LinkState, Stream};
+use crate::{Interval, SavedRecord, SiteId, Statement, decode, encode};
+use borsh::{BorshDeserialize, BorshSerialize};
+use nexbridge_types::service::MAX_MESSAGE_LENGTH;
+
+/// Limits on what a neighbor can make this site announce and store per entry.
+const MAX_SUBJECT_COUNT: usize = 32;
+const MAX_ENTRY_LENGTH: usize = 400;
+const MAX_RESTORE_REQUEST_COUNT: usize = 4;
+/// The part of a message that is not the [`LinkState`].
+const HEADER_LENGTH: usize = 27;
+
+/// The plaintext of a sealed entry.
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Backup {
+    Statement(Statement),
+    Record(SavedRecord),
+}
+
+/// Entries that were read from the store for one stream.
+pub(super) struct Fetch {
+    stream: Stream,
+    read: Read,
+    entries: Vec<Entry>,
+}
+
+fn find_head(heads: &[(SiteId, Interval)], subject: SiteId) -> Option<Interval> {
+    (heads.iter().find(|(id, _)| *id == subject)).map(|(_, interval)| *interval)
+}
+
+fn build_read(series: Series, known: Option<Interval>, head: Option<Interval>) -> Option<Read> {
+    let head = head.filter(|_| head > known)?;
+    let intervals = known.map_or(0, |known| known + 1)..=head;
+    Some(Read { series, intervals })
+}
+
+impl Link {
+    pub(super) fn handle_batch(&mut self, context: &mut Context, batch: Batch) {
+        if batch.entries.len() > 1 {
+            context.book.expedite_commit();
+        }
+        for entry in batch.entries {
+            match batch.stream {
+                Stream::Records => self.receive_record(context, &entry),
+                Stream::Backup { subject } => self.hold_backup(context, subject, entry),
+                Stream::Restore { subject } => {
+                    if self.restore_entry(context, subject, &entry).is_none()
+                        && !self.unusable_subjects.contains(&subject)
+                        && self.unusable_subjects.len() < MAX_SUBJECT_COUNT
+                    {
+                        log::warn!(
+                            "the backup for site {subject}, interval {}, from site {} is unusable",
+                            entry.interval,
+                            self.peer
+                        );
+                        self.unusable_subjects.push(subject);
+                    }
+                }
+            }
+        }
+    }
+
+    pub fn handle_read(&mut self, context: &mut Context, read: &Read, mut entries: Vec<Entry>) {
+        let Some(fetch) = self.fetches.iter_mut().find(|fetch| fetch.read == *read) else {
+            return;
+        };
+        if let Stream::Backup { .. } = fetch.stream {
+            entries.retain_mut(|entry| {
+                let backup = match read.series {
+                    Series::Statements => decode(&entry.bytes).map(Backup::Statement),
+                    _ => decode(&entry.bytes).map(Backup::Record),
+                };
+                let sealed = backup.map(|backup| context.keys.seal_value(&backup, context.rng));
+                sealed.map(|sealed| entry.bytes = sealed).is_some()
+            });
+        }
+        fetch.entries = entries;
+        self.is_stale = true;
+    }
+
+    pub(super) fn list_held_heads(&self, context: &Context) -> Vec<(SiteId, Interval)> {
+        (context.book.summary.backups.get(&self.peer).into_iter())
+            .filter(|held| held.owner_key == self.peer_key.0)
+            .flat_map(|held| held.heads.clone())
+            .collect()
+    }
+
+    /// The subjects of which the peer holds entries that this site lacks.
+    pub(super) fn list_restore_requests(
+        &self,
+        context: &Context,
+    ) -> Vec<(SiteId, Option<Interval>)> {
+        let peer_state = self.peer_state.iter().filter(|_| !self.is_restored);
+        (peer_state.flat_map(|state| &state.held_heads))
+            .filter(|(subject, _)| !self.unusable_subjects.contains(subject))
+            .filter_map(|&(subject, head)| {
+                let known = if subject == context.get_site() {
+                    context.book.restored_statement
+                } else {
+                    context.get_saved_interval(subject)
+                };
+                (Some(head) > known).then_some((subject, known))
+            })
+            .take(MAX_RESTORE_REQUEST_COUNT)
+            .collect()
+    }
+
+    /// Queues a read for each stream on which the peer is behind, unless its entries are at hand.
+    pub(super) fn fetch_entries(&mut self, context: &mut Context) {
+        let needed = self.list_needed_reads(context);
+        (self.fetches).retain(|fetch| needed.iter().any(|(_, read)| *read == fetch.read));
+        for (stream, read) in needed {
+            if self.fetches.iter().all(|fetch| fetch.read != read) {
+                self.required_request = context.book.queue_read(self.peer, read.clone());
+                self.fetches.push(Fetch {
+                    stream,
+                    read,
+                    entries: Vec::new(),
+                });
+            }
+        }
+    }
+
+    /// Adds as many fetched entries to `state` as fit in a message.
+    pub(super) fn add_batches(&self, context: &mut Context, state: &mut LinkState) {
+        let chain = context.book.get_chain(self.peer);
+        let has_predecessor =
+            (self.peer_state.as_ref()).is_some_and(|state| state.head == chain.saved_head);
+        if let Some(signed) = chain.unconfirmed.filter(|_| has_predecessor) {
+            let bytes = encode(&SavedRecord {
+                signed,
+                saved_at_ms: None,
+            });
+            let interval = signed.record.interval;
+            state.batches.push(Batch {
+                stream: Stream::Records,
+                entries: vec![Entry { interval, bytes }],
+            });
+        }
+        let mut length = HEADER_LENGTH + encode(state).len();
+        for fetch in &self.fetches {
+            let mut batch = Batch {
+                stream: fetch.stream,
+                entries: Vec::new(),
+            };
+            length += encode(&batch).len();
+            let fitting = fetch.entries.iter().take_while(|entry| {
+                length += encode(entry).len();
+                length <= MAX_MESSAGE_LENGTH
+            });
+            batch.entries.extend(fitting.cloned());
+            if !batch.entries.is_empty() {
+                state.batches.push(batch);
+            }
+        }
+    }
+
+    fn list_needed_reads(&self, context: &Context) -> Vec<(Stream, Read)> {
+        let Some(peer_state) = &self.peer_state else {
+            return Vec::new();
+        };
+        let (peer, site, summary) = (self.peer, context.get_site(), &context.book.summary);
+        let mut reads = Vec::new();
+        let mut add_read = |stream, series, known, head| {
+            reads.extend(build_read(series, known, head).map(|read| (stream, read)));
+        };
+        let known = peer_state.head.map(|head| head.interval);
+        let head = context.get_saved_interval(peer);
+        add_read(Stream::Records, Series::Records { peer }, known, head);
+        let held_heads = self.list_held_heads(context);
+        for &(subject, known) in
+            (peer_state.restore_requests.iter()).take(MAX_RESTORE_REQUEST_COUNT)
+        {
+            let series = Series::Backup {
+                owner: peer,
+                subject,
+            };
+            let head = find_head(&held_heads, subject);
+            add_read(Stream::Restore { subject }, series, known, head);
+        }
+        if self.is_restored {
+            let records = (summary.chains.iter())
+                .filter(|(subject, _)| context.book.find_holder(**subject) == Some(peer))
+                .map(|(&peer, chain)| (peer, Series::Records { peer }, chain.get_saved_interval()));
+            let statements = (site, Series::Statements, summary.last_statement);
+            for (subject, series, head) in std::iter::once(statements).chain(records) {
+                let known = find_head(&peer_state.held_heads, subject);
+                add_read(Stream::Backup { subject }, series, known, head);
+            }
+        }
+        reads
+    }
+
+    fn receive_record(&mut self, context: &mut Context, entry: &Entry) {
+        let Some(mut saved) = decode::<SavedRecord>(&entry.bytes) else {
+            return;
+        };
+        let party = self.build_party(context);
+        if (context.book.get_chain(self.peer)).handle_peer_record(&party, &saved.signed) {
+            saved.saved_at_ms = saved.saved_at_ms.or(context.get_fleet_ms());
+            context.save_record(&saved);
+        }
+    }
+
+    fn hold_backup(&mut self, context: &mut Context, subject: SiteId, entry: Entry) {
+        let (owner, owner_key) = (self.peer, self.peer_key.0);
+        let held = context.book.summary.backups.entry(owner).or_default();
+        if held.owner_key != owner_key {
+            *held = HeldBackups {
+                owner_key,
+                ..HeldBackups::default()
+            };
+        }
+        let is_acceptable = match held.heads.get(&subject) {
+            Some(head) => entry.interval > *head,
+            None => held.heads.len() < MAX_SUBJECT_COUNT,
+        };
+        if is_acceptable && entry.bytes.len() <= MAX_ENTRY_LENGTH {
+            held.heads.insert(subject, entry.interval);
+            let series = Series::Backup { owner, subject };
+            self.required_request = context.book.write_entry(series, entry);
+        }
+    }
+
+    /// Returns `None` if the entry cannot be decrypted or does not extend its series.
+    fn restore_entry(&self, context: &mut Context, subject: SiteId, entry: &Entry) -> Option<()> {
+        match context.keys.open_value(&entry.bytes)? {
+            Backup::Statement(statement) => {
+                context.account.handle_checkpoint(&statement.checkpoint);
+                context.book.restore_statement(&statement);
+            }
+            Backup::Record(saved) => {
+                let record = &saved.signed.record;
+                (record.get_counterparty(context.get_site()) == subject).then_some(())?;
+                if Some(record.interval) > context.get_saved_interval(subject) {
+                    let mut party = self.build_party(context);
+                    party.peer = subject;
+                    let chain = context.book.get_chain(subject);
+                    (chain.append_saved_record(&party, &saved.signed)).then_some(())?;
+                    context.save_record(&saved);
+                }
+            }
+        }
+        Some(())
+    }
+}

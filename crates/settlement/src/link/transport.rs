@@ -1,0 +1,102 @@
+//! Delivers the newest [`LinkState`] of each end to the other, over lossy and unordered messages.
+
+use crate::wire::{LinkState, Sync, Version};
+use nexbridge_types::Instant;
+use std::time::Duration;
+
+/// An acknowledgement waits this long for a state that it can travel with.
+const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(350);
+const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(700);
+
+pub(super) struct Transport {
+    version: Version,
+    state: Option<LinkState>,
+    /// When to transmit `state`. `None` once the peer has acknowledged it.
+    transmit_at: Option<Instant>,
+    acknowledge_at: Option<Instant>,
+    peer_version: Option<Version>,
+    /// Whether the peer's current session has acknowledged any version.
+    pub is_acknowledged: bool,
+}
+
+pub(super) struct Delivery {
+    pub state: LinkState,
+    pub is_new_session: bool,
+}
+
+impl Transport {
+    pub fn new(session: u64) -> Self {
+        Self {
+            version: Version {
+                session,
+                sequence: 0,
+            },
+            state: None,
+            transmit_at: None,
+            acknowledge_at: None,
+            peer_version: None,
+            is_acknowledged: false,
+        }
+    }
+
+    pub fn set_state(&mut self, now: Instant, state: LinkState) {
+        if self.state.as_ref() != Some(&state) {
+            self.version.sequence += 1;
+            (self.state, self.transmit_at) = (Some(state), Some(now));
+        }
+    }
+
+    /// Returns the peer's state if it is newer than every one before.
+    pub fn handle_message(&mut self, now: Instant, message: Sync) -> Option<Delivery> {
+        let known = (self.peer_version).filter(|known| known.session == message.version.session);
+        let acknowledged =
+            (message.acknowledged).filter(|version| version.session == self.version.session);
+        if known.is_none() {
+            // A pure acknowledgement cannot open a session, because it has no state.
+            message.state.as_ref()?;
+            // The current state was derived from the peer's former session, and is void.
+            (self.state, self.transmit_at, self.is_acknowledged) = (None, None, false);
+        } else if acknowledged.is_some() {
+            self.is_acknowledged = true;
+            if acknowledged == Some(self.version) {
+                self.transmit_at = None;
+            }
+        }
+        let mut state = message.state?;
+        if message.acknowledged.is_some() && acknowledged.is_none() {
+            // The batches continue the entries of this site's former session.
+            state.batches.clear();
+        }
+        self.acknowledge_at
+            .get_or_insert(now + ACKNOWLEDGEMENT_DELAY);
+        if known.is_some_and(|known| message.version.sequence <= known.sequence) {
+            return None;
+        }
+        self.peer_version = Some(message.version);
+        Some(Delivery {
+            state,
+            is_new_session: known.is_none(),
+        })
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        self.transmit_at
+            .into_iter()
+            .chain(self.acknowledge_at)
+            .min()
+    }
+
+    pub fn poll_message(&mut self, now: Instant) -> Option<Sync> {
+        self.poll_timeout().filter(|timeout| *timeout <= now)?;
+        self.acknowledge_at = None;
+        let state = self.transmit_at.as_mut().and_then(|transmit_at| {
+            *transmit_at = now + RETRANSMISSION_TIMEOUT;
+            self.state.clone()
+        });
+        Some(Sync {
+            version: self.version,
+            acknowledged: self.peer_version,
+            state,
+        })
+    }
+}

@@ -1,0 +1,229 @@
+//! Takes each closed interval through an epoch, or a timeout, to its statement.
+
+use super::presence::Presence;
+use super::{Environment, Ledger};
+use crate::account::Account;
+use crate::clearing::{AttemptId, Contribution, Decision, Lanes, Role};
+use crate::exchange::Flow;
+use crate::wire::ClearingMessage;
+use crate::{Interval, Outcome, SiteId, Statement, Totals};
+use nexbridge_types::Instant;
+use std::time::Duration;
+
+/// From an interval's end until a site without totals carries its whole balance. The zero records
+/// are then still saved within 30 s.
+const CLEARING_TIMEOUT_MS: u64 = 24_000;
+/// How long a started site waits for its other neighbors once one has restored its history.
+const RESUME_TIMEOUT: Duration = Duration::from_secs(2);
+/// After an outage, statements are written for at most this many past intervals.
+const MAX_MISSED_COUNT: Interval = 10_000;
+
+impl Ledger {
+    pub(super) fn handle_clearing_message(
+        &mut self,
+        environment: &mut Environment,
+        account: &mut Account,
+        presence: &Presence,
+        peer: SiteId,
+        message: &ClearingMessage,
+    ) {
+        let interval = message.attempt.interval;
+        if self.find_link(peer).is_none() {
+            return;
+        }
+        if self.is_resumed
+            && self.clearing.is_invitation(message)
+            && Some(interval) > self.book.summary.last_statement
+        {
+            if Some(interval) > account.get_closed_interval() {
+                // The peer repeats its offer until this site has read its meter.
+                return;
+            }
+            self.enter_attempt(environment, account, presence, (message.attempt, false));
+        }
+        (self.clearing).handle_message(environment.now, peer, message, environment.rng);
+    }
+
+    /// Returns the time at which it must be called again.
+    pub(super) fn advance_intervals(
+        &mut self,
+        environment: &mut Environment,
+        account: &mut Account,
+        presence: &Presence,
+        is_dispatch_root: bool,
+    ) -> Option<Instant> {
+        let now = environment.now;
+        if !self.is_resumed {
+            if self.links.iter().any(|link| link.is_restored) {
+                self.resume_at.get_or_insert(now + RESUME_TIMEOUT);
+            }
+            self.is_resumed = self.links.iter().all(|link| link.is_restored)
+                || self.resume_at.is_some_and(|time| now >= time);
+            if !self.is_resumed {
+                return self.resume_at;
+            }
+        }
+        let (clock, schedule) = (account.clock?, account.schedule);
+        let closed = account.get_closed_interval()?;
+        let timed_out_ms = clock.to_fleet_ms(now).saturating_sub(CLEARING_TIMEOUT_MS);
+        let first_running = schedule.get_interval(timed_out_ms).min(closed + 1);
+        self.carry_intervals_before(now, account, first_running);
+        let role = match (self.clearing.was_initiator, is_dispatch_root) {
+            (true, _) => Role::PreviousInitiator,
+            (false, true) => Role::DispatchRoot,
+            (false, false) => Role::Fallback,
+        };
+        let start_at = clock.to_instant(schedule.get_end_ms(closed)) + role.get_start_delay();
+        let is_idle = |ledger: &Self, account: &Account| {
+            ledger.clearing.get_attempt_id().is_none()
+                && ledger.get_next_statement(account) <= Some(closed)
+        };
+        if (is_idle(self, account) && now >= start_at) || self.clearing.needs_restart(now) {
+            let id = (self.clearing).build_attempt_id(closed, role, environment.rng);
+            self.enter_attempt(environment, account, presence, (id, true));
+        }
+        let parameters = &environment.manifest.parameters;
+        if let Some(decision) = (self.clearing).advance_attempt(now, parameters, environment.rng) {
+            self.write_statement(now, account, &decision, parameters.tariff_micros_per_kwh);
+        }
+        let next = self.get_next_statement(account)?;
+        let timeout = clock.to_instant(schedule.get_end_ms(next) + CLEARING_TIMEOUT_MS);
+        let timeout = if is_idle(self, account) {
+            timeout.min(start_at)
+        } else {
+            timeout
+        };
+        (next <= closed && !self.book.is_queue_full()).then_some(timeout)
+    }
+
+    fn get_next_statement(&self, account: &Account) -> Option<Interval> {
+        let next = match self.book.summary.last_statement {
+            Some(last) => last.checked_add(1)?,
+            None => account.get_first_interval()?,
+        };
+        Some(
+            next.max(
+                account
+                    .get_closed_interval()?
+                    .saturating_sub(MAX_MISSED_COUNT),
+            ),
+        )
+    }
+
+    /// Writes statements that clear nothing, as far as the store's queue allows.
+    fn carry_intervals_before(&mut self, now: Instant, account: &mut Account, end: Interval) {
+        if (self.clearing.get_attempt_id()).is_some_and(|id| id.interval < end) {
+            self.clearing.abandon_attempt();
+        }
+        while let Some(interval) = self.get_next_statement(account).filter(|next| *next < end)
+            && !self.book.is_queue_full()
+        {
+            let decision = Decision {
+                interval,
+                outcome: Outcome::default(),
+                correction_wh: 0,
+                flows_wh: Vec::new(),
+            };
+            self.write_statement(now, account, &decision, 0);
+        }
+    }
+
+    fn enter_attempt(
+        &mut self,
+        environment: &mut Environment,
+        account: &mut Account,
+        presence: &Presence,
+        (id, is_initiator): (AttemptId, bool),
+    ) {
+        let now = environment.now;
+        self.carry_intervals_before(now, account, id.interval);
+        if self.book.is_queue_full() || self.get_next_statement(account) != Some(id.interval) {
+            return self.clearing.abandon_attempt();
+        }
+        let parameters = &environment.manifest.parameters;
+        let totals = self.get_totals(now, account, id.interval);
+        let contribution =
+            self.build_contribution(presence, id.interval, totals, parameters.revision);
+        let rng = &mut *environment.rng;
+        (self.clearing).enter_attempt(now, (id, is_initiator), contribution, parameters, rng);
+    }
+
+    fn get_totals(&self, now: Instant, account: &Account, interval: Interval) -> Totals {
+        (account.get_totals(now, interval)).unwrap_or(self.book.summary.totals)
+    }
+
+    fn build_contribution(
+        &mut self,
+        presence: &Presence,
+        interval: Interval,
+        totals: Totals,
+        revision: u64,
+    ) -> Contribution {
+        for link in &mut self.links {
+            if !presence.is_reachable(link.peer) {
+                link.discard_flows();
+            }
+        }
+        let (book, summary) = (&self.book, &self.book.summary);
+        let peers = self.links.iter().map(|link| {
+            let is_usable = presence.is_reachable(link.peer) && link.can_record(book, interval);
+            (link.peer, is_usable)
+        });
+        let mut input = Lanes {
+            site_count: 1,
+            ..Lanes::default()
+        };
+        if self.links.iter().all(|link| link.is_balance_known()) {
+            let uncorrected_wh = totals.metered_wh - totals.accrued_share_wh;
+            let unsaved_wh: i64 = self
+                .links
+                .iter()
+                .map(|link| link.get_unsaved_wh(book))
+                .sum();
+            let balance_wh =
+                uncorrected_wh - summary.correction_wh - summary.get_saved_wh() - unsaved_wh;
+            let former_chains =
+                (summary.chains.iter()).filter(|(peer, _)| !summary.links.contains_key(peer));
+            let former_wh: i64 = former_chains.map(|(_, chain)| chain.saved_wh).sum();
+            input = Lanes {
+                credit_wh: balance_wh.max(0),
+                debit_wh: -balance_wh.min(0),
+                correction_wh: summary.correction_wh,
+                service_kwh_s: totals.service_kwh_s,
+                discrepancy_wh: uncorrected_wh - former_wh,
+                readiness: revision as i64 + 1,
+                ..input
+            };
+        }
+        (input, peers.collect())
+    }
+
+    fn write_statement(
+        &mut self,
+        now: Instant,
+        account: &mut Account,
+        decision: &Decision,
+        tariff_micros_per_kwh: i64,
+    ) {
+        let interval = decision.interval;
+        let statement = Statement {
+            interval,
+            totals: self.get_totals(now, account, interval) - self.book.summary.totals,
+            correction_wh: decision.correction_wh,
+            outcome: decision.outcome,
+            checkpoint: (account.build_checkpoint(now)).expect("a closed interval implies a clock"),
+        };
+        self.book.write_own_statement(&statement);
+        account.discard_totals_before(interval);
+        self.links.iter_mut().for_each(|link| link.is_stale = true);
+        for &(peer, receivable_wh) in &decision.flows_wh {
+            if let Some(link) = self.find_link(peer) {
+                link.add_flow(Flow {
+                    interval,
+                    receivable_wh,
+                    tariff_micros_per_kwh,
+                });
+            }
+        }
+    }
+}

@@ -1,0 +1,405 @@
+//! The settlement state machine of one site: events in; messages and store requests out.
+
+mod intervals;
+mod presence;
+
+use crate::account::Account;
+use crate::book::Book;
+use crate::clearing::Clearing;
+use crate::link::{Context, Link};
+use crate::store::{StoreRequest, StoreResponse};
+use crate::wire::Message;
+use crate::{
+    Checkpoint, Identity, Interval, LinkStatus, Schedule, SiteId, SiteKeys, Summary, decode, encode,
+};
+use nexbridge_types::{Instant, NodeId, NodeManifest, SecretKey, ServiceEvent, ServiceOutput};
+use presence::Presence;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+use std::collections::VecDeque;
+
+/// The caller passes events and store responses to the `handle_*` methods. After each, and at the
+/// time from [`Self::poll_timeout`], it calls the other `poll_*` methods until they return `None`.
+pub struct Settlement {
+    manifest: NodeManifest,
+    keys: SiteKeys,
+    rng: ChaCha20Rng,
+    /// `None` until the first call that has a time.
+    site: Option<Site>,
+}
+
+/// Everything that depends on the time.
+struct Site {
+    account: Account,
+    presence: Presence,
+    /// `None` until the store has opened the ledger.
+    ledger: Option<Ledger>,
+    is_dispatch_root: bool,
+    checkpoint_at: Instant,
+    checkpoint_count: usize,
+    unstored_checkpoint: Option<Checkpoint>,
+    messages: VecDeque<(SiteId, Message)>,
+    request: Option<StoreRequest>,
+    /// When [`Site::advance_state`] next has work.
+    timeout: Option<Instant>,
+}
+
+/// Everything that depends on the stored ledger.
+struct Ledger {
+    book: Book,
+    /// Sorted by peer.
+    links: Vec<Link>,
+    clearing: Clearing,
+    /// When the site stops waiting for further neighbors to restore its history.
+    resume_at: Option<Instant>,
+    is_resumed: bool,
+}
+
+/// The parts of [`Settlement`] that [`Site`] borrows.
+struct Environment<'a> {
+    now: Instant,
+    manifest: &'a NodeManifest,
+    keys: &'a SiteKeys,
+    rng: &'a mut ChaCha20Rng,
+}
+
+impl Settlement {
+    /// `seed` must be secret, and must differ for every start. The store's first response must be
+    /// [`StoreResponse::Opened`].
+    pub fn new(secret: &SecretKey, manifest: &NodeManifest, seed: [u8; 32]) -> Self {
+        Self {
+            manifest: manifest.clone(),
+            keys: SiteKeys::new(secret),
+            rng: ChaCha20Rng::from_seed(seed),
+            site: None,
+        }
+    }
+
+    pub fn handle_event(&mut self, now: Instant, event: &ServiceEvent) {
+        if let ServiceEvent::ManifestChanged(manifest) = event {
+            self.manifest.clone_from(manifest);
+        }
+        let (site, mut environment) = self.split_state(now);
+        site.timeout = Some(now);
+        match *event {
+            ServiceEvent::LinkUp {
+                peer,
+                is_new_session,
+            } => {
+                site.presence.handle_link_up(peer.0);
+                if let Some(ledger) = site.ledger.as_mut().filter(|_| is_new_session) {
+                    (ledger.clearing).handle_link_failure(now, peer.0, environment.rng);
+                }
+            }
+            ServiceEvent::LinkDown { peer } => site.presence.handle_link_down(now, peer.0),
+            ServiceEvent::Message { peer, ref payload } => {
+                if let Some(message) = decode(payload) {
+                    site.handle_message(&mut environment, peer.0, message);
+                }
+            }
+            ServiceEvent::Round(ref report) => {
+                site.is_dispatch_root = report.parent.is_none_or(NodeId::is_gateway);
+                site.account.handle_report(now, report);
+            }
+            ServiceEvent::RoundExpired => site.account.handle_expiry(now),
+            ServiceEvent::Battery(Some(ref reading)) => site.account.handle_reading(now, reading),
+            ServiceEvent::Battery(None) => {}
+            ServiceEvent::ManifestChanged(ref manifest) => {
+                site.account.nameplate = manifest.member.nameplate;
+                let interval = (site.account.get_closed_interval()).map_or(0, |index| index + 1);
+                if let Some(ledger) = &mut site.ledger {
+                    ledger.update_links(&mut environment, interval);
+                }
+            }
+        }
+    }
+
+    pub fn handle_store_response(&mut self, now: Instant, response: StoreResponse) {
+        let (site, mut environment) = self.split_state(now);
+        site.timeout = Some(now);
+        match response {
+            StoreResponse::Opened {
+                summary,
+                checkpoint,
+            } => {
+                let (identity, is_stored) =
+                    (Identity::new(environment.manifest), summary.is_some());
+                let summary = summary.map_or_else(|| Summary::new(identity), |summary| *summary);
+                for checkpoint in summary.checkpoint.iter().chain(checkpoint.as_deref()) {
+                    site.account.handle_checkpoint(checkpoint);
+                }
+                let mut ledger = Ledger {
+                    book: Book::new(summary),
+                    links: Vec::new(),
+                    clearing: Clearing::default(),
+                    resume_at: None,
+                    is_resumed: false,
+                };
+                ledger.update_links(&mut environment, 0);
+                if is_stored {
+                    // A killed process may have left a commit that is visible but not yet durable.
+                    // Another commit synchronizes it before anything from it is announced.
+                    let request = ledger.book.mark_changed();
+                    (ledger.links.iter_mut()).for_each(|link| link.required_request = request);
+                }
+                (site.ledger, site.request) = (Some(ledger), None);
+            }
+            StoreResponse::Completed(results) => {
+                let Some(ledger) = &mut site.ledger else {
+                    return;
+                };
+                for ((peer, read), entries) in ledger.book.complete_request().iter().zip(results) {
+                    ledger.run_on_link(
+                        &mut environment,
+                        &mut site.account,
+                        *peer,
+                        |link, context| {
+                            link.handle_read(context, read, entries);
+                        },
+                    );
+                }
+            }
+        }
+    }
+
+    pub fn poll_output(&mut self, now: Instant) -> Option<ServiceOutput> {
+        let (peer, message) = self.advance_site(now).messages.pop_front()?;
+        Some(ServiceOutput::Send {
+            peer: NodeId(peer),
+            payload: encode(&message),
+        })
+    }
+
+    pub fn poll_store_request(&mut self, now: Instant) -> Option<StoreRequest> {
+        self.advance_site(now).request.take()
+    }
+
+    /// A checkpoint to write without synchronization. Losing it is harmless.
+    pub fn poll_checkpoint(&mut self) -> Option<Checkpoint> {
+        self.site.as_mut()?.unstored_checkpoint.take()
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        self.site.as_ref()?.timeout
+    }
+
+    /// The newest interval that is saved on all of this site's links.
+    pub fn get_saved_interval(&self) -> Option<Interval> {
+        (self.site.as_ref()?.ledger.as_ref()?.book.summary).get_saved_interval()
+    }
+
+    fn advance_site(&mut self, now: Instant) -> &mut Site {
+        let (site, mut environment) = self.split_state(now);
+        if site.timeout.is_some_and(|timeout| now >= timeout) {
+            site.advance_state(&mut environment);
+        }
+        site
+    }
+
+    fn split_state(&mut self, now: Instant) -> (&mut Site, Environment<'_>) {
+        let site = self.site.get_or_insert_with(|| {
+            let schedule = Schedule::new(&self.manifest.parameters);
+            let nameplate = self.manifest.member.nameplate;
+            Site {
+                account: Account::new(now, schedule, nameplate, self.rng.random()),
+                presence: Presence::default(),
+                ledger: None,
+                is_dispatch_root: true,
+                checkpoint_at: now,
+                checkpoint_count: 0,
+                unstored_checkpoint: None,
+                messages: VecDeque::new(),
+                request: None,
+                timeout: None,
+            }
+        });
+        let environment = Environment {
+            now,
+            manifest: &self.manifest,
+            keys: &self.keys,
+            rng: &mut self.rng,
+        };
+        (site, environment)
+    }
+}
+
+impl Site {
+    fn handle_message(&mut self, environment: &mut Environment, peer: SiteId, message: Message) {
+        let Some(ledger) = &mut self.ledger else {
+            return;
+        };
+        match message {
+            // The peer retransmits, so dropping its message bounds the queue and loses nothing.
+            Message::Sync(_) if ledger.book.is_queue_full() => {}
+            Message::Sync(sync) => {
+                ledger.run_on_link(environment, &mut self.account, peer, |link, context| {
+                    link.handle_sync(context, *sync);
+                });
+            }
+            Message::Checkpoint(sealed) => {
+                if let Some(link) = ledger.find_link(peer) {
+                    link.handle_checkpoint(sealed);
+                }
+            }
+            Message::Clearing(message) => {
+                let (account, presence) = (&mut self.account, &self.presence);
+                ledger.handle_clearing_message(environment, account, presence, peer, &message);
+            }
+        }
+    }
+
+    fn advance_state(&mut self, environment: &mut Environment) {
+        let now = environment.now;
+        self.account.advance_time(now);
+        while let Some(peer) = self.presence.poll_failure(now) {
+            if let Some(ledger) = &mut self.ledger {
+                (ledger.clearing).handle_link_failure(now, peer, environment.rng);
+            }
+        }
+        self.emit_checkpoint(environment);
+        self.timeout = None;
+        let mut timeouts = vec![self.account.poll_timeout(), self.presence.poll_timeout()];
+        if let Some(ledger) = &mut self.ledger {
+            let (account, presence) = (&mut self.account, &self.presence);
+            ledger.update_evidence();
+            timeouts.push(ledger.advance_intervals(
+                environment,
+                account,
+                presence,
+                self.is_dispatch_root,
+            ));
+            let clearing_messages = ledger.clearing.messages.drain(..);
+            (self.messages).extend(clearing_messages.map(|(id, m)| (id, Message::Clearing(m))));
+            ledger.advance_links(environment, account, presence, &mut self.messages);
+            self.request = self
+                .request
+                .take()
+                .or_else(|| ledger.book.poll_request(now));
+            timeouts.extend([ledger.book.poll_timeout(), ledger.clearing.poll_timeout()]);
+            let up_links = ledger.links.iter().filter(|link| presence.is_up(link.peer));
+            timeouts.extend(up_links.map(|link| link.poll_timeout(&ledger.book)));
+        }
+        // The floor keeps a timeout that is due but blocked from making the caller spin.
+        let floor = Instant(now.0 + 1_000);
+        self.timeout = timeouts.into_iter().flatten().min().map(|t| t.max(floor));
+    }
+
+    /// Sends each checkpoint to the store and to one neighbor in turn. Readings and rounds arrive
+    /// often enough that this needs no timeout.
+    fn emit_checkpoint(&mut self, environment: &mut Environment) {
+        let now = environment.now;
+        let Some(ledger) = self.ledger.as_ref().filter(|_| now >= self.checkpoint_at) else {
+            return;
+        };
+        let Some(checkpoint) = self.account.build_checkpoint(now) else {
+            return;
+        };
+        let period = self.account.schedule.get_checkpoint_period();
+        self.checkpoint_at = (self.checkpoint_at + period).max(now + period / 2);
+        self.checkpoint_count += 1;
+        self.unstored_checkpoint = Some(checkpoint);
+        let holders =
+            (ledger.links.iter()).filter(|link| link.is_restored && self.presence.is_up(link.peer));
+        let index = self.checkpoint_count % holders.clone().count().max(1);
+        if let Some(link) = holders.into_iter().nth(index) {
+            let sealed = environment.keys.seal_value(&checkpoint, environment.rng);
+            (self.messages).push_back((link.peer, Message::Checkpoint(sealed)));
+        }
+    }
+}
+
+impl Ledger {
+    fn find_link(&mut self, peer: SiteId) -> Option<&mut Link> {
+        self.links.iter_mut().find(|link| link.peer == peer)
+    }
+
+    /// Makes the links match the manifest. A new link has no record before `first_interval`.
+    fn update_links(&mut self, environment: &mut Environment, first_interval: Interval) {
+        let mut former_links = std::mem::take(&mut self.links);
+        let neighbors = environment.manifest.neighbors.iter();
+        for neighbor in neighbors.filter(|neighbor| !neighbor.id.is_gateway()) {
+            let index = (former_links.iter()).position(|link| link.peer == neighbor.id.0);
+            let link = match index.map(|index| former_links.remove(index)) {
+                Some(link) if link.peer_key == neighbor.keys.signing => link,
+                former => {
+                    (self.book).set_link_status(neighbor.id.0, Some(LinkStatus::CatchingUp));
+                    let first_interval = former.map_or(first_interval, |_| 0);
+                    Link::new(neighbor, environment.rng.random(), first_interval)
+                }
+            };
+            self.links.push(link);
+        }
+        let peers: Vec<_> = self.book.summary.links.keys().copied().collect();
+        for peer in peers {
+            match self.find_link(peer) {
+                Some(link) => link.is_stale = true,
+                None => {
+                    self.book.set_link_status(peer, None);
+                    (self.clearing).handle_link_failure(environment.now, peer, environment.rng);
+                }
+            }
+        }
+    }
+
+    fn update_evidence(&mut self) {
+        for index in 0..self.links.len() {
+            let holder = self.book.find_holder(self.links[index].peer);
+            let is_restored = holder.and_then(|holder| Some(self.find_link(holder)?.is_restored));
+            self.links[index].update_evidence(is_restored);
+        }
+    }
+
+    fn advance_links(
+        &mut self,
+        environment: &mut Environment,
+        account: &mut Account,
+        presence: &Presence,
+        messages: &mut VecDeque<(SiteId, Message)>,
+    ) {
+        // Every exchange advances first, because a saved record is news for its holder's link.
+        for index in 0..self.links.len() {
+            let peer = self.links[index].peer;
+            self.run_on_link(environment, account, peer, Link::advance_exchange);
+        }
+        for index in 0..self.links.len() {
+            let peer = self.links[index].peer;
+            if presence.is_up(peer) {
+                self.run_on_link(environment, account, peer, |link, context| {
+                    let message = link.poll_message(context);
+                    messages.extend(message.map(|sync| (peer, Message::Sync(Box::new(sync)))));
+                });
+            }
+        }
+    }
+
+    /// Runs `action` on the link with `peer`, if there is one, and tells the links that are affected
+    /// by any record that it saved.
+    fn run_on_link(
+        &mut self,
+        environment: &mut Environment,
+        account: &mut Account,
+        peer: SiteId,
+        action: impl FnOnce(&mut Link, &mut Context),
+    ) {
+        let mut context = Context {
+            now: environment.now,
+            manifest: environment.manifest,
+            keys: environment.keys,
+            rng: environment.rng,
+            account,
+            book: &mut self.book,
+            grown_chains: Vec::new(),
+        };
+        if let Some(link) = self.links.iter_mut().find(|link| link.peer == peer) {
+            action(link, &mut context);
+        }
+        for (peer, request) in context.grown_chains {
+            if let Some(link) = self.find_link(peer) {
+                (link.is_stale, link.required_request) = (true, request);
+            }
+            if let Some(link) = (self.book.find_holder(peer)).and_then(|id| self.find_link(id)) {
+                link.is_stale = true;
+            }
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! The messages of the settlement channel.
+
+use crate::clearing::{AttemptId, Lanes};
+use crate::exchange::{Head, Proposal};
+use crate::store::Entry;
+use crate::{Interval, SiteId};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Message {
+    Sync(Box<Sync>),
+    /// A sealed [`crate::Checkpoint`], which the recipient keeps in memory for the sender.
+    Checkpoint(Vec<u8>),
+    Clearing(ClearingMessage),
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ClearingMessage {
+    pub attempt: AttemptId,
+    pub needs_reply: bool,
+    pub body: ClearingBody,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum ClearingBody {
+    /// An encoded `nexbridge_push_sum::Message`.
+    Epoch(Vec<u8>),
+    Totals(Lanes),
+}
+
+/// Names one version of a site's [`LinkState`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Version {
+    /// Random. It changes whenever the site may have lost state.
+    pub session: u64,
+    pub sequence: u32,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Sync {
+    pub version: Version,
+    /// The newest version that the sender has received and whose effects it has stored.
+    pub acknowledged: Option<Version>,
+    /// `None` in a pure acknowledgement.
+    pub state: Option<LinkState>,
+}
+
+/// Why a site believes that its chain for a link lacks no record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Evidence {
+    /// The holder of the third copy has not been heard since the start.
+    AwaitingHolder,
+    /// The site has no other neighbor.
+    NoHolder,
+    /// The site has everything that the holder of the third copy has.
+    CheckedHolder,
+    /// The site has been running since the link caught up.
+    CaughtUp,
+}
+
+/// Everything that a site tells one neighbor. A later version supersedes it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct LinkState {
+    pub head: Option<Head>,
+    pub evidence: Evidence,
+    pub proposal: Option<Proposal>,
+    /// The newest interval per subject of the backups that the sender holds for the recipient.
+    pub held_heads: Vec<(SiteId, Interval)>,
+    /// The subjects that the sender asks to have back, each with the newest interval that it has.
+    pub restore_requests: Vec<(SiteId, Option<Interval>)>,
+    /// The recipient's last checkpoint, until the recipient has acknowledged a version.
+    pub checkpoint: Option<Vec<u8>>,
+    pub batches: Vec<Batch>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Stream {
+    /// The link's own records.
+    Records,
+    /// Sealed entries of the sender, for the recipient to hold.
+    Backup { subject: SiteId },
+    /// Sealed entries of the recipient, which it has asked to have back.
+    Restore { subject: SiteId },
+}
+
+/// The entries that follow the newest one that the recipient has announced.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Batch {
+    pub stream: Stream,
+    pub entries: Vec<Entry>,
+}
