@@ -35,6 +35,9 @@ struct Options {
     switch_deviation_s: f64,
     #[arg(long, default_value_t = MeshTiming::default().straggler_probability)]
     straggler_probability: f64,
+    /// Switch to each result at once.
+    #[arg(long)]
+    no_blending: bool,
     #[arg(long, default_value_t = 1)]
     seeds: u64,
 }
@@ -62,6 +65,7 @@ fn main() -> anyhow::Result<()> {
         delay_epoch_count: options.delay_epochs,
         switch_deviation_s: options.switch_deviation_s,
         straggler_probability: options.straggler_probability,
+        is_blending: !options.no_blending,
     };
     println!(
         "seed bound_s allowed_s entry_s balance_s throughput_ratio peak_error late_setpoints setpoints p99_response_s max_response_s violations"

@@ -51,7 +51,7 @@ impl BalanceInput {
     /// Returns the distance within which the site is in the band. The margin covers the error of the
     /// charge estimate and the mean of the offsets, which is not zero in a small fleet.
     pub(crate) fn compute_safe_distance(&self) -> f64 {
-        let margin = 0.05 + 2.0 / f64::from(self.site_count.max(1)).sqrt();
+        let margin = 0.03 + 1.5 / f64::from(self.site_count.max(1)).sqrt();
         (INNER_BAND_PERCENT - margin).max(0.3)
     }
 
@@ -145,8 +145,8 @@ impl Balancer {
         let max_speed = input.get_max_speed();
         let stop_distance = (OUTER_BAND_PERCENT - max_speed * MAX_APPROACH_TIME_S)
             .max(0.25)
-            .min(safe_distance - 0.15);
-        let start_distance = (stop_distance + 0.3).min(safe_distance - 0.05);
+            .min(safe_distance - 0.04);
+        let start_distance = (stop_distance + 0.3).min(safe_distance);
         self.is_active = distance
             > if self.is_active {
                 stop_distance

@@ -1,6 +1,7 @@
 //! One site's offers, from its battery's readings, its owner's settings and the fleet's totals.
 
 use crate::balance::{BalanceInput, Balancer, INNER_BAND_PERCENT};
+use crate::blend::{Blender, EpochOutcome};
 use crate::charge_filter::ChargeFilter;
 use crate::health::HealthMonitor;
 use crate::limits::{OwnerLimits, OwnerLimitsError, PowerRange};
@@ -17,8 +18,9 @@ const OUTER_SUSTAIN_TIME_S: f64 = 10.0;
 const INNER_SUSTAIN_TIME_S: f64 = 40.0;
 /// A write never exceeds what the battery can sustain for this time, however old the offer is.
 const WRITE_SUSTAIN_TIME_S: f64 = 2.5;
-/// Without setpoints, as in an island, a site may exceed its slew limit at this interval.
-const UNSYNCHRONIZED_STEP_INTERVAL: Duration = Duration::from_secs(15);
+/// If the slew limit would break the balance promise, the curve steps right after a change of the
+/// target, when the fleet's power may be out of tolerance. Under a constant target it waits this long.
+const MAX_STEP_DELAY: Duration = Duration::from_secs(12);
 /// A drain that the slew limit has not finished by then ends with a step.
 const DRAIN_RAMP_TIMEOUT: Duration = Duration::from_secs(120);
 /// After this time without power in its offers or assignments, a draining site is drained.
@@ -36,12 +38,16 @@ pub struct Controller {
     health: HealthMonitor,
     balancer: Balancer,
     slew_limiter: SlewLimiter,
+    blender: Blender,
     /// The curve of the previous offer.
     curve: Curve,
     offered_at: Instant,
     balancing_since: Instant,
-    /// When the curve may next exceed its slew limit. `None` until the first setpoint.
-    next_step_at: Option<Instant>,
+    /// False until the first setpoint. An idle fleet delivers nothing, so its curves need no slew limit.
+    is_fleet_active: bool,
+    target: Power,
+    /// When the curve may next exceed its slew limit.
+    next_step_at: Instant,
     is_drain_requested: bool,
     drain_started_at: Option<Instant>,
     /// The last time at which an offer or an assignment had power.
@@ -58,10 +64,13 @@ impl Controller {
             health: HealthMonitor::new(get_rating(&nameplate)),
             balancer: Balancer::default(),
             slew_limiter: SlewLimiter::default(),
+            blender: Blender::default(),
             curve: [0.0; KNOT_COUNT],
             offered_at: Instant::default(),
             balancing_since: Instant::default(),
-            next_step_at: None,
+            is_fleet_active: false,
+            target: Power::ZERO,
+            next_step_at: Instant::default(),
             is_drain_requested: false,
             drain_started_at: None,
             active_at: Instant::default(),
@@ -89,10 +98,19 @@ impl Controller {
         self.drain_started_at.is_some() && self.offered_at - self.active_at >= DRAIN_SETTLING_TIME
     }
 
-    /// Takes the arrival of a setpoint, renewals included. Until the first one the fleet is idle, and
-    /// the offers have no slew limit.
-    pub fn handle_setpoint(&mut self, now: Instant) {
-        self.next_step_at = Some(now);
+    /// Takes a result that counts this site, for [`Self::compute_assignment`].
+    pub fn handle_outcome(&mut self, now: Instant, outcome: EpochOutcome) {
+        self.blender.handle_outcome(now, outcome);
+    }
+
+    /// Returns the site's share of the fleet power `target`, which ramps between successive results.
+    pub fn compute_assignment(&self, now: Instant, target: Power) -> Power {
+        self.blender.compute_power(now, target)
+    }
+
+    /// Returns when the assignment is next to be computed and written, while a ramp is in progress.
+    pub fn get_next_write_time(&self, now: Instant) -> Option<Instant> {
+        self.blender.get_next_write_time(now)
     }
 
     /// Takes one poll of the battery, about once a second. `None` means that it does not answer.
@@ -117,6 +135,7 @@ impl Controller {
     /// Takes the power that the mesh assigns to the site, and returns the power to write to the battery.
     pub fn handle_assignment(&mut self, now: Instant, power: Power) -> Power {
         if power != Power::ZERO {
+            self.is_fleet_active = true;
             self.active_at = now;
         }
         let limits = self
@@ -139,20 +158,25 @@ impl Controller {
         if self.is_drain_requested {
             self.drain_started_at.get_or_insert(now);
         }
+        self.is_fleet_active |=
+            target != Power::ZERO || totals.is_some_and(FleetTotals::is_fleet_active);
+        if target != self.target {
+            (self.target, self.next_step_at) = (target, now);
+        }
         let capacity = self.nameplate.capacity.0 as f64;
         let mut lanes = [0; LANE_COUNT];
         lanes[SITE_COUNT_LANE] = 1;
+        lanes[SLEW_DEMAND_LANE] = i32::from(self.is_fleet_active);
         lanes[REACHABLE_CAPACITY_LANE] = unit.encode(capacity);
         if let Some(reading) = self.get_fresh_reading(now) {
             lanes[METERED_POWER_LANE] = unit.encode(reading.power.0 as f64);
         }
         if let Some(level) = self.get_level_percent(now) {
             let input = self.build_balance_input(now, level, totals);
-            self.update_curve(now, level, &input, totals, target);
-            lanes[SLEW_DEMAND_LANE] =
+            self.update_curve(now, level, &input, totals);
+            lanes[SLEW_DEMAND_LANE] +=
                 (self.slew_limiter.get_demand().powi(2) * SLEW_DEMAND_SCALE).round() as i32;
-            let has_left = self.is_drain_requested && self.curve == [0.0; KNOT_COUNT];
-            if !has_left && !self.health.is_stuck() {
+            if !self.is_drained() && !self.health.is_stuck() {
                 write_balance_lanes(&mut lanes, unit, level, &input);
             }
         } else {
@@ -211,13 +235,9 @@ impl Controller {
         level: f64,
         input: &BalanceInput,
         totals: Option<&FleetTotals>,
-        target: Power,
     ) {
         let range = self.compute_offer_range(level, OUTER_SUSTAIN_TIME_S);
-        if !self.balancer.is_active()
-            || self.next_step_at.is_none()
-            || self.curve == [0.0; KNOT_COUNT]
-        {
+        if !self.balancer.is_active() || !self.is_fleet_active || self.curve == [0.0; KNOT_COUNT] {
             self.balancing_since = now;
         }
         let desired = if self.is_drain_requested {
@@ -225,18 +245,19 @@ impl Controller {
         } else {
             self.balancer.build_curve(input, range)
         };
-        match (totals, self.next_step_at) {
+        match (totals, self.is_fleet_active) {
             // Without totals the site knows neither the mean nor the budget, and keeps its curve.
             (None, _) if !self.is_drain_requested => {}
-            (None, _) | (_, None) => self.curve = desired,
-            (Some(totals), Some(next_step_at)) => {
-                let budget = SlewBudget::new(totals, target);
+            (None, _) | (_, false) => self.curve = desired,
+            (Some(totals), true) => {
+                let budget =
+                    SlewBudget::new(totals, self.target, self.blender.compute_budget_gain());
                 let rating = get_rating(&self.nameplate);
                 let change =
                     self.slew_limiter
                         .advance_curve(&mut self.curve, &desired, rating, &budget);
-                if now >= next_step_at {
-                    self.next_step_at = Some(now + UNSYNCHRONIZED_STEP_INTERVAL);
+                if now >= self.next_step_at {
+                    self.next_step_at = now + MAX_STEP_DELAY;
                     let slew_rate = change / (now - self.offered_at).as_secs_f64().clamp(0.1, 2.0);
                     let needs_step = match self.drain_started_at {
                         Some(time) => now - time > DRAIN_RAMP_TIMEOUT,

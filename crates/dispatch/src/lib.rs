@@ -7,6 +7,7 @@
 //! A [`Controller`] builds one site's offers. `docs/dispatch.md` describes the control law.
 
 mod balance;
+mod blend;
 mod charge_filter;
 mod controller;
 mod health;
@@ -14,6 +15,7 @@ mod limits;
 mod offer;
 mod slew;
 
+pub use blend::EpochOutcome;
 pub use controller::Controller;
 pub use limits::{OwnerLimits, OwnerLimitsError};
 pub use offer::{FleetTotals, LANE_COUNT, LaneUnit, Offer};

@@ -29,10 +29,12 @@ pub(crate) struct SlewBudget {
     tolerance_floor: f64,
     site_count: f64,
     fleet_demand: f64,
+    gain: f64,
 }
 
 impl SlewBudget {
-    pub(crate) fn new(totals: &FleetTotals, target: Power) -> Self {
+    /// `gain` scales the shared budget for the way in which the sites switch.
+    pub(crate) fn new(totals: &FleetTotals, target: Power, gain: f64) -> Self {
         let fleet_curve = totals.get_curve();
         let clearing_point = totals.find_clearing_point(target);
         // An empty fleet offers no discharge power, so its charge power stands in for the rating.
@@ -46,6 +48,7 @@ impl SlewBudget {
             tolerance_floor,
             site_count: f64::from(totals.get_site_count().max(1)),
             fleet_demand: totals.get_slew_demand(),
+            gain,
         }
     }
 
@@ -87,14 +90,21 @@ impl SlewLimiter {
         let compute_allowance = |demand: f64| {
             let shared =
                 SHARED_BUDGET * demand / budget.fleet_demand.max(demand).max(f64::MIN_POSITIVE);
-            shared
-                .max(FIXED_BUDGET / budget.site_count.sqrt())
-                .min(MAX_SITE_CHANGE)
+            let fixed = FIXED_BUDGET / budget.site_count.sqrt();
+            (shared.min(MAX_SITE_CHANGE) * budget.gain).max(fixed * budget.gain.min(1.0))
         };
         let allowance = compute_allowance(self.demands.into_iter().fold(f64::INFINITY, f64::min));
         for knot in 0..KNOT_COUNT {
             let max_change = allowance * budget.get_knot_tolerance(knot);
             curve[knot] += (desired[knot] - curve[knot]).clamp(-max_change, max_change);
+        }
+        // The knots have different allowances. Those next to the clearing point keep their values.
+        let lower_knot = budget.clearing_point.lower_knot;
+        for knot in (0..lower_knot).rev() {
+            curve[knot] = curve[knot].min(curve[knot + 1]);
+        }
+        for knot in lower_knot + 1..KNOT_COUNT {
+            curve[knot] = curve[knot].max(curve[knot - 1]);
         }
         compute_allowance(max_demand) * budget.tolerance
     }

@@ -7,7 +7,7 @@ pub use measurement::Measurement;
 pub use sites::{SiteParameters, generate_sites};
 
 use nexbridge_battery::{BatteryBank, BatteryModel, ChargeOffset, Misbehavior};
-use nexbridge_dispatch::{Controller, FleetTotals, LANE_COUNT, LaneUnit, Offer};
+use nexbridge_dispatch::{Controller, EpochOutcome, FleetTotals, LANE_COUNT, LaneUnit, Offer};
 use nexbridge_types::{Instant, Power};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -23,10 +23,13 @@ const STARTUP_S: usize = 30;
 pub struct MeshTiming {
     /// Epochs from an offer to its totals.
     pub delay_epoch_count: usize,
-    /// Standard deviation of the time at which the sites switch to new totals.
+    /// Standard deviation of the time at which the sites switch to new totals. 80% of its variance is
+    /// constant per site, like the distance from the initiator.
     pub switch_deviation_s: f64,
     /// Probability that a site switches 100 to 300 ms late.
     pub straggler_probability: f64,
+    /// Whether the sites ramp between results.
+    pub is_blending: bool,
 }
 
 impl Default for MeshTiming {
@@ -35,6 +38,7 @@ impl Default for MeshTiming {
             delay_epoch_count: 2,
             switch_deviation_s: 0.025,
             straggler_probability: 0.005,
+            is_blending: true,
         }
     }
 }
@@ -47,6 +51,9 @@ struct Site {
     adopted: Option<(FleetTotals, Offer)>,
     target: Option<Power>,
     poll_phase: Duration,
+    /// The constant part of the switch time, in standard deviations.
+    wave_phase: f64,
+    next_write_at: Option<Instant>,
     is_running: bool,
 }
 
@@ -79,6 +86,8 @@ impl Fleet {
             adopted: None,
             target: None,
             poll_phase: Duration::from_secs_f64(rng.random()),
+            wave_phase: draw_deviation(&mut rng),
+            next_write_at: None,
             is_running: true,
         });
         let models: Vec<_> = parameters
@@ -128,26 +137,46 @@ impl Fleet {
         };
         for index in 0..self.sites.len() {
             for (now, event) in self.draw_events(index, setpoint).into_iter().flatten() {
+                self.write_ramp(index, now);
                 let site = &mut self.sites[index];
                 match event {
-                    Event::Wave => site.handle_wave(now, result, &mut sum),
+                    Event::Wave => site.handle_wave(now, result, &mut sum, self.timing),
                     _ if !site.is_running => {}
                     Event::Poll => {
                         let reading = self.bank.advance_model(index, now).get_reading(site.offset);
                         site.controller.handle_reading(now, reading);
                     }
-                    Event::Setpoint(power) => {
-                        site.target = Some(power);
-                        site.controller.handle_setpoint(now);
-                    }
+                    Event::Setpoint(power) => site.target = Some(power),
                 }
-                if site.is_running {
-                    self.bank.set_power(index, now, site.compute_power(now));
-                }
+                self.write_power(index, now);
             }
+            self.write_ramp(index, self.now + EPOCH_PERIOD);
         }
         self.open_totals.push_back(sum);
         self.now += EPOCH_PERIOD;
+    }
+
+    fn write_ramp(&mut self, index: usize, end: Instant) {
+        while let Some(time) = self.sites[index].next_write_at.take_if(|time| *time < end) {
+            self.write_power(index, time);
+        }
+    }
+
+    fn write_power(&mut self, index: usize, now: Instant) {
+        let site = &mut self.sites[index];
+        if !site.is_running {
+            return;
+        }
+        let assigned = match site.adopted.zip(site.target) {
+            Some((_, target)) if self.timing.is_blending => {
+                site.controller.compute_assignment(now, target)
+            }
+            Some(((totals, offer), target)) => totals.compute_site_power(&offer, target),
+            None => Power::ZERO,
+        };
+        site.next_write_at = site.controller.get_next_write_time(now);
+        self.bank
+            .set_power(index, now, site.controller.handle_assignment(now, assigned));
     }
 
     /// Returns the events of the site `index` in the next epoch, in order.
@@ -157,8 +186,8 @@ impl Fleet {
         setpoint: Option<Power>,
     ) -> [Option<(Instant, Event)>; 3] {
         let rng = &mut self.rng;
-        // The sum of three uniform variables has a standard deviation of 0.5.
-        let deviation = 2.0 * ((0..3).map(|_| rng.random::<f64>()).sum::<f64>() - 1.5);
+        let deviation =
+            0.8_f64.sqrt() * self.sites[index].wave_phase + 0.2_f64.sqrt() * draw_deviation(rng);
         let mut wave_s = 0.15 + deviation * self.timing.switch_deviation_s;
         if rng.random_bool(self.timing.straggler_probability) {
             wave_s += rng.random_range(0.1..0.3);
@@ -214,13 +243,31 @@ impl Fleet {
 
 impl Site {
     /// Adopts `result`, and adds the site's next offer to `sum`.
-    fn handle_wave(&mut self, now: Instant, result: Option<FleetTotals>, sum: &mut FleetTotals) {
+    fn handle_wave(
+        &mut self,
+        now: Instant,
+        result: Option<FleetTotals>,
+        sum: &mut FleetTotals,
+        timing: MeshTiming,
+    ) {
         if let Some(totals) = result {
             let offer = self
                 .open_offers
                 .pop_front()
                 .filter(|offer| offer.lanes != Offer::EMPTY.lanes);
             self.adopted = offer.map(|offer| (totals, offer));
+            if let Some(offer) = offer.filter(|_| timing.is_blending) {
+                let age = EPOCH_PERIOD * timing.delay_epoch_count as u32;
+                self.controller.handle_outcome(
+                    now,
+                    EpochOutcome {
+                        totals,
+                        offer,
+                        age,
+                        epoch_period: EPOCH_PERIOD,
+                    },
+                );
+            }
         }
         let totals = self.adopted.as_ref().map(|(totals, _)| totals);
         let offer = if self.is_running {
@@ -234,12 +281,9 @@ impl Site {
         }
         self.open_offers.push_back(offer);
     }
+}
 
-    fn compute_power(&mut self, now: Instant) -> Power {
-        let assigned = (self.adopted.zip(self.target))
-            .map_or(Power::ZERO, |((totals, offer), target)| {
-                totals.compute_site_power(&offer, target)
-            });
-        self.controller.handle_assignment(now, assigned)
-    }
+/// Returns a nearly normal variable with a standard deviation of 1.
+fn draw_deviation(rng: &mut ChaCha8Rng) -> f64 {
+    2.0 * ((0..3).map(|_| rng.random::<f64>()).sum::<f64>() - 1.5)
 }

@@ -1,0 +1,144 @@
+//! A gradual switch from one result to the next.
+//!
+//! Every result clears to the target power, and so does every weighted mean of results. Sites that
+//! ramp the weights together therefore cause an error only in proportion to their timing differences.
+//! A ramp needs frequent writes, so it is used only in fleets whose slew budget is small, and only for
+//! results that announce a slew demand.
+
+use crate::offer::{FleetTotals, Offer};
+use nexbridge_types::{Instant, Power};
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// Larger fleets have enough slew budget without ramps.
+const MAX_SITE_COUNT: u32 = 2000;
+/// A result is ramped in if the fleet's slew demand exceeds this many tolerance floors.
+const MIN_SLEW_DEMAND: f64 = 0.2;
+/// A ramp starts this long after the result was due, so that a late site can start on time.
+const RAMP_DELAY: Duration = Duration::from_millis(350);
+const RAMP_EPOCH_COUNT: u32 = 2;
+/// During a ramp the whole fleet makes at most 10,000 writes a second.
+const WRITE_INTERVAL_PER_SITE: Duration = Duration::from_micros(100);
+const MIN_WRITE_INTERVAL: Duration = Duration::from_millis(50);
+/// The due time follows an early result at once, and late results by this much per result.
+const DUE_TIME_DRIFT: Duration = Duration::from_millis(2);
+/// After this many epochs without a result, the site may have been idle and does not ramp.
+const MAX_MISSED_EPOCH_COUNT: u32 = 6;
+const MAX_RESULT_COUNT: usize = 8;
+/// Results take at most this long on a mesh whose sites switch within `SWITCH_DEVIATION_S`.
+const NOMINAL_RESULT_AGE_S: f64 = 1.5;
+const SWITCH_DEVIATION_S: f64 = 0.025;
+/// The timing difference at which a ramp causes the same error as an abrupt switch.
+const ABRUPT_SWITCH_DEVIATION_S: f64 = 0.135;
+
+/// An epoch's totals, with this site's offer in that epoch.
+#[derive(Clone, Copy)]
+pub struct EpochOutcome {
+    pub totals: FleetTotals,
+    pub offer: Offer,
+    /// Time from the offer to the arrival of the totals.
+    pub age: Duration,
+    /// Time between the starts of successive epochs.
+    pub epoch_period: Duration,
+}
+
+struct Ramp {
+    outcome: EpochOutcome,
+    start: Instant,
+    end: Instant,
+}
+
+#[derive(Default)]
+pub(crate) struct Blender {
+    /// Oldest first. The first ramp has ended.
+    ramps: VecDeque<Ramp>,
+    /// When the newest result would have arrived without jitter and loss.
+    due_at: Instant,
+}
+
+impl Blender {
+    pub(crate) fn handle_outcome(&mut self, now: Instant, outcome: EpochOutcome) {
+        let period = outcome.epoch_period;
+        // A result counts as up to 0.2 periods early or 0.8 periods late.
+        let epoch_count = ((now - self.due_at).div_duration_f64(period) + 0.2) as u32;
+        let is_continuation = epoch_count <= MAX_MISSED_EPOCH_COUNT
+            && (self.ramps.back())
+                .is_some_and(|ramp| ramp.outcome.totals.has_same_members(&outcome.totals));
+        if is_continuation {
+            self.due_at = now.min(self.due_at + period * epoch_count + DUE_TIME_DRIFT);
+        } else {
+            self.ramps.clear();
+            self.due_at = now;
+        }
+        while self.ramps.len() >= MAX_RESULT_COUNT
+            || self.ramps.get(1).is_some_and(|ramp| ramp.end <= now)
+        {
+            self.ramps.pop_front();
+        }
+        let is_ramped = is_continuation
+            && outcome.totals.get_site_count() <= MAX_SITE_COUNT
+            && outcome.totals.get_slew_demand() > MIN_SLEW_DEMAND;
+        let start = if is_ramped {
+            self.due_at + RAMP_DELAY
+        } else {
+            now
+        };
+        let end = if is_ramped {
+            start + period * RAMP_EPOCH_COUNT
+        } else {
+            now
+        };
+        self.ramps.push_back(Ramp {
+            outcome,
+            start,
+            end,
+        });
+    }
+
+    pub(crate) fn compute_power(&self, now: Instant, target: Power) -> Power {
+        let (mut power, mut previous) = (0.0, 0.0);
+        for (
+            index,
+            Ramp {
+                outcome,
+                start,
+                end,
+            },
+        ) in self.ramps.iter().enumerate()
+        {
+            let weight = if index == 0 || now >= *end {
+                1.0
+            } else {
+                (now - *start).div_duration_f64(*end - *start)
+            };
+            let cleared = outcome.totals.compute_site_power(&outcome.offer, target).0 as f64;
+            power += weight * (cleared - previous);
+            previous = cleared;
+        }
+        Power(power.round() as i64)
+    }
+
+    pub(crate) fn get_next_write_time(&self, now: Instant) -> Option<Instant> {
+        let open_ramps = self.ramps.iter().filter(|ramp| ramp.end > now);
+        open_ramps
+            .map(|ramp| now.max(ramp.start) + get_write_interval(&ramp.outcome.totals))
+            .min()
+    }
+
+    /// Returns the factor by which ramps raise, and a slow mesh lowers, the slew budget.
+    pub(crate) fn compute_budget_gain(&self) -> f64 {
+        let Some(Ramp { outcome, .. }) = self.ramps.back() else {
+            return 1.0;
+        };
+        let slowdown = (outcome.age.as_secs_f64() / NOMINAL_RESULT_AGE_S).max(1.0);
+        if outcome.totals.get_site_count() > MAX_SITE_COUNT {
+            return slowdown.sqrt().recip();
+        }
+        let write_deviation_s = get_write_interval(&outcome.totals).as_secs_f64() / 4.0;
+        ABRUPT_SWITCH_DEVIATION_S / (slowdown * SWITCH_DEVIATION_S).hypot(write_deviation_s)
+    }
+}
+
+fn get_write_interval(totals: &FleetTotals) -> Duration {
+    MIN_WRITE_INTERVAL.max(WRITE_INTERVAL_PER_SITE * totals.get_site_count())
+}
