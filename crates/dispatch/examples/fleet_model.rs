@@ -5,7 +5,7 @@ mod model;
 
 use anyhow::Context;
 use clap::Parser;
-use model::{Fleet, MeshTiming, SETPOINT_PERIOD_S, generate_sites};
+use model::{Fleet, InitialCharge, MeshTiming, SETPOINT_PERIOD_S, generate_sites};
 use nexbridge_types::{Energy, Nameplate, Power};
 use rand::{Rng, SeedableRng};
 use std::path::{Path, PathBuf};
@@ -15,9 +15,10 @@ use std::path::{Path, PathBuf};
 struct Options {
     #[arg(long, default_value_t = 4000)]
     sites: usize,
-    /// Initial levels are uniform within this many points of 50%.
-    #[arg(long, default_value_t = 30.0)]
-    spread: f64,
+    /// Initial levels are uniform within this many points of 50%. Without it, every site starts at most
+    /// 36 s from the band.
+    #[arg(long)]
+    spread: Option<f64>,
     /// Amplitude of the commands, in W per Wh of fleet capacity. 0.02 is 180 MW at 4,000 sites.
     #[arg(long, default_value_t = 0.02)]
     amplitude: f64,
@@ -61,6 +62,11 @@ fn main() -> anyhow::Result<()> {
             max_discharge: Power((row[2] * 1e3) as i64),
         })
         .collect();
+    let initial_charge = options
+        .spread
+        .map_or(InitialCharge::SecondsFromBand(36.0), |spread| {
+            InitialCharge::Percent(50.0 - spread..=50.0 + spread)
+        });
     let timing = MeshTiming {
         delay_epoch_count: options.delay_epochs,
         switch_deviation_s: options.switch_deviation_s,
@@ -71,12 +77,7 @@ fn main() -> anyhow::Result<()> {
         "seed bound_s allowed_s entry_s balance_s throughput_ratio peak_error late_setpoints setpoints p99_response_s max_response_s violations"
     );
     for seed in 0..options.seeds {
-        let sites = generate_sites(
-            options.sites,
-            &nameplates,
-            50.0 - options.spread..=50.0 + options.spread,
-            seed,
-        );
+        let sites = generate_sites(options.sites, &nameplates, &initial_charge, seed);
         let capacity: Energy = sites
             .iter()
             .map(|site| site.battery.nameplate.capacity)

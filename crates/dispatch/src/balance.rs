@@ -14,10 +14,19 @@ pub(crate) const INNER_BAND_PERCENT: f64 = BAND_PERCENT - MAX_CHARGE_OFFSET_PERC
 const OUTER_BAND_PERCENT: f64 = BAND_PERCENT + MAX_CHARGE_OFFSET_PERCENT;
 /// The time that every site has to reach the band, less the delay of the offers.
 const MIN_DEADLINE_S: f64 = 55.0;
-/// The horizon after the deadline. It exceeds the delay of the offers, for stability.
-const MIN_HORIZON_S: f64 = 10.0;
-/// A site moves at this multiple of the constant speed that would meet the deadline.
-const URGENCY_GAIN: f64 = 2.0;
+/// A site takes at least this long to cover its distance, which exceeds the delay of the offers.
+const MIN_TIME_CONSTANT_S: f64 = 5.0;
+/// A site moves at a multiple of the constant speed that would meet the deadline: the larger one if
+/// it can brake from that speed within the band, and at least the smaller one.
+const MIN_URGENCY_GAIN: f64 = 1.15;
+const MAX_URGENCY_GAIN: f64 = 2.0;
+/// Braking before the band may cost this time, plus this share of the time spent balancing.
+const BRAKING_DELAY_S: f64 = 4.0;
+const BRAKING_DELAY_SHARE: f64 = 0.005;
+/// A site that cannot brake within its slew limit steps this long before it would leave the band.
+const STEP_LEAD_TIME_S: f64 = 4.0;
+/// The expected time to the next change of the target.
+const SETPOINT_PERIOD_S: f64 = 10.0;
 /// Speed and deceleration of a site that is in no danger of missing the deadline.
 const APPROACH_SPEED: f64 = 0.25 / SECONDS_PER_POINT_AT_1C;
 const APPROACH_DECELERATION: f64 = 3e-5;
@@ -45,6 +54,8 @@ pub(crate) struct BalanceInput {
     pub(crate) horizon_s: f64,
     /// Time since the site started to balance.
     pub(crate) elapsed_s: f64,
+    /// The change of power in W/s that the site can count on.
+    pub(crate) slew_rate: f64,
 }
 
 impl BalanceInput {
@@ -69,34 +80,66 @@ impl BalanceInput {
         self.get_max_speed() > 0.0
     }
 
-    /// Whether a site at `power`, which changes by at most `slew_rate` W/s, would reach the band too
-    /// late, cross it, or balance for too long.
-    pub(crate) fn is_slew_too_slow(&self, power: f64, desired_power: f64, slew_rate: f64) -> bool {
-        let ramp_s = (desired_power - power).abs() / slew_rate;
-        let speed = self.convert_to_speed(power * self.distance.signum());
-        let desired_speed = self.convert_to_speed(desired_power * self.distance.signum());
-        let ramp_distance = (desired_speed - speed).abs() * ramp_s / 2.0;
-        let safe_distance = self.compute_safe_distance();
-        let excess = self.distance.abs() - safe_distance;
-        if excess > 0.0 && speed < desired_speed {
-            let deadline_s = self.get_deadline_s();
-            let slack_s = (deadline_s - excess / desired_speed).max(0.0) + 2.0 + 0.03 * deadline_s;
-            let is_late = speed * deadline_s < excess;
-            is_late && ramp_distance > desired_speed * slack_s
+    /// Whether a site at `power` must exceed its slew limit, because it would otherwise reach the band
+    /// too late or leave it on the far side.
+    ///
+    /// Right after a change of the target, a step only lengthens the response time, and the site steps
+    /// if it may be outside the band. Otherwise a step breaks the tolerance, and the site steps only if
+    /// it probably is.
+    pub(crate) fn needs_step(&self, power: f64, desired_power: f64, is_target_new: bool) -> bool {
+        let (limit, lead_time_s) = if is_target_new {
+            (
+                self.compute_safe_distance() + 0.1,
+                STEP_LEAD_TIME_S + SETPOINT_PERIOD_S,
+            )
         } else {
-            let overshoot = speed.abs() * speed.abs() / (2.0 * self.convert_to_speed(slew_rate))
-                - self.distance.abs().copysign(speed);
-            let is_braking = speed < 0.0 || speed > 1.5 * desired_speed;
-            is_braking
-                && excess <= 0.0_f64.max(speed * MIN_HORIZON_S)
-                && (overshoot > safe_distance || ramp_s > MAX_APPROACH_TIME_S / 2.0)
+            (BAND_PERCENT - 0.3, STEP_LEAD_TIME_S)
+        };
+        let [speed, desired_speed] =
+            [power, desired_power].map(|power| self.convert_to_speed(power));
+        let acceleration = self.convert_to_speed(self.slew_rate);
+        let ramp_s = (desired_speed - speed).abs() / acceleration;
+        if ramp_s < lead_time_s {
+            return false;
         }
+        let travel = speed.abs() * lead_time_s - self.distance * speed.signum();
+        let is_overshooting = travel > limit && (speed - desired_speed) * speed > 0.0;
+
+        let excess = self.distance.abs() - self.compute_safe_distance();
+        let deadline_s = self.get_deadline_s();
+        let slack_s =
+            (deadline_s - excess / desired_speed.abs()).max(0.0) + 2.0 + 0.03 * deadline_s;
+        let lag = (desired_speed - speed) * self.distance.signum();
+        let is_late =
+            self.distance.abs() > limit && lag * ramp_s / 2.0 > desired_speed.abs() * slack_s;
+        is_overshooting || is_late
     }
 
     fn get_deadline_s(&self) -> f64 {
-        self.horizon_s
-            .max(MIN_DEADLINE_S - self.elapsed_s)
-            .max(MIN_HORIZON_S)
+        self.horizon_s.max(MIN_DEADLINE_S - self.elapsed_s).max(1.0)
+    }
+
+    /// Returns the speed at which a site outside the safe distance meets the deadline.
+    fn compute_urgent_speed(&self) -> f64 {
+        let (distance, max_speed) = (self.distance.abs(), self.get_max_speed());
+        let excess = (distance - self.compute_safe_distance()).max(0.0);
+        let deceleration = self.convert_to_speed(self.slew_rate);
+        let constant_speed = excess / self.get_deadline_s();
+        let speed = (2.0 * deceleration * distance).sqrt().clamp(
+            MIN_URGENCY_GAIN * constant_speed,
+            MAX_URGENCY_GAIN * constant_speed,
+        );
+        // A site at full power starts to brake early enough to use up the delay that it is allowed.
+        let delay_s = BRAKING_DELAY_S + BRAKING_DELAY_SHARE * self.elapsed_s;
+        let entry_speed = (max_speed - (2.0 * deceleration * delay_s * max_speed).sqrt()).max(0.0);
+        let braking_speed = (entry_speed.powi(2) + 2.0 * deceleration * excess)
+            .sqrt()
+            .min(distance / MIN_TIME_CONSTANT_S);
+        if braking_speed < max_speed {
+            speed.min(braking_speed)
+        } else {
+            speed
+        }
     }
 
     fn get_max_speed(&self) -> f64 {
@@ -160,7 +203,6 @@ impl Balancer {
             .sqrt()
             .min(APPROACH_SPEED)
             .min(max_speed);
-        let urgent_speed = URGENCY_GAIN * (distance - safe_distance) / input.get_deadline_s();
-        approach_speed.max(urgent_speed)
+        approach_speed.max(input.compute_urgent_speed())
     }
 }

@@ -28,8 +28,8 @@ const MAX_RESULT_COUNT: usize = 8;
 /// Results take at most this long on a mesh whose sites switch within `SWITCH_DEVIATION_S`.
 const NOMINAL_RESULT_AGE_S: f64 = 1.5;
 const SWITCH_DEVIATION_S: f64 = 0.025;
-/// The timing difference at which a ramp causes the same error as an abrupt switch.
-const ABRUPT_SWITCH_DEVIATION_S: f64 = 0.135;
+/// The timing deviation at which a ramp causes the same peak error as an abrupt switch.
+const ABRUPT_SWITCH_DEVIATION_S: f64 = 0.25;
 
 /// An epoch's totals, with this site's offer in that epoch.
 #[derive(Clone, Copy)]

@@ -18,9 +18,8 @@ const OUTER_SUSTAIN_TIME_S: f64 = 10.0;
 const INNER_SUSTAIN_TIME_S: f64 = 40.0;
 /// A write never exceeds what the battery can sustain for this time, however old the offer is.
 const WRITE_SUSTAIN_TIME_S: f64 = 2.5;
-/// If the slew limit would break the balance promise, the curve steps right after a change of the
-/// target, when the fleet's power may be out of tolerance. Under a constant target it waits this long.
-const MAX_STEP_DELAY: Duration = Duration::from_secs(12);
+/// A site whose curve lags for this long within the band steps, so that balancing ends in time.
+const MAX_LAG_TIME: Duration = Duration::from_secs(400);
 /// A drain that the slew limit has not finished by then ends with a step.
 const DRAIN_RAMP_TIMEOUT: Duration = Duration::from_secs(120);
 /// After this time without power in its offers or assignments, a draining site is drained.
@@ -46,8 +45,8 @@ pub struct Controller {
     /// False until the first setpoint. An idle fleet delivers nothing, so its curves need no slew limit.
     is_fleet_active: bool,
     target: Power,
-    /// When the curve may next exceed its slew limit.
-    next_step_at: Instant,
+    /// The last time at which the curve had no lag or the site was outside the band.
+    lag_free_at: Instant,
     is_drain_requested: bool,
     drain_started_at: Option<Instant>,
     /// The last time at which an offer or an assignment had power.
@@ -70,7 +69,7 @@ impl Controller {
             balancing_since: Instant::default(),
             is_fleet_active: false,
             target: Power::ZERO,
-            next_step_at: Instant::default(),
+            lag_free_at: Instant::default(),
             is_drain_requested: false,
             drain_started_at: None,
             active_at: Instant::default(),
@@ -96,6 +95,11 @@ impl Controller {
     /// Whether a drain has finished, so that the site can stop without affecting the fleet's power.
     pub fn is_drained(&self) -> bool {
         self.drain_started_at.is_some() && self.offered_at - self.active_at >= DRAIN_SETTLING_TIME
+    }
+
+    /// Takes the arrival of a setpoint. The first one ends the fleet's idle state.
+    pub fn handle_setpoint(&mut self, _now: Instant) {
+        self.is_fleet_active = true;
     }
 
     /// Takes a result that counts this site, for [`Self::compute_assignment`].
@@ -135,7 +139,6 @@ impl Controller {
     /// Takes the power that the mesh assigns to the site, and returns the power to write to the battery.
     pub fn handle_assignment(&mut self, now: Instant, power: Power) -> Power {
         if power != Power::ZERO {
-            self.is_fleet_active = true;
             self.active_at = now;
         }
         let limits = self
@@ -158,29 +161,26 @@ impl Controller {
         if self.is_drain_requested {
             self.drain_started_at.get_or_insert(now);
         }
-        self.is_fleet_active |=
-            target != Power::ZERO || totals.is_some_and(FleetTotals::is_fleet_active);
-        if target != self.target {
-            (self.target, self.next_step_at) = (target, now);
-        }
         let capacity = self.nameplate.capacity.0 as f64;
         let mut lanes = [0; LANE_COUNT];
         lanes[SITE_COUNT_LANE] = 1;
-        lanes[SLEW_DEMAND_LANE] = i32::from(self.is_fleet_active);
+
         lanes[REACHABLE_CAPACITY_LANE] = unit.encode(capacity);
         if let Some(reading) = self.get_fresh_reading(now) {
             lanes[METERED_POWER_LANE] = unit.encode(reading.power.0 as f64);
         }
         if let Some(level) = self.get_level_percent(now) {
-            let input = self.build_balance_input(now, level, totals);
-            self.update_curve(now, level, &input, totals);
-            lanes[SLEW_DEMAND_LANE] +=
+            let gain = self.blender.compute_budget_gain();
+            let budget = totals.map(|totals| SlewBudget::new(totals, target, gain));
+            let input = self.build_balance_input(now, level, totals, budget.as_ref());
+            self.update_curve(now, level, &input, budget.as_ref(), target != self.target);
+            lanes[SLEW_DEMAND_LANE] =
                 (self.slew_limiter.get_demand().powi(2) * SLEW_DEMAND_SCALE).round() as i32;
             if !self.is_drained() && !self.health.is_stuck() {
                 write_balance_lanes(&mut lanes, unit, level, &input);
             }
         } else {
-            self.curve = [0.0; KNOT_COUNT];
+            (self.curve, self.lag_free_at) = ([0.0; KNOT_COUNT], now);
         }
         for (lane, power) in lanes.iter_mut().zip(self.curve) {
             *lane = unit.encode(power);
@@ -188,7 +188,7 @@ impl Controller {
         if self.curve != [0.0; KNOT_COUNT] {
             self.active_at = now;
         }
-        self.offered_at = now;
+        (self.offered_at, self.target) = (now, target);
         Offer { lanes }
     }
 
@@ -217,7 +217,9 @@ impl Controller {
         now: Instant,
         level: f64,
         totals: Option<&FleetTotals>,
+        budget: Option<&SlewBudget>,
     ) -> BalanceInput {
+        let offer_interval_s = (now - self.offered_at).as_secs_f64().clamp(0.25, 2.0);
         let mean = totals.and_then(FleetTotals::get_mean_charge_percent);
         BalanceInput {
             capacity: self.nameplate.capacity.0.max(1) as f64,
@@ -226,6 +228,24 @@ impl Controller {
             site_count: totals.map_or(1, FleetTotals::get_site_count),
             horizon_s: totals.map_or(0.0, FleetTotals::get_horizon_s),
             elapsed_s: (now - self.balancing_since).as_secs_f64(),
+            slew_rate: budget.map_or(1.0, SlewBudget::get_dependable_change) / offer_interval_s,
+        }
+    }
+
+    /// Whether the curve must jump to its desired value, at the cost of a spike in the fleet's power.
+    fn needs_step(
+        &self,
+        now: Instant,
+        input: &BalanceInput,
+        desired_power: f64,
+        is_target_new: bool,
+    ) -> bool {
+        match self.drain_started_at {
+            Some(time) => now - time > DRAIN_RAMP_TIMEOUT,
+            None => {
+                now - self.lag_free_at > MAX_LAG_TIME
+                    || input.needs_step(self.curve[CENTER_KNOT], desired_power, is_target_new)
+            }
         }
     }
 
@@ -234,7 +254,8 @@ impl Controller {
         now: Instant,
         level: f64,
         input: &BalanceInput,
-        totals: Option<&FleetTotals>,
+        budget: Option<&SlewBudget>,
+        is_target_new: bool,
     ) {
         let range = self.compute_offer_range(level, OUTER_SUSTAIN_TIME_S);
         if !self.balancer.is_active() || !self.is_fleet_active || self.curve == [0.0; KNOT_COUNT] {
@@ -245,33 +266,25 @@ impl Controller {
         } else {
             self.balancer.build_curve(input, range)
         };
-        match (totals, self.is_fleet_active) {
+        match budget {
             // Without totals the site knows neither the mean nor the budget, and keeps its curve.
-            (None, _) if !self.is_drain_requested => {}
-            (None, _) | (_, false) => self.curve = desired,
-            (Some(totals), true) => {
-                let budget =
-                    SlewBudget::new(totals, self.target, self.blender.compute_budget_gain());
-                let rating = get_rating(&self.nameplate);
-                let change =
-                    self.slew_limiter
-                        .advance_curve(&mut self.curve, &desired, rating, &budget);
-                if now >= self.next_step_at {
-                    self.next_step_at = now + MAX_STEP_DELAY;
-                    let slew_rate = change / (now - self.offered_at).as_secs_f64().clamp(0.1, 2.0);
-                    let needs_step = match self.drain_started_at {
-                        Some(time) => now - time > DRAIN_RAMP_TIMEOUT,
-                        None => input.is_slew_too_slow(
-                            self.curve[CENTER_KNOT],
-                            desired[CENTER_KNOT],
-                            slew_rate,
-                        ),
-                    };
-                    if needs_step {
-                        self.curve = desired;
-                    }
+            None if !self.is_drain_requested => {}
+            Some(budget) if self.is_fleet_active => {
+                self.slew_limiter.advance_curve(
+                    &mut self.curve,
+                    &desired,
+                    get_rating(&self.nameplate),
+                    budget,
+                );
+                if self.needs_step(now, input, desired[CENTER_KNOT], is_target_new) {
+                    self.curve = desired;
                 }
             }
+            _ => self.curve = desired,
+        }
+        let lag = (desired[CENTER_KNOT] - self.curve[CENTER_KNOT]).abs();
+        if lag <= input.slew_rate || input.distance.abs() > INNER_BAND_PERCENT {
+            self.lag_free_at = now;
         }
         // Limits bind at once, and the fleet can call on all of the site's power at once.
         if !self.is_drain_requested {

@@ -14,8 +14,7 @@ pub(crate) const SITE_COUNT_LANE: usize = KNOT_COUNT + 4;
 pub(crate) const UNBALANCED_COUNT_LANE: usize = KNOT_COUNT + 5;
 /// Seconds that the site needs at least, at full power, to reach the band.
 pub(crate) const TIME_TO_BAND_LANE: usize = KNOT_COUNT + 6;
-/// The square of the change that the site asks to make per epoch, as a share of the tolerance floor,
-/// plus 1 once the site knows that the fleet has left its initial idle state.
+/// The square of the change that the site asks to make per epoch, as a share of the tolerance floor.
 pub(crate) const SLEW_DEMAND_LANE: usize = KNOT_COUNT + 7;
 pub const LANE_COUNT: usize = KNOT_COUNT + 8;
 
@@ -160,12 +159,7 @@ impl FleetTotals {
 
     /// Returns the root of the summed squares of the sites' slew demands, in tolerance floors.
     pub(crate) fn get_slew_demand(&self) -> f64 {
-        let demand = f64::from(self.lanes[SLEW_DEMAND_LANE]) - f64::from(self.get_site_count());
-        (demand.max(0.0) / SLEW_DEMAND_SCALE).sqrt()
-    }
-
-    pub(crate) fn is_fleet_active(&self) -> bool {
-        self.lanes[SLEW_DEMAND_LANE] != 0
+        (f64::from(self.lanes[SLEW_DEMAND_LANE].max(0)) / SLEW_DEMAND_SCALE).sqrt()
     }
 
     pub(crate) fn has_same_members(&self, other: &Self) -> bool {

@@ -52,6 +52,13 @@ impl SlewBudget {
         }
     }
 
+    /// Returns the change in W per epoch that a site can count on at any target, if half of the fleet changes too.
+    pub(crate) fn get_dependable_change(&self) -> f64 {
+        (SHARED_BUDGET / (self.site_count / 2.0).sqrt()).min(MAX_SITE_CHANGE)
+            * self.gain
+            * self.tolerance_floor
+    }
+
     /// Returns the least tolerance of the fleet powers at which `knot` has an effect, or the current
     /// tolerance if that is larger.
     fn get_knot_tolerance(&self, knot: usize) -> f64 {
@@ -72,28 +79,26 @@ impl SlewLimiter {
         self.demands[0]
     }
 
-    /// Moves `curve` toward `desired` by one epoch's allowance, and returns the change in W per epoch
-    /// that the site can count on at the clearing point.
+    /// Moves `curve` toward `desired` by one epoch's allowance.
     pub(crate) fn advance_curve(
         &mut self,
         curve: &mut Curve,
         desired: &Curve,
         rating: f64,
         budget: &SlewBudget,
-    ) -> f64 {
+    ) {
         let lags = std::array::from_fn(|knot| (desired[knot] - curve[knot]).abs());
         let max_demand = (rating * MAX_DEMAND_SHARE / budget.tolerance_floor).min(1.0);
         self.demands.rotate_right(1);
         self.demands[0] =
             (budget.clearing_point.interpolate(&lags) / budget.tolerance_floor).min(max_demand);
 
-        let compute_allowance = |demand: f64| {
-            let shared =
-                SHARED_BUDGET * demand / budget.fleet_demand.max(demand).max(f64::MIN_POSITIVE);
-            let fixed = FIXED_BUDGET / budget.site_count.sqrt();
-            (shared.min(MAX_SITE_CHANGE) * budget.gain).max(fixed * budget.gain.min(1.0))
-        };
-        let allowance = compute_allowance(self.demands.into_iter().fold(f64::INFINITY, f64::min));
+        let demand = self.demands.into_iter().fold(f64::INFINITY, f64::min);
+        let shared =
+            SHARED_BUDGET * demand / budget.fleet_demand.max(demand).max(f64::MIN_POSITIVE);
+        let fixed = FIXED_BUDGET / budget.site_count.sqrt();
+        let allowance =
+            (shared.min(MAX_SITE_CHANGE) * budget.gain).max(fixed * budget.gain.min(1.0));
         for knot in 0..KNOT_COUNT {
             let max_change = allowance * budget.get_knot_tolerance(knot);
             curve[knot] += (desired[knot] - curve[knot]).clamp(-max_change, max_change);
@@ -106,6 +111,5 @@ impl SlewLimiter {
         for knot in lower_knot + 1..KNOT_COUNT {
             curve[knot] = curve[knot].max(curve[knot - 1]);
         }
-        compute_allowance(max_demand) * budget.tolerance
     }
 }

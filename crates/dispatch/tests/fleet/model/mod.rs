@@ -4,7 +4,7 @@ mod measurement;
 mod sites;
 
 pub use measurement::Measurement;
-pub use sites::{SiteParameters, generate_sites};
+pub use sites::{InitialCharge, SiteParameters, generate_sites};
 
 use nexbridge_battery::{BatteryBank, BatteryModel, ChargeOffset, Misbehavior};
 use nexbridge_dispatch::{Controller, EpochOutcome, FleetTotals, LANE_COUNT, LaneUnit, Offer};
@@ -146,7 +146,10 @@ impl Fleet {
                         let reading = self.bank.advance_model(index, now).get_reading(site.offset);
                         site.controller.handle_reading(now, reading);
                     }
-                    Event::Setpoint(power) => site.target = Some(power),
+                    Event::Setpoint(power) => {
+                        site.target = Some(power);
+                        site.controller.handle_setpoint(now);
+                    }
                 }
                 self.write_power(index, now);
             }
@@ -238,6 +241,7 @@ impl Fleet {
         let controller = Controller::new(self.get_battery(index).get_nameplate());
         let site = &mut self.sites[index];
         (site.controller, site.adopted, site.is_running) = (controller, None, true);
+        site.controller.handle_setpoint(self.now);
     }
 }
 

@@ -7,6 +7,14 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::ops::RangeInclusive;
 
+/// The range of a uniformly drawn initial level.
+#[derive(Clone)]
+pub enum InitialCharge {
+    Percent(RangeInclusive<f64>),
+    /// Around 50%, and at most this many seconds from the band at the site's own power.
+    SecondsFromBand(f64),
+}
+
 #[derive(Clone, Copy)]
 pub struct SiteParameters {
     pub battery: BatteryParameters,
@@ -17,7 +25,7 @@ pub struct SiteParameters {
 pub fn generate_sites(
     site_count: usize,
     nameplates: &[Nameplate],
-    charge_percent: RangeInclusive<f64>,
+    initial_charge: &InitialCharge,
     seed: u64,
 ) -> Vec<SiteParameters> {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
@@ -29,10 +37,20 @@ pub fn generate_sites(
             max_charge: rating,
             max_discharge: rating,
         };
+        let nameplate = nameplates.choose(&mut rng).copied().unwrap_or(reference);
+        let charge_percent = match initial_charge.clone() {
+            InitialCharge::Percent(range) => range,
+            InitialCharge::SecondsFromBand(time_s) => {
+                let c_rate = nameplate.max_charge.min(nameplate.max_discharge).0 as f64
+                    / nameplate.capacity.0 as f64;
+                let spread = 2.0 + c_rate * time_s / 36.0;
+                50.0 - spread..=50.0 + spread
+            }
+        };
         SiteParameters {
             battery: BatteryParameters {
-                nameplate: nameplates.choose(&mut rng).copied().unwrap_or(reference),
-                initial_charge: TrueCharge::from_percent(rng.random_range(charge_percent.clone())),
+                nameplate,
+                initial_charge: TrueCharge::from_percent(rng.random_range(charge_percent)),
                 round_trip_efficiency_percent: rng.random_range(85.0..95.0),
             },
             offset: ChargeOffset::from_secret(&SecretKey::from_bytes(rng.random())),
