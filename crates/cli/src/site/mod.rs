@@ -2,6 +2,7 @@
 
 mod commission;
 mod init;
+mod owner;
 mod probe;
 mod serve;
 
@@ -24,6 +25,8 @@ enum Command {
     Probe(probe::Arguments),
     /// Check a device's sign, scaling, meter and revert timer with a small test power
     Commission(commission::Arguments),
+    #[command(flatten)]
+    Owner(owner::Command),
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
@@ -31,6 +34,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         Some(Command::Init(arguments)) => init::run(arguments),
         Some(Command::Probe(arguments)) => probe::run(arguments),
         Some(Command::Commission(arguments)) => commission::run(arguments),
+        Some(Command::Owner(command)) => owner::run(command),
         None => serve::run(
             arguments
                 .serve

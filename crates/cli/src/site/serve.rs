@@ -1,10 +1,8 @@
 //! `nexbridge site`: runs one site until it is stopped.
 
 use anyhow::Context;
-use nexbridge_battery::{BatteryDriver, ChargeOffset, SetpointSign};
-use nexbridge_fleet::update::{ManifestService, ManifestStore};
-use nexbridge_gateway::membership::MembershipService;
-use nexbridge_node::{Runtime, RuntimeOptions};
+use nexbridge_battery::SetpointSign;
+use nexbridge_site::SiteOptions;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -35,14 +33,6 @@ pub struct ServeArguments {
 }
 
 pub fn run(arguments: ServeArguments) -> anyhow::Result<ExitCode> {
-    let secret = nexbridge_fleet::read_secret_key(&arguments.key)?;
-    let installed_manifest = nexbridge_fleet::read_node_manifest(&arguments.manifest)?.value;
-    let id = installed_manifest.member.id;
-    anyhow::ensure!(
-        !id.is_gateway(),
-        "{} is the manifest of gateway {id}, not of a site",
-        arguments.manifest.display()
-    );
     let battery_address = (arguments
         .battery
         .to_socket_addrs()
@@ -54,28 +44,15 @@ pub fn run(arguments: ServeArguments) -> anyhow::Result<ExitCode> {
             arguments.battery
         )
     })?;
-    std::fs::create_dir_all(&arguments.data)
-        .with_context(|| format!("cannot create {}", arguments.data.display()))?;
-
-    let battery = BatteryDriver::new(
-        battery_address,
-        arguments.battery_unit,
-        ChargeOffset::from_secret(&secret),
-    )
-    .with_setpoint_sign(arguments.battery_sign);
-    let manifest_store = ManifestStore::open_site(installed_manifest, &arguments.data);
-    let manifest = manifest_store.get_node_manifest();
-    let mut runtime = Runtime::new(RuntimeOptions {
-        secret,
-        manifest,
+    nexbridge_site::run_site(SiteOptions {
+        key_path: arguments.key,
+        manifest_path: arguments.manifest,
+        data_directory: arguments.data,
         listen: arguments.listen,
-        battery: Some(battery),
+        battery_address,
+        battery_unit: arguments.battery_unit,
+        battery_sign: arguments.battery_sign,
+        plaintext_tap: None,
     })?;
-    let handle = runtime.get_handle();
-    runtime.add_service(Box::new(ManifestService::new(manifest_store, move || {
-        handle.wake()
-    })));
-    runtime.add_service(Box::new(MembershipService::new(id)));
-    runtime.run()?;
     Ok(ExitCode::SUCCESS)
 }

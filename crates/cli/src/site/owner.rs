@@ -1,0 +1,211 @@
+//! `nexbridge site status`, `drain`, `resume`, `limits`, `backup` and `restore`.
+
+use anyhow::{Result, ensure};
+use nexbridge_gateway::quantity::{format_quantity, parse_power};
+use nexbridge_site::OwnerSettings;
+use nexbridge_site::backup::{back_up_site, restore_site};
+use nexbridge_site::control::{Request, SiteStatus, send_request};
+use nexbridge_types::Power;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(300);
+const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(clap::Args)]
+pub struct Site {
+    /// The site's data directory
+    #[arg(long, value_name = "DIRECTORY", env = "NEXBRIDGE_SITE_DATA")]
+    data: PathBuf,
+}
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Show the running site's links, battery and role in the fleet
+    Status {
+        #[command(flatten)]
+        site: Site,
+        /// Print JSON, including the datagram counters
+        #[arg(long)]
+        json: bool,
+    },
+    /// Hand the site's share to the others for maintenance, and wait until its battery is idle
+    Drain(Site),
+    /// Return a drained site to service
+    Resume(Site),
+    /// Change the owner's charge and power limits. Limits that are not named stay as they are
+    Limits {
+        #[command(flatten)]
+        site: Site,
+        /// Do not discharge below this level
+        #[arg(long, value_name = "PERCENT")]
+        min_charge: Option<f64>,
+        /// Do not charge above this level
+        #[arg(long, value_name = "PERCENT")]
+        max_charge: Option<f64>,
+        /// For example 250kW
+        #[arg(long, value_name = "POWER", value_parser = parse_power)]
+        max_charge_power: Option<Power>,
+        /// For example 250kW
+        #[arg(long, value_name = "POWER", value_parser = parse_power)]
+        max_discharge_power: Option<Power>,
+        /// Remove all limits before applying the named ones
+        #[arg(long)]
+        reset: bool,
+    },
+    /// Copy the ledger and the owner's settings to a new directory. The site may be running
+    Backup {
+        #[command(flatten)]
+        site: Site,
+        backup_directory: PathBuf,
+    },
+    /// Restore a backup into the data directory of a stopped site
+    Restore {
+        #[command(flatten)]
+        site: Site,
+        backup_directory: PathBuf,
+    },
+}
+
+pub fn run(command: Command) -> Result<ExitCode> {
+    match command {
+        Command::Status { site, json: true } => {
+            println!("{}", serde_json::to_string_pretty(&fetch_status(&site)?)?)
+        }
+        Command::Status { site, json: false } => print_status(&fetch_status(&site)?),
+        Command::Drain(site) => {
+            change_settings(&site, |settings| settings.is_drained = true)?;
+            println!("draining");
+            let started_at = Instant::now();
+            while !fetch_status(&site)?.is_drain_complete {
+                ensure!(
+                    started_at.elapsed() < DRAIN_TIMEOUT,
+                    "the drain has not finished after {DRAIN_TIMEOUT:?}; it continues"
+                );
+                std::thread::sleep(DRAIN_POLL_INTERVAL);
+            }
+            println!("drained: the battery is idle, and the site may be stopped");
+        }
+        Command::Resume(site) => {
+            change_settings(&site, |settings| settings.is_drained = false)?;
+            println!("resumed");
+        }
+        Command::Limits {
+            site,
+            min_charge,
+            max_charge,
+            max_charge_power,
+            max_discharge_power,
+            reset,
+        } => {
+            let status = change_settings(&site, |settings| {
+                if reset {
+                    let is_drained = std::mem::take(settings).is_drained;
+                    settings.is_drained = is_drained;
+                }
+                settings.min_charge_percent = min_charge.unwrap_or(settings.min_charge_percent);
+                settings.max_charge_percent = max_charge.unwrap_or(settings.max_charge_percent);
+                settings.max_charge_w = max_charge_power.or(settings.max_charge_w);
+                settings.max_discharge_w = max_discharge_power.or(settings.max_discharge_w);
+            })?;
+            println!("limits: {}", describe_limits(&status.settings));
+        }
+        Command::Backup {
+            site,
+            backup_directory,
+        } => {
+            back_up_site(&site.data, &backup_directory)?;
+            println!(
+                "wrote {}; keep a copy of the key file too",
+                backup_directory.display()
+            );
+        }
+        Command::Restore {
+            site,
+            backup_directory,
+        } => {
+            restore_site(&backup_directory, &site.data)?;
+            println!(
+                "restored; at its next start the site fetches newer records from its neighbors"
+            );
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn fetch_status(site: &Site) -> Result<SiteStatus> {
+    send_request(&site.data, &Request::GetStatus)
+}
+
+fn change_settings(site: &Site, change: impl FnOnce(&mut OwnerSettings)) -> Result<SiteStatus> {
+    let mut settings = fetch_status(site)?.settings;
+    change(&mut settings);
+    send_request(&site.data, &Request::SetSettings(settings))
+}
+
+fn describe_limits(settings: &OwnerSettings) -> String {
+    let describe = |limit: Option<Power>| limit.map_or("the nameplate".to_owned(), format_power);
+    format!(
+        "{}% to {}%, charging up to {}, discharging up to {}",
+        settings.min_charge_percent,
+        settings.max_charge_percent,
+        describe(settings.max_charge_w),
+        describe(settings.max_discharge_w)
+    )
+}
+
+fn print_status(status: &SiteStatus) {
+    let state = match (
+        status.settings.is_drained,
+        status.is_drain_complete,
+        status.is_in_service,
+    ) {
+        (true, true, _) => "drained",
+        (true, false, _) => "draining",
+        (false, _, true) => "in service",
+        (false, _, false) => "out of service",
+    };
+    println!(
+        "site {}: {state} (manifest revision {})",
+        status.site_id, status.manifest_revision
+    );
+    match status.reachable_site_count {
+        Some(count) => {
+            let role = if status.holds_command {
+                "connected"
+            } else {
+                "island"
+            };
+            println!(
+                "mesh:     {role}, {count} of {} sites",
+                status.fleet_site_count
+            );
+        }
+        None => println!("mesh:     no current result, so the battery idles"),
+    }
+    println!(
+        "setpoint: {}",
+        status
+            .fleet_setpoint_w
+            .map_or("none".to_owned(), format_power)
+    );
+    match (status.battery_power_w, status.is_battery_operating) {
+        (Some(power), true) => println!("battery:  {}", format_power(power)),
+        (Some(_), false) => println!("battery:  the inverter is not operating"),
+        (None, _) => println!("battery:  not answering"),
+    }
+    println!("limits:   {}", describe_limits(&status.settings));
+    for link in &status.links {
+        let state = if link.is_up {
+            format!("up, round trip {} ms", link.round_trip_ms)
+        } else {
+            "down".to_owned()
+        };
+        println!("link to {}: {state}", link.peer);
+    }
+}
+
+fn format_power(power: Power) -> String {
+    format_quantity(power.0, "W")
+}

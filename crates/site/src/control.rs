@@ -1,0 +1,178 @@
+//! The owner's control socket in the data directory: one JSON line in, one JSON line out.
+
+use crate::OwnerSettings;
+use crate::owner_service::OwnerService;
+use anyhow::{Context, Result, anyhow};
+use nexbridge_gateway::membership::SiteStateHandle;
+use nexbridge_node::RuntimeHandle;
+use nexbridge_protocol::{Counters, Node};
+use nexbridge_types::{Instant, Power};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use std::fs::{self, File, Permissions};
+use std::io::{BufRead, BufReader, Read, Write};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::PermissionsExt;
+use std::os::unix::net::{UnixListener, UnixStream};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+const MAX_LINE_LENGTH: u64 = 65_536;
+const TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Serialize, Deserialize)]
+pub enum Request {
+    GetStatus,
+    SetSettings(OwnerSettings),
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct LinkReport {
+    pub peer: String,
+    pub is_up: bool,
+    pub round_trip_ms: u64,
+}
+
+/// It contains no charge level.
+#[derive(Serialize, Deserialize)]
+pub struct SiteStatus {
+    pub site_id: String,
+    pub manifest_revision: u64,
+    pub settings: OwnerSettings,
+    /// Whether the site has handed its share to the others and can stop.
+    pub is_drain_complete: bool,
+    pub is_in_service: bool,
+    /// Whether the site's part of the mesh has the gateway majority that delivers the command.
+    pub holds_command: bool,
+    pub reachable_site_count: Option<u32>,
+    pub fleet_site_count: u32,
+    pub fleet_setpoint_w: Option<Power>,
+    /// `None` while the battery does not answer.
+    pub battery_power_w: Option<Power>,
+    pub is_battery_operating: bool,
+    pub links: Vec<LinkReport>,
+    pub counters: Counters,
+}
+
+/// Sends a request to the site that runs on `data_directory`, and returns its status afterward.
+pub fn send_request(data_directory: &Path, request: &Request) -> Result<SiteStatus> {
+    let stream = (File::open(data_directory)
+        .and_then(|directory| UnixStream::connect(build_socket_path(&directory))))
+    .with_context(|| {
+        format!(
+            "no site is running on the data directory {}",
+            data_directory.display()
+        )
+    })?;
+    write_line(&stream, request)?;
+    read_line::<Result<SiteStatus, String>>(&stream)
+        .context("the site did not answer")?
+        .map_err(|message| anyhow!(message))
+}
+
+/// Goes through the directory's descriptor, because a socket path may have only 107 bytes.
+fn build_socket_path(directory: &File) -> PathBuf {
+    format!("/proc/self/fd/{}/control.sock", directory.as_raw_fd()).into()
+}
+
+fn write_line(mut stream: &UnixStream, value: &impl Serialize) -> Result<()> {
+    Ok(stream.write_all((serde_json::to_string(value)? + "\n").as_bytes())?)
+}
+
+fn read_line<T: DeserializeOwned>(stream: &UnixStream) -> Result<T> {
+    stream.set_read_timeout(Some(TIMEOUT))?;
+    let mut line = String::new();
+    BufReader::new(stream.take(MAX_LINE_LENGTH)).read_line(&mut line)?;
+    Ok(serde_json::from_str(&line)?)
+}
+
+pub(crate) struct ControlServer {
+    pub data_directory: PathBuf,
+    pub settings: OwnerSettings,
+    pub runtime: RuntimeHandle,
+    pub observer: OwnerService,
+    pub membership: SiteStateHandle,
+}
+
+impl ControlServer {
+    /// Serves requests on a thread of its own, so that storing the settings never delays a round.
+    /// `locked_directory` shows that no other site uses the socket file.
+    pub fn start(mut self, locked_directory: &File) -> Result<()> {
+        self.apply_settings()?;
+        let path = build_socket_path(locked_directory);
+        fs::remove_file(&path).ok();
+        let listener = UnixListener::bind(&path).with_context(|| {
+            format!(
+                "cannot create control.sock in {}",
+                self.data_directory.display()
+            )
+        })?;
+        fs::set_permissions(&path, Permissions::from_mode(0o600))?;
+        std::thread::Builder::new()
+            .name("control".into())
+            .spawn(move || {
+                for stream in listener.incoming().flatten() {
+                    let response =
+                        read_line(&stream).and_then(|request| self.handle_request(request));
+                    write_line(&stream, &response.map_err(|error| format!("{error:#}"))).ok();
+                }
+            })?;
+        Ok(())
+    }
+
+    fn handle_request(&mut self, request: Request) -> Result<SiteStatus> {
+        if let Request::SetSettings(settings) = request {
+            settings.store(&self.data_directory)?;
+            self.settings = settings;
+            self.apply_settings()?;
+        }
+        let (settings, observer) = (self.settings, self.observer.clone());
+        let (sender, receiver) = std::sync::mpsc::sync_channel(1);
+        self.runtime.submit(move |node, now| {
+            drop(sender.send(build_status(node, now, settings, &observer)))
+        })?;
+        Ok(receiver.recv_timeout(TIMEOUT)?)
+    }
+
+    fn apply_settings(&self) -> Result<()> {
+        let settings = self.settings;
+        self.membership.set_drained(settings.is_drained);
+        Ok(self.runtime.submit(move |node, _| settings.apply(node))?)
+    }
+}
+
+fn build_status(
+    node: &mut Node,
+    now: Instant,
+    settings: OwnerSettings,
+    observer: &OwnerService,
+) -> SiteStatus {
+    let observations = observer.get_observations();
+    let setpoint = node
+        .get_setpoint(now)
+        .filter(|status| !status.remaining_lifetime.is_zero());
+    let links = node.get_link_statuses().into_iter().map(|link| LinkReport {
+        peer: link.peer.to_string(),
+        is_up: link.is_up,
+        round_trip_ms: link.round_trip.as_millis() as u64,
+    });
+    SiteStatus {
+        is_drain_complete: node
+            .get_controller_mut()
+            .is_some_and(|controller| controller.is_drained()),
+        site_id: node.get_manifest().member.id.to_string(),
+        manifest_revision: node.get_manifest().parameters.revision,
+        settings,
+        is_in_service: observations.round.is_some_and(|round| round.is_in_service),
+        holds_command: observations.round.is_some_and(|round| round.holds_command),
+        reachable_site_count: observations.round.map(|round| round.site_count),
+        fleet_site_count: node.get_manifest().parameters.site_count,
+        fleet_setpoint_w: setpoint.map(|status| status.setpoint.value.power),
+        battery_power_w: observations.battery.map(|(power, _)| power),
+        is_battery_operating: observations
+            .battery
+            .is_some_and(|(_, is_operating)| is_operating),
+        links: links.collect(),
+        counters: node.get_counters(),
+    }
+}

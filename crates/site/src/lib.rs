@@ -1,0 +1,11 @@
+//! A site process and its owner's controls.
+
+pub mod backup;
+pub mod control;
+mod data_directory;
+mod owner_service;
+mod process;
+mod settings;
+
+pub use process::{SiteOptions, run_site};
+pub use settings::OwnerSettings;

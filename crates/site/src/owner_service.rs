@@ -1,0 +1,46 @@
+//! Keeps what the node reports, for the owner's `site status`.
+
+use nexbridge_types::{Channel, Instant, Power, RoundReport, Service, ServiceEvent, ServiceOutput};
+use std::sync::{Arc, Mutex};
+
+#[derive(Clone, Copy, Default)]
+pub struct Observations {
+    pub round: Option<RoundReport>,
+    /// Metered power, and whether the inverter is operating. `None` while the battery does not answer.
+    pub battery: Option<(Power, bool)>,
+}
+
+#[derive(Clone, Default)]
+pub struct OwnerService(Arc<Mutex<Observations>>);
+
+impl OwnerService {
+    pub fn get_observations(&self) -> Observations {
+        *self.0.lock().expect("a panic aborts the process")
+    }
+}
+
+impl Service for OwnerService {
+    fn get_channel(&self) -> Option<Channel> {
+        None
+    }
+
+    fn handle_event(&mut self, _now: Instant, event: &ServiceEvent) {
+        let mut observations = self.0.lock().expect("a panic aborts the process");
+        match event {
+            ServiceEvent::Round(report) => observations.round = Some(*report),
+            ServiceEvent::RoundExpired => observations.round = None,
+            ServiceEvent::Battery(reading) => {
+                observations.battery = reading.map(|reading| (reading.power, reading.is_operating))
+            }
+            _ => {}
+        }
+    }
+
+    fn poll_output(&mut self, _now: Instant) -> Option<ServiceOutput> {
+        None
+    }
+
+    fn poll_timeout(&self) -> Option<Instant> {
+        None
+    }
+}
