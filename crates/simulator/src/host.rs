@@ -1,5 +1,6 @@
 //! One machine: it starts, pauses and kills a process, and runs that process's event loop.
 
+use crate::audit::{Audit, HostAudit};
 use crate::capture::{CaptureKind, Recorder};
 use crate::clock::{MonotonicClock, NEVER};
 use crate::mailbox::Envelope;
@@ -8,6 +9,7 @@ use crate::world::{World, decode_address, encode_address};
 use nexbridge_battery::{BatteryBank, ChargeOffset};
 use nexbridge_gateway::membership::MembershipService;
 use nexbridge_protocol::{Counters, Direction, MAX_DATAGRAM_LENGTH, Node};
+use nexbridge_types::manifest::Finish;
 use nexbridge_types::{Instant, NodeId, NodeManifest, SecretKey, Setpoint, Signed};
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -23,6 +25,7 @@ const MAX_POLL_INTERVAL: Duration = Duration::from_millis(1_250);
 pub struct Environment<'a> {
     pub world: &'a World,
     pub batteries: &'a mut BatteryBank,
+    pub audit: &'a mut Audit,
     pub buffer: &'a mut [u8; MAX_DATAGRAM_LENGTH],
     /// The earliest arrival of the datagrams that have been posted.
     pub next_arrival: Instant,
@@ -41,6 +44,7 @@ pub struct Host {
     socket_queue: Vec<(u32, Vec<u8>)>,
     pub process: Option<Process>,
     pub recorder: Option<Recorder>,
+    audit: HostAudit,
     /// The sum over the processes that have ended.
     past_counters: Counters,
     next_sequence: u32,
@@ -69,6 +73,7 @@ impl Host {
             socket_queue: Vec::new(),
             process: None,
             recorder: None,
+            audit: HostAudit::default(),
             past_counters: Counters::default(),
             next_sequence: 0,
             rng,
@@ -171,6 +176,7 @@ impl Host {
         )
         .expect("the manifest was generated from this secret");
         node.set_masking(world.masking);
+        node.set_epoch_tap(self.audit.start_process());
         if let Some(recorder) = &self.recorder {
             node.set_plaintext_tap(recorder.build_tap());
         }
@@ -213,6 +219,7 @@ impl Host {
         };
         let world = environment.world;
         let local_now = process.clock.read(now);
+        let time_s = world.time_base.to_seconds(now);
         if let Some(recorder) = &self.recorder {
             recorder.set_time(world.time_base, now);
         }
@@ -222,6 +229,11 @@ impl Host {
         let power = process.node.poll_power(local_now);
         if let (Some(index), Some(power)) = (self.battery_index, power) {
             environment.batteries.set_power(index, now, power);
+            if let Some(status) = process.node.get_setpoint(local_now) {
+                let wall_time = world.time_base.read_wall_clock(now, 0.0);
+                self.audit
+                    .check_setpoint(self.id, time_s, wall_time, &status, environment.audit);
+            }
         }
         let poll_interval = if power.is_some() {
             MIN_POLL_INTERVAL
@@ -260,7 +272,6 @@ impl Host {
             if world.is_link_cut(now, self.id, transmit.peer) {
                 continue;
             }
-            let time_s = world.time_base.to_seconds(now);
             for delay in world
                 .network
                 .route_datagram(&mut self.rng, time_s, self.id, transmit.peer)
@@ -276,6 +287,9 @@ impl Host {
                 world.post_datagram(envelope, datagram);
             }
         }
+        let is_exact = world.manifest.parameters.finish == Finish::Gather;
+        self.audit
+            .collect_events(self.id, time_s, is_exact, environment.audit);
         let deadline = (process.node.poll_timeout())
             .min(service_deadline)
             .min(process.polled_at + MAX_POLL_INTERVAL);

@@ -2,6 +2,8 @@
 //!
 //! The outcome depends on the scenario and the seed only, never on the thread count.
 
+mod audit;
+pub mod campaign;
 mod capture;
 mod clock;
 mod host;
@@ -13,4 +15,4 @@ mod simulation;
 mod world;
 
 pub use capture::{Capture, CaptureKind};
-pub use simulation::{Outcome, Simulation, SimulationOptions};
+pub use simulation::{Outcome, Simulation, SimulationOptions, configure_threads};

@@ -1,5 +1,6 @@
 //! Consecutive hosts and their batteries: the unit of work of one thread in one window.
 
+use crate::audit::Audit;
 use crate::clock::NEVER;
 use crate::host::{Environment, Host};
 use crate::mailbox::Mailbox;
@@ -15,6 +16,7 @@ pub struct Shard {
     /// Each host's wake time, stored apart so that a window does not touch idle hosts.
     wake_times: Vec<Instant>,
     pub batteries: BatteryBank,
+    pub audit: Audit,
     inbox: Mailbox,
     buffer: [u8; MAX_DATAGRAM_LENGTH],
 }
@@ -26,6 +28,7 @@ impl Shard {
             wake_times: hosts.iter().map(Host::get_wake_time).collect(),
             hosts,
             batteries,
+            audit: Audit::default(),
             inbox: Mailbox::default(),
             buffer: [0; _],
         }
@@ -53,6 +56,7 @@ impl Shard {
         let mut environment = Environment {
             world,
             batteries: &mut self.batteries,
+            audit: &mut self.audit,
             buffer: &mut self.buffer,
             next_arrival: NEVER,
         };

@@ -1,5 +1,6 @@
 //! Runs a scenario: advances the shards window by window, and applies setpoints and faults between windows.
 
+use crate::audit::Audit;
 use crate::capture::{Capture, Recorder};
 use crate::clock::{NEVER, TimeBase, WALL_ORIGIN};
 use crate::host::Host;
@@ -12,6 +13,7 @@ use nexbridge_fleet::{FleetSettings, FleetSpecification};
 use nexbridge_protocol::{Counters, Masking};
 use nexbridge_scenario::traces::{PowerRow, ResourceRow, StatusRow};
 use nexbridge_scenario::{NetworkModel, NodeChange, Scenario, Traces, build_timeline};
+use nexbridge_types::manifest::Finish;
 use nexbridge_types::{Instant, Manifest, NodeId, Power, SecretKey};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -25,6 +27,8 @@ const STARTUP_DURATION: Duration = Duration::from_secs(15);
 /// The delay of a link whose configured round trip is shorter than twice this.
 const MIN_LINK_DELAY: Duration = Duration::from_micros(100);
 const MAX_RESTART_DELAY: Duration = Duration::from_millis(20);
+/// With fewer shards, a window has too little work to divide.
+const MIN_PARALLEL_SHARD_COUNT: usize = 4;
 /// IPv4 and UDP.
 const HEADER_LENGTH: u64 = 28;
 
@@ -57,10 +61,14 @@ pub struct Outcome {
     pub traces: Traces,
     /// Summed over all processes of all nodes, start-up included.
     pub counters: Counters,
-    /// The mean from time 0 on.
-    pub datagrams_per_site_per_s: f64,
     /// Broken invariants that only full knowledge reveals.
     pub violations: Vec<String>,
+}
+
+/// Sizes the process's thread pool, once. `None` is one thread per core.
+pub fn configure_threads(thread_count: Option<usize>) -> Result<()> {
+    let builder = rayon::ThreadPoolBuilder::new().num_threads(thread_count.unwrap_or(0));
+    Ok(builder.build_global()?)
 }
 
 enum Action {
@@ -81,6 +89,7 @@ pub struct Simulation<'a> {
     next_sample_s: u64,
     /// Each site's counters at time 0.
     initial_counters: Vec<Counters>,
+    audit: Audit,
     traces: Traces,
 }
 
@@ -184,6 +193,7 @@ impl<'a> Simulation<'a> {
             now: Instant(0),
             next_sample_s: 0,
             initial_counters: Vec::new(),
+            audit: Audit::default(),
             traces,
         })
     }
@@ -239,7 +249,13 @@ impl<'a> Simulation<'a> {
         while self.now < end {
             let sample_time = self.world.time_base.to_instant(self.next_sample_s as f64);
             let action_time = self.actions.front().map_or(NEVER, |(time, _)| *time);
-            self.run_windows(end.min(sample_time).min(action_time));
+            let stop_time = end.min(sample_time).min(action_time);
+            if self.options.is_parallel && self.shards.len() >= MIN_PARALLEL_SHARD_COUNT {
+                // Inside the pool, a window starts without waking a sleeping thread.
+                rayon::scope(|_| self.run_windows(stop_time, true));
+            } else {
+                self.run_windows(stop_time, false);
+            }
             if self.now == sample_time {
                 self.record_samples();
                 self.next_sample_s += 1;
@@ -287,13 +303,24 @@ impl<'a> Simulation<'a> {
                 .map(|counts| counts.power_count + counts.charge_count)
                 .sum(),
         );
+        self.audit.judge_epochs(NEVER);
+        if counters.check_lane_failures > 0 && self.scenario.settings.finish == Finish::Gather {
+            self.audit.record_violation(format!(
+                "check_lane: {} gathered results lacked mass",
+                counters.check_lane_failures
+            ));
+        }
+        self.traces.figures.audited_result_count = Some(self.audit.audited_result_count);
+        self.traces.figures.wrong_result_count = Some(self.audit.wrong_result_count);
+        let datagrams_per_s = datagram_count as f64 / duration_s / self.scenario.sites.len() as f64;
+        self.traces.figures.other.insert(
+            "Datagrams sent per site per second".to_owned(),
+            (datagrams_per_s * 100.0).round() / 100.0,
+        );
         Outcome {
             traces: self.traces,
             counters,
-            datagrams_per_site_per_s: datagram_count as f64
-                / duration_s
-                / self.scenario.sites.len() as f64,
-            violations: Vec::new(),
+            violations: self.audit.violations,
         }
     }
 
@@ -314,12 +341,12 @@ impl<'a> Simulation<'a> {
     }
 
     /// Conservative parallel simulation: no datagram sent in a window arrives in the same window.
-    fn run_windows(&mut self, end: Instant) {
+    fn run_windows(&mut self, end: Instant, is_parallel: bool) {
         while self.now < end {
             let window_end = end.min(self.now + self.world.lookahead);
             self.world.start_window();
             let run_window = |shard: &mut Shard| shard.run_window(&self.world, window_end);
-            let next_event_time = match self.options.is_parallel {
+            let next_event_time = match is_parallel {
                 true => self.shards.par_iter_mut().map(run_window).min(),
                 false => self.shards.iter_mut().map(run_window).min(),
             };
@@ -380,7 +407,9 @@ impl<'a> Simulation<'a> {
                 .collect();
         }
         let first_row = self.traces.power.len();
+        self.audit.judge_epochs(now);
         for shard in &mut self.shards {
+            self.audit.merge(now, &mut shard.audit);
             let samples = shard.batteries.drain_power_samples(now);
             for (row_index, sample) in (first_row..)
                 .zip(samples)

@@ -1,31 +1,139 @@
 //! `nexbridge scenario simulate`.
 
-use nexbridge_scenario::Scenario;
-use nexbridge_simulator::{Simulation, SimulationOptions};
-use std::path::PathBuf;
+use anyhow::{Context, Result, ensure};
+use nexbridge_scenario::{Scenario, write_report};
+use nexbridge_simulator::campaign::{generate_random_scenario, run_campaign};
+use nexbridge_simulator::{Simulation, SimulationOptions, configure_threads};
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+/// By default, `batteries.csv` is thinned to about this many rows.
+const MAX_BATTERY_ROW_COUNT: f64 = 1e7;
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The scenario directory
-    directory: PathBuf,
-    /// The directory for the traces and the report
+    #[arg(required_unless_present = "random_faults", requires = "output")]
+    directory: Option<PathBuf>,
+    /// The directory for the traces and the report; with --random-faults, for the scenarios that fail
     #[arg(long, value_name = "DIRECTORY")]
-    output: PathBuf,
+    output: Option<PathBuf>,
     /// Determines keys, masks, clocks, loss and delays
     #[arg(long, default_value_t = 0)]
     seed: u64,
+    /// Instead of a directory, simulate one random small fleet with random faults per seed, such as 0-9999
+    #[arg(long, value_name = "SEEDS", value_parser = parse_seeds, conflicts_with_all = ["directory", "seed", "trace_interval"])]
+    random_faults: Option<RangeInclusive<u64>>,
+    /// The outcome does not depend on it [default: one per core]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1024))]
+    threads: Option<u16>,
+    /// Time between the rows of batteries.csv [default: 1, or more above 10 million rows]
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(1..))]
+    trace_interval: Option<u64>,
 }
 
-pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let scenario = Scenario::load(&arguments.directory)?;
+fn parse_seeds(text: &str) -> Result<RangeInclusive<u64>> {
+    let (first, last) = text.split_once('-').unwrap_or((text, text));
+    let [first, last] = [first, last].map(|seed| {
+        seed.trim()
+            .parse::<u64>()
+            .context("expected a seed or a range such as 0-9999")
+    });
+    let seeds = first?..=last?;
+    ensure!(!seeds.is_empty(), "the first seed exceeds the last");
+    Ok(seeds)
+}
+
+pub fn run(arguments: Arguments) -> Result<ExitCode> {
+    configure_threads(arguments.threads.map(usize::from))?;
+    let has_failure = match (
+        &arguments.random_faults,
+        &arguments.directory,
+        &arguments.output,
+    ) {
+        (Some(seeds), _, output) => simulate_seeds(seeds.clone(), output.as_deref())?,
+        (None, Some(directory), Some(output)) => simulate_directory(&arguments, directory, output)?,
+        _ => unreachable!("clap requires a directory and an output"),
+    };
+    Ok(ExitCode::from(u8::from(has_failure)))
+}
+
+fn simulate_directory(arguments: &Arguments, directory: &Path, output: &Path) -> Result<bool> {
+    let scenario = Scenario::load(directory)?;
+    std::fs::create_dir_all(output)
+        .with_context(|| format!("cannot create {}", output.display()))?;
+    ensure!(
+        output.canonicalize()? != directory.canonicalize()?,
+        "--output {} is the scenario directory, whose setpoints.csv and faults.csv it would replace",
+        output.display()
+    );
+    let duration_s = scenario.settings.duration_s;
+    let thinned_interval_s =
+        (scenario.sites.len() as f64 * duration_s / MAX_BATTERY_ROW_COUNT).ceil() as u64;
     let options = SimulationOptions {
         seed: arguments.seed,
-        is_parallel: scenario.sites.len() >= 256,
+        is_parallel: true,
+        battery_trace_interval_s: arguments.trace_interval.unwrap_or(thinned_interval_s),
         ..SimulationOptions::default()
     };
-    let outcome = Simulation::new(&scenario, options)?.finish();
-    outcome.traces.save(&arguments.output)?;
-    println!("{:?}", outcome.counters);
-    Ok(ExitCode::SUCCESS)
+    let started_at = Instant::now();
+    let mut simulation = Simulation::new(&scenario, options)?;
+    let mut progress_at = started_at + PROGRESS_INTERVAL;
+    for time_s in 0..duration_s as u64 {
+        simulation.advance_to(time_s as f64);
+        if Instant::now() >= progress_at {
+            progress_at = Instant::now() + PROGRESS_INTERVAL;
+            log::info!("simulated {time_s} of {duration_s} s");
+        }
+    }
+    let outcome = simulation.finish();
+    let elapsed_s = started_at.elapsed().as_secs_f64();
+    outcome.traces.save(output)?;
+    let report = write_report(&scenario, &outcome.traces, output)?;
+    println!("{report}\n");
+    for violation in &outcome.violations {
+        println!("Broken invariant {violation}");
+    }
+    println!(
+        "Simulated {duration_s} s and {} datagrams with seed {} in {elapsed_s:.1} s\nReport: {}",
+        outcome.counters.datagrams_sent,
+        arguments.seed,
+        output.join("report.html").display()
+    );
+    Ok(report.has_failure() || !outcome.violations.is_empty())
+}
+
+fn simulate_seeds(seeds: RangeInclusive<u64>, output: Option<&Path>) -> Result<bool> {
+    let summary = run_campaign(seeds, |seed, failures| {
+        let lines: Vec<_> = failures
+            .iter()
+            .map(|failure| format!("seed {seed}: {failure}"))
+            .collect();
+        println!("{}", lines.join("\n"));
+        if let Some(output) = output {
+            generate_random_scenario(seed)?.save(&output.join(format!("seed-{seed}")))?;
+        }
+        Ok(())
+    })?;
+    println!(
+        "{} of {} seeds failed; {} faults, {} epoch results audited",
+        summary.failed_seed_count,
+        summary.seed_count,
+        summary.fault_count,
+        summary.audited_result_count
+    );
+    match output.filter(|_| summary.failed_seed_count > 0) {
+        Some(output) => println!(
+            "Reproduce one with: nexbridge scenario simulate {} --seed S --output DIRECTORY",
+            output.join("seed-S").display()
+        ),
+        None if summary.failed_seed_count > 0 => {
+            println!("Add --output DIRECTORY to save their scenarios")
+        }
+        None => {}
+    }
+    Ok(summary.failed_seed_count > 0)
 }

@@ -1,0 +1,75 @@
+//! Random fault campaigns: each seed determines one small fleet, its faults and its simulation.
+
+mod faults;
+mod fleet;
+
+use crate::{Simulation, SimulationOptions};
+use anyhow::{Context, Result};
+use nexbridge_scenario::{Scenario, Verdict, check_promises};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
+use std::ops::RangeInclusive;
+
+/// The scenario of `seed`. Simulating it with the same seed reproduces the campaign's run.
+pub fn generate_random_scenario(seed: u64) -> Result<Scenario> {
+    let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+    rng.set_stream(1);
+    let mut scenario = fleet::generate_fleet(rng)?;
+    scenario.faults = faults::generate_faults(&scenario, rng);
+    Ok(scenario)
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, derive_more::Add)]
+pub struct CampaignSummary {
+    pub seed_count: u64,
+    pub failed_seed_count: u64,
+    pub fault_count: u64,
+    pub audited_result_count: u64,
+}
+
+/// Simulates the seeds in parallel, and checks every promise and invariant.
+///
+/// `handle_failure` receives each failed seed with one line per broken rule or invariant. A line
+/// starts with the name and a colon.
+pub fn run_campaign(
+    seeds: RangeInclusive<u64>,
+    handle_failure: impl Fn(u64, &[String]) -> Result<()> + Sync,
+) -> Result<CampaignSummary> {
+    // Seeds start in order, so that the lowest failures appear first.
+    let summaries = seeds.par_bridge().map(|seed| {
+        // A release build aborts on a panic, so the seed must be printed beforehand.
+        log::debug!("starting seed {seed}");
+        let (summary, failures) = run_seed(seed).with_context(|| format!("seed {seed}"))?;
+        if !failures.is_empty() {
+            handle_failure(seed, &failures)?;
+        }
+        Ok(summary)
+    });
+    summaries.try_reduce(CampaignSummary::default, |left, right| Ok(left + right))
+}
+
+fn run_seed(seed: u64) -> Result<(CampaignSummary, Vec<String>)> {
+    let scenario = generate_random_scenario(seed)?;
+    let options = SimulationOptions {
+        seed,
+        ..SimulationOptions::default()
+    };
+    let outcome = Simulation::new(&scenario, options)?.finish();
+    let report = check_promises(&scenario, &outcome.traces);
+    let rules = report.promises.iter().flat_map(|promise| &promise.rules);
+    let mut failures = outcome.violations;
+    failures.extend(
+        rules
+            .filter(|rule| rule.verdict == Verdict::Fail)
+            .map(|rule| format!("{}: {}", rule.name, rule.reason)),
+    );
+    failures.dedup_by(|later, earlier| later.split(':').next() == earlier.split(':').next());
+    let summary = CampaignSummary {
+        seed_count: 1,
+        failed_seed_count: u64::from(!failures.is_empty()),
+        fault_count: scenario.faults.len() as u64,
+        audited_result_count: outcome.traces.figures.audited_result_count.unwrap_or(0),
+    };
+    Ok((summary, failures))
+}
