@@ -234,8 +234,9 @@ impl Group<'_> {
         };
         let outside_s = last_outside.time_s - start_s;
         let balance_time_s = entry_index.map(|index| snapshots[index].time_s - start_s);
+        // A reference time beyond the observed one cannot change the verdict.
         let reference_time_s = CentralDispatcher::new(self.list_levels(&snapshots[0]))
-            .find_balance_time(balance_time_s.unwrap_or(outside_s), |time_s| {
+            .find_balance_time(1.1 * balance_time_s.unwrap_or(outside_s) + 2.0, |time_s| {
                 self.list_commands(start_s, start_s + time_s)
             });
         let deadline_s = match reference_time_s {

@@ -125,7 +125,7 @@ pub struct BalancePhase {
     pub initial_spread_points: f64,
     /// `None` if the membership changed or the run ended first.
     pub balance_time_s: Option<f64>,
-    /// The central dispatcher's time, or `None` if it exceeds the observed time.
+    /// The central dispatcher's time, or `None` if it exceeds the observed time by more than 10%.
     pub reference_time_s: Option<f64>,
 }
 

@@ -1,0 +1,255 @@
+//! P1, and the response and recovery times.
+
+use crate::ideal_fleet::{IdealFleet, SITE_COUNT, build_fault};
+use crate::{assert_detected, assert_verdict};
+use nexbridge_scenario::traces::StatusRow;
+use nexbridge_scenario::{Fault, FaultAction, Traces, Verdict, check_promises};
+use nexbridge_types::NodeId;
+use std::ops::Range;
+
+fn change_power(traces: &mut Traces, period: Range<f64>, convert_power: impl Fn(f64) -> f64) {
+    for row in traces
+        .power
+        .iter_mut()
+        .filter(|row| period.contains(&row.time_s))
+    {
+        row.total_power_w = convert_power(row.total_power_w);
+    }
+}
+
+/// A fleet at equal charge levels, so that a lost site removes its share of the command.
+fn build_balanced_fleet(commands: &[(f64, i64)], faults: &[Fault]) -> IdealFleet {
+    let mut fleet = IdealFleet::new();
+    fleet
+        .scenario
+        .sites
+        .iter_mut()
+        .for_each(|site| site.initial_soc_percent = 50.0);
+    fleet.scenario.faults = faults.to_vec();
+    fleet.set_commands(commands);
+    fleet
+}
+
+#[test]
+fn tolerance_is_one_percent_with_a_floor() {
+    let fleet = build_balanced_fleet(&[(0.0, 500), (30.0, 0)], &[]);
+    let floor_w = 1e-4
+        * fleet
+            .scenario
+            .sites
+            .iter()
+            .map(|site| site.nameplate.max_discharge.0 as f64)
+            .sum::<f64>();
+    let mut traces = fleet.simulate();
+    change_power(&mut traces, 1.0..30.0, |power_w| power_w * 1.009);
+    change_power(&mut traces, 31.0..70.0, |power_w| power_w + 0.9 * floor_w);
+    assert_verdict(
+        &check_promises(&fleet.scenario, &traces),
+        "power_tolerance",
+        Verdict::Pass,
+    );
+    assert_detected(&fleet, "power_tolerance", |traces| {
+        change_power(traces, 1.0..30.0, |power_w| power_w * 1.011)
+    });
+    assert_detected(&fleet, "power_tolerance", |traces| {
+        change_power(traces, 31.0..70.0, |power_w| power_w + 1.1 * floor_w)
+    });
+}
+
+#[test]
+fn repetition_of_a_setpoint_excuses_no_error() {
+    let fleet = build_balanced_fleet(&[(0.0, 500)], &[]);
+    assert_eq!(fleet.simulate().setpoints.len(), 7);
+    assert_eq!(fleet.check().figures.response_time_s.unwrap().count, 1);
+    assert_detected(&fleet, "power_tolerance", |traces| {
+        change_power(traces, 21.0..21.005, |_| 0.0)
+    });
+}
+
+#[test]
+fn frequent_setpoints_excuse_no_error() {
+    let commands: Vec<_> = (0..35)
+        .map(|index| (2.0 * index as f64, 300 + 10 * index))
+        .collect();
+    let fleet = build_balanced_fleet(&commands, &[]);
+    assert_detected(&fleet, "power_tolerance", |traces| {
+        change_power(traces, 20.0..31.0, |_| 0.0)
+    });
+}
+
+#[test]
+fn ignoring_the_last_setpoint_fails() {
+    assert_detected(&IdealFleet::new(), "power_tolerance", |traces| {
+        change_power(traces, 60.0..71.0, |_| 1e9)
+    });
+}
+
+#[test]
+fn response_time_is_the_delay_plus_the_lag_until_power_stays() {
+    let fleet = build_balanced_fleet(&[(0.0, 500), (10.0, -500), (20.0, 500)], &[]);
+    let mut traces = fleet.simulate();
+    let figures = check_promises(&fleet.scenario, &traces).figures;
+    // 0.15 s + 0.05 s * ln(200) for a reversal, rounded up to a sample.
+    assert!(
+        (figures.response_time_s.unwrap().max - 0.42).abs() < 1e-6,
+        "{figures:?}"
+    );
+    // Each change misses 0.2 s of its step: 500 kW s of 35,000 kW s.
+    assert!(
+        (figures.precision_score.unwrap() - (1.0 - 500.0 / 35_000.0)).abs() < 1e-3,
+        "{figures:?}"
+    );
+    change_power(&mut traces, 14.0..14.005, |_| 0.0);
+    let response = check_promises(&fleet.scenario, &traces)
+        .figures
+        .response_time_s
+        .unwrap();
+    assert!(
+        (response.p99 - 4.01).abs() < 1e-6 && response.p50 < 0.43,
+        "{response:?}"
+    );
+}
+
+#[test]
+fn recovery_includes_the_revert_delay_and_excludes_later_responses() {
+    let kill = build_fault(FaultAction::Kill, 0..3, 12.0, 100.0);
+    let figures = build_balanced_fleet(&[(0.0, 500), (18.0, -500), (40.0, 500)], &[kill])
+        .check()
+        .figures;
+    let recovery = figures.recovery_time_s.unwrap();
+    assert!(
+        recovery.count == 1 && (2.6..2.8).contains(&recovery.max),
+        "{figures:?}"
+    );
+    assert_eq!(figures.overlapped_response_time_s.unwrap().count, 1);
+    assert_eq!(figures.response_time_s.unwrap().count, 2);
+}
+
+#[test]
+fn slow_takeover_fails() {
+    let mut fleet = build_balanced_fleet(
+        &[(0.0, 500)],
+        &[build_fault(FaultAction::Pause, 0..3, 12.0, 100.0)],
+    );
+    fleet.detection_s = 9.5;
+    assert_verdict(&fleet.check(), "power_tolerance", Verdict::Pass);
+    fleet.detection_s = 10.0;
+    assert_verdict(&fleet.check(), "power_tolerance", Verdict::Fail);
+}
+
+#[test]
+fn expected_power_is_clamped_to_the_connected_and_healthy_sites() {
+    let faults = [
+        build_fault(FaultAction::Partition, 0..4, 12.0, 30.0),
+        build_fault(FaultAction::BatteryTrip, 4..6, 25.0, 30.0),
+    ];
+    let mut fleet = build_balanced_fleet(&[(0.0, 3_000_000)], &faults);
+    assert_verdict(&fleet.check(), "power_tolerance", Verdict::Pass);
+    fleet.limit_fraction = 0.98;
+    assert_verdict(&fleet.check(), "power_tolerance", Verdict::Fail);
+}
+
+#[test]
+fn reserve_is_at_most_1_8_points() {
+    let mut fleet = build_balanced_fleet(&[(0.0, 3_000_000)], &[]);
+    fleet
+        .scenario
+        .sites
+        .iter_mut()
+        .for_each(|site| site.initial_soc_percent = 2.5);
+    for (reserve_points, expected) in [
+        (0.5, Verdict::Pass),
+        (1.8, Verdict::Pass),
+        (2.0, Verdict::Fail),
+    ] {
+        fleet.reserve_points = reserve_points;
+        assert_verdict(&fleet.check(), "power_tolerance", expected);
+    }
+}
+
+#[test]
+fn command_needs_a_majority_of_the_gateways() {
+    let mut kill = build_fault(FaultAction::Kill, 0..0, 12.0, 100.0);
+    kill.nodes = vec![NodeId::from_gateway_index(0), NodeId::from_gateway_index(1)];
+    let fleet = build_balanced_fleet(&[(0.0, 500)], &[kill]);
+    let mut traces = fleet.simulate();
+    assert_verdict(
+        &check_promises(&fleet.scenario, &traces),
+        "power_tolerance",
+        Verdict::Pass,
+    );
+    traces.faults[0].nodes.pop();
+    assert_verdict(
+        &check_promises(&fleet.scenario, &traces),
+        "power_tolerance",
+        Verdict::Fail,
+    );
+}
+
+#[test]
+fn site_behind_a_dead_neighbor_is_an_island() {
+    let mut fleet = build_balanced_fleet(
+        &[(0.0, 500)],
+        &[build_fault(FaultAction::Kill, 1..2, 12.0, 100.0)],
+    );
+    fleet.scenario.links.retain(|(a, b)| a.0 != 0 || b.0 == 1);
+    let report = fleet.check();
+    assert!(
+        report
+            .find_rule("islands_idle")
+            .unwrap()
+            .reason
+            .contains("island of site 0"),
+        "{report}"
+    );
+}
+
+#[test]
+fn island_with_net_power_fails() {
+    let fleet = build_balanced_fleet(
+        &[(0.0, 500)],
+        &[build_fault(FaultAction::Partition, 0..4, 12.0, 20.0)],
+    );
+    assert_detected(&fleet, "islands_idle", |traces| {
+        traces.batteries[25 * SITE_COUNT].power_w = 20e3
+    });
+}
+
+#[test]
+fn battery_beyond_a_limit_fails() {
+    let fleet = IdealFleet::new();
+    let limit_w = fleet.scenario.sites[0].nameplate.max_charge.0 as f64;
+    assert_detected(&fleet, "battery_limits", |traces| {
+        traces.batteries[SITE_COUNT].power_w = -limit_w - 2.0
+    });
+    assert_detected(&fleet, "battery_limits", |traces| {
+        traces.batteries[SITE_COUNT].soc_percent = 100.01
+    });
+}
+
+#[test]
+fn untrue_status_fails() {
+    let fleet = build_balanced_fleet(
+        &[(0.0, 3_000_000)],
+        &[build_fault(FaultAction::Kill, 0..2, 12.0, 100.0)],
+    );
+    let defects: [fn(&mut StatusRow); 9] = [
+        |row| row.shortfall_w = Some(0),
+        |row| (row.delivered_w, row.shortfall_w) = (row.commanded_w, Some(0)),
+        |row| (row.commanded_w, row.shortfall_w) = (row.delivered_w, Some(0)),
+        |row| (row.reachable_site_count, row.unreachable_site_count) = (Some(12), Some(0)),
+        |row| (row.reachable_site_count, row.unreachable_site_count) = (Some(9), Some(3)),
+        |row| row.unreachable_site_count = Some(0),
+        |row| row.unreachable_capacity_wh = Some(0),
+        |row| row.age_s = Some(11.0),
+        |row| row.delivered_w = None,
+    ];
+    for plant_defect in defects {
+        assert_detected(&fleet, "truthful_status", |traces| {
+            traces.status[30..].iter_mut().for_each(plant_defect)
+        });
+    }
+    assert_detected(&fleet, "truthful_status", |traces| {
+        _ = traces.status.drain(30..40)
+    });
+}

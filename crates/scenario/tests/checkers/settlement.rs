@@ -1,0 +1,144 @@
+//! P3 and the ledger half of P4.
+
+use crate::ideal_fleet::{IdealFleet, SITE_COUNT, build_fault};
+use crate::{assert_detected, assert_verdict};
+use nexbridge_scenario::traces::RecordState;
+use nexbridge_scenario::{FaultAction, Traces, Verdict, check_promises};
+use nexbridge_types::NodeId;
+
+fn erase_ledger(traces: &mut Traces, id: NodeId) {
+    traces.records.retain(|row| row.holder != id);
+    traces.statements.retain(|row| row.site_id != id);
+}
+
+#[test]
+fn saved_copy_needs_an_equal_copy() {
+    let defects: [fn(&mut Traces); 4] = [
+        |traces| traces.records[0].energy_wh += 1,
+        |traces| _ = traces.records.remove(0),
+        |traces| traces.records.push(traces.records[0]),
+        |traces| traces.records[0].holder = NodeId(5),
+    ];
+    for plant_defect in defects {
+        assert_detected(&IdealFleet::new(), "matching_copies", plant_defect);
+    }
+}
+
+#[test]
+fn order_of_the_counterparties_only_changes_the_sign() {
+    let fleet = IdealFleet::new();
+    let mut traces = fleet.simulate();
+    let row = &mut traces.records[0];
+    assert_ne!(row.energy_wh, 0);
+    (row.site_a, row.site_b, row.energy_wh) = (row.site_b, row.site_a, -row.energy_wh);
+    assert_eq!(
+        check_promises(&fleet.scenario, &traces).promises[2].verdict,
+        Verdict::Pass
+    );
+}
+
+#[test]
+fn connected_counterparties_save_within_30_seconds() {
+    let defects: [fn(&mut Traces); 3] = [
+        |traces| traces.records[0].state = RecordState::Pending,
+        |traces| traces.records.clear(),
+        |traces| traces.saves[0].time_s = 60.5,
+    ];
+    for plant_defect in defects {
+        assert_detected(&IdealFleet::new(), "saved_in_time", plant_defect);
+    }
+}
+
+#[test]
+fn deadline_restarts_when_a_counterparty_reconnects() {
+    for (outage_s, expected) in [(8.0, Verdict::Fail), (10.0, Verdict::Pass)] {
+        let fleet =
+            IdealFleet::with_fault(build_fault(FaultAction::Partition, 0..1, 31.0, outage_s));
+        let mut traces = fleet.simulate();
+        traces.records[0].state = RecordState::Pending;
+        assert_verdict(
+            &check_promises(&fleet.scenario, &traces),
+            "saved_in_time",
+            expected,
+        );
+    }
+}
+
+#[test]
+fn saved_record_never_changes() {
+    assert_detected(&IdealFleet::new(), "saved_records_never_change", |traces| {
+        traces.records[..2]
+            .iter_mut()
+            .for_each(|row| row.energy_wh += 1);
+    });
+}
+
+#[test]
+fn identity_is_exact() {
+    let defects: [fn(&mut Traces); 4] = [
+        |traces| traces.statements[0].carried_wh += 1,
+        |traces| traces.statements[0].fair_share_wh += 1,
+        |traces| traces.statements.push(traces.statements[0]),
+        |traces| traces.statements.truncate(SITE_COUNT),
+    ];
+    for plant_defect in defects {
+        assert_detected(&IdealFleet::new(), "position_identity", plant_defect);
+    }
+}
+
+#[test]
+fn statements_match_the_meters() {
+    let fleet = IdealFleet::new();
+    assert_detected(&fleet, "metered_energy", |traces| {
+        traces.statements[0].metered_wh += traces.statements[0].metered_wh / 10
+    });
+    assert_detected(&fleet, "metered_energy", |traces| traces.statements.clear());
+}
+
+#[test]
+fn fair_share_follows_capacity_and_time_in_service() {
+    let mut fleet = IdealFleet::with_fault(build_fault(FaultAction::Kill, 0..1, 2.0, 60.0));
+    fleet.scenario.settings.duration_s = 120.0;
+    fleet.set_commands(&[(0.0, 500)]);
+    assert_detected(&fleet, "fair_share", |traces| {
+        traces.statements[1].fair_share_wh += traces.statements[1].fair_share_wh / 5
+    });
+    assert_detected(&fleet, "fair_share", |traces| {
+        // The dead site is billed as if it had been in service.
+        traces.statements[SITE_COUNT].fair_share_wh =
+            traces.statements[2 * SITE_COUNT].fair_share_wh;
+    });
+}
+
+#[test]
+fn carried_balances_are_small_when_every_site_is_connected() {
+    assert_detected(&IdealFleet::new(), "carried_balance", |traces| {
+        let moved_wh: i64 = traces.statements[..SITE_COUNT]
+            .iter()
+            .map(|row| row.metered_wh.abs())
+            .sum();
+        traces.statements[0].carried_wh = moved_wh / 500;
+    });
+}
+
+#[test]
+fn restarted_site_counts_energy_once() {
+    let fleet = IdealFleet::with_fault(build_fault(FaultAction::Kill, 0..1, 12.0, 3.0));
+    assert_detected(&fleet, "restart_counts_energy_once", |traces| {
+        traces.statements[0].metered_wh += traces.batteries[12 * SITE_COUNT].net_energy_wh as i64;
+    });
+}
+
+#[test]
+fn wiped_site_has_30_seconds_to_recover_its_records() {
+    let fleet = IdealFleet::with_fault(build_fault(FaultAction::Wipe, 0..1, 36.0, 2.0));
+    assert_detected(&fleet, "records_survive_disk_loss", |traces| {
+        erase_ledger(traces, NodeId(0))
+    });
+
+    let fleet = IdealFleet::with_fault(build_fault(FaultAction::Wipe, 0..1, 66.0, 2.0));
+    let mut traces = fleet.simulate();
+    erase_ledger(&mut traces, NodeId(0));
+    let report = check_promises(&fleet.scenario, &traces);
+    assert!(!report.has_failure(), "{report}");
+}
