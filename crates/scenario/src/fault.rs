@@ -60,7 +60,7 @@ pub enum FaultAction {
     MeterZero,
     /// The energy registers restart from 0 at the start of the fault.
     MeterReset,
-    /// The energy registers jump to just below their maximum at the start of the fault.
+    /// The energy registers count modulo 65,536 Wh, and continue without a step at the end.
     MeterRollover,
 }
 

@@ -16,7 +16,7 @@ mod table;
 mod timeline;
 pub mod traces;
 
-pub use check::{Report, Verdict, check_promises};
+pub use check::{CentralDispatcher, Report, Verdict, check_promises};
 pub use error::FileError;
 pub use fault::{Fault, FaultAction, read_faults, write_faults};
 pub use generate::{

@@ -12,6 +12,7 @@ mod status;
 mod timing;
 mod topology;
 
+pub use reference::CentralDispatcher;
 pub use report::{BalancePhase, Distribution, Figures, Promise, Report, Rule, Verdict};
 
 pub(crate) use balance::BAND_POINTS;

@@ -6,13 +6,17 @@
 //! theorem (Gale, "A theorem on flows in networks", 1957) that is feasible exactly if, for every
 //! duration k, the sites can cover the k seconds of highest command, and likewise of lowest command.
 //!
-//! Losses enter through each site's net energy. Those of reversals on the way are neglected.
+//! Losses enter through each site's net energy; those of reversals on the way are neglected. They
+//! lower the mean, which helps if a low site is the slowest. The dispatcher therefore also chooses
+//! how far the other sites move toward the mean. It never cycles a battery just to lose energy.
 
 use super::BAND_POINTS;
 use crate::Site;
 
 /// The cut conditions are evaluated for about this many durations.
 const MAX_CUT_COUNT: usize = 64;
+/// Candidate distances from the mean, in points, to which the sites move if they have the time.
+const TARGET_DISTANCES: [f64; 3] = [BAND_POINTS, BAND_POINTS / 2.0, 0.0];
 
 /// Energies are in watt-seconds.
 struct Battery {
@@ -36,7 +40,8 @@ impl Battery {
     }
 }
 
-pub(super) struct CentralDispatcher {
+/// The reference of P2.
+pub struct CentralDispatcher {
     batteries: Vec<Battery>,
 }
 
@@ -68,15 +73,20 @@ impl CentralDispatcher {
         });
         times
             .take_while(|time_s| *time_s <= max_time_s)
-            .find(|time_s| self.can_balance(*time_s, list_commands(*time_s)))
+            .find(|time_s| {
+                let commands = list_commands(*time_s);
+                TARGET_DISTANCES
+                    .iter()
+                    .any(|distance| self.can_balance(*time_s, commands.clone(), *distance))
+            })
     }
 
     fn sum_over(&self, get_value: impl Fn(&Battery) -> f64) -> f64 {
         self.batteries.iter().map(get_value).sum()
     }
 
-    /// The mean after the fleet has delivered `command_energy` and the outliers have reached the band.
-    fn predict_mean(&self, command_energy: f64) -> f64 {
+    /// The mean after the fleet has delivered `command_energy` and moved to within `distance` of it.
+    fn predict_mean(&self, time_s: f64, command_energy: f64, distance: f64) -> f64 {
         let energy_per_point = self.sum_over(|battery| battery.energy_per_point);
         let efficiency = self.sum_over(|battery| battery.efficiency * battery.energy_per_point)
             / energy_per_point;
@@ -85,9 +95,19 @@ impl CentralDispatcher {
         // The losses depend only weakly on the mean, so the fixed-point iteration converges quickly.
         for _ in 0..3 {
             let get_target = |battery: &Battery| {
-                battery
-                    .level_percent
-                    .clamp(mean - BAND_POINTS, mean + BAND_POINTS)
+                let Battery {
+                    level_percent,
+                    energy_per_point,
+                    efficiency,
+                    ..
+                } = *battery;
+                let lowest =
+                    level_percent - battery.discharge_w * time_s / efficiency / energy_per_point;
+                let highest =
+                    level_percent + battery.charge_w * time_s * efficiency / energy_per_point;
+                level_percent
+                    .clamp(mean - distance, mean + distance)
+                    .clamp(lowest, highest)
             };
             let remainder = command_energy
                 - self.sum_over(|battery| battery.get_metered_energy(get_target(battery)));
@@ -103,7 +123,7 @@ impl CentralDispatcher {
         mean
     }
 
-    fn can_balance(&self, time_s: f64, mut commands: Vec<(f64, f64)>) -> bool {
+    fn can_balance(&self, time_s: f64, mut commands: Vec<(f64, f64)>, distance: f64) -> bool {
         let (charge_w, discharge_w) = (
             self.sum_over(|battery| battery.charge_w),
             self.sum_over(|battery| battery.discharge_w),
@@ -115,7 +135,7 @@ impl CentralDispatcher {
             .iter()
             .map(|(duration_s, power_w)| duration_s * power_w)
             .sum();
-        let mean = self.predict_mean(command_energy);
+        let mean = self.predict_mean(time_s, command_energy, distance);
         let get_least = |battery: &Battery| battery.get_metered_energy(mean + BAND_POINTS);
         let get_most = |battery: &Battery| battery.get_metered_energy(mean - BAND_POINTS);
         let can_reach = |battery: &Battery| {
