@@ -17,6 +17,7 @@ const MAX_LISTED_COUNT: usize = 10;
 #[derive(clap::Args)]
 pub struct Arguments {
     /// A fleet directory, a directory with sites.csv and links.csv, or a links.csv file
+    #[arg(env = "NEXBRIDGE_FLEET", default_value = "fleet")]
     path: PathBuf,
     /// Write the existing and the proposed links to this links.csv
     #[arg(long, value_name = "FILE")]

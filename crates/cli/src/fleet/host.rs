@@ -1,5 +1,6 @@
 //! `nexbridge fleet up`, `down`, `restart` and `exec`.
 
+use super::DirectoryArgument;
 use anyhow::{Context, ensure};
 use nexbridge_fleet::FleetDirectory;
 use nexbridge_fleet::host::{
@@ -8,7 +9,6 @@ use nexbridge_fleet::host::{
 use nexbridge_types::NodeId;
 use std::io::Write;
 use std::os::unix::process::CommandExt;
-use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 /// A batch of a rolling restart holds one site in this many, half of the dispatch tolerance.
@@ -18,22 +18,23 @@ const SITES_PER_RESTARTED_SITE: usize = 200;
 pub enum Command {
     /// Start this host's batteries, gateways and sites under a supervisor that restarts them
     Up {
-        /// A fleet directory or a host bundle
-        directory: PathBuf,
+        #[command(flatten)]
+        directory: DirectoryArgument,
         /// Stay attached until Ctrl-C instead of detaching
         #[arg(long)]
         foreground: bool,
     },
     /// Stop everything that `fleet up` started
     Down {
-        /// A fleet directory or a host bundle
-        directory: PathBuf,
+        #[command(flatten)]
+        directory: DirectoryArgument,
     },
     /// Restart this host's nodes a few at a time, and stop at the first failure
     Restart {
-        /// A fleet directory or a host bundle
-        directory: PathBuf,
+        #[command(flatten)]
+        directory: DirectoryArgument,
         /// The nodes to restart; the default is all
+        #[arg(long, value_name = "ID,...", value_delimiter = ',')]
         nodes: Vec<NodeId>,
         /// How long each batch must stay up before the next one restarts
         #[arg(long, value_name = "SECONDS", default_value = "3", value_parser = clap::value_parser!(u64).range(1..))]
@@ -41,14 +42,17 @@ pub enum Command {
     },
     /// Run one process of launch.json in the foreground, as the systemd units do
     Exec {
-        /// A fleet directory or a host bundle
-        directory: PathBuf,
+        #[command(flatten)]
+        directory: DirectoryArgument,
         /// A node id, or `battery`
+        #[arg(long = "process", value_name = "NAME")]
         name: String,
     },
     /// The detached process of `fleet up`
     #[command(hide = true)]
-    Supervise { directory: PathBuf },
+    Supervise {
+ #[command(flatten)]
+ directory: DirectoryArgument },
 }
 
 pub fn run(command: Command) -> anyhow::Result<()> {
@@ -58,7 +62,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
             directory,
             foreground,
         } => {
-            let directory = open_directory(&directory)?;
+            let directory = directory.open()?;
             let plan = HostPlan::load(&directory)?;
             if foreground {
                 return run_supervisor(&program, &directory, || print_summary(&directory, &plan));
@@ -72,13 +76,13 @@ pub fn run(command: Command) -> anyhow::Result<()> {
             nexbridge_fleet::host::detach_from_terminal()?;
             // The write fails if `fleet up` was interrupted, which stops all processes.
             let print_line = |line: &str| Ok(writeln!(std::io::stdout(), "{line}")?);
-            run_supervisor(&program, &open_directory(&directory)?, || {
+            run_supervisor(&program, &directory.open()?, || {
                 print_line(READY_MESSAGE)
             })
             .inspect_err(|error| drop(print_line(&format!("{error:#}"))))
         }
         Command::Down { directory } => {
-            let was_running = stop_supervisor(&open_directory(&directory)?)?;
+            let was_running = stop_supervisor(&directory.open()?)?;
             println!(
                 "{}",
                 if was_running {
@@ -94,12 +98,12 @@ pub fn run(command: Command) -> anyhow::Result<()> {
             nodes,
             pause,
         } => restart_nodes(
-            &open_directory(&directory)?,
+            &directory.open()?,
             nodes,
             Duration::from_secs(pause),
         ),
         Command::Exec { directory, name } => {
-            let directory = open_directory(&directory)?;
+            let directory = directory.open()?;
             let entry =
                 (HostPlan::load(&directory)?.processes.remove(&name)).with_context(|| {
                     format!(
@@ -113,13 +117,6 @@ pub fn run(command: Command) -> anyhow::Result<()> {
                 .into())
         }
     }
-}
-
-fn open_directory(path: &Path) -> anyhow::Result<FleetDirectory> {
-    let root = path
-        .canonicalize()
-        .with_context(|| format!("cannot open {}", path.display()))?;
-    Ok(FleetDirectory::new(root))
 }
 
 fn print_summary(directory: &FleetDirectory, plan: &HostPlan) -> anyhow::Result<()> {

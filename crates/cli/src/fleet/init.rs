@@ -16,6 +16,7 @@ use std::time::SystemTime;
 pub struct Arguments {
     /// The fleet directory to create. Without --sites or --enrollments, its own sites.csv and
     /// optional links.csv are the input
+    #[arg(env = "NEXBRIDGE_FLEET", default_value = "fleet")]
     directory: PathBuf,
     /// Generate all keys and simulate the batteries of this sites.csv
     #[arg(long, value_name = "FILE")]

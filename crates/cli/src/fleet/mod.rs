@@ -1,10 +1,14 @@
 //! `nexbridge fleet`.
 
+mod change;
 mod check;
 mod host;
 mod init;
 
 use nexbridge_types::keys::SignerKey;
+use anyhow::Context;
+use nexbridge_fleet::FleetDirectory;
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 #[derive(clap::Args)]
@@ -21,6 +25,22 @@ enum Command {
     Check(check::Arguments),
     #[command(flatten)]
     Host(host::Command),
+    #[command(flatten)]
+    Change(change::Command),
+}
+
+#[derive(clap::Args)]
+pub struct DirectoryArgument {
+    /// A fleet directory or a host bundle
+    #[arg(env = "NEXBRIDGE_FLEET", default_value = "fleet")]
+    directory: PathBuf,
+}
+
+impl DirectoryArgument {
+    fn open(&self) -> anyhow::Result<FleetDirectory> {
+        let root = (self.directory.canonicalize()).with_context(|| format!("cannot open {}", self.directory.display()))?;
+        Ok(FleetDirectory::new(root))
+    }
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
@@ -28,6 +48,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         Command::Check(arguments) => return check::run(arguments),
         Command::Init(arguments) => init::run(arguments)?,
         Command::Host(command) => host::run(command)?,
+        Command::Change(command) => change::run(command)?,
     }
     Ok(ExitCode::SUCCESS)
 }

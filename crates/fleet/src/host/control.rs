@@ -3,8 +3,9 @@
 use super::plan::HostPlan;
 use super::supervisor::{READY_MESSAGE, TERMINATION_TIMEOUT};
 use crate::{FleetDirectory, Signal};
+use crate::update::HANDOVER_TIMEOUT;
 use anyhow::{Context, Result, bail, ensure};
-use nexbridge_types::NodeId;
+use nexbridge_types::{Manifest, NodeId};
 use rustix::process::{Pid, kill_process};
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -130,4 +131,26 @@ pub fn detach_from_terminal() -> Result<()> {
     rustix::process::setsid()
         .map(drop)
         .context("cannot create a session")
+}
+
+/// Removes the nodes that `manifest` no longer lists from the directory's plan, if it has one, which
+/// makes the supervisor stop them. Returns their ids.
+pub fn remove_retired_nodes(directory: &FleetDirectory, manifest: &Manifest) -> Result<Vec<NodeId>> {
+    if !directory.get_plan_path().exists() {
+        return Ok(Vec::new());
+    }
+    let ids = HostPlan::load(directory)?.list_nodes().into_iter().map(|node| node.0);
+    let retired_ids: Vec<_> = ids.filter(|id| manifest.find_member(*id).is_none()).collect();
+    if !retired_ids.is_empty() {
+        if find_supervisor(directory)?.is_some() {
+            // A retired node may still be forwarding the update to its neighbors.
+            std::thread::sleep(HANDOVER_TIMEOUT);
+        }
+        let mut plan = HostPlan::load(directory)?;
+        for id in &retired_ids {
+            plan.processes.remove(&id.to_string());
+        }
+        plan.save(directory)?;
+    }
+    Ok(retired_ids)
 }
