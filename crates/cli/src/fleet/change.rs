@@ -86,21 +86,29 @@ pub struct ChangeOptions {
 
 pub fn run(command: Command) -> Result<()> {
     match command {
-        Command::Add { request, options } => commit_change(Change::Add(read_enrollment(&request)?), options),
-        Command::Rekey { request, options } => commit_change(Change::Rekey(read_enrollment(&request)?), options),
+        Command::Add { request, options } => {
+            commit_change(Change::Add(read_enrollment(&request)?), options)
+        }
+        Command::Rekey { request, options } => {
+            commit_change(Change::Rekey(read_enrollment(&request)?), options)
+        }
         Command::Retire { id, options } => commit_change(Change::Retire(id), options),
         Command::Operator(command) => run_operator_command(command),
         Command::Publish(connection) => {
             let authority = Authority::open(&FleetDirectory::new(&connection.fleet))?;
             publish_updates(&authority, &connection.create_client()?, &connection)
         }
-        Command::Export { directory, id } => export_node_manifest(&Authority::open(&directory.open()?)?, id),
+        Command::Export { directory, id } => {
+            export_node_manifest(&Authority::open(&directory.open()?)?, id)
+        }
     }
 }
 
 fn run_operator_command(command: OperatorCommand) -> Result<()> {
     let keys = match command {
-        OperatorCommand::Add(OperatorChange { key, options }) => return commit_change(Change::AddOperator(key), options),
+        OperatorCommand::Add(OperatorChange { key, options }) => {
+            return commit_change(Change::AddOperator(key), options);
+        }
         OperatorCommand::Remove(OperatorChange { key, options }) => {
             return commit_change(Change::RemoveOperator(key), options);
         }
@@ -110,7 +118,10 @@ fn run_operator_command(command: OperatorCommand) -> Result<()> {
             vec![secret.derive_public_keys().signing]
         }
         OperatorCommand::List(directory) => {
-            read_manifest(&directory.open()?.get_manifest_path())?.value.parameters.operator_keys
+            read_manifest(&directory.open()?.get_manifest_path())?
+                .value
+                .parameters
+                .operator_keys
         }
     };
     for key in keys {
@@ -123,7 +134,9 @@ fn commit_change(change: Change, options: ChangeOptions) -> Result<()> {
     let directory = FleetDirectory::new(&options.connection.fleet);
     let mut authority = Authority::open(&directory)?;
     // Invalid connection options must fail before anything is signed.
-    let client = (!options.no_publish).then(|| options.connection.create_client()).transpose()?;
+    let client = (!options.no_publish)
+        .then(|| options.connection.create_client())
+        .transpose()?;
     let update = authority.commit_change(&change)?;
     println!(
         "Signed revision {}: {} sites, {} links added, {} links removed.",
@@ -142,15 +155,23 @@ fn commit_change(change: Change, options: ChangeOptions) -> Result<()> {
 }
 
 fn export_node_manifest(authority: &Authority, id: NodeId) -> Result<()> {
-    println!("The manifest of node {id} is {}.", authority.export_node_manifest(id)?.display());
+    println!(
+        "The manifest of node {id} is {}.",
+        authority.export_node_manifest(id)?.display()
+    );
     Ok(())
 }
 
 /// One gateway suffices, because the others receive the updates over the mesh.
-fn publish_updates(authority: &Authority, client: &GatewayClient, connection: &ConnectionArguments) -> Result<()> {
+fn publish_updates(
+    authority: &Authority,
+    client: &GatewayClient,
+    connection: &ConnectionArguments,
+) -> Result<()> {
     let revision = authority.get_manifest().parameters.revision;
     let publish_to = |index| {
-        let result = authority.publish_updates(|content| Ok(client.submit_manifest_update(index, content)?));
+        let result =
+            authority.publish_updates(|content| Ok(client.submit_manifest_update(index, content)?));
         let url = client.get_url(index);
         match &result {
             Ok(()) => println!("The gateway at {url} has stored revision {revision}."),
@@ -159,14 +180,21 @@ fn publish_updates(authority: &Authority, client: &GatewayClient, connection: &C
         result.is_ok()
     };
     let is_published = std::thread::scope(|scope| {
-        let threads: Vec<_> = (0..client.get_gateway_count()).map(|index| scope.spawn(move || publish_to(index))).collect();
-        threads.into_iter().any(|thread| thread.join().is_ok_and(|is_stored| is_stored))
+        let threads: Vec<_> = (0..client.get_gateway_count())
+            .map(|index| scope.spawn(move || publish_to(index)))
+            .collect();
+        threads
+            .into_iter()
+            .any(|thread| thread.join().is_ok_and(|is_stored| is_stored))
     });
     ensure!(
         is_published,
         "revision {revision} is saved, but no gateway has accepted it; retry with `nexbridge fleet publish`"
     );
-    for id in remove_retired_nodes(&FleetDirectory::new(&connection.fleet), authority.get_manifest())? {
+    for id in remove_retired_nodes(
+        &FleetDirectory::new(&connection.fleet),
+        authority.get_manifest(),
+    )? {
         println!("Removed node {id} from this host's launch.json. Its key and data are kept.");
     }
     Ok(())

@@ -2,10 +2,11 @@
 
 use super::DirectoryArgument;
 use anyhow::{Context, ensure};
-use nexbridge_fleet::FleetDirectory;
 use nexbridge_fleet::host::{
-    HostPlan, READY_MESSAGE, restart_processes, run_supervisor, start_supervisor, stop_supervisor,
+    HostPlan, READY_MESSAGE, detach_from_terminal, find_supervisor, remove_retired_nodes,
+    restart_processes, run_supervisor, start_supervisor, stop_supervisor,
 };
+use nexbridge_fleet::{FleetDirectory, read_manifest};
 use nexbridge_types::NodeId;
 use std::io::Write;
 use std::os::unix::process::CommandExt;
@@ -51,8 +52,9 @@ pub enum Command {
     /// The detached process of `fleet up`
     #[command(hide = true)]
     Supervise {
- #[command(flatten)]
- directory: DirectoryArgument },
+        #[command(flatten)]
+        directory: DirectoryArgument,
+    },
 }
 
 pub fn run(command: Command) -> anyhow::Result<()> {
@@ -63,6 +65,11 @@ pub fn run(command: Command) -> anyhow::Result<()> {
             foreground,
         } => {
             let directory = directory.open()?;
+            // A node may have been retired by a revision that has not been published.
+            let manifest_path = directory.get_manifest_path();
+            if manifest_path.exists() && find_supervisor(&directory)?.is_none() {
+                remove_retired_nodes(&directory, &read_manifest(&manifest_path)?.value)?;
+            }
             let plan = HostPlan::load(&directory)?;
             if foreground {
                 return run_supervisor(&program, &directory, || print_summary(&directory, &plan));
@@ -73,13 +80,11 @@ pub fn run(command: Command) -> anyhow::Result<()> {
             print_summary(&directory, &plan)
         }
         Command::Supervise { directory } => {
-            nexbridge_fleet::host::detach_from_terminal()?;
+            detach_from_terminal()?;
             // The write fails if `fleet up` was interrupted, which stops all processes.
             let print_line = |line: &str| Ok(writeln!(std::io::stdout(), "{line}")?);
-            run_supervisor(&program, &directory.open()?, || {
-                print_line(READY_MESSAGE)
-            })
-            .inspect_err(|error| drop(print_line(&format!("{error:#}"))))
+            run_supervisor(&program, &directory.open()?, || print_line(READY_MESSAGE))
+                .inspect_err(|error| drop(print_line(&format!("{error:#}"))))
         }
         Command::Down { directory } => {
             let was_running = stop_supervisor(&directory.open()?)?;
@@ -97,11 +102,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
             directory,
             nodes,
             pause,
-        } => restart_nodes(
-            &directory.open()?,
-            nodes,
-            Duration::from_secs(pause),
-        ),
+        } => restart_nodes(&directory.open()?, nodes, Duration::from_secs(pause)),
         Command::Exec { directory, name } => {
             let directory = directory.open()?;
             let entry =

@@ -5,9 +5,9 @@ mod check;
 mod host;
 mod init;
 
-use nexbridge_types::keys::SignerKey;
 use anyhow::Context;
 use nexbridge_fleet::FleetDirectory;
+use nexbridge_types::keys::SignerKey;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -38,7 +38,8 @@ pub struct DirectoryArgument {
 
 impl DirectoryArgument {
     fn open(&self) -> anyhow::Result<FleetDirectory> {
-        let root = (self.directory.canonicalize()).with_context(|| format!("cannot open {}", self.directory.display()))?;
+        let root = (self.directory.canonicalize())
+            .with_context(|| format!("cannot open {}", self.directory.display()))?;
         Ok(FleetDirectory::new(root))
     }
 }

@@ -2,8 +2,8 @@
 
 use super::plan::HostPlan;
 use super::supervisor::{READY_MESSAGE, TERMINATION_TIMEOUT};
-use crate::{FleetDirectory, Signal};
 use crate::update::HANDOVER_TIMEOUT;
+use crate::{FleetDirectory, Signal};
 use anyhow::{Context, Result, bail, ensure};
 use nexbridge_types::{Manifest, NodeId};
 use rustix::process::{Pid, kill_process};
@@ -135,12 +135,20 @@ pub fn detach_from_terminal() -> Result<()> {
 
 /// Removes the nodes that `manifest` no longer lists from the directory's plan, if it has one, which
 /// makes the supervisor stop them. Returns their ids.
-pub fn remove_retired_nodes(directory: &FleetDirectory, manifest: &Manifest) -> Result<Vec<NodeId>> {
+pub fn remove_retired_nodes(
+    directory: &FleetDirectory,
+    manifest: &Manifest,
+) -> Result<Vec<NodeId>> {
     if !directory.get_plan_path().exists() {
         return Ok(Vec::new());
     }
-    let ids = HostPlan::load(directory)?.list_nodes().into_iter().map(|node| node.0);
-    let retired_ids: Vec<_> = ids.filter(|id| manifest.find_member(*id).is_none()).collect();
+    let ids = HostPlan::load(directory)?
+        .list_nodes()
+        .into_iter()
+        .map(|node| node.0);
+    let retired_ids: Vec<_> = ids
+        .filter(|id| manifest.find_member(*id).is_none())
+        .collect();
     if !retired_ids.is_empty() {
         if find_supervisor(directory)?.is_some() {
             // A retired node may still be forwarding the update to its neighbors.

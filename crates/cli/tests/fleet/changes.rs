@@ -1,0 +1,141 @@
+//! Manifest changes on a running fleet.
+
+use crate::harness::{RATINGS, TestFleet, kill_process, wait_until};
+use nexbridge_fleet::ProcessSet;
+use nexbridge_fleet::host::HostPlan;
+use std::fs;
+
+/// Each site delivers at most 1 MW, so the saturated power shows how many follow the setpoint.
+fn assert_saturated_power(fleet: &TestFleet, site_count: u32, key_option: &str) {
+    fleet.wait_for_sites(site_count);
+    fleet.run(&format!("setpoint 100MW --once {key_option}"));
+    let expected_w = i64::from(site_count) * 1_000_000;
+    fleet.wait_for_status(&format!("the fleet delivers {expected_w} W"), |status| {
+        status
+            .delivered_w
+            .is_some_and(|delivered_w| delivered_w.abs_diff(expected_w) < 50_000)
+    });
+}
+
+fn wait_for_revision(fleet: &TestFleet, data_directory: &str, revision: u64) {
+    let path = fleet.get_path(&format!(
+        "{data_directory}/manifest-updates/{revision}.update"
+    ));
+    wait_until(&format!("{} exists", path.display()), || path.exists());
+}
+
+#[test]
+fn running_fleet_enrolls_rekeys_and_retires_sites_and_replaces_its_operator() {
+    let fleet = TestFleet::create(8, "");
+    fleet.run("fleet up");
+    fleet.wait_for_sites(8);
+    let initial_process_ids = fleet.read_process_ids();
+
+    // An owner enrolls a site, and runs it with a key and a battery that the fleet never sees.
+    let address = format!("127.0.0.1:{}", fleet.first_port + 20);
+    let battery_address = format!("127.0.0.1:{}", fleet.first_port + 21);
+    fleet.write_sites("owner.csv", 100..101);
+    let mut owner = ProcessSet::new().unwrap();
+    owner
+        .spawn(
+            "battery",
+            fleet.build_command(&format!(
+                "battery --sites owner.csv --listen {battery_address}"
+            )),
+        )
+        .unwrap();
+    let build_site_command = |key_directory: &str| {
+        fleet.build_command(&format!(
+            "site --key {key_directory}/100.key --manifest fleet/manifests/100.manifest --data owner-data \
+             --listen {address} --battery {battery_address}"
+        ))
+    };
+    fleet.run(&format!(
+        "site init first --id 100 --address {address} {RATINGS}"
+    ));
+    fleet.run("fleet add first/100.enrollment");
+    owner.spawn("site", build_site_command("first")).unwrap();
+    assert_saturated_power(&fleet, 9, "");
+    fleet.assert_refused("fleet add first/100.enrollment", "already a member");
+
+    // The process with the replaced key loses its links, and the one with the new key gets them.
+    fleet.run(&format!(
+        "site init second --id 100 --address {address} {RATINGS}"
+    ));
+    fleet.run("fleet rekey second/100.enrollment");
+    fleet.wait_for_status("the old key is excluded", |status| {
+        status.unreachable_site_count == Some(1)
+    });
+    owner.kill(&["site"]);
+    owner.spawn("site", build_site_command("second")).unwrap();
+    assert_saturated_power(&fleet, 9, "");
+
+    // Site 5 is offline during the next three revisions, and returns with an empty disk.
+    let directory = fleet.get_directory();
+    let mut plan = HostPlan::load(&directory).unwrap();
+    let entry = plan.processes.remove("5").unwrap();
+    plan.save(&directory).unwrap();
+    wait_until("site 5 has stopped", || {
+        !fleet.read_process_ids().contains_key("5")
+    });
+    fs::remove_dir_all(fleet.get_path("fleet/data/5")).unwrap();
+
+    let old_key = fleet.run("fleet operator list");
+    let new_key = fleet.run("fleet operator create-key new-operator.key");
+    fleet.run(&format!("fleet operator add {new_key} --no-publish"));
+    fleet.run(&format!("fleet operator remove {old_key} --no-publish"));
+    fleet.run("fleet retire 3");
+    let mut plan = HostPlan::load(&directory).unwrap();
+    plan.processes.insert("5".into(), entry);
+    plan.save(&directory).unwrap();
+    for data_directory in ["fleet/data/5", "owner-data"] {
+        wait_for_revision(&fleet, data_directory, 6);
+    }
+    fleet.run("fleet check");
+    fleet.wait_for_sites(8);
+    assert!(
+        !fleet
+            .build_command("setpoint 1MW --once")
+            .output()
+            .unwrap()
+            .status
+            .success()
+    );
+
+    // Reversing the power shows that every site accepts the new operator key.
+    fleet.run("setpoint -100MW --once --key new-operator.key");
+    fleet.wait_for_status("all 8 sites charge", |status| {
+        status
+            .delivered_w
+            .is_some_and(|power_w| power_w < -7_950_000)
+    });
+    let mut process_ids = fleet.read_process_ids();
+    process_ids.remove("5");
+    let mut expected = initial_process_ids;
+    expected.retain(|name, _| name != "3" && name != "5");
+    assert_eq!(process_ids, expected);
+
+    // The manifest file of site 0 still has revision 1, and its data directory has the rest.
+    kill_process(process_ids["0"]);
+    wait_until("site 0 has restarted", || {
+        fleet
+            .read_process_ids()
+            .get("0")
+            .is_some_and(|id| *id != process_ids["0"])
+    });
+    assert_saturated_power(&fleet, 8, "--key new-operator.key");
+}
+
+#[test]
+fn revision_signed_while_the_fleet_is_down_is_published_later() {
+    let fleet = TestFleet::create(6, "");
+    fleet.run("fleet up");
+    fleet.run("fleet down");
+    fleet.assert_refused("fleet retire g2", "retry with `nexbridge fleet publish`");
+    fleet.run("fleet up");
+    fleet.run("fleet publish");
+    wait_for_revision(&fleet, "fleet/data/0", 2);
+    fleet.wait_for_status("two gateways remain", |status| {
+        status.gateway_count == 2 && status.reachable_site_count == Some(6)
+    });
+}

@@ -1,0 +1,186 @@
+//! A fleet in a temporary working directory, on free loopback ports.
+
+use nexbridge_fleet::FleetDirectory;
+use nexbridge_gateway::api::Status;
+use std::collections::BTreeMap;
+use std::fs;
+use std::net::{TcpListener, UdpSocket};
+use std::path::PathBuf;
+use std::process::{Command, Output};
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::{Duration, Instant};
+use tempfile::TempDir;
+
+pub const RATINGS: &str = "--capacity-kwh 2000 --max-charge-kw 1000 --max-discharge-kw 1000";
+const PORT_COUNT: u16 = 32;
+
+pub struct TestFleet {
+    workspace: TempDir,
+    /// UDP ports count up from this one. TCP ports: 3 gateways, then the battery simulator.
+    pub first_port: u16,
+}
+
+/// `fleet init` needs consecutive ports, so this probes ranges below the ephemeral ports.
+fn find_free_ports() -> u16 {
+    static ATTEMPT_COUNT: AtomicU32 = AtomicU32::new(0);
+    let is_free = |port| {
+        UdpSocket::bind(("127.0.0.1", port)).is_ok()
+            && TcpListener::bind(("127.0.0.1", port)).is_ok()
+    };
+    (0..300)
+        .map(|_| (std::process::id() * 17 + ATTEMPT_COUNT.fetch_add(1, Ordering::Relaxed)) % 300)
+        .map(|index| 20_000 + index as u16 * PORT_COUNT)
+        .find(|&first| (first..first + PORT_COUNT).all(is_free))
+        .expect("a range of ports is free")
+}
+
+#[track_caller]
+pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while !condition() {
+        assert!(
+            Instant::now() < deadline,
+            "timeout while waiting until {description}"
+        );
+        std::thread::sleep(Duration::from_millis(100));
+    }
+}
+
+impl TestFleet {
+    pub fn create_empty() -> Self {
+        Self {
+            workspace: tempfile::tempdir().unwrap(),
+            first_port: find_free_ports(),
+        }
+    }
+
+    /// Runs `fleet init` for sites of 1 MW each.
+    pub fn create(site_count: u32, options: &str) -> Self {
+        let fleet = Self::create_empty();
+        fleet.write_sites("sites.csv", 0..site_count);
+        let (port, battery_port) = (fleet.first_port, fleet.first_port + 3);
+        fleet.run(&format!(
+            "fleet init --sites sites.csv --mesh-port {port} --http-port {port} --battery-port {battery_port} {options}"
+        ));
+        fleet
+    }
+
+    pub fn write_sites(&self, name: &str, ids: std::ops::Range<u32>) {
+        let header = "site_id,capacity_kwh,max_charge_kw,max_discharge_kw,initial_soc_percent,round_trip_efficiency_percent\n";
+        let rows: String = ids
+            .map(|id| format!("{id},2000,1000,1000,50,90\n"))
+            .collect();
+        fs::write(self.get_path(name), header.to_owned() + &rows).unwrap();
+    }
+
+    pub fn get_path(&self, name: &str) -> PathBuf {
+        self.workspace.path().join(name)
+    }
+
+    pub fn get_directory(&self) -> FleetDirectory {
+        FleetDirectory::new(self.get_path("fleet"))
+    }
+
+    pub fn build_command(&self, arguments: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_nexbridge"));
+        command
+            .args(arguments.split_whitespace())
+            .current_dir(&self.workspace)
+            .env_clear();
+        command
+    }
+
+    /// Returns standard output and standard error.
+    #[track_caller]
+    pub fn run_expecting(&self, arguments: &str, expected_code: i32) -> String {
+        let Output {
+            status,
+            stdout,
+            stderr,
+        } = self.build_command(arguments).output().unwrap();
+        let text = String::from_utf8([stdout, stderr].concat()).unwrap();
+        assert_eq!(
+            status.code(),
+            Some(expected_code),
+            "nexbridge {arguments}\n{text}"
+        );
+        text
+    }
+
+    #[track_caller]
+    pub fn run(&self, arguments: &str) -> String {
+        self.run_expecting(arguments, 0)
+    }
+
+    #[track_caller]
+    pub fn assert_refused(&self, arguments: &str, expected_message: &str) {
+        let text = self.run_expecting(arguments, 2);
+        assert!(
+            text.contains(expected_message),
+            "nexbridge {arguments}\n{text}"
+        );
+    }
+
+    #[track_caller]
+    pub fn wait_for_status(&self, description: &str, condition: impl Fn(&Status) -> bool) {
+        wait_until(description, || {
+            let output = self.build_command("status --json").output().unwrap();
+            serde_json::from_slice(&output.stdout)
+                .is_ok_and(|status: Status| status.holds_command && condition(&status))
+        });
+    }
+
+    #[track_caller]
+    pub fn wait_for_sites(&self, site_count: u32) {
+        self.wait_for_status(
+            &format!("exactly {site_count} sites are members and reachable"),
+            |status| {
+                status.site_count == site_count && status.reachable_site_count == Some(site_count)
+            },
+        );
+    }
+
+    pub fn read_process_ids(&self) -> BTreeMap<String, u32> {
+        serde_json::from_slice(&fs::read(self.get_directory().get_process_table_path()).unwrap())
+            .unwrap()
+    }
+
+    /// Counts the processes whose command line names the fleet directory.
+    pub fn count_processes(&self) -> usize {
+        let root = self.get_directory().root.canonicalize().unwrap();
+        (fs::read_dir("/proc").unwrap())
+            .filter_map(|entry| fs::read_to_string(entry.ok()?.path().join("cmdline")).ok())
+            .filter(|command_line| command_line.contains(root.to_str().unwrap()))
+            .count()
+    }
+}
+
+pub fn kill_process(process_id: u32) {
+    let script = format!("kill -s KILL {process_id}");
+    assert!(
+        Command::new("/bin/sh")
+            .args(["-c", &script])
+            .status()
+            .unwrap()
+            .success()
+    );
+}
+
+impl Drop for TestFleet {
+    fn drop(&mut self) {
+        let _ = self.build_command("fleet down").output();
+        if std::thread::panicking() {
+            for entry in fs::read_dir(self.get_path("fleet/logs"))
+                .into_iter()
+                .flatten()
+                .flatten()
+            {
+                eprintln!(
+                    "{:?}:\n{}",
+                    entry.file_name(),
+                    fs::read_to_string(entry.path()).unwrap_or_default()
+                );
+            }
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! `site init`, `fleet init` and `fleet check`.
+
+use crate::harness::{RATINGS, TestFleet};
+use nexbridge_fleet::host::HostPlan;
+use nexbridge_fleet::{FleetDirectory, read_manifest, read_secret_key};
+use std::fs;
+use std::process::Command;
+
+#[test]
+fn enrolled_fleet_has_no_node_key_and_links_sites_without_addresses() {
+    let fleet = TestFleet::create_empty();
+    fs::create_dir(fleet.get_path("requests")).unwrap();
+    let enroll_node = |id: &str, options: &str| {
+        fleet.run(&format!("site init owners --id {id} {options}"));
+        let name = format!("{id}.enrollment");
+        fs::copy(
+            fleet.get_path("owners").join(&name),
+            fleet.get_path("requests").join(&name),
+        )
+        .unwrap();
+    };
+    for id in 0..16 {
+        let address = format!("--address 127.0.0.1:{}", fleet.first_port + id);
+        enroll_node(
+            &id.to_string(),
+            &format!("{RATINGS} {}", if id % 2 == 0 { &address } else { "" }),
+        );
+    }
+    fleet.assert_refused("fleet init --enrollments requests", "no gateway");
+    assert!(!fleet.get_path("fleet").exists());
+    enroll_node(
+        "g0",
+        &format!("--address 127.0.0.1:{}", fleet.first_port + 16),
+    );
+    fleet.run("fleet init --enrollments requests");
+    fleet.run("fleet check");
+    assert!(!fleet.get_path("fleet/keys").exists());
+    for member in read_manifest(&fleet.get_path("fleet/fleet.manifest"))
+        .unwrap()
+        .value
+        .members
+    {
+        let secret =
+            read_secret_key(&fleet.get_path(&format!("owners/{}.key", member.id))).unwrap();
+        assert_eq!(member.keys, secret.derive_public_keys());
+        assert!(
+            fleet
+                .get_directory()
+                .get_installed_manifest_path(member.id)
+                .exists()
+        );
+    }
+    fleet.assert_refused(
+        "fleet init --enrollments requests",
+        "choose a directory without a fleet",
+    );
+    fleet.assert_refused(&format!("site init owners --id 3 {RATINGS}"), "3.key");
+    fleet.assert_refused("site init owners --id 99", "requires --capacity-kwh");
+}
+
+#[test]
+fn check_fails_on_a_bad_mesh_and_passes_on_its_own_proposal() {
+    let fleet = TestFleet::create_empty();
+    fleet.write_sites("sites.csv", 0..30);
+    let chain: String = (1..30).map(|id| format!("{},{id}\n", id - 1)).collect();
+    fs::write(
+        fleet.get_path("links.csv"),
+        format!("site_a,site_b\n{chain}"),
+    )
+    .unwrap();
+    let report = fleet.run_expecting("fleet check links.csv --output repaired.csv", 1);
+    assert!(
+        report.contains("Diameter:    29 ") && report.contains("Cut points:  28 "),
+        "{report}"
+    );
+    assert!(
+        fleet
+            .run("fleet init chain --sites sites.csv --links links.csv")
+            .contains("warning")
+    );
+    assert!(
+        !fleet
+            .run("fleet init --sites sites.csv --links repaired.csv")
+            .contains("warning")
+    );
+    fleet.run("fleet check");
+
+    fs::write(fleet.get_path("links.csv"), "site_a,site_b\n0,1\n1,77\n").unwrap();
+    fleet.assert_refused("fleet init other --sites sites.csv --links links.csv", "77");
+    assert!(!fleet.get_path("other").exists());
+}
+
+#[test]
+fn each_host_bundle_has_only_its_own_keys_and_valid_units() {
+    let program = env!("CARGO_BIN_EXE_nexbridge");
+    let hosts = ["127.0.0.2", "127.0.0.3", "127.0.0.4"];
+    let fleet = TestFleet::create(
+        30,
+        &format!("--hosts {} --install-program {program}", hosts.join(",")),
+    );
+    let manifest = read_manifest(&fleet.get_path("fleet/fleet.manifest"))
+        .unwrap()
+        .value;
+    for host in hosts {
+        let bundle = FleetDirectory::new(fleet.get_path(&format!("fleet/hosts/{host}")));
+        let nodes = HostPlan::load(&bundle).unwrap().list_nodes();
+        assert_eq!(nodes.len(), 11);
+        assert_eq!(fs::read_dir(bundle.root.join("keys")).unwrap().count(), 11);
+        assert!(
+            !bundle.get_authority_key_path().exists() && !bundle.get_operator_key_path().exists()
+        );
+        for (id, launch) in nodes {
+            assert_eq!(
+                manifest.find_member(id).unwrap().address,
+                Some(launch.listen)
+            );
+            assert_eq!(launch.listen.ip().to_string(), host);
+            assert!(bundle.get_installed_manifest_path(id).exists());
+        }
+        let target = bundle.root.join("systemd/nexbridge.target");
+        assert_eq!(
+            fs::read_to_string(&target)
+                .unwrap()
+                .matches("Wants=")
+                .count(),
+            12
+        );
+        match Command::new("systemd-analyze")
+            .arg("verify")
+            .arg(&target)
+            .arg(bundle.root.join("systemd/nexbridge@.service"))
+            .output()
+        {
+            Ok(output) => {
+                let messages = String::from_utf8_lossy(&output.stderr);
+                assert!(
+                    output.status.success() && !messages.contains("nexbridge"),
+                    "{messages}"
+                );
+            }
+            Err(error) => eprintln!("the units are not verified: systemd-analyze: {error}"),
+        }
+    }
+    // The command of the units reaches the node's own checks.
+    fs::remove_file(fleet.get_path("fleet/hosts/127.0.0.2/keys/g0.key")).unwrap();
+    fleet.assert_refused("fleet exec fleet/hosts/127.0.0.2 --process g0", "g0.key");
+}
