@@ -80,39 +80,67 @@ impl BalanceInput {
         self.get_max_speed() > 0.0
     }
 
-    /// Whether a site at `power` must exceed its slew limit, because it would otherwise reach the band
-    /// too late or leave it on the far side.
-    ///
-    /// Right after a change of the target, a step only lengthens the response time, and the site steps
-    /// if it may be outside the band. Otherwise a step breaks the tolerance, and the site steps only if
-    /// it probably is.
-    pub(crate) fn needs_step(&self, power: f64, desired_power: f64, is_target_new: bool) -> bool {
-        let (limit, lead_time_s) = if is_target_new {
-            (
-                self.compute_safe_distance() + 0.1,
-                STEP_LEAD_TIME_S + SETPOINT_PERIOD_S,
-            )
-        } else {
-            (BAND_PERCENT - 0.3, STEP_LEAD_TIME_S)
-        };
-        let [speed, desired_speed] =
-            [power, desired_power].map(|power| self.convert_to_speed(power));
-        let acceleration = self.convert_to_speed(self.slew_rate);
-        let ramp_s = (desired_speed - speed).abs() / acceleration;
-        if ramp_s < lead_time_s {
-            return false;
+    /// Returns the curve for the balancing power `bias`, whose outer knots are the ends of `outer_range`.
+    pub(crate) fn build_curve(&self, bias: f64, outer_range: PowerRange) -> Curve {
+        let mut curve = [outer_range.highest; KNOT_COUNT];
+        curve[0] = outer_range.lowest;
+        let mut previous = f64::NEG_INFINITY;
+        for (knot, (share, min_weight)) in curve[1..].iter_mut().zip(SHARES) {
+            let feedback = self.distance * share.signum() / SHARE_WEIGHT_DISTANCE_PERCENT;
+            let weight = (1.0 + feedback * (1.0 - min_weight)).clamp(min_weight, 2.0 - min_weight);
+            *knot = self
+                .range
+                .clamp(bias + self.capacity * share * weight)
+                .max(previous);
+            previous = *knot;
         }
-        let travel = speed.abs() * lead_time_s - self.distance * speed.signum();
-        let is_overshooting = travel > limit && (speed - desired_speed) * speed > 0.0;
+        curve
+    }
 
+    /// Returns the change of power in W/s that stops a site at `power` within half a point.
+    pub(crate) fn compute_braking_rate(&self, power: f64) -> f64 {
+        power * self.convert_to_speed(power)
+    }
+
+    /// Whether a site at `power` would leave the band on the far side unless it exceeds its slew limit.
+    pub(crate) fn is_overshooting(
+        &self,
+        power: f64,
+        desired_power: f64,
+        is_target_new: bool,
+    ) -> bool {
+        let lead_time_s = STEP_LEAD_TIME_S
+            + if is_target_new {
+                SETPOINT_PERIOD_S
+            } else {
+                0.0
+            };
+        let travel =
+            self.convert_to_speed(power.abs()) * lead_time_s - self.distance * power.signum();
+        let is_braking = (power - desired_power) * power.signum() > self.slew_rate * lead_time_s;
+        is_braking && travel > self.compute_step_distance(is_target_new)
+    }
+
+    /// Whether a site at `power` would reach the band too late unless it exceeds its slew limit.
+    pub(crate) fn is_late(&self, power: f64, desired_power: f64, is_target_new: bool) -> bool {
         let excess = self.distance.abs() - self.compute_safe_distance();
         let deadline_s = self.get_deadline_s();
+        let desired_speed = self.convert_to_speed(desired_power.abs());
         let slack_s =
-            (deadline_s - excess / desired_speed.abs()).max(0.0) + 2.0 + 0.03 * deadline_s;
-        let lag = (desired_speed - speed) * self.distance.signum();
-        let is_late =
-            self.distance.abs() > limit && lag * ramp_s / 2.0 > desired_speed.abs() * slack_s;
-        is_overshooting || is_late
+            (deadline_s - excess / desired_speed).max(0.0) + BRAKING_DELAY_S + 0.03 * deadline_s;
+        let lag = ((desired_power - power) * self.distance.signum()).max(0.0);
+        let delay_s = lag * lag / (2.0 * self.slew_rate * desired_power.abs());
+        self.distance.abs() > self.compute_step_distance(is_target_new) && delay_s > slack_s
+    }
+
+    /// Right after a change of the target a step only lengthens the response time, so the site steps if
+    /// it may be outside the band. Otherwise a step breaks the tolerance, so it must be likely to be.
+    fn compute_step_distance(&self, is_target_new: bool) -> f64 {
+        if is_target_new {
+            self.compute_safe_distance() + 0.2
+        } else {
+            BAND_PERCENT - 0.3
+        }
     }
 
     fn get_deadline_s(&self) -> f64 {
@@ -155,6 +183,8 @@ impl BalanceInput {
 #[derive(Default)]
 pub(crate) struct Balancer {
     is_active: bool,
+    /// The site has crossed the mean and returns without urgency, which could make it oscillate.
+    has_overshot: bool,
 }
 
 impl Balancer {
@@ -162,25 +192,26 @@ impl Balancer {
         self.is_active
     }
 
-    /// Returns the desired curve, whose outer knots are the ends of `outer_range`.
-    pub(crate) fn build_curve(&mut self, input: &BalanceInput, outer_range: PowerRange) -> Curve {
-        // The bias is not clipped to the rating: the further beyond it, the later the site yields.
-        let bias = self.compute_speed(input).copysign(input.distance)
-            * input.capacity
-            * SECONDS_PER_POINT_AT_1C;
-        let mut curve = [outer_range.highest; KNOT_COUNT];
-        curve[0] = outer_range.lowest;
-        let mut previous = f64::NEG_INFINITY;
-        for (knot, (share, min_weight)) in curve[1..].iter_mut().zip(SHARES) {
-            let feedback = input.distance * share.signum() / SHARE_WEIGHT_DISTANCE_PERCENT;
-            let weight = (1.0 + feedback * (1.0 - min_weight)).clamp(min_weight, 2.0 - min_weight);
-            *knot = input
-                .range
-                .clamp(bias + input.capacity * share * weight)
-                .max(previous);
-            previous = *knot;
+    /// Takes the balancing power of the site's latest offer.
+    pub(crate) fn handle_power(&mut self, input: &BalanceInput, power: f64) {
+        if power * input.distance.signum() < -input.slew_rate {
+            self.has_overshot = true;
         }
-        curve
+        if !self.is_active || input.distance.abs() > BAND_PERCENT {
+            self.has_overshot = false;
+        }
+    }
+
+    pub(crate) fn has_overshot(&self) -> bool {
+        self.has_overshot
+    }
+
+    /// Returns the desired balancing power. It is not clipped to the site's limits: the further it
+    /// exceeds them, the later the site yields to the command.
+    pub(crate) fn compute_bias(&mut self, input: &BalanceInput) -> f64 {
+        self.compute_speed(input).copysign(input.distance)
+            * input.capacity
+            * SECONDS_PER_POINT_AT_1C
     }
 
     fn compute_speed(&mut self, input: &BalanceInput) -> f64 {
@@ -203,6 +234,10 @@ impl Balancer {
             .sqrt()
             .min(APPROACH_SPEED)
             .min(max_speed);
-        approach_speed.max(input.compute_urgent_speed())
+        if self.has_overshot {
+            approach_speed.min((input.convert_to_speed(input.slew_rate) * distance).sqrt())
+        } else {
+            approach_speed.max(input.compute_urgent_speed())
+        }
     }
 }

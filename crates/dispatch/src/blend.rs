@@ -6,6 +6,7 @@
 //! results that announce a slew demand.
 
 use crate::offer::{FleetTotals, Offer};
+use nexbridge_types::manifest::DEFAULT_EPOCH_PERIOD_MS;
 use nexbridge_types::{Instant, Power};
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -13,7 +14,7 @@ use std::time::Duration;
 /// Larger fleets have enough slew budget without ramps.
 const MAX_SITE_COUNT: u32 = 2000;
 /// A result is ramped in if the fleet's slew demand exceeds this many tolerance floors.
-const MIN_SLEW_DEMAND: f64 = 0.2;
+pub(crate) const MIN_RAMP_DEMAND: f64 = 0.1;
 /// A ramp starts this long after the result was due, so that a late site can start on time.
 const RAMP_DELAY: Duration = Duration::from_millis(350);
 const RAMP_EPOCH_COUNT: u32 = 2;
@@ -29,7 +30,7 @@ const MAX_RESULT_COUNT: usize = 8;
 const NOMINAL_RESULT_AGE_S: f64 = 1.5;
 const SWITCH_DEVIATION_S: f64 = 0.025;
 /// The timing deviation at which a ramp causes the same peak error as an abrupt switch.
-const ABRUPT_SWITCH_DEVIATION_S: f64 = 0.25;
+const ABRUPT_SWITCH_DEVIATION_S: f64 = 0.28;
 
 /// An epoch's totals, with this site's offer in that epoch.
 #[derive(Clone, Copy)]
@@ -77,7 +78,7 @@ impl Blender {
         }
         let is_ramped = is_continuation
             && outcome.totals.get_site_count() <= MAX_SITE_COUNT
-            && outcome.totals.get_slew_demand() > MIN_SLEW_DEMAND;
+            && outcome.totals.get_slew_demand() > MIN_RAMP_DEMAND;
         let start = if is_ramped {
             self.due_at + RAMP_DELAY
         } else {
@@ -123,6 +124,13 @@ impl Blender {
         open_ramps
             .map(|ramp| now.max(ramp.start) + get_write_interval(&ramp.outcome.totals))
             .min()
+    }
+
+    pub(crate) fn get_epoch_period(&self) -> Duration {
+        let default = Duration::from_millis(DEFAULT_EPOCH_PERIOD_MS.into());
+        self.ramps
+            .back()
+            .map_or(default, |ramp| ramp.outcome.epoch_period)
     }
 
     /// Returns the factor by which ramps raise, and a slow mesh lowers, the slew budget.

@@ -20,6 +20,8 @@ const INNER_SUSTAIN_TIME_S: f64 = 40.0;
 const WRITE_SUSTAIN_TIME_S: f64 = 2.5;
 /// A site whose curve lags for this long within the band steps, so that balancing ends in time.
 const MAX_LAG_TIME: Duration = Duration::from_secs(400);
+/// The least claim on the slew budget, as a share of the rating per second.
+const MIN_NEEDED_RATE: f64 = 0.008;
 /// A drain that the slew limit has not finished by then ends with a step.
 const DRAIN_RAMP_TIMEOUT: Duration = Duration::from_secs(120);
 /// After this time without power in its offers or assignments, a draining site is drained.
@@ -219,7 +221,6 @@ impl Controller {
         totals: Option<&FleetTotals>,
         budget: Option<&SlewBudget>,
     ) -> BalanceInput {
-        let offer_interval_s = (now - self.offered_at).as_secs_f64().clamp(0.25, 2.0);
         let mean = totals.and_then(FleetTotals::get_mean_charge_percent);
         BalanceInput {
             capacity: self.nameplate.capacity.0.max(1) as f64,
@@ -228,24 +229,43 @@ impl Controller {
             site_count: totals.map_or(1, FleetTotals::get_site_count),
             horizon_s: totals.map_or(0.0, FleetTotals::get_horizon_s),
             elapsed_s: (now - self.balancing_since).as_secs_f64(),
-            slew_rate: budget.map_or(1.0, SlewBudget::get_dependable_change) / offer_interval_s,
+            slew_rate: budget.map_or(1.0, SlewBudget::get_dependable_change)
+                / self.blender.get_epoch_period().as_secs_f64(),
         }
     }
 
-    /// Whether the curve must jump to its desired value, at the cost of a spike in the fleet's power.
-    fn needs_step(
-        &self,
+    /// Moves the curve toward `desired` within the slew limit. It steps, at the cost of a spike in the
+    /// fleet's power, only if the limit would break the balance promise or stall a drain.
+    fn advance_curve(
+        &mut self,
         now: Instant,
         input: &BalanceInput,
-        desired_power: f64,
+        desired: Curve,
+        budget: &SlewBudget,
         is_target_new: bool,
-    ) -> bool {
-        match self.drain_started_at {
-            Some(time) => now - time > DRAIN_RAMP_TIMEOUT,
-            None => {
-                now - self.lag_free_at > MAX_LAG_TIME
-                    || input.needs_step(self.curve[CENTER_KNOT], desired_power, is_target_new)
+    ) {
+        let (power, desired_power) = (self.curve[CENTER_KNOT], desired[CENTER_KNOT]);
+        let needed_rate = input
+            .compute_braking_rate(power.abs().max(desired_power.abs()))
+            .max(get_rating(&self.nameplate) * MIN_NEEDED_RATE);
+        let needed_change = needed_rate * self.blender.get_epoch_period().as_secs_f64();
+        self.slew_limiter
+            .advance_curve(&mut self.curve, &desired, needed_change, budget);
+        if let Some(time) = self.drain_started_at {
+            if now - time > DRAIN_RAMP_TIMEOUT {
+                self.curve = desired;
             }
+        } else if input.is_overshooting(power, desired_power, is_target_new) {
+            let bias = if desired_power * power > 0.0 {
+                desired_power
+            } else {
+                0.0
+            };
+            self.curve = input.build_curve(bias, input.range);
+        } else if now - self.lag_free_at > MAX_LAG_TIME
+            || (!self.balancer.has_overshot() && input.is_late(power, desired_power, is_target_new))
+        {
+            self.curve = desired;
         }
     }
 
@@ -264,21 +284,14 @@ impl Controller {
         let desired = if self.is_drain_requested {
             [range.clamp(0.0); KNOT_COUNT]
         } else {
-            self.balancer.build_curve(input, range)
+            self.balancer.handle_power(input, self.curve[CENTER_KNOT]);
+            input.build_curve(self.balancer.compute_bias(input), range)
         };
         match budget {
             // Without totals the site knows neither the mean nor the budget, and keeps its curve.
             None if !self.is_drain_requested => {}
             Some(budget) if self.is_fleet_active => {
-                self.slew_limiter.advance_curve(
-                    &mut self.curve,
-                    &desired,
-                    get_rating(&self.nameplate),
-                    budget,
-                );
-                if self.needs_step(now, input, desired[CENTER_KNOT], is_target_new) {
-                    self.curve = desired;
-                }
+                self.advance_curve(now, input, desired, budget, is_target_new)
             }
             _ => self.curve = desired,
         }

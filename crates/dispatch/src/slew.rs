@@ -4,6 +4,7 @@
 //! but during the switch the fleet's power is off by a random sum of them, whose deviation is
 //! proportional to the root of their summed squares. The sites share a budget for that root.
 
+use crate::blend::MIN_RAMP_DEMAND;
 use crate::offer::{ClearingPoint, Curve, FleetTotals, KNOT_COUNT};
 use nexbridge_types::Power;
 
@@ -13,11 +14,9 @@ const RATING_TOLERANCE: f64 = 1e-4;
 /// Budgets for the root of the summed squared changes per epoch, in tolerances. The fixed one is split
 /// among all sites, and the shared one among the sites that have announced a demand.
 const FIXED_BUDGET: f64 = 0.3;
-const SHARED_BUDGET: f64 = 0.55;
+const SHARED_BUDGET: f64 = 0.48;
 /// The largest change of one site per epoch, in tolerances. A late site causes that error by itself.
 const MAX_SITE_CHANGE: f64 = 0.4;
-/// A site asks for at most this share of its rating per epoch.
-const MAX_DEMAND_SHARE: f64 = 0.05;
 /// A site uses a demand only once it has announced it in this many offers, so that the totals count it.
 const ANNOUNCEMENT_COUNT: usize = 4;
 
@@ -72,23 +71,30 @@ impl SlewBudget {
 pub(crate) struct SlewLimiter {
     /// The demands of the latest offers in tolerance floors, newest first.
     demands: [f64; ANNOUNCEMENT_COUNT],
+    /// Whether the latest change is too large for an abrupt switch.
+    needs_ramp: bool,
 }
 
 impl SlewLimiter {
     pub(crate) fn get_demand(&self) -> f64 {
-        self.demands[0]
+        self.demands[0].max(if self.needs_ramp {
+            1.5 * MIN_RAMP_DEMAND
+        } else {
+            0.0
+        })
     }
 
-    /// Moves `curve` toward `desired` by one epoch's allowance.
+    /// Moves `curve` toward `desired` by one epoch's allowance. The site's claim on the shared budget
+    /// is in proportion to `needed_change`, in W per epoch.
     pub(crate) fn advance_curve(
         &mut self,
         curve: &mut Curve,
         desired: &Curve,
-        rating: f64,
+        needed_change: f64,
         budget: &SlewBudget,
     ) {
         let lags = std::array::from_fn(|knot| (desired[knot] - curve[knot]).abs());
-        let max_demand = (rating * MAX_DEMAND_SHARE / budget.tolerance_floor).min(1.0);
+        let max_demand = (needed_change / budget.tolerance_floor).min(1.0);
         self.demands.rotate_right(1);
         self.demands[0] =
             (budget.clearing_point.interpolate(&lags) / budget.tolerance_floor).min(max_demand);
@@ -99,6 +105,11 @@ impl SlewLimiter {
         let fixed = FIXED_BUDGET / budget.site_count.sqrt();
         let allowance =
             (shared.min(MAX_SITE_CHANGE) * budget.gain).max(fixed * budget.gain.min(1.0));
+        let change = budget
+            .clearing_point
+            .interpolate(&lags)
+            .min(allowance * budget.tolerance);
+        self.needs_ramp = change > 2.0 * MIN_RAMP_DEMAND * budget.tolerance_floor;
         for knot in 0..KNOT_COUNT {
             let max_change = allowance * budget.get_knot_tolerance(knot);
             curve[knot] += (desired[knot] - curve[knot]).clamp(-max_change, max_change);
