@@ -74,7 +74,7 @@ fn main() -> anyhow::Result<()> {
         is_blending: !options.no_blending,
     };
     println!(
-        "seed bound_s allowed_s entry_s balance_s throughput_ratio peak_error late_setpoints setpoints p99_response_s max_response_s violations"
+        "seed central_s allowed_s entry_s balance_s throughput_ratio peak_error late_setpoints setpoints p99_response_s max_response_s violations"
     );
     for seed in 0..options.seeds {
         let sites = generate_sites(options.sites, &nameplates, &initial_charge, seed);
@@ -96,12 +96,16 @@ fn main() -> anyhow::Result<()> {
             }
         }
         let figures = &fleet.measurement;
-        let convert_time = |time_s: Option<usize>| time_s.map_or(f64::NAN, |time_s| time_s as f64);
+        let (central_s, allowed_s) = figures
+            .compute_balance_deadline()
+            .unwrap_or((f64::NAN, f64::NAN));
         println!(
-            "{seed} {} {:.0} {} {} {:.3} {:.2} {} {} {:.2} {:.2} {}",
-            convert_time(figures.bound_time_s),
-            figures.get_allowed_balance_time_s().unwrap_or(f64::NAN),
-            convert_time(figures.entry_time_s),
+            "{seed} {:.0} {:.0} {} {} {:.3} {:.2} {} {} {:.2} {:.2} {}",
+            central_s,
+            allowed_s,
+            figures
+                .entry_time_s
+                .map_or(f64::NAN, |time_s| time_s as f64),
             figures.balance_time_s + 1,
             figures.get_throughput_ratio().unwrap_or(f64::NAN),
             figures.get_peak_error(),

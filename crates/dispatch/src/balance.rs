@@ -21,7 +21,7 @@ const MIN_TIME_CONSTANT_S: f64 = 5.0;
 const MIN_URGENCY_GAIN: f64 = 1.15;
 const MAX_URGENCY_GAIN: f64 = 2.0;
 /// Braking before the band may cost this time, plus this share of the time spent balancing.
-const BRAKING_DELAY_S: f64 = 4.0;
+const BRAKING_DELAY_S: f64 = 7.0;
 const BRAKING_DELAY_SHARE: f64 = 0.005;
 /// A site that cannot brake within its slew limit steps this long before it would leave the band.
 const STEP_LEAD_TIME_S: f64 = 4.0;
@@ -115,10 +115,15 @@ impl BalanceInput {
             } else {
                 0.0
             };
-        let travel =
-            self.convert_to_speed(power.abs()) * lead_time_s - self.distance * power.signum();
+        let (speed, progress) = (
+            self.convert_to_speed(power.abs()),
+            -self.distance * power.signum(),
+        );
+        let stop_position = progress + speed * power.abs() / (2.0 * self.slew_rate);
         let is_braking = (power - desired_power) * power.signum() > self.slew_rate * lead_time_s;
-        is_braking && travel > self.compute_step_distance(is_target_new)
+        is_braking
+            && progress + speed * lead_time_s > self.compute_safe_distance()
+            && stop_position > self.compute_step_distance(is_target_new)
     }
 
     /// Whether a site at `power` would reach the band too late unless it exceeds its slew limit.
@@ -127,7 +132,7 @@ impl BalanceInput {
         let deadline_s = self.get_deadline_s();
         let desired_speed = self.convert_to_speed(desired_power.abs());
         let slack_s =
-            (deadline_s - excess / desired_speed).max(0.0) + BRAKING_DELAY_S + 0.03 * deadline_s;
+            (deadline_s - excess / desired_speed).max(0.0) + STEP_LEAD_TIME_S + 0.03 * deadline_s;
         let lag = ((desired_power - power) * self.distance.signum()).max(0.0);
         let delay_s = lag * lag / (2.0 * self.slew_rate * desired_power.abs());
         self.distance.abs() > self.compute_step_distance(is_target_new) && delay_s > slack_s

@@ -23,7 +23,7 @@ const MAX_LAG_TIME: Duration = Duration::from_secs(400);
 /// The least claim on the slew budget, as a share of the rating per second.
 const MIN_NEEDED_RATE: f64 = 0.008;
 /// A drain that the slew limit has not finished by then ends with a step.
-const DRAIN_RAMP_TIMEOUT: Duration = Duration::from_secs(120);
+const DRAIN_RAMP_TIMEOUT: Duration = Duration::from_secs(50);
 /// After this time without power in its offers or assignments, a draining site is drained.
 const DRAIN_SETTLING_TIME: Duration = Duration::from_secs(3);
 /// Resolution of the level in `STORED_ENERGY_LANE`.
@@ -76,6 +76,12 @@ impl Controller {
             drain_started_at: None,
             active_at: Instant::default(),
         }
+    }
+
+    /// Replaces the nameplate, and forgets what was learned about the previous battery.
+    pub fn set_nameplate(&mut self, nameplate: Nameplate) {
+        self.nameplate = nameplate;
+        self.health = HealthMonitor::new(get_rating(&nameplate));
     }
 
     /// Replaces the owner's limits. They bind the next write, so a limit below the current power
@@ -229,8 +235,9 @@ impl Controller {
             site_count: totals.map_or(1, FleetTotals::get_site_count),
             horizon_s: totals.map_or(0.0, FleetTotals::get_horizon_s),
             elapsed_s: (now - self.balancing_since).as_secs_f64(),
-            slew_rate: budget.map_or(1.0, SlewBudget::get_dependable_change)
-                / self.blender.get_epoch_period().as_secs_f64(),
+            slew_rate: budget.map_or(1.0, |budget| {
+                budget.compute_dependable_change(get_rating(&self.nameplate))
+            }) / self.blender.get_epoch_period().as_secs_f64(),
         }
     }
 

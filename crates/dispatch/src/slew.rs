@@ -51,11 +51,12 @@ impl SlewBudget {
         }
     }
 
-    /// Returns the change in W per epoch that a site can count on at any target, if half of the fleet changes too.
-    pub(crate) fn get_dependable_change(&self) -> f64 {
-        (SHARED_BUDGET / (self.site_count / 2.0).sqrt()).min(MAX_SITE_CHANGE)
-            * self.gain
-            * self.tolerance_floor
+    /// Returns the change in W per epoch that a site with the power `rating` can count on at any target,
+    /// if half of the fleet changes too.
+    pub(crate) fn compute_dependable_change(&self, rating: f64) -> f64 {
+        let relative_rating = rating * self.site_count * RATING_TOLERANCE / self.tolerance_floor;
+        let share = SHARED_BUDGET * relative_rating.max(1.0) / (self.site_count / 2.0).sqrt();
+        share.min(MAX_SITE_CHANGE) * self.gain * self.tolerance_floor
     }
 
     /// Returns the least tolerance of the fleet powers at which `knot` has an effect, or the current
@@ -93,11 +94,16 @@ impl SlewLimiter {
         needed_change: f64,
         budget: &SlewBudget,
     ) {
-        let lags = std::array::from_fn(|knot| (desired[knot] - curve[knot]).abs());
+        let lags: Curve = std::array::from_fn(|knot| (desired[knot] - curve[knot]).abs());
         let max_demand = (needed_change / budget.tolerance_floor).min(1.0);
+        // A site that withdraws its whole curve claims a budget for the knots that are not in use, too.
+        let lag = if desired[0] == desired[KNOT_COUNT - 1] {
+            lags.into_iter().fold(0.0, f64::max)
+        } else {
+            budget.clearing_point.interpolate(&lags)
+        };
         self.demands.rotate_right(1);
-        self.demands[0] =
-            (budget.clearing_point.interpolate(&lags) / budget.tolerance_floor).min(max_demand);
+        self.demands[0] = (lag / budget.tolerance_floor).min(max_demand);
 
         let demand = self.demands.into_iter().fold(f64::INFINITY, f64::min);
         let shared =
@@ -105,10 +111,7 @@ impl SlewLimiter {
         let fixed = FIXED_BUDGET / budget.site_count.sqrt();
         let allowance =
             (shared.min(MAX_SITE_CHANGE) * budget.gain).max(fixed * budget.gain.min(1.0));
-        let change = budget
-            .clearing_point
-            .interpolate(&lags)
-            .min(allowance * budget.tolerance);
+        let change = lag.min(allowance * budget.tolerance);
         self.needs_ramp = change > 2.0 * MIN_RAMP_DEMAND * budget.tolerance_floor;
         for knot in 0..KNOT_COUNT {
             let max_change = allowance * budget.get_knot_tolerance(knot);

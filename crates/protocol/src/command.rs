@@ -2,7 +2,7 @@
 
 use crate::flood::Flood;
 use crate::wire::frame::{EpochId, EpochResult};
-use nexbridge_dispatch::{Controller, LaneUnit, Offer};
+use nexbridge_dispatch::{Controller, EpochOutcome, LaneUnit, Offer};
 use nexbridge_types::{
     BatteryReading, FleetParameters, FleetTime, GatewaySet, Instant, NodeId, Power, RoundReport,
     ServiceEvent,
@@ -80,6 +80,15 @@ impl Command {
                 .totals
                 .build_report(self.get_target(now, gateways, parameters))
         }));
+        if let Some(controller) = &mut self.controller {
+            let outcome = EpochOutcome {
+                totals: adopted.result.totals,
+                offer: adopted.offer,
+                age,
+                epoch_period: Duration::from_millis(parameters.epoch_period_ms.into()),
+            };
+            controller.handle_outcome(now, outcome);
+        }
         self.newest_result_id = Some(adopted.id);
         self.adopted = Some((
             adopted,
@@ -178,21 +187,22 @@ impl Command {
         if !std::mem::take(&mut self.is_review_due) && !is_write_due {
             return None;
         }
-        let power = match &self.adopted {
-            Some((AdoptedResult { result, offer, .. }, _)) if self.flood.has_setpoint() => result
-                .totals
-                .compute_site_power(offer, self.get_target(now, result.gateways, parameters)),
-            _ => Power::ZERO,
-        };
-        let power = self.controller.as_mut()?.handle_assignment(now, power);
+        let target = (self.adopted.as_ref())
+            .filter(|_| self.flood.has_setpoint())
+            .map(|(adopted, _)| self.get_target(now, adopted.result.gateways, parameters));
+        let controller = self.controller.as_mut()?;
+        let power = target.map_or(Power::ZERO, |target| {
+            controller.compute_assignment(now, target)
+        });
+        let power = controller.handle_assignment(now, power);
+        let ramp_write_at = target.and(controller.get_next_write_time(now));
         if std::mem::replace(&mut self.written_power, power) == power && !is_write_due {
             return None;
         }
-        let refresh_at = now + MAX_WRITE_INTERVAL;
-        self.write_at = self
-            .flood
-            .get_next_expiry(now)
-            .map_or(refresh_at, |expiry| expiry.min(refresh_at));
+        self.write_at = [self.flood.get_next_expiry(now), ramp_write_at]
+            .into_iter()
+            .flatten()
+            .fold(now + MAX_WRITE_INTERVAL, Instant::min);
         Some(power)
     }
 

@@ -1,7 +1,9 @@
 //! Dispatch and balance figures, taken from the battery models.
 
+use super::{SETPOINT_PERIOD_S, SiteParameters};
 use nexbridge_battery::{BatteryModel, PowerSample};
-use nexbridge_types::Power;
+use nexbridge_scenario::{CentralDispatcher, Site};
+use nexbridge_types::{NodeId, Power};
 
 const BAND_PERCENT: f64 = 2.0;
 /// Samples this soon after a setpoint belong to its step response.
@@ -24,10 +26,9 @@ pub struct Measurement {
     pub balance_time_s: usize,
     /// The first time at which all sites were within the band.
     pub entry_time_s: Option<usize>,
-    /// The first time at which every site could have been within the band, each at its full power.
-    pub bound_time_s: Option<usize>,
     pub violation_count: u64,
-    initial_levels: Vec<f64>,
+    sites: Vec<Site>,
+    commands: Vec<f64>,
     /// Per second: the summed magnitudes of the sites' powers, and the magnitude of the command.
     throughputs: Vec<(f64, f64)>,
     tolerance_floor: f64,
@@ -39,18 +40,19 @@ pub struct Measurement {
 }
 
 impl Measurement {
-    pub fn new(models: &[BatteryModel]) -> Self {
-        let rating: Power = models
+    pub fn new(parameters: &[SiteParameters]) -> Self {
+        let rating: Power = parameters
             .iter()
-            .map(|model| model.get_nameplate().max_discharge)
+            .map(|site| site.battery.nameplate.max_discharge)
             .sum();
         Self {
             setpoints: Vec::new(),
             balance_time_s: 0,
             entry_time_s: None,
-            bound_time_s: None,
+
             violation_count: 0,
-            initial_levels: models.iter().map(get_level).collect(),
+            sites: parameters.iter().map(convert_site).collect(),
+            commands: Vec::new(),
             throughputs: Vec::new(),
             tolerance_floor: 1e-4 * rating.0 as f64,
             command: 0.0,
@@ -62,6 +64,7 @@ impl Measurement {
 
     pub fn start_setpoint(&mut self, command: Power, models: &[BatteryModel]) {
         self.setpoints.push(SetpointRecord::default());
+        self.commands.push(command.0 as f64);
         (self.command, self.previous_expected, self.sample_count) =
             (command.0 as f64, self.expected[0], 0);
         self.update_expected_power(models);
@@ -101,15 +104,32 @@ impl Measurement {
         self.record_balance(models);
     }
 
-    /// Returns the time that the fleet may take to balance, if a central dispatcher needs `bound_time_s`.
-    pub fn get_allowed_balance_time_s(&self) -> Option<f64> {
-        self.bound_time_s.map(|time_s| {
-            if time_s <= 50 {
+    /// Returns the time that a central dispatcher needs to balance, and the time that the fleet may take.
+    pub fn compute_balance_deadline(&self) -> Option<(f64, f64)> {
+        let period_s = SETPOINT_PERIOD_S as f64;
+        let list_commands = |end_s: f64| {
+            let starts = (0..)
+                .map(|index| f64::from(index) * period_s)
+                .take_while(|start_s| *start_s < end_s);
+            starts
+                .zip(&self.commands)
+                .map(|(start_s, command)| (period_s.min(end_s - start_s), *command))
+                .collect()
+        };
+        let central_s = CentralDispatcher::new(
+            self.sites
+                .iter()
+                .map(|site| (site, site.initial_soc_percent)),
+        )
+        .find_balance_time(self.throughputs.len() as f64, list_commands)?;
+        Some((
+            central_s,
+            if central_s <= 50.0 {
                 60.0
             } else {
-                1.05 * time_s as f64 + 10.0
-            }
-        })
+                1.05 * central_s + 10.0
+            },
+        ))
     }
 
     /// Returns the largest ratio of throughput to allowed throughput over 5 minutes, from 600 s after
@@ -117,7 +137,7 @@ impl Measurement {
     pub fn get_throughput_ratio(&self) -> Option<f64> {
         let windows = self
             .throughputs
-            .get(self.balance_time_s + 600..)?
+            .get(self.entry_time_s? + 600..)?
             .windows(300);
         let compute_ratio = |window: &[(f64, f64)]| {
             let allowed = window
@@ -176,22 +196,15 @@ impl Measurement {
         } else {
             self.entry_time_s.get_or_insert(time_s);
         }
-        let can_reach_band = |(model, level): (&BatteryModel, &f64)| {
-            let nameplate = model.get_nameplate();
-            // The efficiencies are the middle of the range that `generate_sites` draws from.
-            let power = if *level > mean {
-                nameplate.max_discharge.0 as f64 / 0.95
-            } else {
-                nameplate.max_charge.0 as f64 * 0.95
-            };
-            (level - mean).abs() - BAND_PERCENT
-                <= power / get_capacity(model) * time_s as f64 / 36.0
-        };
-        if self.bound_time_s.is_none()
-            && models.iter().zip(&self.initial_levels).all(can_reach_band)
-        {
-            self.bound_time_s = Some(time_s);
-        }
+    }
+}
+
+fn convert_site(site: &SiteParameters) -> Site {
+    Site {
+        id: NodeId(0),
+        nameplate: site.battery.nameplate,
+        initial_soc_percent: site.battery.initial_charge.expose_percent(),
+        round_trip_efficiency_percent: site.battery.round_trip_efficiency_percent,
     }
 }
 

@@ -96,7 +96,7 @@ impl Fleet {
             .collect();
         let mut fleet = Self {
             timing,
-            measurement: Measurement::new(&models),
+            measurement: Measurement::new(parameters),
             totals: FleetTotals {
                 lanes: [0; LANE_COUNT],
                 unit: LaneUnit { exponent: 6 },
