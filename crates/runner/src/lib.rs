@@ -1,1 +1,3 @@
-//! Runs scenarios on real processes behind an emulated network.
+//! Runs scenarios on real processes, sockets and disks.
+
+pub mod emulator;
