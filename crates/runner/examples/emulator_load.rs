@@ -3,6 +3,7 @@
 use clap::Parser;
 use nexbridge_runner::emulator::{Emulator, LinkModel};
 use rand::Rng;
+use nexbridge_scenario::Delivery;
 use std::net::UdpSocket;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -28,9 +29,9 @@ struct Arguments {
 struct ReferenceDelay;
 
 impl LinkModel for ReferenceDelay {
-    fn sample_delay(&mut self, _: Instant, _: usize, _: usize) -> Option<Duration> {
+    fn route_datagram(&mut self, _: Instant, _: usize, _: usize) -> Delivery {
         let delay_us = rand::rng().random_range(20_000..25_000);
-        Some(Duration::from_micros(delay_us))
+        Delivery::Once(Duration::from_micros(delay_us))
     }
 }
 

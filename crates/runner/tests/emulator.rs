@@ -1,6 +1,7 @@
 //! The network emulator, observed through real sockets.
 
 use nexbridge_runner::emulator::{Capture, Emulator, LinkModel};
+use nexbridge_scenario::Delivery;
 use std::net::{SocketAddr, UdpSocket};
 use std::time::{Duration, Instant};
 
@@ -12,8 +13,8 @@ const UNREACHABLE_INDEX: usize = 2;
 struct FixedDelay;
 
 impl LinkModel for FixedDelay {
-    fn sample_delay(&mut self, _: Instant, _: usize, destination: usize) -> Option<Duration> {
-        (destination != UNREACHABLE_INDEX).then_some(DELAY)
+    fn route_datagram(&mut self, _: Instant, _: usize, destination: usize) -> Delivery {
+        match destination { UNREACHABLE_INDEX => Delivery::Drop, _ => Delivery::Once(DELAY) }
     }
 }
 

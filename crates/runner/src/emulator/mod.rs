@@ -23,23 +23,23 @@ use std::net::{Ipv4Addr, UdpSocket};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
-use std::time::{Duration, Instant};
+use std::time::Instant;
+use nexbridge_scenario::Delivery;
 use worker::{Worker, WorkerState};
 
-const NODES_PER_THREAD: usize = 500;
+const NODES_PER_THREAD: usize = 250;
 const RECEIVE_BUFFER_SIZE_PER_THREAD: usize = 4 << 20;
 /// More sockets make up for a low `net.core.rmem_max`, at one system call each per tick.
 const MAX_SOCKETS_PER_THREAD: usize = 8;
 
-/// Decides the fate of each datagram. Every relay thread has its own instance.
+/// Decides the loss and delay of each datagram. Every relay thread has its own instance.
 pub trait LinkModel: Send + 'static {
-    /// Returns the one-way delay between two node indexes, or `None` if the datagram is lost.
-    fn sample_delay(
+    fn route_datagram(
         &mut self,
         sent_at: Instant,
         source_index: usize,
         destination_index: usize,
-    ) -> Option<Duration>;
+    ) -> Delivery;
 }
 
 /// Dropping it stops the relay.

@@ -2,6 +2,7 @@
 
 use super::socket::{BATCH_SIZE, Datagram, ReceiveBuffer, RelaySocket};
 use super::{AddressPlan, Capture, LinkModel, Statistics};
+use nexbridge_scenario::Delivery;
 use nix::poll::{PollFd, PollFlags, poll};
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -110,17 +111,17 @@ impl<Model: LinkModel> Worker<Model> {
             // The delay runs from the kernel's timestamp, so the time in the socket buffer counts.
             let age = wall_now.duration_since(arrival_time).unwrap_or_default();
             let sent_at = now.checked_sub(age).unwrap_or(now);
-            match self.model.sample_delay(sent_at, source, destination) {
-                None => statistics.lost_count += 1,
-                Some(_) if self.queued_bytes + size > MAX_QUEUED_BYTES => {
+            let delivery = self.model.route_datagram(sent_at, source, destination);
+            statistics.lost_count += u64::from(delivery == Delivery::Drop);
+            for delay in delivery {
+                if self.queued_bytes + size > MAX_QUEUED_BYTES {
                     statistics.overflow_count += 1;
+                    continue;
                 }
-                Some(delay) => {
-                    self.queued_bytes += size;
-                    // The addresses stay as they are: the source port becomes the relay port, and
-                    // `peer_port` is the listen port in both directions.
-                    self.queue.push(Reverse((sent_at + delay, datagram)));
-                }
+                self.queued_bytes += size;
+                // No address changes: the source port becomes the relay port, and `peer_port` is
+                // the listen port in both directions.
+                self.queue.push(Reverse((sent_at + delay, datagram.clone())));
             }
         }
         Ok(())

@@ -1,0 +1,185 @@
+//! The grid operator: submits the setpoints and records the status, through the gateways' HTTP API.
+
+use crate::clock::{RunClock, truncate_time};
+use crate::{Interrupt, RunOptions};
+use anyhow::Result;
+use nexbridge_gateway::api::{BalancingState, Status};
+use nexbridge_gateway::client::{ClientOptions, GatewayClient, OperatorClient};
+use nexbridge_scenario::Scenario;
+use nexbridge_scenario::traces::{StatusRow, TraceRow, TraceWriter};
+use nexbridge_types::{FleetParameters, SecretKey};
+use serde::{Deserialize, Serialize};
+use std::fs::File;
+use std::io::Write;
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::path::Path;
+use std::time::Duration;
+
+const SETPOINT_LIFETIME: Duration = Duration::from_secs(30);
+/// Status is read at this fraction of every second, away from setpoints on whole seconds.
+const STATUS_PHASE_S: f64 = 0.9;
+
+#[derive(Serialize, Deserialize)]
+struct SubmissionRow {
+    time_s: f64,
+    power_mw: f64,
+}
+
+impl TraceRow for SubmissionRow {
+    const FILE_NAME: &'static str = "setpoints.csv";
+    const HEADER: &'static str = "time_s,power_mw";
+}
+
+/// One free TCP port on 127.0.0.1 per gateway.
+///
+/// Each port stays bound on 127.0.0.2, so that neither a concurrent run nor an outgoing connection
+/// is assigned it while its gateway is dead.
+pub struct HttpPorts(Vec<(SocketAddr, TcpListener)>);
+
+impl HttpPorts {
+    pub fn reserve(gateway_count: u8) -> Result<Self> {
+        let mut ports = Vec::new();
+        while ports.len() < gateway_count.into() {
+            let reservation = TcpListener::bind((Ipv4Addr::new(127, 0, 0, 2), 0))?;
+            let address = SocketAddr::from((Ipv4Addr::LOCALHOST, reservation.local_addr()?.port()));
+            match TcpListener::bind(address) {
+                Err(error) if error.kind() == std::io::ErrorKind::AddrInUse => {}
+                result => ports.push(result.map(|_| (address, reservation))?),
+            }
+        }
+        Ok(Self(ports))
+    }
+
+    pub fn get_address(&self, gateway_index: u8) -> SocketAddr {
+        self.0[usize::from(gateway_index)].0
+    }
+}
+
+pub struct Operator {
+    gateways: GatewayClient,
+    client: OperatorClient,
+}
+
+impl Operator {
+    pub fn new(ports: &HttpPorts, secret: SecretKey, parameters: &FleetParameters) -> Result<Self> {
+        let urls = ports.0.iter().map(|port| format!("http://{}", port.0));
+        let gateways = GatewayClient::new(&ClientOptions {
+            urls: urls.collect(),
+            ..ClientOptions::default()
+        })?;
+        Ok(Self {
+            client: OperatorClient::new(gateways.clone(), secret, parameters),
+            gateways,
+        })
+    }
+
+    pub fn get_dashboard_url(&self) -> &str {
+        self.gateways.get_url(0)
+    }
+
+    /// Returns what is missing until every gateway counts every site and gateway. The requests also
+    /// open the connections for the first setpoint.
+    pub fn find_startup_deficit(&self) -> Option<String> {
+        let mut statuses = self.gateways.fetch_all_statuses().into_iter().enumerate();
+        statuses.find_map(|(index, status)| {
+            let status = match status {
+                Ok(status) => status,
+                Err(error) => return Some(format!("gateway g{index}: {error}")),
+            };
+            let site_count = status.reachable_site_count.unwrap_or(0);
+            let gateway_count = status.reachable_gateways.len() as u32;
+            let is_complete = status.is_fresh
+                && (site_count, gateway_count) == (status.site_count, status.gateway_count);
+            (!is_complete).then(|| {
+                format!(
+                    "gateway g{index} counts {site_count} of {} sites and {gateway_count} of {} \
+                     gateways",
+                    status.site_count, status.gateway_count
+                )
+            })
+        })
+    }
+
+    /// Submits the scenario's setpoints and appends their real times to `setpoints.csv`. A setpoint
+    /// is skipped if the next one is already due.
+    pub fn submit_setpoints(
+        &self,
+        scenario: &Scenario,
+        clock: &RunClock,
+        trace_directory: &Path,
+        stop: &Interrupt,
+    ) -> Result<()> {
+        let mut writer = TraceWriter::create(trace_directory)?;
+        let mut schedule = scenario.build_setpoint_schedule().into_iter().peekable();
+        let start_time_s = clock.get_time_s();
+        while let Some(setpoint) = schedule.next() {
+            if (schedule.peek()).is_some_and(|next| next.time_s < start_time_s) {
+                continue;
+            }
+            if clock.sleep_until(setpoint.time_s, stop).is_err() {
+                break;
+            }
+            let time_s = truncate_time(clock.get_time_s());
+            (self.client).submit_setpoint(setpoint.power, SETPOINT_LIFETIME);
+            let power_mw = setpoint.power.0 as f64 / 1e6;
+            writer.write_row(&SubmissionRow { time_s, power_mw })?;
+            writer.flush()?;
+        }
+        Ok(())
+    }
+
+    /// Appends a row to `status.jsonl` every second. Without any answer, its figures are null.
+    pub fn record_status(
+        &self,
+        options: &RunOptions,
+        duration_s: f64,
+        clock: &RunClock,
+        trace_directory: &Path,
+        stop: &Interrupt,
+    ) -> Result<()> {
+        let mut file = File::create(trace_directory.join("status.jsonl"))?;
+        loop {
+            let second = (clock.get_time_s() - STATUS_PHASE_S).ceil().max(0.0);
+            let due_s = second + STATUS_PHASE_S;
+            if due_s > duration_s || clock.sleep_until(due_s, stop).is_err() {
+                return Ok(());
+            }
+            let status = self.gateways.fetch_best_status().map(|reply| reply.1);
+            let row = StatusRow {
+                time_s: truncate_time(clock.get_time_s()),
+                ..status.as_ref().map(convert_status).unwrap_or_default()
+            };
+            file.write_all((serde_json::to_string(&row)? + "\n").as_bytes())?;
+            if (second as u32 + 1).is_multiple_of(options.progress_interval_s) {
+                let text = status.map_or_else(|error| error.to_string(), describe_status);
+                (options.print_progress)(&format!("{:5.0} s of {duration_s}: {text}", row.time_s));
+            }
+        }
+    }
+}
+
+fn convert_status(status: &Status) -> StatusRow {
+    StatusRow {
+        time_s: 0.0,
+        commanded_w: Some(status.commanded_w),
+        delivered_w: status.delivered_w,
+        shortfall_w: status.shortfall_w,
+        reachable_site_count: status.reachable_site_count,
+        unreachable_site_count: status.unreachable_site_count,
+        unreachable_capacity_wh: status.unreachable_capacity_wh,
+        age_s: status.age_s,
+        is_balancing_power_limited: (status.balancing != BalancingState::Unknown).then_some(status.balancing == BalancingState::LimitedByPower),
+    }
+}
+
+fn describe_status(status: Status) -> String {
+    let commanded = format!("commanded {:8.3} MW", status.commanded_w as f64 / 1e6);
+    match (status.delivered_w, status.reachable_site_count) {
+        (Some(delivered_w), Some(site_count)) if status.is_fresh => format!(
+            "{commanded}, delivered {:8.3} MW, {site_count} of {} sites reachable",
+            delivered_w as f64 / 1e6,
+            status.site_count
+        ),
+        _ => format!("{commanded}, no fresh figures"),
+    }
+}
