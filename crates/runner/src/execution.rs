@@ -32,6 +32,8 @@ pub struct Execution<'a> {
     pub clock: RunClock,
     /// Receives the traces that are written during the run.
     pub trace_directory: PathBuf,
+    /// How long the nodes keep running after their last interval has settled.
+    pub settlement_grace_time_s: f64,
 }
 
 impl Execution<'_> {

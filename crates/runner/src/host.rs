@@ -7,7 +7,7 @@ use crate::resources::ResourceMeter;
 use crate::{RunOptions, UnexpectedExit};
 use anyhow::{Context, Result};
 use nexbridge_battery::{Misbehavior, control};
-use nexbridge_fleet::{FleetDirectory, NodeLaunch, ProcessSet, Signal, build_node_command};
+use nexbridge_fleet::{FleetDirectory, NodeLaunch, ProcessSet, Role, Signal, build_node_command, raise_file_limit};
 use nexbridge_scenario::traces::ResourceRow;
 use nexbridge_scenario::{DiskState, Fault, FaultAction, FaultEvent, NodeChange};
 use nexbridge_types::NodeId;
@@ -15,11 +15,38 @@ use nix::sys::wait::{Id, WaitPidFlag, waitid};
 use nix::unistd::Pid;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::net::SocketAddr;
+use crate::operator::HttpPorts;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 
 /// Every prepared command holds a log file open, and every spawn copies the descriptor table.
-pub const SPAWN_BATCH_SIZE: usize = 256;
+const SPAWN_BATCH_SIZE: usize = 256;
+/// File descriptors besides the battery simulator's connection to each site.
+pub const RESERVED_FILE_COUNT: usize = SPAWN_BATCH_SIZE + 256;
+
+pub fn raise_file_limit_for_sites(site_count: usize) -> Result<()> {
+    raise_file_limit((site_count + RESERVED_FILE_COUNT) as u64)
+        .with_context(|| format!("this machine cannot run {site_count} sites"))
+}
+
+/// # Panics
+/// If `id` is a site whose battery `battery` does not serve.
+pub fn build_launch(
+    id: NodeId,
+    listen: SocketAddr,
+    battery: Option<&BatteryProcess>,
+    http_ports: &HttpPorts,
+) -> NodeLaunch {
+    let role = match id.get_gateway_index() {
+        Some(gateway_index) => Role::Gateway {
+            http: http_ports.get_address(gateway_index),
+        },
+        None => (battery.and_then(|battery| battery.find_site_role(id)))
+            .expect("a site is on the host of its battery"),
+    };
+    NodeLaunch { listen, role }
+}
 
 /// Dropping it kills every process.
 pub struct Host<'a> {

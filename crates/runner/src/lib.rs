@@ -1,6 +1,7 @@
 //! Runs scenarios on real processes, sockets and disks.
 //!
 //! [`run_scenario`] runs a whole fleet on this machine, behind the [`emulator`].
+//! [`run_host_share`] runs one machine's share of a fleet, and [`merge_parts`] joins the results.
 
 mod battery_process;
 mod clock;
@@ -11,12 +12,14 @@ mod host;
 mod interrupt;
 mod ledgers;
 mod logs;
+mod multi_host;
 mod operator;
 mod resources;
 mod single_host;
 
 pub use interrupt::{Interrupt, Interrupted};
 pub use logs::UnexpectedExit;
+pub use multi_host::{HostOptions, merge_parts, run_host_share};
 pub use single_host::run_scenario;
 
 use std::path::PathBuf;

@@ -6,10 +6,10 @@ use crate::clock::{RunClock, read_unix_time_s, truncate_time};
 use crate::directory::RunDirectory;
 use crate::emulator::{Capture, Emulator, LinkModel};
 use crate::execution::{Execution, PREPARATION_TIME_S, build_specification, list_gateway_links};
-use crate::host::{Host, SPAWN_BATCH_SIZE};
+use crate::host::{Host, build_launch, raise_file_limit_for_sites};
 use crate::operator::{HttpPorts, Operator};
-use anyhow::{Context, Result, ensure};
-use nexbridge_fleet::{NodeLaunch, NodeSettings, Role, create_fleet_directory, raise_file_limit};
+use anyhow::{Result, ensure};
+use nexbridge_fleet::{NodeSettings, create_fleet_directory};
 use nexbridge_scenario::{Delivery, Link, NetworkModel, Scenario, Traces};
 use nexbridge_types::NodeId;
 use rand::SeedableRng;
@@ -23,8 +23,6 @@ const MAX_ATTEMPT_COUNT: u32 = 4;
 const STARTUP_BASE_TIME_S: f64 = 2.0;
 const STARTUP_ROUND_TRIP_COUNT: f64 = 25.0;
 const STARTUP_CPU_TIME_PER_SITE_S: f64 = 0.04;
-/// File descriptors besides the battery simulator's connection to each site.
-pub(crate) const RESERVED_FILE_COUNT: usize = SPAWN_BATCH_SIZE + 256;
 
 #[derive(Clone)]
 struct ScenarioLinks {
@@ -61,9 +59,7 @@ pub fn run_scenario(
     options: &RunOptions,
     captured_links: &[Link],
 ) -> Result<Traces> {
-    let site_count = scenario.sites.len();
-    raise_file_limit((site_count + RESERVED_FILE_COUNT) as u64)
-        .with_context(|| format!("this machine cannot run {site_count} sites"))?;
+    raise_file_limit_for_sites(scenario.sites.len())?;
     let manifest = (build_specification(scenario, 0.0, None).generate_fleet(|_| None)?).manifest;
     let captured_links = captured_links.iter().map(|&(a, b)| {
         ensure!(
@@ -115,22 +111,16 @@ impl SingleHostRun<'_> {
         let origin_unix_s = ((read_unix_time_s() + allowance_s) * 1e3).round() / 1e3;
         let clock = RunClock::from_unix_origin(origin_unix_s);
         let mut emulator = self.start_emulator(clock)?;
-        let battery = BatteryProcess::start(options, directory, &scenario.sites, &directory.root)?;
+        let battery = BatteryProcess::start(options, directory, &scenario.sites, &directory.root, false)?;
         let http_ports = HttpPorts::reserve(scenario.settings.gateway_count)?;
         let addresses = emulator.get_addresses();
         let specification = build_specification(scenario, origin_unix_s, None);
         let fleet = create_fleet_directory(&directory.get_fleet_path(), &specification, |id| {
             let index = self.get_node_index(id);
-            let role = match id.get_gateway_index() {
-                Some(gateway_index) => Some(Role::Gateway {
-                    http: http_ports.get_address(gateway_index),
-                }),
-                None => battery.find_site_role(id),
-            };
             let listen = addresses.get_listen_address(index).into();
             NodeSettings {
                 address: Some(addresses.get_relay_address(index).into()),
-                launch: role.map(|role| NodeLaunch { listen, role }),
+                launch: Some(build_launch(id, listen, Some(&battery), &http_ports)),
             }
         })?;
         let manifest = fleet.manifest.value;
@@ -144,6 +134,7 @@ impl SingleHostRun<'_> {
             scenario,
             clock,
             trace_directory: directory.root.clone(),
+settlement_grace_time_s: 0.0,
         };
         if let Err(deficit) = execution.wait_until_ready()? {
             emulator.take_statistics()?;

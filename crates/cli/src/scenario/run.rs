@@ -1,6 +1,6 @@
 //! `nexbridge scenario run`.
 
-use nexbridge_runner::{Interrupt, RunOptions, UnexpectedExit, run_scenario};
+use nexbridge_runner::{HostOptions, Interrupt, RunOptions, UnexpectedExit, run_host_share, run_scenario};
 use nexbridge_scenario::{Link, Scenario, Traces, write_report};
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -19,6 +19,28 @@ pub struct Arguments {
     /// Write the datagrams of a link, such as 3-17 or g0-5, to capture.pcap; may be repeated
     #[arg(long, value_name = "LINK", value_parser = parse_link)]
     capture: Vec<Link>,
+    #[command(flatten, next_help_heading = "Runs on several hosts")]
+    host: Option<HostArguments>,
+}
+
+#[derive(clap::Args)]
+#[group(requires_all = ["hosts", "host_index", "start_at"], conflicts_with = "capture")]
+struct HostArguments {
+    /// Run one share of the fleet; lines are HOST or HOST:FIRST_PORT, the operator's host first
+    #[arg(long, value_name = "FILE", required = false)]
+    hosts: PathBuf,
+    /// The index of this host in the hosts file, from 0
+    #[arg(long, value_name = "INDEX", required = false)]
+    host_index: usize,
+    /// Time 0, in seconds since the Unix epoch on the clock of host 0
+    #[arg(long, value_name = "UNIX_TIME", required = false)]
+    start_at: f64,
+    /// Derives all keys of the fleet, so use it for tests only [default: 0]
+    #[arg(long)]
+    seed: Option<u64>,
+    /// Holds the fleet, the logs and the raw traces [default: the output directory]
+    #[arg(long, value_name = "DIRECTORY")]
+    work_directory: Option<PathBuf>,
 }
 
 fn parse_link(text: &str) -> anyhow::Result<Link> {
@@ -34,8 +56,21 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         trace_interval_s: arguments.trace_interval,
         ..build_run_options(&arguments.output)?
     };
-    let outcome = run_scenario(&scenario, &options, &arguments.capture);
-    report_outcome(&scenario, outcome, &arguments.output)
+    let Some(host) = arguments.host else {
+        let outcome = run_scenario(&scenario, &options, &arguments.capture);
+        return report_outcome(&scenario, outcome, &arguments.output);
+    };
+    let host_options = HostOptions {
+        hosts_path: host.hosts,
+        host_index: host.host_index,
+        start_unix_s: host.start_at,
+        key_seed: host.seed.unwrap_or(0),
+        work_directory: host.work_directory.unwrap_or(arguments.output),
+    };
+    run_host_share(&scenario, &options, &host_options).map_or_else(report_error, |part_path| {
+        println!("wrote {}; `scenario check --merge` joins the parts", part_path.display());
+        Ok(ExitCode::SUCCESS)
+    })
 }
 
 pub fn build_run_options(output_directory: &Path) -> anyhow::Result<RunOptions> {
@@ -50,20 +85,23 @@ pub fn build_run_options(output_directory: &Path) -> anyhow::Result<RunOptions> 
     })
 }
 
-/// Checks the promises and prints the summary. A process that crashed counts as a broken promise.
+/// Checks the promises and prints the summary.
 pub fn report_outcome(
     scenario: &Scenario,
     outcome: anyhow::Result<Traces>,
     output_directory: &Path,
 ) -> anyhow::Result<ExitCode> {
     let traces = match outcome {
-        Err(error) if error.is::<UnexpectedExit>() => {
-            eprintln!("error: {error}");
-            return Ok(ExitCode::FAILURE);
-        }
-        outcome => outcome?,
+        Ok(traces) => traces,
+        Err(error) => return report_error(error),
     };
     let report = write_report(scenario, &traces, output_directory)?;
     println!("{}", report.to_string().trim_end());
     Ok(ExitCode::from(u8::from(report.has_failure())))
+}
+
+/// A process that crashed counts as a broken promise, not as bad input.
+fn report_error(error: anyhow::Error) -> anyhow::Result<ExitCode> {
+    eprintln!("error: {}", error.downcast::<UnexpectedExit>()?);
+    Ok(ExitCode::FAILURE)
 }
