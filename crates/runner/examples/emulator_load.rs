@@ -2,8 +2,8 @@
 
 use clap::Parser;
 use nexbridge_runner::emulator::{Emulator, LinkModel};
-use rand::Rng;
 use nexbridge_scenario::Delivery;
+use rand::Rng;
 use std::net::UdpSocket;
 use std::sync::Arc;
 use std::time::{Duration, Instant};

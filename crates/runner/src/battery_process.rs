@@ -24,22 +24,27 @@ pub struct BatteryProcess {
 }
 
 impl BatteryProcess {
-    /// Returns once the batteries of `sites` accept connections.
+    /// Returns once the batteries of `sites` accept connections. If `is_durable`, their charge and
+    /// meters carry over to the next process in `directory`.
     pub fn start(
         options: &RunOptions,
         directory: &RunDirectory,
         sites: &[Site],
         trace_directory: &Path,
+        is_durable: bool,
     ) -> Result<Self> {
         std::fs::create_dir_all(directory.get_fleet_path())?;
         let sites_path = directory.get_fleet_path().join("sites.csv");
         write_sites(&sites_path, sites)?;
         let log_path = directory.get_log_path("battery");
+        let state_path = directory.get_fleet_path().join("batteries.state");
+        let state_arguments = is_durable.then_some(["--state".as_ref(), state_path.as_path()]);
         let mut child = process::Command::new(&options.program)
             .args(["battery", "--control", "--listen", "127.0.0.1:0"])
             .args(["--trace-interval", &options.trace_interval_s.to_string()])
             .args(["--sites".as_ref(), sites_path.as_path()])
             .args(["--output".as_ref(), trace_directory])
+            .args(state_arguments.into_iter().flatten())
             .process_group(0)
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())

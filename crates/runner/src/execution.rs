@@ -15,6 +15,7 @@ const HEALTH_CHECK_PERIOD_S: f64 = 0.25;
 const STARTUP_POLL_PERIOD_S: f64 = 0.1;
 /// The work before the first setpoint must end this long before time 0.
 pub const PREPARATION_TIME_S: f64 = 0.2;
+const WARMUP_EPOCH_COUNT: f64 = 4.0;
 /// A rollback's snapshot precedes the end of the settlement interval by this time.
 const SNAPSHOT_LEAD_TIME_S: f64 = 0.5;
 
@@ -37,13 +38,14 @@ pub struct Execution<'a> {
 }
 
 impl Execution<'_> {
-    /// Waits until status counts every site, or returns what is missing just before time 0.
+    /// Waits until status counts every site, or returns what is missing when the warm-up must start.
     pub fn wait_until_ready(&mut self) -> Result<Result<(), String>> {
+        let deadline_s = -compute_warmup_time_s(self.scenario);
         loop {
             self.host.check_health()?;
             let deficit = (self.operator.as_ref()).and_then(Operator::find_startup_deficit);
             let time_s = self.clock.get_time_s();
-            match (deficit, time_s < -PREPARATION_TIME_S) {
+            match (deficit, time_s < deadline_s) {
                 (None, true) => return Ok(Ok(())),
                 (Some(_), true) => self.wait_until(time_s + STARTUP_POLL_PERIOD_S)?,
                 (None, false) => return Ok(Err("the fleet was up too late".to_owned())),
@@ -138,7 +140,12 @@ impl Execution<'_> {
     ) -> Result<Traces> {
         let resources = self.host.measure_resources(get_sent_bytes);
         let settlement = self.collect_ledgers()?;
-        let violation_count = self.host.battery.take().map(BatteryProcess::finish).transpose()?;
+        let violation_count = self
+            .host
+            .battery
+            .take()
+            .map(BatteryProcess::finish)
+            .transpose()?;
         let mut traces = Traces {
             faults,
             resources,
@@ -151,6 +158,11 @@ impl Execution<'_> {
         traces.figures.unexpected_exit_count = Some(0);
         Ok(traces)
     }
+}
+
+/// The time between a complete status and time 0, in which the idle fleet builds its offer curves.
+pub fn compute_warmup_time_s(scenario: &Scenario) -> f64 {
+    PREPARATION_TIME_S + WARMUP_EPOCH_COUNT * f64::from(scenario.settings.epoch_period_ms) / 1e3
 }
 
 /// Returns the fault events and the snapshots for rollbacks, sorted by time.
@@ -193,6 +205,9 @@ pub fn build_specification(
 
 /// Returns pairs of gateway and site.
 pub fn list_gateway_links(manifest: &Manifest) -> Vec<(NodeId, NodeId)> {
-    let links = manifest.links.iter().map(|&(lower, higher)| (higher, lower));
+    let links = manifest
+        .links
+        .iter()
+        .map(|&(lower, higher)| (higher, lower));
     (links.filter(|(gateway, site)| gateway.is_gateway() && !site.is_gateway())).collect()
 }

@@ -3,11 +3,14 @@
 use crate::battery_process::BatteryProcess;
 use crate::directory::{RunDirectory, copy_directory, remove_path};
 use crate::logs::open_log;
+use crate::operator::HttpPorts;
 use crate::resources::ResourceMeter;
 use crate::{RunOptions, UnexpectedExit};
 use anyhow::{Context, Result};
 use nexbridge_battery::{Misbehavior, control};
-use nexbridge_fleet::{FleetDirectory, NodeLaunch, ProcessSet, Role, Signal, build_node_command, raise_file_limit};
+use nexbridge_fleet::{
+    FleetDirectory, NodeLaunch, ProcessSet, Role, Signal, build_node_command, raise_file_limit,
+};
 use nexbridge_scenario::traces::ResourceRow;
 use nexbridge_scenario::{DiskState, Fault, FaultAction, FaultEvent, NodeChange};
 use nexbridge_types::NodeId;
@@ -16,7 +19,6 @@ use nix::unistd::Pid;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::net::SocketAddr;
-use crate::operator::HttpPorts;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 
@@ -115,7 +117,9 @@ impl<'a> Host<'a> {
         changes.retain(|(id, _)| self.launches.contains_key(id));
         if event.is_start && fault.action == FaultAction::Rollback {
             for id in &fault.nodes {
-                self.rollback_indexes.entry(*id).or_insert(event.fault_index);
+                self.rollback_indexes
+                    .entry(*id)
+                    .or_insert(event.fault_index);
             }
         }
         let (mut killed_ids, mut restarted_ids) = (Vec::new(), Vec::new());

@@ -1,13 +1,80 @@
-//! Collects the sites' settlement rows.
+//! Waits for the last complete settlement interval, and collects the sites' ledger rows.
 
 use crate::execution::Execution;
-use anyhow::Result;
-use nexbridge_scenario::Traces;
+use anyhow::{Context, Result};
+use nexbridge_ledger::{TraceRows, read_trace_rows};
+use nexbridge_scenario::traces::RecordState;
+use nexbridge_types::NodeId;
+use rayon::prelude::*;
+
+/// P3 allows this long after the end of an interval or a reconnection.
+const SETTLEMENT_TIMEOUT_S: f64 = 30.0;
+const POLL_PERIOD_S: f64 = 0.5;
 
 impl Execution<'_> {
-    /// Kills the nodes. No site keeps a ledger yet, so there are no settlement rows.
-    pub fn collect_ledgers(&mut self) -> Result<Traces> {
+    /// Kills the nodes once settlement is over, and returns the rows of the complete intervals.
+    pub fn collect_ledgers(&mut self) -> Result<TraceRows> {
+        let settings = &self.scenario.settings;
+        let interval_s = f64::from(settings.settlement_interval_s);
+        let interval_count = (settings.duration_s / interval_s) as u64;
+        if interval_count > 0 {
+            let fault_ends = self.scenario.faults.iter().map(|fault| fault.get_end_s());
+            let start_s = (fault_ends.filter(|end_s| *end_s < settings.duration_s))
+                .fold(interval_count as f64 * interval_s, f64::max);
+            self.wait_for_settlement(interval_count - 1, start_s + SETTLEMENT_TIMEOUT_S)?;
+            let grace_end_s = self.clock.get_time_s() + self.settlement_grace_time_s;
+            self.wait_until(grace_end_s)?;
+        }
+        self.host.check_health()?;
         self.host.kill_nodes();
-        Ok(Traces::default())
+        let site_ids: Vec<_> = self.host.list_site_ids().collect();
+        let mut all_rows = TraceRows::default();
+        for rows in self.read_ledgers(&site_ids)? {
+            all_rows.records.extend(rows.records);
+            all_rows.statements.extend(rows.statements);
+            all_rows.saves.extend(rows.saves);
+        }
+        (all_rows.records).retain(|row| row.interval < interval_count);
+        (all_rows.statements).retain(|row| row.interval < interval_count);
+        all_rows.saves.retain(|row| row.interval < interval_count);
+        Ok(all_rows)
+    }
+
+    /// Returns when every running site has a statement for `last_interval` and no pending record up
+    /// to it, or at `deadline_s`.
+    fn wait_for_settlement(&mut self, last_interval: u64, deadline_s: f64) -> Result<()> {
+        let is_settled = |rows: &TraceRows| {
+            (rows.statements.iter()).any(|row| row.interval >= last_interval)
+                && (rows.records.iter())
+                    .all(|row| row.interval > last_interval || row.state == RecordState::Saved)
+        };
+        (self.options.print_progress)(&format!("waiting for interval {last_interval} to settle"));
+        let site_ids = self.host.list_site_ids();
+        let mut unsettled_ids: Vec<_> = site_ids.filter(|id| self.host.is_running(*id)).collect();
+        while self.clock.get_time_s() < deadline_s {
+            self.host.check_health()?;
+            // Stopping at the first unsettled site keeps the polling from delaying the settlement.
+            // A ledger that cannot be read now is reported by the final read.
+            while let Some(&id) = unsettled_ids.last()
+                && read_trace_rows(&self.host.fleet.get_data_path(id))
+                    .is_ok_and(|rows| is_settled(&rows))
+            {
+                unsettled_ids.pop();
+            }
+            if unsettled_ids.is_empty() {
+                break;
+            }
+            self.wait_until(self.clock.get_time_s() + POLL_PERIOD_S)?;
+        }
+        Ok(())
+    }
+
+    fn read_ledgers(&self, site_ids: &[NodeId]) -> Result<Vec<TraceRows>> {
+        let fleet = &self.host.fleet;
+        let ledgers = site_ids.par_iter().map(|&id| {
+            read_trace_rows(&fleet.get_data_path(id))
+                .with_context(|| format!("cannot read the ledger of site {id}"))
+        });
+        ledgers.collect()
     }
 }

@@ -4,6 +4,7 @@
 //! [`run_host_share`] runs one machine's share of a fleet, and [`merge_parts`] joins the results.
 
 mod battery_process;
+mod capacity;
 mod clock;
 mod directory;
 pub mod emulator;
@@ -16,13 +17,17 @@ mod multi_host;
 mod operator;
 mod resources;
 mod single_host;
+mod summary;
 
+pub use capacity::choose_site_count;
 pub use interrupt::{Interrupt, Interrupted};
 pub use logs::UnexpectedExit;
 pub use multi_host::{HostOptions, merge_parts, run_host_share};
 pub use single_host::run_scenario;
+pub use summary::{report_error, report_traces};
 
-use std::path::PathBuf;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
 
 #[derive(Clone)]
 pub struct RunOptions {
@@ -35,4 +40,19 @@ pub struct RunOptions {
     pub progress_interval_s: u32,
     pub print_progress: fn(&str),
     pub interrupt: Interrupt,
+}
+
+impl RunOptions {
+    /// Runs this binary, prints to standard output, and handles SIGINT and SIGTERM from now on.
+    pub fn for_terminal(output_directory: &Path) -> io::Result<Self> {
+        Ok(Self {
+            program: std::env::current_exe()?,
+            output_directory: output_directory.to_owned(),
+            trace_interval_s: 1,
+            progress_interval_s: 5,
+            // A closed standard output does not end the run.
+            print_progress: |line| drop(writeln!(io::stdout(), "{line}")),
+            interrupt: Interrupt::register_signals()?,
+        })
+    }
 }

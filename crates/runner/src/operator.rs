@@ -77,7 +77,7 @@ impl Operator {
         self.gateways.get_url(0)
     }
 
-    /// Returns what is missing until every gateway counts every site and gateway. The requests also
+    /// Returns what is missing until every gateway counts every node as in service. The requests also
     /// open the connections for the first setpoint.
     pub fn find_startup_deficit(&self) -> Option<String> {
         let mut statuses = self.gateways.fetch_all_statuses().into_iter().enumerate();
@@ -90,6 +90,12 @@ impl Operator {
             let gateway_count = status.reachable_gateways.len() as u32;
             let is_complete = status.is_fresh
                 && (site_count, gateway_count) == (status.site_count, status.gateway_count);
+            let capacity_wh = status.out_of_service_capacity_wh.unwrap_or(0);
+            if is_complete && capacity_wh > 0 {
+                return Some(format!(
+                    "gateway g{index} counts {capacity_wh} Wh out of service"
+                ));
+            }
             (!is_complete).then(|| {
                 format!(
                     "gateway g{index} counts {site_count} of {} sites and {gateway_count} of {} \
@@ -168,7 +174,8 @@ fn convert_status(status: &Status) -> StatusRow {
         unreachable_site_count: status.unreachable_site_count,
         unreachable_capacity_wh: status.unreachable_capacity_wh,
         age_s: status.age_s,
-        is_balancing_power_limited: (status.balancing != BalancingState::Unknown).then_some(status.balancing == BalancingState::LimitedByPower),
+        is_balancing_power_limited: (status.balancing != BalancingState::Unknown)
+            .then_some(status.balancing == BalancingState::LimitedByPower),
     }
 }
 

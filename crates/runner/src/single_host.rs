@@ -2,10 +2,13 @@
 
 use crate::RunOptions;
 use crate::battery_process::BatteryProcess;
+use crate::capacity::count_cores;
 use crate::clock::{RunClock, read_unix_time_s, truncate_time};
 use crate::directory::RunDirectory;
 use crate::emulator::{Capture, Emulator, LinkModel};
-use crate::execution::{Execution, PREPARATION_TIME_S, build_specification, list_gateway_links};
+use crate::execution::{
+    Execution, PREPARATION_TIME_S, build_specification, compute_warmup_time_s, list_gateway_links,
+};
 use crate::host::{Host, build_launch, raise_file_limit_for_sites};
 use crate::operator::{HttpPorts, Operator};
 use anyhow::{Result, ensure};
@@ -91,9 +94,10 @@ pub fn run_scenario(
 }
 
 fn estimate_startup_time_s(scenario: &Scenario) -> f64 {
-    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let core_count = count_cores();
     let round_trip_s = (scenario.settings.round_trip_ms + scenario.settings.jitter_ms) / 1e3;
     STARTUP_BASE_TIME_S
+        + compute_warmup_time_s(scenario)
         + STARTUP_ROUND_TRIP_COUNT * round_trip_s
         + STARTUP_CPU_TIME_PER_SITE_S * scenario.sites.len() as f64 / core_count as f64
 }
@@ -111,7 +115,8 @@ impl SingleHostRun<'_> {
         let origin_unix_s = ((read_unix_time_s() + allowance_s) * 1e3).round() / 1e3;
         let clock = RunClock::from_unix_origin(origin_unix_s);
         let mut emulator = self.start_emulator(clock)?;
-        let battery = BatteryProcess::start(options, directory, &scenario.sites, &directory.root, false)?;
+        let battery =
+            BatteryProcess::start(options, directory, &scenario.sites, &directory.root, false)?;
         let http_ports = HttpPorts::reserve(scenario.settings.gateway_count)?;
         let addresses = emulator.get_addresses();
         let specification = build_specification(scenario, origin_unix_s, None);
@@ -134,7 +139,7 @@ impl SingleHostRun<'_> {
             scenario,
             clock,
             trace_directory: directory.root.clone(),
-settlement_grace_time_s: 0.0,
+            settlement_grace_time_s: 0.0,
         };
         if let Err(deficit) = execution.wait_until_ready()? {
             emulator.take_statistics()?;
@@ -153,6 +158,7 @@ settlement_grace_time_s: 0.0,
         let get_sent_bytes = |id| Some(statistics.sent_bytes[self.get_node_index(id)]);
         let mut traces = execution.finish(faults, get_sent_bytes)?;
         traces.figures.startup_s = Some(startup_s);
+        traces.figures.other.extend(statistics.list_figures());
         traces.gateway_links = list_gateway_links(&manifest);
         traces.save_without_battery_traces(&directory.root)?;
         Ok(Ok(traces))

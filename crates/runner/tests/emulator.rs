@@ -14,7 +14,10 @@ struct FixedDelay;
 
 impl LinkModel for FixedDelay {
     fn route_datagram(&mut self, _: Instant, _: usize, destination: usize) -> Delivery {
-        match destination { UNREACHABLE_INDEX => Delivery::Drop, _ => Delivery::Once(DELAY) }
+        match destination {
+            UNREACHABLE_INDEX => Delivery::Drop,
+            _ => Delivery::Once(DELAY),
+        }
     }
 }
 

@@ -1,9 +1,10 @@
 //! `nexbridge scenario run`.
 
-use nexbridge_runner::{HostOptions, Interrupt, RunOptions, UnexpectedExit, run_host_share, run_scenario};
-use nexbridge_scenario::{Link, Scenario, Traces, write_report};
-use std::io::Write;
-use std::path::{Path, PathBuf};
+use nexbridge_runner::{
+    HostOptions, RunOptions, report_error, report_traces, run_host_share, run_scenario,
+};
+use nexbridge_scenario::{Link, Scenario};
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 #[derive(clap::Args)]
@@ -54,11 +55,13 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let scenario = Scenario::load(&arguments.directory)?;
     let options = RunOptions {
         trace_interval_s: arguments.trace_interval,
-        ..build_run_options(&arguments.output)?
+        ..RunOptions::for_terminal(&arguments.output)?
     };
     let Some(host) = arguments.host else {
-        let outcome = run_scenario(&scenario, &options, &arguments.capture);
-        return report_outcome(&scenario, outcome, &arguments.output);
+        return run_scenario(&scenario, &options, &arguments.capture)
+            .map_or_else(report_error, |traces| {
+                report_traces(&scenario, &traces, &options)
+            });
     };
     let host_options = HostOptions {
         hosts_path: host.hosts,
@@ -68,40 +71,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         work_directory: host.work_directory.unwrap_or(arguments.output),
     };
     run_host_share(&scenario, &options, &host_options).map_or_else(report_error, |part_path| {
-        println!("wrote {}; `scenario check --merge` joins the parts", part_path.display());
+        println!(
+            "wrote {}; `scenario check --merge` joins the parts",
+            part_path.display()
+        );
         Ok(ExitCode::SUCCESS)
     })
-}
-
-pub fn build_run_options(output_directory: &Path) -> anyhow::Result<RunOptions> {
-    Ok(RunOptions {
-        program: std::env::current_exe()?,
-        output_directory: output_directory.to_owned(),
-        trace_interval_s: 1,
-        progress_interval_s: 5,
-        // A closed standard output does not end the run.
-        print_progress: |line| drop(writeln!(std::io::stdout(), "{line}")),
-        interrupt: Interrupt::register_signals()?,
-    })
-}
-
-/// Checks the promises and prints the summary.
-pub fn report_outcome(
-    scenario: &Scenario,
-    outcome: anyhow::Result<Traces>,
-    output_directory: &Path,
-) -> anyhow::Result<ExitCode> {
-    let traces = match outcome {
-        Ok(traces) => traces,
-        Err(error) => return report_error(error),
-    };
-    let report = write_report(scenario, &traces, output_directory)?;
-    println!("{}", report.to_string().trim_end());
-    Ok(ExitCode::from(u8::from(report.has_failure())))
-}
-
-/// A process that crashed counts as a broken promise, not as bad input.
-fn report_error(error: anyhow::Error) -> anyhow::Result<ExitCode> {
-    eprintln!("error: {}", error.downcast::<UnexpectedExit>()?);
-    Ok(ExitCode::FAILURE)
 }

@@ -17,14 +17,15 @@ pub use addresses::AddressPlan;
 pub use capture::Capture;
 pub use statistics::Statistics;
 
+use crate::capacity::count_cores;
 use anyhow::Context;
+use nexbridge_scenario::Delivery;
 use socket::RelaySocket;
 use std::net::{Ipv4Addr, UdpSocket};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
 use std::time::Instant;
-use nexbridge_scenario::Delivery;
 use worker::{Worker, WorkerState};
 
 const NODES_PER_THREAD: usize = 250;
@@ -54,7 +55,7 @@ pub struct Emulator {
 
 impl Emulator {
     pub fn choose_thread_count(node_count: usize) -> usize {
-        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let core_count = count_cores();
         (node_count.div_ceil(NODES_PER_THREAD)).clamp(1, core_count.div_ceil(2))
     }
 

@@ -41,6 +41,18 @@ impl Statistics {
         self.timing_errors_us += &other.timing_errors_us;
     }
 
+    /// Names and values for `run.json`.
+    pub fn list_figures(&self) -> [(String, f64); 4] {
+        let get_error_ms = |quantile| self.get_timing_error(quantile).as_micros() as f64 / 1e3;
+        [
+            ("datagram_count", self.received_count as f64),
+            ("overflow_count", self.overflow_count as f64),
+            ("timing_error_p50_ms", get_error_ms(0.5)),
+            ("timing_error_p99_ms", get_error_ms(0.99)),
+        ]
+        .map(|(name, value)| (format!("emulator_{name}"), value))
+    }
+
     /// `quantile` is between 0 and 1.
     pub fn get_timing_error(&self, quantile: f64) -> Duration {
         Duration::from_micros(self.timing_errors_us.value_at_quantile(quantile))

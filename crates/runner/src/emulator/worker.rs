@@ -121,7 +121,8 @@ impl<Model: LinkModel> Worker<Model> {
                 self.queued_bytes += size;
                 // No address changes: the source port becomes the relay port, and `peer_port` is
                 // the listen port in both directions.
-                self.queue.push(Reverse((sent_at + delay, datagram.clone())));
+                self.queue
+                    .push(Reverse((sent_at + delay, datagram.clone())));
             }
         }
         Ok(())

@@ -99,15 +99,18 @@ pub fn estimate_clock_offset(
         if let Some((reply, _)) = receive_probe(&socket, run_id) {
             let round_trip_s = clock.get_time_s() - reply.client_time_s;
             let offset_s = reply.server_time_s - reply.client_time_s - round_trip_s / 2.0;
-            samples.extend(
-                (offset_s.is_finite() && round_trip_s >= 0.0).then_some(ClockEstimate {
+            samples.extend((offset_s.is_finite() && round_trip_s >= 0.0).then_some(
+                ClockEstimate {
                     offset_s,
                     round_trip_s,
-                }),
-            );
+                },
+            ));
         }
     }
-    Ok((samples.into_iter()).min_by(|left, right| left.round_trip_s.total_cmp(&right.round_trip_s)))
+    Ok(
+        (samples.into_iter())
+            .min_by(|left, right| left.round_trip_s.total_cmp(&right.round_trip_s)),
+    )
 }
 
 #[cfg(test)]

@@ -47,9 +47,11 @@ impl Layout {
         let mut nodes = BTreeMap::new();
         for (id, host_index) in sites.chain(gateways) {
             let address = &mut last_addresses[host_index];
-            address.set_port(address.port().checked_add(1).with_context(|| {
-                format!("the ports from {} exceed 65535", hosts[host_index])
-            })?);
+            address.set_port(
+                address.port().checked_add(1).with_context(|| {
+                    format!("the ports from {} exceed 65535", hosts[host_index])
+                })?,
+            );
             nodes.insert(id, (host_index, *address));
         }
         let mut ranges: Vec<_> = hosts.iter().zip(&last_addresses).collect();

@@ -79,7 +79,11 @@ fn load_parts(directories: &[PathBuf]) -> Result<BTreeMap<usize, (PathBuf, Part)
         if path.to_string_lossy().ends_with(PART_SUFFIX) {
             let part = Part::load(&path)?;
             if let Some((other, _)) = parts.insert(part.host_index, (path.clone(), part)) {
-                bail!("{} and {} are from the same host", other.display(), path.display());
+                bail!(
+                    "{} and {} are from the same host",
+                    other.display(),
+                    path.display()
+                );
             }
         }
     }

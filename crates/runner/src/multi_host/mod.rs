@@ -150,7 +150,8 @@ impl MultiHostRun<'_> {
 
         let segments_path = directory.get_segments_path();
         let segment_path = segments::create_segment(&segments_path, clock.get_time_s())?;
-        let start_battery = || BatteryProcess::start(options, directory, &self.sites, &segment_path, true);
+        let start_battery =
+            || BatteryProcess::start(options, directory, &self.sites, &segment_path, true);
         let battery = (!self.sites.is_empty()).then(start_battery).transpose()?;
         let http_ports = HttpPorts::reserve(scenario.settings.gateway_count)?;
         let launches = self.node_ids.iter().map(|&id| {
@@ -190,7 +191,9 @@ impl MultiHostRun<'_> {
             let synchronizer = scope.spawn(|| segments::sync_segment(&segment_path, &clock, &stop));
             let faults = execution.run_timeline();
             stop.set();
-            synchronizer.join().expect("`sync_segment` does not panic")?;
+            synchronizer
+                .join()
+                .expect("`sync_segment` does not panic")?;
             execution.finish(faults?, |_| None)
         })?;
         traces.gateway_links = gateway_links;
@@ -199,7 +202,8 @@ impl MultiHostRun<'_> {
         if is_operator {
             traces.save(&options.output_directory.join(OPERATOR_TRACES))?;
         }
-        self.build_part(traces, outages, clock_estimate).save(&part_path)?;
+        self.build_part(traces, outages, clock_estimate)
+            .save(&part_path)?;
         Ok(part_path)
     }
 
@@ -209,9 +213,11 @@ impl MultiHostRun<'_> {
 
     fn load_checkpoint(&self) -> Option<Checkpoint> {
         let bytes = fs::read(self.get_checkpoint_path()).ok()?;
-        serde_json::from_slice(&bytes).ok().filter(|stored: &Checkpoint| {
-            (stored.run_id, stored.host_index) == (self.run_id, self.host_options.host_index)
-        })
+        serde_json::from_slice(&bytes)
+            .ok()
+            .filter(|stored: &Checkpoint| {
+                (stored.run_id, stored.host_index) == (self.run_id, self.host_options.host_index)
+            })
     }
 
     fn synchronize_clock(
@@ -260,7 +266,11 @@ impl MultiHostRun<'_> {
     }
 
     /// The other hosts cannot be told to wait, so the run starts even if the fleet is incomplete.
-    fn measure_startup(&self, execution: &mut Execution, launch_time_s: f64) -> Result<Option<f64>> {
+    fn measure_startup(
+        &self,
+        execution: &mut Execution,
+        launch_time_s: f64,
+    ) -> Result<Option<f64>> {
         let readiness = execution.wait_until_ready()?;
         let startup_s = truncate_time(execution.clock.get_time_s() - launch_time_s);
         (self.options.print_progress)(&match &readiness {
@@ -283,7 +293,11 @@ impl MultiHostRun<'_> {
             node_ids: self.node_ids.clone(),
             clock_estimate,
             outages,
-            power: encode_power(&traces.power, &self.sites, count_power_samples(self.scenario)),
+            power: encode_power(
+                &traces.power,
+                &self.sites,
+                count_power_samples(self.scenario),
+            ),
             batteries: BatterySeries::encode(&traces.batteries),
             records: traces.records,
             statements: traces.statements,

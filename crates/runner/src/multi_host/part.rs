@@ -100,8 +100,14 @@ pub fn encode_power(rows: &[PowerRow], sites: &[Site], sample_count: usize) -> S
             *sample = row.total_power_w;
         }
     }
-    let rating_w: i64 = sites.iter().map(|site| site.nameplate.max_discharge.0).sum();
-    Series::encode((rating_w as f64 * POWER_RESOLUTION).floor().max(1.0), samples)
+    let rating_w: i64 = sites
+        .iter()
+        .map(|site| site.nameplate.max_discharge.0)
+        .sum();
+    Series::encode(
+        (rating_w as f64 * POWER_RESOLUTION).floor().max(1.0),
+        samples,
+    )
 }
 
 #[derive(Serialize, Deserialize)]

@@ -1,0 +1,39 @@
+//! How many site processes this machine can run.
+
+use crate::host::RESERVED_FILE_COUNT;
+use anyhow::Result;
+use nix::sys::resource::{Resource, getrlimit};
+use sysinfo::{MemoryRefreshKind, RefreshKind, System};
+
+/// The reference fleet of 4,000 sites needs 32 cores, including those of the network emulator.
+const SITES_PER_CORE: u64 = 125;
+const REFERENCE_SITE_COUNT: u64 = 4000;
+/// PSS, kernel stacks, page tables, socket buffers and traces, with a margin of about two.
+const MEMORY_PER_SITE: u64 = 6 << 20;
+/// Threads count against `RLIMIT_NPROC`, as do the user's other processes.
+const TASKS_PER_SITE: u64 = 6;
+
+pub fn count_cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// Returns the largest fleet, up to the reference size, that the machine's cores, free memory, file
+/// limit and process limit allow. Limits of the control group count too.
+pub fn choose_site_count() -> Result<usize> {
+    let refresh = RefreshKind::nothing().with_memory(MemoryRefreshKind::everything());
+    let system = System::new_with_specifics(refresh);
+    let group_limit = system.cgroup_limits().map(|limits| limits.total_memory);
+    let memory = system
+        .available_memory()
+        .min(group_limit.unwrap_or(u64::MAX));
+    let limits = [
+        count_cores() as u64 * SITES_PER_CORE,
+        memory / MEMORY_PER_SITE,
+        (getrlimit(Resource::RLIMIT_NOFILE)?.1).saturating_sub(RESERVED_FILE_COUNT as u64),
+        getrlimit(Resource::RLIMIT_NPROC)?.0 / TASKS_PER_SITE,
+    ];
+    Ok(limits
+        .into_iter()
+        .fold(REFERENCE_SITE_COUNT, u64::min)
+        .max(1) as usize)
+}
