@@ -17,6 +17,7 @@ use nexbridge_scenario::{Delivery, Link, NetworkModel, Scenario, Traces};
 use nexbridge_types::NodeId;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
+use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -63,7 +64,11 @@ pub fn run_scenario(
     captured_links: &[Link],
 ) -> Result<Traces> {
     raise_file_limit_for_sites(scenario.sites.len())?;
-    let manifest = (build_specification(scenario, 0.0, None).generate_fleet(|_| None)?).manifest;
+    // A trial manifest reveals bad input before any process starts. Its addresses are never used.
+    let mut trial_ips = (Ipv4Addr::LOCALHOST.to_bits()..).map(Ipv4Addr::from_bits);
+    let manifest = build_specification(scenario, 0.0, None)
+        .generate_fleet(|_| trial_ips.next().map(|ip| (ip, 1).into()))?
+        .manifest;
     let captured_links = captured_links.iter().map(|&(a, b)| {
         ensure!(
             manifest.links.contains(&(a.min(b), a.max(b))),
