@@ -1,4 +1,4 @@
-//! Measures the model, the driver and the server: `cargo run --release --example benchmark`.
+//! Usage: `cargo run --release -p nexbridge-battery --example benchmark -- bank|server|driver`.
 
 use mio::{Events, Poll, Token};
 use nexbridge_battery::{
@@ -175,7 +175,13 @@ fn measure_server(thread_count: usize) -> Result<()> {
 }
 
 fn main() -> Result<()> {
-    measure_bank();
-    [1, 2, 4, 8].into_iter().try_for_each(measure_server)?;
-    [false, true].into_iter().try_for_each(measure_driver)
+    match std::env::args().nth(1).as_deref() {
+        Some("bank") => {
+            measure_bank();
+            Ok(())
+        }
+        Some("server") => [1, 2, 4, 8].into_iter().try_for_each(measure_server),
+        Some("driver") => [false, true].into_iter().try_for_each(measure_driver),
+        _ => Err("expected one argument: bank, server or driver".into()),
+    }
 }

@@ -14,15 +14,18 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 
 struct Transport {
     poll: Poll,
-    connection: Connection,
+    connection: Connection<()>,
 }
 
 impl Transport {
     fn execute_request(&mut self, request: Request) -> Result<Response, DeviceError> {
-        self.connection.send_request(request)?;
+        self.connection.queue_request(request, ());
         let deadline = Instant::now() + REQUEST_TIMEOUT;
         let mut events = Events::with_capacity(1);
         loop {
+            self.connection.flush_output()?;
+            self.connection
+                .update_registration(self.poll.registry(), Token(0), false)?;
             let timeout = deadline
                 .checked_duration_since(Instant::now())
                 .ok_or(DeviceError::Timeout)?;
@@ -30,7 +33,7 @@ impl Transport {
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
                 result => result?,
             }
-            if let Some(response) = self.connection.poll_response()? {
+            if let Some(((), response)) = self.connection.receive_responses()?.pop() {
                 return Ok(response);
             }
         }
@@ -47,7 +50,7 @@ impl DeviceClient {
     /// Connects and discovers the model chain.
     pub fn connect(address: SocketAddr, unit_id: u8) -> Result<Self, DeviceError> {
         let poll = Poll::new()?;
-        let connection = Connection::open(address, unit_id, poll.registry(), Token(0))?;
+        let connection = Connection::open(address, unit_id)?;
         let mut transport = Transport { poll, connection };
         let (mut discovery, mut request) = Discovery::start();
         loop {

@@ -7,8 +7,10 @@ use nexbridge_battery::{
 };
 use nexbridge_scenario::Site;
 use nexbridge_types::{BatteryReading, Energy, Instant, Nameplate, NodeId, Power, SecretKey};
-use std::net::{Ipv4Addr, SocketAddr};
+use std::io::{self, Read, Write};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream};
 use std::num::NonZeroUsize;
+use std::thread;
 use std::time::Duration;
 
 const SITE: Site = Site {
@@ -31,6 +33,33 @@ fn start_server(address: SocketAddr) -> BatteryServer {
     BatteryServer::start(&[SITE], address, NonZeroUsize::MIN).unwrap()
 }
 
+/// Forwards one request at a time to `server`, and closes a connection that pipelines requests.
+fn start_sequential_proxy(server: SocketAddr) -> SocketAddr {
+    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+    let address = listener.local_addr().unwrap();
+    let forward_frames = move |mut client: TcpStream| -> io::Result<()> {
+        let mut server = TcpStream::connect(server)?;
+        let mut bytes = [0; 1024];
+        loop {
+            let length = client.read(&mut bytes)?;
+            if length != 6 + usize::from(bytes[5]) {
+                return Ok(());
+            }
+            server.write_all(&bytes[..length])?;
+            let length = server.read(&mut bytes)?;
+            client.write_all(&bytes[..length])?;
+        }
+    };
+    thread::spawn(move || {
+        listener
+            .incoming()
+            .take(2)
+            .map(|client| forward_frames(client?))
+            .collect::<Vec<_>>()
+    });
+    address
+}
+
 /// A driver and a server. The driver's clock moves only when a test advances it, so a slow
 /// machine causes no timeouts.
 struct Fixture {
@@ -42,10 +71,14 @@ struct Fixture {
 
 impl Fixture {
     fn start(sign: SetpointSign) -> Self {
+        Self::start_with_route(sign, |address| address)
+    }
+
+    fn start_with_route(sign: SetpointSign, route: fn(SocketAddr) -> SocketAddr) -> Self {
         let server = start_server((Ipv4Addr::LOCALHOST, 0).into());
         let device = server.get_devices()[0];
         let poll = Poll::new().unwrap();
-        let mut driver = BatteryDriver::new(device.address, device.unit_id, create_offset())
+        let mut driver = BatteryDriver::new(route(device.address), device.unit_id, create_offset())
             .with_setpoint_sign(sign);
         driver.register(poll.registry(), Token(9)).unwrap();
         Self {
@@ -58,6 +91,19 @@ impl Fixture {
 
     fn connect() -> Self {
         let mut fixture = Self::start(SetpointSign::default());
+        fixture.fire_timeout();
+        fixture.wait_for_reading().unwrap();
+        fixture
+    }
+
+    fn connect_without_pipelining() -> Self {
+        let mut fixture = Self::start_with_route(SetpointSign::default(), start_sequential_proxy);
+        fixture.fire_timeout();
+        // The failed pipelining test schedules a reconnect after 100 ms.
+        while fixture.driver.poll_timeout() != Some(Instant(100_000)) {
+            fixture.wait_for_event();
+            fixture.driver.handle_ready(fixture.now);
+        }
         fixture.fire_timeout();
         fixture.wait_for_reading().unwrap();
         fixture
@@ -102,7 +148,7 @@ impl Fixture {
                 "metered {:?}, expected {expected:?}",
                 reading.power
             );
-            std::thread::sleep(Duration::from_millis(20));
+            thread::sleep(Duration::from_millis(20));
         }
     }
 
@@ -140,17 +186,43 @@ fn battery_follows_setpoints_with_either_sign_convention() {
 
 #[test]
 fn regular_writes_poll_once_a_second_without_a_timeout() {
+    for mut fixture in [Fixture::connect(), Fixture::connect_without_pipelining()] {
+        for round in 1..=10 {
+            fixture.now += Duration::from_millis(500);
+            assert!(fixture.driver.poll_timeout().unwrap() > fixture.now);
+            fixture.driver.set_power(fixture.now, EXCESSIVE_POWER);
+            if round % 2 == 0 {
+                assert!(fixture.wait_for_reading().is_some());
+                assert_eq!(fixture.get_excessive_write_count(), round);
+            } else {
+                let mut events = Events::with_capacity(1);
+                fixture
+                    .poll
+                    .poll(&mut events, Some(Duration::from_millis(20)))
+                    .unwrap();
+                assert!(
+                    events.is_empty(),
+                    "the response to a lone write caused a wake-up"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn setpoint_behind_a_lone_write_is_sent_without_a_timeout() {
     let mut fixture = Fixture::connect();
-    for round in 0..10 {
-        fixture.now += Duration::from_millis(500);
-        assert!(fixture.driver.poll_timeout().unwrap() > fixture.now);
-        fixture.driver.set_power(fixture.now, Power::ZERO);
-        if round % 2 == 0 {
-            fixture.wait_for_event();
+    fixture.driver.set_power(fixture.now, Power(1));
+    fixture.driver.set_power(fixture.now, EXCESSIVE_POWER);
+    let (start, mut events) = (std::time::Instant::now(), Events::with_capacity(1));
+    while fixture.get_excessive_write_count() == 0 {
+        assert!(start.elapsed() < TEST_TIMEOUT);
+        fixture
+            .poll
+            .poll(&mut events, Some(Duration::from_millis(5)))
+            .unwrap();
+        if !events.is_empty() {
             fixture.driver.handle_ready(fixture.now);
-            assert_eq!(fixture.driver.poll_reading(), None);
-        } else {
-            assert!(fixture.wait_for_reading().is_some());
         }
     }
 }
@@ -162,16 +234,23 @@ fn only_the_newest_queued_setpoint_is_written_and_never_renewed() {
     for power in [Power(1), Power(2), Power(3), EXCESSIVE_POWER] {
         fixture.driver.set_power(fixture.now, power);
     }
+    fixture.wait_for_reading().unwrap();
+    // Once the second write is acknowledged, only the poll timer remains.
+    fixture.driver.handle_ready(fixture.now);
+    while fixture.driver.poll_timeout() != Some(fixture.now + Duration::from_millis(1_250)) {
+        fixture.wait_for_event();
+        fixture.driver.handle_ready(fixture.now);
+    }
     for _ in 0..3 {
+        fixture.fire_timeout();
         fixture.wait_for_reading().unwrap();
         assert_eq!(fixture.get_excessive_write_count(), 1);
-        fixture.fire_timeout();
     }
 }
 
 #[test]
 fn setpoint_is_written_between_the_reads_of_a_poll() {
-    let mut fixture = Fixture::connect();
+    let mut fixture = Fixture::connect_without_pipelining();
     fixture.fire_timeout();
     fixture.driver.set_power(fixture.now, EXCESSIVE_POWER);
     for _ in 0..2 {
@@ -192,8 +271,6 @@ fn setpoint_is_written_between_the_reads_of_a_poll() {
 fn pause_discards_the_queued_setpoint_and_the_reading_in_flight() {
     let mut fixture = Fixture::connect();
     fixture.fire_timeout();
-    fixture.wait_for_event();
-    fixture.driver.handle_ready(fixture.now);
     fixture.driver.set_power(fixture.now, EXCESSIVE_POWER);
     fixture.wait_for_event();
     fixture

@@ -1,59 +1,79 @@
-//! A non-blocking Modbus TCP client connection with one request in flight.
-//!
-//! Requests are not pipelined, because many devices handle only one at a time.
+//! A non-blocking Modbus TCP client connection. Responses must arrive in request order.
 
 use crate::DeviceError;
 use crate::modbus::{FrameBuffer, Header, Request, Response};
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
+use std::collections::VecDeque;
 use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-pub(crate) struct Connection {
+/// Each request carries a `Tag`, which is returned with its response.
+pub(crate) struct Connection<Tag> {
     stream: TcpStream,
     input: FrameBuffer,
-    /// The part of the request that the socket has not accepted, as while it is connecting.
+    /// The bytes that the socket has not accepted, as while it is connecting.
     output: Vec<u8>,
     header: Header,
-    request: Option<Request>,
+    in_flight: VecDeque<(Header, Request, Tag)>,
+    interest: Option<Interest>,
 }
 
-impl Connection {
-    pub fn open(
-        address: SocketAddr,
-        unit_id: u8,
-        registry: &Registry,
-        token: Token,
-    ) -> io::Result<Self> {
-        let mut stream = TcpStream::connect(address)?;
+impl<Tag> Connection<Tag> {
+    pub fn open(address: SocketAddr, unit_id: u8) -> io::Result<Self> {
+        let stream = TcpStream::connect(address)?;
         stream.set_nodelay(true)?;
         // Closing must discard unacknowledged data. Otherwise the kernel keeps retransmitting an
         // old setpoint, and delivers it when the network recovers.
         socket2::SockRef::from(&stream).set_linger(Some(Duration::ZERO))?;
-        registry.register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
-        let header = Header {
-            transaction_id: 0,
-            unit_id,
-        };
         Ok(Self {
             stream,
             input: FrameBuffer::new(),
             output: Vec::new(),
-            header,
-            request: None,
+            header: Header {
+                transaction_id: 0,
+                unit_id,
+            },
+            in_flight: VecDeque::new(),
+            interest: None,
         })
     }
 
-    /// The previous request must have received its response.
-    pub fn send_request(&mut self, request: Request) -> io::Result<()> {
-        self.header.transaction_id = self.header.transaction_id.wrapping_add(1);
-        request.encode(self.header, &mut self.output);
-        self.request = Some(request);
-        self.flush_output()
+    /// Registers the socket for the events that it needs, or for none if `is_muted`.
+    pub fn update_registration(
+        &mut self,
+        registry: &Registry,
+        token: Token,
+        is_muted: bool,
+    ) -> io::Result<()> {
+        let interest = if self.output.is_empty() {
+            (!is_muted).then_some(Interest::READABLE)
+        } else {
+            Some(Interest::READABLE | Interest::WRITABLE)
+        };
+        match (std::mem::replace(&mut self.interest, interest), interest) {
+            (None, Some(interest)) => registry.register(&mut self.stream, token, interest),
+            (Some(previous), Some(interest)) if previous != interest => {
+                registry.reregister(&mut self.stream, token, interest)
+            }
+            (Some(_), None) => registry.deregister(&mut self.stream),
+            _ => Ok(()),
+        }
     }
 
-    fn flush_output(&mut self) -> io::Result<()> {
+    pub fn is_idle(&self) -> bool {
+        self.in_flight.is_empty()
+    }
+
+    /// Requests that are queued before one `flush_output` share a TCP segment.
+    pub fn queue_request(&mut self, request: Request, tag: Tag) {
+        self.header.transaction_id = self.header.transaction_id.wrapping_add(1);
+        request.encode(self.header, &mut self.output);
+        self.in_flight.push_back((self.header, request, tag));
+    }
+
+    pub fn flush_output(&mut self) -> io::Result<()> {
         while !self.output.is_empty() {
             match self.stream.write(&self.output) {
                 Ok(byte_count) => drop(self.output.drain(..byte_count)),
@@ -71,24 +91,20 @@ impl Connection {
         Ok(())
     }
 
-    /// Handles a socket event, and returns the response once it is complete.
-    pub fn poll_response(&mut self) -> Result<Option<Response>, DeviceError> {
-        self.flush_output()?;
-        if !self.output.is_empty() {
-            return Ok(None);
-        }
-        loop {
-            let may_have_more = self.input.read_from(&mut self.stream)?;
-            if let Some(frame) = self.input.pop_frame()? {
-                let request = self
-                    .request
-                    .take()
+    /// Drains the socket and returns the complete responses.
+    pub fn receive_responses(&mut self) -> Result<Vec<(Tag, Response)>, DeviceError> {
+        let mut responses = Vec::new();
+        let mut may_have_more = self.output.is_empty();
+        while may_have_more {
+            may_have_more = self.input.read_from(&mut self.stream)?;
+            while let Some(frame) = self.input.pop_frame()? {
+                let (header, request, tag) = self
+                    .in_flight
+                    .pop_front()
                     .ok_or_else(|| io::Error::other("unsolicited Modbus response"))?;
-                return Ok(Some(frame.decode_response(self.header, &request)?));
-            }
-            if !may_have_more {
-                return Ok(None);
+                responses.push((tag, frame.decode_response(header, &request)?));
             }
         }
+        Ok(responses)
     }
 }

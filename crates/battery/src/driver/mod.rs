@@ -1,38 +1,23 @@
 //! The site's SunSpec client, driven by a `mio` event loop.
 
 mod connection;
+mod session;
 
 pub(crate) use connection::Connection;
 
-use crate::modbus::{Request, Response};
-use crate::sunspec::{DeviceMap, Discovery, DiscoveryStep, Registers};
 use crate::{ChargeOffset, DeviceError, Measurement, SetpointSign};
 use mio::{Registry, Token};
 use nexbridge_types::{BatteryReading, Instant, Power};
+use session::Session;
 use std::io;
 use std::mem;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-/// A request without a response for this long closes the connection.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
-/// A setpoint that could not be sent within this time is dropped.
-const MAX_SETPOINT_AGE: Duration = Duration::from_millis(500);
-/// From this long after a poll, the next one follows any write, so that it needs no timer.
-const MIN_POLL_INTERVAL: Duration = Duration::from_millis(750);
-/// This long after a poll, a timer starts the next one.
+/// This long after a poll, a timer starts the next one or reports that there is no connection.
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(1_250);
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(100);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(2);
-
-/// The request in flight.
-enum Operation {
-    Idle,
-    Discover(Discovery),
-    Write,
-    ReadStorage,
-    ReadMeasurement { storage: Vec<u16> },
-}
 
 /// A non-blocking SunSpec Modbus TCP client for one battery.
 ///
@@ -44,20 +29,13 @@ pub struct BatteryDriver {
     offset: ChargeOffset,
     sign: SetpointSign,
     registration: Option<(Registry, Token)>,
-    connection: Option<Connection>,
-    /// Present after discovery on the current connection.
-    device: Option<DeviceMap>,
-    operation: Operation,
-    request_time: Instant,
+    session: Option<Session>,
+    /// False for the life of the process once pipelining has failed.
+    may_pipeline: bool,
     reconnect_time: Instant,
     reconnect_delay: Duration,
-    /// The newest setpoint that has not been sent, and the time at which it was set.
-    pending_setpoint: Option<(Power, Instant)>,
-    is_write_rejected: bool,
-    /// Start of the latest poll, or time of the latest report of a missing reading.
-    poll_time: Option<Instant>,
-    /// Model 713 between the two reads of a poll. A setpoint may be written in between.
-    storage: Option<Vec<u16>>,
+    /// When to report a missing reading, unless a session is established by then.
+    report_deadline: Option<Instant>,
     reading: Option<Option<BatteryReading>>,
     /// Limits logging to one line per outage.
     is_failure_logged: bool,
@@ -71,16 +49,11 @@ impl BatteryDriver {
             offset,
             sign: SetpointSign::default(),
             registration: None,
-            connection: None,
-            device: None,
-            operation: Operation::Idle,
-            request_time: Instant(0),
+            session: None,
+            may_pipeline: true,
             reconnect_time: Instant(0),
             reconnect_delay: MIN_RECONNECT_DELAY,
-            pending_setpoint: None,
-            is_write_rejected: false,
-            poll_time: None,
-            storage: None,
+            report_deadline: None,
             reading: None,
             is_failure_logged: false,
         }
@@ -97,19 +70,15 @@ impl BatteryDriver {
         Ok(())
     }
 
-    /// Writes `power` and restarts the device's revert timer, at once or after the request in
-    /// flight. A value is written at most once, so the caller must renew it.
+    /// Writes `power` and restarts the device's revert timer, at once or after the requests in
+    /// flight. A value is written at most once and never on a later connection, so the caller
+    /// must renew it.
     pub fn set_power(&mut self, now: Instant, power: Power) {
-        self.pending_setpoint = Some((power, now));
-        let result = self.start_next_request(now);
-        self.handle_result(now, result);
+        self.update_session(now, |session| session.set_power(now, power));
     }
 
     pub fn handle_ready(&mut self, now: Instant) {
-        let result = self
-            .receive_response(now)
-            .and_then(|()| self.start_next_request(now));
-        self.handle_result(now, result);
+        self.update_session(now, |session| session.advance(now));
     }
 
     /// Does nothing before `poll_timeout`.
@@ -117,17 +86,21 @@ impl BatteryDriver {
         if self.poll_timeout().is_none_or(|timeout| now < timeout) {
             return;
         }
-        // After a pause of this process, the response may already be in the socket.
+        if self.session.is_none() && now >= self.reconnect_time {
+            self.report_deadline.get_or_insert(now + MAX_POLL_INTERVAL);
+            match Session::open(
+                now,
+                self.address,
+                self.unit_id,
+                self.sign,
+                self.may_pipeline,
+            ) {
+                Ok(session) => self.session = Some(session),
+                Err(error) => self.handle_failure(now, &error.into()),
+            }
+        }
         self.handle_ready(now);
-        let result = match (&self.connection, &self.operation) {
-            (None, _) if now >= self.reconnect_time => self.connect(now),
-            (None, _) | (_, Operation::Idle) => Ok(()),
-            _ if now - self.request_time >= REQUEST_TIMEOUT => Err(DeviceError::Timeout),
-            _ => Ok(()),
-        };
-        self.handle_result(now, result);
-        let poll_time = *self.poll_time.get_or_insert(now);
-        if self.device.is_none() && now - poll_time >= MAX_POLL_INTERVAL {
+        if self.report_deadline.is_some_and(|deadline| now >= deadline) {
             self.report_missing_reading(now);
         }
     }
@@ -135,16 +108,11 @@ impl BatteryDriver {
     /// Never reached while the device answers and `set_power` is called every 0.5 s.
     pub fn poll_timeout(&self) -> Option<Instant> {
         self.registration.as_ref()?;
-        let poll_deadline = self
-            .poll_time
-            .map_or(Instant(0), |time| time + MAX_POLL_INTERVAL);
-        let request_deadline = self.request_time + REQUEST_TIMEOUT;
-        Some(match (&self.connection, &self.operation) {
-            (None, _) => self.reconnect_time.min(poll_deadline),
-            (_, Operation::Idle) => poll_deadline,
-            (_, Operation::Discover(_)) => request_deadline.min(poll_deadline),
-            _ => request_deadline,
-        })
+        let deadline = self
+            .session
+            .as_ref()
+            .map_or(self.reconnect_time, Session::get_deadline);
+        Some(deadline.min(self.report_deadline.unwrap_or(deadline)))
     }
 
     /// The newest poll result, about once a second. The inner value is `None` if the device did
@@ -154,136 +122,25 @@ impl BatteryDriver {
         self.reading.take()
     }
 
-    fn connect(&mut self, now: Instant) -> Result<(), DeviceError> {
-        let Some((registry, token)) = &self.registration else {
-            return Ok(());
-        };
-        self.connection = Some(Connection::open(
-            self.address,
-            self.unit_id,
-            registry,
-            *token,
-        )?);
-        let (discovery, request) = Discovery::start();
-        self.send_request(now, request, Operation::Discover(discovery))
-    }
-
-    fn send_request(
+    fn update_session(
         &mut self,
         now: Instant,
-        request: Request,
-        operation: Operation,
-    ) -> Result<(), DeviceError> {
-        if let Some(connection) = &mut self.connection {
-            connection.send_request(request)?;
-            self.operation = operation;
-            self.request_time = now;
-        }
-        Ok(())
-    }
-
-    /// If the connection is idle, sends the pending setpoint or else a read that is due.
-    fn start_next_request(&mut self, now: Instant) -> Result<(), DeviceError> {
-        let (Operation::Idle, Some(device)) = (&self.operation, self.device) else {
-            return Ok(());
+        update: impl FnOnce(&mut Session) -> Result<(), DeviceError>,
+    ) {
+        let (Some(session), Some((registry, token))) = (&mut self.session, &self.registration)
+        else {
+            return;
         };
-        match self.pending_setpoint.take() {
-            Some((power, time)) if now - time <= MAX_SETPOINT_AGE => self.send_request(
-                now,
-                device.build_setpoint_request(power, self.sign),
-                Operation::Write,
-            ),
-            _ => self.start_read(now, device, MAX_POLL_INTERVAL),
+        let result =
+            update(session).and_then(|()| Ok(session.update_registration(registry, *token)?));
+        if session.is_established() {
+            self.report_deadline = None;
         }
-    }
-
-    /// Continues the current poll, or starts one if the previous one is at least `min_age` old.
-    fn start_read(
-        &mut self,
-        now: Instant,
-        device: DeviceMap,
-        min_age: Duration,
-    ) -> Result<(), DeviceError> {
-        if let Some(storage) = self.storage.take() {
-            self.send_request(
-                now,
-                device.measurement.build_read_request(),
-                Operation::ReadMeasurement { storage },
-            )
-        } else if self.poll_time.is_none_or(|time| now - time >= min_age) {
-            self.poll_time = Some(now);
-            self.send_request(
-                now,
-                device.storage.build_read_request(),
-                Operation::ReadStorage,
-            )
-        } else {
-            Ok(())
+        if let Some(measurement) = session.take_measurement() {
+            self.handle_measurement(measurement);
         }
-    }
-
-    fn receive_response(&mut self, now: Instant) -> Result<(), DeviceError> {
-        match self
-            .connection
-            .as_mut()
-            .map(Connection::poll_response)
-            .transpose()?
-            .flatten()
-        {
-            Some(response) => self.handle_response(now, response),
-            None => Ok(()),
-        }
-    }
-
-    fn handle_response(&mut self, now: Instant, response: Response) -> Result<(), DeviceError> {
-        match (
-            mem::replace(&mut self.operation, Operation::Idle),
-            self.device,
-        ) {
-            (Operation::Discover(mut discovery), _) => match discovery.handle_response(response)? {
-                DiscoveryStep::Send(request) => {
-                    self.send_request(now, request, Operation::Discover(discovery))
-                }
-                DiscoveryStep::Complete(device) => {
-                    self.device = Some(device);
-                    self.poll_time = None;
-                    Ok(())
-                }
-            },
-            // This process was paused with a request in flight, and any values are out of date.
-            _ if now - self.request_time >= REQUEST_TIMEOUT => {
-                self.storage = None;
-                self.poll_time = None;
-                Ok(())
-            }
-            (Operation::Write, Some(device)) => {
-                if let (Err(exception), false) = (&response, self.is_write_rejected) {
-                    log::warn!(
-                        "battery {} rejected a setpoint with Modbus exception {}",
-                        self.address,
-                        exception.0
-                    );
-                }
-                self.is_write_rejected = response.is_err();
-                // A pending setpoint precedes a new poll, but must not starve the polls.
-                let min_age = match self.pending_setpoint {
-                    Some(_) => MAX_POLL_INTERVAL,
-                    None => MIN_POLL_INTERVAL,
-                };
-                self.start_read(now, device, min_age)
-            }
-            (Operation::ReadStorage, _) => {
-                self.storage = Some(response?);
-                Ok(())
-            }
-            (Operation::ReadMeasurement { storage }, _) => {
-                self.handle_measurement(Measurement::decode(
-                    Registers(&response?),
-                    Registers(&storage),
-                ));
-                Ok(())
-            }
-            (Operation::Idle | Operation::Write, _) => Ok(()),
+        if let Err(error) = result {
+            self.handle_failure(now, &error);
         }
     }
 
@@ -296,29 +153,35 @@ impl BatteryDriver {
             }
             Ok(_) => {}
         }
-        self.reading = Some(result.ok().map(|measurement| BatteryReading {
-            is_operating: measurement.is_operating && !self.is_write_rejected,
-            ..measurement.to_reading(self.offset)
-        }));
+        self.reading = Some(
+            result
+                .ok()
+                .map(|measurement| measurement.to_reading(self.offset)),
+        );
     }
 
     fn report_missing_reading(&mut self, now: Instant) {
-        self.poll_time = Some(now);
+        self.report_deadline = Some(now + MAX_POLL_INTERVAL);
         self.reading = Some(None);
     }
 
-    /// On an error, closes the connection and schedules the next one.
-    fn handle_result(&mut self, now: Instant, result: Result<(), DeviceError>) {
-        let Err(error) = result else { return };
-        self.log_failure(&error);
-        if self.device.take().is_some() {
+    /// Closes the connection, which discards any pending setpoint, and schedules the next one.
+    fn handle_failure(&mut self, now: Instant, error: &DeviceError) {
+        if self
+            .session
+            .take()
+            .is_some_and(|session| session.is_pipelining_failure(error))
+        {
+            log::info!(
+                "battery {} gets one request at a time from now on",
+                self.address
+            );
+            self.may_pipeline = false;
+        }
+        self.log_failure(error);
+        if self.report_deadline.is_none() {
             self.report_missing_reading(now);
         }
-        self.connection = None;
-        self.operation = Operation::Idle;
-        self.pending_setpoint = None;
-        self.storage = None;
-        self.is_write_rejected = false;
         self.reconnect_time = now + self.reconnect_delay;
         self.reconnect_delay = (2 * self.reconnect_delay).min(MAX_RECONNECT_DELAY);
     }
