@@ -25,7 +25,7 @@ impl Transport {
         loop {
             self.connection.flush_output()?;
             self.connection
-                .update_registration(self.poll.registry(), Token(0), false)?;
+                .update_registration(self.poll.registry(), Token(0))?;
             let timeout = deadline
                 .checked_duration_since(Instant::now())
                 .ok_or(DeviceError::Timeout)?;

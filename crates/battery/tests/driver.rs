@@ -195,34 +195,10 @@ fn regular_writes_poll_once_a_second_without_a_timeout() {
                 assert!(fixture.wait_for_reading().is_some());
                 assert_eq!(fixture.get_excessive_write_count(), round);
             } else {
-                let mut events = Events::with_capacity(1);
-                fixture
-                    .poll
-                    .poll(&mut events, Some(Duration::from_millis(20)))
-                    .unwrap();
-                assert!(
-                    events.is_empty(),
-                    "the response to a lone write caused a wake-up"
-                );
+                fixture.wait_for_event();
+                fixture.driver.handle_ready(fixture.now);
+                assert_eq!(fixture.driver.poll_reading(), None);
             }
-        }
-    }
-}
-
-#[test]
-fn setpoint_behind_a_lone_write_is_sent_without_a_timeout() {
-    let mut fixture = Fixture::connect();
-    fixture.driver.set_power(fixture.now, Power(1));
-    fixture.driver.set_power(fixture.now, EXCESSIVE_POWER);
-    let (start, mut events) = (std::time::Instant::now(), Events::with_capacity(1));
-    while fixture.get_excessive_write_count() == 0 {
-        assert!(start.elapsed() < TEST_TIMEOUT);
-        fixture
-            .poll
-            .poll(&mut events, Some(Duration::from_millis(5)))
-            .unwrap();
-        if !events.is_empty() {
-            fixture.driver.handle_ready(fixture.now);
         }
     }
 }

@@ -40,25 +40,19 @@ impl<Tag> Connection<Tag> {
         })
     }
 
-    /// Registers the socket for the events that it needs, or for none if `is_muted`.
-    pub fn update_registration(
-        &mut self,
-        registry: &Registry,
-        token: Token,
-        is_muted: bool,
-    ) -> io::Result<()> {
+    /// Registers the socket for the events that it currently needs.
+    pub fn update_registration(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
         let interest = if self.output.is_empty() {
-            (!is_muted).then_some(Interest::READABLE)
+            Interest::READABLE
         } else {
-            Some(Interest::READABLE | Interest::WRITABLE)
+            Interest::READABLE | Interest::WRITABLE
         };
-        match (std::mem::replace(&mut self.interest, interest), interest) {
-            (None, Some(interest)) => registry.register(&mut self.stream, token, interest),
-            (Some(previous), Some(interest)) if previous != interest => {
+        match self.interest.replace(interest) {
+            None => registry.register(&mut self.stream, token, interest),
+            Some(previous) if previous != interest => {
                 registry.reregister(&mut self.stream, token, interest)
             }
-            (Some(_), None) => registry.deregister(&mut self.stream),
-            _ => Ok(()),
+            Some(_) => Ok(()),
         }
     }
 

@@ -1,8 +1,7 @@
 //! The requests on one connection: discovery, then setpoint writes and polls.
 //!
-//! A send or a wake-up costs far more CPU time than anything else here, so a poll shares the
-//! segment of a write if the device allows it, and the response to a lone write is not waited for.
-//! See journal/battery-driver-wake-ups.md.
+//! A send costs far more CPU time than anything else here, so a poll shares the segment of a write
+//! if the device allows it. See journal/battery-driver-pipelining.md.
 
 use super::{Connection, MAX_POLL_INTERVAL};
 use crate::modbus::Response;
@@ -55,8 +54,7 @@ pub(super) struct Session {
     poll_time: Option<Instant>,
     /// The newest setpoint that has not been sent, and the time at which it was set.
     pending_setpoint: Option<(Power, Instant)>,
-    /// Only a write is in flight, and its response is read at the next call instead of on arrival.
-    is_response_deferred: bool,
+
     was_last_request_write: bool,
     is_write_rejected: bool,
     /// Model 713 between the two reads of a poll.
@@ -88,7 +86,7 @@ impl Session {
             request_time: now,
             poll_time: None,
             pending_setpoint: None,
-            is_response_deferred: false,
+
             was_last_request_write: false,
             is_write_rejected: false,
             storage: None,
@@ -117,38 +115,27 @@ impl Session {
     }
 
     pub fn get_deadline(&self) -> Instant {
-        let poll_deadline = self
-            .poll_time
-            .map_or(Instant(0), |time| time + MAX_POLL_INTERVAL);
-        let request_deadline = self.request_time + REQUEST_TIMEOUT;
         if self.connection.is_idle() {
-            poll_deadline
-        } else if self.is_response_deferred {
-            poll_deadline.min(request_deadline)
+            self.poll_time
+                .map_or(Instant(0), |time| time + MAX_POLL_INTERVAL)
         } else {
-            request_deadline
+            self.request_time + REQUEST_TIMEOUT
         }
     }
 
     pub fn update_registration(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
-        self.connection
-            .update_registration(registry, token, self.is_response_deferred)
+        self.connection.update_registration(registry, token)
     }
 
     pub fn set_power(&mut self, now: Instant, power: Power) -> Result<(), DeviceError> {
         self.pending_setpoint = Some((power, now));
-        if self.is_response_deferred {
-            self.advance(now)
-        } else {
-            self.send_requests(now)
-        }
+        self.send_requests(now)
     }
 
     /// Handles any responses, then the request timeout, and sends the requests that are due.
     ///
     /// Responses come first because they may have arrived while this process was paused.
     pub fn advance(&mut self, now: Instant) -> Result<(), DeviceError> {
-        self.is_response_deferred = false;
         self.connection.flush_output()?;
         for (operation, response) in self.connection.receive_responses()? {
             self.handle_response(now, operation, response)?;
@@ -185,7 +172,7 @@ impl Session {
                 Operation::Write,
             );
             self.was_last_request_write = true;
-            self.is_response_deferred = !is_read_allowed;
+
             if is_pipelined && is_read_allowed {
                 self.queue_reads(now, device);
             }
@@ -217,7 +204,7 @@ impl Session {
     ) -> Result<(), DeviceError> {
         let latency = now - self.request_time;
         if latency >= REQUEST_TIMEOUT {
-            // This process was paused or idle, and any values that it has read are out of date.
+            // This process was paused, and any values that it has read are out of date.
             self.storage = None;
             self.poll_time = None;
         }
