@@ -165,6 +165,12 @@ pub fn compute_warmup_time_s(scenario: &Scenario) -> f64 {
     PREPARATION_TIME_S + WARMUP_EPOCH_COUNT * f64::from(scenario.settings.epoch_period_ms) / 1e3
 }
 
+/// Returns the time whose data directory a rollback at `fault_time_s` restores. It is negative for a
+/// fault in the first settlement interval.
+pub fn compute_snapshot_time_s(fault_time_s: f64, interval_s: f64) -> f64 {
+    ((fault_time_s / interval_s).ceil() - 1.0) * interval_s - SNAPSHOT_LEAD_TIME_S
+}
+
 /// Returns the fault events and the snapshots for rollbacks, sorted by time.
 fn build_steps(scenario: &Scenario) -> Vec<(f64, Step)> {
     let interval_s = f64::from(scenario.settings.settlement_interval_s);
@@ -172,8 +178,7 @@ fn build_steps(scenario: &Scenario) -> Vec<(f64, Step)> {
     for event in build_timeline(&scenario.faults, scenario.settings.duration_s) {
         let fault_index = event.fault_index;
         if event.is_start && scenario.faults[fault_index].action == FaultAction::Rollback {
-            let last_settlement_s = ((event.time_s / interval_s).ceil() - 1.0) * interval_s;
-            let time_s = last_settlement_s - SNAPSHOT_LEAD_TIME_S;
+            let time_s = compute_snapshot_time_s(event.time_s, interval_s);
             steps.push((time_s, Step::TakeSnapshots { fault_index }));
         }
         steps.push((event.time_s, Step::ApplyEvent(event)));

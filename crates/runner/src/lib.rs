@@ -20,9 +20,11 @@ mod single_host;
 mod summary;
 
 pub use capacity::choose_site_count;
+pub use execution::compute_snapshot_time_s;
 pub use interrupt::{Interrupt, Interrupted};
 pub use logs::UnexpectedExit;
 pub use multi_host::{HostOptions, merge_parts, run_host_share};
+pub use operator::{SETPOINT_LIFETIME, convert_status};
 pub use single_host::run_scenario;
 pub use summary::{report_error, report_traces};
 
@@ -38,6 +40,8 @@ pub struct RunOptions {
     pub trace_interval_s: u32,
     /// Seconds between progress lines.
     pub progress_interval_s: u32,
+    /// Seconds from the launch until time 0 on one host. `None` estimates it from the fleet's size.
+    pub startup_time_s: Option<u32>,
     pub print_progress: fn(&str),
     pub interrupt: Interrupt,
 }
@@ -50,6 +54,7 @@ impl RunOptions {
             output_directory: output_directory.to_owned(),
             trace_interval_s: 1,
             progress_interval_s: 5,
+            startup_time_s: None,
             // A closed standard output does not end the run.
             print_progress: |line| drop(writeln!(io::stdout(), "{line}")),
             interrupt: Interrupt::register_signals()?,

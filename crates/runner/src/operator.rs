@@ -15,7 +15,7 @@ use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::Path;
 use std::time::Duration;
 
-const SETPOINT_LIFETIME: Duration = Duration::from_secs(30);
+pub const SETPOINT_LIFETIME: Duration = Duration::from_secs(30);
 /// Status is read at this fraction of every second, away from setpoints on whole seconds.
 const STATUS_PHASE_S: f64 = 0.9;
 
@@ -164,7 +164,8 @@ impl Operator {
     }
 }
 
-fn convert_status(status: &Status) -> StatusRow {
+/// The row's `time_s` is 0.
+pub fn convert_status(status: &Status) -> StatusRow {
     StatusRow {
         time_s: 0.0,
         commanded_w: Some(status.commanded_w),

@@ -84,7 +84,8 @@ pub fn run_scenario(
         directory: RunDirectory::lock(&options.output_directory)?,
         node_ids: manifest.members.iter().map(|member| member.id).collect(),
     };
-    let mut allowance_s = estimate_startup_time_s(scenario);
+    let mut allowance_s =
+        (options.startup_time_s).map_or(estimate_startup_time_s(scenario), f64::from);
     let mut attempt_count = 0;
     loop {
         let message = match run.attempt_run(allowance_s)? {

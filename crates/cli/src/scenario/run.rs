@@ -17,6 +17,9 @@ pub struct Arguments {
     /// Seconds between the rows of a site in batteries.csv
     #[arg(long, value_name = "SECONDS", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
     trace_interval: u32,
+    /// Seconds from the launch until time 0, doubled if the fleet is not up by then [default: estimated]
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..=3600))]
+    startup_time: Option<u32>,
     /// Write the datagrams of a link, such as 3-17 or g0-5, to capture.pcap; may be repeated
     #[arg(long, value_name = "LINK", value_parser = parse_link)]
     capture: Vec<Link>,
@@ -25,7 +28,7 @@ pub struct Arguments {
 }
 
 #[derive(clap::Args)]
-#[group(requires_all = ["hosts", "host_index", "start_at"], conflicts_with = "capture")]
+#[group(requires_all = ["hosts", "host_index", "start_at"], conflicts_with_all = ["capture", "startup_time"])]
 struct HostArguments {
     /// Run one share of the fleet; lines are HOST or HOST:FIRST_PORT, the operator's host first
     #[arg(long, value_name = "FILE", required = false)]
@@ -55,6 +58,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let scenario = Scenario::load(&arguments.directory)?;
     let options = RunOptions {
         trace_interval_s: arguments.trace_interval,
+        startup_time_s: arguments.startup_time,
         ..RunOptions::for_terminal(&arguments.output)?
     };
     let Some(host) = arguments.host else {
