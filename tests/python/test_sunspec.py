@@ -8,13 +8,14 @@ import asyncio
 import csv
 import json
 import os
+import socket
 import struct
 import subprocess
 import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -240,6 +241,59 @@ def test_commission_detects_each_defect() -> None:
         assert result.stdout.splitlines()[-1].startswith(expected), result
         assert max(map(abs, inverter.setpoints_w)) == 18_000
         assert inverter.setpoints_w[-1] == 0
+
+
+def find_free_udp_port_pair() -> int:
+    """Returns the first of two consecutive free ports."""
+    while True:
+        with (
+            socket.socket(type=socket.SOCK_DGRAM) as first,
+            socket.socket(type=socket.SOCK_DGRAM) as second,
+            suppress(OSError, OverflowError),
+        ):
+            first.bind((HOST, 0))
+            port: int = first.getsockname()[1]
+            second.bind((HOST, port + 1))
+            return port
+
+
+def test_site_drives_an_independent_device(tmp_path: Path) -> None:
+    (tmp_path / "sites.csv").write_text(
+        SITES_CSV.splitlines()[0] + "\n3,1800,0,900,50,90\n"
+    )
+    mesh_port = find_free_udp_port_pair()
+    with socket.create_server((HOST, 0)) as listener:
+        http_address = f"{HOST}:{listener.getsockname()[1]}"
+    inverter = Inverter(power_gain=-1)
+    with serve_inverter(inverter) as battery_port, ExitStack() as stack:
+
+        def start_process(arguments: str) -> subprocess.Popen[bytes]:
+            process = subprocess.Popen([BINARY, *arguments.split()], cwd=tmp_path)
+            stack.enter_context(process)
+            stack.callback(process.kill)
+            return process
+
+        initialization = start_process(
+            f"fleet init fleet --sites sites.csv --gateways 1 --mesh-port {mesh_port}"
+        )
+        assert initialization.wait(TIMEOUT_S) == 0
+        start_process(
+            "site --key fleet/keys/3.key --manifest fleet/manifests/3.manifest --data site "
+            f"--listen {HOST}:{mesh_port} --battery {HOST}:{battery_port} "
+            f"--battery-unit {UNIT_ID} --battery-sign charge-positive"
+        )
+        start_process(
+            "gateway --key fleet/keys/g0.key --manifest fleet/fleet.manifest --data gateway "
+            f"--listen {HOST}:{mesh_port + 1} --http {http_address}"
+        )
+        deadline = time.monotonic() + TIMEOUT_S
+        while inverter.models[701].W.cvalue != pytest.approx(250_000, abs=100):
+            assert time.monotonic() < deadline, inverter.setpoints_w
+            start_process(f"setpoint 250kW --once --url http://{http_address}").wait(
+                TIMEOUT_S
+            )
+            time.sleep(0.5)
+    assert inverter.setpoints_w[-1] == pytest.approx(-250_000, abs=100)
 
 
 class Simulator:
