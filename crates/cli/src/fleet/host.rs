@@ -12,8 +12,8 @@ use std::io::Write;
 use std::os::unix::process::CommandExt;
 use std::time::Duration;
 
-/// A batch of a rolling restart holds one site in this many, half of the dispatch tolerance.
-const SITES_PER_RESTARTED_SITE: usize = 200;
+/// A batch of a rolling restart holds one site in this many. The others take over its power.
+const SITES_PER_RESTARTED_SITE: usize = 50;
 
 #[derive(clap::Subcommand)]
 pub enum Command {

@@ -1,7 +1,7 @@
 //! Starts, stops and directs a detached supervisor.
 
 use super::plan::HostPlan;
-use super::supervisor::{READY_MESSAGE, TERMINATION_TIMEOUT};
+use super::supervisor::{DRAIN_TIMEOUT, INTERRUPT_TIMEOUT, READY_MESSAGE};
 use crate::update::HANDOVER_TIMEOUT;
 use crate::{FleetDirectory, Signal};
 use anyhow::{Context, Result, bail, ensure};
@@ -12,8 +12,6 @@ use std::fs::{self, File};
 use std::io::{BufRead, BufReader, ErrorKind};
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
-
-const SUPERVISOR_TIMEOUT: Duration = TERMINATION_TIMEOUT.saturating_mul(2);
 
 /// Returns the process id of the directory's supervisor. The lock proves that the id is not stale.
 pub fn find_supervisor(directory: &FleetDirectory) -> Result<Option<u32>> {
@@ -63,7 +61,9 @@ pub fn stop_supervisor(directory: &FleetDirectory) -> Result<bool> {
     for signal in [Signal::TERM, Signal::KILL] {
         kill_process(pid, signal)
             .with_context(|| format!("cannot signal the supervisor, process {process_id}"))?;
-        if wait_until(|| Ok(find_supervisor(directory)?.is_none()))? {
+        if wait_until(2 * INTERRUPT_TIMEOUT, || {
+            Ok(find_supervisor(directory)?.is_none())
+        })? {
             return Ok(true);
         }
     }
@@ -98,7 +98,7 @@ pub fn restart_processes(
     }
     plan.save(directory)?;
     let mut new = Vec::new();
-    let have_started = wait_until(|| {
+    let have_started = wait_until(DRAIN_TIMEOUT + INTERRUPT_TIMEOUT, || {
         new = read_process_ids()?;
         Ok(new
             .iter()
@@ -114,9 +114,9 @@ pub fn restart_processes(
     Ok(())
 }
 
-/// Returns false after `SUPERVISOR_TIMEOUT`.
-fn wait_until(mut condition: impl FnMut() -> Result<bool>) -> Result<bool> {
-    let deadline = Instant::now() + SUPERVISOR_TIMEOUT;
+/// Returns false after `timeout`.
+fn wait_until(timeout: Duration, mut condition: impl FnMut() -> Result<bool>) -> Result<bool> {
+    let deadline = Instant::now() + timeout;
     while !condition()? {
         if Instant::now() >= deadline {
             return Ok(false);

@@ -20,8 +20,10 @@ pub const READY_MESSAGE: &str = "ready";
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A process that exits this soon after the start fails the whole start.
 const STARTUP_PERIOD: Duration = Duration::from_secs(1);
-/// Longer than a site takes to drain after SIGTERM.
-pub(super) const TERMINATION_TIMEOUT: Duration = Duration::from_secs(15);
+/// After SIGTERM, a site drains for up to 60 s.
+pub(super) const DRAIN_TIMEOUT: Duration = Duration::from_secs(70);
+/// After SIGINT, a node stops without draining.
+pub(super) const INTERRUPT_TIMEOUT: Duration = Duration::from_secs(10);
 /// The restart delay doubles up to this, and resets once a process has run this long.
 const MAX_RESTART_DELAY: Duration = Duration::from_secs(30);
 const MIN_RESTART_DELAY: Duration = Duration::from_millis(100);
@@ -113,7 +115,7 @@ pub fn run_supervisor(
         .iter()
         .map(|node| node.0.to_string())
         .collect();
-    supervisor.processes.terminate(&nodes, TERMINATION_TIMEOUT);
+    supervisor.processes.terminate(&nodes, INTERRUPT_TIMEOUT);
     Ok(())
 }
 
@@ -236,7 +238,7 @@ impl Supervisor<'_> {
             {
                 log::info!("stopping process {name}, whose entry in launch.json changed");
                 self.kill_deadlines
-                    .insert(name.clone(), Instant::now() + TERMINATION_TIMEOUT);
+                    .insert(name.clone(), Instant::now() + DRAIN_TIMEOUT);
             }
         }
         self.plan = plan;
