@@ -20,6 +20,8 @@ const MIN_TIME_CONSTANT_S: f64 = 5.0;
 /// it can brake from that speed within the band, and at least the smaller one.
 const MIN_URGENCY_GAIN: f64 = 1.15;
 const MAX_URGENCY_GAIN: f64 = 2.0;
+/// Amplifies the part of a bias that exceeds the power limit, which protects the slowest sites.
+const PRIORITY_GAIN: f64 = 1.5;
 /// Braking before the band may cost this time, plus this share of the time spent balancing.
 const BRAKING_DELAY_S: f64 = 7.0;
 const BRAKING_DELAY_SHARE: f64 = 0.005;
@@ -32,13 +34,14 @@ const APPROACH_SPEED: f64 = 0.25 / SECONDS_PER_POINT_AT_1C;
 const APPROACH_DECELERATION: f64 = 3e-5;
 /// Balancing must end 600 s after the fleet enters the band, which may be at the outer band.
 const MAX_APPROACH_TIME_S: f64 = 400.0;
-/// Share of the command at each inner knot, in W per Wh, and the least weight that it may get.
-const SHARES: [(f64, f64); KNOT_COUNT - 2] = [
-    (-0.25, 0.5),
-    (-0.0625, 0.0),
-    (0.0, 0.0),
-    (0.0625, 0.0),
-    (0.25, 0.5),
+/// The inner knots: the share of the command in W per Wh, the least weight of that share, and the
+/// part of its power limit by which a site cuts a balancing power that opposes the command.
+const INNER_KNOTS: [(f64, f64, f64); KNOT_COUNT - 2] = [
+    (-0.25, 0.5, 1.0),
+    (-0.0625, 0.0, 0.0),
+    (0.0, 0.0, 0.0),
+    (0.0625, 0.0, 0.0),
+    (0.25, 0.5, 1.0),
 ];
 /// At this distance a site's share doubles toward the mean and vanishes away from it.
 const SHARE_WEIGHT_DISTANCE_PERCENT: f64 = 0.5;
@@ -56,6 +59,8 @@ pub(crate) struct BalanceInput {
     pub(crate) elapsed_s: f64,
     /// The change of power in W/s that the site can count on.
     pub(crate) slew_rate: f64,
+    /// The rate in W/s that the site can expect while it brakes from full power.
+    pub(crate) braking_rate: f64,
 }
 
 impl BalanceInput {
@@ -85,9 +90,15 @@ impl BalanceInput {
         let mut curve = [outer_range.highest; KNOT_COUNT];
         curve[0] = outer_range.lowest;
         let mut previous = f64::NEG_INFINITY;
-        for (knot, (share, min_weight)) in curve[1..].iter_mut().zip(SHARES) {
+        for (knot, (share, min_weight, cut)) in curve[1..].iter_mut().zip(INNER_KNOTS) {
             let feedback = self.distance * share.signum() / SHARE_WEIGHT_DISTANCE_PERCENT;
             let weight = (1.0 + feedback * (1.0 - min_weight)).clamp(min_weight, 2.0 - min_weight);
+            let max_cut = if bias * share < 0.0 {
+                cut * self.range.get_limit(bias)
+            } else {
+                0.0
+            };
+            let bias = bias - bias.clamp(-max_cut, max_cut);
             *knot = self
                 .range
                 .clamp(bias + self.capacity * share * weight)
@@ -97,9 +108,10 @@ impl BalanceInput {
         curve
     }
 
-    /// Returns the change of power in W/s that stops a site at `power` within half a point.
-    pub(crate) fn compute_braking_rate(&self, power: f64) -> f64 {
-        power * self.convert_to_speed(power)
+    /// Returns twice the change of power in W/s that stops a site at `power` within the safe distance.
+    pub(crate) fn compute_needed_rate(&self, power: f64) -> f64 {
+        let room = (self.compute_safe_distance() + self.distance * power.signum()).clamp(0.05, 2.0);
+        power * self.convert_to_speed(power) / room
     }
 
     /// Whether a site at `power` would leave the band on the far side unless it exceeds its slew limit.
@@ -163,6 +175,7 @@ impl BalanceInput {
             MAX_URGENCY_GAIN * constant_speed,
         );
         // A site at full power starts to brake early enough to use up the delay that it is allowed.
+        let deceleration = self.convert_to_speed(self.braking_rate);
         let delay_s = BRAKING_DELAY_S + BRAKING_DELAY_SHARE * self.elapsed_s;
         let entry_speed = (max_speed - (2.0 * deceleration * delay_s * max_speed).sqrt()).max(0.0);
         let braking_speed = (entry_speed.powi(2) + 2.0 * deceleration * excess)
@@ -171,7 +184,7 @@ impl BalanceInput {
         if braking_speed < max_speed {
             speed.min(braking_speed)
         } else {
-            speed
+            speed + PRIORITY_GAIN * (speed - max_speed).max(0.0)
         }
     }
 

@@ -227,6 +227,10 @@ impl Controller {
         totals: Option<&FleetTotals>,
         budget: Option<&SlewBudget>,
     ) -> BalanceInput {
+        let period_s = self.blender.get_epoch_period().as_secs_f64();
+        let compute_rate = |rating| {
+            budget.map_or(1.0, |budget| budget.compute_dependable_change(rating)) / period_s
+        };
         let mean = totals.and_then(FleetTotals::get_mean_charge_percent);
         BalanceInput {
             capacity: self.nameplate.capacity.0.max(1) as f64,
@@ -235,9 +239,8 @@ impl Controller {
             site_count: totals.map_or(1, FleetTotals::get_site_count),
             horizon_s: totals.map_or(0.0, FleetTotals::get_horizon_s),
             elapsed_s: (now - self.balancing_since).as_secs_f64(),
-            slew_rate: budget.map_or(1.0, |budget| {
-                budget.compute_dependable_change(get_rating(&self.nameplate))
-            }) / self.blender.get_epoch_period().as_secs_f64(),
+            slew_rate: compute_rate(0.0),
+            braking_rate: compute_rate(get_rating(&self.nameplate)),
         }
     }
 
@@ -253,7 +256,8 @@ impl Controller {
     ) {
         let (power, desired_power) = (self.curve[CENTER_KNOT], desired[CENTER_KNOT]);
         let needed_rate = input
-            .compute_braking_rate(power.abs().max(desired_power.abs()))
+            .compute_needed_rate(power)
+            .max(input.compute_needed_rate(desired_power))
             .max(get_rating(&self.nameplate) * MIN_NEEDED_RATE);
         let needed_change = needed_rate * self.blender.get_epoch_period().as_secs_f64();
         self.slew_limiter

@@ -51,8 +51,8 @@ impl SlewBudget {
         }
     }
 
-    /// Returns the change in W per epoch that a site with the power `rating` can count on at any target,
-    /// if half of the fleet changes too.
+    /// Returns the change in W per epoch that a site can count on at any target, if half of the fleet
+    /// changes too. A site whose `rating` is above the mean can expect a larger share.
     pub(crate) fn compute_dependable_change(&self, rating: f64) -> f64 {
         let relative_rating = rating * self.site_count * RATING_TOLERANCE / self.tolerance_floor;
         let share = SHARED_BUDGET * relative_rating.max(1.0) / (self.site_count / 2.0).sqrt();
