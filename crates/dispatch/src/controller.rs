@@ -5,6 +5,7 @@ use crate::blend::{Blender, EpochOutcome};
 use crate::charge_filter::ChargeFilter;
 use crate::health::HealthMonitor;
 use crate::limits::{OwnerLimits, OwnerLimitsError, PowerRange};
+use crate::meter::MeterAligner;
 use crate::offer::*;
 use crate::slew::{SlewBudget, SlewLimiter};
 use nexbridge_types::{BatteryReading, Instant, Nameplate, Power};
@@ -40,6 +41,7 @@ pub struct Controller {
     balancer: Balancer,
     slew_limiter: SlewLimiter,
     blender: Blender,
+    meter: MeterAligner,
     /// The curve of the previous offer.
     curve: Curve,
     offered_at: Instant,
@@ -66,6 +68,7 @@ impl Controller {
             balancer: Balancer::default(),
             slew_limiter: SlewLimiter::default(),
             blender: Blender::default(),
+            meter: MeterAligner::default(),
             curve: [0.0; KNOT_COUNT],
             offered_at: Instant::default(),
             balancing_since: Instant::default(),
@@ -108,6 +111,7 @@ impl Controller {
     /// Takes the arrival of a setpoint. The first one ends the fleet's idle state.
     pub fn handle_setpoint(&mut self, _now: Instant) {
         self.is_fleet_active = true;
+        self.meter.handle_setpoint();
     }
 
     /// Takes a result that counts this site, for [`Self::compute_assignment`].
@@ -142,6 +146,7 @@ impl Controller {
             None => self.charge_filter = Some(ChargeFilter::new(now, reading)),
         }
         self.reading = Some((now, reading));
+        self.meter.handle_reading();
     }
 
     /// Takes the power that the mesh assigns to the site, and returns the power to write to the battery.
@@ -155,7 +160,9 @@ impl Controller {
                 self.owner_limits
                     .compute_power_range(&self.nameplate, level, WRITE_SUSTAIN_TIME_S)
             });
-        Power(self.health.prepare_write(now, power.0 as f64, limits) as i64)
+        let power = self.health.prepare_write(now, power.0 as f64, limits);
+        self.meter.handle_write(power);
+        Power(power as i64)
     }
 
     /// Builds the input to a new epoch. `totals` is the newest result and `target` the current fleet power.
@@ -175,7 +182,12 @@ impl Controller {
 
         lanes[REACHABLE_CAPACITY_LANE] = unit.encode(capacity);
         if let Some(reading) = self.get_fresh_reading(now) {
-            lanes[METERED_POWER_LANE] = unit.encode(reading.power.0 as f64);
+            let metered = reading.power.0 as f64;
+            lanes[METERED_POWER_LANE] = unit.encode(if reading.is_operating {
+                self.meter.align_power(metered)
+            } else {
+                metered
+            });
         }
         if let Some(level) = self.get_level_percent(now) {
             let gain = self.blender.compute_budget_gain();

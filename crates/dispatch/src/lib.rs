@@ -12,6 +12,7 @@ mod charge_filter;
 mod controller;
 mod health;
 mod limits;
+mod meter;
 mod offer;
 mod slew;
 

@@ -1,0 +1,54 @@
+//! Totals come from the network and readings from a device, so either may hold any value.
+
+use nexbridge_dispatch::{Controller, EpochOutcome, FleetTotals, LANE_COUNT, LaneUnit};
+use nexbridge_types::{BatteryReading, Energy, Instant, Nameplate, OffsetCharge, Power};
+use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
+use std::time::Duration;
+
+fn generate_lanes_and_exponent() -> impl Strategy<Value = ([i32; LANE_COUNT], u8)> {
+    let lane = prop_oneof![any::<i32>(), -2..3, Just(i32::MIN), Just(i32::MAX)];
+    (prop::array::uniform::<_, LANE_COUNT>(lane), any::<u8>())
+}
+
+fn generate_reading() -> impl Strategy<Value = BatteryReading> {
+    let percent = prop_oneof![-0.9..100.9, prop::num::f64::ANY];
+    (percent, any::<[i64; 3]>(), prop::bool::weighted(0.9)).prop_map(
+        |(percent, [power, discharged, charged], is_operating)| BatteryReading {
+            charge: OffsetCharge::from_percent(percent),
+            power: Power(power),
+            discharged_energy: Energy(discharged),
+            charged_energy: Energy(charged),
+            is_operating,
+        },
+    )
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..ProptestConfig::default() })]
+
+    #[test]
+    fn written_power_stays_within_the_nameplate(
+        [capacity, max_charge, max_discharge] in prop::array::uniform3(prop_oneof![Just(0), 0..5_000_000_i64]),
+        rounds in prop::collection::vec((generate_lanes_and_exponent(), generate_reading(), -10_000_000..10_000_000_i64, 1..4_usize), 1..20),
+    ) {
+        let (max_charge, max_discharge) = (Power(max_charge), Power(max_discharge));
+        let mut controller = Controller::new(Nameplate { capacity: Energy(capacity), max_charge, max_discharge });
+        let (mut now, period) = (Instant(0), Duration::from_millis(500));
+        controller.handle_setpoint(now);
+        for ((lanes, exponent), reading, target, repeat_count) in rounds {
+            let totals = FleetTotals { lanes, unit: LaneUnit { exponent } };
+            for _ in 0..repeat_count {
+                now += period;
+                controller.handle_reading(now, Some(reading));
+                let offer = controller.build_offer(now, totals.unit, Some(&totals), Power(target));
+                controller.handle_outcome(now, EpochOutcome { totals, offer, age: period, epoch_period: period });
+                totals.build_report(Power(target));
+                controller.get_next_write_time(now);
+                let assigned = controller.compute_assignment(now, Power(target));
+                let written = controller.handle_assignment(now, assigned);
+                prop_assert!((-max_charge..=max_discharge).contains(&written));
+            }
+        }
+    }
+}

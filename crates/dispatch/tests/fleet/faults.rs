@@ -1,0 +1,107 @@
+use crate::*;
+use nexbridge_battery::Misbehavior;
+
+const SITE_COUNT: usize = 50;
+const FAULTY_COUNT: usize = 10;
+const COMMAND: Power = Power(10_000_000);
+
+fn set_fault(fleet: &mut Fleet, misbehavior: Misbehavior, is_active: bool) {
+    (0..FAULTY_COUNT).for_each(|index| fleet.set_misbehavior(index, misbehavior, is_active));
+}
+
+#[test]
+fn fleet_covers_for_faulty_batteries_and_takes_them_back_within_tolerance() {
+    for misbehavior in [
+        Misbehavior::Trip,
+        Misbehavior::Derate { percent: 5.0 },
+        Misbehavior::IgnoreSetpoint,
+        Misbehavior::StopAnswering,
+    ] {
+        let mut fleet = create_balanced_fleet(&generate_level_sites(SITE_COUNT, 50.0));
+        fleet.run_setpoint(COMMAND);
+        set_fault(&mut fleet, misbehavior, true);
+        fleet.run_setpoint(COMMAND);
+        assert!(
+            fleet.measurement.get_peak_error() > 1.0,
+            "{misbehavior:?} had no effect"
+        );
+        // The other direction is found out when the command first calls for it.
+        hold_command(&mut fleet, -COMMAND, 10);
+        let recovery_s = fleet.measurement.get_response_time_s(1.0);
+        println!("{misbehavior:?}: recovery in {recovery_s} s");
+        assert!(
+            recovery_s < 8.0,
+            "{misbehavior:?}: recovery in {recovery_s} s"
+        );
+
+        fleet.measurement.setpoints.clear();
+        vary_command(&mut fleet, COMMAND, 60);
+        hold_command(&mut fleet, Power::ZERO, 20);
+        assert_within_tolerance(&fleet);
+        set_fault(&mut fleet, misbehavior, false);
+        hold_command(&mut fleet, COMMAND, 60);
+        hold_command(&mut fleet, -COMMAND, 60);
+        assert_within_tolerance(&fleet);
+        hold_command(&mut fleet, Power(1_000_000_000), 20);
+        hold_command(&mut fleet, Power(-1_000_000_000), 20);
+        let error = fleet.measurement.setpoints.last().unwrap().peak_error;
+        assert!(error <= 1.0, "{misbehavior:?}: the full rating is not back");
+    }
+}
+
+#[test]
+fn reading_glitches_do_not_disturb_dispatch_or_balance() {
+    for misbehavior in [
+        Misbehavior::ZeroCharge,
+        Misbehavior::ZeroMeter,
+        Misbehavior::MeterReset,
+        Misbehavior::MeterRollover,
+    ] {
+        let mut fleet = create_balanced_fleet(&generate_level_sites(SITE_COUNT, 50.0));
+        hold_command(&mut fleet, COMMAND, 1000);
+        let powers: Vec<_> = (0..FAULTY_COUNT)
+            .map(|index| fleet.get_battery(index).get_power().0 as f64)
+            .collect();
+        for is_active in [true, false] {
+            set_fault(&mut fleet, misbehavior, is_active);
+            hold_command(&mut fleet, COMMAND, 20);
+            for (index, expected) in powers.iter().enumerate() {
+                let ratio = fleet.get_battery(index).get_power().0 as f64 / expected;
+                assert!(
+                    (0.9..1.1).contains(&ratio),
+                    "{misbehavior:?} changed site {index} by a factor of {ratio}"
+                );
+            }
+        }
+        assert_within_tolerance(&fleet);
+    }
+}
+
+#[test]
+fn charge_stuck_at_zero_neither_overcharges_nor_unbalances() {
+    let mut fleet = create_balanced_fleet(&generate_level_sites(SITE_COUNT, 97.0));
+    set_fault(&mut fleet, Misbehavior::ZeroCharge, true);
+    vary_command(&mut fleet, COMMAND, 900);
+    assert_within_tolerance(&fleet);
+    assert_eq!(fleet.measurement.balance_time_s, 0);
+}
+
+#[test]
+fn coarse_charge_readings_balance_without_circulating() {
+    for step_percent in [0.1, 0.5, 1.0] {
+        let mut fleet = create_fleet(&generate_sites(
+            SITE_COUNT,
+            &[],
+            &InitialCharge::Percent(45.0..=55.0),
+            1,
+        ));
+        for index in 0..SITE_COUNT {
+            fleet.set_misbehavior(index, Misbehavior::CoarseCharge { step_percent }, true);
+        }
+        vary_command(&mut fleet, COMMAND, 1500);
+        hold_command(&mut fleet, COMMAND, 1000);
+        assert_balanced_in_time(&fleet);
+        assert_within_tolerance(&fleet);
+        assert!(fleet.measurement.get_throughput_ratio().unwrap() <= 1.0);
+    }
+}
