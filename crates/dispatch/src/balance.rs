@@ -4,7 +4,7 @@
 
 use crate::SECONDS_PER_POINT_AT_1C;
 use crate::limits::PowerRange;
-use crate::offer::{Curve, KNOT_COUNT};
+use crate::offer::Curve;
 use nexbridge_types::battery::MAX_CHARGE_OFFSET_PERCENT;
 
 const BAND_PERCENT: f64 = 2.0;
@@ -12,6 +12,8 @@ const BAND_PERCENT: f64 = 2.0;
 pub(crate) const INNER_BAND_PERCENT: f64 = BAND_PERCENT - MAX_CHARGE_OFFSET_PERCENT;
 /// Beyond this distance a site is outside the band whatever its offset.
 const OUTER_BAND_PERCENT: f64 = BAND_PERCENT + MAX_CHARGE_OFFSET_PERCENT;
+/// Keeps the sum of the times to the band over the largest fleet within 32 bits.
+const MAX_TIME_TO_BAND_S: f64 = 30_000.0;
 /// The time that every site has to reach the band, less the delay of the offers.
 const MIN_DEADLINE_S: f64 = 55.0;
 /// A site takes at least this long to cover its distance, which exceeds the delay of the offers.
@@ -20,8 +22,6 @@ const MIN_TIME_CONSTANT_S: f64 = 5.0;
 /// it can brake from that speed within the band, and at least the smaller one.
 const MIN_URGENCY_GAIN: f64 = 1.15;
 const MAX_URGENCY_GAIN: f64 = 2.0;
-/// Amplifies the part of a bias that exceeds the power limit, which protects the slowest sites.
-const PRIORITY_GAIN: f64 = 1.5;
 /// Braking before the band may cost this time, plus this share of the time spent balancing.
 const BRAKING_DELAY_S: f64 = 7.0;
 const BRAKING_DELAY_SHARE: f64 = 0.005;
@@ -34,15 +34,9 @@ const APPROACH_SPEED: f64 = 0.25 / SECONDS_PER_POINT_AT_1C;
 const APPROACH_DECELERATION: f64 = 3e-5;
 /// Balancing must end 600 s after the fleet enters the band, which may be at the outer band.
 const MAX_APPROACH_TIME_S: f64 = 400.0;
-/// The inner knots: the share of the command in W per Wh, the least weight of that share, and the
-/// part of its power limit by which a site cuts a balancing power that opposes the command.
-const INNER_KNOTS: [(f64, f64, f64); KNOT_COUNT - 2] = [
-    (-0.25, 0.5, 1.0),
-    (-0.0625, 0.0, 0.0),
-    (0.0, 0.0, 0.0),
-    (0.0625, 0.0, 0.0),
-    (0.25, 0.5, 1.0),
-];
+/// The share of the command at the two inner knots of each side, in W per Wh.
+const FIRST_SHARE: f64 = 0.0625;
+const SECOND_SHARE: f64 = 0.25;
 /// At this distance a site's share doubles toward the mean and vanishes away from it.
 const SHARE_WEIGHT_DISTANCE_PERCENT: f64 = 0.5;
 
@@ -55,6 +49,10 @@ pub(crate) struct BalanceInput {
     pub(crate) site_count: u32,
     /// A lower bound of the time that the fleet still needs.
     pub(crate) horizon_s: f64,
+    /// The mean of `compute_max_time_to_band_s` over the unbalanced sites.
+    pub(crate) mean_time_to_band_s: f64,
+    /// False while the level may be off by half a step of a coarse reading.
+    pub(crate) is_level_precise: bool,
     /// Time since the site started to balance.
     pub(crate) elapsed_s: f64,
     /// The change of power in W/s that the site can count on.
@@ -72,10 +70,18 @@ impl BalanceInput {
     }
 
     /// Returns a lower bound of the time that the site needs to reach the band.
-    pub(crate) fn compute_time_to_band_s(&self) -> f64 {
-        let max_speed = self.get_max_speed();
-        if max_speed > 0.0 {
-            (self.distance.abs() - OUTER_BAND_PERCENT).max(0.0) / max_speed
+    pub(crate) fn compute_min_time_to_band_s(&self) -> f64 {
+        self.compute_travel_time_s(OUTER_BAND_PERCENT)
+    }
+
+    pub(crate) fn compute_max_time_to_band_s(&self) -> f64 {
+        self.compute_travel_time_s(self.compute_safe_distance())
+    }
+
+    fn compute_travel_time_s(&self, end_distance: f64) -> f64 {
+        if self.can_approach_mean() {
+            ((self.distance.abs() - end_distance).max(0.0) / self.get_max_speed())
+                .min(MAX_TIME_TO_BAND_S)
         } else {
             0.0
         }
@@ -87,25 +93,32 @@ impl BalanceInput {
 
     /// Returns the curve for the balancing power `bias`, whose outer knots are the ends of `outer_range`.
     pub(crate) fn build_curve(&self, bias: f64, outer_range: PowerRange) -> Curve {
-        let mut curve = [outer_range.highest; KNOT_COUNT];
-        curve[0] = outer_range.lowest;
-        let mut previous = f64::NEG_INFINITY;
-        for (knot, (share, min_weight, cut)) in curve[1..].iter_mut().zip(INNER_KNOTS) {
-            let feedback = self.distance * share.signum() / SHARE_WEIGHT_DISTANCE_PERCENT;
-            let weight = (1.0 + feedback * (1.0 - min_weight)).clamp(min_weight, 2.0 - min_weight);
-            let max_cut = if bias * share < 0.0 {
-                cut * self.range.get_limit(bias)
+        let protection =
+            (2.0 * self.compute_max_time_to_band_s() / self.mean_time_to_band_s.max(1.0) - 1.0)
+                .clamp(0.0, 1.0);
+        let build_side = |sign: f64| {
+            let feedback = (self.distance * sign / SHARE_WEIGHT_DISTANCE_PERCENT).clamp(-1.0, 1.0);
+            let first = bias + sign * self.capacity * FIRST_SHARE * (1.0 + feedback);
+            let share = sign * self.capacity * SECOND_SHARE * (1.0 + feedback / 2.0);
+            // A site that opposes the command yields at the second knot, unless it is among the slowest.
+            let second = if self.distance * sign < 0.0 {
+                protection * first + (1.0 - protection) * self.range.clamp(share)
             } else {
-                0.0
+                bias + share
             };
-            let bias = bias - bias.clamp(-max_cut, max_cut);
-            *knot = self
-                .range
-                .clamp(bias + self.capacity * share * weight)
-                .max(previous);
-            previous = *knot;
-        }
-        curve
+            [first, sign * (sign * second).max(sign * first)].map(|power| self.range.clamp(power))
+        };
+        let ([charge, deep_charge], [discharge, deep_discharge]) =
+            (build_side(-1.0), build_side(1.0));
+        [
+            outer_range.lowest,
+            deep_charge,
+            charge,
+            self.range.clamp(bias),
+            discharge,
+            deep_discharge,
+            outer_range.highest,
+        ]
     }
 
     /// Returns twice the change of power in W/s that stops a site at `power` within the safe distance.
@@ -181,11 +194,7 @@ impl BalanceInput {
         let braking_speed = (entry_speed.powi(2) + 2.0 * deceleration * excess)
             .sqrt()
             .min(distance / MIN_TIME_CONSTANT_S);
-        if braking_speed < max_speed {
-            speed.min(braking_speed)
-        } else {
-            speed + PRIORITY_GAIN * (speed - max_speed).max(0.0)
-        }
+        speed.min(braking_speed).min(max_speed)
     }
 
     fn get_max_speed(&self) -> f64 {
@@ -224,8 +233,7 @@ impl Balancer {
         self.has_overshot
     }
 
-    /// Returns the desired balancing power. It is not clipped to the site's limits: the further it
-    /// exceeds them, the later the site yields to the command.
+    /// Returns the desired balancing power.
     pub(crate) fn compute_bias(&mut self, input: &BalanceInput) -> f64 {
         self.compute_speed(input).copysign(input.distance)
             * input.capacity
@@ -238,7 +246,11 @@ impl Balancer {
         let stop_distance = (OUTER_BAND_PERCENT - max_speed * MAX_APPROACH_TIME_S)
             .max(0.25)
             .min(safe_distance - 0.04);
-        let start_distance = (stop_distance + 0.3).min(safe_distance);
+        let start_distance = if input.is_level_precise {
+            safe_distance
+        } else {
+            (stop_distance + 0.3).min(safe_distance)
+        };
         self.is_active = distance
             > if self.is_active {
                 stop_distance

@@ -12,7 +12,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 /// Larger fleets have enough slew budget without ramps.
-const MAX_SITE_COUNT: u32 = 2000;
+const MAX_RAMP_SITE_COUNT: u32 = 2000;
 /// A result is ramped in if the fleet's slew demand exceeds this many tolerance floors.
 pub(crate) const MIN_RAMP_DEMAND: f64 = 0.1;
 /// A ramp starts this long after the result was due, so that a late site can start on time.
@@ -62,22 +62,24 @@ impl Blender {
         let period = outcome.epoch_period;
         // A result counts as up to 0.2 periods early or 0.8 periods late.
         let epoch_count = ((now - self.due_at).div_duration_f64(period) + 0.2) as u32;
-        let is_continuation = epoch_count <= MAX_MISSED_EPOCH_COUNT
-            && (self.ramps.back())
-                .is_some_and(|ramp| ramp.outcome.totals.has_same_members(&outcome.totals));
-        if is_continuation {
-            self.due_at = now.min(self.due_at + period * epoch_count + DUE_TIME_DRIFT);
-        } else {
+        if epoch_count > MAX_MISSED_EPOCH_COUNT {
             self.ramps.clear();
-            self.due_at = now;
         }
+        // After the loss of sites or a merge of components, the previous result no longer clears.
+        let is_continuation = (self.ramps.back())
+            .is_some_and(|ramp| outcome.totals.is_continuation_of(&ramp.outcome.totals));
+        self.due_at = if is_continuation {
+            now.min(self.due_at + period * epoch_count + DUE_TIME_DRIFT)
+        } else {
+            now
+        };
         while self.ramps.len() >= MAX_RESULT_COUNT
             || self.ramps.get(1).is_some_and(|ramp| ramp.end <= now)
         {
             self.ramps.pop_front();
         }
         let is_ramped = is_continuation
-            && outcome.totals.get_site_count() <= MAX_SITE_COUNT
+            && outcome.totals.get_site_count() <= MAX_RAMP_SITE_COUNT
             && outcome.totals.get_slew_demand() > MIN_RAMP_DEMAND;
         let start = if is_ramped {
             self.due_at + RAMP_DELAY
@@ -139,7 +141,7 @@ impl Blender {
             return 1.0;
         };
         let slowdown = (outcome.age.as_secs_f64() / NOMINAL_RESULT_AGE_S).max(1.0);
-        if outcome.totals.get_site_count() > MAX_SITE_COUNT {
+        if outcome.totals.get_site_count() > MAX_RAMP_SITE_COUNT {
             return slowdown.sqrt().recip();
         }
         let write_deviation_s = get_write_interval(&outcome.totals).as_secs_f64() / 4.0;

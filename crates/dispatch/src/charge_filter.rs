@@ -1,5 +1,6 @@
 //! A smooth charge estimate from quantized, glitching readings and the energy meter.
 
+use nexbridge_types::battery::MAX_CHARGE_OFFSET_PERCENT;
 use nexbridge_types::{BatteryReading, Energy, Instant, Nameplate};
 use std::time::Duration;
 
@@ -11,6 +12,12 @@ const MAX_STEP_PERCENT: f64 = 1.0;
 const MAX_INNOVATION_PERCENT: f64 = 1.25;
 /// A jump that lasts this long is a recalibration.
 const JUMP_TIMEOUT: Duration = Duration::from_secs(30);
+/// A jump to this level or below is a sensor that reads 0%, however long it lasts.
+const MAX_ZERO_READING_PERCENT: f64 = MAX_CHARGE_OFFSET_PERCENT;
+/// The estimate is unreliable once the battery has moved this far without a usable reading, or the
+/// level has changed by the second distance without a change of the reading.
+const MAX_UNCONFIRMED_TRAVEL_PERCENT: f64 = 20.0;
+const MAX_UNCONFIRMED_CHANGE_PERCENT: f64 = 1.5;
 /// After a longer gap between readings, the estimate restarts from the reading.
 const MAX_READING_GAP: Duration = Duration::from_secs(10);
 
@@ -21,6 +28,11 @@ pub(crate) struct ChargeFilter {
     accepted_percent: f64,
     accepted_at: Instant,
     started_at: Instant,
+    /// Distance moved since the last accepted reading.
+    unconfirmed_travel_percent: f64,
+    /// Net change since the accepted reading last changed.
+    unconfirmed_change_percent: f64,
+    has_seen_step: bool,
     previous: BatteryReading,
     previous_at: Instant,
 }
@@ -33,6 +45,9 @@ impl ChargeFilter {
             accepted_percent: reading.charge.get_percent(),
             accepted_at: now,
             started_at: now,
+            unconfirmed_travel_percent: 0.0,
+            unconfirmed_change_percent: 0.0,
+            has_seen_step: false,
             previous: reading,
             previous_at: now,
         }
@@ -40,6 +55,16 @@ impl ChargeFilter {
 
     pub(crate) fn get_level_percent(&self) -> f64 {
         self.level_percent
+    }
+
+    pub(crate) fn is_reliable(&self) -> bool {
+        self.unconfirmed_travel_percent < MAX_UNCONFIRMED_TRAVEL_PERCENT
+            && self.unconfirmed_change_percent.abs() < MAX_UNCONFIRMED_CHANGE_PERCENT
+    }
+
+    /// False until the reading has changed once. Until then the estimate may be off by half a point.
+    pub(crate) fn is_precise(&self) -> bool {
+        self.has_seen_step
     }
 
     pub(crate) fn handle_reading(
@@ -57,9 +82,14 @@ impl ChargeFilter {
         let is_jump = (percent - self.level_percent).abs() > MAX_INNOVATION_PERCENT;
         // The first reading may itself be the glitch, so a young estimate is trusted only briefly.
         let jump_timeout = JUMP_TIMEOUT.min(self.accepted_at - self.started_at);
-        if elapsed > MAX_READING_GAP || (is_jump && now - self.accepted_at > jump_timeout) {
+        let is_recalibrated =
+            is_jump && percent > MAX_ZERO_READING_PERCENT && now - self.accepted_at > jump_timeout;
+        if elapsed > MAX_READING_GAP || is_recalibrated {
             *self = Self::new(now, reading);
-        } else if !is_jump {
+        } else if is_jump {
+            self.unconfirmed_travel_percent += change_percent.abs();
+        } else {
+            self.unconfirmed_travel_percent = 0.0;
             self.correct_level(percent, change_percent);
             self.accepted_at = now;
         }
@@ -69,7 +99,9 @@ impl ChargeFilter {
     fn correct_level(&mut self, percent: f64, change_percent: f64) {
         let difference = percent - self.accepted_percent;
         self.accepted_percent = percent;
+        self.unconfirmed_change_percent += change_percent;
         if difference.abs() > 1e-6 {
+            (self.unconfirmed_change_percent, self.has_seen_step) = (0.0, true);
             self.step_percent = self.step_percent.min(difference.abs());
             // The level crossed the near edge of the reading's interval since the previous poll.
             let edge = percent - (self.step_percent / 2.0).copysign(difference);

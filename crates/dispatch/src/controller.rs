@@ -29,8 +29,6 @@ const DRAIN_RAMP_TIMEOUT: Duration = Duration::from_secs(50);
 const DRAIN_SETTLING_TIME: Duration = Duration::from_secs(3);
 /// Resolution of the level in `STORED_ENERGY_LANE`.
 const LEVEL_RESOLUTION_PERCENT: f64 = 0.0625;
-/// Keeps the sum of `TIME_TO_BAND_LANE` over 100,000 sites within 32 bits.
-const MAX_TIME_TO_BAND_S: f64 = 20_000.0;
 
 pub struct Controller {
     nameplate: Nameplate,
@@ -98,13 +96,14 @@ impl Controller {
     /// Ramps the site's offers to zero and takes it out of service, or returns it to service.
     pub fn set_drained(&mut self, is_drained: bool) {
         self.is_drain_requested = is_drained;
-        if !is_drained {
-            self.drain_started_at = None;
-        }
     }
 
     /// Whether a drain has finished, so that the site can stop without affecting the fleet's power.
     pub fn is_drained(&self) -> bool {
+        self.is_drain_requested && self.has_left()
+    }
+
+    fn has_left(&self) -> bool {
         self.drain_started_at.is_some() && self.offered_at - self.active_at >= DRAIN_SETTLING_TIME
     }
 
@@ -173,9 +172,13 @@ impl Controller {
         totals: Option<&FleetTotals>,
         target: Power,
     ) -> Offer {
-        if self.is_drain_requested {
-            self.drain_started_at.get_or_insert(now);
-        }
+        // A site that has lost track of its charge leaves like a drained one.
+        let is_leaving = self.is_drain_requested
+            || self
+                .charge_filter
+                .as_ref()
+                .is_some_and(|filter| !filter.is_reliable());
+        self.drain_started_at = is_leaving.then(|| self.drain_started_at.unwrap_or(now));
         let capacity = self.nameplate.capacity.0 as f64;
         let mut lanes = [0; LANE_COUNT];
         lanes[SITE_COUNT_LANE] = 1;
@@ -196,7 +199,7 @@ impl Controller {
             self.update_curve(now, level, &input, budget.as_ref(), target != self.target);
             lanes[SLEW_DEMAND_LANE] =
                 (self.slew_limiter.get_demand().powi(2) * SLEW_DEMAND_SCALE).round() as i32;
-            if !self.is_drained() && !self.health.is_stuck() {
+            if !self.has_left() && !self.health.is_stuck() {
                 write_balance_lanes(&mut lanes, unit, level, &input);
             }
         } else {
@@ -243,13 +246,19 @@ impl Controller {
         let compute_rate = |rating| {
             budget.map_or(1.0, |budget| budget.compute_dependable_change(rating)) / period_s
         };
+        let get_mean_time_s = |lane| totals.map_or(0.0, |totals| totals.get_mean_time_s(lane));
         let mean = totals.and_then(FleetTotals::get_mean_charge_percent);
         BalanceInput {
             capacity: self.nameplate.capacity.0.max(1) as f64,
             distance: mean.map_or(0.0, |mean| level - mean),
             range: self.compute_offer_range(level, INNER_SUSTAIN_TIME_S),
             site_count: totals.map_or(1, FleetTotals::get_site_count),
-            horizon_s: totals.map_or(0.0, FleetTotals::get_horizon_s),
+            horizon_s: get_mean_time_s(MIN_TIME_TO_BAND_LANE),
+            mean_time_to_band_s: get_mean_time_s(MAX_TIME_TO_BAND_LANE),
+            is_level_precise: self
+                .charge_filter
+                .as_ref()
+                .is_some_and(ChargeFilter::is_precise),
             elapsed_s: (now - self.balancing_since).as_secs_f64(),
             slew_rate: compute_rate(0.0),
             braking_rate: compute_rate(get_rating(&self.nameplate)),
@@ -304,7 +313,8 @@ impl Controller {
         if !self.balancer.is_active() || !self.is_fleet_active || self.curve == [0.0; KNOT_COUNT] {
             self.balancing_since = now;
         }
-        let desired = if self.is_drain_requested {
+        let is_leaving = self.drain_started_at.is_some();
+        let desired = if is_leaving {
             [range.clamp(0.0); KNOT_COUNT]
         } else {
             self.balancer.handle_power(input, self.curve[CENTER_KNOT]);
@@ -312,7 +322,7 @@ impl Controller {
         };
         match budget {
             // Without totals the site knows neither the mean nor the budget, and keeps its curve.
-            None if !self.is_drain_requested => {}
+            None if !is_leaving => {}
             Some(budget) if self.is_fleet_active => {
                 self.advance_curve(now, input, desired, budget, is_target_new)
             }
@@ -323,7 +333,7 @@ impl Controller {
             self.lag_free_at = now;
         }
         // Limits bind at once, and the fleet can call on all of the site's power at once.
-        if !self.is_drain_requested {
+        if !is_leaving {
             (self.curve[0], self.curve[KNOT_COUNT - 1]) = (range.lowest, range.highest);
         }
         let mut previous = range.lowest;
@@ -357,6 +367,8 @@ fn write_balance_lanes(
     let rounded_level = (level / LEVEL_RESOLUTION_PERCENT).round() * LEVEL_RESOLUTION_PERCENT;
     lanes[IN_SERVICE_CAPACITY_LANE] = unit.encode(input.capacity).max(1);
     lanes[STORED_ENERGY_LANE] = unit.encode(input.capacity * rounded_level / 100.0);
-    lanes[UNBALANCED_COUNT_LANE] = i32::from(input.distance.abs() > input.compute_safe_distance());
-    lanes[TIME_TO_BAND_LANE] = input.compute_time_to_band_s().min(MAX_TIME_TO_BAND_S) as i32;
+    lanes[SITE_COUNT_LANE] +=
+        i32::from(input.distance.abs() > input.compute_safe_distance()) << UNBALANCED_COUNT_SHIFT;
+    lanes[MIN_TIME_TO_BAND_LANE] = input.compute_min_time_to_band_s() as i32;
+    lanes[MAX_TIME_TO_BAND_LANE] = input.compute_max_time_to_band_s() as i32;
 }

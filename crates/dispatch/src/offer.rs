@@ -10,13 +10,19 @@ pub(crate) const IN_SERVICE_CAPACITY_LANE: usize = KNOT_COUNT;
 pub(crate) const STORED_ENERGY_LANE: usize = KNOT_COUNT + 1;
 pub(crate) const METERED_POWER_LANE: usize = KNOT_COUNT + 2;
 pub(crate) const REACHABLE_CAPACITY_LANE: usize = KNOT_COUNT + 3;
+/// The number of sites in the low 16 bits, and of unbalanced sites in the high 16 bits.
 pub(crate) const SITE_COUNT_LANE: usize = KNOT_COUNT + 4;
-pub(crate) const UNBALANCED_COUNT_LANE: usize = KNOT_COUNT + 5;
-/// Seconds that the site needs at least, at full power, to reach the band.
-pub(crate) const TIME_TO_BAND_LANE: usize = KNOT_COUNT + 6;
+/// Seconds that the site needs at full power to reach the band, with the most and the least
+/// favorable offset.
+pub(crate) const MIN_TIME_TO_BAND_LANE: usize = KNOT_COUNT + 5;
+pub(crate) const MAX_TIME_TO_BAND_LANE: usize = KNOT_COUNT + 6;
 /// The square of the change that the site asks to make per epoch, as a share of the tolerance floor.
 pub(crate) const SLEW_DEMAND_LANE: usize = KNOT_COUNT + 7;
 pub const LANE_COUNT: usize = KNOT_COUNT + 8;
+
+/// The most sites that the lanes can count.
+pub const MAX_SITE_COUNT: u32 = (1 << UNBALANCED_COUNT_SHIFT) - 1;
+pub(crate) const UNBALANCED_COUNT_SHIFT: u32 = 16;
 
 /// The value of a demand of one tolerance floor in `SLEW_DEMAND_LANE`.
 pub(crate) const SLEW_DEMAND_SCALE: f64 = 16_384.0;
@@ -119,13 +125,17 @@ impl FleetTotals {
             site_count: self.get_site_count(),
             reachable_capacity: Energy(decode_lane(REACHABLE_CAPACITY_LANE)),
             in_service_capacity: Energy(decode_lane(IN_SERVICE_CAPACITY_LANE)),
-            unbalanced_site_count: self.lanes[UNBALANCED_COUNT_LANE].max(0) as u32,
+            unbalanced_site_count: self.get_unbalanced_count(),
             ..RoundReport::default()
         }
     }
 
     pub fn get_site_count(&self) -> u32 {
-        self.lanes[SITE_COUNT_LANE].max(0) as u32
+        self.lanes[SITE_COUNT_LANE] as u32 & MAX_SITE_COUNT
+    }
+
+    fn get_unbalanced_count(&self) -> u32 {
+        self.lanes[SITE_COUNT_LANE] as u32 >> UNBALANCED_COUNT_SHIFT
     }
 
     pub(crate) fn get_curve(&self) -> Curve {
@@ -151,10 +161,9 @@ impl FleetTotals {
         }
     }
 
-    /// Returns the mean time to the band of the unbalanced sites, which no dispatcher can undercut.
-    pub(crate) fn get_horizon_s(&self) -> f64 {
-        f64::from(self.lanes[TIME_TO_BAND_LANE].max(0))
-            / f64::from(self.lanes[UNBALANCED_COUNT_LANE].max(1))
+    /// Returns the mean over the unbalanced sites of the time in `lane`.
+    pub(crate) fn get_mean_time_s(&self, lane: usize) -> f64 {
+        f64::from(self.lanes[lane].max(0)) / f64::from(self.get_unbalanced_count().max(1))
     }
 
     /// Returns the root of the summed squares of the sites' slew demands, in tolerance floors.
@@ -162,10 +171,12 @@ impl FleetTotals {
         (f64::from(self.lanes[SLEW_DEMAND_LANE].max(0)) / SLEW_DEMAND_SCALE).sqrt()
     }
 
-    pub(crate) fn has_same_members(&self, other: &Self) -> bool {
-        [SITE_COUNT_LANE, IN_SERVICE_CAPACITY_LANE]
-            .iter()
-            .all(|lane| self.lanes[*lane] == other.lanes[*lane])
+    /// Whether these totals count the sites of `previous` and few others, as far as sums can show.
+    pub(crate) fn is_continuation_of(&self, previous: &Self) -> bool {
+        let previous_count = previous.get_site_count();
+        (previous_count..=previous_count + previous_count.div_ceil(4))
+            .contains(&self.get_site_count())
+            && self.lanes[IN_SERVICE_CAPACITY_LANE] >= previous.lanes[IN_SERVICE_CAPACITY_LANE]
     }
 
     pub(crate) fn get_mean_charge_percent(&self) -> Option<f64> {
