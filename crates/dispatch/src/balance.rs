@@ -25,6 +25,8 @@ const MAX_URGENCY_GAIN: f64 = 2.0;
 /// Braking before the band may cost this time, plus this share of the time spent balancing.
 const BRAKING_DELAY_S: f64 = 7.0;
 const BRAKING_DELAY_SHARE: f64 = 0.005;
+/// Ramping up to its balancing power may cost a site this share of its time to the band.
+const RAMP_DELAY_SHARE: f64 = 0.04;
 /// A site that cannot brake within its slew limit steps this long before it would leave the band.
 const STEP_LEAD_TIME_S: f64 = 4.0;
 /// The expected time to the next change of the target.
@@ -145,7 +147,8 @@ impl BalanceInput {
             -self.distance * power.signum(),
         );
         let stop_position = progress + speed * power.abs() / (2.0 * self.slew_rate);
-        let is_braking = (power - desired_power) * power.signum() > self.slew_rate * lead_time_s;
+        let excess_power = power.abs() - (desired_power * power.signum()).max(0.0);
+        let is_braking = excess_power > self.slew_rate * lead_time_s;
         is_braking
             && progress + speed * lead_time_s > self.compute_safe_distance()
             && stop_position > self.compute_step_distance(is_target_new)
@@ -156,10 +159,11 @@ impl BalanceInput {
         let excess = self.distance.abs() - self.compute_safe_distance();
         let deadline_s = self.get_deadline_s();
         let desired_speed = self.convert_to_speed(desired_power.abs());
-        let slack_s =
-            (deadline_s - excess / desired_speed).max(0.0) + STEP_LEAD_TIME_S + 0.03 * deadline_s;
+        let slack_s = (deadline_s - excess / desired_speed).max(0.0)
+            + BRAKING_DELAY_S
+            + RAMP_DELAY_SHARE * deadline_s.max(self.compute_min_time_to_band_s());
         let lag = ((desired_power - power) * self.distance.signum()).max(0.0);
-        let delay_s = lag * lag / (2.0 * self.slew_rate * desired_power.abs());
+        let delay_s = lag * lag / (2.0 * self.braking_rate * desired_power.abs());
         self.distance.abs() > self.compute_step_distance(is_target_new) && delay_s > slack_s
     }
 

@@ -109,8 +109,10 @@ impl Controller {
 
     /// Takes the arrival of a setpoint. The first one ends the fleet's idle state.
     pub fn handle_setpoint(&mut self, _now: Instant) {
-        self.is_fleet_active = true;
-        self.meter.handle_setpoint();
+        // The first setpoint starts the balancing flows, which sum to zero only if all sites report them.
+        if std::mem::replace(&mut self.is_fleet_active, true) {
+            self.meter.expect_step();
+        }
     }
 
     /// Takes a result that counts this site, for [`Self::compute_assignment`].
@@ -145,7 +147,7 @@ impl Controller {
             None => self.charge_filter = Some(ChargeFilter::new(now, reading)),
         }
         self.reading = Some((now, reading));
-        self.meter.handle_reading();
+        self.meter.handle_reading(now);
     }
 
     /// Takes the power that the mesh assigns to the site, and returns the power to write to the battery.
@@ -160,7 +162,7 @@ impl Controller {
                     .compute_power_range(&self.nameplate, level, WRITE_SUSTAIN_TIME_S)
             });
         let power = self.health.prepare_write(now, power.0 as f64, limits);
-        self.meter.handle_write(power);
+        self.meter.handle_write(now, power);
         Power(power as i64)
     }
 
