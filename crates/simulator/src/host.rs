@@ -2,13 +2,17 @@
 
 use crate::audit::{Audit, HostAudit};
 use crate::capture::{CaptureKind, Recorder};
-use crate::clock::{MonotonicClock, NEVER};
+use crate::clock::NEVER;
+use crate::event_log::EventLog;
 use crate::mailbox::Envelope;
-use crate::process::Process;
+use crate::process::{Process, Role};
+use crate::disk::Disk;
+use crate::traffic::Traffic;
+use nexbridge_scenario::NodeChange;
 use crate::world::{World, decode_address, encode_address};
-use nexbridge_battery::{BatteryBank, ChargeOffset};
-use nexbridge_gateway::membership::MembershipService;
-use nexbridge_protocol::{Counters, Direction, MAX_DATAGRAM_LENGTH, Node};
+use nexbridge_battery::{BatteryBank, ChargeOffset, Misbehavior};
+use nexbridge_gateway::api::Status;
+use nexbridge_protocol::{Direction, MAX_DATAGRAM_LENGTH};
 use nexbridge_types::manifest::Finish;
 use nexbridge_types::{Instant, NodeId, NodeManifest, SecretKey, Setpoint, Signed};
 use rand::Rng;
@@ -20,6 +24,13 @@ const SOCKET_QUEUE_LENGTH: usize = 256;
 /// The battery driver polls after a write once this has passed, and at the latest after the maximum.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(750);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(1_250);
+
+/// A gateway reads its wall clock and stores its watermark with this period.
+const GATEWAY_POLL_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_FIRST_START_DELAY: Duration = Duration::from_secs(1);
+const MAX_RESTART_DELAY: Duration = Duration::from_millis(20);
+/// The share of the kills that also discard the writes that were not synchronized.
+const POWER_LOSS_PROBABILITY: f64 = 0.5;
 
 /// The parts of its shard that a host reads and changes.
 pub struct Environment<'a> {
@@ -37,17 +48,17 @@ pub struct Host {
     /// The index in the shard's bank. `None` at a gateway.
     pub battery_index: Option<usize>,
     pub charge_offset: ChargeOffset,
-    pub wall_clock_offset_s: f64,
+    wall_clock_offset_s: f64,
     /// When the process starts or its timer expires, unless it is paused.
     wake_at: Instant,
     is_paused: bool,
     socket_queue: Vec<(u32, Vec<u8>)>,
-    pub process: Option<Process>,
+    process: Option<Process>,
     pub recorder: Option<Recorder>,
     audit: HostAudit,
-    /// The sum over the processes that have ended.
-    past_counters: Counters,
-    next_sequence: u32,
+    pub traffic: Traffic,
+pub disk: Disk,
+next_sequence: u32,
     rng: SmallRng,
     manifest: NodeManifest,
     secret: SecretKey,
@@ -74,48 +85,45 @@ impl Host {
             process: None,
             recorder: None,
             audit: HostAudit::default(),
-            past_counters: Counters::default(),
+            traffic: Traffic::default(), disk: Disk::default(),
             next_sequence: 0,
             rng,
             manifest,
             secret,
         };
-        host.schedule_start(Instant(0), Duration::from_secs(1));
-        host
+        host.schedule_start(Instant(0), MAX_FIRST_START_DELAY); host
     }
 
     pub fn get_wake_time(&self) -> Instant {
         if self.is_paused { NEVER } else { self.wake_at }
     }
 
-    /// The process, if it can answer a request.
-    pub fn get_running_process(&self) -> Option<&Process> {
-        self.process.as_ref().filter(|_| !self.is_paused)
-    }
+    pub fn is_running(&self) -> bool {
+self.process.is_some() && !self.is_paused
+}
 
-    pub fn get_counters(&self) -> Counters {
-        let current = self
-            .process
-            .as_ref()
-            .map(|process| process.node.get_counters());
-        crate::simulation::add_counters(self.past_counters, current.unwrap_or_default())
-    }
+pub fn apply_change(&mut self, now: Instant, change: NodeChange, batteries: &mut BatteryBank) {
+let mut set_misbehavior = |action, value, is_active| {
+if let (Some(index), Some(misbehavior)) = (self.battery_index, Misbehavior::from_fault(action, value)) {
+batteries.set_misbehavior(index, now, misbehavior, is_active);
+}
+};
+match change {
+NodeChange::StartBatteryFault(action, value) => set_misbehavior(action, value, true),
+NodeChange::EndBatteryFault(action) => set_misbehavior(action, None, false),
+NodeChange::Kill => {
+(self.process, self.wake_at, self.is_paused) = (None, NEVER, false);
+self.socket_queue.clear();
+if self.rng.random_bool(POWER_LOSS_PROBABILITY) { self.disk.directory.ledger.cut_power(); }
+}
+NodeChange::Restart(state) => { self.disk.prepare_restart(state); self.schedule_start(now, MAX_RESTART_DELAY); }
+NodeChange::Pause => self.is_paused = true,
+NodeChange::Resume => (self.is_paused, self.wake_at) = (false, now),
+NodeChange::SetClockOffset(offset_s) => self.wall_clock_offset_s = offset_s,
+}
+}
 
-    pub fn schedule_start(&mut self, now: Instant, max_delay: Duration) {
-        self.wake_at = now + max_delay.mul_f64(self.rng.random());
-    }
-
-    pub fn kill(&mut self) {
-        self.past_counters = self.get_counters();
-        (self.process, self.wake_at, self.is_paused) = (None, NEVER, false);
-        self.socket_queue.clear();
-    }
-
-    pub fn set_paused(&mut self, now: Instant, is_paused: bool) {
-        (self.is_paused, self.wake_at) = (is_paused, now);
-    }
-
-    pub fn set_recorder(&mut self, recorder: Recorder) {
+pub fn set_recorder(&mut self, recorder: Recorder) {
         if let Some(process) = &mut self.process {
             process.node.set_plaintext_tap(recorder.build_tap());
         }
@@ -124,16 +132,23 @@ impl Host {
 
     /// Does nothing unless the process is running, as if the operator's request had timed out.
     pub fn submit_setpoint(&mut self, now: Instant, setpoint: &Signed<Setpoint>) {
-        if let Some(process) = self.process.as_mut().filter(|_| !self.is_paused) {
-            // The node counts a refusal.
-            let _ = process
-                .node
-                .submit_setpoint(process.clock.read(now), setpoint.clone());
-            self.wake_at = now;
-        }
-    }
+        if let Some(Process { node, clock, role: Role::Gateway(gateway), .. }) = self.process.as_mut().filter(|_| !self.is_paused) {
+let local_now = clock.read(now);
+let reply = gateway.view.submit_setpoint(local_now, node, local_now, setpoint.clone());
+log::trace!("{} answers sequence {}: {reply:?}", self.id, setpoint.value.sequence);
+self.wake_at = now;
+}
+}
 
-    pub fn handle_timeout(&mut self, now: Instant, environment: &mut Environment) {
+/// `None` unless the host is a running gateway.
+pub fn fetch_status(&self, now: Instant) -> Option<Status> {
+match self.process.as_ref().filter(|_| !self.is_paused)? {
+Process { clock, role: Role::Gateway(gateway), .. } => Some(gateway.view.build_status(clock.read(now))),
+_ => None,
+}
+}
+
+pub fn handle_timeout(&mut self, now: Instant, environment: &mut Environment) {
         if self.process.is_none() {
             self.start_process(now, environment.world);
         }
@@ -166,30 +181,21 @@ impl Host {
         }
     }
 
-    fn start_process(&mut self, now: Instant, world: &World) {
-        let clock = MonotonicClock::new(now, &mut self.rng);
-        let mut node = Node::new(
-            clock.read(now),
-            self.manifest.clone(),
-            &self.secret,
-            self.rng.random(),
-        )
-        .expect("the manifest was generated from this secret");
-        node.set_masking(world.masking);
-        node.set_epoch_tap(self.audit.start_process());
-        if let Some(recorder) = &self.recorder {
-            node.set_plaintext_tap(recorder.build_tap());
-        }
-        self.process = Some(Process {
-            node,
-            clock,
-            membership: MembershipService::new(self.id),
-            observer: Default::default(),
-            polled_at: Instant(0),
-        });
-    }
+    fn schedule_start(&mut self, now: Instant, max_delay: Duration) {
+self.wake_at = now + max_delay.mul_f64(self.rng.random());
+}
 
-    fn receive_datagram(
+fn start_process(&mut self, now: Instant, world: &World) {
+let wall_time = world.time_base.read_wall_clock(now, self.wall_clock_offset_s);
+let mut process = Process::start((now, wall_time), (&self.manifest, &self.secret), &self.disk.directory, world, &mut self.rng);
+process.node.set_epoch_tap(self.audit.start_process());
+if let Some(recorder) = &self.recorder {
+process.node.set_plaintext_tap(recorder.build_tap());
+}
+self.process = Some(process);
+}
+
+fn receive_datagram(
         &mut self,
         now: Instant,
         source_index: u32,
@@ -235,30 +241,34 @@ impl Host {
                     .check_setpoint(self.id, time_s, wall_time, &status, environment.audit);
             }
         }
-        let poll_interval = if power.is_some() {
-            MIN_POLL_INTERVAL
-        } else {
-            MAX_POLL_INTERVAL
-        };
-        if local_now >= process.polled_at + poll_interval {
-            process.polled_at = local_now;
-            match self.battery_index {
-                Some(index) => {
-                    let reading = environment
-                        .batteries
-                        .advance_model(index, now)
-                        .get_reading(self.charge_offset);
-                    process.node.handle_battery_reading(local_now, reading);
-                }
-                None => {
-                    let wall_time = world
-                        .time_base
-                        .read_wall_clock(now, self.wall_clock_offset_s);
-                    process.node.handle_wall_clock(local_now, wall_time);
-                }
-            }
-        }
-        let service_deadline = process.drive_services(local_now).unwrap_or(NEVER);
+        let (min_poll_interval, max_poll_interval) = match process.role {
+Role::Site(_) if power.is_some() => (MIN_POLL_INTERVAL, MAX_POLL_INTERVAL),
+Role::Site(_) => (MAX_POLL_INTERVAL, MAX_POLL_INTERVAL),
+Role::Gateway(_) => (GATEWAY_POLL_INTERVAL, GATEWAY_POLL_INTERVAL),
+};
+if local_now >= process.polled_at + min_poll_interval {
+process.polled_at = local_now;
+if let Some(index) = self.battery_index {
+let reading = environment.batteries.advance_model(index, now).get_reading(self.charge_offset);
+process.node.handle_battery_reading(local_now, reading);
+let saved_interval = self.disk.directory.ledger.get_saved_interval();
+process.membership.get_state_handle().set_saved_interval(saved_interval.map(u64::from));
+} else if let Role::Gateway(gateway) = &mut process.role {
+let wall_time = world.time_base.read_wall_clock(now, self.wall_clock_offset_s);
+process.node.handle_wall_clock(local_now, wall_time);
+gateway.view.read_node(local_now, &process.node, local_now);
+self.disk.directory.watermark = gateway.view.get_watermark();
+}
+}
+let service_deadline = process
+            .drive_services(
+                local_now,
+                &mut EventLog {
+                    id: self.id,
+                    time_s,
+                },
+            )
+            .unwrap_or(NEVER);
         while let Some(transmit) = process.node.poll_transmit(local_now, environment.buffer) {
             let datagram = &environment.buffer[..transmit.length];
             if let Some(recorder) = &self.recorder {
@@ -269,7 +279,8 @@ impl Host {
                     datagram,
                 );
             }
-            if world.is_link_cut(now, self.id, transmit.peer) {
+            self.traffic.add_datagram(transmit.length);
+if world.is_link_cut(now, self.id, transmit.peer) {
                 continue;
             }
             for delay in world
@@ -290,9 +301,13 @@ impl Host {
         let is_exact = world.manifest.parameters.finish == Finish::Gather;
         self.audit
             .collect_events(self.id, time_s, is_exact, environment.audit);
-        let deadline = (process.node.poll_timeout())
+        let failure_count = process.node.get_counters().check_lane_failures;
+if self.audit.has_new_check_lane_failure(failure_count) && is_exact {
+environment.audit.record_violation(format!("check_lane: node {} gathers a total that lacks mass at {time_s} s", self.id));
+}
+let deadline = (process.node.poll_timeout())
             .min(service_deadline)
-            .min(process.polled_at + MAX_POLL_INTERVAL);
+            .min(process.polled_at + max_poll_interval);
         self.wake_at = process.clock.compute_wake_time(now, deadline);
     }
 }

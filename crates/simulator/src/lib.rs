@@ -6,6 +6,11 @@ mod audit;
 pub mod campaign;
 mod capture;
 mod clock;
+mod disk;
+mod event_log;
+mod gateway;
+mod schedule;
+mod traffic;
 mod host;
 mod mailbox;
 mod operator;
@@ -16,3 +21,4 @@ mod world;
 
 pub use capture::{Capture, CaptureKind};
 pub use simulation::{Outcome, Simulation, SimulationOptions, configure_threads};
+pub use traffic::Traffic;

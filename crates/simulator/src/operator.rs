@@ -1,25 +1,71 @@
-//! The operator's client, which signs the scenario's setpoints.
+//! The operator's client, which signs the scenario's setpoints and polls the status.
 
+use nexbridge_gateway::api::{BalancingState, Status};
+use nexbridge_scenario::traces::StatusRow;
 use nexbridge_types::{FleetParameters, FleetTime, Power, SecretKey, Setpoint, Signed};
 
 /// Three repetitions of the scenario's schedule.
 const SETPOINT_LIFETIME_MS: u32 = 30_000;
+const SEQUENCES_PER_MS: u64 = 1_000;
+const HISTORY_LENGTH: usize = 2;
 
-pub fn sign_setpoint(
-    secret: &SecretKey,
-    parameters: &FleetParameters,
-    issued_at: FleetTime,
-    sequence: u64,
-    power: Power,
-) -> Signed<Setpoint> {
-    let setpoint = Setpoint {
-        fleet_id: parameters.fleet_id,
-        sequence,
-        power,
-        issued_at,
-        lifetime_ms: SETPOINT_LIFETIME_MS,
-        gateways: parameters.gateways,
-        operator_key: parameters.operator_keys[0],
-    };
-    Signed::new(setpoint, secret)
+/// The true time of a setpoint's submission. Like the real client, the operator derives the sequence
+/// from its wall clock, whereas `issued_at` follows the gateways' clocks.
+pub fn get_submission_time(setpoint: &Setpoint) -> FleetTime {
+    FleetTime(setpoint.sequence / SEQUENCES_PER_MS)
+}
+
+pub struct Operator {
+    secret: SecretKey,
+    /// The newest setpoints, oldest first.
+    pub history: Vec<Signed<Setpoint>>,
+}
+
+impl Operator {
+    pub fn new(secret: SecretKey) -> Self {
+        Self { secret, history: Vec::new() }
+    }
+
+    /// `statuses` are those of the running gateways, whose median clock dates the setpoint.
+    pub fn sign_setpoint(&mut self, wall_time: FleetTime, parameters: &FleetParameters, statuses: &[Status], power: Power) -> Signed<Setpoint> {
+        let mut times: Vec<_> = statuses.iter().map(|status| FleetTime(status.fleet_time_ms)).collect();
+        times.sort_unstable();
+        let next_sequence = self.history.last().map_or(0, |newest| newest.value.sequence + 1);
+        let setpoint = Setpoint {
+            fleet_id: parameters.fleet_id,
+            sequence: next_sequence.max(wall_time.0 * SEQUENCES_PER_MS),
+            power,
+            issued_at: times.get(times.len() / 2).copied().unwrap_or(wall_time),
+            lifetime_ms: SETPOINT_LIFETIME_MS,
+            gateways: parameters.gateways,
+            operator_key: parameters.operator_keys[0],
+        };
+        let signed = Signed::new(setpoint, &self.secret);
+        if self.history.len() == HISTORY_LENGTH {
+            self.history.remove(0);
+        }
+        self.history.push(signed.clone());
+        signed
+    }
+}
+
+/// The row of the gateway that the operator's client prefers. Without any status, its figures are null.
+pub fn build_status_row(time_s: f64, statuses: &[Status]) -> StatusRow {
+    let best = statuses.iter().max_by_key(|status| (status.holds_command, status.is_fresh, status.reachable_site_count));
+    StatusRow { time_s, ..best.map(convert_status).unwrap_or_default() }
+}
+
+fn convert_status(status: &Status) -> StatusRow {
+    StatusRow {
+        time_s: 0.0,
+        commanded_w: Some(status.commanded_w),
+        delivered_w: status.delivered_w,
+        shortfall_w: status.shortfall_w,
+        reachable_site_count: status.reachable_site_count,
+        unreachable_site_count: status.unreachable_site_count,
+        unreachable_capacity_wh: status.unreachable_capacity_wh,
+        age_s: status.age_s,
+        is_balancing_power_limited: (status.balancing != BalancingState::Unknown)
+            .then_some(status.balancing == BalancingState::LimitedByPower),
+    }
 }

@@ -1,52 +1,72 @@
 //! The volatile state of one site or gateway process, which a kill discards.
 
 use crate::clock::MonotonicClock;
+use crate::disk::DataDirectory;
+use crate::event_log::EventLog;
+use crate::gateway::Gateway;
+use crate::world::World;
 use nexbridge_gateway::membership::MembershipService;
+use nexbridge_gateway::view::FleetView;
 use nexbridge_protocol::Node;
-use nexbridge_types::{Channel, Instant, RoundReport, Service, ServiceEvent, ServiceOutput};
+use nexbridge_settlement::MemoryService;
+use nexbridge_types::{FleetTime, Instant, NodeManifest, SecretKey, Service};
+use rand::Rng;
+use std::time::Duration;
 
-#[derive(Default)]
-pub struct RoundObserver {
-    pub newest: Option<(Instant, RoundReport)>,
-}
+/// Each process draws the duration of its ledger commits from this range.
+const COMMIT_LATENCY_MS: std::ops::RangeInclusive<u64> = 2..=140;
 
-impl Service for RoundObserver {
-    fn get_channel(&self) -> Option<Channel> {
-        None
-    }
-
-    fn handle_event(&mut self, now: Instant, event: &ServiceEvent) {
-        if let ServiceEvent::Round(report) = event {
-            self.newest = Some((now, *report));
-        }
-    }
-
-    fn poll_output(&mut self, _now: Instant) -> Option<ServiceOutput> {
-        None
-    }
-
-    fn poll_timeout(&self) -> Option<Instant> {
-        None
-    }
+pub enum Role {
+    Site(Box<MemoryService>),
+    Gateway(Box<Gateway>),
 }
 
 pub struct Process {
     pub node: Node,
     pub clock: MonotonicClock,
+    pub role: Role,
     pub membership: MembershipService,
-    pub observer: RoundObserver,
     /// The local time of the newest poll of the battery or, at a gateway, of the wall clock.
     pub polled_at: Instant,
 }
 
 impl Process {
+    pub fn start(
+        (now, wall_time): (Instant, FleetTime),
+        (manifest, secret): (&NodeManifest, &SecretKey),
+        directory: &DataDirectory,
+        world: &World,
+        rng: &mut impl Rng,
+    ) -> Self {
+        let clock = MonotonicClock::new(now, rng);
+        let local_now = clock.read(now);
+        let mut node = Node::new(local_now, manifest.clone(), secret, rng.random()).expect("the manifest was generated from this secret");
+        node.set_masking(world.masking);
+        let (role, membership) = match manifest.member.id.get_gateway_index() {
+            Some(index) => {
+                let view = FleetView::new(local_now, wall_time, manifest, directory.watermark, Vec::new());
+                let (gateway, handler) = Gateway::new(view, world.manifest.clone());
+                (Role::Gateway(Box::new(gateway)), MembershipService::with_collector(index, manifest.parameters.clone(), handler))
+            }
+            None => {
+                let commit_latency = Duration::from_millis(rng.random_range(COMMIT_LATENCY_MS));
+                let settlement = MemoryService::new(secret, manifest, directory.ledger.clone(), rng.random(), commit_latency);
+                (Role::Site(Box::new(settlement)), MembershipService::new(manifest.member.id))
+            }
+        };
+        Self { node, clock, role, membership, polled_at: Instant(0) }
+    }
+
     /// Returns the local time at which a service must next run.
-    pub fn drive_services(&mut self, now: Instant) -> Option<Instant> {
-        let mut services: [&mut dyn Service; 2] = [&mut self.membership, &mut self.observer];
-        self.node.drive_services(now, &mut services);
-        services
-            .iter()
-            .filter_map(|service| service.poll_timeout())
-            .min()
+    pub fn drive_services(&mut self, now: Instant, log: &mut EventLog) -> Option<Instant> {
+        let role: &mut dyn Service = match &mut self.role {
+            Role::Site(settlement) => &mut **settlement,
+            Role::Gateway(gateway) => &mut **gateway,
+        };
+        let mut services = [&mut self.membership, role, log];
+        let service_count = services.len() - usize::from(!log::log_enabled!(log::Level::Trace));
+        let services = &mut services[..service_count];
+        self.node.drive_services(now, services);
+        services.iter().filter_map(|service| service.poll_timeout()).min()
     }
 }

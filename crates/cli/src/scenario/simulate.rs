@@ -99,7 +99,7 @@ fn simulate_directory(arguments: &Arguments, directory: &Path, output: &Path) ->
     }
     println!(
         "Simulated {duration_s} s and {} datagrams with seed {} in {elapsed_s:.1} s\nReport: {}",
-        outcome.counters.datagrams_sent,
+        outcome.traffic.datagram_count,
         arguments.seed,
         output.join("report.html").display()
     );

@@ -1,0 +1,58 @@
+//! One host's data directory, and the faults that replace it.
+
+use nexbridge_gateway::view::Watermark;
+use nexbridge_scenario::DiskState;
+use nexbridge_scenario::traces::SaveRow;
+use nexbridge_settlement::MemoryDisk;
+use nexbridge_settlement::view::TraceRows;
+use std::collections::VecDeque;
+
+#[derive(Default)]
+pub struct DataDirectory {
+    pub ledger: MemoryDisk,
+    /// A gateway's protection against replayed setpoints.
+    pub watermark: Option<Watermark>,
+}
+
+#[derive(Default)]
+pub struct Disk {
+    pub directory: DataDirectory,
+    /// One copy per future rollback of this host, in the order of those faults.
+    snapshots: VecDeque<DataDirectory>,
+    /// The copy with which the dead process restarts.
+    rollback: Option<DataDirectory>,
+    /// Records that the replaced directories held as saved, and that must therefore never change.
+    earlier_saves: Vec<SaveRow>,
+}
+
+impl Disk {
+    pub fn take_snapshot(&mut self) {
+        self.snapshots.push_back(DataDirectory {
+            ledger: self.directory.ledger.copy_contents(),
+            watermark: self.directory.watermark,
+        });
+    }
+
+    /// Of overlapping rollbacks, the first applies.
+    pub fn start_rollback(&mut self) {
+        let snapshot = self.snapshots.pop_front();
+        self.rollback = self.rollback.take().or(snapshot);
+    }
+
+    pub fn prepare_restart(&mut self, state: DiskState) {
+        let rollback = self.rollback.take();
+        let replacement = match state {
+            DiskState::Intact => return,
+            DiskState::RolledBack => rollback.expect("start_rollback precedes the restart"),
+            DiskState::Wiped => DataDirectory::default(),
+        };
+        let replaced = std::mem::replace(&mut self.directory, replacement);
+        self.earlier_saves.extend(replaced.ledger.read_trace_rows().saves);
+    }
+
+    pub fn read_trace_rows(&self) -> TraceRows {
+        let mut rows = self.directory.ledger.read_trace_rows();
+        rows.saves.extend(&self.earlier_saves);
+        rows
+    }
+}

@@ -1,0 +1,48 @@
+//! What happens between windows: faults, their preparation, and the operator's submissions.
+
+use crate::clock::TimeBase;
+use nexbridge_scenario::{FaultAction, NodeChange, Scenario, build_timeline};
+use nexbridge_types::{Instant, NodeId, Power};
+use std::collections::VecDeque;
+
+/// A rollback's snapshot precedes the end of the settlement interval by this time.
+const SNAPSHOT_LEAD_TIME_S: f64 = 0.5;
+/// By then the restarted gateway runs, but it has yet to hear from its neighbors.
+const REPLAY_DELAY_S: f64 = 0.025;
+
+pub enum Action {
+    ChangeNode(NodeId, NodeChange),
+    TakeSnapshot(NodeId),
+    StartRollback(NodeId),
+    SubmitSetpoint(Power),
+    /// Earlier requests reach a gateway again, at the moment at which it knows least.
+    ReplaySetpoints(NodeId),
+}
+
+/// Returns the actions sorted by time.
+pub fn build_schedule(scenario: &Scenario, time_base: TimeBase) -> VecDeque<(Instant, Action)> {
+    let interval_s = f64::from(scenario.settings.settlement_interval_s);
+    let mut actions = Vec::new();
+    let mut add_action = |time_s, action| actions.push((time_base.to_instant(time_s), action));
+    for event in build_timeline(&scenario.faults, scenario.settings.duration_s) {
+        let fault = &scenario.faults[event.fault_index];
+        if event.is_start && fault.action == FaultAction::Rollback {
+            let last_settlement_s = ((event.time_s / interval_s).ceil() - 1.0) * interval_s;
+            for &id in &fault.nodes {
+                add_action(last_settlement_s - SNAPSHOT_LEAD_TIME_S, Action::TakeSnapshot(id));
+                add_action(event.time_s, Action::StartRollback(id));
+            }
+        }
+        for (id, change) in event.changes {
+            add_action(event.time_s, Action::ChangeNode(id, change));
+            if id.is_gateway() && matches!(change, NodeChange::Restart(_)) {
+                add_action(event.time_s + REPLAY_DELAY_S, Action::ReplaySetpoints(id));
+            }
+        }
+    }
+    for row in scenario.build_setpoint_schedule() {
+        add_action(row.time_s, Action::SubmitSetpoint(row.power));
+    }
+    actions.sort_by_key(|(time, _)| *time);
+    actions.into()
+}
