@@ -130,22 +130,22 @@ pub struct HostAudit {
     counted_epochs: VecDeque<(EpochKey, u32)>,
     process_number: u32,
     applied_sequence: u64,
-check_lane_failure_count: u64,
+    check_lane_failure_count: u64,
 }
 
 impl HostAudit {
     pub fn start_process(&mut self) -> EpochTap {
         (self.process_number, self.applied_sequence) = (self.process_number + 1, 0);
         self.check_lane_failure_count = 0;
-let events = self.events.clone();
+        let events = self.events.clone();
         Box::new(move |event| lock_events(&events).push(event))
     }
 
     pub fn has_new_check_lane_failure(&mut self, failure_count: u64) -> bool {
-std::mem::replace(&mut self.check_lane_failure_count, failure_count) < failure_count
-}
+        std::mem::replace(&mut self.check_lane_failure_count, failure_count) < failure_count
+    }
 
-/// Sums are audited only if `is_exact`, which `Finish::Diffuse` is not.
+    /// Sums are audited only if `is_exact`, which `Finish::Diffuse` is not.
     pub fn collect_events(&mut self, id: NodeId, time_s: f64, is_exact: bool, audit: &mut Audit) {
         for event in lock_events(&self.events).drain(..) {
             match event {
@@ -207,8 +207,8 @@ std::mem::replace(&mut self.check_lane_failure_count, failure_count) < failure_c
             ));
         }
         let local_expiry_ms = wall_time.0 + status.remaining_lifetime.as_millis() as u64;
-        let excess_ms =
-            local_expiry_ms.saturating_sub(get_submission_time(setpoint).0 + u64::from(setpoint.lifetime_ms));
+        let excess_ms = local_expiry_ms
+            .saturating_sub(get_submission_time(setpoint).0 + u64::from(setpoint.lifetime_ms));
         if !status.remaining_lifetime.is_zero() && excess_ms > MAX_LIFETIME_ERROR_MS {
             audit.record_violation(format!(
                 "setpoint_expiry: at {time_s} s, site {id} holds sequence {} for {excess_ms} ms beyond its lifetime",

@@ -47,7 +47,8 @@ impl Disk {
             DiskState::Wiped => DataDirectory::default(),
         };
         let replaced = std::mem::replace(&mut self.directory, replacement);
-        self.earlier_saves.extend(replaced.ledger.read_trace_rows().saves);
+        self.earlier_saves
+            .extend(replaced.ledger.read_trace_rows().saves);
     }
 
     pub fn read_trace_rows(&self) -> TraceRows {

@@ -20,7 +20,14 @@ impl Gateway {
     pub fn new(view: FleetView, manifest: Arc<Manifest>) -> (Self, CensusHandler) {
         let (sender, censuses) = sync_channel(CENSUS_QUEUE_LENGTH);
         let handler = move |result| sender.try_send(result).expect("the census queue has room");
-        (Self { view, manifest, censuses }, Box::new(handler))
+        (
+            Self {
+                view,
+                manifest,
+                censuses,
+            },
+            Box::new(handler),
+        )
     }
 }
 

@@ -3,16 +3,16 @@
 use crate::audit::{Audit, HostAudit};
 use crate::capture::{CaptureKind, Recorder};
 use crate::clock::NEVER;
+use crate::disk::Disk;
 use crate::event_log::EventLog;
 use crate::mailbox::Envelope;
 use crate::process::{Process, Role};
-use crate::disk::Disk;
 use crate::traffic::Traffic;
-use nexbridge_scenario::NodeChange;
 use crate::world::{World, decode_address, encode_address};
 use nexbridge_battery::{BatteryBank, ChargeOffset, Misbehavior};
 use nexbridge_gateway::api::Status;
 use nexbridge_protocol::{Direction, MAX_DATAGRAM_LENGTH};
+use nexbridge_scenario::NodeChange;
 use nexbridge_types::manifest::Finish;
 use nexbridge_types::{Instant, NodeId, NodeManifest, SecretKey, Setpoint, Signed};
 use rand::Rng;
@@ -57,8 +57,8 @@ pub struct Host {
     pub recorder: Option<Recorder>,
     audit: HostAudit,
     pub traffic: Traffic,
-pub disk: Disk,
-next_sequence: u32,
+    pub disk: Disk,
+    next_sequence: u32,
     rng: SmallRng,
     manifest: NodeManifest,
     secret: SecretKey,
@@ -85,13 +85,15 @@ impl Host {
             process: None,
             recorder: None,
             audit: HostAudit::default(),
-            traffic: Traffic::default(), disk: Disk::default(),
+            traffic: Traffic::default(),
+            disk: Disk::default(),
             next_sequence: 0,
             rng,
             manifest,
             secret,
         };
-        host.schedule_start(Instant(0), MAX_FIRST_START_DELAY); host
+        host.schedule_start(Instant(0), MAX_FIRST_START_DELAY);
+        host
     }
 
     pub fn get_wake_time(&self) -> Instant {
@@ -99,31 +101,38 @@ impl Host {
     }
 
     pub fn is_running(&self) -> bool {
-self.process.is_some() && !self.is_paused
-}
+        self.process.is_some() && !self.is_paused
+    }
 
-pub fn apply_change(&mut self, now: Instant, change: NodeChange, batteries: &mut BatteryBank) {
-let mut set_misbehavior = |action, value, is_active| {
-if let (Some(index), Some(misbehavior)) = (self.battery_index, Misbehavior::from_fault(action, value)) {
-batteries.set_misbehavior(index, now, misbehavior, is_active);
-}
-};
-match change {
-NodeChange::StartBatteryFault(action, value) => set_misbehavior(action, value, true),
-NodeChange::EndBatteryFault(action) => set_misbehavior(action, None, false),
-NodeChange::Kill => {
-(self.process, self.wake_at, self.is_paused) = (None, NEVER, false);
-self.socket_queue.clear();
-if self.rng.random_bool(POWER_LOSS_PROBABILITY) { self.disk.directory.ledger.cut_power(); }
-}
-NodeChange::Restart(state) => { self.disk.prepare_restart(state); self.schedule_start(now, MAX_RESTART_DELAY); }
-NodeChange::Pause => self.is_paused = true,
-NodeChange::Resume => (self.is_paused, self.wake_at) = (false, now),
-NodeChange::SetClockOffset(offset_s) => self.wall_clock_offset_s = offset_s,
-}
-}
+    pub fn apply_change(&mut self, now: Instant, change: NodeChange, batteries: &mut BatteryBank) {
+        let mut set_misbehavior = |action, value, is_active| {
+            if let (Some(index), Some(misbehavior)) =
+                (self.battery_index, Misbehavior::from_fault(action, value))
+            {
+                batteries.set_misbehavior(index, now, misbehavior, is_active);
+            }
+        };
+        match change {
+            NodeChange::StartBatteryFault(action, value) => set_misbehavior(action, value, true),
+            NodeChange::EndBatteryFault(action) => set_misbehavior(action, None, false),
+            NodeChange::Kill => {
+                (self.process, self.wake_at, self.is_paused) = (None, NEVER, false);
+                self.socket_queue.clear();
+                if self.rng.random_bool(POWER_LOSS_PROBABILITY) {
+                    self.disk.directory.ledger.cut_power();
+                }
+            }
+            NodeChange::Restart(state) => {
+                self.disk.prepare_restart(state);
+                self.schedule_start(now, MAX_RESTART_DELAY);
+            }
+            NodeChange::Pause => self.is_paused = true,
+            NodeChange::Resume => (self.is_paused, self.wake_at) = (false, now),
+            NodeChange::SetClockOffset(offset_s) => self.wall_clock_offset_s = offset_s,
+        }
+    }
 
-pub fn set_recorder(&mut self, recorder: Recorder) {
+    pub fn set_recorder(&mut self, recorder: Recorder) {
         if let Some(process) = &mut self.process {
             process.node.set_plaintext_tap(recorder.build_tap());
         }
@@ -132,23 +141,39 @@ pub fn set_recorder(&mut self, recorder: Recorder) {
 
     /// Does nothing unless the process is running, as if the operator's request had timed out.
     pub fn submit_setpoint(&mut self, now: Instant, setpoint: &Signed<Setpoint>) {
-        if let Some(Process { node, clock, role: Role::Gateway(gateway), .. }) = self.process.as_mut().filter(|_| !self.is_paused) {
-let local_now = clock.read(now);
-let reply = gateway.view.submit_setpoint(local_now, node, local_now, setpoint.clone());
-log::trace!("{} answers sequence {}: {reply:?}", self.id, setpoint.value.sequence);
-self.wake_at = now;
-}
-}
+        if let Some(Process {
+            node,
+            clock,
+            role: Role::Gateway(gateway),
+            ..
+        }) = self.process.as_mut().filter(|_| !self.is_paused)
+        {
+            let local_now = clock.read(now);
+            let reply = gateway
+                .view
+                .submit_setpoint(local_now, node, local_now, setpoint.clone());
+            log::trace!(
+                "{} answers sequence {}: {reply:?}",
+                self.id,
+                setpoint.value.sequence
+            );
+            self.wake_at = now;
+        }
+    }
 
-/// `None` unless the host is a running gateway.
-pub fn fetch_status(&self, now: Instant) -> Option<Status> {
-match self.process.as_ref().filter(|_| !self.is_paused)? {
-Process { clock, role: Role::Gateway(gateway), .. } => Some(gateway.view.build_status(clock.read(now))),
-_ => None,
-}
-}
+    /// `None` unless the host is a running gateway.
+    pub fn fetch_status(&self, now: Instant) -> Option<Status> {
+        match self.process.as_ref().filter(|_| !self.is_paused)? {
+            Process {
+                clock,
+                role: Role::Gateway(gateway),
+                ..
+            } => Some(gateway.view.build_status(clock.read(now))),
+            _ => None,
+        }
+    }
 
-pub fn handle_timeout(&mut self, now: Instant, environment: &mut Environment) {
+    pub fn handle_timeout(&mut self, now: Instant, environment: &mut Environment) {
         if self.process.is_none() {
             self.start_process(now, environment.world);
         }
@@ -182,20 +207,28 @@ pub fn handle_timeout(&mut self, now: Instant, environment: &mut Environment) {
     }
 
     fn schedule_start(&mut self, now: Instant, max_delay: Duration) {
-self.wake_at = now + max_delay.mul_f64(self.rng.random());
-}
+        self.wake_at = now + max_delay.mul_f64(self.rng.random());
+    }
 
-fn start_process(&mut self, now: Instant, world: &World) {
-let wall_time = world.time_base.read_wall_clock(now, self.wall_clock_offset_s);
-let mut process = Process::start((now, wall_time), (&self.manifest, &self.secret), &self.disk.directory, world, &mut self.rng);
-process.node.set_epoch_tap(self.audit.start_process());
-if let Some(recorder) = &self.recorder {
-process.node.set_plaintext_tap(recorder.build_tap());
-}
-self.process = Some(process);
-}
+    fn start_process(&mut self, now: Instant, world: &World) {
+        let wall_time = world
+            .time_base
+            .read_wall_clock(now, self.wall_clock_offset_s);
+        let mut process = Process::start(
+            (now, wall_time),
+            (&self.manifest, &self.secret),
+            &self.disk.directory,
+            world,
+            &mut self.rng,
+        );
+        process.node.set_epoch_tap(self.audit.start_process());
+        if let Some(recorder) = &self.recorder {
+            process.node.set_plaintext_tap(recorder.build_tap());
+        }
+        self.process = Some(process);
+    }
 
-fn receive_datagram(
+    fn receive_datagram(
         &mut self,
         now: Instant,
         source_index: u32,
@@ -242,25 +275,33 @@ fn receive_datagram(
             }
         }
         let (min_poll_interval, max_poll_interval) = match process.role {
-Role::Site(_) if power.is_some() => (MIN_POLL_INTERVAL, MAX_POLL_INTERVAL),
-Role::Site(_) => (MAX_POLL_INTERVAL, MAX_POLL_INTERVAL),
-Role::Gateway(_) => (GATEWAY_POLL_INTERVAL, GATEWAY_POLL_INTERVAL),
-};
-if local_now >= process.polled_at + min_poll_interval {
-process.polled_at = local_now;
-if let Some(index) = self.battery_index {
-let reading = environment.batteries.advance_model(index, now).get_reading(self.charge_offset);
-process.node.handle_battery_reading(local_now, reading);
-let saved_interval = self.disk.directory.ledger.get_saved_interval();
-process.membership.get_state_handle().set_saved_interval(saved_interval.map(u64::from));
-} else if let Role::Gateway(gateway) = &mut process.role {
-let wall_time = world.time_base.read_wall_clock(now, self.wall_clock_offset_s);
-process.node.handle_wall_clock(local_now, wall_time);
-gateway.view.read_node(local_now, &process.node, local_now);
-self.disk.directory.watermark = gateway.view.get_watermark();
-}
-}
-let service_deadline = process
+            Role::Site(_) if power.is_some() => (MIN_POLL_INTERVAL, MAX_POLL_INTERVAL),
+            Role::Site(_) => (MAX_POLL_INTERVAL, MAX_POLL_INTERVAL),
+            Role::Gateway(_) => (GATEWAY_POLL_INTERVAL, GATEWAY_POLL_INTERVAL),
+        };
+        if local_now >= process.polled_at + min_poll_interval {
+            process.polled_at = local_now;
+            if let Some(index) = self.battery_index {
+                let reading = environment
+                    .batteries
+                    .advance_model(index, now)
+                    .get_reading(self.charge_offset);
+                process.node.handle_battery_reading(local_now, reading);
+                let saved_interval = self.disk.directory.ledger.get_saved_interval();
+                process
+                    .membership
+                    .get_state_handle()
+                    .set_saved_interval(saved_interval.map(u64::from));
+            } else if let Role::Gateway(gateway) = &mut process.role {
+                let wall_time = world
+                    .time_base
+                    .read_wall_clock(now, self.wall_clock_offset_s);
+                process.node.handle_wall_clock(local_now, wall_time);
+                gateway.view.read_node(local_now, &process.node, local_now);
+                self.disk.directory.watermark = gateway.view.get_watermark();
+            }
+        }
+        let service_deadline = process
             .drive_services(
                 local_now,
                 &mut EventLog {
@@ -280,7 +321,7 @@ let service_deadline = process
                 );
             }
             self.traffic.add_datagram(transmit.length);
-if world.is_link_cut(now, self.id, transmit.peer) {
+            if world.is_link_cut(now, self.id, transmit.peer) {
                 continue;
             }
             for delay in world
@@ -302,10 +343,13 @@ if world.is_link_cut(now, self.id, transmit.peer) {
         self.audit
             .collect_events(self.id, time_s, is_exact, environment.audit);
         let failure_count = process.node.get_counters().check_lane_failures;
-if self.audit.has_new_check_lane_failure(failure_count) && is_exact {
-environment.audit.record_violation(format!("check_lane: node {} gathers a total that lacks mass at {time_s} s", self.id));
-}
-let deadline = (process.node.poll_timeout())
+        if self.audit.has_new_check_lane_failure(failure_count) && is_exact {
+            environment.audit.record_violation(format!(
+                "check_lane: node {} gathers a total that lacks mass at {time_s} s",
+                self.id
+            ));
+        }
+        let deadline = (process.node.poll_timeout())
             .min(service_deadline)
             .min(process.polled_at + max_poll_interval);
         self.wake_at = process.clock.compute_wake_time(now, deadline);

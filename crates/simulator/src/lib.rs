@@ -9,14 +9,14 @@ mod clock;
 mod disk;
 mod event_log;
 mod gateway;
-mod schedule;
-mod traffic;
 mod host;
 mod mailbox;
 mod operator;
 mod process;
+mod schedule;
 mod shard;
 mod simulation;
+mod traffic;
 mod world;
 
 pub use capture::{Capture, CaptureKind};

@@ -23,14 +23,29 @@ pub struct Operator {
 
 impl Operator {
     pub fn new(secret: SecretKey) -> Self {
-        Self { secret, history: Vec::new() }
+        Self {
+            secret,
+            history: Vec::new(),
+        }
     }
 
     /// `statuses` are those of the running gateways, whose median clock dates the setpoint.
-    pub fn sign_setpoint(&mut self, wall_time: FleetTime, parameters: &FleetParameters, statuses: &[Status], power: Power) -> Signed<Setpoint> {
-        let mut times: Vec<_> = statuses.iter().map(|status| FleetTime(status.fleet_time_ms)).collect();
+    pub fn sign_setpoint(
+        &mut self,
+        wall_time: FleetTime,
+        parameters: &FleetParameters,
+        statuses: &[Status],
+        power: Power,
+    ) -> Signed<Setpoint> {
+        let mut times: Vec<_> = statuses
+            .iter()
+            .map(|status| FleetTime(status.fleet_time_ms))
+            .collect();
         times.sort_unstable();
-        let next_sequence = self.history.last().map_or(0, |newest| newest.value.sequence + 1);
+        let next_sequence = self
+            .history
+            .last()
+            .map_or(0, |newest| newest.value.sequence + 1);
         let setpoint = Setpoint {
             fleet_id: parameters.fleet_id,
             sequence: next_sequence.max(wall_time.0 * SEQUENCES_PER_MS),
@@ -51,8 +66,17 @@ impl Operator {
 
 /// The row of the gateway that the operator's client prefers. Without any status, its figures are null.
 pub fn build_status_row(time_s: f64, statuses: &[Status]) -> StatusRow {
-    let best = statuses.iter().max_by_key(|status| (status.holds_command, status.is_fresh, status.reachable_site_count));
-    StatusRow { time_s, ..best.map(convert_status).unwrap_or_default() }
+    let best = statuses.iter().max_by_key(|status| {
+        (
+            status.holds_command,
+            status.is_fresh,
+            status.reachable_site_count,
+        )
+    });
+    StatusRow {
+        time_s,
+        ..best.map(convert_status).unwrap_or_default()
+    }
 }
 
 fn convert_status(status: &Status) -> StatusRow {

@@ -40,21 +40,46 @@ impl Process {
     ) -> Self {
         let clock = MonotonicClock::new(now, rng);
         let local_now = clock.read(now);
-        let mut node = Node::new(local_now, manifest.clone(), secret, rng.random()).expect("the manifest was generated from this secret");
+        let mut node = Node::new(local_now, manifest.clone(), secret, rng.random())
+            .expect("the manifest was generated from this secret");
         node.set_masking(world.masking);
         let (role, membership) = match manifest.member.id.get_gateway_index() {
             Some(index) => {
-                let view = FleetView::new(local_now, wall_time, manifest, directory.watermark, Vec::new());
+                let view = FleetView::new(
+                    local_now,
+                    wall_time,
+                    manifest,
+                    directory.watermark,
+                    Vec::new(),
+                );
                 let (gateway, handler) = Gateway::new(view, world.manifest.clone());
-                (Role::Gateway(Box::new(gateway)), MembershipService::with_collector(index, manifest.parameters.clone(), handler))
+                (
+                    Role::Gateway(Box::new(gateway)),
+                    MembershipService::with_collector(index, manifest.parameters.clone(), handler),
+                )
             }
             None => {
                 let commit_latency = Duration::from_millis(rng.random_range(COMMIT_LATENCY_MS));
-                let settlement = MemoryService::new(secret, manifest, directory.ledger.clone(), rng.random(), commit_latency);
-                (Role::Site(Box::new(settlement)), MembershipService::new(manifest.member.id))
+                let settlement = MemoryService::new(
+                    secret,
+                    manifest,
+                    directory.ledger.clone(),
+                    rng.random(),
+                    commit_latency,
+                );
+                (
+                    Role::Site(Box::new(settlement)),
+                    MembershipService::new(manifest.member.id),
+                )
             }
         };
-        Self { node, clock, role, membership, polled_at: Instant(0) }
+        Self {
+            node,
+            clock,
+            role,
+            membership,
+            polled_at: Instant(0),
+        }
     }
 
     /// Returns the local time at which a service must next run.
@@ -67,6 +92,9 @@ impl Process {
         let service_count = services.len() - usize::from(!log::log_enabled!(log::Level::Trace));
         let services = &mut services[..service_count];
         self.node.drive_services(now, services);
-        services.iter().filter_map(|service| service.poll_timeout()).min()
+        services
+            .iter()
+            .filter_map(|service| service.poll_timeout())
+            .min()
     }
 }

@@ -29,7 +29,10 @@ pub fn build_schedule(scenario: &Scenario, time_base: TimeBase) -> VecDeque<(Ins
         if event.is_start && fault.action == FaultAction::Rollback {
             let last_settlement_s = ((event.time_s / interval_s).ceil() - 1.0) * interval_s;
             for &id in &fault.nodes {
-                add_action(last_settlement_s - SNAPSHOT_LEAD_TIME_S, Action::TakeSnapshot(id));
+                add_action(
+                    last_settlement_s - SNAPSHOT_LEAD_TIME_S,
+                    Action::TakeSnapshot(id),
+                );
                 add_action(event.time_s, Action::StartRollback(id));
             }
         }

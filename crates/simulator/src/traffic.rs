@@ -3,7 +3,9 @@
 /// IPv4 and UDP.
 const HEADER_LENGTH: u64 = 28;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, derive_more::Add, derive_more::Sub, derive_more::Sum)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, derive_more::Add, derive_more::Sub, derive_more::Sum,
+)]
 pub struct Traffic {
     pub datagram_count: u64,
     /// IP and UDP headers included.

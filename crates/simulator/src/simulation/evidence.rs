@@ -21,7 +21,8 @@ impl Simulation<'_> {
         }
         self.record_costs();
         self.options.is_tracing = false;
-        let interval_count = (settings.duration_s / f64::from(settings.settlement_interval_s)) as u64;
+        let interval_count =
+            (settings.duration_s / f64::from(settings.settlement_interval_s)) as u64;
         self.wait_for_settlement(interval_count);
         self.record_ledgers(interval_count);
         self.merge_audits();
@@ -46,9 +47,15 @@ impl Simulation<'_> {
         let first_row = self.traces.power.len();
         for shard in &mut self.shards {
             let samples = shard.batteries.drain_power_samples(now);
-            for (row_index, sample) in (first_row..).zip(samples).filter(|_| self.options.is_tracing) {
+            for (row_index, sample) in (first_row..)
+                .zip(samples)
+                .filter(|_| self.options.is_tracing)
+            {
                 if row_index == self.traces.power.len() {
-                    self.traces.power.push(PowerRow { time_s: time_base.to_seconds(sample.time), total_power_w: 0.0 });
+                    self.traces.power.push(PowerRow {
+                        time_s: time_base.to_seconds(sample.time),
+                        total_power_w: 0.0,
+                    });
                 }
                 self.traces.power[row_index].total_power_w += sample.total_power.0 as f64;
             }
@@ -57,10 +64,24 @@ impl Simulation<'_> {
             return;
         }
         let settings = &self.scenario.settings;
-        let intervals_s = [self.options.battery_trace_interval_s, settings.settlement_interval_s.into()];
-        if time_s >= settings.duration_s || intervals_s.iter().any(|interval_s| self.next_sample_s.is_multiple_of(*interval_s)) {
-            let models = self.shards.iter_mut().flat_map(|shard| shard.batteries.advance_all(now));
-            self.traces.batteries.extend(models.zip(&self.scenario.sites).map(|(model, site)| model.to_trace_row(site.id, time_s)));
+        let intervals_s = [
+            self.options.battery_trace_interval_s,
+            settings.settlement_interval_s.into(),
+        ];
+        if time_s >= settings.duration_s
+            || intervals_s
+                .iter()
+                .any(|interval_s| self.next_sample_s.is_multiple_of(*interval_s))
+        {
+            let models = self
+                .shards
+                .iter_mut()
+                .flat_map(|shard| shard.batteries.advance_all(now));
+            self.traces.batteries.extend(
+                models
+                    .zip(&self.scenario.sites)
+                    .map(|(model, site)| model.to_trace_row(site.id, time_s)),
+            );
         }
         let row = build_status_row(time_s, &self.fetch_statuses());
         self.traces.status.push(row);
@@ -75,30 +96,51 @@ impl Simulation<'_> {
     fn record_costs(&mut self) {
         let (sites, duration_s) = (&self.scenario.sites, self.scenario.settings.duration_s);
         let hosts = self.iterate_hosts().take(sites.len());
-        let traffic: Vec<_> = hosts.zip(&self.initial_traffic).map(|(host, initial)| host.traffic - *initial).collect();
-        let rows = sites.iter().zip(&traffic).map(|(site, traffic)| ResourceRow {
-            site_id: site.id,
-            cpu_percent: None,
-            pss_bytes: None,
-            sent_bytes_per_s: Some(traffic.byte_count as f64 / duration_s),
-        });
+        let traffic: Vec<_> = hosts
+            .zip(&self.initial_traffic)
+            .map(|(host, initial)| host.traffic - *initial)
+            .collect();
+        let rows = sites
+            .iter()
+            .zip(&traffic)
+            .map(|(site, traffic)| ResourceRow {
+                site_id: site.id,
+                cpu_percent: None,
+                pss_bytes: None,
+                sent_bytes_per_s: Some(traffic.byte_count as f64 / duration_s),
+            });
         self.traces.resources = rows.collect();
         let datagram_count = traffic.into_iter().sum::<Traffic>().datagram_count;
         let rate = datagram_count as f64 / duration_s / sites.len() as f64;
-        self.traces.figures.other.insert("Datagrams per site per second".to_owned(), (rate * 100.0).round() / 100.0);
-        let models = self.shards.iter_mut().flat_map(|shard| shard.batteries.advance_all(self.now));
+        self.traces.figures.other.insert(
+            "Datagrams per site per second".to_owned(),
+            (rate * 100.0).round() / 100.0,
+        );
+        let models = self
+            .shards
+            .iter_mut()
+            .flat_map(|shard| shard.batteries.advance_all(self.now));
         let violations = models.map(BatteryModel::get_violations);
-        self.traces.figures.limit_violation_count = Some(violations.map(|counts| counts.power_count + counts.charge_count).sum());
+        self.traces.figures.limit_violation_count = Some(
+            violations
+                .map(|counts| counts.power_count + counts.charge_count)
+                .sum(),
+        );
     }
 
     fn wait_for_settlement(&mut self, interval_count: u64) {
         let settings = &self.scenario.settings;
         let last_end_s = interval_count as f64 * f64::from(settings.settlement_interval_s);
         let fault_ends = self.scenario.faults.iter().map(|fault| fault.get_end_s());
-        let deadline_s = fault_ends.filter(|end_s| *end_s < settings.duration_s).fold(last_end_s, f64::max) + SETTLEMENT_TIMEOUT_S;
+        let deadline_s = fault_ends
+            .filter(|end_s| *end_s < settings.duration_s)
+            .fold(last_end_s, f64::max)
+            + SETTLEMENT_TIMEOUT_S;
         let is_settled = |host: &Host| {
             let saved_interval = host.disk.directory.ledger.get_saved_interval();
-            host.id.is_gateway() || !host.is_running() || saved_interval.map_or(0, |interval| u64::from(interval) + 1) >= interval_count
+            host.id.is_gateway()
+                || !host.is_running()
+                || saved_interval.map_or(0, |interval| u64::from(interval) + 1) >= interval_count
         };
         let mut time_s = settings.duration_s;
         while time_s < deadline_s && !self.iterate_hosts().all(is_settled) {
@@ -110,9 +152,21 @@ impl Simulation<'_> {
     fn record_ledgers(&mut self, interval_count: u64) {
         for host in self.shards.iter().flat_map(|shard| shard.get_hosts()) {
             let (rows, traces) = (host.disk.read_trace_rows(), &mut self.traces);
-            traces.records.extend(rows.records.into_iter().filter(|row| row.interval < interval_count));
-            traces.statements.extend(rows.statements.into_iter().filter(|row| row.interval < interval_count));
-            traces.saves.extend(rows.saves.into_iter().filter(|row| row.interval < interval_count));
+            traces.records.extend(
+                rows.records
+                    .into_iter()
+                    .filter(|row| row.interval < interval_count),
+            );
+            traces.statements.extend(
+                rows.statements
+                    .into_iter()
+                    .filter(|row| row.interval < interval_count),
+            );
+            traces.saves.extend(
+                rows.saves
+                    .into_iter()
+                    .filter(|row| row.interval < interval_count),
+            );
         }
     }
 }

@@ -60,8 +60,8 @@ impl Default for SimulationOptions {
 pub struct Outcome {
     pub traces: Traces,
     /// Summed over all nodes, start-up included.
-pub traffic: Traffic,
-/// Broken invariants that only full knowledge reveals.
+    pub traffic: Traffic,
+    /// Broken invariants that only full knowledge reveals.
     pub violations: Vec<String>,
 }
 
@@ -82,8 +82,8 @@ pub struct Simulation<'a> {
     now: Instant,
     next_sample_s: u64,
     /// Each host's traffic at time 0.
-initial_traffic: Vec<Traffic>,
-audit: Audit,
+    initial_traffic: Vec<Traffic>,
+    audit: Audit,
     traces: Traces,
 }
 
@@ -164,7 +164,9 @@ impl<'a> Simulation<'a> {
             options,
             world,
             shards,
-            operator: Operator::new(fleet.operator), actions: build_schedule(scenario, time_base),now: Instant(0),
+            operator: Operator::new(fleet.operator),
+            actions: build_schedule(scenario, time_base),
+            now: Instant(0),
             next_sample_s: 0,
             initial_traffic: Vec::new(),
             audit: Audit::default(),
@@ -241,15 +243,20 @@ impl<'a> Simulation<'a> {
     }
 
     fn iterate_hosts(&self) -> impl DoubleEndedIterator<Item = &Host> {
-self.shards.iter().flat_map(Shard::get_hosts)
-}
+        self.shards.iter().flat_map(Shard::get_hosts)
+    }
 
-fn fetch_statuses(&self) -> Vec<Status> {
-let gateways = self.iterate_hosts().rev().take_while(|host| host.id.is_gateway());
-gateways.filter_map(|host| host.fetch_status(self.now)).collect()
-}
+    fn fetch_statuses(&self) -> Vec<Status> {
+        let gateways = self
+            .iterate_hosts()
+            .rev()
+            .take_while(|host| host.id.is_gateway());
+        gateways
+            .filter_map(|host| host.fetch_status(self.now))
+            .collect()
+    }
 
-/// # Panics
+    /// # Panics
     /// If `id` is not a member of the fleet.
     fn update_host<T>(
         &mut self,
@@ -280,23 +287,34 @@ gateways.filter_map(|host| host.fetch_status(self.now)).collect()
     }
 
     fn apply_action(&mut self, action: Action) {
-let now = self.now;
-match action {
-Action::ChangeNode(id, change) => self.update_host(id, |host, batteries| host.apply_change(now, change, batteries)),
-Action::TakeSnapshot(id) => self.update_host(id, |host, _| host.disk.take_snapshot()),
-Action::StartRollback(id) => self.update_host(id, |host, _| host.disk.start_rollback()),
-Action::SubmitSetpoint(power) => {
-let (statuses, wall_time) = (self.fetch_statuses(), self.world.time_base.read_wall_clock(now, 0.0));
-let setpoint = self.operator.sign_setpoint(wall_time, &self.world.manifest.parameters, &statuses, power);
-for id in (0..self.scenario.settings.gateway_count).map(NodeId::from_gateway_index) {
-self.update_host(id, |host, _| host.submit_setpoint(now, &setpoint));
-}
-}
-Action::ReplaySetpoints(id) => {
-for setpoint in self.operator.history.clone() {
-self.update_host(id, |host, _| host.submit_setpoint(now, &setpoint));
-}
-}
-}
-}
+        let now = self.now;
+        match action {
+            Action::ChangeNode(id, change) => self.update_host(id, |host, batteries| {
+                host.apply_change(now, change, batteries)
+            }),
+            Action::TakeSnapshot(id) => self.update_host(id, |host, _| host.disk.take_snapshot()),
+            Action::StartRollback(id) => self.update_host(id, |host, _| host.disk.start_rollback()),
+            Action::SubmitSetpoint(power) => {
+                let (statuses, wall_time) = (
+                    self.fetch_statuses(),
+                    self.world.time_base.read_wall_clock(now, 0.0),
+                );
+                let setpoint = self.operator.sign_setpoint(
+                    wall_time,
+                    &self.world.manifest.parameters,
+                    &statuses,
+                    power,
+                );
+                for id in (0..self.scenario.settings.gateway_count).map(NodeId::from_gateway_index)
+                {
+                    self.update_host(id, |host, _| host.submit_setpoint(now, &setpoint));
+                }
+            }
+            Action::ReplaySetpoints(id) => {
+                for setpoint in self.operator.history.clone() {
+                    self.update_host(id, |host, _| host.submit_setpoint(now, &setpoint));
+                }
+            }
+        }
+    }
 }
