@@ -1,11 +1,10 @@
 //! The operator's client, which signs the scenario's setpoints and polls the status.
 
-use nexbridge_gateway::api::{BalancingState, Status};
+use nexbridge_gateway::api::Status;
+use nexbridge_runner::{SETPOINT_LIFETIME, convert_status};
 use nexbridge_scenario::traces::StatusRow;
 use nexbridge_types::{FleetParameters, FleetTime, Power, SecretKey, Setpoint, Signed};
 
-/// Three repetitions of the scenario's schedule.
-const SETPOINT_LIFETIME_MS: u32 = 30_000;
 const SEQUENCES_PER_MS: u64 = 1_000;
 const HISTORY_LENGTH: usize = 2;
 
@@ -51,7 +50,7 @@ impl Operator {
             sequence: next_sequence.max(wall_time.0 * SEQUENCES_PER_MS),
             power,
             issued_at: times.get(times.len() / 2).copied().unwrap_or(wall_time),
-            lifetime_ms: SETPOINT_LIFETIME_MS,
+            lifetime_ms: SETPOINT_LIFETIME.as_millis() as u32,
             gateways: parameters.gateways,
             operator_key: parameters.operator_keys[0],
         };
@@ -76,20 +75,5 @@ pub fn build_status_row(time_s: f64, statuses: &[Status]) -> StatusRow {
     StatusRow {
         time_s,
         ..best.map(convert_status).unwrap_or_default()
-    }
-}
-
-fn convert_status(status: &Status) -> StatusRow {
-    StatusRow {
-        time_s: 0.0,
-        commanded_w: Some(status.commanded_w),
-        delivered_w: status.delivered_w,
-        shortfall_w: status.shortfall_w,
-        reachable_site_count: status.reachable_site_count,
-        unreachable_site_count: status.unreachable_site_count,
-        unreachable_capacity_wh: status.unreachable_capacity_wh,
-        age_s: status.age_s,
-        is_balancing_power_limited: (status.balancing != BalancingState::Unknown)
-            .then_some(status.balancing == BalancingState::LimitedByPower),
     }
 }

@@ -1,12 +1,11 @@
 //! What happens between windows: faults, their preparation, and the operator's submissions.
 
 use crate::clock::TimeBase;
+use nexbridge_runner::compute_snapshot_time_s;
 use nexbridge_scenario::{FaultAction, NodeChange, Scenario, build_timeline};
 use nexbridge_types::{Instant, NodeId, Power};
 use std::collections::VecDeque;
 
-/// A rollback's snapshot precedes the end of the settlement interval by this time.
-const SNAPSHOT_LEAD_TIME_S: f64 = 0.5;
 /// By then the restarted gateway runs, but it has yet to hear from its neighbors.
 const REPLAY_DELAY_S: f64 = 0.025;
 
@@ -27,12 +26,9 @@ pub fn build_schedule(scenario: &Scenario, time_base: TimeBase) -> VecDeque<(Ins
     for event in build_timeline(&scenario.faults, scenario.settings.duration_s) {
         let fault = &scenario.faults[event.fault_index];
         if event.is_start && fault.action == FaultAction::Rollback {
-            let last_settlement_s = ((event.time_s / interval_s).ceil() - 1.0) * interval_s;
+            let snapshot_time_s = compute_snapshot_time_s(event.time_s, interval_s);
             for &id in &fault.nodes {
-                add_action(
-                    last_settlement_s - SNAPSHOT_LEAD_TIME_S,
-                    Action::TakeSnapshot(id),
-                );
+                add_action(snapshot_time_s, Action::TakeSnapshot(id));
                 add_action(event.time_s, Action::StartRollback(id));
             }
         }

@@ -23,7 +23,17 @@ fn quick_seeds_draw_every_process_and_network_action() {
     use FaultAction::*;
     let faults = QUICK_SEEDS.flat_map(|seed| generate_random_scenario(seed).unwrap().faults);
     let actions: BTreeSet<_> = faults.map(|fault| fault.action).collect();
-    let expected = [Kill, Pause, Partition, Wipe, Rollback, Loss, LossOutbound, ClockSkew, BatteryTrip];
+    let expected = [
+        Kill,
+        Pause,
+        Partition,
+        Wipe,
+        Rollback,
+        Loss,
+        LossOutbound,
+        ClockSkew,
+        BatteryTrip,
+    ];
     assert!(actions.is_superset(&expected.into()), "{actions:?}");
 }
 
@@ -33,6 +43,10 @@ fn a_saved_scenario_equals_the_generated_one() {
     for seed in QUICK_SEEDS {
         let scenario = generate_random_scenario(seed).unwrap();
         scenario.save(directory.path()).unwrap();
-        assert_eq!(Scenario::load(directory.path()).unwrap(), scenario, "seed {seed}");
+        assert_eq!(
+            Scenario::load(directory.path()).unwrap(),
+            scenario,
+            "seed {seed}"
+        );
     }
 }

@@ -1,7 +1,10 @@
 //! The simulator itself: reproducibility, the effect of each fault, and the capture API.
 
 use nexbridge_protocol::Direction;
-use nexbridge_scenario::{Fault, FaultAction, GeneratorOptions, Scenario, SetpointPattern, Settings, Verdict, check_promises, generate_scenario};
+use nexbridge_scenario::{
+    Fault, FaultAction, GeneratorOptions, Scenario, SetpointPattern, Settings, Verdict,
+    check_promises, generate_scenario,
+};
 use nexbridge_simulator::{CaptureKind, Outcome, Simulation, SimulationOptions};
 use nexbridge_types::NodeId;
 use std::time::Duration;
@@ -9,17 +12,30 @@ use std::time::Duration;
 fn build_scenario(site_count: usize, duration_s: f64, faults: Vec<Fault>) -> Scenario {
     let options = GeneratorOptions {
         site_count,
-        settings: Settings { duration_s, settlement_interval_s: 20, ..Settings::default() },
+        settings: Settings {
+            duration_s,
+            settlement_interval_s: 20,
+            ..Settings::default()
+        },
         pattern: SetpointPattern::Constant,
         peak_mw: Some(0.2 * site_count as f64),
         initial_soc_percent: Some(50.0..=50.0),
         ..GeneratorOptions::default()
     };
-    Scenario { faults, ..generate_scenario(&options).unwrap() }
+    Scenario {
+        faults,
+        ..generate_scenario(&options).unwrap()
+    }
 }
 
 fn build_fault(time_s: f64, action: FaultAction, nodes: &[NodeId], duration_s: f64) -> Fault {
-    Fault { time_s, action, nodes: nodes.to_vec(), duration_s: Some(duration_s), value: None }
+    Fault {
+        time_s,
+        action,
+        nodes: nodes.to_vec(),
+        duration_s: Some(duration_s),
+        value: None,
+    }
 }
 
 fn simulate(scenario: &Scenario, options: SimulationOptions) -> Outcome {
@@ -31,8 +47,20 @@ fn the_outcome_depends_on_the_seed_and_not_on_the_thread_count() {
     let fault = build_fault(1.0, FaultAction::Kill, &[NodeId(3), NodeId(70)], 1.0);
     let scenario = build_scenario(100, 4.0, vec![fault]);
     let simulate_on_threads = |seed, thread_count| {
-        let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build().unwrap();
-        pool.install(|| simulate(&scenario, SimulationOptions { seed, is_parallel: thread_count > 1, ..Default::default() }))
+        let pool = rayon::ThreadPoolBuilder::new()
+            .num_threads(thread_count)
+            .build()
+            .unwrap();
+        pool.install(|| {
+            simulate(
+                &scenario,
+                SimulationOptions {
+                    seed,
+                    is_parallel: thread_count > 1,
+                    ..Default::default()
+                },
+            )
+        })
     };
     let expected = simulate_on_threads(7, 1);
     assert!(expected.traces.figures.audited_result_count > Some(20));
@@ -52,19 +80,37 @@ fn the_outcome_does_not_depend_on_the_steps_of_advance_to() {
 fn each_process_fault_removes_the_site_and_then_returns_it() {
     use FaultAction::{Kill, Partition, Pause, Rollback, Wipe};
     for action in [Kill, Pause, Partition, Wipe, Rollback] {
-        let scenario = build_scenario(10, 80.0, vec![build_fault(27.0, action, &[NodeId(4)], 12.0)]);
-        let Outcome { traces, violations, .. } = simulate(&scenario, SimulationOptions::default());
+        let scenario = build_scenario(
+            10,
+            80.0,
+            vec![build_fault(27.0, action, &[NodeId(4)], 12.0)],
+        );
+        let Outcome {
+            traces, violations, ..
+        } = simulate(&scenario, SimulationOptions::default());
         assert_eq!(violations, [""; 0], "{action}");
         let counts = [26, 38, 50].map(|second| traces.status[second].unreachable_site_count);
         assert_eq!(counts, [Some(0), Some(1), Some(0)], "{action}");
-        let is_delivering = [26, 38, 70].map(|second| traces.batteries[second * 10 + 4].power_w != 0.0);
+        let is_delivering =
+            [26, 38, 70].map(|second| traces.batteries[second * 10 + 4].power_w != 0.0);
         assert_eq!(is_delivering, [true, false, true], "{action}");
         let report = check_promises(&scenario, &traces);
         assert!(!report.has_failure(), "{action}: {report}");
         let has_lost_disk = matches!(action, Wipe | Rollback);
-        let saves = traces.saves.iter().filter(|row| row.holder == NodeId(4) && row.interval == 0);
+        let saves = traces
+            .saves
+            .iter()
+            .filter(|row| row.holder == NodeId(4) && row.interval == 0);
         assert!(saves.count() > 0, "{action}");
-        assert_eq!(report.find_rule("records_survive_disk_loss").unwrap().verdict == Verdict::Pass, has_lost_disk, "{action}");
+        assert_eq!(
+            report
+                .find_rule("records_survive_disk_loss")
+                .unwrap()
+                .verdict
+                == Verdict::Pass,
+            has_lost_disk,
+            "{action}"
+        );
     }
 }
 
@@ -89,13 +135,31 @@ fn captures_show_one_link_from_both_ends_until_it_is_cut() {
     simulation.advance_to(6.0);
     let [at_a, at_b] = [a, b].map(|id| simulation.drain_captures(id));
     assert!(at_a.iter().all(|capture| capture.peer == b));
-    assert!(at_b.iter().all(|capture| capture.direction == Direction::Sent || capture.time_s < 2.1));
+    assert!(
+        at_b.iter()
+            .all(|capture| capture.direction == Direction::Sent || capture.time_s < 2.1)
+    );
     for kind in [CaptureKind::Ciphertext, CaptureKind::Plaintext] {
-        let mut sent = at_a.iter().filter(|capture| (capture.direction, capture.kind) == (Direction::Sent, kind) && (0.0..2.0).contains(&capture.time_s)).peekable();
+        let mut sent = at_a
+            .iter()
+            .filter(|capture| {
+                (capture.direction, capture.kind) == (Direction::Sent, kind)
+                    && (0.0..2.0).contains(&capture.time_s)
+            })
+            .peekable();
         assert!(sent.peek().is_some());
         for capture in sent {
-            let arrival_s = at_b.iter().find(|other| other.bytes == capture.bytes && other.direction == Direction::Received).unwrap().time_s;
-            assert!((0.0199..=0.0251).contains(&(arrival_s - capture.time_s)), "{kind:?}");
+            let arrival_s = at_b
+                .iter()
+                .find(|other| {
+                    other.bytes == capture.bytes && other.direction == Direction::Received
+                })
+                .unwrap()
+                .time_s;
+            assert!(
+                (0.0199..=0.0251).contains(&(arrival_s - capture.time_s)),
+                "{kind:?}"
+            );
         }
     }
     assert!(simulation.inspect_battery(a).get_net_energy_wh() != 0.0);
