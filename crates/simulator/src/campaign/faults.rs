@@ -8,6 +8,7 @@ use nexbridge_scenario::{Fault, FaultAction, Scenario};
 use nexbridge_types::NodeId;
 use rand::Rng;
 use rand::seq::IteratorRandom;
+use std::collections::BTreeSet;
 
 const BURST_COUNT: usize = 4;
 const BURST_LENGTH_S: f64 = 3.0;
@@ -20,6 +21,7 @@ pub fn generate_faults(scenario: &Scenario, rng: &mut impl Rng) -> Vec<Fault> {
     }
     let has_battery_faults = rng.random_bool(0.3);
     let mut faults = Vec::new();
+    let mut disk_losses = BTreeSet::new();
     for (index, burst_s) in burst_times_s.iter().enumerate() {
         for _ in 0..rng.random_range(1..=4) {
             let (action, value) = match has_battery_faults && rng.random_bool(0.4) {
@@ -37,7 +39,13 @@ pub fn generate_faults(scenario: &Scenario, rng: &mut impl Rng) -> Vec<Fault> {
             let mut times_s = [*burst_s, burst_times_s[last_index]]
                 .map(|time_s| time_s + rng.random_range(0.0..BURST_LENGTH_S));
             times_s.sort_by(f64::total_cmp);
-            let nodes = draw_nodes(scenario, action.is_battery(), rng);
+            let mut nodes = draw_nodes(scenario, action.is_battery(), rng);
+            if matches!(action, FaultAction::Wipe | FaultAction::Rollback) {
+                nodes.retain(|id| admit_disk_loss(scenario, *id, &mut disk_losses));
+            }
+            if nodes.is_empty() {
+                continue;
+            }
             let repetition_count = if last_index == index && rng.random_bool(0.25) {
                 rng.random_range(2..=5)
             } else {
@@ -55,6 +63,22 @@ pub fn generate_faults(scenario: &Scenario, rng: &mut impl Rng) -> Vec<Fault> {
     }
     faults.sort_by(|left, right| left.time_s.total_cmp(&right.time_s));
     faults
+}
+
+/// P4 covers the loss of one of a record's two disks, so a site loses its disk only if it has
+/// counterparties and none of them loses its own.
+fn admit_disk_loss(scenario: &Scenario, id: NodeId, disk_losses: &mut BTreeSet<NodeId>) -> bool {
+    let links: Vec<_> = scenario
+        .links
+        .iter()
+        .filter(|(a, b)| *a == id || *b == id)
+        .collect();
+    let has_copies = !links.is_empty()
+        && links
+            .iter()
+            .all(|(a, b)| !disk_losses.contains(if *a == id { b } else { a }));
+    disk_losses.extend(has_copies.then_some(id));
+    has_copies || id.is_gateway()
 }
 
 /// Keeps a time unchanged when the scenario is saved and loaded.
