@@ -139,8 +139,8 @@ impl Host {
         self.recorder = Some(recorder);
     }
 
-    /// Does nothing unless the process is running, as if the operator's request had timed out.
-    pub fn submit_setpoint(&mut self, now: Instant, setpoint: &Signed<Setpoint>) {
+    /// Returns whether a gateway whose component holds the command has acknowledged the setpoint.
+    pub fn submit_setpoint(&mut self, now: Instant, setpoint: &Signed<Setpoint>) -> bool {
         if let Some(Process {
             node,
             clock,
@@ -158,7 +158,9 @@ impl Host {
                 setpoint.value.sequence
             );
             self.wake_at = now;
+            return reply.is_ok_and(|acknowledgement| acknowledgement.holds_command);
         }
+        false
     }
 
     /// `None` unless the host is a running gateway.

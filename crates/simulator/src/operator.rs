@@ -3,8 +3,10 @@
 use nexbridge_gateway::api::Status;
 use nexbridge_runner::{SETPOINT_LIFETIME, convert_status};
 use nexbridge_scenario::traces::StatusRow;
-use nexbridge_types::{FleetParameters, FleetTime, Power, SecretKey, Setpoint, Signed};
+use nexbridge_types::{FleetParameters, FleetTime, Instant, Power, SecretKey, Setpoint, Signed};
 
+/// The renewal interval of `nexbridge setpoint`.
+pub const RETRY_INTERVAL: std::time::Duration = std::time::Duration::from_secs(3);
 const SEQUENCES_PER_MS: u64 = 1_000;
 const HISTORY_LENGTH: usize = 2;
 
@@ -18,6 +20,8 @@ pub struct Operator {
     secret: SecretKey,
     /// The newest setpoints, oldest first.
     pub history: Vec<Signed<Setpoint>>,
+    /// When and what to submit again, because no gateway that holds the command has acknowledged it.
+    pub retry: Option<(Instant, Power)>,
 }
 
 impl Operator {
@@ -25,6 +29,7 @@ impl Operator {
         Self {
             secret,
             history: Vec::new(),
+            retry: None,
         }
     }
 

@@ -6,7 +6,7 @@ use crate::audit::Audit;
 use crate::capture::{Capture, Recorder};
 use crate::clock::{NEVER, TimeBase, WALL_ORIGIN};
 use crate::host::Host;
-use crate::operator::Operator;
+use crate::operator::{Operator, RETRY_INTERVAL};
 use crate::schedule::{Action, build_schedule};
 use crate::shard::Shard;
 use crate::traffic::Traffic;
@@ -225,7 +225,8 @@ impl<'a> Simulation<'a> {
         while self.now < end {
             let sample_time = self.world.time_base.to_instant(self.next_sample_s as f64);
             let action_time = self.actions.front().map_or(NEVER, |(time, _)| *time);
-            let stop_time = end.min(sample_time).min(action_time);
+            let retry_time = self.operator.retry.map_or(NEVER, |(time, _)| time);
+            let stop_time = end.min(sample_time).min(action_time).min(retry_time);
             if self.options.is_parallel && self.shards.len() >= MIN_PARALLEL_SHARD_COUNT {
                 // Inside the pool, a window starts without waking a sleeping thread.
                 rayon::scope(|_| self.run_windows(stop_time, true));
@@ -238,6 +239,9 @@ impl<'a> Simulation<'a> {
             }
             while let Some((_, action)) = self.actions.pop_front_if(|(time, _)| *time <= self.now) {
                 self.apply_action(action);
+            }
+            if let Some((_, power)) = self.operator.retry.take_if(|(time, _)| *time <= self.now) {
+                self.apply_action(Action::SubmitSetpoint(power));
             }
         }
     }
@@ -305,10 +309,13 @@ impl<'a> Simulation<'a> {
                     &statuses,
                     power,
                 );
+                let mut is_delivered = false;
                 for id in (0..self.scenario.settings.gateway_count).map(NodeId::from_gateway_index)
                 {
-                    self.update_host(id, |host, _| host.submit_setpoint(now, &setpoint));
+                    is_delivered |=
+                        self.update_host(id, |host, _| host.submit_setpoint(now, &setpoint));
                 }
+                self.operator.retry = (!is_delivered).then_some((now + RETRY_INTERVAL, power));
             }
             Action::ReplaySetpoints(id) => {
                 for setpoint in self.operator.history.clone() {
