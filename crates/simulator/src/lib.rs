@@ -17,6 +17,7 @@ mod schedule;
 mod shard;
 mod simulation;
 mod traffic;
+mod view;
 mod world;
 
 pub use capture::{Capture, CaptureKind};
