@@ -63,6 +63,12 @@ impl Liveness {
         self.round_trip
     }
 
+    /// The time within which a reply is expected.
+    pub fn get_reply_timeout(&self) -> Duration {
+        (self.round_trip + (self.round_trip_deviation * 4).max(MIN_RETRY_MARGIN))
+            .min(MAX_RETRY_INTERVAL)
+    }
+
     pub fn poll_timeout(&self) -> Option<Instant> {
         self.retry_at
     }
@@ -143,13 +149,12 @@ impl Liveness {
     }
 
     fn get_retry_interval(&self) -> Duration {
-        let interval = self.round_trip + (self.round_trip_deviation * 4).max(MIN_RETRY_MARGIN);
         let is_first_probe = self.request.is_some_and(|request| request.retry_count < 2);
         let floor = if self.is_up || is_first_probe {
             Duration::ZERO
         } else {
             PROBE_INTERVAL
         };
-        interval.clamp(floor, MAX_RETRY_INTERVAL)
+        self.get_reply_timeout().max(floor)
     }
 }

@@ -8,7 +8,7 @@ pub use transmit::Transmit;
 
 use crate::command::Command;
 use crate::flood::PeerFloodState;
-use crate::link::{Identity, Link};
+use crate::link::{Identity, Link, Liveness};
 use crate::rounds::{Context, Rounds};
 use crate::{Counters, EpochTap, Masking, SetpointError, SetpointStatus};
 use nexbridge_dispatch::Controller;
@@ -278,7 +278,19 @@ impl Node {
     }
 
     fn run_rounds(&mut self, now: Instant, step: impl FnOnce(&mut Rounds, &mut Context)) {
+        let get_reply_timeout = || {
+            let livenesses = self
+                .neighbors
+                .iter()
+                .map(|neighbor| &neighbor.link.liveness);
+            livenesses
+                .filter(|liveness| liveness.is_up())
+                .map(Liveness::get_reply_timeout)
+                .max()
+                .unwrap_or_default()
+        };
         let mut context = Context {
+            get_reply_timeout: &get_reply_timeout,
             now,
             parameters: &self.manifest.parameters,
             peers: &self.peers,

@@ -8,14 +8,15 @@ use crate::wire::frame::{EpochId, Rank};
 use nexbridge_types::{Instant, NodeId};
 use rand::Rng;
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
-/// How late the next epoch may be before other initiators are accepted.
-const STALE_MARGIN: Duration = Duration::from_millis(150);
-const GATEWAY_TAKEOVER_DELAY: Duration = Duration::from_millis(30);
-const SITE_TAKEOVER_DELAY: Duration = Duration::from_millis(200);
-/// Spreads takeovers, so that few sites start a term before they hear of another.
-const SITE_TAKEOVER_SPREAD: Duration = Duration::from_millis(200);
+/// The least time by which the next epoch may be late before other initiators are accepted.
+const MIN_STALE_MARGIN: Duration = Duration::from_millis(150);
+/// Delays from then until a takeover, as multiples of the margin. The range keeps most sites from
+/// starting a term before they hear of another.
+const GATEWAY_TAKEOVER_DELAY: f64 = 0.2;
+const SITE_TAKEOVER_DELAY: Range<f64> = 1.3..2.6;
 const TERM_HISTORY_LENGTH: usize = 32;
 const LOTTERY_BITS: u32 = 28;
 const GATEWAY_CLASS: u32 = 0;
@@ -42,7 +43,9 @@ pub struct Election {
     /// Most recently joined first.
     terms: VecDeque<Term>,
     is_initiator: bool,
-    newest_joined_at: Instant,
+    /// From when a worse-ranked initiator is accepted.
+    stale_at: Instant,
+    earliest_start_at: Instant,
     /// When this node starts its next epoch, unless another initiator's arrives first.
     start_at: Instant,
 }
@@ -53,7 +56,8 @@ impl Election {
             id,
             terms: VecDeque::new(),
             is_initiator: false,
-            newest_joined_at: now,
+            stale_at: now,
+            earliest_start_at: now,
             start_at: now + period * 2,
         }
     }
@@ -71,7 +75,7 @@ impl Election {
     }
 
     /// Decides on an epoch that is not open at this node.
-    pub fn admit_epoch(&self, now: Instant, id: EpochId, period: Duration) -> Admission {
+    pub fn admit_epoch(&self, now: Instant, id: EpochId) -> Admission {
         if let Some(term) = self.terms.iter().find(|term| term.rank == id.rank)
             && let Some(age) = term.newest_sequence.checked_sub(id.sequence)
         {
@@ -85,7 +89,7 @@ impl Election {
                 Admission::Ignore
             };
         }
-        let is_stale = !self.is_initiator && now - self.newest_joined_at >= period + STALE_MARGIN;
+        let is_stale = !self.is_initiator && now >= self.stale_at;
         if is_stale || self.get_current_rank().is_none_or(|rank| id.rank <= rank) {
             Admission::Join
         } else {
@@ -93,27 +97,25 @@ impl Election {
         }
     }
 
-    /// Records that this node has joined another initiator's epoch.
+    /// Records that this node has joined another initiator's epoch. The margin grows with
+    /// `reply_timeout`, so that slow links or an overloaded host do not cause elections.
     pub fn follow_epoch(
         &mut self,
         now: Instant,
         id: EpochId,
         period: Duration,
+        reply_timeout: Duration,
         rng: &mut impl Rng,
     ) {
-        self.record_epoch(now, id);
-        self.is_initiator = false;
+        self.record_epoch(id);
+        let margin = (reply_timeout * 2).max(MIN_STALE_MARGIN);
+        (self.is_initiator, self.stale_at) = (false, now + period + margin);
         self.start_at = match self.id.get_gateway_index() {
             Some(_) if id.rank.0 >> LOTTERY_BITS != GATEWAY_CLASS => now,
             Some(index) => {
-                now + period + STALE_MARGIN + GATEWAY_TAKEOVER_DELAY * (u32::from(index) + 1)
+                self.stale_at + margin.mul_f64(GATEWAY_TAKEOVER_DELAY * f64::from(index + 1))
             }
-            None => {
-                now + period
-                    + STALE_MARGIN
-                    + SITE_TAKEOVER_DELAY
-                    + SITE_TAKEOVER_SPREAD.mul_f64(rng.random())
-            }
+            None => self.stale_at + margin.mul_f64(rng.random_range(SITE_TAKEOVER_DELAY)),
         };
     }
 
@@ -150,23 +152,24 @@ impl Election {
                 sequence: 0,
             },
         };
-        self.record_epoch(now, id);
+        self.record_epoch(id);
+        self.earliest_start_at = now + period / 4;
         (self.is_initiator, self.start_at) = (true, now + period);
         Some(id)
     }
 
     /// Starts the next epoch early, because it carries a result that the fleet needs at once.
-    pub fn hasten_start(&mut self, period: Duration) {
-        self.start_at = self.start_at.min(self.newest_joined_at + period / 4);
+    pub fn hasten_start(&mut self) {
+        self.start_at = self.start_at.min(self.earliest_start_at);
     }
 
     /// Stops initiating and listens first, so that a node that returns does not displace a working initiator.
     pub fn wait_for_initiator(&mut self, now: Instant, period: Duration) {
-        (self.is_initiator, self.newest_joined_at, self.start_at) =
-            (false, Instant::default(), now + period + STALE_MARGIN);
+        (self.is_initiator, self.stale_at, self.start_at) =
+            (false, now, now + period + MIN_STALE_MARGIN);
     }
 
-    fn record_epoch(&mut self, now: Instant, id: EpochId) {
+    fn record_epoch(&mut self, id: EpochId) {
         let index = self.terms.iter().position(|term| term.rank == id.rank);
         let earlier = index.and_then(|index| self.terms.remove(index));
         let joined = earlier
@@ -178,6 +181,5 @@ impl Election {
             newest_sequence: id.sequence,
             joined: joined | 1,
         });
-        self.newest_joined_at = now;
     }
 }

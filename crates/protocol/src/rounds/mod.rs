@@ -24,6 +24,10 @@ use std::time::Duration;
 
 /// Exceeds the error of an epoch's announced age.
 const BOOT_MARGIN: Duration = Duration::from_millis(50);
+/// The initiator stretches its period so that about this many epochs are unfinished at most. Without
+/// that, an overloaded fleet starts epochs faster than it finishes them and never recovers.
+const TARGET_UNFINISHED_EPOCH_COUNT: u32 = 3;
+const MAX_STRETCHED_PERIOD: Duration = Duration::from_secs(3);
 /// A gateway sets the fleet time only after this many epochs of its own, by when any competing
 /// gateway has yielded.
 const CLOCK_SETTING_SEQUENCE: u32 = 3;
@@ -35,6 +39,8 @@ pub struct Context<'a> {
     /// Per link: the neighbor, and whether the link is up.
     pub peers: &'a [NodeId],
     pub up_links: &'a [bool],
+    /// Returns the longest reply timeout among the links that are up.
+    pub get_reply_timeout: &'a dyn Fn() -> Duration,
     pub command: &'a mut Command,
     pub counters: &'a mut Counters,
     pub rng: &'a mut ChaCha12Rng,
@@ -115,12 +121,11 @@ impl Rounds {
 
     pub fn handle_timeout(&mut self, context: &mut Context) {
         let up_link_count = context.up_links.iter().filter(|is_up| **is_up).count();
-        let Some(id) = self.election.poll_start(
-            context.now,
-            up_link_count,
-            get_period(context.parameters),
-            context.rng,
-        ) else {
+        let period = self.compute_own_period(context);
+        let Some(id) = self
+            .election
+            .poll_start(context.now, up_link_count, period, context.rng)
+        else {
             return;
         };
         context.counters.epochs_initiated += 1;
@@ -130,6 +135,7 @@ impl Rounds {
             initiator: self.id,
             unit: LaneUnit::from_parameters(context.parameters),
             age_ms: 0,
+            period_ms: u16::try_from(period.as_millis()).unwrap_or(u16::MAX),
             started_at: self.clock.get_time(context.now),
             result: self.own_result,
         };
@@ -180,6 +186,26 @@ impl Rounds {
         self.collect_results(context);
     }
 
+    fn compute_own_period(&mut self, context: &Context) -> Duration {
+        let own_rank = self
+            .election
+            .get_current_rank()
+            .filter(|_| self.election.is_initiator());
+        let own_epochs = self
+            .epochs
+            .iterate_attached()
+            .filter(|epoch| Some(epoch.id.rank) == own_rank);
+        let oldest_unfinished = own_epochs
+            .rev()
+            .take_while(|epoch| !epoch.is_collected)
+            .last();
+        let latency =
+            oldest_unfinished.map_or(Duration::ZERO, |epoch| context.now - epoch.started_at);
+        (latency / TARGET_UNFINISHED_EPOCH_COUNT)
+            .min(MAX_STRETCHED_PERIOD)
+            .max(get_period(context.parameters))
+    }
+
     fn consider_epoch(
         &mut self,
         context: &mut Context,
@@ -187,11 +213,14 @@ impl Rounds {
         frame: &EpochFrame,
         announcement: Announcement,
     ) {
-        let (now, period) = (context.now, get_period(context.parameters));
+        let (now, period) = (
+            context.now,
+            Duration::from_millis(announcement.period_ms.into()),
+        );
         // An earlier process of this node may be counted in an epoch that started before this one did.
         let predates_boot =
             Duration::from_millis(announcement.age_ms.into()) + BOOT_MARGIN > now - self.booted_at;
-        match self.election.admit_epoch(now, frame.id, period) {
+        match self.election.admit_epoch(now, frame.id) {
             Admission::Ignore => {}
             Admission::Join if !predates_boot => {
                 if let Some(rank) = self
@@ -201,8 +230,13 @@ impl Rounds {
                 {
                     self.epochs.retain(|epoch| epoch.id.rank != rank);
                 }
-                self.election
-                    .follow_epoch(now, frame.id, period, context.rng);
+                self.election.follow_epoch(
+                    now,
+                    frame.id,
+                    period,
+                    (context.get_reply_timeout)(),
+                    context.rng,
+                );
                 context.counters.epochs_joined += 1;
                 self.open_epoch(context, frame.id, frame.finish, announcement);
             }
@@ -340,12 +374,12 @@ impl Rounds {
             };
             match finish {
                 Finish::Diffuse => self.adopt_result(context, id, result),
-                Finish::Gather => self.queue_own_result(context, id, result),
+                Finish::Gather => self.queue_own_result(id, result),
             }
         }
     }
 
-    fn queue_own_result(&mut self, context: &mut Context, id: EpochId, result: EpochResult) {
+    fn queue_own_result(&mut self, id: EpochId, result: EpochResult) {
         let is_current =
             self.election.is_initiator() && self.election.get_current_rank() == Some(id.rank);
         if !is_current
@@ -358,7 +392,7 @@ impl Rounds {
         let get_membership =
             |result: EpochResult| (result.gateways, result.totals.get_site_count());
         if self.own_result.replace(result).map(get_membership) != Some(get_membership(result)) {
-            self.election.hasten_start(get_period(context.parameters));
+            self.election.hasten_start();
         }
     }
 }

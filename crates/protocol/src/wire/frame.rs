@@ -44,6 +44,8 @@ pub struct Announcement {
     pub unit: LaneUnit,
     /// Estimated time from the start of the epoch to the arrival of this frame.
     pub age_ms: u16,
+    /// The longest time until the initiator's next epoch.
+    pub period_ms: u16,
     /// Fleet time at the start of the epoch.
     pub started_at: Option<FleetTime>,
     pub result: Option<EpochResult>,
@@ -199,6 +201,7 @@ impl Announcement {
         output.put_u32_le(self.initiator.0);
         output.put_u8(self.unit.exponent);
         output.put_u16_le(self.age_ms);
+        output.put_u16_le(self.period_ms);
         output.put_uint_le(self.started_at.map_or(0, |time| time.0), 6);
         output.put_u8(self.result.is_some().into());
         if let Some(result) = &self.result {
@@ -213,7 +216,8 @@ impl Announcement {
 
     fn decode(input: &mut &[u8]) -> Result<Self, DatagramError> {
         let (initiator, unit) = (NodeId(input.try_get_u32_le()?), decode_unit(input)?);
-        let (age_ms, started_at_ms) = (input.try_get_u16_le()?, input.try_get_uint_le(6)?);
+        let (age_ms, period_ms) = (input.try_get_u16_le()?, input.try_get_u16_le()?);
+        let started_at_ms = input.try_get_uint_le(6)?;
         let result = match input.try_get_u8()? {
             0 => None,
             1 => {
@@ -238,6 +242,7 @@ impl Announcement {
             initiator,
             unit,
             age_ms,
+            period_ms,
             started_at: (started_at_ms > 0).then_some(FleetTime(started_at_ms)),
             result,
         })
