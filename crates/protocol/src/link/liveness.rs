@@ -33,6 +33,7 @@ pub struct Liveness {
     request: Option<Request>,
     is_request_due: bool,
     retry_at: Option<Instant>,
+    is_timer_restarted: bool,
     round_trip: Duration,
     round_trip_deviation: Duration,
 }
@@ -46,6 +47,7 @@ impl Liveness {
             request: None,
             is_request_due: true,
             retry_at: None,
+            is_timer_restarted: false,
             round_trip: INITIAL_ROUND_TRIP,
             round_trip_deviation: INITIAL_ROUND_TRIP / 4,
         }
@@ -95,12 +97,17 @@ impl Liveness {
         (counter, is_request)
     }
 
-    /// Arms or clears the retransmission timer. `has_just_sent` restarts it.
+    /// Arms or clears the retransmission timer. `has_just_sent` restarts a running timer, but only
+    /// once, so that a steady stream of new frames cannot postpone it for ever.
     pub fn set_awaiting_reply(&mut self, now: Instant, is_awaiting: bool, has_just_sent: bool) {
-        if self.is_up && self.request.is_none() {
-            let running_timer = self.retry_at.filter(|_| !has_just_sent);
-            self.retry_at =
-                is_awaiting.then(|| running_timer.unwrap_or(now + self.get_retry_interval()));
+        if !self.is_up || self.request.is_some() {
+            return;
+        }
+        if !is_awaiting {
+            self.retry_at = None;
+        } else if self.retry_at.is_none() || (has_just_sent && !self.is_timer_restarted) {
+            self.is_timer_restarted = self.retry_at.is_some();
+            self.retry_at = Some(now + self.get_retry_interval());
         }
     }
 
@@ -114,11 +121,14 @@ impl Liveness {
         };
         if let Some(delay) = acknowledgement
             .get_exact_delay()
-            .filter(|_| lag < SEND_HISTORY_LENGTH)
+            .filter(|_| lag < SEND_HISTORY_LENGTH && self.is_up)
         {
             let elapsed = now - self.send_times[(counter % SEND_HISTORY_LENGTH) as usize];
             // The smoothing gains are those of RFC 6298.
-            let sample = elapsed.saturating_sub(delay).min(MAX_RETRY_INTERVAL);
+            // The cap keeps one stall of either process from inflating the timeouts for long.
+            let sample = elapsed
+                .saturating_sub(delay)
+                .min(self.get_reply_timeout() * 2);
             self.round_trip_deviation =
                 (self.round_trip_deviation * 3 + self.round_trip.abs_diff(sample)) / 4;
             self.round_trip = (self.round_trip * 7 + sample) / 8;

@@ -320,13 +320,8 @@ impl Node {
                 .iter_mut()
                 .for_each(|neighbor| neighbor.flood = PeerFloodState::default());
         }
-        if let Some(controller) = self
-            .command
-            .controller
-            .as_mut()
-            .filter(|_| old.member.nameplate != manifest.member.nameplate)
-        {
-            *controller = Controller::new(manifest.member.nameplate);
+        if let Some(controller) = &mut self.command.controller {
+            controller.set_nameplate(manifest.member.nameplate);
         }
         if old.neighbors != manifest.neighbors {
             self.rebuild_links(now);

@@ -18,6 +18,7 @@ const MIN_STALE_MARGIN: Duration = Duration::from_millis(150);
 const GATEWAY_TAKEOVER_DELAY: f64 = 0.2;
 const SITE_TAKEOVER_DELAY: Range<f64> = 1.3..2.6;
 const TERM_HISTORY_LENGTH: usize = 32;
+const DECLINE_HISTORY_LENGTH: usize = 64;
 const LOTTERY_BITS: u32 = 28;
 const GATEWAY_CLASS: u32 = 0;
 const ISOLATED_CLASS: u32 = 15;
@@ -42,6 +43,8 @@ pub struct Election {
     id: NodeId,
     /// Most recently joined first.
     terms: VecDeque<Term>,
+    /// Most recent first. A decline is final, because the peer cancels the link when it arrives.
+    declined: VecDeque<EpochId>,
     is_initiator: bool,
     /// From when a worse-ranked initiator is accepted.
     stale_at: Instant,
@@ -55,6 +58,7 @@ impl Election {
         Self {
             id,
             terms: VecDeque::new(),
+            declined: VecDeque::new(),
             is_initiator: false,
             stale_at: now,
             earliest_start_at: now,
@@ -75,7 +79,10 @@ impl Election {
     }
 
     /// Decides on an epoch that is not open at this node.
-    pub fn admit_epoch(&self, now: Instant, id: EpochId) -> Admission {
+    pub fn admit_epoch(&mut self, now: Instant, id: EpochId, predates_boot: bool) -> Admission {
+        if self.declined.contains(&id) {
+            return Admission::Decline;
+        }
         if let Some(term) = self.terms.iter().find(|term| term.rank == id.rank)
             && let Some(age) = term.newest_sequence.checked_sub(id.sequence)
         {
@@ -90,10 +97,14 @@ impl Election {
             };
         }
         let is_stale = !self.is_initiator && now >= self.stale_at;
-        if is_stale || self.get_current_rank().is_none_or(|rank| id.rank <= rank) {
-            Admission::Join
-        } else {
+        if !is_stale && self.get_current_rank().is_some_and(|rank| rank < id.rank) {
             Admission::Ignore
+        } else if predates_boot {
+            self.declined.truncate(DECLINE_HISTORY_LENGTH - 1);
+            self.declined.push_front(id);
+            Admission::Decline
+        } else {
+            Admission::Join
         }
     }
 

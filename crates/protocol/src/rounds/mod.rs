@@ -220,9 +220,9 @@ impl Rounds {
         // An earlier process of this node may be counted in an epoch that started before this one did.
         let predates_boot =
             Duration::from_millis(announcement.age_ms.into()) + BOOT_MARGIN > now - self.booted_at;
-        match self.election.admit_epoch(now, frame.id) {
+        match self.election.admit_epoch(now, frame.id, predates_boot) {
             Admission::Ignore => {}
-            Admission::Join if !predates_boot => {
+            Admission::Join => {
                 if let Some(rank) = self
                     .election
                     .get_current_rank()
@@ -240,9 +240,7 @@ impl Rounds {
                 context.counters.epochs_joined += 1;
                 self.open_epoch(context, frame.id, frame.finish, announcement);
             }
-            Admission::Join | Admission::Decline => {
-                self.epochs.decline(link_index, frame.id, frame.finish)
-            }
+            Admission::Decline => self.epochs.decline(link_index, frame.id, frame.finish),
         }
     }
 

@@ -101,3 +101,15 @@ fn diffuse_finish_follows_a_setpoint() {
     network.run_for(1.0);
     network.assert_power(0..4, 600_000);
 }
+
+#[test]
+fn dead_peer_is_detected_although_its_timeout_exceeds_the_epoch_period() {
+    let mut network = Network::start(build_ring_manifest(4, 1));
+    for step in 0..40 {
+        network.hosts[2].is_paused = step % 2 == 0;
+        network.run_for(if step % 2 == 0 { 0.8 } else { 0.005 });
+    }
+    network.hosts[2].is_paused = true;
+    network.run_for(12.0);
+    assert_eq!(network.get_site_count(0), Some(3));
+}
