@@ -21,8 +21,10 @@ const RAMP_EPOCH_COUNT: u32 = 2;
 /// During a ramp the whole fleet makes at most 10,000 writes a second.
 const WRITE_INTERVAL_PER_SITE: Duration = Duration::from_micros(100);
 const MIN_WRITE_INTERVAL: Duration = Duration::from_millis(50);
-/// The due time follows an early result at once, and late results by this much per result.
-const DUE_TIME_DRIFT: Duration = Duration::from_millis(2);
+/// A result is due in phase with the second earliest of this many previous ones.
+const ARRIVAL_COUNT: usize = 6;
+/// Weight of one result in the mean lateness.
+const LATENESS_WEIGHT: f64 = 0.05;
 /// After this many epochs without a result, the site may have been idle and does not ramp.
 const MAX_MISSED_EPOCH_COUNT: u32 = 6;
 const MAX_RESULT_COUNT: usize = 8;
@@ -53,26 +55,33 @@ struct Ramp {
 pub(crate) struct Blender {
     /// Oldest first. The first ramp has ended.
     ramps: VecDeque<Ramp>,
-    /// When the newest result would have arrived without jitter and loss.
-    due_at: Instant,
+    /// Arrival times of the latest results, newest first.
+    arrivals: [Instant; ARRIVAL_COUNT],
+    mean_lateness_s: f64,
 }
 
 impl Blender {
     pub(crate) fn handle_outcome(&mut self, now: Instant, outcome: EpochOutcome) {
         let period = outcome.epoch_period;
-        // A result counts as up to 0.2 periods early or 0.8 periods late.
-        let epoch_count = ((now - self.due_at).div_duration_f64(period) + 0.2) as u32;
-        if epoch_count > MAX_MISSED_EPOCH_COUNT {
+        let gap = now - self.arrivals[0];
+        if gap > period * MAX_MISSED_EPOCH_COUNT {
             self.ramps.clear();
         }
         // After the loss of sites or a merge of components, the previous result no longer clears.
         let is_continuation = (self.ramps.back())
             .is_some_and(|ramp| outcome.totals.is_continuation_of(&ramp.outcome.totals));
-        self.due_at = if is_continuation {
-            now.min(self.due_at + period * epoch_count + DUE_TIME_DRIFT)
+        if !is_continuation {
+            self.arrivals = [now; ARRIVAL_COUNT];
+        }
+        let due_at = self.estimate_due_time(now, period);
+        let lateness = if is_continuation {
+            (now - due_at).max(gap.saturating_sub(period * 3 / 2))
         } else {
-            now
+            Duration::ZERO
         };
+        self.mean_lateness_s += LATENESS_WEIGHT * (lateness.as_secs_f64() - self.mean_lateness_s);
+        self.arrivals.rotate_right(1);
+        self.arrivals[0] = now;
         while self.ramps.len() >= MAX_RESULT_COUNT
             || self.ramps.get(1).is_some_and(|ramp| ramp.end <= now)
         {
@@ -81,11 +90,7 @@ impl Blender {
         let is_ramped = is_continuation
             && outcome.totals.get_site_count() <= MAX_RAMP_SITE_COUNT
             && outcome.totals.get_slew_demand() > MIN_RAMP_DEMAND;
-        let start = if is_ramped {
-            self.due_at + RAMP_DELAY
-        } else {
-            now
-        };
+        let start = if is_ramped { due_at + RAMP_DELAY } else { now };
         let end = if is_ramped {
             start + period * RAMP_EPOCH_COUNT
         } else {
@@ -96,6 +101,18 @@ impl Blender {
             start,
             end,
         });
+    }
+
+    /// Returns when a result that arrives `now` would have arrived without jitter and loss.
+    fn estimate_due_time(&self, now: Instant, period: Duration) -> Instant {
+        // Relative to an earlier result, it counts as up to 0.3 periods early or 0.7 periods late.
+        let project_arrival = |arrival: &Instant| {
+            *arrival + period * ((now - *arrival).div_duration_f64(period) + 0.3) as u32
+        };
+        let mut times = self.arrivals.each_ref().map(project_arrival);
+        // An earlier result that was very late would make this one look later still, so the earliest is ignored.
+        times.sort();
+        now.min(times[1])
     }
 
     pub(crate) fn compute_power(&self, now: Instant, target: Power) -> Power {
@@ -145,7 +162,10 @@ impl Blender {
             return slowdown.sqrt().recip();
         }
         let write_deviation_s = get_write_interval(&outcome.totals).as_secs_f64() / 4.0;
-        ABRUPT_SWITCH_DEVIATION_S / (slowdown * SWITCH_DEVIATION_S).hypot(write_deviation_s)
+        ABRUPT_SWITCH_DEVIATION_S
+            / (slowdown * SWITCH_DEVIATION_S)
+                .hypot(write_deviation_s)
+                .hypot(self.mean_lateness_s)
     }
 }
 

@@ -8,6 +8,9 @@ use nexbridge_types::{NodeId, Power};
 const BAND_PERCENT: f64 = 2.0;
 /// Samples this soon after a setpoint belong to its step response.
 const STEP_RESPONSE_SAMPLE_COUNT: usize = 60;
+/// Offers that were made under the previous tolerance are in use for this long after a setpoint. The
+/// promises allow that tolerance for 10 s.
+const HANDOVER_SAMPLE_COUNT: usize = 350;
 /// A site that is below this level, or as close to full, need not deliver.
 const RESERVE_PERCENT: f64 = 1.8;
 
@@ -86,7 +89,7 @@ impl Measurement {
                 record.response_time_s = (self.sample_count + 1) as f64 / 100.0;
             }
             if self.sample_count > STEP_RESPONSE_SAMPLE_COUNT {
-                let tolerance = tolerance.max(if self.sample_count < 100 {
+                let tolerance = tolerance.max(if self.sample_count < HANDOVER_SAMPLE_COUNT {
                     0.01 * self.previous_expected.abs()
                 } else {
                     0.0
