@@ -320,7 +320,9 @@ impl Node {
                 .iter_mut()
                 .for_each(|neighbor| neighbor.flood = PeerFloodState::default());
         }
-        if let Some(controller) = &mut self.command.controller {
+        if let Some(controller) = &mut self.command.controller
+            && old.member.nameplate != manifest.member.nameplate
+        {
             controller.set_nameplate(manifest.member.nameplate);
         }
         if old.neighbors != manifest.neighbors {
