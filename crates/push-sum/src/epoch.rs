@@ -23,7 +23,6 @@ struct Link<const N: usize> {
     received_stage: Stage,
     received_sum: Mass<N>,
     is_child: bool,
-    has_unsent_message: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -41,6 +40,7 @@ pub struct Epoch<const N: usize> {
     mass: Mass<N>,
     node_mask: Mass<N>,
     links: Vec<Link<N>>,
+    unsent_links: u64,
     route: Route,
     /// The stage that every counted link reaches before the next exchange starts.
     stage: Stage,
@@ -62,6 +62,7 @@ impl<const N: usize> Epoch<N> {
             (COMMIT_STAGE..Stage::MAX).contains(&settings.exchange_count),
             "exchange_count must be from 2 to 254"
         );
+        assert!(usable_links.len() <= 64, "a node has at most 64 links");
         let links = usable_links.iter().map(|is_usable| Link {
             is_cancelled: !is_usable,
             sent_stage: 0,
@@ -69,13 +70,13 @@ impl<const N: usize> Epoch<N> {
             received_stage: 0,
             received_sum: Mass::ZERO,
             is_child: false,
-            has_unsent_message: false,
         });
         let mut epoch = Self {
             settings,
             mass: input,
             node_mask: Mass::ZERO,
             links: links.collect(),
+            unsent_links: 0,
             route: if is_initiator {
                 Route::Initiator
             } else {
@@ -97,7 +98,7 @@ impl<const N: usize> Epoch<N> {
         let is_from_parent = self.get_parent() == Some(link_index);
         let link = &mut self.links[link_index];
         match *message {
-            Message::Transfer { .. } if link.is_cancelled => link.has_unsent_message = true,
+            Message::Transfer { .. } if link.is_cancelled => self.unsent_links |= 1 << link_index,
             Message::Transfer {
                 stage,
                 running_sum,
@@ -115,7 +116,7 @@ impl<const N: usize> Epoch<N> {
                 self.mass += running_sum - link.received_sum;
                 (link.received_stage, link.received_sum, link.is_child) =
                     (stage, running_sum, is_child);
-                link.has_unsent_message |= stage == gather_stage;
+                self.unsent_links |= u64::from(stage == gather_stage) << link_index;
                 if stage >= COMMIT_STAGE && self.route == Route::Unknown {
                     self.route = Route::Parent { link_index };
                 }
@@ -132,9 +133,9 @@ impl<const N: usize> Epoch<N> {
 
     /// Cancels the link unless this node has committed to it, in which case the epoch keeps waiting.
     pub fn handle_link_failure(&mut self, link_index: usize, rng: &mut impl Rng) {
-        let link = &mut self.links[link_index];
+        let link = &self.links[link_index];
         if !link.is_cancelled && link.sent_stage < COMMIT_STAGE {
-            link.has_unsent_message = true;
+            self.unsent_links |= 1 << link_index;
             self.cancel_link(link_index);
             self.advance(rng);
         }
@@ -142,7 +143,12 @@ impl<const N: usize> Epoch<N> {
 
     /// Makes [`Self::poll_message`] return the link's state again, for a retransmission or a reply.
     pub fn repeat_message(&mut self, link_index: usize) {
-        self.links[link_index].has_unsent_message = true;
+        self.unsent_links |= 1 << link_index;
+    }
+
+    /// Bit `i` is set if [`Self::poll_message`] has a message for link `i`.
+    pub fn get_unsent_links(&self) -> u64 {
+        self.unsent_links
     }
 
     pub fn poll_message(&mut self, link_index: usize) -> Option<Message<N>> {
@@ -150,8 +156,10 @@ impl<const N: usize> Epoch<N> {
             self.get_gather_stage(),
             self.get_parent() == Some(link_index),
         );
-        let link = &mut self.links[link_index];
-        std::mem::take(&mut link.has_unsent_message).then(|| {
+        let link = &self.links[link_index];
+        let is_unsent = self.unsent_links & 1 << link_index != 0;
+        self.unsent_links &= !(1 << link_index);
+        is_unsent.then(|| {
             if link.is_cancelled {
                 Message::Cancel
             } else if link.received_stage == gather_stage {
@@ -308,6 +316,6 @@ impl<const N: usize> Epoch<N> {
         self.mass -= amount;
         link.sent_sum += amount;
         link.sent_stage += 1;
-        link.has_unsent_message = true;
+        self.unsent_links |= 1 << link_index;
     }
 }

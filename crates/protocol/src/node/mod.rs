@@ -65,7 +65,11 @@ pub struct Node {
     command: Command,
     /// A message has a channel; every other event goes to all services.
     events: VecDeque<(Option<Channel>, ServiceEvent)>,
-    transmit_cursor: usize,
+    /// Bit `i` is set if link `i` may have something to send or a changed timer. A process wakes with
+    /// cold caches, so visiting only these links is much cheaper than scanning all.
+    pending_links: u64,
+    /// Each link's timeout as of its last visit by `poll_transmit`.
+    link_timeouts: Vec<Instant>,
     last_active_at: Instant,
     counters: Counters,
     rng: ChaCha12Rng,
@@ -101,7 +105,8 @@ impl Node {
                 (!id.is_gateway()).then(|| Controller::new(manifest.member.nameplate)),
             ),
             events: VecDeque::new(),
-            transmit_cursor: 0,
+            pending_links: 0,
+            link_timeouts: Vec::new(),
             last_active_at: now,
             counters: Counters::default(),
             rng,
@@ -167,7 +172,7 @@ impl Node {
             .flood
             .submit(now, setpoint, &self.manifest.parameters);
         match outcome {
-            Ok(()) => self.command.handle_setpoint(now),
+            Ok(()) => self.handle_new_setpoint(now),
             Err(_) => self.counters.rejected_setpoints += 1,
         }
         outcome
@@ -191,6 +196,10 @@ impl Node {
     pub fn handle_timeout(&mut self, now: Instant) {
         self.detect_pause(now);
         for link_index in 0..self.neighbors.len() {
+            if now < self.link_timeouts[link_index] {
+                continue;
+            }
+            self.pending_links |= 1 << link_index;
             if self.neighbors[link_index]
                 .link
                 .handle_timeout(now, &self.identity, &mut self.rng)
@@ -208,10 +217,7 @@ impl Node {
     }
 
     pub fn poll_timeout(&self) -> Instant {
-        let link_timeouts = self
-            .neighbors
-            .iter()
-            .map(|neighbor| neighbor.link.poll_timeout());
+        let link_timeouts = self.link_timeouts.iter().copied();
         link_timeouts
             .chain(self.command.poll_timeout())
             .fold(self.rounds.poll_timeout(), Instant::min)
@@ -240,6 +246,7 @@ impl Node {
 
     /// Tells rounds and services if the link has gone up or down.
     fn update_link_state(&mut self, now: Instant, link_index: usize) {
+        self.pending_links |= 1 << link_index;
         let neighbor = &mut self.neighbors[link_index];
         let (peer, is_up) = (neighbor.link.peer.id, neighbor.link.liveness.is_up());
         if neighbor.link.take_peer_restart() {
@@ -267,6 +274,15 @@ impl Node {
                 rounds.handle_link_failure(context, link_index)
             });
         }
+    }
+
+    fn handle_new_setpoint(&mut self, now: Instant) {
+        self.command.handle_setpoint(now);
+        self.mark_all_links_pending();
+    }
+
+    fn mark_all_links_pending(&mut self) {
+        self.pending_links = (0..self.neighbors.len()).fold(0, |links, index| links | 1 << index);
     }
 
     fn repeat_awaited_frames(&mut self, link_index: usize) {
@@ -300,6 +316,7 @@ impl Node {
             rng: &mut self.rng,
         };
         step(&mut self.rounds, &mut context);
+        self.pending_links |= self.rounds.epochs.get_unsent_links();
         self.collect_round_event();
     }
 
@@ -364,7 +381,9 @@ impl Node {
             .iter()
             .map(|Neighbor { link, .. }| (link.peer.id, link.liveness.is_up()))
             .unzip();
-        self.transmit_cursor = 0;
+        self.link_timeouts = vec![now; self.neighbors.len()];
+        self.pending_links = 0;
+        self.mark_all_links_pending();
         self.rounds.epochs.detach_all();
     }
 

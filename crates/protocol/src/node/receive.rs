@@ -91,7 +91,7 @@ impl Node {
                         self.counters.rejected_setpoints += 1;
                         return;
                     }
-                    self.command.handle_setpoint(now);
+                    self.handle_new_setpoint(now);
                 }
                 self.neighbors[link_index]
                     .flood

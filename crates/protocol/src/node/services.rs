@@ -8,6 +8,11 @@ use std::ops::DerefMut;
 const MAX_OUTBOX_LENGTH: usize = 64;
 
 impl Node {
+    /// Whether [`Self::drive_services`] has events to deliver.
+    pub fn has_service_events(&self) -> bool {
+        !self.events.is_empty()
+    }
+
     /// Delivers the pending events and takes the services' outputs. Events are discarded if `services` is empty.
     pub fn drive_services<'a>(
         &mut self,
@@ -56,11 +61,11 @@ impl Node {
         let link_index = self
             .find_link_index(peer)
             .filter(|index| self.up_links[*index]);
-        match link_index
-            .map(|index| &mut self.neighbors[index].outbox)
-            .filter(|outbox| outbox.len() < MAX_OUTBOX_LENGTH)
-        {
-            Some(outbox) => outbox.push_back((channel, payload)),
+        match link_index.filter(|index| self.neighbors[*index].outbox.len() < MAX_OUTBOX_LENGTH) {
+            Some(index) => {
+                self.neighbors[index].outbox.push_back((channel, payload));
+                self.pending_links |= 1 << index;
+            }
             None => self.counters.dropped_messages += 1,
         }
     }

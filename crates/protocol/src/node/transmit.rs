@@ -22,12 +22,11 @@ impl Node {
         now: Instant,
         datagram: &mut [u8; MAX_DATAGRAM_LENGTH],
     ) -> Option<Transmit> {
-        let mut plaintext = [0; MAX_PLAINTEXT_LENGTH];
-        while let Some(neighbor) = self.neighbors.get_mut(self.transmit_cursor) {
-            let link_index = self.transmit_cursor;
-            let written = neighbor.link.poll_handshake(datagram);
+        while self.pending_links != 0 {
+            let link_index = self.pending_links.trailing_zeros() as usize;
+            let written = self.neighbors[link_index].link.poll_handshake(datagram);
             if let Some((destination, length)) =
-                written.or_else(|| self.write_data(now, link_index, &mut plaintext, datagram))
+                written.or_else(|| self.write_data(now, link_index, datagram))
             {
                 self.counters.datagrams_sent += 1;
                 self.counters.bytes_sent += length as u64;
@@ -37,9 +36,9 @@ impl Node {
                     length,
                 });
             }
-            self.transmit_cursor += 1;
+            self.link_timeouts[link_index] = self.neighbors[link_index].link.poll_timeout();
+            self.pending_links &= !(1 << link_index);
         }
-        self.transmit_cursor = 0;
         None
     }
 
@@ -47,9 +46,9 @@ impl Node {
         &mut self,
         now: Instant,
         link_index: usize,
-        plaintext: &mut [u8],
         datagram: &mut [u8],
     ) -> Option<(SocketAddr, usize)> {
+        let mut plaintext = [0; MAX_PLAINTEXT_LENGTH];
         let mut output = &mut plaintext[LinkHeader::LENGTH..];
         if self.up_links[link_index] {
             self.write_frames(now, link_index, &mut output);

@@ -81,6 +81,12 @@ impl OpenEpochs {
             .retain(|(index, ..)| *index != link_index);
     }
 
+    /// Bit `i` is set if an epoch has a message for link `i`.
+    pub fn get_unsent_links(&self) -> u64 {
+        let attached = self.epochs.iter().filter(|epoch| !epoch.is_detached);
+        attached.fold(0, |links, epoch| links | epoch.engine.get_unsent_links())
+    }
+
     pub fn is_awaiting_reply(&self, link_index: usize) -> bool {
         self.epochs
             .iter()
