@@ -36,6 +36,8 @@ pub struct Runtime {
     socket: MeshSocket,
     battery: Option<BatteryDriver>,
     services: Vec<Box<dyn Service>>,
+    /// The earliest timeout of the services when they last ran.
+    service_deadline: Option<Instant>,
     signals: Signals,
     handle: RuntimeHandle,
     jobs: Receiver<Job>,
@@ -73,6 +75,7 @@ impl Runtime {
             socket,
             battery,
             services: Vec::new(),
+            service_deadline: Some(CLOCK_ORIGIN),
             signals,
             handle,
             jobs,
@@ -110,15 +113,17 @@ impl Runtime {
                 _ => {}
             }
             let now = self.read_clock();
+            let mut is_woken = false;
             for event in &events {
                 match (event.token(), &mut self.battery) {
                     (SOCKET_TOKEN, _) => self.socket.is_readable = true,
                     (BATTERY_TOKEN, Some(battery)) => battery.handle_ready(now),
+                    (WAKER_TOKEN, _) => is_woken = true,
                     (SIGNAL_TOKEN, _) => self.handle_signals(now),
                     _ => {}
                 }
             }
-            self.run_pass(now);
+            self.run_pass(now, is_woken);
             if self
                 .drain_deadline
                 .is_some_and(|deadline| now >= deadline || self.is_idle(now))
@@ -155,11 +160,12 @@ impl Runtime {
                 .is_none_or(|controller| controller.is_drained())
     }
 
-    fn run_pass(&mut self, now: Instant) {
+    /// Touches only what the wake-up concerns, because the caches are cold after every sleep.
+    fn run_pass(&mut self, now: Instant, is_woken: bool) {
         if self.socket.is_readable {
             self.socket.receive_datagrams(now, &mut self.node);
         }
-        while let Ok(job) = self.jobs.try_recv() {
+        while is_woken && let Ok(job) = self.jobs.try_recv() {
             job(&mut self.node, now);
         }
         if let Some(battery) = &mut self.battery {
@@ -178,17 +184,26 @@ impl Runtime {
         {
             battery.set_power(now, power);
         }
-        self.node.drive_services(now, &mut self.services);
-        self.socket.send_datagrams(now, &mut self.node);
+        if is_woken
+            || self.node.has_service_events()
+            || self
+                .service_deadline
+                .is_some_and(|deadline| now >= deadline)
+        {
+            self.node.drive_services(now, &mut self.services);
+            self.service_deadline = self
+                .services
+                .iter()
+                .filter_map(|service| service.poll_timeout())
+                .min();
+            self.socket.send_datagrams(now, &mut self.node);
+        }
     }
 
     fn compute_deadline(&self) -> Instant {
-        let service_timeouts = self
-            .services
-            .iter()
-            .filter_map(|service| service.poll_timeout());
         let battery_timeout = self.battery.as_ref().and_then(BatteryDriver::poll_timeout);
-        service_timeouts
+        self.service_deadline
+            .into_iter()
             .chain(battery_timeout)
             .fold(self.node.poll_timeout(), Instant::min)
     }

@@ -89,7 +89,7 @@ pub trait Service {
 
     fn handle_event(&mut self, now: Instant, event: &ServiceEvent);
 
-    /// Called until it returns `None` after every event, timeout and wake-up of the node.
+    /// Called until it returns `None` after every event, timeout and wake request of any service.
     /// It must be cheap when there is nothing to do.
     fn poll_output(&mut self, now: Instant) -> Option<ServiceOutput>;
 
