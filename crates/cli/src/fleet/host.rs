@@ -4,10 +4,11 @@ use super::DirectoryArgument;
 use anyhow::{Context, ensure};
 use nexbridge_fleet::host::{
     HostPlan, READY_MESSAGE, detach_from_terminal, find_supervisor, remove_retired_nodes,
-    restart_processes, run_supervisor, start_supervisor, stop_supervisor,
+    restart_processes, run_supervisor, start_supervisor, stop_supervisor, wait_until,
 };
 use nexbridge_fleet::{FleetDirectory, read_manifest};
-use nexbridge_types::NodeId;
+use nexbridge_gateway::client::{ClientOptions, GatewayClient};
+use nexbridge_types::{GatewaySet, NodeId};
 use std::io::Write;
 use std::os::unix::process::CommandExt;
 use std::time::Duration;
@@ -24,6 +25,14 @@ pub enum Command {
         /// Stay attached until Ctrl-C instead of detaching
         #[arg(long)]
         foreground: bool,
+        /// If this host runs most gateways, how long to wait until they reach its sites
+        #[arg(
+            long,
+            value_name = "SECONDS",
+            default_value = "30",
+            conflicts_with = "foreground"
+        )]
+        wait: u16,
     },
     /// Stop everything that `fleet up` started
     Down {
@@ -63,12 +72,17 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::Up {
             directory,
             foreground,
+            wait,
         } => {
             let directory = directory.open()?;
-            // A node may have been retired by a revision that has not been published.
             let manifest_path = directory.get_manifest_path();
-            if manifest_path.exists() && find_supervisor(&directory)?.is_none() {
-                remove_retired_nodes(&directory, &read_manifest(&manifest_path)?.value)?;
+            let manifest = manifest_path
+                .exists()
+                .then(|| read_manifest(&manifest_path))
+                .transpose()?;
+            // A node may have been retired by a revision that has not been published.
+            if let (Some(manifest), None) = (&manifest, find_supervisor(&directory)?) {
+                remove_retired_nodes(&directory, &manifest.value)?;
             }
             let plan = HostPlan::load(&directory)?;
             if foreground {
@@ -77,7 +91,13 @@ pub fn run(command: Command) -> anyhow::Result<()> {
             let mut command = std::process::Command::new(program);
             command.args(["fleet", "supervise"]).arg(&directory.root);
             start_supervisor(&directory, command)?;
-            print_summary(&directory, &plan)
+            print_summary(&directory, &plan)?;
+            let gateways = manifest.map(|manifest| manifest.value.parameters.gateways);
+            wait_for_sites(
+                &plan,
+                gateways.unwrap_or_default(),
+                Duration::from_secs(wait.into()),
+            )
         }
         Command::Supervise { directory } => {
             detach_from_terminal()?;
@@ -135,6 +155,31 @@ fn print_summary(directory: &FleetDirectory, plan: &HostPlan) -> anyhow::Result<
         output,
         "Stop them with: nexbridge fleet down {root}"
     )?)
+}
+
+/// Returns at once unless `plan` has a majority of `gateways`, since other hosts may still be down.
+fn wait_for_sites(plan: &HostPlan, gateways: GatewaySet, timeout: Duration) -> anyhow::Result<()> {
+    let ids: Vec<_> = plan.list_nodes().iter().map(|node| node.0).collect();
+    if timeout.is_zero() || !GatewaySet::from_iter(ids.iter().copied()).is_majority_of(gateways) {
+        return Ok(());
+    }
+    let site_count = ids.iter().filter(|id| !id.is_gateway()).count() as u32;
+    let client = GatewayClient::new(&ClientOptions {
+        urls: plan.list_gateway_urls(),
+        ..ClientOptions::default()
+    })?;
+    let is_ready = || {
+        let status = client.fetch_best_status();
+        Ok(status.is_ok_and(|(_, status)| {
+            status.holds_command && status.reachable_site_count >= Some(site_count)
+        }))
+    };
+    if !wait_until(timeout, is_ready)? {
+        eprintln!(
+            "warning: after {timeout:?}, no gateway reports {site_count} reachable sites; see `nexbridge status`"
+        );
+    }
+    Ok(())
 }
 
 fn restart_nodes(

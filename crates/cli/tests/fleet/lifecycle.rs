@@ -9,6 +9,7 @@ use std::net::UdpSocket;
 fn supervisor_restarts_processes_and_down_leaves_none() {
     let fleet = TestFleet::create(6, "");
     fleet.run("fleet up");
+    fleet.run("status");
     // 6 sites, 3 gateways, the battery simulator and the supervisor.
     assert_eq!(fleet.count_processes(), 11);
     fleet.assert_refused("fleet up", "already up");

@@ -114,8 +114,8 @@ pub fn restart_processes(
     Ok(())
 }
 
-/// Returns false after `timeout`.
-fn wait_until(timeout: Duration, mut condition: impl FnMut() -> Result<bool>) -> Result<bool> {
+/// Polls `condition` until it holds. Returns false after `timeout`.
+pub fn wait_until(timeout: Duration, mut condition: impl FnMut() -> Result<bool>) -> Result<bool> {
     let deadline = Instant::now() + timeout;
     while !condition()? {
         if Instant::now() >= deadline {
