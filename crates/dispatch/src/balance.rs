@@ -67,8 +67,8 @@ impl BalanceInput {
     /// Returns the distance within which the site is in the band. The margin covers the error of the
     /// charge estimate and the mean of the offsets, which is not zero in a small fleet.
     pub(crate) fn compute_safe_distance(&self) -> f64 {
-        let margin = 0.03 + 1.5 / f64::from(self.site_count.max(1)).sqrt();
-        (INNER_BAND_PERCENT - margin).max(0.3)
+        let margin = 0.03 + 1.8 / f64::from(self.site_count.max(1)).sqrt();
+        (INNER_BAND_PERCENT - margin).max(0.18)
     }
 
     /// Returns a lower bound of the time that the site needs to reach the band.
@@ -170,11 +170,7 @@ impl BalanceInput {
     /// Right after a change of the target a step only lengthens the response time, so the site steps if
     /// it may be outside the band. Otherwise a step breaks the tolerance, so it must be likely to be.
     fn compute_step_distance(&self, is_target_new: bool) -> f64 {
-        if is_target_new {
-            self.compute_safe_distance() + 0.2
-        } else {
-            BAND_PERCENT - 0.3
-        }
+        self.compute_safe_distance() + if is_target_new { 0.2 } else { 0.8 }
     }
 
     fn get_deadline_s(&self) -> f64 {

@@ -34,6 +34,8 @@ const SWITCH_DEVIATION_S: f64 = 0.025;
 /// The timing deviation at which a ramp causes the same peak error as an abrupt switch.
 const ABRUPT_SWITCH_DEVIATION_S: f64 = 0.28;
 
+const MAX_SIZE_GAIN: f64 = 2.5;
+
 /// An epoch's totals, with this site's offer in that epoch.
 #[derive(Clone, Copy)]
 pub struct EpochOutcome {
@@ -126,7 +128,7 @@ impl Blender {
             },
         ) in self.ramps.iter().enumerate()
         {
-            let weight = if index == 0 || now >= *end {
+            let weight = if index == 0 || now >= *end || start == end {
                 1.0
             } else {
                 (now - *start).div_duration_f64(*end - *start)
@@ -136,6 +138,11 @@ impl Blender {
             previous = cleared;
         }
         Power(power.round() as i64)
+    }
+
+    /// Returns the change that the open ramps have still to make at `time`. It sums to zero over the fleet.
+    pub(crate) fn compute_pending_change(&self, time: Instant, target: Power) -> Power {
+        self.compute_power(Instant(u64::MAX), target) - self.compute_power(time, target)
     }
 
     pub(crate) fn get_next_write_time(&self, now: Instant) -> Option<Instant> {
@@ -162,7 +169,11 @@ impl Blender {
             return slowdown.sqrt().recip();
         }
         let write_deviation_s = get_write_interval(&outcome.totals).as_secs_f64() / 4.0;
-        ABRUPT_SWITCH_DEVIATION_S
+        // A small mesh has few hops, so its sites switch closer together.
+        let size_gain = (200.0 / f64::from(outcome.totals.get_site_count()))
+            .powf(0.3)
+            .clamp(1.0, MAX_SIZE_GAIN);
+        size_gain * ABRUPT_SWITCH_DEVIATION_S
             / (slowdown * SWITCH_DEVIATION_S)
                 .hypot(write_deviation_s)
                 .hypot(self.mean_lateness_s)

@@ -187,12 +187,15 @@ impl Controller {
 
         lanes[REACHABLE_CAPACITY_LANE] = unit.encode(capacity);
         if let Some(reading) = self.get_fresh_reading(now) {
-            let metered = reading.power.0 as f64;
-            lanes[METERED_POWER_LANE] = unit.encode(if reading.is_operating {
-                self.meter.align_power(metered)
-            } else {
-                metered
-            });
+            let mut power = reading.power.0 as f64;
+            if reading.is_operating {
+                // Sites build their offers at different points of a ramp, so all report its end.
+                let pending = self
+                    .blender
+                    .compute_pending_change(self.meter.get_write_time(), target);
+                power = self.meter.align_power(now, power) + pending.0 as f64;
+            }
+            lanes[METERED_POWER_LANE] = unit.encode(power);
         }
         if let Some(level) = self.get_level_percent(now) {
             let gain = self.blender.compute_budget_gain();

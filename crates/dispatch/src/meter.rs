@@ -37,8 +37,12 @@ impl MeterAligner {
         self.change_since_reading = self.compute_unsettled(now);
     }
 
-    pub(crate) fn align_power(&self, metered: f64) -> f64 {
-        metered + self.change_since_reading
+    pub(crate) fn get_write_time(&self) -> Instant {
+        self.written_at
+    }
+
+    pub(crate) fn align_power(&self, now: Instant, metered: f64) -> f64 {
+        metered + self.change_since_reading - self.compute_unsettled(now)
     }
 
     fn compute_unsettled(&self, now: Instant) -> f64 {

@@ -23,7 +23,8 @@ const STARTUP_S: usize = 30;
 pub struct MeshTiming {
     /// Epochs from an offer to its totals.
     pub delay_epoch_count: usize,
-    /// Standard deviation of the time at which the sites switch to new totals. 80% of its variance is
+    /// Standard deviation of the time at which 200 or more sites switch to new totals. It falls to 40%
+    /// of that for 10 sites, which matches the errors on the simulated mesh. 80% of its variance is
     /// constant per site, like the distance from the initiator.
     pub switch_deviation_s: f64,
     /// Probability that a site switches 100 to 300 ms late.
@@ -191,7 +192,8 @@ impl Fleet {
         let rng = &mut self.rng;
         let deviation =
             0.8_f64.sqrt() * self.sites[index].wave_phase + 0.2_f64.sqrt() * draw_deviation(rng);
-        let mut wave_s = 0.15 + deviation * self.timing.switch_deviation_s;
+        let size_factor = (self.sites.len() as f64 / 200.0).powf(0.3).clamp(0.4, 1.0);
+        let mut wave_s = 0.15 + deviation * size_factor * self.timing.switch_deviation_s;
         if rng.random_bool(self.timing.straggler_probability) {
             wave_s += rng.random_range(0.1..0.3);
         }
