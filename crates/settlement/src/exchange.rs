@@ -217,6 +217,15 @@ impl Chain {
         self.append_saved_record(party, &signed).then_some(signed)
     }
 
+    /// Signs the unconfirmed record again if this end has changed its key, because the peer accepts
+    /// only the current one. Returns whether `self` changed.
+    pub fn renew_signature(&mut self, party: &Party) -> bool {
+        self.unconfirmed.as_mut().is_some_and(|signed| {
+            let signature = party.keys.sign_record(&signed.record);
+            std::mem::replace(&mut signed.signature_b, signature) != signature
+        })
+    }
+
     /// Saves a record that the peer holds durably, if it is authentic and extends the chain.
     pub fn handle_peer_record(&mut self, party: &Party, signed: &SignedRecord) -> bool {
         let record = &signed.record;

@@ -189,7 +189,11 @@ impl Link {
                 saved_at_ms: context.get_fleet_ms(),
             });
         }
-        let head = context.book.get_chain(self.peer).get_head();
+        let chain = context.book.get_chain(self.peer);
+        let head = chain.get_head();
+        if self.status == LinkStatus::CatchingUp && chain.renew_signature(&party) {
+            self.required_request = context.book.mark_changed();
+        }
         if head == peer_head && self.can_trust_head(peer_evidence) {
             (self.status, self.evidence) = (LinkStatus::CaughtUp, Evidence::CaughtUp);
             self.holder_timeout = None;

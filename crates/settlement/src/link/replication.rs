@@ -163,6 +163,8 @@ impl Link {
         }
     }
 
+    /// Restores come first: a peer with a new key accepts its older records only from its own backups,
+    /// and until then those records would fill every message.
     fn list_needed_reads(&self, context: &Context) -> Vec<(Stream, Read)> {
         let Some(peer_state) = &self.peer_state else {
             return Vec::new();
@@ -172,9 +174,6 @@ impl Link {
         let mut add_read = |stream, series, known, head| {
             reads.extend(build_read(series, known, head).map(|read| (stream, read)));
         };
-        let known = peer_state.head.map(|head| head.interval);
-        let head = context.get_saved_interval(peer);
-        add_read(Stream::Records, Series::Records { peer }, known, head);
         let held_heads = self.list_held_heads(context);
         for &(subject, known) in
             (peer_state.restore_requests.iter()).take(MAX_RESTORE_REQUEST_COUNT)
@@ -186,6 +185,9 @@ impl Link {
             let head = find_head(&held_heads, subject);
             add_read(Stream::Restore { subject }, series, known, head);
         }
+        let known = peer_state.head.map(|head| head.interval);
+        let head = context.get_saved_interval(peer);
+        add_read(Stream::Records, Series::Records { peer }, known, head);
         if self.is_restored {
             let records = (summary.chains.iter())
                 .filter(|(subject, _)| context.book.find_holder(**subject) == Some(peer))
