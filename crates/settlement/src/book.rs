@@ -59,7 +59,7 @@ pub struct Summary {
     /// The sums over all statements.
     pub totals: Totals,
     pub correction_wh: i64,
-    /// From the newest statement that this site wrote.
+    /// From the newest statement that this site wrote, or the meter's baseline before the first.
     pub checkpoint: Option<Checkpoint>,
     /// Includes former neighbors.
     pub chains: BTreeMap<SiteId, Chain>,

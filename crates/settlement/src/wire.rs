@@ -73,14 +73,16 @@ pub(crate) struct LinkState {
     pub batches: Vec<Batch>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// In order of precedence. A peer with a new key accepts its older records only from its own backups,
+/// so restores must not wait behind those records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Stream {
+    /// Sealed entries of the recipient, which it has asked to have back.
+    Restore { subject: SiteId },
     /// The link's own records.
     Records,
     /// Sealed entries of the sender, for the recipient to hold.
     Backup { subject: SiteId },
-    /// Sealed entries of the recipient, which it has asked to have back.
-    Restore { subject: SiteId },
 }
 
 /// The entries that follow the newest one that the recipient has announced.

@@ -120,9 +120,12 @@ impl Exchange {
     fn build_announcement(&self, end: &mut End, index: usize) -> Announcement {
         let chain = &end.memory.chain;
         let next = chain.get_saved_interval().map_or(0, |saved| saved + 1);
-        let proposal = (chain.build_proposal(&self.build_party(index), build_flow(end, index, next)))
-            .filter(|_| end.is_caught_up);
-        let records: Vec<_> = (end.memory.saved.iter().copied()).chain(chain.unconfirmed).collect();
+        let proposal = (chain
+            .build_proposal(&self.build_party(index), build_flow(end, index, next)))
+        .filter(|_| end.is_caught_up);
+        let records: Vec<_> = (end.memory.saved.iter().copied())
+            .chain(chain.unconfirmed)
+            .collect();
         for signed in &records {
             end.signed.insert(signed.record);
         }
@@ -140,7 +143,10 @@ impl Exchange {
     fn can_finish(&self, state: &State) -> bool {
         let mut ends = state.ends.clone();
         for index in (0..2).cycle().take(4 + 6 * INTERVAL_COUNT as usize) {
-            if ends.iter().all(|end| end.memory.saved.len() == INTERVAL_COUNT as usize) {
+            if ends
+                .iter()
+                .all(|end| end.memory.saved.len() == INTERVAL_COUNT as usize)
+            {
                 break;
             }
             let announcement = self.build_announcement(&mut ends[index], index);
@@ -189,7 +195,10 @@ impl Model for Exchange {
             Action::Commit(index) => {
                 let end = &mut next.ends[index];
                 end.disk = end.memory.clone();
-                end.disk.saved.iter().for_each(|signed| _ = next.ever_saved.insert(*signed));
+                end.disk
+                    .saved
+                    .iter()
+                    .for_each(|signed| _ = next.ever_saved.insert(*signed));
             }
             Action::Announce(index) => {
                 let announcement = self.build_announcement(&mut next.ends[index], index);
@@ -224,8 +233,13 @@ impl Model for Exchange {
             }
         }
         let [a, b] = next.ends.each_ref().map(|end| &end.disk.chain);
-        if a.get_head() == b.get_head() && a.get_pending_record() == b.get_pending_record() {
-            next.ends.iter_mut().for_each(|end| end.is_recovering = false);
+        if next.ends.iter().all(|end| end.memory == end.disk)
+            && a.get_head() == b.get_head()
+            && a.get_pending_record() == b.get_pending_record()
+        {
+            next.ends
+                .iter_mut()
+                .for_each(|end| end.is_recovering = false);
         }
         (next != *state).then_some(next)
     }
@@ -254,8 +268,14 @@ impl Model for Exchange {
                 state.ends.iter().any(|end| !end.inbox.is_empty()) || model.can_finish(state)
             }),
             Property::sometimes("a flow is saved despite a crash", |_, state: &State| {
-                state.ends.iter().any(|end| end.has_lost_flows && end.disk.saved.is_empty())
-                    && state.ever_saved.iter().any(|signed| signed.record.energy_wh == FLOW_WH)
+                state
+                    .ends
+                    .iter()
+                    .any(|end| end.has_lost_flows && end.disk.saved.is_empty())
+                    && state
+                        .ever_saved
+                        .iter()
+                        .any(|signed| signed.record.energy_wh == FLOW_WH)
             }),
         ]
     }

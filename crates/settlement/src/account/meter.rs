@@ -21,7 +21,7 @@ pub(super) struct Plausibility {
 impl Plausibility {
     pub fn new(nameplate: &Nameplate) -> Self {
         Self {
-            max_power_w: nameplate.max_charge.max(nameplate.max_discharge).0 * 2,
+            max_power_w: nameplate.max_charge.max(nameplate.max_discharge).0 * 3 / 2,
             resolution_wh: (nameplate.capacity.0 / 100).clamp(1_000, MAX_RESOLUTION_WH),
         }
     }
@@ -35,9 +35,13 @@ impl Plausibility {
     /// The energy between two trusted values. After a reset or rollover, only the part that the
     /// register has counted from zero is known.
     pub fn get_increase_wh(self, from_wh: i64, to_wh: i64, elapsed: Duration) -> i64 {
+        let by_power_alone = Self {
+            resolution_wh: 0,
+            ..self
+        };
         if self.is_plausible(from_wh, to_wh, elapsed) {
             to_wh - from_wh
-        } else if to_wh < from_wh / 2 && self.is_plausible(0, to_wh, elapsed) {
+        } else if to_wh < from_wh && by_power_alone.is_plausible(0, to_wh, elapsed) {
             to_wh
         } else {
             0
@@ -80,7 +84,10 @@ impl Register {
                 sample.time - earlier.time,
             )
         };
-        if follows(self.accepted) {
+        // A register that was reset at a low value soon counts past that value again.
+        let has_overtaken = follows(self.accepted)
+            && (self.suspect_run).is_some_and(|(_, latest)| latest.value_wh > 0 && follows(latest));
+        if follows(self.accepted) && !has_overtaken {
             self.is_confirmed |= sample.value_wh != 0;
             self.total_wh += sample.value_wh - self.accepted.value_wh;
             (self.accepted, self.suspect_run) = (sample, None);
@@ -94,9 +101,10 @@ impl Register {
         // A register that stays at one value is indistinguishable from a stuck read, and waiting
         // loses nothing, because it has counted nothing.
         let has_counted = sample.value_wh != start.value_wh;
+        let has_lasted = sample.time - start.time >= RESET_CONFIRMATION_TIME;
         if !self.is_confirmed && sample.time > start.time && sample.value_wh != 0 {
             self.first_wh = start.value_wh;
-        } else if has_counted && sample.time - start.time >= RESET_CONFIRMATION_TIME {
+        } else if has_overtaken || (has_counted && has_lasted) {
             let elapsed = start.time - self.accepted.time;
             self.total_wh +=
                 limits.get_increase_wh(self.accepted.value_wh, start.value_wh, elapsed);
@@ -219,8 +227,22 @@ mod tests {
     }
 
     #[test]
+    fn reset_loses_nothing_that_was_counted_after_it() {
+        for reset_s in [3, 50] {
+            let values = count_from(100).map(|(second, value_wh)| {
+                if second < reset_s {
+                    value_wh
+                } else {
+                    150 + 200 * (second - reset_s)
+                }
+            });
+            assert_eq!(measure_total_wh(values), 20_000 - 50);
+        }
+    }
+
+    #[test]
     fn replaced_meter_books_no_jump() {
-        for jump_wh in [-3_000_000, 3_000_000] {
+        for jump_wh in [-5_005_000, -3_000_000, 3_000_000] {
             let values = count_from(5_000_000)
                 .map(|(second, value_wh)| value_wh + if second > 50 { jump_wh } else { 0 });
             assert_eq!(measure_total_wh(values), 20_000 - 200);

@@ -89,7 +89,10 @@ pub(crate) struct Account {
     pub clock: Option<Clock>,
     process_id: u64,
     started_at: Instant,
+    /// `None` until a reading in which a register is not zero.
     meter: Option<Meter>,
+    /// The last reading before that. It is a new meter's baseline only if no checkpoint has another.
+    zero_reading_at: Option<Instant>,
     share: Share,
     base: Option<Segment>,
     open_interval: Option<Interval>,
@@ -107,6 +110,7 @@ impl Account {
             process_id,
             started_at: now,
             meter: None,
+            zero_reading_at: None,
             share: Share::default(),
             base: None,
             open_interval: None,
@@ -117,6 +121,14 @@ impl Account {
 
     pub fn handle_reading(&mut self, now: Instant, reading: &BatteryReading) {
         self.advance_time(now);
+        if self.meter.is_none() && reading.discharged_energy.0 <= 0 && reading.charged_energy.0 <= 0
+        {
+            self.zero_reading_at = Some(now);
+            if let Some(boundary) = self.boundary.take() {
+                self.close_interval(&boundary);
+            }
+            return;
+        }
         let limits = self.get_limits();
         let meter = self.meter.get_or_insert_with(|| Meter::new(now, reading));
         let (previous_time, previous_wh) = (meter.last_time, meter.get_net_wh());
@@ -153,7 +165,8 @@ impl Account {
     pub fn handle_checkpoint(&mut self, checkpoint: &Checkpoint) {
         if checkpoint.process_id != self.process_id {
             let (segment, limits) = (checkpoint.segment, self.get_limits());
-            let merged = (self.base).map(|base| base.merge_segment(segment, limits));
+            let merged = (self.base)
+                .map(|base| base.merge_segment(segment, self.schedule.origin_ms, limits));
             self.base = merged.or(Some(segment));
         }
     }
@@ -165,7 +178,10 @@ impl Account {
         if now_ms < self.schedule.origin_ms && !has_history {
             (self.started_at, self.base) = (now, None);
             self.share.reset_total(now);
-            self.meter.iter_mut().for_each(Meter::reset_total);
+            if let Some(meter) = &mut self.meter {
+                meter.reset_total();
+                self.zero_reading_at = None;
+            }
         }
         if let Some(boundary) = self.boundary.take_if(|boundary| now >= boundary.timeout) {
             self.close_interval(&boundary);
@@ -216,7 +232,7 @@ impl Account {
         let own = self.build_own_segment(now, Duration::ZERO)?;
         let closed = self.closed.iter().rfind(|(index, _)| *index <= interval);
         let own_totals = closed.map(|(_, totals)| *totals).unwrap_or_default();
-        let Some(base) = self.base else {
+        let Some(base) = self.build_base(&own) else {
             return closed.map(|_| own_totals);
         };
         match base.boundary {
@@ -237,7 +253,31 @@ impl Account {
         let own = self.build_own_segment(now, self.schedule.get_checkpoint_period() / 2)?;
         Some(Checkpoint {
             process_id: self.process_id,
-            segment: (self.base).map_or(own, |base| base.append_segment(&own, self.get_limits())),
+            segment: self
+                .build_base(&own)
+                .map_or(own, |base| base.append_segment(&own, self.get_limits())),
+        })
+    }
+
+    fn build_base(&self, own: &Segment) -> Option<Segment> {
+        let has_samples = self.base.is_some_and(|base| base.samples.is_some());
+        let Some(time) = self.zero_reading_at.filter(|_| !has_samples) else {
+            return self.base;
+        };
+        let sample = MeterSample {
+            time_ms: self.clock?.to_fleet_ms(time),
+            registers: [0; 2],
+        };
+        let empty = Segment {
+            end_ms: own.start_ms,
+            observed_ms: 0,
+            totals: Totals::default(),
+            boundary: None,
+            ..*own
+        };
+        Some(Segment {
+            samples: Some([sample; 2]),
+            ..self.base.unwrap_or(empty)
         })
     }
 

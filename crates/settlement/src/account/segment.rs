@@ -78,11 +78,13 @@ impl Segment {
     }
 
     /// Joins disjoint segments. Of two that overlap, keeps the one that has observed more.
-    pub fn merge_segment(self, other: Self, limits: Plausibility) -> Self {
+    pub fn merge_segment(self, other: Self, origin_ms: u64, limits: Plausibility) -> Self {
+        // A segment that starts by the origin is a baseline of its own, and has no predecessor.
+        let precedes = |a: &Self, b: &Self| a.end_ms.max(origin_ms) < b.start_ms;
         let get_coverage = |segment: &Self| (segment.observed_ms, segment.end_ms);
-        if self.observed_ms > 0 && self.end_ms < other.start_ms {
+        if precedes(&self, &other) {
             self.append_segment(&other, limits)
-        } else if other.observed_ms > 0 && other.end_ms < self.start_ms {
+        } else if precedes(&other, &self) {
             other.append_segment(&self, limits)
         } else {
             std::cmp::max_by_key(self, other, get_coverage)
@@ -96,4 +98,15 @@ pub struct Checkpoint {
     /// Identifies the process that wrote the checkpoint.
     pub(super) process_id: u64,
     pub(super) segment: Segment,
+}
+
+impl Checkpoint {
+    /// Whether the meter's baseline would be lost if only `stored` survived.
+    pub(crate) fn has_newer_baseline(&self, stored: Option<&Self>, origin_ms: u64) -> bool {
+        let get_registers = |checkpoint: &Self| Some(checkpoint.segment.samples?[1].registers);
+        match stored.and_then(get_registers) {
+            None => self.segment.samples.is_some(),
+            registers => self.segment.end_ms < origin_ms && get_registers(self) != registers,
+        }
+    }
 }

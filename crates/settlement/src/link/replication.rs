@@ -127,6 +127,7 @@ impl Link {
                 });
             }
         }
+        self.fetches.sort_by_key(|fetch| fetch.stream);
     }
 
     /// Adds as many fetched entries to `state` as fit in a message.
@@ -163,8 +164,6 @@ impl Link {
         }
     }
 
-    /// Restores come first: a peer with a new key accepts its older records only from its own backups,
-    /// and until then those records would fill every message.
     fn list_needed_reads(&self, context: &Context) -> Vec<(Stream, Read)> {
         let Some(peer_state) = &self.peer_state else {
             return Vec::new();

@@ -18,6 +18,19 @@ const RESUME_TIMEOUT: Duration = Duration::from_secs(2);
 /// After an outage, statements are written for at most this many past intervals.
 const MAX_MISSED_COUNT: Interval = 10_000;
 
+/// Attempts per interval that one site can make this site enter. Each draws new masks for the same
+/// balance, so without a limit a neighbor could average them away.
+const MAX_ATTEMPT_COUNT: usize = 8;
+
+/// This site's part in the attempts at one interval.
+pub(super) struct Participation {
+    interval: Interval,
+    /// What the latest attempt clears. The statement must have the same totals.
+    totals: Totals,
+    /// Per attempt, the neighbor whose offer started it here, or this site.
+    sources: Vec<SiteId>,
+}
+
 impl Ledger {
     pub(super) fn handle_clearing_message(
         &mut self,
@@ -34,12 +47,13 @@ impl Ledger {
         if self.is_resumed
             && self.clearing.is_invitation(message)
             && Some(interval) > self.book.summary.last_statement
+            && self.has_attempts_left(interval, peer)
         {
             if Some(interval) > account.get_closed_interval() {
                 // The peer repeats its offer until this site has read its meter.
                 return;
             }
-            self.enter_attempt(environment, account, presence, (message.attempt, false));
+            self.enter_attempt(environment, account, presence, (message.attempt, peer));
         }
         (self.clearing).handle_message(environment.now, peer, message, environment.rng);
     }
@@ -74,13 +88,15 @@ impl Ledger {
             (false, false) => Role::Fallback,
         };
         let start_at = clock.to_instant(schedule.get_end_ms(closed)) + role.get_start_delay();
+        let site = self.book.summary.identity.site;
         let is_idle = |ledger: &Self, account: &Account| {
             ledger.clearing.get_attempt_id().is_none()
+                && ledger.has_attempts_left(closed, site)
                 && ledger.get_next_statement(account) <= Some(closed)
         };
         if (is_idle(self, account) && now >= start_at) || self.clearing.needs_restart(now) {
             let id = (self.clearing).build_attempt_id(closed, role, environment.rng);
-            self.enter_attempt(environment, account, presence, (id, true));
+            self.enter_attempt(environment, account, presence, (id, site));
         }
         let parameters = &environment.manifest.parameters;
         if let Some(decision) = (self.clearing).advance_attempt(now, parameters, environment.rng) {
@@ -133,23 +149,54 @@ impl Ledger {
         environment: &mut Environment,
         account: &mut Account,
         presence: &Presence,
-        (id, is_initiator): (AttemptId, bool),
+        (id, source): (AttemptId, SiteId),
     ) {
         let now = environment.now;
         self.carry_intervals_before(now, account, id.interval);
-        if self.book.is_queue_full() || self.get_next_statement(account) != Some(id.interval) {
+        if self.book.is_queue_full()
+            || !self.has_attempts_left(id.interval, source)
+            || self.get_next_statement(account) != Some(id.interval)
+        {
             return self.clearing.abandon_attempt();
         }
         let parameters = &environment.manifest.parameters;
+        let previous = self
+            .participation
+            .take()
+            .filter(|part| part.interval == id.interval);
         let totals = self.get_totals(now, account, id.interval);
+        let mut sources = previous.map_or_else(Vec::new, |part| part.sources);
+        sources.push(source);
+        self.participation = Some(Participation {
+            interval: id.interval,
+            totals,
+            sources,
+        });
+        let is_initiator = source == self.book.summary.identity.site;
         let contribution =
             self.build_contribution(presence, id.interval, totals, parameters.revision);
         let rng = &mut *environment.rng;
         (self.clearing).enter_attempt(now, (id, is_initiator), contribution, parameters, rng);
     }
 
+    fn find_participation(&self, interval: Interval) -> Option<&Participation> {
+        self.participation
+            .as_ref()
+            .filter(|part| part.interval == interval)
+    }
+
+    fn has_attempts_left(&self, interval: Interval, source: SiteId) -> bool {
+        let sources = self
+            .find_participation(interval)
+            .into_iter()
+            .flat_map(|part| &part.sources);
+        sources.filter(|id| **id == source).count() < MAX_ATTEMPT_COUNT
+    }
+
     fn get_totals(&self, now: Instant, account: &Account, interval: Interval) -> Totals {
-        (account.get_totals(now, interval)).unwrap_or(self.book.summary.totals)
+        (self.find_participation(interval).map(|part| part.totals))
+            .or_else(|| account.get_totals(now, interval))
+            .unwrap_or(self.book.summary.totals)
     }
 
     fn build_contribution(

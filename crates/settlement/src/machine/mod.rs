@@ -12,6 +12,7 @@ use crate::wire::Message;
 use crate::{
     Checkpoint, Identity, Interval, LinkStatus, Schedule, SiteId, SiteKeys, Summary, decode, encode,
 };
+use intervals::Participation;
 use nexbridge_types::{Instant, NodeId, NodeManifest, SecretKey, ServiceEvent, ServiceOutput};
 use presence::Presence;
 use rand::{Rng, SeedableRng};
@@ -53,6 +54,7 @@ struct Ledger {
     /// When the site stops waiting for further neighbors to restore its history.
     resume_at: Option<Instant>,
     is_resumed: bool,
+    participation: Option<Participation>,
 }
 
 /// The parts of [`Settlement`] that [`Site`] borrows.
@@ -134,6 +136,7 @@ impl Settlement {
                     clearing: Clearing::default(),
                     resume_at: None,
                     is_resumed: false,
+                    participation: None,
                 };
                 ledger.update_links(&mut environment, 0);
                 if is_stored {
@@ -288,7 +291,7 @@ impl Site {
     /// often enough that this needs no timeout.
     fn emit_checkpoint(&mut self, environment: &mut Environment) {
         let now = environment.now;
-        let Some(ledger) = self.ledger.as_ref().filter(|_| now >= self.checkpoint_at) else {
+        let Some(ledger) = self.ledger.as_mut().filter(|_| now >= self.checkpoint_at) else {
             return;
         };
         let Some(checkpoint) = self.account.build_checkpoint(now) else {
@@ -297,6 +300,11 @@ impl Site {
         let period = self.account.schedule.get_checkpoint_period();
         self.checkpoint_at = (self.checkpoint_at + period).max(now + period / 2);
         self.checkpoint_count += 1;
+        let (stored, schedule) = (&mut ledger.book.summary.checkpoint, self.account.schedule);
+        if checkpoint.has_newer_baseline(stored.as_ref(), schedule.origin_ms) {
+            *stored = Some(checkpoint);
+            ledger.book.mark_changed();
+        }
         self.unstored_checkpoint = Some(checkpoint);
         let holders =
             (ledger.links.iter()).filter(|link| link.is_restored && self.presence.is_up(link.peer));

@@ -66,7 +66,11 @@ pub struct Fleet {
 
 pub fn build_ring(site_count: usize, strides: &[usize]) -> Vec<(usize, usize)> {
     let mut links: Vec<_> = (0..site_count)
-        .flat_map(|a| strides.iter().map(move |stride| (a, (a + stride) % site_count)))
+        .flat_map(|a| {
+            strides
+                .iter()
+                .map(move |stride| (a, (a + stride) % site_count))
+        })
         .map(|(a, b)| (a.min(b), a.max(b)))
         .filter(|(a, b)| a != b)
         .collect();
@@ -135,7 +139,10 @@ impl Fleet {
                 epoch_period_ms: 500,
             },
             members: members.collect(),
-            links: (links.iter().map(|&(a, b)| (NodeId(a as u32), NodeId(b as u32)))).collect(),
+            links: (links
+                .iter()
+                .map(|&(a, b)| (NodeId(a as u32), NodeId(b as u32))))
+            .collect(),
             former_members: Vec::new(),
         };
         let mut fleet = Self {
@@ -172,12 +179,21 @@ impl Fleet {
 
     /// Does nothing if the site is running.
     pub fn start_site(&mut self, index: usize) {
-        let manifest = self.manifest.build_node_manifest(NodeId(index as u32)).unwrap();
+        let manifest = self
+            .manifest
+            .build_node_manifest(NodeId(index as u32))
+            .unwrap();
         let latency = Duration::from_millis(self.rng.random_range(2..60));
         let (site, seed) = (&mut self.sites[index], self.rng.random());
         if site.service.is_none() {
             let disk = site.disk.clone();
-            site.service = Some(MemoryService::new(&site.secret, &manifest, disk, seed, latency));
+            site.service = Some(MemoryService::new(
+                &site.secret,
+                &manifest,
+                disk,
+                seed,
+                latency,
+            ));
             site.incarnation += 1;
             let peers = manifest.neighbors.iter().map(|peer| peer.id.0 as usize);
             site.links = peers.map(|peer| (peer, LinkEnd::default())).collect();
@@ -190,7 +206,9 @@ impl Fleet {
         self.manifest.members.retain(|member| member.id != id);
         self.manifest.links.retain(|(a, b)| *a != id && *b != id);
         self.manifest.parameters.site_count -= 1;
-        self.sites.iter_mut().for_each(|site| drop(site.links.remove(&index)));
+        self.sites
+            .iter_mut()
+            .for_each(|site| drop(site.links.remove(&index)));
         self.publish_manifest();
     }
 
@@ -198,7 +216,10 @@ impl Fleet {
     pub fn replace_key(&mut self, index: usize) {
         self.kill_site(index);
         self.sites[index].secret = SecretKey::from_bytes(self.rng.random());
-        let member_index = self.manifest.find_member_index(NodeId(index as u32)).unwrap();
+        let member_index = self
+            .manifest
+            .find_member_index(NodeId(index as u32))
+            .unwrap();
         self.manifest.members[member_index].keys = self.sites[index].secret.derive_public_keys();
         self.publish_manifest();
         self.start_site(index);
@@ -240,7 +261,11 @@ impl Fleet {
 
     fn get_power_w(&self, site: &Site) -> f64 {
         let command = 0.4 * (self.get_time_ms() as f64 / 23_000.0).cos();
-        let rate = if site.is_in_service() { command + site.bias } else { 0.0 };
+        let rate = if site.is_in_service() {
+            command + site.bias
+        } else {
+            0.0
+        };
         self.load * rate * site.capacity_wh as f64
     }
 
@@ -248,7 +273,10 @@ impl Fleet {
     fn compute_totals(&self) -> (f64, i64) {
         let sites = self.sites.iter().filter(|site| site.is_in_service());
         sites.fold((0.0, 0), |(power_w, capacity_wh), site| {
-            (power_w + self.get_power_w(site), capacity_wh + site.capacity_wh)
+            (
+                power_w + self.get_power_w(site),
+                capacity_wh + site.capacity_wh,
+            )
         })
     }
 
@@ -260,7 +288,8 @@ impl Fleet {
             let site = &mut self.sites[index];
             site.registers_wh[usize::from(power_w < 0.0)] += power_w.abs() * hours;
             if site.is_in_service() {
-                site.ideal_share_wh += total_w * hours * site.capacity_wh as f64 / capacity_wh as f64;
+                site.ideal_share_wh +=
+                    total_w * hours * site.capacity_wh as f64 / capacity_wh as f64;
             }
         }
     }
@@ -280,7 +309,13 @@ impl Fleet {
                 let is_new_session = end.peer_incarnation != incarnation;
                 end.peer_incarnation = incarnation;
                 if !std::mem::replace(&mut end.is_up, true) || is_new_session {
-                    self.handle_event(index, &ServiceEvent::LinkUp { peer, is_new_session });
+                    self.handle_event(
+                        index,
+                        &ServiceEvent::LinkUp {
+                            peer,
+                            is_new_session,
+                        },
+                    );
                 }
             } else if self.now_ms >= end.working_at_ms + LINK_TIMEOUT_MS
                 && std::mem::take(&mut end.is_up)
@@ -326,7 +361,9 @@ impl Fleet {
             let root = (self.sites.iter()).position(|s| s.is_running() && s.partition == partition);
             let report = RoundReport {
                 fleet_time: Some(FleetTime(ORIGIN_MS + self.now_ms - WARM_UP_MS)),
-                parent: root.filter(|root| *root != index).map(|root| NodeId(root as u32)),
+                parent: root
+                    .filter(|root| *root != index)
+                    .map(|root| NodeId(root as u32)),
                 holds_command: partition == 0,
                 is_in_service: true,
                 metered_power: Power(total_w as i64),
@@ -335,7 +372,10 @@ impl Fleet {
             };
             self.handle_event(index, &ServiceEvent::Round(report));
         }
-        let timeout = self.sites[index].service.as_ref().and_then(Service::poll_timeout);
+        let timeout = self.sites[index]
+            .service
+            .as_ref()
+            .and_then(Service::poll_timeout);
         if timeout.is_some_and(|timeout| timeout.0 <= self.now_ms * 1000) {
             self.poll_site(index);
         }
@@ -345,18 +385,25 @@ impl Fleet {
         let (site, now) = (&mut self.sites[index], Instant(self.now_ms * 1000));
         let service = site.service.as_mut().unwrap();
         while let Some(ServiceOutput::Send { peer, payload }) = service.poll_output(now) {
-            assert!(payload.len() <= MAX_MESSAGE_LENGTH, "{} bytes", payload.len());
+            assert!(
+                payload.len() <= MAX_MESSAGE_LENGTH,
+                "{} bytes",
+                payload.len()
+            );
             self.message_lengths.push(payload.len());
             let peer = peer.0 as usize;
             let delay_ms = TICK_MS * self.rng.random_range(2..=3);
             if let Some(incarnation) = site.links.get(&peer).and_then(|end| end.peer_incarnation)
                 && !self.rng.random_bool(self.loss_probability)
             {
-                self.in_flight.entry(self.now_ms + delay_ms).or_default().push(Datagram {
-                    source: (index, site.incarnation),
-                    destination: (peer, incarnation),
-                    payload,
-                });
+                self.in_flight
+                    .entry(self.now_ms + delay_ms)
+                    .or_default()
+                    .push(Datagram {
+                        source: (index, site.incarnation),
+                        destination: (peer, incarnation),
+                        payload,
+                    });
             }
         }
     }

@@ -30,7 +30,11 @@ fn fleets_of_any_size_carry_nothing_without_faults() {
         let last = finish_run(&mut fleet, 0, 8_000);
         assert_settled(&fleet, last, 0.2 * SECOND_OF_SHARE_WH);
         for index in 0..site_count {
-            assert!(list_statements(&fleet, index).iter().all(|row| row.carried_wh == 0));
+            assert!(
+                list_statements(&fleet, index)
+                    .iter()
+                    .all(|row| row.carried_wh == 0)
+            );
         }
     }
 }
@@ -63,7 +67,10 @@ fn partition_at_settlement_changes_no_payment() {
     for delay_ms in (1_000..2_600).step_by(80) {
         for (actual_wh, expected_wh) in run_fleet(Some(delay_ms)).iter().zip(&expected) {
             // The island's time in service differs, which shifts its part of the discrepancy.
-            assert!((actual_wh - expected_wh).abs() <= 40, "{actual_wh} {expected_wh} {delay_ms}");
+            assert!(
+                (actual_wh - expected_wh).abs() <= 40,
+                "{actual_wh} {expected_wh} {delay_ms}"
+            );
         }
     }
 }
@@ -106,12 +113,26 @@ fn third_copy_restores_records_after_both_disks_are_lost() {
     }
     fleet.run_until(75_000);
     history.observe_ledgers(&fleet);
-    assert!(!fleet.sites[3].disk.read_view().unwrap().summary.is_complete());
+    assert!(
+        !fleet.sites[3]
+            .disk
+            .read_view()
+            .unwrap()
+            .summary
+            .is_complete()
+    );
     (3..5).for_each(|index| fleet.sites[index].partition = 0);
     let last = finish_run(&mut fleet, 1, 8_000);
     assert_settled(&fleet, last, 1.5 * SECOND_OF_SHARE_WH);
     history.assert_nothing_lost(&fleet);
-    assert!(fleet.sites[3].disk.read_view().unwrap().summary.is_complete());
+    assert!(
+        fleet.sites[3]
+            .disk
+            .read_view()
+            .unwrap()
+            .summary
+            .is_complete()
+    );
 }
 
 #[test]

@@ -49,7 +49,9 @@ fn run_seed(seed: u64) {
             0 => fleet.sites[index].is_paused = true,
             1 => {
                 victims.extend((1..4).map(|offset| (index + offset) % SITE_COUNT));
-                victims.iter().for_each(|index| fleet.sites[*index].partition = 1);
+                victims
+                    .iter()
+                    .for_each(|index| fleet.sites[*index].partition = 1);
             }
             2 => fleet.sites[index].disk.set_full(true),
             3 => old_disks[index] = fleet.sites[index].disk.copy_contents(),
@@ -81,7 +83,9 @@ fn run_seed(seed: u64) {
 #[test]
 fn promises_hold_under_random_faults() {
     let seeds = std::env::var("SETTLEMENT_SEEDS").unwrap_or("0..8".into());
-    let (first, end) = seeds.split_once("..").expect("SETTLEMENT_SEEDS must be FIRST..END");
+    let (first, end) = seeds
+        .split_once("..")
+        .expect("SETTLEMENT_SEEDS must be FIRST..END");
     let failed_seeds: Vec<u64> = (first.parse().unwrap()..end.parse().unwrap())
         .filter(|seed| std::panic::catch_unwind(|| run_seed(*seed)).is_err())
         .collect();
