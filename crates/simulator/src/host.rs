@@ -8,7 +8,7 @@ use crate::event_log::EventLog;
 use crate::mailbox::Envelope;
 use crate::process::{Process, Role};
 use crate::traffic::Traffic;
-use crate::world::{World, decode_address, encode_address};
+use crate::world::{Window, World, decode_address, encode_address};
 use nexbridge_battery::{BatteryBank, ChargeOffset, Misbehavior};
 use nexbridge_gateway::api::Status;
 use nexbridge_protocol::{Direction, MAX_DATAGRAM_LENGTH};
@@ -35,6 +35,7 @@ const POWER_LOSS_PROBABILITY: f64 = 0.5;
 /// The parts of its shard that a host reads and changes.
 pub struct Environment<'a> {
     pub world: &'a World,
+    pub window: Window,
     pub batteries: &'a mut BatteryBank,
     pub audit: &'a mut Audit,
     pub buffer: &'a mut [u8; MAX_DATAGRAM_LENGTH],
@@ -303,15 +304,13 @@ impl Host {
                 self.disk.directory.watermark = gateway.view.get_watermark();
             }
         }
-        let service_deadline = process
-            .drive_services(
-                local_now,
-                &mut EventLog {
-                    id: self.id,
-                    time_s,
-                },
-            )
-            .unwrap_or(NEVER);
+        let service_deadline = process.drive_services(
+            local_now,
+            &mut EventLog {
+                id: self.id,
+                time_s,
+            },
+        );
         while let Some(transmit) = process.node.poll_transmit(local_now, environment.buffer) {
             let datagram = &environment.buffer[..transmit.length];
             if let Some(recorder) = &self.recorder {
@@ -338,7 +337,7 @@ impl Host {
                     sequence: self.next_sequence,
                 };
                 environment.next_arrival = environment.next_arrival.min(envelope.arrival);
-                world.post_datagram(envelope, datagram);
+                world.post_datagram(environment.window, envelope, datagram);
             }
         }
         let is_exact = world.manifest.parameters.finish == Finish::Gather;

@@ -8,6 +8,7 @@ mod capture;
 mod clock;
 mod disk;
 mod event_log;
+mod executor;
 mod gateway;
 mod host;
 mod mailbox;

@@ -1,6 +1,6 @@
 //! The volatile state of one site or gateway process, which a kill discards.
 
-use crate::clock::MonotonicClock;
+use crate::clock::{MonotonicClock, NEVER};
 use crate::disk::DataDirectory;
 use crate::event_log::EventLog;
 use crate::gateway::Gateway;
@@ -28,6 +28,8 @@ pub struct Process {
     pub membership: MembershipService,
     /// The local time of the newest poll of the battery or, at a gateway, of the wall clock.
     pub polled_at: Instant,
+    /// The earliest timeout of the services when they last ran.
+    service_deadline: Instant,
 }
 
 impl Process {
@@ -79,11 +81,15 @@ impl Process {
             role,
             membership,
             polled_at: Instant(0),
+            service_deadline: Instant(0),
         }
     }
 
     /// Returns the local time at which a service must next run.
-    pub fn drive_services(&mut self, now: Instant, log: &mut EventLog) -> Option<Instant> {
+    pub fn drive_services(&mut self, now: Instant, log: &mut EventLog) -> Instant {
+        if !self.node.has_service_events() && now < self.service_deadline {
+            return self.service_deadline;
+        }
         let role: &mut dyn Service = match &mut self.role {
             Role::Site(settlement) => &mut **settlement,
             Role::Gateway(gateway) => &mut **gateway,
@@ -92,9 +98,11 @@ impl Process {
         let service_count = services.len() - usize::from(!log::log_enabled!(log::Level::Trace));
         let services = &mut services[..service_count];
         self.node.drive_services(now, services);
-        services
+        self.service_deadline = services
             .iter()
             .filter_map(|service| service.poll_timeout())
             .min()
+            .unwrap_or(NEVER);
+        self.service_deadline
     }
 }

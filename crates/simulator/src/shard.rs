@@ -4,7 +4,7 @@ use crate::audit::Audit;
 use crate::clock::NEVER;
 use crate::host::{Environment, Host};
 use crate::mailbox::Mailbox;
-use crate::world::World;
+use crate::world::{Window, World};
 use nexbridge_battery::BatteryBank;
 use nexbridge_protocol::MAX_DATAGRAM_LENGTH;
 use nexbridge_types::Instant;
@@ -48,13 +48,15 @@ impl Shard {
         outcome
     }
 
-    /// Runs every event before `end`, one host after the other. Returns the time of the earliest
+    /// Runs every event before `window.end`, one host after the other. Returns the time of the earliest
     /// later event that this shard has scheduled.
-    pub fn run_window(&mut self, world: &World, end: Instant) -> Instant {
-        world.collect_datagrams(self.index, &mut self.inbox);
+    pub fn run_window(&mut self, world: &World, window: Window) -> Instant {
+        let end = window.end;
+        world.collect_datagrams(window, self.index, &mut self.inbox);
         self.inbox.sort();
         let mut environment = Environment {
             world,
+            window,
             batteries: &mut self.batteries,
             audit: &mut self.audit,
             buffer: &mut self.buffer,
@@ -83,7 +85,7 @@ impl Shard {
                     *wake_time = host.get_wake_time();
                 } else {
                     environment.next_arrival = environment.next_arrival.min(arrival);
-                    world.post_datagram(entry.envelope, datagram);
+                    world.post_datagram(window, entry.envelope, datagram);
                 }
             }
             next_wake_time = next_wake_time.min(*wake_time);

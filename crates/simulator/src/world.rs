@@ -29,6 +29,13 @@ pub fn decode_address(address: SocketAddr) -> u32 {
 #[repr(align(128))]
 struct SharedMailbox(Mutex<Mailbox>);
 
+/// A period of at most the lookahead.
+#[derive(Clone, Copy)]
+pub struct Window {
+    pub index: u64,
+    pub end: Instant,
+}
+
 pub struct World {
     /// A host's index is its index in `manifest.members`.
     pub manifest: Arc<Manifest>,
@@ -43,7 +50,6 @@ pub struct World {
     pub shard_bits: u32,
     /// Per shard: one mailbox is read in the current window, while the other is filled.
     mailboxes: Vec<[SharedMailbox; 2]>,
-    read_parity: usize,
 }
 
 impl World {
@@ -67,7 +73,6 @@ impl World {
             cut_links: Vec::new(),
             shard_bits,
             mailboxes: (0..shard_count).map(|_| Default::default()).collect(),
-            read_parity: 0,
         }
     }
 
@@ -76,26 +81,19 @@ impl World {
     }
 
     /// Queues a datagram for the next window.
-    pub fn post_datagram(&self, envelope: Envelope, payload: &[u8]) {
+    pub fn post_datagram(&self, window: Window, envelope: Envelope, payload: &[u8]) {
         let shard_index = (envelope.destination_index >> self.shard_bits) as usize;
-        self.lock_mailbox(shard_index, 1 - self.read_parity)
+        self.lock_mailbox(shard_index, window.index + 1)
             .push(envelope, payload);
     }
 
     /// Exchanges the empty `mailbox` for the datagrams that were posted in the previous window.
-    pub fn collect_datagrams(&self, shard_index: usize, mailbox: &mut Mailbox) {
-        std::mem::swap(
-            &mut *self.lock_mailbox(shard_index, self.read_parity),
-            mailbox,
-        );
+    pub fn collect_datagrams(&self, window: Window, shard_index: usize, mailbox: &mut Mailbox) {
+        std::mem::swap(&mut *self.lock_mailbox(shard_index, window.index), mailbox);
     }
 
-    pub fn start_window(&mut self) {
-        self.read_parity ^= 1;
-    }
-
-    fn lock_mailbox(&self, shard_index: usize, parity: usize) -> MutexGuard<'_, Mailbox> {
-        self.mailboxes[shard_index][parity]
+    fn lock_mailbox(&self, shard_index: usize, window_index: u64) -> MutexGuard<'_, Mailbox> {
+        self.mailboxes[shard_index][(window_index % 2) as usize]
             .0
             .lock()
             .expect("no holder of the lock panics")

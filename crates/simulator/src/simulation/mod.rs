@@ -5,6 +5,7 @@ mod evidence;
 use crate::audit::Audit;
 use crate::capture::{Capture, Recorder};
 use crate::clock::{NEVER, TimeBase, WALL_ORIGIN};
+use crate::executor::run_windows;
 use crate::host::Host;
 use crate::operator::{Operator, RETRY_INTERVAL};
 use crate::schedule::{Action, build_schedule};
@@ -21,7 +22,7 @@ use nexbridge_types::{Instant, Manifest, NodeId};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use rayon::prelude::*;
+
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -29,8 +30,6 @@ use std::time::Duration;
 const STARTUP_DURATION: Duration = Duration::from_secs(15);
 /// The delay of a link whose configured round trip is shorter than twice this.
 const MIN_LINK_DELAY: Duration = Duration::from_micros(100);
-/// With fewer shards, a window has too little work to divide.
-const MIN_PARALLEL_SHARD_COUNT: usize = 4;
 
 #[derive(Clone, Debug)]
 pub struct SimulationOptions {
@@ -80,6 +79,7 @@ pub struct Simulation<'a> {
     /// Sorted by time.
     actions: VecDeque<(Instant, Action)>,
     now: Instant,
+    window_index: u64,
     next_sample_s: u64,
     /// Each host's traffic at time 0.
     initial_traffic: Vec<Traffic>,
@@ -167,6 +167,7 @@ impl<'a> Simulation<'a> {
             operator: Operator::new(fleet.operator),
             actions: build_schedule(scenario, time_base),
             now: Instant(0),
+            window_index: 0,
             next_sample_s: 0,
             initial_traffic: Vec::new(),
             audit: Audit::default(),
@@ -227,12 +228,14 @@ impl<'a> Simulation<'a> {
             let action_time = self.actions.front().map_or(NEVER, |(time, _)| *time);
             let retry_time = self.operator.retry.map_or(NEVER, |(time, _)| time);
             let stop_time = end.min(sample_time).min(action_time).min(retry_time);
-            if self.options.is_parallel && self.shards.len() >= MIN_PARALLEL_SHARD_COUNT {
-                // Inside the pool, a window starts without waking a sleeping thread.
-                rayon::scope(|_| self.run_windows(stop_time, true));
-            } else {
-                self.run_windows(stop_time, false);
-            }
+            run_windows(
+                &mut self.shards,
+                &self.world,
+                (self.now, stop_time),
+                &mut self.window_index,
+                self.options.is_parallel,
+            );
+            self.now = stop_time;
             if self.now == sample_time {
                 self.record_samples();
                 self.next_sample_s += 1;
@@ -274,20 +277,6 @@ impl<'a> Simulation<'a> {
             .expect("id is a member of the fleet");
         let shard_length = 1 << self.world.shard_bits;
         self.shards[index / shard_length].update_host(index % shard_length, update)
-    }
-
-    /// Conservative parallel simulation: no datagram sent in a window arrives in the same window.
-    fn run_windows(&mut self, end: Instant, is_parallel: bool) {
-        while self.now < end {
-            let window_end = end.min(self.now + self.world.lookahead);
-            self.world.start_window();
-            let run_window = |shard: &mut Shard| shard.run_window(&self.world, window_end);
-            let next_event_time = match is_parallel {
-                true => self.shards.par_iter_mut().map(run_window).min(),
-                false => self.shards.iter_mut().map(run_window).min(),
-            };
-            self.now = next_event_time.unwrap_or(NEVER).clamp(window_end, end);
-        }
     }
 
     fn apply_action(&mut self, action: Action) {
