@@ -1,0 +1,288 @@
+//! `scenario run` and `demo` on small fleets of real processes.
+
+use nexbridge_scenario::traces::RecordState;
+use nexbridge_scenario::{GeneratorOptions, Scenario, Traces, generate_scenario};
+use nexbridge_types::NodeId;
+use std::ffi::OsStr;
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::net::UdpSocket;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Output, Stdio};
+use std::time::{Duration, Instant, SystemTime};
+use tempfile::TempDir;
+
+const SITE_COUNT: usize = 12;
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+struct Fixture {
+    directory: TempDir,
+    scenario: Scenario,
+}
+
+impl Fixture {
+    /// `fault_rows` are the lines of faults.csv after its header.
+    fn new(duration_s: f64, settlement_interval_s: u32, fault_rows: &[&str]) -> Self {
+        let mut options = GeneratorOptions {
+            site_count: SITE_COUNT,
+            ..GeneratorOptions::default()
+        };
+        options.settings.duration_s = duration_s;
+        options.settings.settlement_interval_s = settlement_interval_s;
+        let directory = TempDir::new().unwrap();
+        let path = directory.path().join("scenario");
+        generate_scenario(&options).unwrap().save(&path).unwrap();
+        let faults = format!("time_s,action,sites,duration_s,value\n{}", fault_rows.join("\n"));
+        fs::write(path.join("faults.csv"), faults).unwrap();
+        fs::write(path.join("setpoints.csv"), "time_s,power_mw\n0,1\n").unwrap();
+        Self {
+            scenario: Scenario::load(&path).unwrap(),
+            directory,
+        }
+    }
+
+    fn get_path(&self, name: &str) -> PathBuf {
+        self.directory.path().join(name)
+    }
+
+    fn build_command(&self, arguments: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_nexbridge"));
+        command.args(arguments.split(' ')).current_dir(&self.directory);
+        command.env("TMPDIR", self.directory.path());
+        command.stdout(Stdio::piped()).stderr(Stdio::piped());
+        command
+    }
+
+    fn run_command(&self, arguments: &str) -> Output {
+        self.build_command(arguments).output().unwrap()
+    }
+
+    /// Returns once the runner has printed a line that contains `text`.
+    fn start_command(&self, arguments: &str, text: &str) -> Child {
+        let mut child = self.build_command(arguments).spawn().unwrap();
+        let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();
+        let is_found = lines.any(|line| line.unwrap().contains(text));
+        assert!(is_found, "{:?}", child.wait_with_output());
+        child
+    }
+
+    /// Returns the ids of the processes that have an argument starting with the path of `name`.
+    fn find_processes(&self, name: &str) -> Vec<u32> {
+        let prefix = self.get_path(name);
+        let entries = fs::read_dir("/proc").unwrap().flatten();
+        let process_ids = entries.filter_map(|entry| {
+            let command_line = fs::read_to_string(entry.path().join("cmdline")).ok()?;
+            let mut paths = command_line.split('\0').map(Path::new);
+            paths.find(|path| path.starts_with(&prefix))?;
+            entry.file_name().to_str()?.parse().ok()
+        });
+        process_ids.collect()
+    }
+
+    fn load_traces(&self) -> Traces {
+        Traces::load(&self.get_path("output"), &self.scenario).unwrap()
+    }
+}
+
+fn send_signal(signal: &str, process_id: u32) {
+    let script = format!("kill -s {signal} {process_id}");
+    assert!(Command::new("sh").args(["-c", &script]).status().unwrap().success());
+}
+
+fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
+    let start = Instant::now();
+    while !condition() {
+        assert!(start.elapsed() < TIMEOUT, "timeout: {description}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+/// Returns standard output followed by standard error.
+#[track_caller]
+fn expect_exit_code(output: Output, expected: i32) -> String {
+    let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    assert_eq!(output.status.code(), Some(expected), "{text}");
+    text
+}
+
+fn get_site_power_w(traces: &Traces, site_id: u32, time_s: f64) -> f64 {
+    let mut rows = traces.batteries.iter();
+    let row = rows.find(|row| row.site_id == NodeId(site_id) && row.time_s == time_s);
+    row.unwrap().power_w
+}
+
+const RUN: &str = "scenario run scenario --output output";
+
+#[test]
+fn applies_every_fault_action_and_keeps_the_promises() {
+    let fixture = Fixture::new(
+        18.0,
+        6,
+        &[
+            "1,kill,0 g0,6,",
+            "1,pause,1,6,",
+            "1,partition,2,6,",
+            "1,loss,3,6,100",
+            "1,battery_trip,4,6,",
+            "1,clock_skew,5 g1,,120",
+            "9,wipe,6,1,",
+            "9,rollback,7,1,",
+            "9,pause,g2,1,",
+        ],
+    );
+    let runner = fixture.build_command(&format!("{RUN} --capture g0-g1")).spawn().unwrap();
+    let data_path = fixture.get_path("output/fleet/data");
+    let status_path = fixture.get_path("output/status.jsonl");
+    let count_status_rows = || fs::read_to_string(&status_path).map_or(0, |text| text.lines().count());
+    for (row_count, marker) in [(1, "before"), (7, "after")] {
+        wait_until("status rows", || count_status_rows() >= row_count);
+        for site in ["0", "6", "7"] {
+            fs::write(data_path.join(site).join(marker), "").unwrap();
+        }
+    }
+    let text = expect_exit_code(runner.wait_with_output().unwrap(), 0);
+    assert!(text.lines().last().unwrap().starts_with("p99 response time"), "{text}");
+    assert_eq!(fixture.find_processes(""), [0; 0]);
+
+    let list_markers = |site| ["before", "after"].map(|name| data_path.join(site).join(name).exists());
+    let expected = [[true, true], [false, false], [true, false]];
+    assert_eq!(["0", "6", "7"].map(list_markers), expected);
+    let traces = fixture.load_traces();
+    for site_id in 0..5 {
+        assert!(get_site_power_w(&traces, site_id, 7.0).abs() < 1.0, "site {site_id}");
+        let is_active = |time_s| get_site_power_w(&traces, site_id, time_s).abs() > 1.0;
+        assert!([14.0, 16.0, 18.0].into_iter().any(is_active), "site {site_id}");
+    }
+    let mut statuses = traces.status.iter();
+    assert!(statuses.any(|row| row.unreachable_site_count == Some(4)));
+    let offset_path = fixture.get_path("output/fleet/g1.clock-offset");
+    assert_eq!(fs::read_to_string(offset_path).unwrap(), "120");
+    assert_eq!(traces.faults.len(), fixture.scenario.faults.len());
+    assert_eq!(traces.power.len(), 1801);
+    assert_eq!(traces.setpoints.len(), 2);
+    assert_eq!(traces.resources.len(), SITE_COUNT);
+    let mut records = traces.records.iter();
+    assert!(records.any(|row| row.interval == 2 && row.state == RecordState::Saved));
+    assert!(fs::metadata(fixture.get_path("output/capture.pcap")).unwrap().len() > 1000);
+}
+
+#[test]
+fn exits_with_1_for_a_broken_promise() {
+    // No link carries a datagram in time, although none is down.
+    let fixture = Fixture::new(11.0, 300, &["0,loss,0-11,,99"]);
+    let text = expect_exit_code(fixture.run_command(RUN), 1);
+    assert!(text.contains("power_tolerance"), "{text}");
+}
+
+#[test]
+fn shows_the_log_of_a_process_that_exits_unexpectedly() {
+    let fixture = Fixture::new(60.0, 300, &[]);
+    let runner = fixture.start_command(RUN, "the fleet is up");
+    let text = expect_exit_code(fixture.run_command(RUN), 2);
+    assert!(text.contains("another run is using output"), "{text}");
+
+    send_signal("KILL", fixture.find_processes("output/fleet/keys/g1.key")[0]);
+    let text = expect_exit_code(runner.wait_with_output().unwrap(), 1);
+    assert!(text.contains("gateway g1 exited unexpectedly"), "{text}");
+    assert!(text.contains("gateway g1 serves"), "{text}");
+    assert_eq!(fixture.find_processes(""), [0; 0]);
+}
+
+#[test]
+fn leaves_no_process_after_a_signal() {
+    for (arguments, signal, expected_code) in [
+        (RUN, "TERM", Some(2)),
+        (RUN, "KILL", None),
+        ("demo --sites 12", "INT", Some(0)),
+    ] {
+        let fixture = Fixture::new(60.0, 300, &[]);
+        let mut runner = fixture.build_command(arguments).spawn().unwrap();
+        wait_until("all processes", || fixture.find_processes("").len() == SITE_COUNT + 4);
+        let node_id = *fixture.find_processes("").last().unwrap();
+        send_signal("STOP", node_id);
+        send_signal(signal, runner.id());
+        assert_eq!(runner.wait().unwrap().code(), expected_code);
+        wait_until("no process", || fixture.find_processes("").is_empty());
+        let entries = fs::read_dir(&fixture.directory).unwrap().flatten();
+        let mut names = entries.map(|entry| entry.file_name());
+        assert!(names.all(|name| ["scenario", "output"].map(OsStr::new).contains(&&*name)));
+    }
+}
+
+#[test]
+fn starts_nothing_for_bad_input() {
+    let fixture = Fixture::new(5.0, 300, &[]);
+    let expect_refusal = |arguments: &str, expected: &str| {
+        let text = expect_exit_code(fixture.run_command(arguments), 2);
+        assert!(text.contains(expected), "{text}");
+        assert!(!fixture.get_path("output").exists());
+    };
+    expect_refusal(&format!("{RUN} --capture 0-99"), "no such link");
+    expect_refusal("scenario run scenario --output scenario", "holds a scenario");
+    fs::create_dir(fixture.get_path("fleet")).unwrap();
+    expect_refusal("scenario run scenario --output .", "which no run created");
+    let host_arguments = format!("{RUN} --hosts hosts --host-index 2 --start-at 0");
+    for (hosts, expected) in [
+        ("127.0.0.1\n127.0.0.2:x", "line 2"),
+        ("127.0.0.1\n127.0.0.1:10002", "overlap"),
+        ("127.0.0.1\n127.0.0.2", "lists 2 hosts"),
+    ] {
+        fs::write(fixture.get_path("hosts"), hosts).unwrap();
+        expect_refusal(&host_arguments, expected);
+    }
+    let script = format!("ulimit -n 100; exec \"$0\" {RUN}");
+    let mut shell = Command::new("sh");
+    shell.args(["-c", &script, env!("CARGO_BIN_EXE_nexbridge")]);
+    let text = expect_exit_code(shell.current_dir(&fixture.directory).output().unwrap(), 2);
+    assert!(text.contains("cannot run 12 sites"), "{text}");
+    fs::write(fixture.get_path("scenario/links.csv"), "site_a,site_b\n0,77\n").unwrap();
+    expect_refusal(RUN, "77");
+}
+
+#[test]
+fn merges_the_parts_of_several_hosts_after_one_restarts() {
+    let fixture = Fixture::new(10.0, 300, &[]);
+    // Ports below the ephemeral range, on addresses that belong to this test.
+    let reservation = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let [high, low] = reservation.local_addr().unwrap().port().to_be_bytes();
+    let hosts: String = (1..=4).map(|host| format!("127.{high}.{low}.{host}\n")).collect();
+    fs::write(fixture.get_path("hosts"), hosts).unwrap();
+    let start_unix_s = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 7;
+    let start_host = |index: usize| {
+        let arguments = format!(
+            "scenario run scenario --output parts/{index} --work-directory work/{index} \
+             --hosts hosts --host-index {index} --start-at {start_unix_s}"
+        );
+        fixture.build_command(&arguments).spawn().unwrap()
+    };
+    let mut runners = [0, 1, 2, 3].map(start_host);
+    let read_unix_time_s = || SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    wait_until("time 3 s", || read_unix_time_s() >= start_unix_s + 3);
+    for process_id in fixture.find_processes("work/3") {
+        send_signal("STOP", process_id);
+    }
+    runners[3].kill().unwrap();
+    runners[3].wait().unwrap();
+    for process_id in fixture.find_processes("work/3/fleet/batteries.state") {
+        let _ = Command::new("sh").args(["-c", &format!("kill -9 {process_id}")]).status();
+    }
+    wait_until("host 3 is down", || fixture.find_processes("work/3").is_empty());
+    runners[3] = start_host(3);
+    for runner in runners {
+        expect_exit_code(runner.wait_with_output().unwrap(), 0);
+    }
+
+    let check = "scenario check scenario --output output --merge";
+    let text = expect_exit_code(fixture.run_command(&format!("{check} parts/0 parts/2")), 2);
+    assert!(text.contains("[1, 3] are missing"), "{text}");
+    expect_exit_code(fixture.run_command(&format!("{check} parts")), 0);
+    let traces = fixture.load_traces();
+    assert_eq!(traces.batteries.len(), 11 * SITE_COUNT);
+    let final_power_w = traces.power.last().unwrap().total_power_w;
+    assert!((final_power_w - 1e6).abs() < 1e4, "{final_power_w}");
+    let [outage] = &traces.faults[..] else {
+        panic!("expected one outage, found {:?}", traces.faults);
+    };
+    assert_eq!(outage.nodes.len(), SITE_COUNT / 3);
+    assert!(outage.time_s <= 3.5 && outage.get_end_s() >= 3.0, "{outage:?}");
+}
