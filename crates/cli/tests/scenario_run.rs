@@ -32,7 +32,10 @@ impl Fixture {
         let directory = TempDir::new().unwrap();
         let path = directory.path().join("scenario");
         generate_scenario(&options).unwrap().save(&path).unwrap();
-        let faults = format!("time_s,action,sites,duration_s,value\n{}", fault_rows.join("\n"));
+        let faults = format!(
+            "time_s,action,sites,duration_s,value\n{}",
+            fault_rows.join("\n")
+        );
         fs::write(path.join("faults.csv"), faults).unwrap();
         fs::write(path.join("setpoints.csv"), "time_s,power_mw\n0,1\n").unwrap();
         Self {
@@ -47,7 +50,9 @@ impl Fixture {
 
     fn build_command(&self, arguments: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_nexbridge"));
-        command.args(arguments.split(' ')).current_dir(&self.directory);
+        command
+            .args(arguments.split(' '))
+            .current_dir(&self.directory);
         command.env("TMPDIR", self.directory.path());
         command.stdout(Stdio::piped()).stderr(Stdio::piped());
         command
@@ -86,7 +91,13 @@ impl Fixture {
 
 fn send_signal(signal: &str, process_id: u32) {
     let script = format!("kill -s {signal} {process_id}");
-    assert!(Command::new("sh").args(["-c", &script]).status().unwrap().success());
+    assert!(
+        Command::new("sh")
+            .args(["-c", &script])
+            .status()
+            .unwrap()
+            .success()
+    );
 }
 
 fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
@@ -130,10 +141,17 @@ fn applies_every_fault_action_and_keeps_the_promises() {
             "9,pause,g2,1,",
         ],
     );
-    let runner = fixture.build_command(&format!("{RUN} --capture g0-g1")).spawn().unwrap();
+    // The second setpoint exceeds the fleet's rating, so every site that has recovered discharges.
+    let setpoints = "time_s,power_mw\n0,1\n15,1000\n";
+    fs::write(fixture.get_path("scenario/setpoints.csv"), setpoints).unwrap();
+    let runner = fixture
+        .build_command(&format!("{RUN} --capture g0-g1"))
+        .spawn()
+        .unwrap();
     let data_path = fixture.get_path("output/fleet/data");
     let status_path = fixture.get_path("output/status.jsonl");
-    let count_status_rows = || fs::read_to_string(&status_path).map_or(0, |text| text.lines().count());
+    let count_status_rows =
+        || fs::read_to_string(&status_path).map_or(0, |text| text.lines().count());
     for (row_count, marker) in [(1, "before"), (7, "after")] {
         wait_until("status rows", || count_status_rows() >= row_count);
         for site in ["0", "6", "7"] {
@@ -141,17 +159,29 @@ fn applies_every_fault_action_and_keeps_the_promises() {
         }
     }
     let text = expect_exit_code(runner.wait_with_output().unwrap(), 0);
-    assert!(text.lines().last().unwrap().starts_with("p99 response time"), "{text}");
+    assert!(
+        text.lines()
+            .last()
+            .unwrap()
+            .starts_with("p99 response time"),
+        "{text}"
+    );
     assert_eq!(fixture.find_processes(""), [0; 0]);
 
-    let list_markers = |site| ["before", "after"].map(|name| data_path.join(site).join(name).exists());
+    let list_markers =
+        |site| ["before", "after"].map(|name| data_path.join(site).join(name).exists());
     let expected = [[true, true], [false, false], [true, false]];
     assert_eq!(["0", "6", "7"].map(list_markers), expected);
     let traces = fixture.load_traces();
     for site_id in 0..5 {
-        assert!(get_site_power_w(&traces, site_id, 7.0).abs() < 1.0, "site {site_id}");
-        let is_active = |time_s| get_site_power_w(&traces, site_id, time_s).abs() > 1.0;
-        assert!([14.0, 16.0, 18.0].into_iter().any(is_active), "site {site_id}");
+        assert!(
+            get_site_power_w(&traces, site_id, 7.0).abs() < 1.0,
+            "site {site_id}"
+        );
+        assert!(
+            get_site_power_w(&traces, site_id, 18.0) > 1e3,
+            "site {site_id}"
+        );
     }
     let mut statuses = traces.status.iter();
     assert!(statuses.any(|row| row.unreachable_site_count == Some(4)));
@@ -159,16 +189,21 @@ fn applies_every_fault_action_and_keeps_the_promises() {
     assert_eq!(fs::read_to_string(offset_path).unwrap(), "120");
     assert_eq!(traces.faults.len(), fixture.scenario.faults.len());
     assert_eq!(traces.power.len(), 1801);
-    assert_eq!(traces.setpoints.len(), 2);
+    assert_eq!(traces.setpoints.len(), 3);
     assert_eq!(traces.resources.len(), SITE_COUNT);
     let mut records = traces.records.iter();
     assert!(records.any(|row| row.interval == 2 && row.state == RecordState::Saved));
-    assert!(fs::metadata(fixture.get_path("output/capture.pcap")).unwrap().len() > 1000);
+    assert!(
+        fs::metadata(fixture.get_path("output/capture.pcap"))
+            .unwrap()
+            .len()
+            > 1000
+    );
 }
 
 #[test]
 fn exits_with_1_for_a_broken_promise() {
-    // No link carries a datagram in time, although none is down.
+    // With 99% loss, no round completes, although no link is down.
     let fixture = Fixture::new(11.0, 300, &["0,loss,0-11,,99"]);
     let text = expect_exit_code(fixture.run_command(RUN), 1);
     assert!(text.contains("power_tolerance"), "{text}");
@@ -181,7 +216,10 @@ fn shows_the_log_of_a_process_that_exits_unexpectedly() {
     let text = expect_exit_code(fixture.run_command(RUN), 2);
     assert!(text.contains("another run is using output"), "{text}");
 
-    send_signal("KILL", fixture.find_processes("output/fleet/keys/g1.key")[0]);
+    send_signal(
+        "KILL",
+        fixture.find_processes("output/fleet/keys/g1.key")[0],
+    );
     let text = expect_exit_code(runner.wait_with_output().unwrap(), 1);
     assert!(text.contains("gateway g1 exited unexpectedly"), "{text}");
     assert!(text.contains("gateway g1 serves"), "{text}");
@@ -197,7 +235,9 @@ fn leaves_no_process_after_a_signal() {
     ] {
         let fixture = Fixture::new(60.0, 300, &[]);
         let mut runner = fixture.build_command(arguments).spawn().unwrap();
-        wait_until("all processes", || fixture.find_processes("").len() == SITE_COUNT + 4);
+        wait_until("all processes", || {
+            fixture.find_processes("").len() == SITE_COUNT + 4
+        });
         let node_id = *fixture.find_processes("").last().unwrap();
         send_signal("STOP", node_id);
         send_signal(signal, runner.id());
@@ -218,7 +258,10 @@ fn starts_nothing_for_bad_input() {
         assert!(!fixture.get_path("output").exists());
     };
     expect_refusal(&format!("{RUN} --capture 0-99"), "no such link");
-    expect_refusal("scenario run scenario --output scenario", "holds a scenario");
+    expect_refusal(
+        "scenario run scenario --output scenario",
+        "holds a scenario",
+    );
     fs::create_dir(fixture.get_path("fleet")).unwrap();
     expect_refusal("scenario run scenario --output .", "which no run created");
     let host_arguments = format!("{RUN} --hosts hosts --host-index 2 --start-at 0");
@@ -235,7 +278,11 @@ fn starts_nothing_for_bad_input() {
     shell.args(["-c", &script, env!("CARGO_BIN_EXE_nexbridge")]);
     let text = expect_exit_code(shell.current_dir(&fixture.directory).output().unwrap(), 2);
     assert!(text.contains("cannot run 12 sites"), "{text}");
-    fs::write(fixture.get_path("scenario/links.csv"), "site_a,site_b\n0,77\n").unwrap();
+    fs::write(
+        fixture.get_path("scenario/links.csv"),
+        "site_a,site_b\n0,77\n",
+    )
+    .unwrap();
     expect_refusal(RUN, "77");
 }
 
@@ -245,7 +292,9 @@ fn merges_the_parts_of_several_hosts_after_one_restarts() {
     // Ports below the ephemeral range, on addresses that belong to this test.
     let reservation = UdpSocket::bind("127.0.0.1:0").unwrap();
     let [high, low] = reservation.local_addr().unwrap().port().to_be_bytes();
-    let hosts: String = (1..=4).map(|host| format!("127.{high}.{low}.{host}\n")).collect();
+    let hosts: String = (1..=4)
+        .map(|host| format!("127.{high}.{low}.{host}\n"))
+        .collect();
     fs::write(fixture.get_path("hosts"), hosts).unwrap();
     let start_unix_s = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 7;
     let start_host = |index: usize| {
@@ -258,15 +307,11 @@ fn merges_the_parts_of_several_hosts_after_one_restarts() {
     let mut runners = [0, 1, 2, 3].map(start_host);
     let read_unix_time_s = || SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs();
     wait_until("time 3 s", || read_unix_time_s() >= start_unix_s + 3);
-    for process_id in fixture.find_processes("work/3") {
-        send_signal("STOP", process_id);
-    }
     runners[3].kill().unwrap();
     runners[3].wait().unwrap();
-    for process_id in fixture.find_processes("work/3/fleet/batteries.state") {
-        let _ = Command::new("sh").args(["-c", &format!("kill -9 {process_id}")]).status();
-    }
-    wait_until("host 3 is down", || fixture.find_processes("work/3").is_empty());
+    wait_until("host 3 is down", || {
+        fixture.find_processes("work/3").is_empty()
+    });
     runners[3] = start_host(3);
     for runner in runners {
         expect_exit_code(runner.wait_with_output().unwrap(), 0);
@@ -284,5 +329,8 @@ fn merges_the_parts_of_several_hosts_after_one_restarts() {
         panic!("expected one outage, found {:?}", traces.faults);
     };
     assert_eq!(outage.nodes.len(), SITE_COUNT / 3);
-    assert!(outage.time_s <= 3.5 && outage.get_end_s() >= 3.0, "{outage:?}");
+    assert!(
+        outage.time_s <= 3.5 && outage.get_end_s() >= 3.0,
+        "{outage:?}"
+    );
 }

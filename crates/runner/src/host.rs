@@ -1,6 +1,7 @@
 //! The processes of one host, and the fault actions on them.
 
 use crate::battery_process::BatteryProcess;
+use crate::capacity::count_cores;
 use crate::directory::{RunDirectory, copy_directory, remove_path};
 use crate::logs::open_log;
 use crate::operator::HttpPorts;
@@ -14,8 +15,7 @@ use nexbridge_fleet::{
 use nexbridge_scenario::traces::ResourceRow;
 use nexbridge_scenario::{DiskState, Fault, FaultAction, FaultEvent, NodeChange};
 use nexbridge_types::NodeId;
-use nix::sys::wait::{Id, WaitPidFlag, waitid};
-use nix::unistd::Pid;
+use rustix::process::{Pid, WaitId, WaitIdOptions, setpriority_process, waitid};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::net::SocketAddr;
@@ -24,6 +24,10 @@ use std::process::{Command, Stdio};
 
 /// Every prepared command holds a log file open, and every spawn copies the descriptor table.
 const SPAWN_BATCH_SIZE: usize = 256;
+/// Above this density, sites get `SITE_NICE_VALUE`, so that a burst of runnable sites does not delay
+/// the network emulator and the batteries. See journal/network-emulator.md.
+const MAX_UNPRIORITIZED_SITES_PER_CORE: usize = 25;
+const SITE_NICE_VALUE: i32 = 19;
 /// File descriptors besides the battery simulator's connection to each site.
 pub const RESERVED_FILE_COUNT: usize = SPAWN_BATCH_SIZE + 256;
 
@@ -72,7 +76,8 @@ impl<'a> Host<'a> {
         battery: Option<BatteryProcess>,
         launches: BTreeMap<NodeId, NodeLaunch>,
     ) -> Result<Self> {
-        let ids: Vec<_> = launches.keys().copied().collect();
+        // Gateways start first, so that the sites need not elect an initiator among themselves.
+        let ids: Vec<_> = launches.keys().rev().copied().collect();
         let mut host = Self {
             processes: ProcessSet::new()?,
             battery,
@@ -173,8 +178,10 @@ impl<'a> Host<'a> {
             let running_id = (self.processes.get_process_id(&id)).filter(|_| self.is_running(id));
             if let Some(process_id) = running_id {
                 self.processes.send_signal(&id, Signal::STOP);
-                let flags = WaitPidFlag::WSTOPPED | WaitPidFlag::WEXITED | WaitPidFlag::WNOWAIT;
-                waitid(Id::Pid(Pid::from_raw(process_id as i32)), flags)?;
+                let flags = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+                let process_id =
+                    Pid::from_raw(process_id as i32).expect("a child's id is positive");
+                waitid(WaitId::Pid(process_id), flags)?;
             }
             let snapshot_path = self.get_snapshot_path(fault_index, id);
             if !snapshot_path.exists() {
@@ -222,6 +229,12 @@ impl<'a> Host<'a> {
             let commands = batch.iter().map(|&id| Ok((id, self.build_command(id)?)));
             let commands = commands.collect::<Result<_>>()?;
             self.processes.spawn_all(commands)?;
+            if self.launches.len() > MAX_UNPRIORITIZED_SITES_PER_CORE * count_cores() {
+                let site_ids = batch.iter().filter(|id| !id.is_gateway());
+                for process_id in site_ids.filter_map(|id| self.processes.get_process_id(id)) {
+                    setpriority_process(Pid::from_raw(process_id as i32), SITE_NICE_VALUE)?;
+                }
+            }
         }
         Ok(())
     }

@@ -1,6 +1,6 @@
 //! `nexbridge scenario check`.
 
-use nexbridge_scenario::{Scenario, Traces, traces, write_report};
+use nexbridge_scenario::{Scenario, Traces, write_report};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -11,7 +11,7 @@ pub struct Arguments {
     /// The directory with the traces; the report is written to it
     #[arg(long, value_name = "DIRECTORY")]
     output: PathBuf,
-    /// Directories with one host's power.csv and batteries.csv each, to merge into the output directory first
+    /// Directories to search for the parts of a run on several hosts, which are merged into the output directory first
     #[arg(long, value_name = "DIRECTORY", num_args = 1..)]
     merge: Vec<PathBuf>,
 }
@@ -23,12 +23,13 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         merge,
     } = arguments;
     let scenario = Scenario::load(&directory)?;
-    let mut traces = Traces::load(&output, &scenario)?;
-    if !merge.is_empty() {
-        traces.merge_battery_traces(&merge)?;
-        traces::write_rows(&output, &traces.power)?;
-        traces::write_rows(&output, &traces.batteries)?;
-    }
+    let traces = if merge.is_empty() {
+        Traces::load(&output, &scenario)?
+    } else {
+        let traces = nexbridge_runner::merge_parts(&scenario, &merge)?;
+        traces.save(&output)?;
+        traces
+    };
     let report = write_report(&scenario, &traces, &output)?;
     println!(
         "{report}\n\nReport: {}",

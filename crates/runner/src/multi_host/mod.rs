@@ -99,6 +99,7 @@ pub fn run_host_share(
     let mut hasher = DefaultHasher::new();
     (start_unix_s.to_bits(), host_options.key_seed, &layout.nodes).hash(&mut hasher);
     (&scenario.links, scenario.settings.duration_s.to_bits()).hash(&mut hasher);
+    options.trace_interval_s.hash(&mut hasher);
     let run = MultiHostRun {
         scenario,
         options,
@@ -235,7 +236,7 @@ impl MultiHostRun<'_> {
         estimate.or(stored_estimate).with_context(|| {
             format!(
                 "host 0 did not answer at {server} within {timeout_s:.0} s; it must run the same \
-                 binary with the same scenario, hosts file, start time and seed"
+                 binary with the same scenario, hosts file, start time, seed and trace interval"
             )
         })
     }

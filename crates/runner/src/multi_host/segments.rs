@@ -1,13 +1,19 @@
 //! The traces of each start of a host, kept durable so that they survive a loss of power.
 
+use super::part::POWER_SAMPLES_PER_S;
 use crate::Interrupt;
 use crate::clock::RunClock;
 use anyhow::Result;
+use nexbridge_scenario::traces::PowerRow;
 use nexbridge_scenario::{Scenario, Traces};
 use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-const SYNC_PERIOD_S: f64 = 0.25;
+const SYNC_PERIOD_S: f64 = 0.1;
+const MAX_HOLD_TIME_S: f64 = 1.2;
+/// Holds the latest time at which the host was up.
+const HEARTBEAT_FILE_NAME: &str = "heartbeat";
 
 /// Creates the directory for traces from `start_s` on. Its name is that time in milliseconds.
 pub fn create_segment(segments_path: &Path, start_s: f64) -> Result<PathBuf> {
@@ -16,9 +22,11 @@ pub fn create_segment(segments_path: &Path, start_s: f64) -> Result<PathBuf> {
     Ok(path)
 }
 
-/// Synchronizes the files of a segment periodically, until `stop` is set.
+/// Writes the heartbeat and synchronizes the files of a segment periodically, until `stop` is set.
 pub fn sync_segment(path: &Path, clock: &RunClock, stop: &Interrupt) -> Result<()> {
+    let heartbeat = File::create(path.join(HEARTBEAT_FILE_NAME))?;
     while (clock.sleep_until(clock.get_time_s() + SYNC_PERIOD_S, stop)).is_ok() {
+        heartbeat.write_all_at(format!("{:16.3}\n", clock.get_time_s()).as_bytes(), 0)?;
         for entry in fs::read_dir(path)? {
             File::open(entry?.path())?.sync_data()?;
         }
@@ -27,7 +35,7 @@ pub fn sync_segment(path: &Path, clock: &RunClock, stop: &Interrupt) -> Result<(
 }
 
 /// Joins the streamed traces of all segments into `traces`. Returns the periods in which the host
-/// was down, each from the last row before it to the start of the next segment.
+/// was down, each from its last heartbeat to the start of the next segment.
 pub fn join_segments(
     segments_path: &Path,
     scenario: &Scenario,
@@ -49,10 +57,12 @@ pub fn join_segments(
             outages.push((covered_s, start_s));
         }
         remove_incomplete_lines(&path)?;
-        let segment = Traces::load(&path, scenario)?;
-        let last_power_s = segment.power.last().map(|row| row.time_s);
-        let last_status_s = segment.status.last().map(|row| row.time_s);
-        covered_s = covered_s.max(last_power_s.or(last_status_s).unwrap_or(0.0).max(start_s));
+        let mut segment = Traces::load(&path, scenario)?;
+        let heartbeat = fs::read_to_string(path.join(HEARTBEAT_FILE_NAME)).unwrap_or_default();
+        let end_s = heartbeat.trim().parse().unwrap_or(start_s);
+        extend_power(&mut segment.power, end_s.min(scenario.settings.duration_s));
+        let last_power_s = segment.power.last().map_or(0.0, |row| row.time_s);
+        covered_s = covered_s.max(end_s).max(last_power_s);
         let power = segment.power.into_iter();
         (joined.power).extend(power.filter(|row| row.time_s >= start_s));
         let batteries = segment.batteries.into_iter();
@@ -63,6 +73,16 @@ pub fn join_segments(
     (traces.power, traces.batteries) = (joined.power, joined.batteries);
     (traces.setpoints, traces.status) = (joined.setpoints, joined.status);
     Ok(outages)
+}
+
+/// The battery simulator flushes once a second, so a crash loses its last samples. This repeats the
+/// last flushed value until `end_s`, for at most `MAX_HOLD_TIME_S`.
+fn extend_power(rows: &mut Vec<PowerRow>, end_s: f64) {
+    let Some(&last) = rows.last() else { return };
+    let end_s = end_s.min(last.time_s + MAX_HOLD_TIME_S);
+    let times_s = (1..).map(|count| last.time_s + f64::from(count) / POWER_SAMPLES_PER_S);
+    let times_s = times_s.take_while(|time_s| *time_s <= end_s);
+    rows.extend(times_s.map(|time_s| PowerRow { time_s, ..last }));
 }
 
 /// After a loss of power, a file can be empty or end in a partial line or in zeros.
