@@ -4,7 +4,7 @@ use crate::clock::{RunClock, truncate_time};
 use crate::{Interrupt, RunOptions};
 use anyhow::Result;
 use nexbridge_gateway::api::{BalancingState, Status};
-use nexbridge_gateway::client::{ClientOptions, GatewayClient, OperatorClient};
+use nexbridge_gateway::client::{ClientOptions, GatewayClient, OperatorClient, Submission};
 use nexbridge_scenario::Scenario;
 use nexbridge_scenario::traces::{StatusRow, TraceRow, TraceWriter};
 use nexbridge_types::{FleetParameters, SecretKey};
@@ -16,6 +16,8 @@ use std::path::Path;
 use std::time::Duration;
 
 pub const SETPOINT_LIFETIME: Duration = Duration::from_secs(30);
+/// The renewal period of `nexbridge setpoint`.
+const RETRY_PERIOD_S: f64 = 3.0;
 /// Status is read at this fraction of every second, away from setpoints on whole seconds.
 const STATUS_PHASE_S: f64 = 0.9;
 
@@ -106,8 +108,8 @@ impl Operator {
         })
     }
 
-    /// Submits the scenario's setpoints and appends their real times to `setpoints.csv`. A setpoint
-    /// is skipped if the next one is already due.
+    /// Submits the scenario's setpoints and appends their real times to `setpoints.csv`. After a
+    /// restart of the host, it begins with the setpoint that is in force.
     pub fn submit_setpoints(
         &self,
         scenario: &Scenario,
@@ -118,20 +120,45 @@ impl Operator {
         let mut writer = TraceWriter::create(trace_directory)?;
         let mut schedule = scenario.build_setpoint_schedule().into_iter().peekable();
         let start_time_s = clock.get_time_s();
-        while let Some(setpoint) = schedule.next() {
-            if (schedule.peek()).is_some_and(|next| next.time_s < start_time_s) {
-                continue;
+        std::thread::scope(|scope| {
+            while let Some(setpoint) = schedule.next() {
+                let next_time_s = schedule.peek().map_or(f64::INFINITY, |next| next.time_s);
+                if next_time_s < start_time_s {
+                    continue;
+                }
+                if clock.sleep_until(setpoint.time_s, stop).is_err() {
+                    break;
+                }
+                let time_s = truncate_time(clock.get_time_s());
+                let submission = (self.client).submit_setpoint(setpoint.power, SETPOINT_LIFETIME);
+                scope.spawn(move || self.retry_submission(submission, next_time_s, clock, stop));
+                let power_mw = setpoint.power.0 as f64 / 1e6;
+                writer.write_row(&SubmissionRow { time_s, power_mw })?;
+                writer.flush()?;
             }
-            if clock.sleep_until(setpoint.time_s, stop).is_err() {
-                break;
+            Ok(())
+        })
+    }
+
+    /// Renews the newest setpoint until a gateway that holds the command acknowledges it, or until
+    /// `end_s`.
+    fn retry_submission(
+        &self,
+        mut submission: Submission,
+        end_s: f64,
+        clock: &RunClock,
+        stop: &Interrupt,
+    ) {
+        loop {
+            let retry_time_s = clock.get_time_s() + RETRY_PERIOD_S;
+            if retry_time_s >= end_s
+                || submission.wait_for_delivery().is_delivered()
+                || clock.sleep_until(retry_time_s, stop).is_err()
+            {
+                return;
             }
-            let time_s = truncate_time(clock.get_time_s());
-            (self.client).submit_setpoint(setpoint.power, SETPOINT_LIFETIME);
-            let power_mw = setpoint.power.0 as f64 / 1e6;
-            writer.write_row(&SubmissionRow { time_s, power_mw })?;
-            writer.flush()?;
+            submission = self.client.renew_setpoint(SETPOINT_LIFETIME);
         }
-        Ok(())
     }
 
     /// Appends a row to `status.jsonl` every second. Without any answer, its figures are null.

@@ -200,6 +200,15 @@ impl MultiHostRun<'_> {
         traces.gateway_links = gateway_links;
         traces.figures.startup_s = startup_s;
         let outages = segments::join_segments(&segments_path, scenario, &mut traces)?;
+        // A battery simulator that is stopped early ends with rows that no other host has.
+        let periods_s = [
+            options.trace_interval_s,
+            scenario.settings.settlement_interval_s,
+        ];
+        traces.batteries.retain(|row| {
+            (periods_s.iter()).any(|period_s| row.time_s % f64::from(*period_s) == 0.0)
+                || row.time_s > scenario.settings.duration_s - 1e-3
+        });
         if is_operator {
             traces.save(&options.output_directory.join(OPERATOR_TRACES))?;
         }
