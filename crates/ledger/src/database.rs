@@ -57,7 +57,7 @@ fn get_subject(series: Series) -> i64 {
 }
 
 /// The site's own connection.
-pub(crate) struct LedgerWriter {
+pub struct LedgerWriter {
     connection: Connection,
     directory: PathBuf,
     has_schema: bool,

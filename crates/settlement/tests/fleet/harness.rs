@@ -208,7 +208,7 @@ impl Fleet {
         self.manifest.parameters.site_count -= 1;
         self.sites
             .iter_mut()
-            .for_each(|site| drop(site.links.remove(&index)));
+            .for_each(|site| _ = site.links.remove(&index));
         self.publish_manifest();
     }
 
