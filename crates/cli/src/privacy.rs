@@ -1,10 +1,121 @@
-//! `nexbridge privacy`.
+//! `nexbridge privacy`: the audit of the privacy bounds, and the decoder of a site's capture.
 
+use anyhow::{Context, Result};
+use nexbridge_privacy::{AuditPlan, Report, Shard, ShardIndex, decode_capture, write_plot};
+use nexbridge_types::NodeId;
+use std::fs;
+use std::io::{ErrorKind, Write};
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 #[derive(clap::Args)]
-pub struct Arguments {}
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
 
-pub fn run(_arguments: Arguments) -> anyhow::Result<ExitCode> {
-    anyhow::bail!("this command is not implemented yet")
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Attack simulated link traffic, and compare each estimator's error with its bound
+    Audit(AuditArguments),
+    /// Print a file written by `site --capture` as one JSON object per datagram
+    Decode {
+        file: PathBuf,
+        /// Print only the link to this neighbor
+        #[arg(long, value_name = "ID")]
+        peer: Option<NodeId>,
+    },
+}
+
+#[derive(clap::Args)]
+struct AuditArguments {
+    /// Observed sites, in fleets of 8 to 16. With fewer than 1,000, chance may break a bound
+    #[arg(long, value_name = "N", default_value_t = 1000, value_parser = clap::value_parser!(u32).range(60..=20_000))]
+    sites: u32,
+    /// Simulated seconds of traffic. The stated bounds are for 86400
+    #[arg(long, value_name = "SECONDS", default_value_t = 3630, value_parser = clap::value_parser!(u32).range(30..=604_800))]
+    duration: u32,
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// Receives report.json and errors.svg, or the shard file
+    #[arg(long, value_name = "DIRECTORY", default_value = "privacy-audit")]
+    output: PathBuf,
+    /// By default one per core
+    #[arg(long, value_name = "N")]
+    threads: Option<usize>,
+    /// Simulate only this part of the fleets, such as 0/4, and write a shard file for --merge
+    #[arg(long, value_name = "INDEX/COUNT")]
+    shard: Option<ShardIndex>,
+    /// Score the shard files of one audit instead of simulating
+    #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["sites", "duration", "seed", "shard"])]
+    merge: Vec<PathBuf>,
+}
+
+pub fn run(arguments: Arguments) -> Result<ExitCode> {
+    match arguments.command {
+        Command::Audit(arguments) => run_audit(arguments),
+        Command::Decode { file, peer } => {
+            let mut output = std::io::stdout().lock();
+            for datagram in decode_capture(&file, peer.map(|id| id.to_string()))? {
+                match writeln!(output, "{}", datagram?) {
+                    Err(error) if error.kind() == ErrorKind::BrokenPipe => break,
+                    outcome => outcome?,
+                }
+            }
+            Ok(ExitCode::SUCCESS)
+        }
+    }
+}
+
+fn run_audit(arguments: AuditArguments) -> Result<ExitCode> {
+    let output_directory = &arguments.output;
+    nexbridge_simulator::configure_threads(arguments.threads)?;
+    let merged = (!arguments.merge.is_empty())
+        .then(|| Shard::merge_files(&arguments.merge))
+        .transpose()?;
+    fs::create_dir_all(output_directory)
+        .with_context(|| format!("cannot create {}", output_directory.display()))?;
+    let plan = AuditPlan {
+        site_count: arguments.sites as usize,
+        duration_s: arguments.duration,
+        seed: arguments.seed,
+    };
+    let shard = match merged {
+        Some(shard) => shard,
+        None => {
+            eprintln!(
+                "Simulating {} s of traffic for {} sites, and two weakened controls",
+                plan.duration_s, plan.site_count
+            );
+            plan.run_shard(arguments.shard.unwrap_or(ShardIndex::WHOLE))?
+        }
+    };
+    if let Some(ShardIndex { index, .. }) = arguments.shard {
+        let path = output_directory.join(format!("{index}.shard"));
+        shard.save(&path)?;
+        println!("Wrote {}", path.display());
+        return Ok(ExitCode::SUCCESS);
+    }
+    let report = Report::from_shard(shard)?;
+    println!("{report}");
+    let (report_path, plot_path) = (
+        output_directory.join("report.json"),
+        output_directory.join("errors.svg"),
+    );
+    fs::write(&report_path, serde_json::to_vec_pretty(&report)?)
+        .with_context(|| format!("cannot write {}", report_path.display()))?;
+    write_plot(&report, &plot_path)?;
+    println!(
+        "Wrote {} and {}",
+        report_path.display(),
+        plot_path.display()
+    );
+    let failures = report.list_failures();
+    for failure in &failures {
+        println!("FAIL: {failure}");
+    }
+    if failures.is_empty() {
+        println!("PASS: every bound holds, and both observers break both controls");
+    }
+    Ok(ExitCode::from(u8::from(!failures.is_empty())))
 }

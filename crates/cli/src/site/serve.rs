@@ -30,6 +30,10 @@ pub struct ServeArguments {
     /// Sign of the inverter's WSet register: discharge-positive or charge-positive
     #[arg(long, value_name = "SIGN", default_value = "discharge-positive")]
     battery_sign: SetpointSign,
+    /// Write the plaintext of the site's links to this new file, for `privacy decode`. It reveals
+    /// the site's own charge level, and grows by about 1 GB a day
+    #[arg(long, value_name = "FILE")]
+    capture: Option<PathBuf>,
 }
 
 pub fn run(arguments: ServeArguments) -> anyhow::Result<ExitCode> {
@@ -52,7 +56,9 @@ pub fn run(arguments: ServeArguments) -> anyhow::Result<ExitCode> {
         battery_address,
         battery_unit: arguments.battery_unit,
         battery_sign: arguments.battery_sign,
-        plaintext_tap: None,
+        plaintext_tap: (arguments.capture.as_deref())
+            .map(nexbridge_privacy::create_capture)
+            .transpose()?,
     })?;
     Ok(ExitCode::SUCCESS)
 }

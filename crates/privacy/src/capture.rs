@@ -1,0 +1,173 @@
+//! A file with the plaintext of a site's own links, and its decoding.
+//!
+//! Sessions have forward secrecy, so a packet capture cannot be decrypted afterward, even with the
+//! site's key. The file has one JSON [`CapturedDatagram`] per line.
+
+use anyhow::{Context, Result};
+use nexbridge_protocol::lanes::get_wire_layout;
+use nexbridge_protocol::wire::DatagramError;
+use nexbridge_protocol::wire::datagram::LinkHeader;
+use nexbridge_protocol::wire::frame::{EpochFrame, Frame};
+use nexbridge_protocol::{Direction, PlaintextTap};
+use nexbridge_push_sum::Message;
+use nexbridge_types::Channel;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use std::fs::{File, OpenOptions};
+use std::io::{BufRead, BufReader, LineWriter, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+use std::sync::mpsc::sync_channel;
+
+/// Datagrams that may wait for the disk. Further ones are dropped, so that the site never blocks.
+const QUEUE_LENGTH: usize = 4096;
+
+#[derive(Serialize, Deserialize)]
+struct CapturedDatagram {
+    /// Counts from 0. A gap shows that datagrams were dropped from the capture.
+    index: u64,
+    /// Since the first datagram.
+    time_s: f64,
+    peer: String,
+    is_sent: bool,
+    #[serde(with = "hex")]
+    plaintext: Vec<u8>,
+}
+
+/// Creates `path`, readable by its owner only, and returns a tap that appends to it.
+pub fn create_capture(path: &Path) -> Result<PlaintextTap> {
+    let name = path.display().to_string();
+    let file = (OpenOptions::new().write(true).create_new(true).mode(0o600))
+        .open(path)
+        .with_context(|| format!("cannot create the capture file {name}"))?;
+    let (sender, receiver) = sync_channel::<CapturedDatagram>(QUEUE_LENGTH);
+    std::thread::Builder::new().spawn(move || {
+        let mut writer = LineWriter::new(file);
+        let outcome = receiver.into_iter().try_for_each(|datagram| {
+            serde_json::to_writer(&mut writer, &datagram)?;
+            writeln!(writer)
+        });
+        if let Err(error) = outcome {
+            log::warn!("the capture stops, because {name} cannot be written: {error}");
+        }
+    })?;
+    let (mut started_at, mut indexes) = (None, 0..);
+    Ok(Box::new(move |now, peer, direction, plaintext| {
+        let _ = sender.try_send(CapturedDatagram {
+            index: indexes.next().unwrap_or(u64::MAX),
+            time_s: (now - *started_at.get_or_insert(now)).as_secs_f64(),
+            peer: peer.to_string(),
+            is_sent: direction == Direction::Sent,
+            plaintext: plaintext.to_vec(),
+        });
+    }))
+}
+
+/// Yields one JSON object per datagram of the capture file, or only those of the link to `peer`.
+pub fn decode_capture(
+    path: &Path,
+    peer: Option<String>,
+) -> Result<impl Iterator<Item = Result<Value>>> {
+    let name = path.display();
+    let file = File::open(path).with_context(|| format!("cannot read {name}"))?;
+    let lines = BufReader::new(file).lines().zip(1u64..);
+    Ok(lines.filter_map(move |(line, number)| {
+        let parse_line = || anyhow::Ok(serde_json::from_str::<CapturedDatagram>(&line?)?);
+        let datagram = parse_line()
+            .with_context(|| format!("{name}, line {number}: expected a captured datagram"));
+        match datagram {
+            Ok(datagram) if peer.as_ref().is_some_and(|peer| *peer != datagram.peer) => None,
+            datagram => Some(datagram.map(describe_datagram)),
+        }
+    }))
+}
+
+fn describe_datagram(datagram: CapturedDatagram) -> Value {
+    let (mut input, mut frames) = (&datagram.plaintext[..], Vec::new());
+    let outcome = LinkHeader::decode(&mut input).and_then(|header| {
+        while !input.is_empty() {
+            frames.push(describe_frame(&Frame::decode(&mut input)?));
+        }
+        Ok::<_, DatagramError>(header)
+    });
+    json!({
+        "index": datagram.index,
+        "time_s": datagram.time_s,
+        "peer": datagram.peer,
+        "direction": if datagram.is_sent { "sent" } else { "received" },
+        "length": datagram.plaintext.len(),
+        "is_request": outcome.is_ok_and(|header| header.is_request),
+        "is_malformed": outcome.is_err(),
+        "frames": frames,
+    })
+}
+
+fn describe_frame(frame: &Frame) -> Value {
+    match frame {
+        Frame::Epoch(frame) => describe_epoch_frame(frame),
+        Frame::Setpoint {
+            setpoint,
+            remaining_lifetime_ms,
+        } => json!({
+            "type": "setpoint",
+            "sequence": setpoint.value.sequence,
+            "power_w": setpoint.value.power.0,
+            "remaining_lifetime_ms": remaining_lifetime_ms,
+        }),
+        Frame::SetpointAcknowledgement(id) => {
+            json!({ "type": "setpoint_acknowledgement", "sequence": id.sequence })
+        }
+        Frame::Message { channel, payload } => {
+            let clearing = Some(payload)
+                .filter(|_| *channel == Channel::Settlement)
+                .and_then(|payload| crate::observer::decode_epoch_message(payload));
+            json!({
+                "type": format!("{channel:?}").to_lowercase(),
+                "payload": hex::encode(payload),
+                "attempt": clearing.map(|(attempt, _)| attempt),
+                "message": clearing.map(|(_, message)| describe_message(&message, usize::MAX)),
+            })
+        }
+    }
+}
+
+fn describe_epoch_frame(frame: &EpochFrame) -> Value {
+    let announcement = frame.announcement.map(|announcement| {
+        json!({
+            "initiator": announcement.initiator.to_string(),
+            "lane_exponent": announcement.unit.exponent,
+            "age_ms": announcement.age_ms,
+            "fleet_time_ms": announcement.started_at.map(|time| time.0),
+            "result": announcement.result.map(|result| json!({
+                "sequence": result.sequence,
+                "gateways": result.gateways.0,
+                "lane_exponent": result.totals.unit.exponent,
+                "totals": result.totals.lanes,
+            })),
+        })
+    });
+    json!({
+        "type": "epoch",
+        "rank": frame.id.rank.0,
+        "sequence": frame.id.sequence,
+        "announcement": announcement,
+        "message": describe_message(&frame.message, get_wire_layout(frame.finish).1),
+    })
+}
+
+fn describe_message<const N: usize>(message: &Message<N>, max_lane_count: usize) -> Value {
+    match message {
+        Message::Cancel => json!({ "type": "cancel" }),
+        Message::GatherAcknowledgement => json!({ "type": "gather_acknowledgement" }),
+        Message::Transfer {
+            stage,
+            running_sum,
+            is_to_parent,
+        } => json!({
+            "type": "transfer",
+            "stage": stage,
+            "is_to_parent": is_to_parent,
+            "running_sum": running_sum.0[..max_lane_count.min(N)],
+        }),
+    }
+}

@@ -1,0 +1,48 @@
+//! The fleet of one experiment, and its faults.
+
+use anyhow::Result;
+use nexbridge_scenario::{
+    Fault, FaultAction, GeneratorOptions, Scenario, Settings, generate_scenario,
+};
+use rand::Rng;
+
+/// After the observation, each site in turn is left with one link for this long.
+pub const ISOLATION_DURATION_S: u32 = 16;
+/// This far into its isolation, the site restarts with charge readings in steps of one point.
+pub const COARSE_RESTART_DELAY_S: u32 = 7;
+
+pub fn build_scenario(site_count: usize, duration_s: u32, rng: &mut impl Rng) -> Result<Scenario> {
+    let get_isolation_start_s = |index: usize| duration_s + index as u32 * ISOLATION_DURATION_S;
+    let mut scenario = generate_scenario(&GeneratorOptions {
+        site_count,
+        seed: rng.random(),
+        settings: Settings {
+            duration_s: get_isolation_start_s(site_count).into(),
+            gateway_count: 1,
+            ..Settings::default()
+        },
+        initial_soc_percent: Some(20.0..=80.0),
+        ..GeneratorOptions::default()
+    })?;
+    let restart_actions = [FaultAction::Kill, FaultAction::Wipe, FaultAction::Rollback];
+    for (index, site) in scenario.sites.iter().enumerate() {
+        let build_fault = |time_s, action, duration_s, value| Fault {
+            time_s,
+            action,
+            nodes: vec![site.id],
+            duration_s,
+            value,
+        };
+        let outage_s = rng.random_range(3.0..10.0);
+        let outage_start_s = rng.random_range(0.0..f64::from(duration_s) - outage_s);
+        let action = restart_actions[index % restart_actions.len()];
+        let coarse_start_s = f64::from(get_isolation_start_s(index) + COARSE_RESTART_DELAY_S);
+        scenario.faults.extend([
+            build_fault(outage_start_s, action, Some(outage_s), None),
+            build_fault(coarse_start_s, FaultAction::Kill, Some(1.0), None),
+            build_fault(coarse_start_s, FaultAction::ChargeSteps, None, Some(1.0)),
+        ]);
+    }
+    (scenario.faults).sort_by(|left, right| left.time_s.total_cmp(&right.time_s));
+    Ok(scenario)
+}

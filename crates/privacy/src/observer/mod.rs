@@ -1,0 +1,66 @@
+//! Streaming statistics of the wiretap and the key holder, in constant memory per link.
+
+mod clearing;
+mod dispatch;
+mod totals;
+mod transfers;
+mod wiretap;
+
+pub use clearing::decode_epoch_message;
+pub use totals::TotalsObserver;
+pub use wiretap::TrafficStatistics;
+
+use clearing::ClearingObserver;
+use dispatch::DispatchObserver;
+use nexbridge_protocol::Direction;
+use nexbridge_protocol::wire::frame::Frame;
+use nexbridge_types::{Channel, Nameplate};
+
+/// The mean of the initial levels, which every observer knows.
+pub const PRIOR_PERCENT: f64 = 50.0;
+
+/// What the observers know about a site without any traffic.
+#[derive(Clone, Copy)]
+pub struct Target {
+    pub nameplate: Nameplate,
+    pub link_count: usize,
+}
+
+impl Target {
+    pub fn convert_to_points(&self, energy_wh: f64) -> f64 {
+        100.0 * energy_wh / self.nameplate.capacity.0 as f64
+    }
+
+    /// The number by which the site divides its mass into shares while all of its links are up.
+    fn get_share_divisor(&self) -> f64 {
+        self.link_count as f64 + 1.0
+    }
+}
+
+/// A key holder's view of the link to one target.
+pub struct LinkObserver {
+    pub dispatch: DispatchObserver,
+    pub clearing: ClearingObserver,
+}
+
+impl LinkObserver {
+    pub fn new(target: Target) -> Self {
+        Self {
+            dispatch: DispatchObserver::new(target),
+            clearing: ClearingObserver::new(target),
+        }
+    }
+
+    /// Returns the target's offset level if `frame` completes a net transfer that equals its input.
+    pub fn handle_frame(&mut self, direction: Direction, frame: &Frame) -> Option<f64> {
+        match frame {
+            Frame::Epoch(frame) => return self.dispatch.handle_frame(direction, frame),
+            Frame::Message {
+                channel: Channel::Settlement,
+                payload,
+            } => self.clearing.handle_message(direction, payload),
+            _ => {}
+        }
+        None
+    }
+}
