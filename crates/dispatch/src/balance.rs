@@ -247,7 +247,7 @@ impl Balancer {
             .max(0.25)
             .min(safe_distance - 0.04);
         let start_distance = if input.is_level_precise {
-            safe_distance
+            (safe_distance + 0.25).min(INNER_BAND_PERCENT - 0.03)
         } else {
             (stop_distance + 0.3).min(safe_distance)
         };

@@ -10,10 +10,10 @@ use nexbridge_types::{
 use std::time::Duration;
 
 /// A result is used for this long plus twice the age at which it arrived, which scales with the mesh.
-const BASE_RESULT_LIFETIME: Duration = Duration::from_secs(4);
+const BASE_RESULT_LIFETIME: Duration = Duration::from_secs(6);
 const MAX_RESULT_LIFETIME: Duration = Duration::from_secs(30);
 /// Well inside the inverter's revert timer of 2 s.
-const MAX_WRITE_INTERVAL: Duration = Duration::from_millis(800);
+const MAX_WRITE_INTERVAL: Duration = Duration::from_millis(1200);
 
 /// A result that counts this node, with the offer that the node made in its epoch.
 pub struct AdoptedResult {

@@ -16,6 +16,8 @@ use std::time::Duration;
 
 const EPOCH_PERIOD: Duration = Duration::from_millis(500);
 pub const SETPOINT_PERIOD_S: usize = 10;
+/// Standard deviation of a site's error in the start time of the epochs.
+const START_TIME_DEVIATION_S: f64 = 0.004;
 /// Idle time before the first setpoint.
 const STARTUP_S: usize = 30;
 
@@ -23,9 +25,8 @@ const STARTUP_S: usize = 30;
 pub struct MeshTiming {
     /// Epochs from an offer to its totals.
     pub delay_epoch_count: usize,
-    /// Standard deviation of the time at which 200 or more sites switch to new totals. It falls to 40%
-    /// of that for 10 sites, which matches the errors on the simulated mesh. 80% of its variance is
-    /// constant per site, like the distance from the initiator.
+    /// Standard deviation of the time at which a result reaches the sites. 80% of its variance is constant
+    /// per site, like the distance from the initiator.
     pub switch_deviation_s: f64,
     /// Probability that a site switches 100 to 300 ms late.
     pub straggler_probability: f64,
@@ -192,8 +193,7 @@ impl Fleet {
         let rng = &mut self.rng;
         let deviation =
             0.8_f64.sqrt() * self.sites[index].wave_phase + 0.2_f64.sqrt() * draw_deviation(rng);
-        let size_factor = (self.sites.len() as f64 / 200.0).powf(0.3).clamp(0.4, 1.0);
-        let mut wave_s = 0.15 + deviation * size_factor * self.timing.switch_deviation_s;
+        let mut wave_s = 0.15 + deviation * self.timing.switch_deviation_s;
         if rng.random_bool(self.timing.straggler_probability) {
             wave_s += rng.random_range(0.1..0.3);
         }
@@ -263,7 +263,10 @@ impl Site {
                 .filter(|offer| offer.lanes != Offer::EMPTY.lanes);
             self.adopted = offer.map(|offer| (totals, offer));
             if let Some(offer) = offer.filter(|_| timing.is_blending) {
-                let age = EPOCH_PERIOD * timing.delay_epoch_count as u32;
+                let wave_age = Duration::from_micros(now.0 % EPOCH_PERIOD.as_micros() as u64);
+                let age = (EPOCH_PERIOD * timing.delay_epoch_count as u32 + wave_age).as_secs_f64()
+                    + self.wave_phase * START_TIME_DEVIATION_S;
+                let age = Duration::from_secs_f64(age);
                 self.controller.handle_outcome(
                     now,
                     EpochOutcome {
