@@ -2,7 +2,8 @@
 //!
 //! Every result clears to the target power, and so does every weighted mean of results. Sites that
 //! ramp the weights together therefore cause an error only in proportion to their timing differences.
-//! They take the timing from the start of the epoch, which all sites know to within a few milliseconds.
+//! They take the timing from the instant at which the initiator sent the result, which all sites know
+//! to within a few milliseconds.
 //! A ramp needs frequent writes, so a large fleet switches in one step at that agreed instant, and a
 //! result that announces no slew demand is applied on arrival.
 
@@ -18,8 +19,6 @@ const MAX_RAMP_SITE_COUNT: u32 = 2000;
 pub(crate) const MIN_RAMP_DEMAND: f64 = 0.1;
 /// A ramp starts this long after the wave that carries the result, so that it has reached every site.
 const RAMP_DELAY: Duration = Duration::from_millis(450);
-/// A site's estimate of the start of an epoch may be this much too late.
-const MAX_START_TIME_ERROR: Duration = Duration::from_millis(20);
 const RAMP_EPOCH_COUNT: u32 = 2;
 /// During a ramp the whole fleet makes at most 10,000 writes a second.
 const WRITE_INTERVAL_PER_SITE: Duration = Duration::from_micros(100);
@@ -48,6 +47,8 @@ pub struct EpochOutcome {
     pub offer: Offer,
     /// Time since the initiator started the epoch.
     pub age: Duration,
+    /// When the initiator sent the totals, on this site's clock.
+    pub announced_at: Instant,
     /// Time between the starts of successive epochs.
     pub epoch_period: Duration,
 }
@@ -93,11 +94,7 @@ impl Blender {
         // After the loss of sites or a merge of components, the previous result no longer clears.
         let is_continuation = (self.ramps.back())
             .is_some_and(|ramp| outcome.totals.is_continuation_of(&ramp.outcome.totals));
-        // The result travels with a wave that started a whole number of periods after its epoch.
-        let epoch_count = (outcome.age + MAX_START_TIME_ERROR).div_duration_f64(period) as u32;
-        let due_at = Instant(now.0.saturating_sub(outcome.age.as_micros() as u64))
-            + period * epoch_count
-            + RAMP_DELAY;
+        let due_at = outcome.announced_at + RAMP_DELAY;
         let lateness = if is_continuation {
             (now - due_at).max(gap.saturating_sub(period * 3 / 2))
         } else {

@@ -12,6 +12,8 @@ use std::time::Duration;
 /// A result is used for this long plus twice the age at which it arrived, which scales with the mesh.
 const BASE_RESULT_LIFETIME: Duration = Duration::from_secs(6);
 const MAX_RESULT_LIFETIME: Duration = Duration::from_secs(30);
+/// A node's estimate of the start of an epoch may be this much too late.
+const MAX_START_TIME_ERROR: Duration = Duration::from_millis(20);
 /// Well inside the inverter's revert timer of 2 s.
 const MAX_WRITE_INTERVAL: Duration = Duration::from_millis(1200);
 
@@ -81,11 +83,15 @@ impl Command {
                 .build_report(self.get_target(now, gateways, parameters))
         }));
         if let Some(controller) = &mut self.controller {
+            let epoch_period = Duration::from_millis(parameters.epoch_period_ms.into());
+            // The result travels with a wave that started a whole number of periods after its epoch.
+            let period_count = (age + MAX_START_TIME_ERROR).div_duration_f64(epoch_period) as u32;
             let outcome = EpochOutcome {
                 totals: adopted.result.totals,
                 offer: adopted.offer,
                 age,
-                epoch_period: Duration::from_millis(parameters.epoch_period_ms.into()),
+                announced_at: adopted.started_at + epoch_period * period_count,
+                epoch_period,
             };
             controller.handle_outcome(now, outcome);
         }
