@@ -102,7 +102,13 @@ impl ChargeFilter {
         self.unconfirmed_change_percent += change_percent;
         if difference.abs() > 1e-6 {
             (self.unconfirmed_change_percent, self.has_seen_step) = (0.0, true);
-            self.step_percent = self.step_percent.min(difference.abs());
+            // A difference that the movement since the previous poll does not explain is one step.
+            let is_single_step = difference.abs() > 1.5 * change_percent.abs();
+            self.step_percent = difference.abs().min(if is_single_step {
+                MAX_STEP_PERCENT
+            } else {
+                self.step_percent
+            });
             // The level crossed the near edge of the reading's interval since the previous poll.
             let edge = percent - (self.step_percent / 2.0).copysign(difference);
             let far_end = edge + change_percent.abs().copysign(difference);
