@@ -1,0 +1,55 @@
+# Network emulator
+
+## Problem
+
+Runs need loss, delay and partitions between 4,000 processes without root or netem, and a deployed site
+must contain no fault injection. The load is about 125,000 datagrams/s, in one burst per epoch, on the
+cores that the sites also use. The goal was a timing error under 1 ms. It is met for small fleets and
+missed at 4,000 sites.
+
+All figures are single runs on a 32-core Firecracker VM on which other jobs used between a quarter and
+two thirds of the cores, so differences of less than a factor of two mean little.
+
+## Sockets
+
+- One relay socket per node was not built: 4,000 descriptors, and one system call per datagram, since
+  a batch rarely holds two datagrams for one socket.
+- Chosen: one loopback IP address per node and one `SO_REUSEPORT` group. `IP_PKTINFO` gives the
+  destination on receipt and sets the source on sending, so any 32 datagrams form a batch. 4,000 sites
+  take 16 descriptors here.
+- The delay runs from the kernel's receive timestamp, so a thread can read once per 0.5 ms tick, and no
+  sender has to wake it.
+
+## Cost
+
+`emulator_load`: 4,000 blocking receivers, bursts of 60,000 datagrams in 100 ms.
+
+| Threads | CPU per datagram | Overflows of 360,000 | Error, median / p99 |
+|---|---|---|---|
+| 2 | 27.4 µs | 191,505 | 174 / 311 ms |
+| 4 | 25.1 µs | 78,301 | 121 / 247 ms |
+| 8 | 21.9 µs | 0 | 48 / 157 ms |
+| 16 | 27.9 µs | 0 | 15 / 112 ms |
+
+I had guessed 3 to 10 µs and chosen one thread per 500 nodes. In the profile, the largest entry of the
+relay threads is `_raw_spin_unlock_irqrestore`, with 28% of all samples against 1.4% for the next, the
+heap. I read that as the wake-up of the receiver. A timer wheel would therefore gain little. The
+default became one thread per 250 nodes.
+
+## Scheduling
+
+Real fleets of 4,000 sites under the reference conditions:
+
+| Sites' scheduling | Error, median / p99 | Start-up | Response p99 |
+|---|---|---|---|
+| Default, then pinned, then pinned apart from 8 relay cores; with a settlement | 9.8 / 623 ms | 19.3 s | 2 s (power fell to 0) |
+| nice 19 | 2.6 / 104 ms | 11.3 s | 0.44 s |
+| nice 19, each site pinned to one core | 0.44 / 57 ms | 16.6 s | 0.45 s |
+| nice 19, with a settlement and later site code | 3.4 / 229 ms | 6.5 s | 0.48 s |
+
+In a burst, a relay thread competes with up to 125 runnable sites per core. Without root its priority
+cannot be raised, so the sites' is lowered. That applies only above 25 sites per core, because a small
+fleet at nice 19 would starve beside any other job and gains nothing.
+
+Pinning lowered the relay's error but not the response time, and status was older (2.4 s against 1.6 s
+typically), so it is not used. It deserves a comparison on an idle machine.
