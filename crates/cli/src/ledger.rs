@@ -35,6 +35,8 @@ enum Command {
     Sign(SignArguments),
     /// Net the members' signed monthly statements; exit 1 if one is missing or disputed
     Close(audit::CloseArguments),
+    /// List every signing key that each site has had, as CSV, for verification with other tools
+    Keys(audit::KeysArguments),
 }
 
 #[derive(Args)]
@@ -132,6 +134,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         Command::Statement(arguments) => write_statement(&arguments, &mut output)?,
         Command::Export(arguments) => write_export(&arguments, &mut output)?,
         Command::Sign(arguments) => write_signed_statement(&arguments, &mut output)?,
+        Command::Keys(arguments) => audit::write_keys(&arguments, &mut output)?,
         Command::Verify(arguments) => return audit::verify_ledgers(&arguments, output),
         Command::Close(arguments) => return audit::close_month(&arguments, output),
     }

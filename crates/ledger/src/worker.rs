@@ -13,6 +13,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender};
 use std::time::{Duration, Instant};
 
 const CHECKPOINT_FILE_NAME: &str = "checkpoint";
+const NICE_INCREMENT: i32 = 5;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A lasting error is logged on every this many retries.
 const RETRIES_PER_LOG: u64 = 60;
@@ -57,6 +58,12 @@ struct Files {
 impl Worker {
     /// Returns when the service has been dropped.
     pub fn run(self) -> Option<()> {
+        // On Linux this affects the calling thread only, so that dispatch wins a contended core.
+        if cfg!(target_os = "linux")
+            && let Err(error) = rustix::process::nice(NICE_INCREMENT)
+        {
+            log::debug!("cannot lower the ledger thread's priority: {error}");
+        }
         let mut files = Files::default();
         let mut response = self.retry_operation(&mut files, Self::open_ledger)?;
         loop {

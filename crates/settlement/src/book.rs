@@ -4,6 +4,7 @@ use crate::exchange::Chain;
 use crate::store::{Commit, Entry, Read, Series, StoreRequest};
 use crate::{Checkpoint, Interval, SavedRecord, Schedule, SiteId, Statement, Totals, encode};
 use borsh::{BorshDeserialize, BorshSerialize};
+use nexbridge_types::keys::SignerKey;
 use nexbridge_types::{Instant, NodeManifest};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -48,6 +49,7 @@ pub struct HeldBackups {
     pub owner_key: [u8; 32],
     /// The newest interval per subject.
     pub heads: BTreeMap<SiteId, Interval>,
+    pub checkpoint: Option<Vec<u8>>,
 }
 
 /// Everything that a site reads at its start. Its size does not depend on the ledger's age.
@@ -59,7 +61,7 @@ pub struct Summary {
     /// The sums over all statements.
     pub totals: Totals,
     pub correction_wh: i64,
-    /// From the newest statement that this site wrote, or the meter's baseline before the first.
+    /// From the newest statement or recovery, or the meter's baseline before either.
     pub checkpoint: Option<Checkpoint>,
     /// Includes former neighbors.
     pub chains: BTreeMap<SiteId, Chain>,
@@ -147,6 +149,18 @@ impl Book {
         self.summary.chains.entry(peer).or_default()
     }
 
+    /// Forgets what `owner` has sealed under any other key.
+    pub fn get_backups(&mut self, owner: SiteId, key: SignerKey) -> &mut HeldBackups {
+        let held = self.summary.backups.entry(owner).or_default();
+        if held.owner_key != key.0 {
+            *held = HeldBackups {
+                owner_key: key.0,
+                ..HeldBackups::default()
+            };
+        }
+        held
+    }
+
     /// The neighbor that holds the third copy of the records with `peer`: the next by id, cyclically.
     pub fn find_holder(&self, peer: SiteId) -> Option<SiteId> {
         let others = (self.summary.links.keys().copied()).filter(|id| *id != peer);
@@ -172,8 +186,7 @@ impl Book {
         self.entries.len() >= MAX_QUEUED_ENTRY_COUNT
     }
 
-    /// `None` removes the link. A change to an empty ledger causes no commit by itself, so that a
-    /// new fleet starts without disk writes.
+    /// `None` removes the link. A change to an empty ledger causes no commit by itself.
     pub fn set_link_status(&mut self, peer: SiteId, status: Option<LinkStatus>) {
         let previous = match status {
             Some(status) => self.summary.links.insert(peer, status),

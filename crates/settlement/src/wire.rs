@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Message {
     Sync(Box<Sync>),
-    /// A sealed [`crate::Checkpoint`], which the recipient keeps in memory for the sender.
+    /// A sealed [`crate::Checkpoint`], which the recipient holds for the sender.
     Checkpoint(Vec<u8>),
     Clearing(ClearingMessage),
 }

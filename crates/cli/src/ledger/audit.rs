@@ -42,6 +42,13 @@ pub struct CloseArguments {
     statements: Vec<PathBuf>,
 }
 
+#[derive(Args)]
+pub struct KeysArguments {
+    /// The fleet's manifest, or a node manifest
+    #[arg(long, value_name = "FILE")]
+    manifest: PathBuf,
+}
+
 fn build_directory<'a>(
     parameters: &FleetParameters,
     members: impl Iterator<Item = &'a Member>,
@@ -76,6 +83,16 @@ fn read_directory(path: &Path) -> anyhow::Result<(Directory, Schedule)> {
         build_fleet_directory(&manifest),
         Schedule::new(&manifest.parameters),
     ))
+}
+
+pub fn write_keys(arguments: &KeysArguments, mut output: impl Write) -> anyhow::Result<()> {
+    writeln!(output, "site_id,signing_key")?;
+    for (site, keys) in read_directory(&arguments.manifest)?.0.keys {
+        for key in keys {
+            writeln!(output, "{site},{}", hex::encode(key.0))?;
+        }
+    }
+    Ok(())
 }
 
 pub fn verify_ledgers(

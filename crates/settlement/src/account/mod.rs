@@ -259,6 +259,15 @@ impl Account {
         })
     }
 
+    /// Like [`Self::build_checkpoint`], but falls back on the base while the time is unknown.
+    pub fn build_best_checkpoint(&self, now: Instant) -> Option<Checkpoint> {
+        let base = self.base.map(|segment| Checkpoint {
+            process_id: !self.process_id,
+            segment,
+        });
+        self.build_checkpoint(now).or(base)
+    }
+
     fn build_base(&self, own: &Segment) -> Option<Segment> {
         let has_samples = self.base.is_some_and(|base| base.samples.is_some());
         let Some(time) = self.zero_reading_at.filter(|_| !has_samples) else {

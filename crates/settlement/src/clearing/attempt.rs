@@ -10,6 +10,7 @@ use rand::Rng;
 use std::time::Duration;
 
 pub(super) const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
+const MAX_BACKOFF_FACTOR: u32 = 3;
 /// How long a reachable neighbor may take to join, which it does once it has closed the interval.
 const JOIN_TIMEOUT: Duration = Duration::from_secs(4);
 /// How long a site that has lost its parent waits for the totals to arrive on another link.
@@ -33,7 +34,8 @@ pub(crate) struct AttemptId {
 pub(super) struct AttemptLink {
     pub peer: SiteId,
     retransmit_at: Option<Instant>,
-    failed_at: Option<Instant>,
+    retransmission_count: u32,
+    pub failed_at: Option<Instant>,
 }
 
 pub(super) struct Attempt {
@@ -78,6 +80,7 @@ impl Attempt {
         let links = peers.into_iter().map(|(peer, _)| AttemptLink {
             peer,
             retransmit_at: None,
+            retransmission_count: 0,
             failed_at: None,
         });
         Self {
@@ -102,10 +105,10 @@ impl Attempt {
         self.is_gathered
     }
 
-    pub fn handle_link_failure(&mut self, now: Instant, index: usize, rng: &mut impl Rng) {
+    pub fn handle_link_failure(&mut self, deadline: Instant, index: usize, rng: &mut impl Rng) {
         self.epoch.handle_link_failure(index, rng);
         if self.is_link_counted(index) {
-            self.links[index].failed_at.get_or_insert(now);
+            self.links[index].failed_at.get_or_insert(deadline);
         }
     }
 
@@ -155,7 +158,7 @@ impl Attempt {
             }
         }
         for (index, link) in self.links.iter_mut().enumerate() {
-            let is_awaiting_reply = self.epoch.is_awaiting_reply(index) && link.failed_at.is_none();
+            let is_awaiting_reply = self.epoch.is_awaiting_reply(index);
             let is_overdue = link.retransmit_at.take_if(|time| now >= *time).is_some();
             if is_overdue && is_awaiting_reply {
                 self.epoch.repeat_message(index);
@@ -168,7 +171,14 @@ impl Attempt {
                     matches!(message, Message::Transfer { stage, .. } if stage == GATHER_STAGE);
                 let needs_reply = is_overdue && is_awaiting_reply;
                 messages.push((link.peer, encode_message(self.id, needs_reply, &message)));
-                link.retransmit_at = Some(now + RETRANSMISSION_TIMEOUT);
+                // The timeout grows, so that an overloaded mesh is not loaded further.
+                link.retransmission_count = if needs_reply {
+                    link.retransmission_count + 1
+                } else {
+                    0
+                };
+                let factor = link.retransmission_count.clamp(1, MAX_BACKOFF_FACTOR);
+                link.retransmit_at = Some(now + RETRANSMISSION_TIMEOUT * factor);
             }
             if !is_awaiting_reply {
                 link.retransmit_at = None;

@@ -198,14 +198,23 @@ impl Clearing {
         }
     }
 
-    pub fn handle_link_failure(&mut self, now: Instant, peer: SiteId, rng: &mut impl Rng) {
+    pub fn handle_link_recovery(&mut self, peer: SiteId) {
+        if let Some(attempt) = &mut self.attempt
+            && let Some(index) = attempt.find_link_index(peer)
+        {
+            attempt.links[index].failed_at = None;
+        }
+    }
+
+    /// Cancels the link, or if it is committed, takes it for lost unless it recovers by `deadline`.
+    pub fn handle_link_failure(&mut self, deadline: Instant, peer: SiteId, rng: &mut impl Rng) {
         if let Some(flood) = &mut self.flood {
             flood.unacknowledged_peers.retain(|id| *id != peer);
         }
         if let Some(attempt) = &mut self.attempt
             && let Some(index) = attempt.find_link_index(peer)
         {
-            attempt.handle_link_failure(now, index, rng);
+            attempt.handle_link_failure(deadline, index, rng);
         }
     }
 

@@ -7,7 +7,7 @@ use crate::account::Account;
 use crate::book::{Book, RequestNumber};
 use crate::exchange::{Flow, Party};
 use crate::wire::{Evidence, LinkState, Sync};
-use crate::{Interval, LinkStatus, SavedRecord, SiteId, SiteKeys};
+use crate::{Checkpoint, Interval, LinkStatus, SavedRecord, SiteId, SiteKeys};
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::{Instant, Member, NodeManifest};
 use rand_chacha::ChaCha20Rng;
@@ -48,6 +48,13 @@ impl Context<'_> {
         self.book.summary.chains.get(&peer)?.get_saved_interval()
     }
 
+    /// Stores the result, because no neighbor will send the checkpoint again after a restart.
+    fn restore_checkpoint(&mut self, checkpoint: &Checkpoint) {
+        self.account.handle_checkpoint(checkpoint);
+        self.book.summary.checkpoint = self.account.build_best_checkpoint(self.now);
+        self.book.mark_changed();
+    }
+
     fn save_record(&mut self, saved: &SavedRecord) {
         let peer = saved.signed.record.get_counterparty(self.get_site());
         let request = self.book.write_record(saved);
@@ -64,7 +71,7 @@ pub(crate) struct Link {
     pub is_restored: bool,
     /// Nothing is sent until the store has completed this request.
     pub required_request: RequestNumber,
-    pub held_checkpoint: Option<Vec<u8>>,
+
     /// No record is proposed for an earlier interval, because the link did not exist.
     first_interval: Interval,
     status: LinkStatus,
@@ -86,7 +93,7 @@ impl Link {
             is_stale: true,
             is_restored: false,
             required_request: 0,
-            held_checkpoint: None,
+
             first_interval,
             status: LinkStatus::CatchingUp,
             evidence: Evidence::AwaitingHolder,
@@ -109,7 +116,7 @@ impl Link {
         }
         let sealed = state.checkpoint.take();
         if let Some(checkpoint) = sealed.and_then(|sealed| context.keys.open_value(&sealed)) {
-            context.account.handle_checkpoint(&checkpoint);
+            context.restore_checkpoint(&checkpoint);
         }
         for batch in std::mem::take(&mut state.batches) {
             self.handle_batch(context, batch);
@@ -119,9 +126,12 @@ impl Link {
         self.is_stale = true;
     }
 
-    pub fn handle_checkpoint(&mut self, sealed: Vec<u8>) {
-        if sealed.len() <= MAX_CHECKPOINT_LENGTH {
-            self.held_checkpoint = Some(sealed);
+    /// Only the first checkpoint, which has the peer's meter baseline, causes a commit. Later ones
+    /// are stored along with other changes.
+    pub fn handle_checkpoint(&self, book: &mut Book, sealed: Vec<u8>) {
+        let held = book.get_backups(self.peer, self.peer_key);
+        if sealed.len() <= MAX_CHECKPOINT_LENGTH && held.checkpoint.replace(sealed).is_none() {
+            book.mark_changed();
         }
     }
 
@@ -298,7 +308,12 @@ impl Link {
                 .flatten(),
             held_heads: self.list_held_heads(context),
             restore_requests: self.list_restore_requests(context),
-            checkpoint: (self.held_checkpoint.clone()).filter(|_| !self.transport.is_acknowledged),
+            checkpoint: (context
+                .book
+                .get_backups(self.peer, self.peer_key)
+                .checkpoint
+                .clone())
+            .filter(|_| !self.transport.is_acknowledged),
             batches: Vec::new(),
         };
         self.add_batches(context, &mut state);

@@ -4,7 +4,7 @@
 //! the other end's head.
 
 use super::{Context, Link};
-use crate::book::HeldBackups;
+
 use crate::store::{Entry, Read, Series};
 use crate::wire::{Batch, LinkState, Stream};
 use crate::{Interval, SavedRecord, SiteId, Statement, decode, encode};
@@ -212,14 +212,8 @@ impl Link {
     }
 
     fn hold_backup(&mut self, context: &mut Context, subject: SiteId, entry: Entry) {
-        let (owner, owner_key) = (self.peer, self.peer_key.0);
-        let held = context.book.summary.backups.entry(owner).or_default();
-        if held.owner_key != owner_key {
-            *held = HeldBackups {
-                owner_key,
-                ..HeldBackups::default()
-            };
-        }
+        let owner = self.peer;
+        let held = context.book.get_backups(owner, self.peer_key);
         let is_acceptable = match held.heads.get(&subject) {
             Some(head) => entry.interval > *head,
             None => held.heads.len() < MAX_SUBJECT_COUNT,
@@ -235,7 +229,7 @@ impl Link {
     fn restore_entry(&self, context: &mut Context, subject: SiteId, entry: &Entry) -> Option<()> {
         match context.keys.open_value(&entry.bytes)? {
             Backup::Statement(statement) => {
-                context.account.handle_checkpoint(&statement.checkpoint);
+                context.restore_checkpoint(&statement.checkpoint);
                 context.book.restore_statement(&statement);
             }
             Backup::Record(saved) => {

@@ -18,6 +18,11 @@ use presence::Presence;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use std::collections::VecDeque;
+use std::time::Duration;
+
+/// How much longer than the grace period an attempt waits for a link that it has committed to.
+/// Giving up restarts the attempt across the fleet, so this must outlast consecutive bursts of loss.
+const RECOVERY_TIMEOUT: Duration = Duration::from_millis(1_500);
 
 /// The caller passes events and store responses to the `handle_*` methods. After each, and at the
 /// time from [`Self::poll_timeout`], it calls the other `poll_*` methods until they return `None`.
@@ -89,8 +94,11 @@ impl Settlement {
                 is_new_session,
             } => {
                 site.presence.handle_link_up(peer.0);
-                if let Some(ledger) = site.ledger.as_mut().filter(|_| is_new_session) {
-                    (ledger.clearing).handle_link_failure(now, peer.0, environment.rng);
+                if let Some(ledger) = &mut site.ledger {
+                    ledger.clearing.handle_link_recovery(peer.0);
+                    if is_new_session {
+                        (ledger.clearing).handle_link_failure(now, peer.0, environment.rng);
+                    }
                 }
             }
             ServiceEvent::LinkDown { peer } => site.presence.handle_link_down(now, peer.0),
@@ -240,8 +248,8 @@ impl Site {
                 });
             }
             Message::Checkpoint(sealed) => {
-                if let Some(link) = ledger.find_link(peer) {
-                    link.handle_checkpoint(sealed);
+                if let Some(link) = ledger.links.iter().find(|link| link.peer == peer) {
+                    link.handle_checkpoint(&mut ledger.book, sealed);
                 }
             }
             Message::Clearing(message) => {
@@ -256,7 +264,11 @@ impl Site {
         self.account.advance_time(now);
         while let Some(peer) = self.presence.poll_failure(now) {
             if let Some(ledger) = &mut self.ledger {
-                (ledger.clearing).handle_link_failure(now, peer, environment.rng);
+                (ledger.clearing).handle_link_failure(
+                    now + RECOVERY_TIMEOUT,
+                    peer,
+                    environment.rng,
+                );
             }
         }
         self.emit_checkpoint(environment);
