@@ -61,7 +61,6 @@ pub fn generate_faults(scenario: &Scenario, rng: &mut impl Rng) -> Vec<Fault> {
             }));
         }
     }
-    faults.sort_by(|left, right| left.time_s.total_cmp(&right.time_s));
     faults
 }
 
@@ -82,7 +81,7 @@ fn admit_disk_loss(scenario: &Scenario, id: NodeId, disk_losses: &mut BTreeSet<N
 }
 
 /// Keeps a time unchanged when the scenario is saved and loaded.
-fn round_to_ms(time_s: f64) -> f64 {
+pub fn round_to_ms(time_s: f64) -> f64 {
     (time_s * 1e3).round() / 1e3
 }
 

@@ -2,6 +2,7 @@
 
 mod faults;
 mod fleet;
+mod outages;
 
 use crate::{Simulation, SimulationOptions};
 use anyhow::{Context, Result};
@@ -17,6 +18,23 @@ pub fn generate_random_scenario(seed: u64) -> Result<Scenario> {
     rng.set_stream(1);
     let mut scenario = fleet::generate_fleet(rng)?;
     scenario.faults = faults::generate_faults(&scenario, rng);
+    let simulation = Simulation::new(
+        &scenario,
+        SimulationOptions {
+            seed,
+            ..SimulationOptions::default()
+        },
+    )?;
+    let partitions = outages::find_burst_partitions(
+        &scenario,
+        simulation.get_manifest(),
+        simulation.get_network(),
+        rng,
+    );
+    scenario.faults.extend(partitions);
+    scenario
+        .faults
+        .sort_by(|left, right| left.time_s.total_cmp(&right.time_s));
     Ok(scenario)
 }
 

@@ -179,6 +179,10 @@ impl<'a> Simulation<'a> {
         &self.world.manifest
     }
 
+    pub(crate) fn get_network(&self) -> &NetworkModel {
+        &self.world.network
+    }
+
     /// Records the node's link to `peer`, or all of its links, from now on and across restarts.
     pub fn start_capture(&mut self, id: NodeId, peer: Option<NodeId>) {
         self.update_host(id, |host, _| host.set_recorder(Recorder::new(peer)));
