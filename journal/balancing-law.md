@@ -1,0 +1,30 @@
+# The balancing law
+
+## Problem
+
+The fleet must balance nearly as fast as a central dispatcher, and then stop charging itself. A site knows only sums, and only its level plus an offset of ±0.9 points. The first law was proportional (12 s time constant, 9 knots ordered by charge). It was not measured on this model; it has no dead band and changes a site's power by up to 4% of its rating per epoch, which the tolerance does not allow (see switching-offers.md).
+
+All numbers are from `examples/fleet_model.rs`, 10 seeds per case below 1,000 sites. Steps 1 and 2 used a simpler bound than the checker's central dispatcher: each site alone at full power.
+
+## What was tried
+
+| Step | Result |
+|---|---|
+| 1. Speed = 2 × excess distance ÷ horizon, where the horizon is the fleet's mean time to the band. A dead band with hysteresis, and shares weighted by distance. | 4,000 reference sites met the deadline in every run: 4,266 s for a bound of 4,163 s from 20-80%, 47 s for 46 s from a narrow start. Throughput fell to 0.976 of the allowance. |
+| 2. Brake early, using up to 4 s (later 7 s) of the 10 s allowance. A site that cannot brake steps to its desired power. | Failed for 2 and 10 sites at zero: the step reversed the site at full power, and 4 to 8 fleets of 10 oscillated for the whole 40,000 s. |
+| 3. Step to zero instead, and return slowly. | No lasting oscillation. |
+| 4. Order opposing sites by an unclipped bias. | 50 sites from 20-80%: 3,820 s against 3,725 s allowed. Fast low sites outweighed the slow high ones, the curve cleared in its last segment, and the slowest site ran at 74%. |
+| 5. Cut opposing sites by their own limit at the second knot. | That case passed (worst seed 3,643 s against 3,818 s). A 0.06C site among 39 faster ones still took 1,555 s against the central 1,069 s, because near the end the horizon is zero and every bias is unbounded. |
+| 6. Protect a site by its time to the band relative to the fleet's mean of that time. | Both cases pass. It costs one lane, so the two counts now share one. |
+
+Step 6 is the law in use. Any lower bound of the central dispatcher's time is a safe horizon: a site whose own time exceeds it runs at full power, so the slowest site always does. A mean is such a bound and, unlike a maximum, is a sum.
+
+## Wrong guesses
+
+- The overshoot rule took the sign of a zero power as positive. A restarted site below the mean was reset to zero in every offer. The restart test found it.
+- The slew rate was derived from the measured interval between offers. Its jitter moved the curves of an idle fleet, and caused errors of 25 tolerances after the first setpoint at 200 sites.
+- The charge filter took the smallest change ever seen as the reading's step. When readings became coarser during a run, one site oscillated by ±0.5 points.
+
+## What cannot be met
+
+A site at an offset distance of 2.9 points may already be in the band, and one at 1.1 may not be. At 0.06C that stretch takes 1,080 s, more than the 600 s after which sites must stop charging each other. Stopping by the true level would reveal the offset, so the site continues. With 4,000 EIA-860 batteries at zero, throughput is then 1.8 times the allowance in the worst 5 minutes.
