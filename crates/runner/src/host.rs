@@ -15,7 +15,7 @@ use nexbridge_fleet::{
 use nexbridge_scenario::traces::ResourceRow;
 use nexbridge_scenario::{DiskState, Fault, FaultAction, FaultEvent, NodeChange};
 use nexbridge_types::NodeId;
-use rustix::process::{Pid, WaitId, WaitIdOptions, setpriority_process, waitid};
+use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::net::SocketAddr;
@@ -24,10 +24,9 @@ use std::process::{Command, Stdio};
 
 /// Every prepared command holds a log file open, and every spawn copies the descriptor table.
 const SPAWN_BATCH_SIZE: usize = 256;
-/// Above this density, sites get `SITE_NICE_VALUE`, so that a burst of runnable sites does not delay
+/// Above this density, sites run as `SCHED_IDLE`, so that a burst of runnable sites does not delay
 /// the network emulator and the batteries. See journal/network-emulator.md.
 const MAX_UNPRIORITIZED_SITES_PER_CORE: usize = 25;
-const SITE_NICE_VALUE: i32 = 19;
 /// File descriptors besides the battery simulator's connection to each site.
 pub const RESERVED_FILE_COUNT: usize = SPAWN_BATCH_SIZE + 256;
 
@@ -232,7 +231,7 @@ impl<'a> Host<'a> {
             if self.launches.len() > MAX_UNPRIORITIZED_SITES_PER_CORE * count_cores() {
                 let site_ids = batch.iter().filter(|id| !id.is_gateway());
                 for process_id in site_ids.filter_map(|id| self.processes.get_process_id(id)) {
-                    setpriority_process(Pid::from_raw(process_id as i32), SITE_NICE_VALUE)?;
+                    set_idle_policy(process_id).context("cannot set a site to SCHED_IDLE")?;
                 }
             }
         }
@@ -302,4 +301,14 @@ impl<'a> Host<'a> {
     fn get_snapshot_path(&self, fault_index: usize, id: NodeId) -> PathBuf {
         (self.directory.get_snapshot_path(fault_index)).join(id.to_string())
     }
+}
+
+/// Needs no privilege. Threads that the process starts later inherit the policy.
+fn set_idle_policy(process_id: u32) -> nix::Result<()> {
+    // SAFETY: `sched_param` holds only integers, and the kernel only reads it during the call.
+    let result = unsafe {
+        let parameters: libc::sched_param = std::mem::zeroed();
+        libc::sched_setscheduler(process_id as i32, libc::SCHED_IDLE, &parameters)
+    };
+    nix::Error::result(result).map(drop)
 }
