@@ -15,9 +15,10 @@ All numbers are from `examples/fleet_model.rs`, 10 seeds per case below 1,000 si
 | 3. Step to zero instead, and return slowly. | No lasting oscillation. |
 | 4. Order opposing sites by an unclipped bias. | 50 sites from 20-80%: 3,820 s against 3,725 s allowed. Fast low sites outweighed the slow high ones, the curve cleared in its last segment, and the slowest site ran at 74%. |
 | 5. Cut opposing sites by their own limit at the second knot. | That case passed (worst seed 3,643 s against 3,818 s). A 0.06C site among 39 faster ones still took 1,555 s against the central 1,069 s, because near the end the horizon is zero and every bias is unbounded. |
-| 6. Protect a site by its time to the band relative to the fleet's mean of that time. | Both cases pass. It costs one lane, so the two counts now share one. |
+| 6. Protect a site by its time to the band relative to the fleet's mean of that time. | Both cases pass. It cost one lane, so the two counts shared one, which limited a fleet to 65,535 sites. |
+| 7. One time lane, with the horizon taken as its mean less 330 s. | Removes that limit. The horizon is a strict lower bound only for batteries of about 0.2C or more. |
 
-Step 6 is the law in use. Any lower bound of the central dispatcher's time is a safe horizon: a site whose own time exceeds it runs at full power, so the slowest site always does. A mean is such a bound and, unlike a maximum, is a sum.
+Step 7 is the law in use. Any lower bound of the central dispatcher's time is a safe horizon: a site whose own time exceeds it runs at full power, so the slowest site always does. A mean is such a bound and, unlike a maximum, is a sum.
 
 ## Wrong guesses
 

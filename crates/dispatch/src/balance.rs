@@ -12,8 +12,11 @@ const BAND_PERCENT: f64 = 2.0;
 pub(crate) const INNER_BAND_PERCENT: f64 = BAND_PERCENT - MAX_CHARGE_OFFSET_PERCENT;
 /// Beyond this distance a site is outside the band whatever its offset.
 const OUTER_BAND_PERCENT: f64 = BAND_PERCENT + MAX_CHARGE_OFFSET_PERCENT;
-/// Keeps the sum of the times to the band over the largest fleet within 32 bits.
+/// Keeps the sum of the times to the band over 500,000 sites within 32 bits.
 const MAX_TIME_TO_BAND_S: f64 = 30_000.0;
+/// The mean time to the band less this time estimates a lower bound of what the fleet still needs. A
+/// site of 0.2C takes about as long for the 1.8 points between the outer and the inner band.
+const OFFSET_TRAVEL_TIME_S: f64 = 330.0;
 /// The time that every site has to reach the band, less the delay of the offers.
 const MIN_DEADLINE_S: f64 = 55.0;
 /// A site takes at least this long to cover its distance, which exceeds the delay of the offers.
@@ -49,8 +52,6 @@ pub(crate) struct BalanceInput {
     /// The powers that the inner knots may have.
     pub(crate) range: PowerRange,
     pub(crate) site_count: u32,
-    /// A lower bound of the time that the fleet still needs.
-    pub(crate) horizon_s: f64,
     /// The mean of `compute_max_time_to_band_s` over the unbalanced sites.
     pub(crate) mean_time_to_band_s: f64,
     /// False while the level may be off by half a step of a coarse reading.
@@ -72,7 +73,7 @@ impl BalanceInput {
     }
 
     /// Returns a lower bound of the time that the site needs to reach the band.
-    pub(crate) fn compute_min_time_to_band_s(&self) -> f64 {
+    fn compute_min_time_to_band_s(&self) -> f64 {
         self.compute_travel_time_s(OUTER_BAND_PERCENT)
     }
 
@@ -174,7 +175,9 @@ impl BalanceInput {
     }
 
     fn get_deadline_s(&self) -> f64 {
-        self.horizon_s.max(MIN_DEADLINE_S - self.elapsed_s).max(1.0)
+        (self.mean_time_to_band_s - OFFSET_TRAVEL_TIME_S)
+            .max(MIN_DEADLINE_S - self.elapsed_s)
+            .max(1.0)
     }
 
     /// Returns the speed at which a site outside the safe distance meets the deadline.

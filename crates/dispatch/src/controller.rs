@@ -251,15 +251,13 @@ impl Controller {
         let compute_rate = |rating| {
             budget.map_or(1.0, |budget| budget.compute_dependable_change(rating)) / period_s
         };
-        let get_mean_time_s = |lane| totals.map_or(0.0, |totals| totals.get_mean_time_s(lane));
         let mean = totals.and_then(FleetTotals::get_mean_charge_percent);
         BalanceInput {
             capacity: self.nameplate.capacity.0.max(1) as f64,
             distance: mean.map_or(0.0, |mean| level - mean),
             range: self.compute_offer_range(level, INNER_SUSTAIN_TIME_S),
             site_count: totals.map_or(1, FleetTotals::get_site_count),
-            horizon_s: get_mean_time_s(MIN_TIME_TO_BAND_LANE),
-            mean_time_to_band_s: get_mean_time_s(MAX_TIME_TO_BAND_LANE),
+            mean_time_to_band_s: totals.map_or(0.0, FleetTotals::get_mean_time_to_band_s),
             is_level_precise: self
                 .charge_filter
                 .as_ref()
@@ -372,8 +370,6 @@ fn write_balance_lanes(
     let rounded_level = (level / LEVEL_RESOLUTION_PERCENT).round() * LEVEL_RESOLUTION_PERCENT;
     lanes[IN_SERVICE_CAPACITY_LANE] = unit.encode(input.capacity).max(1);
     lanes[STORED_ENERGY_LANE] = unit.encode(input.capacity * rounded_level / 100.0);
-    lanes[SITE_COUNT_LANE] +=
-        i32::from(input.distance.abs() > input.compute_safe_distance()) << UNBALANCED_COUNT_SHIFT;
-    lanes[MIN_TIME_TO_BAND_LANE] = input.compute_min_time_to_band_s() as i32;
-    lanes[MAX_TIME_TO_BAND_LANE] = input.compute_max_time_to_band_s() as i32;
+    lanes[UNBALANCED_COUNT_LANE] = i32::from(input.distance.abs() > input.compute_safe_distance());
+    lanes[TIME_TO_BAND_LANE] = (input.compute_max_time_to_band_s() / TIME_UNIT_S).round() as i32;
 }

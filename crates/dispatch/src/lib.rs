@@ -19,7 +19,7 @@ mod slew;
 pub use blend::EpochOutcome;
 pub use controller::Controller;
 pub use limits::{OwnerLimits, OwnerLimitsError};
-pub use offer::{FleetTotals, LANE_COUNT, LaneUnit, MAX_SITE_COUNT, Offer};
+pub use offer::{FleetTotals, LANE_COUNT, LaneUnit, Offer};
 
 /// A power of 1 W per Wh of capacity moves the charge level by one point in this time.
 const SECONDS_PER_POINT_AT_1C: f64 = 36.0;

@@ -10,19 +10,16 @@ pub(crate) const IN_SERVICE_CAPACITY_LANE: usize = KNOT_COUNT;
 pub(crate) const STORED_ENERGY_LANE: usize = KNOT_COUNT + 1;
 pub(crate) const METERED_POWER_LANE: usize = KNOT_COUNT + 2;
 pub(crate) const REACHABLE_CAPACITY_LANE: usize = KNOT_COUNT + 3;
-/// The number of sites in the low 16 bits, and of unbalanced sites in the high 16 bits.
 pub(crate) const SITE_COUNT_LANE: usize = KNOT_COUNT + 4;
-/// Seconds that the site needs at full power to reach the band, with the most and the least
-/// favorable offset.
-pub(crate) const MIN_TIME_TO_BAND_LANE: usize = KNOT_COUNT + 5;
-pub(crate) const MAX_TIME_TO_BAND_LANE: usize = KNOT_COUNT + 6;
+pub(crate) const UNBALANCED_COUNT_LANE: usize = KNOT_COUNT + 5;
+/// The time that the site needs at full power to reach the band with the least favorable offset.
+pub(crate) const TIME_TO_BAND_LANE: usize = KNOT_COUNT + 6;
 /// The square of the change that the site asks to make per epoch, as a share of the tolerance floor.
 pub(crate) const SLEW_DEMAND_LANE: usize = KNOT_COUNT + 7;
 pub const LANE_COUNT: usize = KNOT_COUNT + 8;
 
-/// The most sites that the lanes can count.
-pub const MAX_SITE_COUNT: u32 = (1 << UNBALANCED_COUNT_SHIFT) - 1;
-pub(crate) const UNBALANCED_COUNT_SHIFT: u32 = 16;
+/// The unit of `TIME_TO_BAND_LANE`, whose sum is unsigned.
+pub(crate) const TIME_UNIT_S: f64 = 4.0;
 
 /// The value of a demand of one tolerance floor in `SLEW_DEMAND_LANE`.
 pub(crate) const SLEW_DEMAND_SCALE: f64 = 16_384.0;
@@ -131,11 +128,11 @@ impl FleetTotals {
     }
 
     pub fn get_site_count(&self) -> u32 {
-        self.lanes[SITE_COUNT_LANE] as u32 & MAX_SITE_COUNT
+        self.lanes[SITE_COUNT_LANE].max(0) as u32
     }
 
     fn get_unbalanced_count(&self) -> u32 {
-        self.lanes[SITE_COUNT_LANE] as u32 >> UNBALANCED_COUNT_SHIFT
+        self.lanes[UNBALANCED_COUNT_LANE].max(0) as u32
     }
 
     pub(crate) fn get_curve(&self) -> Curve {
@@ -161,9 +158,10 @@ impl FleetTotals {
         }
     }
 
-    /// Returns the mean over the unbalanced sites of the time in `lane`.
-    pub(crate) fn get_mean_time_s(&self, lane: usize) -> f64 {
-        f64::from(self.lanes[lane].max(0)) / f64::from(self.get_unbalanced_count().max(1))
+    /// Returns the mean over the unbalanced sites of the time to the band.
+    pub(crate) fn get_mean_time_to_band_s(&self) -> f64 {
+        TIME_UNIT_S * f64::from(self.lanes[TIME_TO_BAND_LANE] as u32)
+            / f64::from(self.get_unbalanced_count().max(1))
     }
 
     /// Returns the root of the summed squares of the sites' slew demands, in tolerance floors.
