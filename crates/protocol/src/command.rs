@@ -12,8 +12,9 @@ use std::time::Duration;
 /// A result is used for this long plus twice the age at which it arrived, which scales with the mesh.
 const BASE_RESULT_LIFETIME: Duration = Duration::from_secs(6);
 const MAX_RESULT_LIFETIME: Duration = Duration::from_secs(30);
-/// A node's estimate of the start of an epoch may be this much too late.
-const MAX_START_TIME_ERROR: Duration = Duration::from_millis(20);
+/// The age that counts toward the lifetime grows by at most this per result, so that one stalled
+/// epoch cannot extend its own authority.
+const MAX_AGE_GROWTH: Duration = Duration::from_millis(500);
 /// Well inside the inverter's revert timer of 2 s.
 const MAX_WRITE_INTERVAL: Duration = Duration::from_millis(1200);
 
@@ -23,6 +24,9 @@ pub struct AdoptedResult {
     pub result: EpochResult,
     pub offer: Offer,
     pub started_at: Instant,
+    /// The start of the epoch that carried the result, and the period that it declared.
+    pub announced_at: Instant,
+    pub period: Duration,
     pub initiator: NodeId,
     pub parent: Option<NodeId>,
 }
@@ -34,6 +38,7 @@ pub struct Command {
     adopted: Option<(AdoptedResult, Instant)>,
     /// The newest result seen, adopted or not.
     newest_result_id: Option<EpochId>,
+    usual_age: Duration,
     write_at: Instant,
     written_power: Power,
     /// Set by a battery reading, which may change the power that the controller allows.
@@ -48,6 +53,7 @@ impl Command {
             controller,
             adopted: None,
             newest_result_id: None,
+            usual_age: Duration::MAX,
             write_at: now,
             written_power: Power::ZERO,
             is_review_due: false,
@@ -83,22 +89,20 @@ impl Command {
                 .build_report(self.get_target(now, gateways, parameters))
         }));
         if let Some(controller) = &mut self.controller {
-            let epoch_period = Duration::from_millis(parameters.epoch_period_ms.into());
-            // The result travels with a wave that started a whole number of periods after its epoch.
-            let period_count = (age + MAX_START_TIME_ERROR).div_duration_f64(epoch_period) as u32;
             let outcome = EpochOutcome {
                 totals: adopted.result.totals,
                 offer: adopted.offer,
                 age,
-                announced_at: adopted.started_at + epoch_period * period_count,
-                epoch_period,
+                announced_at: adopted.announced_at,
+                epoch_period: adopted.period,
             };
             controller.handle_outcome(now, outcome);
         }
         self.newest_result_id = Some(adopted.id);
+        self.usual_age = age.min(self.usual_age.saturating_add(MAX_AGE_GROWTH));
         self.adopted = Some((
             adopted,
-            now + (BASE_RESULT_LIFETIME + age * 2).min(MAX_RESULT_LIFETIME),
+            now + (BASE_RESULT_LIFETIME + self.usual_age * 2).min(MAX_RESULT_LIFETIME),
         ));
         self.request_write(now);
     }

@@ -44,7 +44,7 @@ pub struct FleetParameters {
     pub epoch_period_ms: u32,
 }
 
-pub const DEFAULT_EPOCH_PERIOD_MS: u32 = 500;
+pub const DEFAULT_EPOCH_PERIOD_MS: u32 = 750;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {

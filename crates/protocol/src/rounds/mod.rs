@@ -269,6 +269,10 @@ impl Rounds {
                     sequence: result.sequence,
                 },
                 result,
+                (
+                    started_at,
+                    Duration::from_millis(announcement.period_ms.into()),
+                ),
             );
         }
         let offer = context
@@ -297,7 +301,13 @@ impl Rounds {
         });
     }
 
-    fn adopt_result(&mut self, context: &mut Context, id: EpochId, result: EpochResult) {
+    fn adopt_result(
+        &mut self,
+        context: &mut Context,
+        id: EpochId,
+        result: EpochResult,
+        (announced_at, period): (Instant, Duration),
+    ) {
         if !context.command.is_new_result(id) {
             return;
         }
@@ -316,6 +326,8 @@ impl Rounds {
                     result,
                     offer: epoch.offer,
                     started_at: epoch.started_at,
+                    announced_at,
+                    period,
                     initiator: epoch.announcement.initiator,
                     parent: epoch
                         .engine
@@ -371,7 +383,12 @@ impl Rounds {
                 totals,
             };
             match finish {
-                Finish::Diffuse => self.adopt_result(context, id, result),
+                Finish::Diffuse => self.adopt_result(
+                    context,
+                    id,
+                    result,
+                    (context.now, get_period(context.parameters)),
+                ),
                 Finish::Gather => self.queue_own_result(id, result),
             }
         }
