@@ -10,6 +10,7 @@ use nexbridge_protocol::wire::datagram::LinkHeader;
 use nexbridge_protocol::wire::frame::{EpochFrame, Frame};
 use nexbridge_protocol::{Direction, PlaintextTap};
 use nexbridge_push_sum::Message;
+use nexbridge_settlement::{decode_epoch_message, format_message};
 use nexbridge_types::Channel;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -118,13 +119,13 @@ fn describe_frame(frame: &Frame) -> Value {
             json!({ "type": "setpoint_acknowledgement", "sequence": id.sequence })
         }
         Frame::Message { channel, payload } => {
-            let clearing = Some(payload)
-                .filter(|_| *channel == Channel::Settlement)
-                .and_then(|payload| crate::observer::decode_epoch_message(payload));
+            let settlement_payload = (*channel == Channel::Settlement).then_some(*payload);
+            let clearing = settlement_payload.and_then(decode_epoch_message);
             json!({
                 "type": format!("{channel:?}").to_lowercase(),
                 "payload": hex::encode(payload),
-                "attempt": clearing.map(|(attempt, _)| attempt),
+                "description": settlement_payload.and_then(format_message),
+            "attempt": clearing.map(|(id, _)| (id.interval, id.number, id.priority, id.tiebreaker)),
                 "message": clearing.map(|(_, message)| describe_message(&message, usize::MAX)),
             })
         }

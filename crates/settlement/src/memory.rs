@@ -2,7 +2,7 @@
 
 use crate::store::{Entry, MAX_READ_COUNT, Series, StoreRequest, StoreResponse};
 use crate::view::{LedgerView, TraceRows};
-use crate::{Checkpoint, Interval, Settlement, Summary};
+use crate::{Checkpoint, Interval, Masks, Settlement, Summary};
 use nexbridge_types::{
     Channel, Instant, NodeManifest, SecretKey, Service, ServiceEvent, ServiceOutput,
 };
@@ -124,6 +124,10 @@ impl MemoryService {
             request: None,
             response: None,
         }
+    }
+
+    pub fn set_masks(&mut self, masks: Masks) {
+        self.settlement.set_masks(masks);
     }
 
     fn advance_store(&mut self, now: Instant) {

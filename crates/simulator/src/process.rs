@@ -7,8 +7,8 @@ use crate::gateway::Gateway;
 use crate::view::FleetView;
 use crate::world::World;
 use nexbridge_gateway::membership::MembershipService;
-use nexbridge_protocol::Node;
-use nexbridge_settlement::MemoryService;
+use nexbridge_protocol::{Masking, Node};
+use nexbridge_settlement::{Masks, MemoryService};
 use nexbridge_types::{FleetTime, Instant, NodeManifest, SecretKey, Service};
 use rand::Rng;
 use std::time::Duration;
@@ -62,13 +62,17 @@ impl Process {
             }
             None => {
                 let commit_latency = Duration::from_millis(rng.random_range(COMMIT_LATENCY_MS));
-                let settlement = MemoryService::new(
+                let mut settlement = MemoryService::new(
                     secret,
                     manifest,
                     directory.ledger.clone(),
                     rng.random(),
                     commit_latency,
                 );
+                settlement.set_masks(Masks {
+                    has_node_masks: world.masking != Masking::Unmasked,
+                    has_link_masks: world.masking == Masking::Full,
+                });
                 (
                     Role::Site(Box::new(settlement)),
                     MembershipService::new(manifest.member.id),

@@ -10,6 +10,7 @@ use rand::Rng;
 pub const ISOLATION_DURATION_S: u32 = 16;
 /// This far into its isolation, the site restarts with charge readings in steps of one point.
 pub const COARSE_RESTART_DELAY_S: u32 = 7;
+const MAX_EARLY_RESTART_S: f64 = 600.0;
 
 pub fn build_scenario(site_count: usize, duration_s: u32, rng: &mut impl Rng) -> Result<Scenario> {
     let get_isolation_start_s = |index: usize| duration_s + index as u32 * ISOLATION_DURATION_S;
@@ -34,7 +35,13 @@ pub fn build_scenario(site_count: usize, duration_s: u32, rng: &mut impl Rng) ->
             value,
         };
         let outage_s = rng.random_range(3.0..10.0);
-        let outage_start_s = rng.random_range(0.0..f64::from(duration_s) - outage_s);
+        // A restart while the site balances reveals its initial level through the totals, and leaves
+        // link traffic nothing to add. Only one site has such a restart, so that any gain shows.
+        let half_duration_s = f64::from(duration_s) / 2.0;
+        let outage_start_s = match index {
+            0 => rng.random_range(0.0..half_duration_s.min(MAX_EARLY_RESTART_S)),
+            _ => half_duration_s + rng.random_range(0.0..half_duration_s - outage_s),
+        };
         let action = restart_actions[index % restart_actions.len()];
         let coarse_start_s = f64::from(get_isolation_start_s(index) + COARSE_RESTART_DELAY_S);
         scenario.faults.extend([

@@ -6,29 +6,12 @@
 use super::Target;
 use super::transfers::{GATHER_STAGE, TransferTracker};
 use nexbridge_protocol::Direction;
-use nexbridge_push_sum::{LaneWidth, Mass, Message};
+use nexbridge_push_sum::Mass;
+use nexbridge_settlement::{AttemptId, LANE_COUNT, Lanes, decode_epoch_message};
 
-const LANE_COUNT: usize = 8;
-const CREDIT_LANE: usize = 0;
-const DEBIT_LANE: usize = 1;
-const SITE_COUNT_LANE: usize = 5;
-
-/// The interval, number, priority and tiebreaker.
-type AttemptId = (u32, u16, u8, u32);
-
-/// Returns the push-sum message in a settlement message, if it has one.
-pub fn decode_epoch_message(payload: &[u8]) -> Option<(AttemptId, Message<LANE_COUNT>)> {
-    let (2u8, attempt, _, 0u8, bytes): (_, _, bool, _, Vec<u8>) =
-        nexbridge_settlement::decode(payload)?
-    else {
-        return None;
-    };
-    let message = Message::decode(LaneWidth::Bits64, LANE_COUNT, &mut &*bytes)?;
-    Some((attempt, message))
-}
-
-fn get_balance_wh(Mass(lanes): Mass<LANE_COUNT>) -> f64 {
-    lanes[CREDIT_LANE] as f64 - lanes[DEBIT_LANE] as f64
+fn get_balance_wh(mass: Mass<LANE_COUNT>) -> f64 {
+    let lanes = Lanes::from(mass);
+    lanes.credit_wh as f64 - lanes.debit_wh as f64
 }
 
 #[derive(Default)]
@@ -72,7 +55,7 @@ impl ClearingObserver {
         } else if !is_own {
             // The count lane has no masks, and its shares round to zero.
             let net_wh = get_balance_wh(transfer.net_transfer);
-            match transfer.net_transfer.0[SITE_COUNT_LANE] {
+            match Lanes::from(transfer.net_transfer).site_count {
                 ..=1 => window.leaf_wh += net_wh,
                 site_count => window.subtree_wh += net_wh / site_count as f64,
             }

@@ -6,7 +6,6 @@ mod totals;
 mod transfers;
 mod wiretap;
 
-pub use clearing::decode_epoch_message;
 pub use totals::TotalsObserver;
 pub use wiretap::TrafficStatistics;
 

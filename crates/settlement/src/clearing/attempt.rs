@@ -1,11 +1,11 @@
 //! One site's part in one attempt at an interval's epoch, with its timers.
 
-use super::lanes::{LANE_COUNT, Lanes, build_epoch_settings};
+use super::lanes::{LANE_COUNT, Lanes};
 use crate::wire::{ClearingBody, ClearingMessage};
 use crate::{Interval, SiteId};
 use borsh::{BorshDeserialize, BorshSerialize};
-use nexbridge_push_sum::{Epoch, LaneWidth, Message};
-use nexbridge_types::{FleetParameters, Instant};
+use nexbridge_push_sum::{Epoch, LaneWidth, Message, Settings};
+use nexbridge_types::Instant;
 use rand::Rng;
 use std::time::Duration;
 
@@ -22,7 +22,7 @@ pub(super) type EpochMessage = Message<LANE_COUNT>;
 
 /// A site leaves an attempt for any with a greater id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub(crate) struct AttemptId {
+pub struct AttemptId {
     pub interval: Interval,
     /// Increases with each restart after a failure.
     pub number: u16,
@@ -72,11 +72,10 @@ impl Attempt {
         id: AttemptId,
         (input, peers): (Lanes, Vec<(SiteId, bool)>),
         is_initiator: bool,
-        parameters: &FleetParameters,
+        settings: Settings<LANE_COUNT>,
         rng: &mut impl Rng,
     ) -> Self {
         let usable_links: Vec<_> = peers.iter().map(|(_, is_usable)| *is_usable).collect();
-        let settings = build_epoch_settings(parameters);
         let links = peers.into_iter().map(|(peer, _)| AttemptLink {
             peer,
             retransmit_at: None,

@@ -10,7 +10,7 @@ use nexbridge_push_sum::{LaneWidth, MaskSettings, Mass, Settings};
 use nexbridge_types::FleetParameters;
 use nexbridge_types::manifest::MAX_LINK_COUNT;
 
-pub(super) const LANE_COUNT: usize = 8;
+pub const LANE_COUNT: usize = 8;
 /// Fractional bits of the terms of a flow, which is rounded once.
 const FRACTION_BITS: u32 = 16;
 /// The bound of a mask, in units of the energy that an average site can move in one interval.
@@ -22,7 +22,7 @@ const MAX_FLOW_WH: u64 = 1_000_000_000_000;
 const MAX_ROUNDING_WH: u64 = MAX_LINK_COUNT as u64 / 2 + 1;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Lanes {
+pub struct Lanes {
     /// The balance if it is positive.
     pub credit_wh: i64,
     /// The magnitude of the balance if it is negative.
@@ -69,7 +69,18 @@ impl From<Mass<LANE_COUNT>> for Lanes {
     }
 }
 
-pub(super) fn build_epoch_settings(parameters: &FleetParameters) -> Settings<LANE_COUNT> {
+/// Which noise a site adds. A site process always adds both; the privacy audit omits them to show
+/// that its estimators then succeed.
+#[derive(Clone, Copy, Debug)]
+pub struct Masks {
+    pub has_node_masks: bool,
+    pub has_link_masks: bool,
+}
+
+pub(crate) fn build_epoch_settings(
+    parameters: &FleetParameters,
+    masks: Masks,
+) -> Settings<LANE_COUNT> {
     let scale_mask = |fleet_total: i64, divisor: i128| {
         let interval_ms = i128::from(Schedule::new(parameters).interval_ms);
         let site_mean = i128::from(fleet_total) / i128::from(parameters.site_count.max(1));
@@ -87,11 +98,16 @@ pub(super) fn build_epoch_settings(parameters: &FleetParameters) -> Settings<LAN
         readiness: 0,
         check: i64::MAX,
     });
+    let unmasked = Mass::from(Lanes {
+        check: i64::MAX,
+        ..Lanes::default()
+    });
+    let select_scale = |is_masked| if is_masked { scale } else { unmasked.0 };
     Settings {
         lane_width: LaneWidth::Bits64,
         masks: MaskSettings {
-            node_scale: scale,
-            link_scale: scale,
+            node_scale: select_scale(masks.has_node_masks),
+            link_scale: select_scale(masks.has_link_masks),
             decay_per_256: 224,
         },
         exchange_count: 2,

@@ -6,16 +6,35 @@
 mod attempt;
 mod lanes;
 
-pub(crate) use attempt::AttemptId;
-pub(crate) use lanes::Lanes;
+pub use attempt::AttemptId;
+pub(crate) use lanes::build_epoch_settings;
+pub use lanes::{LANE_COUNT, Lanes, Masks};
 
-use crate::wire::{ClearingBody, ClearingMessage};
+use crate::wire::{ClearingBody, ClearingMessage, Message};
 use crate::{Interval, Outcome, SiteId};
 use attempt::{Attempt, EpochMessage, RETRANSMISSION_TIMEOUT, decode_message, encode_message};
 use lanes::Allocation;
+use nexbridge_push_sum::Settings;
 use nexbridge_types::{FleetParameters, Instant};
 use rand::Rng;
 use std::time::Duration;
+
+/// Returns the push-sum message in a payload of the settlement channel, for a link's key holder.
+pub fn decode_epoch_message(payload: &[u8]) -> Option<(AttemptId, EpochMessage)> {
+    match crate::decode(payload)? {
+        Message::Clearing(ClearingMessage {
+            attempt,
+            body: ClearingBody::Epoch(bytes),
+            ..
+        }) => Some((attempt, decode_message(&bytes)?)),
+        _ => None,
+    }
+}
+
+/// Describes any payload of the settlement channel, in no stable format.
+pub fn format_message(payload: &[u8]) -> Option<String> {
+    crate::decode::<Message>(payload).map(|message| format!("{message:?}"))
+}
 
 /// How strong a claim a site has to start an interval's first attempt.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -117,7 +136,7 @@ impl Clearing {
         now: Instant,
         (id, is_initiator): (AttemptId, bool),
         contribution: Contribution,
-        parameters: &FleetParameters,
+        settings: Settings<LANE_COUNT>,
         rng: &mut impl Rng,
     ) {
         self.abandon_attempt();
@@ -126,7 +145,7 @@ impl Clearing {
             id,
             contribution,
             is_initiator,
-            parameters,
+            settings,
             rng,
         ));
     }

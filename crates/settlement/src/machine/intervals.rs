@@ -3,7 +3,7 @@
 use super::presence::Presence;
 use super::{Environment, Ledger};
 use crate::account::Account;
-use crate::clearing::{AttemptId, Contribution, Decision, Lanes, Role};
+use crate::clearing::{AttemptId, Contribution, Decision, Lanes, Role, build_epoch_settings};
 use crate::exchange::Flow;
 use crate::wire::ClearingMessage;
 use crate::{Interval, Outcome, SiteId, Statement, Totals};
@@ -167,6 +167,7 @@ impl Ledger {
         let totals = self.get_totals(now, account, id.interval);
         let mut sources = previous.map_or_else(Vec::new, |part| part.sources);
         sources.push(source);
+        let settings = build_epoch_settings(parameters, environment.masks);
         self.participation = Some(Participation {
             interval: id.interval,
             totals,
@@ -176,7 +177,7 @@ impl Ledger {
         let contribution =
             self.build_contribution(presence, id.interval, totals, parameters.revision);
         let rng = &mut *environment.rng;
-        (self.clearing).enter_attempt(now, (id, is_initiator), contribution, parameters, rng);
+        (self.clearing).enter_attempt(now, (id, is_initiator), contribution, settings, rng);
     }
 
     fn find_participation(&self, interval: Interval) -> Option<&Participation> {

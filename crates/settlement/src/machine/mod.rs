@@ -5,7 +5,7 @@ mod presence;
 
 use crate::account::Account;
 use crate::book::Book;
-use crate::clearing::Clearing;
+use crate::clearing::{Clearing, Masks};
 use crate::link::{Context, Link};
 use crate::store::{StoreRequest, StoreResponse};
 use crate::wire::Message;
@@ -29,6 +29,7 @@ const RECOVERY_TIMEOUT: Duration = Duration::from_millis(1_500);
 pub struct Settlement {
     manifest: NodeManifest,
     keys: SiteKeys,
+    masks: Masks,
     rng: ChaCha20Rng,
     /// `None` until the first call that has a time.
     site: Option<Site>,
@@ -67,6 +68,7 @@ struct Environment<'a> {
     now: Instant,
     manifest: &'a NodeManifest,
     keys: &'a SiteKeys,
+    masks: Masks,
     rng: &'a mut ChaCha20Rng,
 }
 
@@ -77,9 +79,17 @@ impl Settlement {
         Self {
             manifest: manifest.clone(),
             keys: SiteKeys::new(secret),
+            masks: Masks {
+                has_node_masks: true,
+                has_link_masks: true,
+            },
             rng: ChaCha20Rng::from_seed(seed),
             site: None,
         }
+    }
+
+    pub(crate) fn set_masks(&mut self, masks: Masks) {
+        self.masks = masks;
     }
 
     pub fn handle_event(&mut self, now: Instant, event: &ServiceEvent) {
@@ -228,6 +238,7 @@ impl Settlement {
             now,
             manifest: &self.manifest,
             keys: &self.keys,
+            masks: self.masks,
             rng: &mut self.rng,
         };
         (site, environment)
