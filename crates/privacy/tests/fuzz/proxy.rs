@@ -1,0 +1,119 @@
+//! Terminates a link's sessions with both ends' keys, so that a test can rewrite its plaintext.
+//! It follows `docs/wire-format.md`, and shares no code with the product's handshake.
+
+use curve25519_dalek::MontgomeryPoint;
+use nexbridge_protocol::MAX_DATAGRAM_LENGTH;
+use nexbridge_types::SecretKey;
+use snow::resolvers::{DefaultResolver, FallbackResolver, RingResolver};
+use snow::{Builder, HandshakeState, StatelessTransportState};
+
+const HEADER_LENGTH: usize = 5;
+const DATA_HEADER_LENGTH: usize = HEADER_LENGTH + 6;
+const MAC_LENGTH: usize = 16;
+
+/// Arrays are indexed by the end that a state talks to.
+pub struct Proxy {
+    fleet_id: [u8; 16],
+    secrets: [SecretKey; 2],
+    /// Per initiating end: its datagram, the one that was forwarded, and the two states.
+    handshakes: [Option<(Vec<u8>, Vec<u8>, [HandshakeState; 2])>; 2],
+    sessions: Vec<[StatelessTransportState; 2]>,
+}
+
+impl Proxy {
+    pub fn new(fleet_id: [u8; 16], secrets: [SecretKey; 2]) -> Self {
+        Self {
+            fleet_id,
+            secrets,
+            handshakes: [None, None],
+            sessions: Vec::new(),
+        }
+    }
+
+    /// Returns the datagram for the other end. `rewrite` may change the plaintext of a data datagram.
+    pub fn forward_datagram(
+        &mut self,
+        sender: usize,
+        datagram: &[u8],
+        rewrite: impl FnOnce(&mut Vec<u8>),
+    ) -> Option<Vec<u8>> {
+        match datagram[0] & 15 {
+            1 => self.forward_initiation(sender, datagram),
+            2 => {
+                let (_, _, mut states) = self.handshakes[1 - sender].take()?;
+                let output = self.forward_handshake(sender, datagram, &mut states)?;
+                let session = states.map(|state| state.into_stateless_transport_mode().unwrap());
+                self.sessions.push(session);
+                Some(output)
+            }
+            _ => self.forward_data(sender, datagram, rewrite),
+        }
+    }
+
+    fn forward_initiation(&mut self, sender: usize, datagram: &[u8]) -> Option<Vec<u8>> {
+        if let Some((input, output, _)) = &self.handshakes[sender]
+            && input == datagram
+        {
+            return Some(output.clone());
+        }
+        let mut states = [0, 1].map(|end| self.build_state(end, end != sender));
+        let output = self.forward_handshake(sender, datagram, &mut states)?;
+        self.handshakes[sender] = Some((datagram.to_vec(), output.clone(), states));
+        Some(output)
+    }
+
+    fn build_state(&self, end: usize, is_initiator: bool) -> HandshakeState {
+        let own_secret = self.secrets[1 - end].derive_link_secret();
+        let peer_key = self.secrets[end].derive_public_keys().link;
+        let resolver = FallbackResolver::new(Box::new(RingResolver), Box::new(DefaultResolver));
+        let pattern = "Noise_KK_25519_ChaChaPoly_SHA256".parse().unwrap();
+        let builder = Builder::with_resolver(pattern, Box::new(resolver))
+            .local_private_key(&own_secret)
+            .and_then(|builder| builder.remote_public_key(&peer_key))
+            .and_then(|builder| builder.prologue(&self.fleet_id))
+            .unwrap();
+        match is_initiator {
+            true => builder.build_initiator().unwrap(),
+            false => builder.build_responder().unwrap(),
+        }
+    }
+
+    fn forward_handshake(
+        &self,
+        sender: usize,
+        datagram: &[u8],
+        states: &mut [HandshakeState; 2],
+    ) -> Option<Vec<u8>> {
+        let (mut incarnation, mut output) = ([0; 8], datagram.to_vec());
+        let mac_offset = datagram.len() - MAC_LENGTH;
+        let message = &datagram[HEADER_LENGTH..mac_offset];
+        (states[sender].read_message(message, &mut incarnation)).ok()?;
+        (states[1 - sender].write_message(&incarnation, &mut output[HEADER_LENGTH..])).unwrap();
+        let shared_secret = MontgomeryPoint(self.secrets[0].derive_public_keys().link)
+            .mul_clamped(self.secrets[1].derive_link_secret());
+        let key = blake3::derive_key("nexbridge v1 handshake mac", shared_secret.as_bytes());
+        let mac = blake3::keyed_hash(&key, &output[..mac_offset]);
+        output[mac_offset..].copy_from_slice(&mac.as_bytes()[..MAC_LENGTH]);
+        Some(output)
+    }
+
+    fn forward_data(
+        &self,
+        sender: usize,
+        datagram: &[u8],
+        rewrite: impl FnOnce(&mut Vec<u8>),
+    ) -> Option<Vec<u8>> {
+        let (header, ciphertext) = datagram.split_at(DATA_HEADER_LENGTH);
+        let counter = (header[HEADER_LENGTH..].iter().rev())
+            .fold(0, |counter, byte| counter << 8 | u64::from(*byte));
+        let mut buffer = [0; MAX_DATAGRAM_LENGTH];
+        let (session, length) = self.sessions.iter().rev().find_map(|session| {
+            let length = session[sender].read_message(counter, ciphertext, &mut buffer);
+            Some((session, length.ok()?))
+        })?;
+        let mut plaintext = buffer[..length].to_vec();
+        rewrite(&mut plaintext);
+        let length = (session[1 - sender].write_message(counter, &plaintext, &mut buffer)).ok()?;
+        Some([header, &buffer[..length]].concat())
+    }
+}
