@@ -2,22 +2,24 @@
 
 use crate::worker::{Job, Worker};
 use nexbridge_settlement::store::StoreResponse;
-use nexbridge_settlement::{Identity, Interval, Settlement};
+use nexbridge_settlement::{Checkpoint, Identity, Interval, Settlement};
 use nexbridge_types::{
     Channel, Instant, NodeManifest, SecretKey, Service, ServiceEvent, ServiceOutput,
 };
 use std::path::Path;
-use std::sync::mpsc::{Receiver, SyncSender, TrySendError, sync_channel};
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::sync::{Arc, Weak};
 use std::{io, thread};
 
-const JOB_QUEUE_LENGTH: usize = 4;
+/// One request and one checkpoint.
+const JOB_QUEUE_LENGTH: usize = 2;
 
 pub struct LedgerService {
     settlement: Settlement,
     jobs: SyncSender<Job>,
     responses: Receiver<StoreResponse>,
-    /// A request that found the queue full of checkpoints.
-    unsent_request: Option<Job>,
+    queued_checkpoint: Weak<Checkpoint>,
+    is_store_busy: bool,
     saved_interval: Option<Interval>,
     saved_interval_observer: Box<dyn Fn(Interval) + Send>,
 }
@@ -45,15 +47,26 @@ impl LedgerService {
             settlement: Settlement::new(secret, manifest, rand::random()),
             jobs: job_sender,
             responses: response_receiver,
-            unsent_request: None,
+            queued_checkpoint: Weak::new(),
+            is_store_busy: true,
             saved_interval: None,
             saved_interval_observer: Box::new(|_| {}),
         })
     }
 
+    /// Whether the store's thread owes a response.
+    pub fn is_store_busy(&self) -> bool {
+        self.is_store_busy
+    }
+
     /// Calls `observer` whenever the newest interval that is saved on all links changes.
     pub fn observe_saved_interval(&mut self, observer: impl Fn(Interval) + Send + 'static) {
         self.saved_interval_observer = Box::new(observer);
+    }
+
+    fn send_job(&self, job: Job) {
+        (self.jobs.try_send(job))
+            .expect("the store's thread runs, and its queue has a slot per kind");
     }
 }
 
@@ -68,6 +81,7 @@ impl Service for LedgerService {
 
     fn poll_output(&mut self, now: Instant) -> Option<ServiceOutput> {
         if let Ok(response) = self.responses.try_recv() {
+            self.is_store_busy = false;
             self.settlement.handle_store_response(now, response);
             if let Some(interval) = self.settlement.get_saved_interval()
                 && self.saved_interval.replace(interval) != Some(interval)
@@ -75,17 +89,17 @@ impl Service for LedgerService {
                 (self.saved_interval_observer)(interval);
             }
         }
-        let request = (self.settlement.poll_store_request(now)).map(|r| Job::Request(Box::new(r)));
-        if let Some(job) = request.or(self.unsent_request.take())
-            && let Err(TrySendError::Full(job)) = self.jobs.try_send(job)
-        {
-            self.unsent_request = Some(job);
+        if let Some(request) = self.settlement.poll_store_request(now) {
+            self.is_store_busy = true;
+            self.send_job(Job::Request(Box::new(request)));
         }
-        if let Some(checkpoint) = self.settlement.poll_checkpoint() {
-            // If the queue is full, the next checkpoint supersedes this one.
-            self.jobs
-                .try_send(Job::Checkpoint(Box::new(checkpoint)))
-                .ok();
+        // While one checkpoint awaits the disk, later ones are dropped.
+        if let Some(checkpoint) = self.settlement.poll_checkpoint()
+            && self.queued_checkpoint.strong_count() == 0
+        {
+            let checkpoint = Arc::new(checkpoint);
+            self.queued_checkpoint = Arc::downgrade(&checkpoint);
+            self.send_job(Job::Checkpoint(checkpoint));
         }
         self.settlement.poll_output(now)
     }

@@ -9,6 +9,7 @@ use std::fs::{self, File, TryLockError};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender};
 use std::time::{Duration, Instant};
 
@@ -20,7 +21,7 @@ const RETRIES_PER_LOG: u64 = 60;
 
 pub(crate) enum Job {
     Request(Box<StoreRequest>),
-    Checkpoint(Box<Checkpoint>),
+    Checkpoint(Arc<Checkpoint>),
 }
 
 /// Opens the checkpoint file, whose lock excludes a second writer of the data directory.
