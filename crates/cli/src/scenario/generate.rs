@@ -90,7 +90,7 @@ pub struct Arguments {
     /// Presets that occur in turn from 12 s until the end of the run
     #[arg(long, value_name = "PRESET", value_delimiter = ',', value_parser = build_name_parser::<FaultPreset>(), help_heading = "Faults")]
     faults: Vec<FaultPreset>,
-    /// Time between presets; each lasts half of it
+    /// Time between presets; each lasts two thirds of it
     #[arg(long, value_name = "SECONDS", default_value_t = GeneratorOptions::default().fault_period_s, help_heading = "Faults")]
     fault_period: f64,
     /// Kill one random site for 5 s with this period

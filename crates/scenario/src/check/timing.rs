@@ -89,9 +89,9 @@ pub(super) fn measure_timing(run: &Run, excursions: &[Excursion], figures: &mut 
 
 /// Returns the periods from each fault event to its recovery, sorted by start.
 ///
-/// A recovery lasts until the end of the last excursion that begins in the 10 s after the event and
-/// before the next event can have an effect. An excursion that begins with a setpoint change counts
-/// only if it is longer than such excursions are without a fault.
+/// A recovery lasts until the end of the last excursion that begins within 3 s of the event, or within
+/// 10 s and before the next fault event or setpoint change. An excursion that begins with a setpoint
+/// change counts only if it is longer than such excursions are without a fault.
 fn measure_recoveries(
     run: &Run,
     excursions: &[Excursion],
@@ -127,8 +127,14 @@ fn measure_recoveries(
                 .fault_times
                 .get(next_index)
                 .map_or(f64::INFINITY, |next_s| *next_s);
-            let horizon_s =
-                next_s.clamp(time_s + MAX_FAULT_LATENCY_S, time_s + DISPATCH_DEADLINE_S);
+            let earliest_s = time_s + MAX_FAULT_LATENCY_S;
+            let later_changes = slice_by_time(&run.changes, earliest_s, f64::INFINITY, |change| {
+                change.time_s
+            });
+            let next_s = later_changes
+                .first()
+                .map_or(next_s, |change| change.time_s.min(next_s));
+            let horizon_s = next_s.clamp(earliest_s, time_s + DISPATCH_DEADLINE_S);
             let later =
                 &excursions[excursions.partition_point(|excursion| excursion.end_s <= time_s)..];
             let attributed = later

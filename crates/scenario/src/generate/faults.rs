@@ -7,7 +7,8 @@ use nexbridge_types::NodeId;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-/// Between two setpoints of the default spacing, so that a recovery is measured on its own.
+/// With the default period and spacing, a preset starts and ends 2 to 3 s after a setpoint, so that
+/// its recovery is measured on its own.
 const FIRST_FAULT_S: f64 = 12.0;
 const CRASH_DURATION_S: f64 = 5.0;
 
@@ -66,7 +67,7 @@ pub(super) fn generate_faults(
     {
         // The random phase samples every position within an epoch.
         let time_s = time_s + generator.rng.random::<f64>();
-        generator.add_preset(*preset, time_s, options.fault_period_s / 2.0);
+        generator.add_preset(*preset, time_s, options.fault_period_s * 2.0 / 3.0);
         if generator.node_count > MAX_TOTAL_NODE_COUNT {
             let message = format!(
                 "the faults exceed the limit of {MAX_TOTAL_NODE_COUNT} listed nodes; increase the fault period"

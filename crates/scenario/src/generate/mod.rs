@@ -55,7 +55,7 @@ pub struct GeneratorOptions {
     pub mesh: MeshKind,
     /// Replaces `mesh` and `site_count`: the fleet consists of the sites that the file names.
     pub links_path: Option<PathBuf>,
-    /// The presets occur in turn until the end of the run, each for half of `fault_period_s`.
+    /// The presets occur in turn until the end of the run, each for two thirds of `fault_period_s`.
     pub fault_presets: Vec<FaultPreset>,
     pub fault_period_s: f64,
     /// One random site is killed with this period, and restarts 5 s later.

@@ -126,6 +126,22 @@ fn recovery_includes_the_revert_delay_and_excludes_later_responses() {
 }
 
 #[test]
+fn error_after_a_later_setpoint_is_no_part_of_a_recovery() {
+    let fleet = build_balanced_fleet(
+        &[(0.0, 500), (20.0, -500)],
+        &[build_fault(FaultAction::Kill, 0..3, 12.0, 100.0)],
+    );
+    let mut traces = fleet.simulate();
+    change_power(&mut traces, 21.0..21.005, |_| 0.0);
+    let figures = check_promises(&fleet.scenario, &traces).figures;
+    assert!(figures.recovery_time_s.unwrap().max < 2.8, "{figures:?}");
+    assert!(
+        (figures.response_time_s.unwrap().max - 1.01).abs() < 1e-6,
+        "{figures:?}"
+    );
+}
+
+#[test]
 fn slow_takeover_fails() {
     let mut fleet = build_balanced_fleet(
         &[(0.0, 500)],
