@@ -169,6 +169,8 @@ pub struct Status {
     pub delivered_w: Option<i64>,
     /// `commanded_w` minus `delivered_w`.
     pub shortfall_w: Option<i64>,
+    /// Whether the shortfall has exceeded 1% of the command, and 0.01% of the fleet's rating, for 10 s.
+    pub is_shortfall_persistent: bool,
     pub available_discharge_w: Option<i64>,
     /// A magnitude.
     pub available_charge_w: Option<i64>,

@@ -2,7 +2,7 @@
 //!
 //! [`server`] runs a mesh node without a battery and serves the types of [`api`]. [`client`] talks
 //! to all gateways at once. [`membership`] runs on every node and tells gateways which sites are
-//! reachable.
+//! reachable. [`station`] translates IEC 60870-5-104 to the client.
 
 pub mod api;
 pub mod client;
@@ -10,5 +10,6 @@ mod clock;
 pub mod membership;
 pub mod quantity;
 pub mod server;
+pub mod station;
 #[cfg(test)]
 mod test_fleet;

@@ -30,6 +30,11 @@ impl Holder {
             .submit_setpoint(power, duration.min(RENEWED_LIFETIME))
     }
 
+    /// Stops renewing, which lets the command expire.
+    pub fn release_power(&mut self) {
+        self.schedule = None;
+    }
+
     /// The time until `poll_renewal` must be called, or `None` if nothing is held.
     pub fn poll_timeout(&self) -> Option<Duration> {
         self.schedule

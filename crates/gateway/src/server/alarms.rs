@@ -15,7 +15,7 @@ pub(super) struct Alarms {
     is_stale: bool,
     has_lost_command: bool,
     shortfall_since: Option<Instant>,
-    is_shortfall_reported: bool,
+    pub is_shortfall_persistent: bool,
 }
 
 impl Alarms {
@@ -91,12 +91,12 @@ impl Alarms {
         self.shortfall_since =
             (shortfall_w.abs() > tolerance_w).then(|| self.shortfall_since.unwrap_or(now));
         if replace_value(
-            &mut self.is_shortfall_reported,
+            &mut self.is_shortfall_persistent,
             self.shortfall_since
                 .is_some_and(|since| now - since >= SHORTFALL_DELAY),
         ) {
             let shortfall = format_quantity(shortfall_w, "W");
-            match self.is_shortfall_reported {
+            match self.is_shortfall_persistent {
                 true => add_event(
                     EventKind::ShortfallStarted,
                     format!("Shortfall for {SHORTFALL_DELAY:?}: {shortfall} of {command}"),

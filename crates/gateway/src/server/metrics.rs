@@ -127,6 +127,11 @@ fn list_gauges(status: &Status) -> Vec<(&'static str, &'static str, Option<f64>)
             from_power(status.shortfall_w),
         ),
         (
+            "shortfall_persistent",
+            "1 if the shortfall has exceeded the tolerance for 10 s",
+            from_flag(status.is_shortfall_persistent),
+        ),
+        (
             "available_discharge_watts",
             "Highest deliverable discharge power",
             from_power(status.available_discharge_w),

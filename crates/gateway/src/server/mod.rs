@@ -3,6 +3,7 @@
 mod access;
 mod admission;
 mod alarms;
+mod dashboard;
 mod listener;
 mod metrics;
 mod monitor;

@@ -1,6 +1,5 @@
 //! The gateway's periodic work: the wall clock, events, the power history and the status stream.
 
-use super::alarms::Alarms;
 use super::state::{GatewayState, Notification};
 use crate::api::PowerSample;
 use crate::clock::read_wall_clock;
@@ -29,7 +28,6 @@ pub(super) fn synchronize_node(state: &Arc<GatewayState>, clock_offset_path: Opt
 }
 
 pub(super) async fn monitor_fleet(state: Arc<GatewayState>, clock_offset_path: Option<PathBuf>) {
-    let mut alarms = Alarms::default();
     let mut ticks = tokio::time::interval(PERIOD);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
     loop {
@@ -45,7 +43,8 @@ pub(super) async fn monitor_fleet(state: Arc<GatewayState>, clock_offset_path: O
             commanded_w: status.commanded_w,
             delivered_w: status.delivered_w.filter(|_| status.is_fresh),
         });
-        let events = alarms.detect_events(now, &status, view.parameters.total_rating);
+        let total_rating = view.parameters.total_rating;
+        let events = view.alarms.detect_events(now, &status, total_rating);
         drop(view);
         events
             .into_iter()

@@ -1,6 +1,7 @@
 //! The HTTP handlers and their OpenAPI description.
 
 use super::access::{AccessPolicy, check_access};
+use super::dashboard::build_dashboard_router;
 use super::metrics;
 use super::state::{GatewayState, Notification};
 use crate::api::{
@@ -69,42 +70,9 @@ pub(super) fn build_router(state: Arc<GatewayState>, policy: AccessPolicy) -> Ro
             "/openapi.json",
             get(async || Json(ApiDescription::openapi())),
         )
-        .route(
-            "/",
-            get(async || {
-                serve_asset(
-                    "text/html; charset=utf-8",
-                    include_str!("../../dashboard/index.html"),
-                )
-            }),
-        )
-        .route(
-            "/dashboard.css",
-            get(async || serve_asset("text/css", include_str!("../../dashboard/dashboard.css"))),
-        )
-        .route(
-            "/dashboard.js",
-            get(async || {
-                serve_asset(
-                    "text/javascript",
-                    include_str!("../../dashboard/dashboard.js"),
-                )
-            }),
-        )
+        .merge(build_dashboard_router())
         .layer(middleware::from_fn_with_state(policy, check_access))
         .with_state(state)
-}
-
-fn serve_asset(content_type: &'static str, content: &'static str) -> impl IntoResponse {
-    let headers = [
-        (header::CONTENT_TYPE, content_type),
-        (
-            header::CONTENT_SECURITY_POLICY,
-            "default-src 'self'; img-src data:; frame-ancestors 'none'",
-        ),
-        (header::CACHE_CONTROL, "no-cache"),
-    ];
-    (headers, content)
 }
 
 impl IntoResponse for Refusal {

@@ -1,6 +1,7 @@
 //! What a gateway knows about the fleet, and the status that follows from it.
 
 use super::admission::Admission;
+use super::alarms::Alarms;
 use super::roster::Roster;
 use crate::api::{
     ActiveSetpoint, BalancingState, OutageList, PowerSample, SettlementProgress, Status,
@@ -31,6 +32,7 @@ pub(super) struct FleetView {
     /// The newest setpoint and its expiry.
     pub setpoint: Option<(Setpoint, Instant)>,
     pub admission: Admission,
+    pub alarms: Alarms,
     pub roster: Roster,
     pub settlement: SettlementProgress,
     pub counters: Counters,
@@ -51,6 +53,7 @@ impl FleetView {
             round: None,
             setpoint: None,
             admission,
+            alarms: Alarms::default(),
             roster,
             settlement: SettlementProgress::default(),
             counters: Counters::default(),
@@ -112,6 +115,7 @@ impl FleetView {
             commanded_w,
             delivered_w: report.map(|report| report.metered_power.0),
             shortfall_w: report.map(|report| commanded_w - report.metered_power.0),
+            is_shortfall_persistent: self.alarms.is_shortfall_persistent,
             available_discharge_w: report.map(|report| report.available_discharge.0),
             available_charge_w: report.map(|report| report.available_charge.0),
             site_count: self.parameters.site_count,

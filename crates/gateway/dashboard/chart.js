@@ -1,0 +1,74 @@
+import { formatQuantity, formatTime } from "./format.js";
+
+/** @typedef {{time_ms: number, commanded_w: number, delivered_w: number | null}} PowerSample */
+
+export const WINDOW_MS = 300_000;
+const MIN_WINDOW_MS = 60_000;
+/** A line is interrupted between samples that are further apart than this. */
+const MAX_GAP_MS = 2_000;
+const MARGIN = { left: 70, right: 12, top: 12, bottom: 24 };
+
+/**
+ * @param {string} name
+ * @param {Record<string, string | number>} attributes
+ */
+function createShape(name, attributes, text = "") {
+  const shape = document.createElementNS("http://www.w3.org/2000/svg", name);
+  for (const [key, value] of Object.entries(attributes)) shape.setAttribute(key, String(value));
+  shape.textContent = text;
+  return shape;
+}
+
+/**
+ * Returns multiples of 1, 2 or 5 times a power of ten that enclose the values and zero.
+ * @param {number[]} values
+ */
+function computePowerTicks(values) {
+  const lowest = Math.min(0, ...values);
+  const highest = Math.max(lowest + 1000, 0, ...values);
+  const minStep = (highest - lowest) / 6;
+  const magnitude = 10 ** Math.floor(Math.log10(minStep));
+  const step = magnitude * ([1, 2, 5].find((factor) => factor * magnitude >= minStep) ?? 10);
+  // The slack keeps a value just above a tick from adding a nearly empty row.
+  const first = Math.floor(lowest / step + 0.05);
+  const count = Math.ceil(highest / step - 0.05) - first + 1;
+  return Array.from({ length: count }, (_, index) => (first + index) * step);
+}
+
+/**
+ * @param {Element} svg
+ * @param {PowerSample[]} samples Oldest first.
+ */
+export function drawChart(svg, samples) {
+  if (samples.length === 0) return;
+  const right = svg.clientWidth - MARGIN.right;
+  const bottom = svg.clientHeight - MARGIN.bottom;
+  const endMs = samples[samples.length - 1].time_ms;
+  const spanMs = Math.max(MIN_WINDOW_MS, endMs - samples[0].time_ms);
+  const ticks = computePowerTicks(samples.flatMap((sample) => [sample.commanded_w, sample.delivered_w ?? 0]));
+  const powerRange = ticks[ticks.length - 1] - ticks[0];
+  const getX = (/** @type {number} */ timeMs) => right - ((endMs - timeMs) / spanMs) * (right - MARGIN.left);
+  const getY = (/** @type {number} */ powerW) => bottom - ((powerW - ticks[0]) / powerRange) * (bottom - MARGIN.top);
+
+  const shapes = ticks.flatMap((tick) => [
+    createShape("path", { d: `M${MARGIN.left},${getY(tick)}H${right}` }),
+    createShape("text", { x: MARGIN.left - 8, y: getY(tick) + 4, "text-anchor": "end" }, formatQuantity(tick, "W")),
+  ]);
+  const stepMs = 15_000 * 2 ** Math.max(0, Math.ceil(Math.log2((spanMs / 15_000) * (120 / right))));
+  for (let timeMs = Math.ceil((endMs - spanMs) / stepMs) * stepMs; getX(timeMs) < right - 20; timeMs += stepMs) {
+    const position = { x: getX(timeMs), y: bottom + 20, "text-anchor": "middle" };
+    shapes.push(createShape("text", position, formatTime(timeMs).slice(11)));
+  }
+  for (const series of /** @type {const} */ (["delivered", "commanded"])) {
+    let previousMs = -Infinity;
+    let path = "";
+    for (const sample of samples) {
+      const powerW = sample[`${series}_w`];
+      if (powerW === null) continue;
+      path += `${sample.time_ms - previousMs > MAX_GAP_MS ? "M" : "L"}${getX(sample.time_ms)},${getY(powerW)}`;
+      previousMs = sample.time_ms;
+    }
+    shapes.push(createShape("path", { class: series, d: path }));
+  }
+  svg.replaceChildren(...shapes);
+}

@@ -1,0 +1,46 @@
+# One job is one fleet. An isolated gateway sees only its island, so the fleet-wide alerts use the
+# gateways that hold the command.
+groups:
+  - name: nexbridge
+    rules:
+      - alert: NexbridgeCommandNotHeld
+        expr: max by (job) (nexbridge_holds_command or 0 * up{job="nexbridge"}) == 0
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: No gateway holds the command, so the fleet delivers nothing.
+
+      - alert: NexbridgeShortfall
+        expr: max by (job) (nexbridge_shortfall_persistent and nexbridge_holds_command == 1) == 1
+        labels: { severity: critical }
+        annotations:
+          summary: Delivered power has missed the command for more than 10 s.
+
+      - alert: NexbridgeGatewayDown
+        expr: up{job="nexbridge"} == 0 or nexbridge_holds_command == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: Gateway {{ $labels.instance }} is down or cut off.
+
+      - alert: NexbridgeCapacityUnreachable
+        expr: >-
+          max by (job) (nexbridge_unreachable_capacity_joules / nexbridge_capacity_joules
+          and nexbridge_holds_command == 1) > 0.05
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the capacity is unreachable."
+
+      - alert: NexbridgeSettlementDelayed
+        expr: min by (job) (nexbridge_settlement_lag_intervals and nexbridge_holds_command == 1) >= 3
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Some sites are {{ $value }} settlement intervals behind.
+
+      - alert: NexbridgeSetpointsForbidden
+        expr: increase(nexbridge_setpoint_requests_total{outcome="forbidden"}[5m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: Gateway {{ $labels.instance }} has received setpoints without a valid signature.

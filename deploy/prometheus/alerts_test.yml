@@ -1,0 +1,47 @@
+# Run with `promtool test rules alerts_test.yml`.
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+
+tests:
+  - name: an isolated gateway raises no fleet-wide alert
+    interval: 1m
+    input_series:
+      - { series: 'nexbridge_holds_command{job="nexbridge",instance="g0"}', values: 1x10 }
+      - { series: 'nexbridge_holds_command{job="nexbridge",instance="g1"}', values: 0x10 }
+      - { series: 'nexbridge_shortfall_persistent{job="nexbridge",instance="g1"}', values: 1x10 }
+      - { series: 'nexbridge_capacity_joules{job="nexbridge",instance="g1"}', values: 100x10 }
+      - { series: 'nexbridge_unreachable_capacity_joules{job="nexbridge",instance="g1"}', values: 90x10 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="NexbridgeGatewayDown",instance="g1"}', value: 1 }
+
+  - name: a fleet without running gateways holds no command
+    interval: 1m
+    input_series:
+      - { series: 'up{job="nexbridge",instance="g0"}', values: 0x10 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="NexbridgeCommandNotHeld"}', value: 1 }
+          - { labels: '{alertname="NexbridgeGatewayDown"}', value: 1 }
+
+  - name: the gateway that holds the command raises the fleet-wide alerts
+    interval: 1m
+    input_series:
+      - { series: 'nexbridge_holds_command{job="nexbridge",instance="g0"}', values: 1x10 }
+      - { series: 'nexbridge_shortfall_persistent{job="nexbridge",instance="g0"}', values: 1x10 }
+      - { series: 'nexbridge_capacity_joules{job="nexbridge",instance="g0"}', values: 100x10 }
+      - { series: 'nexbridge_unreachable_capacity_joules{job="nexbridge",instance="g0"}', values: 6x10 }
+      - { series: 'nexbridge_settlement_lag_intervals{job="nexbridge",instance="g0"}', values: 3x10 }
+      - { series: 'nexbridge_setpoint_requests_total{job="nexbridge",outcome="forbidden"}', values: 0+1x10 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="NexbridgeShortfall"}', value: 1 }
+          - { labels: '{alertname="NexbridgeCapacityUnreachable"}', value: 1 }
+          - { labels: '{alertname="NexbridgeSettlementDelayed"}', value: 1 }
+          - { labels: '{alertname="NexbridgeSetpointsForbidden"}', value: 1 }
