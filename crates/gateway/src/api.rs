@@ -189,6 +189,13 @@ pub struct Status {
     pub settlement: SettlementProgress,
 }
 
+impl Status {
+    /// Among several gateways' statuses, the one with the greatest key describes the fleet best.
+    pub fn get_preference_key(&self) -> (bool, bool, Option<u32>) {
+        (self.holds_command, self.is_fresh, self.reachable_site_count)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum OutageCause {

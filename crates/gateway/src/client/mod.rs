@@ -1,5 +1,6 @@
 //! Blocking clients of the HTTP API. Do not call them from an asynchronous task.
 
+pub(crate) mod clock;
 mod hold;
 mod operator;
 
@@ -200,7 +201,7 @@ impl GatewayClient {
                 }
             }
             (statuses.into_iter())
-                .max_by_key(|(_, status)| (status.is_fresh, status.reachable_site_count))
+                .max_by_key(|(_, status)| status.get_preference_key())
                 .ok_or_else(|| ClientError::NoGateway(failures.join(", ")))
         })
     }

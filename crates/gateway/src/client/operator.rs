@@ -1,8 +1,8 @@
 //! Signs setpoints and sends each to all gateways in parallel.
 
+use super::clock::{ClockSample, read_wall_clock};
 use super::{ClientError, Endpoint, GatewayClient, send_request};
 use crate::api::{Acknowledgement, RefusalCode, SetpointRequest};
-use crate::clock::{ClockSample, read_wall_clock};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use nexbridge_types::{FleetParameters, FleetTime, GatewaySet, Power, SecretKey, Setpoint, Signed};

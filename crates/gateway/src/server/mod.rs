@@ -1,37 +1,31 @@
 //! The gateway process: the mesh node on the calling thread, HTTP on a second and storage on a third.
 
 mod access;
-mod admission;
-mod alarms;
 mod dashboard;
 mod listener;
 mod metrics;
 mod monitor;
-mod roster;
 mod routes;
 mod state;
 mod storage;
-mod view;
 
 pub use access::read_access_token;
 pub use listener::{HttpOptions, TlsFiles};
 pub use storage::URL_FILE_NAME;
 
+use crate::client::clock::read_wall_clock;
 use crate::membership::MembershipService;
-use admission::Admission;
+use crate::view::FleetView;
 use anyhow::{Context, Result};
 use listener::Listener;
 use nexbridge_fleet::update::{ManifestService, ManifestStore};
 use nexbridge_node::{Runtime, RuntimeOptions};
-use nexbridge_types::{Manifest, NodeId, SecretKey};
-use roster::Roster;
+use nexbridge_types::{FleetTime, Instant, Manifest, NodeId, SecretKey};
 use state::{GatewayState, RoundObserver, StorageRequest};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, mpsc};
-use std::time::Instant;
 use storage::Storage;
-use view::FleetView;
 
 const STORAGE_QUEUE_LENGTH: usize = 1024;
 const NOTIFICATION_QUEUE_LENGTH: usize = 64;
@@ -64,6 +58,15 @@ pub fn run_gateway(options: GatewayOptions) -> Result<()> {
     let manifests = ManifestStore::open_gateway(options.manifest, id, &options.data_directory)?;
     let manifest = manifests.get_node_manifest();
     let parameters = manifest.parameters.clone();
+    let wall_time = FleetTime(read_wall_clock().as_millis() as u64);
+    let started_at = std::time::Instant::now();
+    let view = FleetView::new(
+        Instant(0),
+        wall_time,
+        &manifest,
+        storage.read_watermark(),
+        storage.read_outages(),
+    );
     let mut runtime = Runtime::new(RuntimeOptions {
         secret: options.secret,
         manifest,
@@ -72,14 +75,12 @@ pub fn run_gateway(options: GatewayOptions) -> Result<()> {
     })
     .with_context(|| format!("cannot start the node on {}", options.listen))?;
 
-    let admission = Admission::new(storage.read_watermark(), Instant::now());
-    let roster = Roster {
-        outages: storage.read_outages(),
-        ..Roster::default()
-    };
     let (storage_requests, storage_queue) = mpsc::sync_channel(STORAGE_QUEUE_LENGTH);
     let state = Arc::new(GatewayState {
-        view: Mutex::new(FleetView::new(id, parameters.clone(), admission, roster)),
+        started_at,
+        view: Mutex::new(view),
+        power_samples: Mutex::default(),
+        counters: Mutex::default(),
         node: runtime.get_handle(),
         manifests: manifests.clone(),
         storage,

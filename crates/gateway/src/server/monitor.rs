@@ -2,11 +2,11 @@
 
 use super::state::{GatewayState, Notification};
 use crate::api::PowerSample;
-use crate::clock::read_wall_clock;
+use crate::client::clock::read_wall_clock;
 use nexbridge_types::FleetTime;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use tokio::time::MissedTickBehavior;
 
 const PERIOD: Duration = Duration::from_millis(500);
@@ -22,8 +22,11 @@ pub(super) fn synchronize_node(state: &Arc<GatewayState>, clock_offset_path: Opt
     // If the node's queue is full, the next period repeats the job.
     let _ = state.node.submit(move |node, now| {
         let wall_time_ms = (read_wall_clock().as_secs_f64() + offset_s) * 1e3;
-        node.handle_wall_clock(now, FleetTime(wall_time_ms as u64));
-        job_state.lock_view().read_node(node, now);
+        let wall_time = FleetTime(wall_time_ms as u64);
+        job_state
+            .lock_view()
+            .synchronize_node(job_state.read_clock(), node, now, wall_time);
+        *job_state.lock_counters() = node.get_counters();
     });
 }
 
@@ -33,19 +36,18 @@ pub(super) async fn monitor_fleet(state: Arc<GatewayState>, clock_offset_path: O
     loop {
         ticks.tick().await;
         synchronize_node(&state, clock_offset_path.as_deref());
-        let (now, mut view) = (Instant::now(), state.lock_view());
-        let status = view.build_status(now);
-        if view.power_samples.len() == MAX_POWER_SAMPLE_COUNT {
-            view.power_samples.pop_front();
+        let events = state.lock_view().detect_events(state.read_clock());
+        let status = state.build_status();
+        let mut power_samples = state.lock_power_samples();
+        if power_samples.len() == MAX_POWER_SAMPLE_COUNT {
+            power_samples.pop_front();
         }
-        view.power_samples.push_back(PowerSample {
+        power_samples.push_back(PowerSample {
             time_ms: status.fleet_time_ms,
             commanded_w: status.commanded_w,
             delivered_w: status.delivered_w.filter(|_| status.is_fresh),
         });
-        let total_rating = view.parameters.total_rating;
-        let events = view.alarms.detect_events(now, &status, total_rating);
-        drop(view);
+        drop(power_samples);
         events
             .into_iter()
             .for_each(|event| state.record_event(event));

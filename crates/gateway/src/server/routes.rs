@@ -132,7 +132,8 @@ async fn forward_setpoint(
     // The node verifies again. This check keeps forgeries away from its thread and from the rate limit.
     let key = signed.value.operator_key;
     let is_authorized = {
-        let parameters = &state.lock_view().parameters;
+        let view = state.lock_view();
+        let parameters = view.get_parameters();
         parameters.fleet_id == signed.value.fleet_id && parameters.operator_keys.contains(&key)
     };
     if !is_authorized {
@@ -149,9 +150,14 @@ async fn forward_setpoint(
     let (sender, receiver) = oneshot::channel();
     let job_state = state.clone();
     // A job that cannot be queued drops `sender`, which fails `receiver`.
-    let _ = state
-        .node
-        .submit(move |node, now| drop(sender.send(job_state.submit_setpoint(node, now, signed))));
+    let _ = state.node.submit(move |node, now| {
+        drop(sender.send(job_state.lock_view().submit_setpoint(
+            job_state.read_clock(),
+            node,
+            now,
+            signed,
+        )))
+    });
     let outcome = receiver.await.map_err(|_| {
         Refusal::new(
             RefusalCode::Unavailable,
@@ -170,13 +176,13 @@ async fn get_status(State(state): SharedState) -> Json<Status> {
 /// List the sites that are unreachable, drained or without a working battery
 #[utoipa::path(get, path = "/v1/outages", responses((status = 200, description = "The newest list", body = OutageList)))]
 async fn get_outages(State(state): SharedState) -> Json<OutageList> {
-    Json(state.lock_view().build_outage_list(Instant::now()))
+    Json(state.lock_view().build_outage_list(state.read_clock()))
 }
 
 /// Get commanded and delivered power for the last five minutes
 #[utoipa::path(get, path = "/v1/power/history", responses((status = 200, description = "Oldest first", body = Vec<PowerSample>)))]
 async fn get_power_history(State(state): SharedState) -> Json<Vec<PowerSample>> {
-    Json(state.lock_view().power_samples.iter().copied().collect())
+    Json(state.lock_power_samples().iter().copied().collect())
 }
 
 /// Stream server-sent events
@@ -277,7 +283,7 @@ async fn run_blocking<T: Send + 'static>(
 /// Get Prometheus metrics
 #[utoipa::path(get, path = "/metrics", responses((status = 200, description = "OpenMetrics text", content_type = "application/openmetrics-text", body = String)))]
 async fn get_metrics(State(state): SharedState) -> impl IntoResponse {
-    let counters = state.lock_view().counters;
+    let counters = *state.lock_counters();
     (
         [(header::CONTENT_TYPE, metrics::CONTENT_TYPE)],
         state.metrics.encode(&state.build_status(), &counters),

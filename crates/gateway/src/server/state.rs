@@ -2,18 +2,16 @@
 
 use super::metrics::RequestMetrics;
 use super::storage::Storage;
-use super::view::{FleetView, Round};
-use crate::api::{
-    Acknowledgement, Event, EventKind, Refusal, RefusalCode, SettlementProgress, Status,
-};
+use crate::api::{Event, EventKind, PowerSample, Status};
 use crate::membership::CensusResult;
+use crate::view::FleetView;
 use nexbridge_fleet::update::ManifestStore;
 use nexbridge_node::RuntimeHandle;
-use nexbridge_protocol::{Node, SetpointError};
-use nexbridge_types::{Channel, Service, ServiceEvent, ServiceOutput, Setpoint, Signed};
+use nexbridge_protocol::Counters;
+use nexbridge_types::{Channel, Instant, Service, ServiceEvent, ServiceOutput};
+use std::collections::VecDeque;
 use std::sync::mpsc::{Receiver, SyncSender};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Instant;
 use tokio::sync::broadcast;
 
 /// An item of the server-sent event stream.
@@ -31,7 +29,11 @@ pub(super) enum StorageRequest {
 }
 
 pub(super) struct GatewayState {
+    /// The origin of the view's clock.
+    pub started_at: std::time::Instant,
     pub view: Mutex<FleetView>,
+    pub power_samples: Mutex<VecDeque<PowerSample>>,
+    pub counters: Mutex<Counters>,
     pub node: RuntimeHandle,
     pub manifests: ManifestStore,
     pub storage: Storage,
@@ -45,8 +47,24 @@ impl GatewayState {
         self.view.lock().expect("no holder of the view lock panics")
     }
 
+    pub fn lock_power_samples(&self) -> MutexGuard<'_, VecDeque<PowerSample>> {
+        self.power_samples
+            .lock()
+            .expect("no holder of the sample lock panics")
+    }
+
+    pub fn lock_counters(&self) -> MutexGuard<'_, Counters> {
+        self.counters
+            .lock()
+            .expect("no holder of the counter lock panics")
+    }
+
+    pub fn read_clock(&self) -> Instant {
+        Instant(0) + self.started_at.elapsed()
+    }
+
     pub fn build_status(&self) -> Status {
-        self.lock_view().build_status(Instant::now())
+        self.lock_view().build_status(self.read_clock())
     }
 
     pub fn record_event(&self, event: Event) {
@@ -71,60 +89,17 @@ impl GatewayState {
         drop(self.storage_requests.try_send(StorageRequest::SaveState));
     }
 
-    /// Runs on the node's thread, which forwards the setpoint as soon as this returns.
-    pub fn submit_setpoint(
-        &self,
-        node: &mut Node,
-        node_time: nexbridge_types::Instant,
-        signed: Signed<Setpoint>,
-    ) -> Result<Acknowledgement, Refusal> {
-        let (now, mut view) = (Instant::now(), self.lock_view());
-        let setpoint = signed.value.clone();
-        view.read_node(node, node_time);
-        let time = view.clock.get_time();
-        // The mesh often delivers another gateway's copy before the operator's own request arrives.
-        if view
-            .setpoint
-            .as_ref()
-            .is_none_or(|(newest, _)| *newest != setpoint)
-        {
-            view.admission.admit_setpoint(&setpoint, now, time)?;
-            node.submit_setpoint(node_time, signed).map_err(|error| {
-                let code = match error {
-                    SetpointError::OutOfRange => RefusalCode::InvalidRequest,
-                    SetpointError::Stale { .. } => RefusalCode::StaleSequence,
-                    _ => RefusalCode::Forbidden,
-                };
-                Refusal::new(code, error.to_string())
-            })?;
-            view.read_node(node, node_time);
-        }
-        Ok(Acknowledgement {
-            gateway: view.id.to_string(),
-            sequence: setpoint.sequence,
-            fleet_time_ms: time.0,
-            expires_in_ms: (node.get_setpoint(node_time))
-                .map_or(0, |status| status.remaining_lifetime.as_millis() as u64),
-            holds_command: (view.get_fresh_report(now))
-                .is_some_and(|report| report.gateways.is_majority_of(setpoint.gateways)),
-        })
-    }
-
     pub fn handle_census(&self, result: CensusResult) {
-        let mut view = self.lock_view();
-        view.settlement = SettlementProgress {
-            due_interval: result.interval,
-            saved_site_count: result.summary.saved_site_count,
-            counted_site_count: result.summary.site_count,
-            newest_saved_interval: result.summary.newest_saved_interval,
-            ..view.settlement
-        };
-        if let Some((sites, manifest)) = result.sites.zip(self.manifests.get_manifest()) {
-            let time = result.changed_at.unwrap_or(view.clock.get_time());
-            for event in view.roster.apply_list(&manifest, &sites, time) {
-                self.record_event(event);
-            }
-        }
+        let manifest = self
+            .manifests
+            .get_manifest()
+            .expect("a gateway has the full manifest");
+        let events = self
+            .lock_view()
+            .handle_census(self.read_clock(), result, &manifest);
+        events
+            .into_iter()
+            .for_each(|event| self.record_event(event));
     }
 
     /// The body of the storage thread. A failed write is repeated with the next request.
@@ -133,8 +108,8 @@ impl GatewayState {
         let (mut stored_watermark, mut stored_version) = (None, 0);
         for request in requests {
             let view = self.lock_view();
-            let (watermark, version) = (view.admission.watermark, view.roster.version);
-            let outages = (version != stored_version).then(|| view.roster.outages.clone());
+            let (watermark, (outages, version)) = (view.get_watermark(), view.get_outages());
+            let outages = (version != stored_version).then(|| outages.to_vec());
             drop(view);
             if watermark != stored_watermark
                 && self
@@ -172,32 +147,15 @@ impl Service for RoundObserver {
         None
     }
 
-    fn handle_event(&mut self, _now: nexbridge_types::Instant, event: &ServiceEvent) {
-        match event {
-            &ServiceEvent::Round(report) => {
-                self.0.lock_view().round = Some(Round {
-                    report,
-                    received_at: Instant::now(),
-                    is_expired: false,
-                });
-            }
-            ServiceEvent::RoundExpired => {
-                if let Some(round) = &mut self.0.lock_view().round {
-                    round.is_expired = true;
-                }
-            }
-            ServiceEvent::ManifestChanged(manifest) => {
-                self.0.lock_view().parameters = manifest.parameters.clone()
-            }
-            _ => {}
-        }
+    fn handle_event(&mut self, _now: Instant, event: &ServiceEvent) {
+        self.0.lock_view().handle_event(self.0.read_clock(), event);
     }
 
-    fn poll_output(&mut self, _now: nexbridge_types::Instant) -> Option<ServiceOutput> {
+    fn poll_output(&mut self, _now: Instant) -> Option<ServiceOutput> {
         None
     }
 
-    fn poll_timeout(&self) -> Option<nexbridge_types::Instant> {
+    fn poll_timeout(&self) -> Option<Instant> {
         None
     }
 }

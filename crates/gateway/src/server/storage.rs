@@ -1,7 +1,7 @@
 //! The files in a gateway's data directory. One thread writes them, so no request waits for the disk.
 
-use super::admission::Watermark;
 use crate::api::{Event, Outage};
+use crate::view::Watermark;
 use anyhow::{Context, Result};
 use atomic_write_file::AtomicWriteFile;
 use serde::Serialize;

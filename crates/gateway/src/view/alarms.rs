@@ -2,8 +2,8 @@
 
 use crate::api::{Event, EventKind, Status};
 use crate::quantity::format_quantity;
-use nexbridge_types::Power;
-use std::time::{Duration, Instant};
+use nexbridge_types::{Instant, Power};
+use std::time::Duration;
 
 /// The time that the fleet has to reach a setpoint. A shorter shortfall is a normal transient.
 const SHORTFALL_DELAY: Duration = Duration::from_secs(10);
@@ -123,7 +123,7 @@ mod tests {
 
     #[test]
     fn each_transition_gives_one_event() {
-        let (mut alarms, start) = (Alarms::default(), Instant::now());
+        let (mut alarms, start) = (Alarms::default(), Instant(0));
         for (time_s, is_fresh, holds_command, shortfall_w, expected_kinds) in [
             (0, true, true, 0, &[GatewayStarted][..]),
             (1, true, true, 5_000, &[]),

@@ -6,9 +6,9 @@
 
 use crate::api::{Refusal, RefusalCode};
 use nexbridge_types::keys::SignerKey;
-use nexbridge_types::{FleetParameters, FleetTime, Setpoint};
+use nexbridge_types::{FleetParameters, FleetTime, Instant, Setpoint};
 use serde::{Deserialize, Serialize};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 /// A setpoint may be as old as its lifetime, clamped to this range.
 const AGE_LIMITS_MS: (u32, u32) = (2_000, 30_000);
@@ -22,7 +22,7 @@ const MAX_SEQUENCE_PER_MS: u64 = 2_000_000;
 
 /// The highest sequence seen, and the key that signed it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Watermark {
+pub struct Watermark {
     sequence: u64,
     #[serde(with = "hex")]
     operator_key: [u8; 32],
@@ -141,7 +141,7 @@ mod tests {
 
     #[test]
     fn issued_at_must_be_recent_and_after_the_start() {
-        let mut admission = Admission::new(None, Instant::now());
+        let mut admission = Admission::new(None, Instant(0));
         for (uptime_s, issued_at_ms, is_accepted) in [
             (2, 997_999, false),
             (2, 998_000, true),
@@ -162,7 +162,7 @@ mod tests {
     #[test]
     fn the_watermark_holds_until_its_key_is_revoked() {
         let mut parameters = build_manifest(0).parameters;
-        let mut admission = Admission::new(None, Instant::now());
+        let mut admission = Admission::new(None, Instant(0));
         admission.update_watermark(Some(&build_setpoint(9, 0)), &parameters);
         admission.update_watermark(Some(&build_setpoint(3, 0)), &parameters);
         assert_eq!(
@@ -180,7 +180,7 @@ mod tests {
 
     #[test]
     fn only_admitted_setpoints_count_toward_the_rate() {
-        let mut admission = Admission::new(None, Instant::now());
+        let mut admission = Admission::new(None, Instant(0));
         let mut count_admitted = |uptime_s, sequence| {
             (0..100)
                 .filter(|_| find_refusal(&mut admission, uptime_s, sequence, TIME.0).is_none())

@@ -1,85 +1,208 @@
-//! What a gateway knows about the fleet, and the status that follows from it.
+//! What a gateway knows about the fleet, and the status that follows from it. It has no I/O.
 
-use super::admission::Admission;
-use super::alarms::Alarms;
-use super::roster::Roster;
+mod admission;
+mod alarms;
+mod roster;
+
+pub use admission::Watermark;
+
 use crate::api::{
-    ActiveSetpoint, BalancingState, OutageList, PowerSample, SettlementProgress, Status,
+    Acknowledgement, ActiveSetpoint, BalancingState, Event, Outage, OutageList, Refusal,
+    RefusalCode, SettlementProgress, Status,
 };
-use crate::clock::ClockSample;
+use crate::membership::CensusResult;
+use admission::Admission;
+use alarms::Alarms;
 use nexbridge_dispatch::LaneUnit;
-use nexbridge_protocol::{Counters, Node};
+use nexbridge_protocol::{Node, SetpointError};
 use nexbridge_types::node_id::MAX_GATEWAY_COUNT;
-use nexbridge_types::{FleetParameters, GatewaySet, NodeId, RoundReport, Setpoint};
-use std::collections::VecDeque;
-use std::time::{Duration, Instant};
+use nexbridge_types::{
+    FleetParameters, FleetTime, GatewaySet, Instant, Manifest, NodeId, NodeManifest, RoundReport,
+    ServiceEvent, Setpoint, Signed,
+};
+use roster::Roster;
+use std::time::Duration;
 
 /// Figures are stale after this many epoch periods without a result, plus the result's own latency.
 const FRESH_PERIOD_COUNT: u32 = 4;
 
-pub(super) struct Round {
-    pub report: RoundReport,
-    pub received_at: Instant,
+struct Round {
+    report: RoundReport,
+    received_at: Instant,
     /// Whether the node has stopped using the result.
-    pub is_expired: bool,
+    is_expired: bool,
 }
 
-pub(super) struct FleetView {
-    pub id: NodeId,
-    pub parameters: FleetParameters,
-    pub clock: ClockSample,
-    pub round: Option<Round>,
+/// Every `now` is on one monotonic clock. `node_now` is the same moment on the node's clock, which
+/// may have another origin.
+pub struct FleetView {
+    id: NodeId,
+    parameters: FleetParameters,
+    /// A reading of the fleet clock, and when it was taken.
+    clock: (FleetTime, Instant),
+    round: Option<Round>,
     /// The newest setpoint and its expiry.
-    pub setpoint: Option<(Setpoint, Instant)>,
-    pub admission: Admission,
-    pub alarms: Alarms,
-    pub roster: Roster,
-    pub settlement: SettlementProgress,
-    pub counters: Counters,
-    pub power_samples: VecDeque<PowerSample>,
+    setpoint: Option<(Setpoint, Instant)>,
+    admission: Admission,
+    alarms: Alarms,
+    roster: Roster,
+    settlement: SettlementProgress,
 }
 
 impl FleetView {
+    /// `wall_time` stands in until the node has the fleet time. `watermark` and `outages` are the
+    /// stored state of the previous run.
     pub fn new(
-        id: NodeId,
-        parameters: FleetParameters,
-        admission: Admission,
-        roster: Roster,
+        now: Instant,
+        wall_time: FleetTime,
+        manifest: &NodeManifest,
+        watermark: Option<Watermark>,
+        outages: Vec<Outage>,
     ) -> Self {
         Self {
-            id,
-            parameters,
-            clock: ClockSample::from_wall_clock(),
+            id: manifest.member.id,
+            parameters: manifest.parameters.clone(),
+            clock: (wall_time, now),
             round: None,
             setpoint: None,
-            admission,
+            admission: Admission::new(watermark, now),
             alarms: Alarms::default(),
-            roster,
+            roster: Roster {
+                outages,
+                ..Roster::default()
+            },
             settlement: SettlementProgress::default(),
-            counters: Counters::default(),
-            power_samples: VecDeque::new(),
         }
     }
 
+    pub fn get_parameters(&self) -> &FleetParameters {
+        &self.parameters
+    }
+
+    pub fn get_watermark(&self) -> Option<Watermark> {
+        self.admission.watermark
+    }
+
+    /// Returns the outages and a version that increases whenever they change.
+    pub fn get_outages(&self) -> (&[Outage], u64) {
+        (&self.roster.outages, self.roster.version)
+    }
+
+    pub fn handle_event(&mut self, now: Instant, event: &ServiceEvent) {
+        match (event, &mut self.round) {
+            (&ServiceEvent::Round(report), round) => {
+                *round = Some(Round {
+                    report,
+                    received_at: now,
+                    is_expired: false,
+                })
+            }
+            (ServiceEvent::RoundExpired, Some(round)) => round.is_expired = true,
+            (ServiceEvent::ManifestChanged(manifest), _) => {
+                self.parameters = manifest.parameters.clone()
+            }
+            _ => {}
+        }
+    }
+
+    /// Returns the changes of site states as events.
+    pub fn handle_census(
+        &mut self,
+        now: Instant,
+        result: CensusResult,
+        manifest: &Manifest,
+    ) -> Vec<Event> {
+        self.settlement = SettlementProgress {
+            due_interval: result.interval,
+            saved_site_count: result.summary.saved_site_count,
+            counted_site_count: result.summary.site_count,
+            newest_saved_interval: result.summary.newest_saved_interval,
+            ..self.settlement
+        };
+        let time = result.changed_at.unwrap_or(self.get_fleet_time(now));
+        result.sites.map_or(Vec::new(), |sites| {
+            self.roster.apply_list(manifest, &sites, time)
+        })
+    }
+
+    /// Gives the node `wall_time` and reads its state. Call it at least once a second.
+    pub fn synchronize_node(
+        &mut self,
+        now: Instant,
+        node: &mut Node,
+        node_now: Instant,
+        wall_time: FleetTime,
+    ) {
+        node.handle_wall_clock(node_now, wall_time);
+        self.clock = (wall_time, now);
+        self.read_node(now, node, node_now);
+    }
+
     /// Copies the state that no service event reports.
-    pub fn read_node(&mut self, node: &Node, node_time: nexbridge_types::Instant) {
-        self.counters = node.get_counters();
+    fn read_node(&mut self, now: Instant, node: &Node, node_now: Instant) {
         self.clock = node
-            .get_fleet_time(node_time)
-            .map_or(self.clock, ClockSample::new);
-        self.setpoint = (node.get_setpoint(node_time)).map(|status| {
-            (
-                status.setpoint.value,
-                Instant::now() + status.remaining_lifetime,
-            )
-        });
+            .get_fleet_time(node_now)
+            .map_or(self.clock, |time| (time, now));
+        self.setpoint = (node.get_setpoint(node_now))
+            .map(|status| (status.setpoint.value, now + status.remaining_lifetime));
         self.admission.update_watermark(
             self.setpoint.as_ref().map(|(setpoint, _)| setpoint),
             &self.parameters,
         );
     }
 
-    pub fn get_fresh_report(&self, now: Instant) -> Option<&RoundReport> {
+    /// Gives an operator's setpoint to the node, unless it is stale or exceeds the rate limit.
+    pub fn submit_setpoint(
+        &mut self,
+        now: Instant,
+        node: &mut Node,
+        node_now: Instant,
+        signed: Signed<Setpoint>,
+    ) -> Result<Acknowledgement, Refusal> {
+        let setpoint = signed.value.clone();
+        self.read_node(now, node, node_now);
+        let time = self.get_fleet_time(now);
+        // The mesh often delivers another gateway's copy before the operator's own request arrives.
+        if self
+            .setpoint
+            .as_ref()
+            .is_none_or(|(newest, _)| *newest != setpoint)
+        {
+            self.admission.admit_setpoint(&setpoint, now, time)?;
+            node.submit_setpoint(node_now, signed).map_err(|error| {
+                let code = match error {
+                    SetpointError::OutOfRange => RefusalCode::InvalidRequest,
+                    SetpointError::Stale { .. } => RefusalCode::StaleSequence,
+                    _ => RefusalCode::Forbidden,
+                };
+                Refusal::new(code, error.to_string())
+            })?;
+            self.read_node(now, node, node_now);
+        }
+        Ok(Acknowledgement {
+            gateway: self.id.to_string(),
+            sequence: setpoint.sequence,
+            fleet_time_ms: time.0,
+            expires_in_ms: (self.setpoint.as_ref())
+                .map_or(0, |(_, expires_at)| (*expires_at - now).as_millis() as u64),
+            holds_command: (self.get_fresh_report(now))
+                .is_some_and(|report| report.gateways.is_majority_of(setpoint.gateways)),
+        })
+    }
+
+    /// Returns the changes of the status since the previous call.
+    pub fn detect_events(&mut self, now: Instant) -> Vec<Event> {
+        let status = self.build_status(now);
+        self.alarms
+            .detect_events(now, &status, self.parameters.total_rating)
+    }
+
+    fn get_fleet_time(&self, now: Instant) -> FleetTime {
+        let (time, read_at) = self.clock;
+        FleetTime(time.0.saturating_add((now - read_at).as_millis() as u64))
+    }
+
+    fn get_fresh_report(&self, now: Instant) -> Option<&RoundReport> {
         let period = Duration::from_millis(self.parameters.epoch_period_ms.into());
         (self.round.as_ref())
             .filter(|round| {
@@ -100,7 +223,7 @@ impl FleetView {
         Status {
             gateway: self.id.to_string(),
             fleet_id: hex::encode(self.parameters.fleet_id),
-            fleet_time_ms: self.clock.get_time().0,
+            fleet_time_ms: self.get_fleet_time(now).0,
             manifest_revision: self.parameters.revision,
             is_fresh: fresh_report.is_some(),
             age_s: (self.round.as_ref())
@@ -197,12 +320,10 @@ mod tests {
 
     /// A fleet of 4,000 sites whose round counts `site_count`, with each capacity rounded down.
     fn build_view(site_count: u32, now: Instant) -> FleetView {
-        let mut view = FleetView::new(
-            NodeId::from_gateway_index(0),
-            build_manifest(4_000).parameters,
-            Admission::new(None, now),
-            Roster::default(),
-        );
+        let manifest = build_manifest(4_000)
+            .build_node_manifest(NodeId::from_gateway_index(0))
+            .unwrap();
+        let mut view = FleetView::new(now, FleetTime(0), &manifest, None, Vec::new());
         let capacity = Energy((SITE_CAPACITY_WH - 1) * i64::from(site_count));
         let report = RoundReport {
             age: Duration::from_millis(400),
@@ -213,17 +334,13 @@ mod tests {
             in_service_capacity: capacity,
             ..RoundReport::default()
         };
-        view.round = Some(Round {
-            report,
-            received_at: now,
-            is_expired: false,
-        });
+        view.handle_event(now, &ServiceEvent::Round(report));
         view
     }
 
     #[test]
     fn shortfall_is_the_unclamped_command_minus_metered_power() {
-        let now = Instant::now();
+        let now = Instant(0);
         let mut view = build_view(4_000, now);
         let setpoint = Setpoint {
             power: Power(9_000_000_000),
@@ -237,7 +354,7 @@ mod tests {
 
     #[test]
     fn lane_rounding_does_not_appear_as_unreachable_capacity() {
-        let now = Instant::now();
+        let now = Instant(0);
         assert_eq!(
             build_view(4_000, now)
                 .build_status(now)
@@ -263,7 +380,7 @@ mod tests {
 
     #[test]
     fn old_figures_are_marked_stale() {
-        let now = Instant::now();
+        let now = Instant(0);
         let view = build_view(4_000, now);
         assert!(
             view.build_status(now + Duration::from_secs(2))
