@@ -34,16 +34,22 @@ impl fmt::Debug for TrueCharge {
     }
 }
 
-/// A site's fixed secret charge offset, uniform in ±0.9 percentage points.
+/// A reading in whole points reveals the offset modulo 1. With no offset below this magnitude, that
+/// always leaves two candidates. See `journal/charge-offset.md`.
+const MIN_CHARGE_OFFSET_PERCENT: f64 = 1.0 - MAX_CHARGE_OFFSET_PERCENT;
+
+/// A site's fixed secret charge offset: a random sign and a uniform magnitude of 0.1 to 0.9 points.
 #[derive(Clone, Copy)]
 pub struct ChargeOffset(f64);
 
 impl ChargeOffset {
     /// The offset depends on the key alone, so averaging over restarts does not remove it.
     pub fn from_secret(secret: &SecretKey) -> Self {
-        let [a, b, c, d, ..] = secret.derive_secret("nexbridge v1 charge offset");
+        let [a, b, c, d, sign, ..] = secret.derive_secret("nexbridge v1 charge offset");
         let fraction = f64::from(u32::from_le_bytes([a, b, c, d])) / f64::from(u32::MAX);
-        Self((2.0 * fraction - 1.0) * MAX_CHARGE_OFFSET_PERCENT)
+        let magnitude = MIN_CHARGE_OFFSET_PERCENT
+            + fraction * (MAX_CHARGE_OFFSET_PERCENT - MIN_CHARGE_OFFSET_PERCENT);
+        Self(if sign & 1 == 0 { magnitude } else { -magnitude })
     }
 
     pub fn apply(self, charge: TrueCharge) -> OffsetCharge {
@@ -62,18 +68,22 @@ mod tests {
     use super::*;
 
     #[test]
-    fn offsets_are_uniform_within_the_bound() {
-        let mut histogram = [0; 6];
-        for index in 0..6_000_u16 {
+    fn offsets_are_uniform_between_the_bounds() {
+        let mut histogram = [0; 9];
+        for index in 0..8_000_u16 {
             let mut bytes = [0; 32];
             bytes[..2].copy_from_slice(&index.to_le_bytes());
             let offset = ChargeOffset::from_secret(&SecretKey::from_bytes(bytes));
             let percent = offset.apply(TrueCharge::from_percent(50.0)).get_percent();
             assert!((49.1..=50.9).contains(&percent));
-            histogram[((percent - 49.1) / 0.3) as usize] += 1;
+            histogram[((percent - 49.1) / 0.2) as usize] += 1;
         }
+        let [a, b, c, d, center, e, f, g, h] = histogram;
+        assert_eq!(center, 0);
         assert!(
-            histogram.iter().all(|count| (900..1_100).contains(count)),
+            [a, b, c, d, e, f, g, h]
+                .iter()
+                .all(|count| (900..1_100).contains(count)),
             "{histogram:?}"
         );
     }
