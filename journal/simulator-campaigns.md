@@ -1,0 +1,46 @@
+# What the random fault campaign draws, and what it found
+
+## Problem
+
+The promises must hold under any mix of faults, and scripted scenarios contain only the mixes that
+their author thought of. A campaign is useful only if a failure means a defect, so the generator
+must stay inside what the promises cover while it draws everything that they do cover.
+
+## Decisions
+
+**A seed is a scenario directory.** Everything that a campaign draws is expressible in the scenario
+format, and everything else (clock origins, drift, power loss, commit latency) derives from the
+simulation's seed in every run. A failure is then reproduced by the ordinary command, and the same
+directory can be given to `scenario run`. The cost is that one link cannot be cut alone; flapping
+comes from repeated node faults and from loss bursts, which act per link and direction.
+
+**Small fleets.** 5 to 24 sites cost about 0.35 CPU seconds per seed. They also have the bridges,
+leaves and lost majorities that 4,000 sites almost never have.
+
+**Faults come in bursts 14 to 18 s apart.** P1 allows 10 s after a fault, so a continuous stream of
+faults would never be judged.
+
+## Wrong guesses in the generator
+
+| First version | Effect | Now |
+|---|---|---|
+| Wipe any set of sites | 25 of 200 seeds broke `saved_records_never_change`; P4 does not cover the loss of both copies within an interval | No two neighbors lose their disks: 0 of 400 |
+| The operator submits every 10 s only | A gateway outage across a submission made the 10 s deadline unreachable | It repeats until the setpoint is acknowledged, as the real client does. The runner was changed too |
+| Loss bursts are background noise | A burst of 1 s on a bridge is a partition that the checkers did not know of: 10 of the 13 seeds in 400 that broke `islands_idle` had such bursts | Each split that a burst causes is listed as a `partition` fault: 1 of 400, measured together with a change of the ramp timing |
+
+Dropping the long bursts, or exempting those seeds from the power rules, would have been simpler,
+but the stalled fleet below first appeared in two seeds with bursts.
+
+## Defects found
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| The fleet fell to 0 W for 10 s or more after a short pause and a second fault | Every new epoch restarted the retransmission timer. Once a pause had inflated the round-trip estimate beyond the epoch period, the timer never expired, so a dead peer was never detected | New frames cannot starve the timer |
+| The check lane failed with no fault at all, in 4 of 400 seeds | A node declined an epoch that predated its start, and then joined it through a later offer. Its reordered `Cancel` reached a peer that had already committed | A decline is final |
+| Sites connected through two gateways were judged as islands | The checker's mesh lacked the links between gateways | The checker has them |
+| Status showed megawatts that no meter showed, in about a quarter of the seeds | Sites read their meters up to 1.25 s apart while they ramp against each other | Each site aligns its reading to the time of its offer |
+| A bias of 1 to 2% for up to 15 s, in 12% of the seeds | Sites started their ramps when the wave arrived | Ramps are timed from the start of the epoch |
+| Metered energy was lost, in 13% of the seeds | Chiefly: the meter's baseline existed only in unsynchronized checkpoints until the first statement | The baseline survives power loss |
+
+Only the check lane stood between the second defect and a wrong total. No run has produced a wrong
+adopted sum.
