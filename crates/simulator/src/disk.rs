@@ -1,6 +1,6 @@
 //! One host's data directory, and the faults that replace it.
 
-use crate::view::Watermark;
+use nexbridge_gateway::view::Watermark;
 use nexbridge_scenario::DiskState;
 use nexbridge_scenario::traces::SaveRow;
 use nexbridge_settlement::MemoryDisk;

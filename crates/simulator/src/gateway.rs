@@ -1,7 +1,7 @@
 //! A gateway's view of the fleet, driven without its HTTP server.
 
-use crate::view::FleetView;
 use nexbridge_gateway::membership::{CensusHandler, CensusResult};
+use nexbridge_gateway::view::FleetView;
 use nexbridge_types::{Channel, Instant, Manifest, Service, ServiceEvent, ServiceOutput};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, sync_channel};

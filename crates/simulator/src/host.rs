@@ -299,8 +299,9 @@ impl Host {
                 let wall_time = world
                     .time_base
                     .read_wall_clock(now, self.wall_clock_offset_s);
-                process.node.handle_wall_clock(local_now, wall_time);
-                gateway.view.read_node(local_now, &process.node, local_now);
+                gateway
+                    .view
+                    .synchronize_node(local_now, &mut process.node, local_now, wall_time);
                 self.disk.directory.watermark = gateway.view.get_watermark();
             }
         }

@@ -18,7 +18,6 @@ mod schedule;
 mod shard;
 mod simulation;
 mod traffic;
-mod view;
 mod world;
 
 pub use capture::{Capture, CaptureKind};
