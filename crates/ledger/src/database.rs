@@ -6,7 +6,9 @@ use nexbridge_settlement::view::{LedgerView, TraceRows};
 use nexbridge_settlement::{Interval, SiteId, Summary, decode_checked, encode_checked};
 use rusqlite::{Connection, OpenFlags, params};
 use std::fs::File;
+use std::io;
 use std::ops::RangeInclusive;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 pub const LEDGER_FILE_NAME: &str = "ledger.sqlite";
@@ -49,6 +51,18 @@ fn read_summary(connection: &Connection) -> Result<Option<Summary>, ErrorKind> {
     }
 }
 
+/// Opens or creates a file that only its owner can read, because a ledger's energy per interval
+/// reveals the battery's charge over time. SQLite gives its log the same mode.
+pub(crate) fn open_private_file(path: &Path) -> io::Result<File> {
+    (File::options()
+        .read(true)
+        .write(true)
+        .create(true)
+        .truncate(false)
+        .mode(0o600))
+    .open(path)
+}
+
 fn get_subject(series: Series) -> i64 {
     match series {
         Series::Statements => STATEMENT_SUBJECT,
@@ -65,7 +79,12 @@ pub struct LedgerWriter {
 
 impl LedgerWriter {
     pub fn open(directory: &Path) -> Result<(Self, Option<Summary>), ErrorKind> {
-        let connection = Connection::open(directory.join(LEDGER_FILE_NAME))?;
+        let path = directory.join(LEDGER_FILE_NAME);
+        // Closing a descriptor of an existing ledger would drop this process's SQLite locks on it.
+        if !path.try_exists()? {
+            open_private_file(&path)?;
+        }
+        let connection = Connection::open(path)?;
         let summary = read_summary(&connection)?;
         connection.execute_batch(WRITER_SETTINGS)?;
         let writer = Self {

@@ -12,13 +12,13 @@ pub struct LedgerError {
 
 #[derive(Debug, thiserror::Error)]
 pub enum ErrorKind {
-    #[error("there is no ledger; a site writes one at the end of its first interval")]
+    #[error("there is no ledger; a site creates one when it first reaches the mesh")]
     Missing,
     #[error("the ledger is corrupt: {0}")]
     Corrupt(String),
     #[error("the ledger has schema version {0}, which needs a newer nexbridge")]
     NewerSchema(i32),
-    #[error("the ledger belongs to site {0} of another fleet or schedule, or to another site")]
+    #[error("the ledger (of site {0}) differs from the manifest in its site, fleet or schedule")]
     ForeignIdentity(u32),
     #[error("the file already exists")]
     AlreadyExists,

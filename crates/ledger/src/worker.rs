@@ -1,13 +1,13 @@
 //! The thread that executes store requests, so that no disk operation delays the node's loop.
 
 use crate::backup::rename_ledger;
-use crate::database::{LEDGER_FILE_NAME, LedgerWriter};
+use crate::database::{LEDGER_FILE_NAME, LedgerWriter, open_private_file};
 use crate::error::ErrorKind;
 use nexbridge_settlement::store::{StoreRequest, StoreResponse};
 use nexbridge_settlement::{Checkpoint, Identity, decode_checked, encode_checked};
 use std::fs::{self, File, TryLockError};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender};
@@ -26,14 +26,8 @@ pub(crate) enum Job {
 
 /// Opens the checkpoint file, whose lock excludes a second writer of the data directory.
 pub(crate) fn lock_checkpoint_file(directory: &Path) -> Result<File, ErrorKind> {
-    // A ledger's energy per interval reveals the battery's charge trajectory.
-    (fs::DirBuilder::new().recursive(true).mode(0o700)).create(directory)?;
-    let file = (File::options()
-        .read(true)
-        .write(true)
-        .create(true)
-        .truncate(false))
-    .open(directory.join(CHECKPOINT_FILE_NAME))?;
+    fs::create_dir_all(directory)?;
+    let file = open_private_file(&directory.join(CHECKPOINT_FILE_NAME))?;
     match file.try_lock() {
         Ok(()) => Ok(file),
         Err(TryLockError::WouldBlock) => Err(ErrorKind::Locked),
