@@ -1,17 +1,16 @@
 //! The settlement state machine of one site: events in; messages and store requests out.
 
 mod intervals;
+mod links;
 mod presence;
 
 use crate::account::Account;
 use crate::book::Book;
 use crate::clearing::{Clearing, Masks};
-use crate::link::{Context, Link};
+use crate::link::Link;
 use crate::store::{StoreRequest, StoreResponse};
 use crate::wire::Message;
-use crate::{
-    Checkpoint, Identity, Interval, LinkStatus, Schedule, SiteId, SiteKeys, Summary, decode, encode,
-};
+use crate::{Checkpoint, Identity, Interval, Schedule, SiteId, SiteKeys, Summary, decode, encode};
 use intervals::Participation;
 use nexbridge_types::{Instant, NodeId, NodeManifest, SecretKey, ServiceEvent, ServiceOutput};
 use presence::Presence;
@@ -335,102 +334,6 @@ impl Site {
         if let Some(link) = holders.into_iter().nth(index) {
             let sealed = environment.keys.seal_value(&checkpoint, environment.rng);
             (self.messages).push_back((link.peer, Message::Checkpoint(sealed)));
-        }
-    }
-}
-
-impl Ledger {
-    fn find_link(&mut self, peer: SiteId) -> Option<&mut Link> {
-        self.links.iter_mut().find(|link| link.peer == peer)
-    }
-
-    /// Makes the links match the manifest. A new link has no record before `first_interval`.
-    fn update_links(&mut self, environment: &mut Environment, first_interval: Interval) {
-        let mut former_links = std::mem::take(&mut self.links);
-        let neighbors = environment.manifest.neighbors.iter();
-        for neighbor in neighbors.filter(|neighbor| !neighbor.id.is_gateway()) {
-            let index = (former_links.iter()).position(|link| link.peer == neighbor.id.0);
-            let link = match index.map(|index| former_links.remove(index)) {
-                Some(link) if link.peer_key == neighbor.keys.signing => link,
-                former => {
-                    (self.book).set_link_status(neighbor.id.0, Some(LinkStatus::CatchingUp));
-                    let first_interval = former.map_or(first_interval, |_| 0);
-                    Link::new(neighbor, environment.rng.random(), first_interval)
-                }
-            };
-            self.links.push(link);
-        }
-        let peers: Vec<_> = self.book.summary.links.keys().copied().collect();
-        for peer in peers {
-            match self.find_link(peer) {
-                Some(link) => link.is_stale = true,
-                None => {
-                    self.book.set_link_status(peer, None);
-                    (self.clearing).handle_link_failure(environment.now, peer, environment.rng);
-                }
-            }
-        }
-    }
-
-    fn update_evidence(&mut self) {
-        for index in 0..self.links.len() {
-            let holder = self.book.find_holder(self.links[index].peer);
-            let is_restored = holder.and_then(|holder| Some(self.find_link(holder)?.is_restored));
-            self.links[index].update_evidence(is_restored);
-        }
-    }
-
-    fn advance_links(
-        &mut self,
-        environment: &mut Environment,
-        account: &mut Account,
-        presence: &Presence,
-        messages: &mut VecDeque<(SiteId, Message)>,
-    ) {
-        // Every exchange advances first, because a saved record is news for its holder's link.
-        for index in 0..self.links.len() {
-            let peer = self.links[index].peer;
-            self.run_on_link(environment, account, peer, Link::advance_exchange);
-        }
-        for index in 0..self.links.len() {
-            let peer = self.links[index].peer;
-            if presence.is_up(peer) {
-                self.run_on_link(environment, account, peer, |link, context| {
-                    let message = link.poll_message(context);
-                    messages.extend(message.map(|sync| (peer, Message::Sync(Box::new(sync)))));
-                });
-            }
-        }
-    }
-
-    /// Runs `action` on the link with `peer`, if there is one, and tells the links that are affected
-    /// by any record that it saved.
-    fn run_on_link(
-        &mut self,
-        environment: &mut Environment,
-        account: &mut Account,
-        peer: SiteId,
-        action: impl FnOnce(&mut Link, &mut Context),
-    ) {
-        let mut context = Context {
-            now: environment.now,
-            manifest: environment.manifest,
-            keys: environment.keys,
-            rng: environment.rng,
-            account,
-            book: &mut self.book,
-            grown_chains: Vec::new(),
-        };
-        if let Some(link) = self.links.iter_mut().find(|link| link.peer == peer) {
-            action(link, &mut context);
-        }
-        for (peer, request) in context.grown_chains {
-            if let Some(link) = self.find_link(peer) {
-                (link.is_stale, link.required_request) = (true, request);
-            }
-            if let Some(link) = (self.book.find_holder(peer)).and_then(|id| self.find_link(id)) {
-                link.is_stale = true;
-            }
         }
     }
 }

@@ -1,0 +1,44 @@
+# Clearing with one epoch
+
+## Problem
+
+Each interval must turn balances into flows on links, privately, within 10 s, on meshes of diameter 80,
+with bursts of loss and a crash every second. Gateways, which start the dispatch epochs, cannot be
+counterparties.
+
+## One epoch instead of two
+
+The first design had one epoch to sum credits and debits and a second to move the cleared amounts. It
+was not built. An epoch is linear, so the net transfers of the first already determine the flows: once
+the totals are known, each link takes the same linear combination of its lanes. That halves the
+messages and the time during which a crash aborts the attempt.
+
+The cost is that each link rounds its own flow, which would leave about half a watt-hour carried per
+site: more than 0.1% of the energy in a short run at low power. The rounding is therefore booked into
+the correction, which is a level and does not accumulate it. Fault-free runs carry exactly 0 Wh.
+
+The ends of a link do not compare results. They compare their flows, and record zero if those differ.
+Safety never depends on the epoch.
+
+## Who starts it
+
+Any site may, and the greatest attempt id displaces the others. The previous initiator goes first,
+then the sites without a site as their dispatch parent (every site-only component has one), then
+everyone. A site that a failed link blocks starts a new attempt itself. That is safe at once, because
+the old attempt cannot finish without its mass.
+
+## When to give up on a link
+
+`scenario simulate`, 1,000 sites, three 30 s intervals, one seed. Seconds from the interval's end until
+saved, as p50 / maximum:
+
+| Committed link is given up after | 2% loss in 1 s bursts | One crash a second |
+|---|---|---|
+| 1.2 s down (commit e84ef22) | 15.1 / 22.0 | 4.6 / 13.8 |
+| **2.7 s down**, with retransmission backoff (commit 14933fb) | 6.8 / 10.6 | 5.2 / 14.9 |
+
+The guess that 1.2 s outlasts a 1 s burst was wrong: with thousands of links, some link is always down
+for longer, and each restarted the whole fleet's attempt. The two changes were not measured apart.
+
+An unlimited number of attempts also let a neighbor average the masks away, so they are limited per
+neighbor and interval.

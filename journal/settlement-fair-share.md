@@ -1,0 +1,50 @@
+# Fair share: accrue per round, then correct by cumulative level
+
+## Problem
+
+A site's position is metered energy minus a share in proportion to capacity and time in service. Three
+promises constrain the rule: a fault at settlement time must not change how much a site is paid;
+carried balances must fall below 0.1% of the energy moved; and the rule must survive a crash or a wipe
+in mid-interval without a commit per round.
+
+## Options
+
+The first three were rejected by reasoning and not built.
+
+| Option | Why not |
+|---|---|
+| Ratio of the interval's metered energy to capacity-time, from the settlement epoch | A site that is dead while the fleet discharges and alive while it charges gets a share of zero. A partition at the boundary gives each side its own ratio, and correcting that needs every old interval to stay open until its last absent site reports |
+| Per-round accrual alone | Sampled power never sums to the meters, so the positions do not sum to zero. In the 8-site test fleet the difference was 471 Wh after one 10 s interval, in which a site meters about 1,600 Wh |
+| Accrual, plus each interval's difference spread over the sites present | An absent site's position is indistinguishable from sampling error, and a site that misses the totals keeps a different sum for good |
+| **Accrual, plus a cumulative correction** | Chosen |
+
+The epoch sums cumulative metered energy minus cumulative accrual, and cumulative capacity-time. A
+site's corrections to date are set to its part of that ratio, whenever every site takes part. This is
+a level, not an increment, so a missed or wrong correction is undone by the next one. Statements work
+the same way: each books the cumulative totals minus the sum of all stored statements. Gaps and
+statements restored late then need no special case.
+
+The price: no correction is booked while any site is absent, and a site that is drained for a whole
+interval can get a small correction in it.
+
+## Surviving a crash
+
+The accrual is volatile. A checkpoint goes to an unsynchronized file and to one neighbor every 1 to
+5 s. Totals are "best checkpoint of earlier processes + what this process has seen", so a better
+checkpoint can arrive at any time. Treating the lost span as position-neutral was rejected: a site
+killed at the boundary would lose its whole position for the interval.
+
+The simulator's random faults showed that the first version lost metered energy in about 13% of seeds.
+The harness in this crate had missed all of these causes:
+
+| Wrong guess | Fix |
+|---|---|
+| Unsynchronized checkpoints are enough for the meter's baseline | The site and each neighbor commit the first one |
+| A checkpoint restored from a neighbor can stay in memory | A second crash kept the restored statements and lost the base. It is now stored with them |
+| A first reading is a baseline | A restart during a zero reading lost the gap. All-zero readings count only for a meter with no history |
+| A reset is obvious | A young register counts past its old value within seconds. A consistent run from a lower value now wins |
+
+Afterwards, 14 of 600 seeds still exceeded the checker's tolerance on metered energy. Each has a
+meter fault, mostly a reset, which destroys what the register counted since the last reading. Bridging that with the
+power reading would book energy that no meter recorded, so it is left as a stated limit. Seven seeds
+exceeded the tolerance on fair share.
