@@ -133,11 +133,17 @@ fn find_node_index(scenario: &Scenario, id: NodeId) -> Option<usize> {
 
 impl<'a> Mesh<'a> {
     fn new(scenario: &'a Scenario, traces: &'a Traces) -> Self {
+        // Every manifest links the gateways pairwise, which `gateway_links.csv` cannot express.
+        let gateway_pairs = (0..scenario.settings.gateway_count).flat_map(|higher| {
+            (0..higher).map(move |lower| [lower, higher].map(NodeId::from_gateway_index).into())
+        });
         let links = scenario
             .links
             .iter()
             .chain(&traces.gateway_links)
-            .filter_map(|&(a, b)| {
+            .copied()
+            .chain(gateway_pairs)
+            .filter_map(|(a, b)| {
                 Some([
                     (a, find_node_index(scenario, a)?),
                     (b, find_node_index(scenario, b)?),

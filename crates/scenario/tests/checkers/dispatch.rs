@@ -221,6 +221,16 @@ fn site_behind_a_dead_neighbor_is_an_island() {
 }
 
 #[test]
+fn gateways_connect_sites_that_share_no_link() {
+    let mut fleet = build_balanced_fleet(&[(0.0, 500)], &[]);
+    // Site 11 keeps only its link to gateway g0.
+    fleet.scenario.links.retain(|(_, b)| b.0 != 11);
+    let report = fleet.check();
+    assert_verdict(&report, "islands_idle", Verdict::NotApplicable);
+    assert_verdict(&report, "truthful_status", Verdict::Pass);
+}
+
+#[test]
 fn island_with_net_power_fails() {
     let fleet = build_balanced_fleet(
         &[(0.0, 500)],
