@@ -86,6 +86,9 @@ pub struct Arguments {
     /// Finish epochs by mixing instead of gathering
     #[arg(long, help_heading = "Fleet")]
     diffuse: bool,
+    /// Period of the dispatch epochs; a shorter one recovers sooner and costs more CPU and traffic
+    #[arg(long, value_name = "MILLISECONDS", default_value_t = Settings::default().epoch_period_ms, help_heading = "Fleet")]
+    epoch_period: u32,
 
     /// Presets that occur in turn from 12 s until the end of the run
     #[arg(long, value_name = "PRESET", value_delimiter = ',', value_parser = build_name_parser::<FaultPreset>(), help_heading = "Faults")]
@@ -132,6 +135,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             settlement_interval_s: arguments
                 .settlement_interval
                 .unwrap_or(defaults.settlement_interval_s),
+            epoch_period_ms: arguments.epoch_period,
             finish: if arguments.diffuse {
                 Finish::Diffuse
             } else {
