@@ -1,6 +1,6 @@
 //! Readers and writers of the files of an output directory.
 
-use super::{BatteryRow, PowerRow, StatusRow, TraceRow, Traces};
+use super::{StatusRow, TraceRow, Traces};
 use crate::error::{FileError, WithPath};
 use crate::table::{read_table, write_table};
 use crate::{Scenario, input, read_faults, write_faults};
@@ -167,42 +167,5 @@ impl Traces {
             serde_json::to_vec_pretty(&self.figures).with_path(&path)?,
         )
         .with_path(&path)
-    }
-
-    /// Replaces `power` and `batteries` with the combined traces of several battery simulators.
-    ///
-    /// Power is summed at the times that every part contains, to the nearest millisecond.
-    pub fn merge_battery_traces(&mut self, part_directories: &[PathBuf]) -> Result<(), FileError> {
-        let mut sums = std::collections::BTreeMap::<i64, (usize, f64)>::new();
-        self.batteries.clear();
-        for (part_index, directory) in part_directories.iter().enumerate() {
-            let rows = read_rows::<PowerRow>(directory)?;
-            if rows.is_empty() {
-                return Err(FileError::new(
-                    &directory.join(PowerRow::FILE_NAME),
-                    "the file is absent or has no rows",
-                ));
-            }
-            for row in rows {
-                let (part_count, sum_w) =
-                    sums.entry((row.time_s * 1e3).round() as i64).or_default();
-                if *part_count == part_index {
-                    *part_count += 1;
-                    *sum_w += row.total_power_w;
-                }
-            }
-            self.batteries.extend(read_rows::<BatteryRow>(directory)?);
-        }
-        sums.retain(|_, (part_count, _)| *part_count == part_directories.len());
-        let rows = sums
-            .into_iter()
-            .map(|(time_ms, (_, total_power_w))| PowerRow {
-                time_s: time_ms as f64 / 1e3,
-                total_power_w,
-            });
-        self.power = rows.collect();
-        self.batteries
-            .sort_by(|left, right| left.time_s.total_cmp(&right.time_s));
-        Ok(())
     }
 }

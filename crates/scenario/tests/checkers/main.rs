@@ -120,28 +120,3 @@ fn output_directory_round_trips_and_holds_the_report() {
     assert_eq!(page.matches("<svg").count(), 2);
     assert!(page.contains("&lt;script&gt;") && !page.contains("<script") && !page.contains("NaN"));
 }
-
-#[test]
-fn parts_of_several_hosts_merge_at_their_common_times() {
-    let fleet = IdealFleet::new();
-    let whole = fleet.simulate();
-    let directory = tempfile::tempdir().unwrap();
-    let part_directories = [0, 1].map(|parity| {
-        let mut part = whole.clone();
-        part.batteries.retain(|row| row.site_id.0 % 2 == parity);
-        part.power.truncate(whole.power.len() - parity as usize);
-        part.power
-            .iter_mut()
-            .for_each(|row| row.total_power_w /= 2.0);
-        let path = directory.path().join(parity.to_string());
-        part.save(&path).unwrap();
-        path
-    });
-    let mut merged = whole.clone();
-    merged.merge_battery_traces(&part_directories).unwrap();
-    assert!(merged.power == whole.power[..whole.power.len() - 1]);
-    assert_eq!(
-        check_promises(&fleet.scenario, &merged).promises,
-        fleet.check().promises
-    );
-}
