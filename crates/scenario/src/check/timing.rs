@@ -87,11 +87,28 @@ pub(super) fn measure_timing(run: &Run, excursions: &[Excursion], figures: &mut 
     figures.precision_score = compute_precision_score(run);
 }
 
+/// The time from which a new excursion no longer belongs to the fault event at `event_s`.
+///
+/// The first 3 s always belong to it. After them, the next fault event or setpoint change ends the
+/// attribution, at the latest 10 s after the event: power that is within tolerance by then has
+/// recovered, and a slow response to that setpoint counts as response time.
+fn find_horizon_s(run: &Run, event_s: f64) -> f64 {
+    let (earliest_s, latest_s) = (event_s + MAX_FAULT_LATENCY_S, event_s + DISPATCH_DEADLINE_S);
+    let faults = slice_by_time(&run.fault_times, event_s.next_up(), latest_s, |time_s| {
+        *time_s
+    });
+    let changes = slice_by_time(&run.changes, earliest_s, latest_s, |change| change.time_s);
+    let change_s = changes.first().map_or(latest_s, |change| change.time_s);
+    faults
+        .first()
+        .map_or(change_s, |fault_s| fault_s.clamp(earliest_s, change_s))
+}
+
 /// Returns the periods from each fault event to its recovery, sorted by start.
 ///
-/// A recovery lasts until the end of the last excursion that begins within 3 s of the event, or within
-/// 10 s and before the next fault event or setpoint change. An excursion that begins with a setpoint
-/// change counts only if it is longer than such excursions are without a fault.
+/// A recovery lasts until the end of the last excursion that begins before its horizon, which
+/// [`find_horizon_s`] defines. An excursion that begins with a setpoint change counts only if it is
+/// longer than such excursions are without a fault.
 fn measure_recoveries(
     run: &Run,
     excursions: &[Excursion],
@@ -120,21 +137,7 @@ fn measure_recoveries(
             if time_s >= run.duration_s {
                 continue;
             }
-            let next_index = run
-                .fault_times
-                .partition_point(|other_s| *other_s <= time_s);
-            let next_s = run
-                .fault_times
-                .get(next_index)
-                .map_or(f64::INFINITY, |next_s| *next_s);
-            let earliest_s = time_s + MAX_FAULT_LATENCY_S;
-            let later_changes = slice_by_time(&run.changes, earliest_s, f64::INFINITY, |change| {
-                change.time_s
-            });
-            let next_s = later_changes
-                .first()
-                .map_or(next_s, |change| change.time_s.min(next_s));
-            let horizon_s = next_s.clamp(earliest_s, time_s + DISPATCH_DEADLINE_S);
+            let horizon_s = find_horizon_s(run, time_s);
             let later =
                 &excursions[excursions.partition_point(|excursion| excursion.end_s <= time_s)..];
             let attributed = later

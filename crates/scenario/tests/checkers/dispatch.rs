@@ -142,6 +142,25 @@ fn error_after_a_later_setpoint_is_no_part_of_a_recovery() {
 }
 
 #[test]
+fn slow_response_after_a_recovery_counts_as_response_time() {
+    let kill = build_fault(FaultAction::Kill, 0..3, 12.0, 100.0);
+    let fleet = build_balanced_fleet(&[(0.0, 500), (18.0, -500), (40.0, 500)], &[kill]);
+    let mut traces = fleet.simulate();
+    change_power(&mut traces, 18.0..18.995, |_| 500e3);
+    let figures = check_promises(&fleet.scenario, &traces).figures;
+    assert!(figures.recovery_time_s.unwrap().max < 2.8, "{figures:?}");
+    let response_s = figures.response_time_s.unwrap().max;
+    assert!((response_s - 1.0).abs() < 1e-6, "{figures:?}");
+
+    // Without a return to tolerance before the setpoint, the recovery includes its response.
+    change_power(&mut traces, 14.0..18.0, |_| 0.0);
+    let figures = check_promises(&fleet.scenario, &traces).figures;
+    let recovery_s = figures.recovery_time_s.unwrap().max;
+    assert!((recovery_s - 7.0).abs() < 1e-6, "{figures:?}");
+    assert_eq!(figures.overlapped_response_time_s.unwrap().count, 2);
+}
+
+#[test]
 fn slow_takeover_fails() {
     let mut fleet = build_balanced_fleet(
         &[(0.0, 500)],
