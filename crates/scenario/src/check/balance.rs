@@ -11,7 +11,8 @@ pub(crate) const BAND_POINTS: f64 = 2.0;
 const DEADLINE_S: f64 = 60.0;
 /// The 60 s apply if the central dispatcher needs at most this time.
 const MAX_FAST_REFERENCE_S: f64 = 50.0;
-/// A fleet that has just touched the edge of the band may exceed it by this much.
+/// A fleet that has just touched the edge of the band may exceed it by this much, but never
+/// after its deadline.
 const ENTRY_HYSTERESIS_POINTS: f64 = 0.05;
 const THROUGHPUT_DELAY_S: f64 = 600.0;
 const THROUGHPUT_WINDOW_S: f64 = 300.0;
@@ -183,9 +184,10 @@ impl Group<'_> {
     /// Alternates between approaching the band and staying in it. Only a command beyond a site's
     /// limits permits a new approach.
     fn check_period(&self, mut snapshots: &[Snapshot], rules: &mut BalanceRules) {
-        while let Some(entry_index) = self.check_approach(snapshots, rules) {
+        while let Some((entry_index, deadline_s)) = self.check_approach(snapshots, rules) {
             let strict_s = (snapshots[0].time_s + DEADLINE_S)
-                .max(snapshots[entry_index].time_s + DISPATCH_DEADLINE_S);
+                .max(snapshots[entry_index].time_s + DISPATCH_DEADLINE_S)
+                .min(snapshots[0].time_s + deadline_s);
             snapshots = &snapshots[entry_index..];
             let exit_index = snapshots.iter().position(|snapshot| {
                 let margin = if snapshot.time_s < strict_s {
@@ -220,8 +222,12 @@ impl Group<'_> {
         }
     }
 
-    /// Returns the index of the first snapshot in the band.
-    fn check_approach(&self, snapshots: &[Snapshot], rules: &mut BalanceRules) -> Option<usize> {
+    /// Returns the index of the first snapshot in the band, and the time that the approach may take.
+    fn check_approach(
+        &self,
+        snapshots: &[Snapshot],
+        rules: &mut BalanceRules,
+    ) -> Option<(usize, f64)> {
         let start_s = snapshots[0].time_s;
         let entry_index = snapshots
             .iter()
@@ -230,7 +236,7 @@ impl Group<'_> {
             if self.holds_command {
                 rules.time.expect(true, String::new);
             }
-            return entry_index;
+            return entry_index.zip(Some(DEADLINE_S));
         };
         let outside_s = last_outside.time_s - start_s;
         let balance_time_s = entry_index.map(|index| snapshots[index].time_s - start_s);
@@ -270,7 +276,7 @@ impl Group<'_> {
                 reference_time_s,
             });
         }
-        entry_index
+        entry_index.zip(Some(deadline_s))
     }
 
     /// Most status rows report the limit until the last 60 s of the approach.

@@ -2,7 +2,7 @@
 
 use crate::ideal_fleet::{IdealFleet, SITE_COUNT, build_fault};
 use crate::{assert_detected, assert_verdict};
-use nexbridge_scenario::{FaultAction, Verdict};
+use nexbridge_scenario::{FaultAction, Verdict, check_promises};
 
 /// Levels from 45% to 55%, which take minutes to balance.
 fn build_wide_fleet(duration_s: f64) -> IdealFleet {
@@ -103,6 +103,28 @@ fn leaving_the_band_fails_unless_the_command_forces_it() {
         report.figures.final_spread_points > Some(2.1) && !report.has_failure(),
         "{report}"
     );
+}
+
+#[test]
+fn late_entry_has_no_hysteresis_after_the_deadline() {
+    let mut fleet = IdealFleet::new();
+    fleet.scenario.settings.settlement_interval_s = 300;
+    let sites = &fleet.scenario.sites;
+    let capacity_wh: i64 = sites.iter().map(|site| site.nameplate.capacity.0).sum();
+    let others_fraction = 1.0 - sites[0].nameplate.capacity.0 as f64 / capacity_wh as f64;
+    let mut traces = fleet.simulate();
+    for (time_s, rows) in traces.batteries.chunks_mut(SITE_COUNT).enumerate().skip(1) {
+        let spread_points = if time_s < 58 || time_s == 62 {
+            2.03
+        } else {
+            1.9
+        };
+        rows.iter_mut().for_each(|row| row.soc_percent = 50.0);
+        rows[0].soc_percent += spread_points / others_fraction;
+    }
+    let report = check_promises(&fleet.scenario, &traces);
+    assert_verdict(&report, "balance_time", Verdict::Pass);
+    assert_verdict(&report, "stay_in_band", Verdict::Fail);
 }
 
 #[test]
