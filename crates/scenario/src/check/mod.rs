@@ -51,6 +51,10 @@ pub(crate) fn check_run(run: &Run) -> Report {
         check_mass(run.traces),
         check_exits(run.traces),
     ];
+    let privacy_rule = Rule::new(
+        "estimator_error",
+        "it needs a day of traffic; run `nexbridge privacy audit`",
+    );
     Report {
         site_count: run.scenario.sites.len(),
         duration_s: run.scenario.settings.duration_s,
@@ -59,6 +63,7 @@ pub(crate) fn check_run(run: &Run) -> Report {
             Promise::new("P2", "Balance", balance_rules, 1),
             Promise::new("P3", "Settlement", settlement_rules, 1),
             Promise::new("P4", "Restart", restart_rules, 3),
+            Promise::new("P5", "Privacy", vec![privacy_rule], 1),
         ],
         figures,
     }

@@ -36,7 +36,11 @@ fn default_scenario_exercises_three_promises() {
         .map(|promise| promise.verdict)
         .collect();
     use Verdict::{NotApplicable, Pass};
-    assert_eq!(verdicts, [Pass, Pass, Pass, NotApplicable], "{report}");
+    assert_eq!(
+        verdicts,
+        [Pass, Pass, Pass, NotApplicable, NotApplicable],
+        "{report}"
+    );
 }
 
 #[test]
