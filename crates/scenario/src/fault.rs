@@ -3,7 +3,7 @@
 use crate::error::FileError;
 use crate::input::{MAX_ROW_COUNT, Site, find_site_index};
 use crate::settings::MAX_TIME_S;
-use crate::table::{Row, format_number, normalize_name, read_table, write_table};
+use crate::table::{Row, format_number, normalize_name, parse_number, read_table, write_table};
 use nexbridge_types::NodeId;
 use std::ops::RangeInclusive;
 use std::path::Path;
@@ -129,9 +129,13 @@ impl Fault {
 
 fn parse_nodes(row: &Row, sites: &[Site], gateway_count: u8) -> Result<Vec<NodeId>, FileError> {
     let parse_node = |text: &str| {
-        let id: NodeId = text
-            .parse()
-            .map_err(|error| row.build_error(format!("sites: {error}")))?;
+        let id: NodeId = text.parse().map_err(|_| {
+            let reason = format!(
+                "contains `{text:.20}`, which is neither a site id nor a gateway such as g0; if a \
+                 spreadsheet converted a range to a date, format the column as text"
+            );
+            row.reject_value("sites", reason)
+        })?;
         let exists = match id.get_gateway_index() {
             Some(index) => index < gateway_count,
             None => find_site_index(sites, id).is_some(),
@@ -141,10 +145,15 @@ fn parse_nodes(row: &Row, sites: &[Site], gateway_count: u8) -> Result<Vec<NodeI
         }
         Ok(id)
     };
+    let text = row.get_text("sites");
+    let grouped_id = parse_number(text, '.').map(|id| NodeId(id as u32));
+    if text.contains(',') && grouped_id.is_some_and(|id| find_site_index(sites, id).is_some()) {
+        let reason = "is ambiguous: it is one id or a list; remove the thousands separator, or \
+                      separate the ids with spaces";
+        return Err(row.reject_value("sites", reason));
+    }
     let mut ranges = Vec::new();
-    let items = row
-        .get_text("sites")
-        .split(|mark: char| mark.is_whitespace() || ",;".contains(mark));
+    let items = text.split(|mark: char| mark.is_whitespace() || ",;".contains(mark));
     for item in items.filter(|item| !item.is_empty()) {
         let (first, last) = item.split_once(['-', '\u{2013}']).unwrap_or((item, item));
         let (first, last) = (parse_node(first)?, parse_node(last)?);

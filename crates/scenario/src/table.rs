@@ -13,6 +13,7 @@ const MAX_FILE_MIB: u64 = 256;
 /// The header must be among this many lines at the start of the file.
 const MAX_HEADER_LINE: usize = 20;
 const SEPARATORS: [u8; 4] = *b",;\t|";
+const UNITS: [&str; 5] = ["s", "kw", "mw", "kwh", "percent"];
 
 /// Reads UTF-8, or UTF-16 with a byte order mark.
 pub(crate) fn read_text(path: &Path) -> Result<String, FileError> {
@@ -114,12 +115,28 @@ impl<'a> Table<'a> {
     }
 }
 
+/// Removes the unit with which the name of `column` ends, as in `1500 kWh` for `capacity_kwh`.
+fn strip_unit<'a>(text: &'a str, column: &str) -> &'a str {
+    let number =
+        text.trim_end_matches(|character: char| character.is_alphabetic() || character == '%');
+    let unit = text[number.len()..].to_lowercase().replace('%', "percent");
+    let is_column_unit = UNITS.contains(&unit.as_str()) && column.ends_with(&format!("_{unit}"));
+    if is_column_unit {
+        number.trim_end()
+    } else {
+        text
+    }
+}
+
 /// Parses a number with the given decimal mark and optional separators between groups of 3 digits.
-fn parse_number(text: &str, decimal_mark: char) -> Option<f64> {
+pub(crate) fn parse_number(text: &str, decimal_mark: char) -> Option<f64> {
     let is_group_separator = |character: char| {
         character != decimal_mark && ".,' \u{a0}\u{202f}\u{2019}".contains(character)
     };
-    let (sign, magnitude) = match text.strip_prefix(['-', '\u{2212}']) {
+    // Accounting formats put a negative number in parentheses.
+    let negated = (text.strip_prefix(['-', '\u{2212}']))
+        .or_else(|| text.strip_prefix('(')?.strip_suffix(')'));
+    let (sign, magnitude) = match negated {
         Some(magnitude) => (-1.0, magnitude),
         None => (1.0, text.strip_prefix('+').unwrap_or(text)),
     };
@@ -180,13 +197,10 @@ impl Row<'_> {
         column: &str,
         range: RangeInclusive<f64>,
     ) -> Result<Option<f64>, FileError> {
-        let mut text = self.get_text(column);
-        if text.is_empty() {
+        if self.get_text(column).is_empty() {
             return Ok(None);
         }
-        if column.ends_with("_percent") {
-            text = text.trim_end_matches('%').trim_end();
-        }
+        let text = strip_unit(self.get_text(column), column);
         let value = match (parse_number(text, '.'), parse_number(text, ',')) {
             (None, None) => return Err(self.reject_value(column, "is not a number")),
             (Some(point), Some(comma)) if point != comma => {
@@ -194,7 +208,8 @@ impl Row<'_> {
                 match self.table.get_decimal_mark() {
                     Some(',') => comma,
                     Some(_) => point,
-                    None if is_plain_csv => point,
+                    None if is_plain_csv || !range.contains(&comma) => point,
+                    None if !range.contains(&point) => comma,
                     None => {
                         let reason = format!(
                             "is ambiguous: it is {point} or {comma}, depending on the decimal \

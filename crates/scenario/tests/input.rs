@@ -58,6 +58,9 @@ fn spreadsheet_variants_give_the_same_sites() {
         clean.replace(',', " , "),
         clean.replace("capacity_kwh", "Capacity (kWh)"),
         clean.replace("1500", "\"1,500\"").replace(",90", ",90%"),
+        clean
+            .replace("1500", "1500 kWh")
+            .replace("750.5", "750.5kW"),
         format!("Fleet \"North\n,,,\n{clean}"),
     ];
     for variant in variants {
@@ -97,6 +100,38 @@ fn ambiguous_number_is_an_error() {
 }
 
 #[test]
+fn range_of_the_column_resolves_the_decimal_mark() {
+    for level in ["48.125", "48,125"] {
+        let text = format!("{}\n0;1;1;1;{level};90", SITES_HEADER.replace(',', ";"));
+        assert_eq!(
+            read_bytes(text, read_sites).unwrap()[0].initial_soc_percent,
+            48.125
+        );
+    }
+}
+
+#[test]
+fn parentheses_mean_a_negative_number() {
+    let setpoints = read_bytes("time_s,power_mw\n0,(1.5)", read_setpoints).unwrap();
+    assert_eq!(setpoints[0].power.0, -1_500_000);
+}
+
+#[test]
+fn comma_in_a_site_list_must_not_be_a_thousands_separator() {
+    let site = read_clean_sites()[0];
+    let sites = [1, 2, 234, 1234].map(|id| Site {
+        id: NodeId(id),
+        ..site
+    });
+    let read_list = |list: &str| {
+        let text = format!("time_s;action;sites;duration_s\n1;kill;{list};1");
+        read_bytes(text, |path| read_faults(path, &sites, 3)).map(|faults| faults[0].format_nodes())
+    };
+    assert_error(read_list("1,234"), "line 2: sites `1,234` is ambiguous");
+    assert_eq!(read_list("2,234").as_deref(), Ok("2 234"));
+}
+
+#[test]
 fn errors_name_the_line_and_the_value() {
     for (row, expected) in [
         (
@@ -120,6 +155,7 @@ fn errors_name_the_line_and_the_value() {
             "round_trip_efficiency_percent `0.9` is outside",
         ),
         ("7.5,1,1,1,50,90", "site_id `7.5` is not an integer"),
+        ("7,2 MWh,1,1,50,90", "capacity_kwh `2 MWh` is not a number"),
         ("7,1,1", "max_discharge_kw is empty"),
     ] {
         assert_error(
@@ -189,6 +225,7 @@ fn fault_lists_expand_ranges_and_gateways() {
             "node `2000000000` is not in the fleet",
         ),
         ("1,kill,5-1,1,", "`5-1` is not an ascending range"),
+        ("1,kill,05-Jan,1,", "converted a range to a date"),
         ("1,kill,,1,", "sites is empty"),
         ("1,loss,0,1,", "value is empty"),
         ("1,battery_trip,g0,1,", "has no battery"),

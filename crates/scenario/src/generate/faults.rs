@@ -41,9 +41,10 @@ pub enum FaultPreset {
     Mixed,
 }
 
-/// Rounds to milliseconds, so that the written file holds the same value.
+/// Rounds to 10 ms, so that the written file holds the same value and no time has the 3 decimals
+/// that resemble a thousands separator.
 fn round_time(time_s: f64) -> f64 {
-    (time_s * 1e3).round() / 1e3
+    (time_s * 1e2).round() / 1e2
 }
 
 pub(super) fn generate_faults(
