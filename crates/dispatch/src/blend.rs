@@ -137,9 +137,9 @@ impl Blender {
         Power(power.round() as i64)
     }
 
-    /// Returns the change that the open ramps have still to make at `time`. It sums to zero over the fleet.
-    pub(crate) fn compute_pending_change(&self, time: Instant, target: Power) -> Power {
-        self.compute_power(Instant(u64::MAX), target) - self.compute_power(time, target)
+    /// Returns the power at the end of the open ramps.
+    pub(crate) fn compute_final_power(&self, target: Power) -> Power {
+        self.compute_power(Instant(u64::MAX), target)
     }
 
     pub(crate) fn get_next_write_time(&self, now: Instant) -> Option<Instant> {

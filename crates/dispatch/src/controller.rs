@@ -66,7 +66,7 @@ impl Controller {
             balancer: Balancer::default(),
             slew_limiter: SlewLimiter::default(),
             blender: Blender::default(),
-            meter: MeterAligner::default(),
+            meter: MeterAligner::new(),
             curve: [0.0; KNOT_COUNT],
             offered_at: Instant::default(),
             balancing_since: Instant::default(),
@@ -109,10 +109,7 @@ impl Controller {
 
     /// Takes the arrival of a setpoint. The first one ends the fleet's idle state.
     pub fn handle_setpoint(&mut self, _now: Instant) {
-        // The first setpoint starts the balancing flows, which sum to zero only if all sites report them.
-        if std::mem::replace(&mut self.is_fleet_active, true) {
-            self.meter.expect_step();
-        }
+        self.is_fleet_active = true;
     }
 
     /// Takes a result that counts this site, for [`Self::compute_assignment`].
@@ -121,7 +118,8 @@ impl Controller {
     }
 
     /// Returns the site's share of the fleet power `target`, which ramps between successive results.
-    pub fn compute_assignment(&self, now: Instant, target: Power) -> Power {
+    pub fn compute_assignment(&mut self, now: Instant, target: Power) -> Power {
+        self.meter.handle_target(now, Some(target));
         self.blender.compute_power(now, target)
     }
 
@@ -147,7 +145,8 @@ impl Controller {
             None => self.charge_filter = Some(ChargeFilter::new(now, reading)),
         }
         self.reading = Some((now, reading));
-        self.meter.handle_reading(now);
+        self.meter
+            .handle_reading(now, reading.power.0 as f64, self.health.get_range());
     }
 
     /// Takes the power that the mesh assigns to the site, and returns the power to write to the battery.
@@ -155,12 +154,7 @@ impl Controller {
         if power != Power::ZERO {
             self.active_at = now;
         }
-        let limits = self
-            .get_level_percent(now)
-            .map_or(PowerRange::from_point(0.0), |level| {
-                self.owner_limits
-                    .compute_power_range(&self.nameplate, level, WRITE_SUSTAIN_TIME_S)
-            });
+        let limits = self.compute_write_limits(now);
         let power = self.health.prepare_write(now, power.0 as f64, limits);
         self.meter.handle_write(now, power);
         Power(power as i64)
@@ -186,17 +180,8 @@ impl Controller {
         lanes[SITE_COUNT_LANE] = 1;
 
         lanes[REACHABLE_CAPACITY_LANE] = unit.encode(capacity);
-        if let Some(reading) = self.get_fresh_reading(now) {
-            let mut power = reading.power.0 as f64;
-            if reading.is_operating {
-                // Sites build their offers at different points of a ramp, so all report its end.
-                let pending = self
-                    .blender
-                    .compute_pending_change(self.meter.get_write_time(), target);
-                power = self.meter.align_power(now, power) + pending.0 as f64;
-            }
-            lanes[METERED_POWER_LANE] = unit.encode(power);
-        }
+        self.meter.handle_target(now, totals.map(|_| target));
+        lanes[METERED_POWER_LANE] = unit.encode(self.compute_reported_power(now, totals, target));
         if let Some(level) = self.get_level_percent(now) {
             let gain = self.blender.compute_budget_gain();
             let budget = totals.map(|totals| SlewBudget::new(totals, target, gain));
@@ -210,6 +195,9 @@ impl Controller {
         } else {
             (self.curve, self.lag_free_at) = ([0.0; KNOT_COUNT], now);
         }
+        if !self.is_fleet_active {
+            lanes[SLEW_DEMAND_LANE] = IDLE_SLEW_DEMAND;
+        }
         for (lane, power) in lanes.iter_mut().zip(self.curve) {
             *lane = unit.encode(power);
         }
@@ -218,6 +206,43 @@ impl Controller {
         }
         (self.offered_at, self.target) = (now, target);
         Offer { lanes }
+    }
+
+    fn compute_write_limits(&self, now: Instant) -> PowerRange {
+        self.get_level_percent(now)
+            .map_or(PowerRange::from_point(0.0), |level| {
+                self.owner_limits
+                    .compute_power_range(&self.nameplate, level, WRITE_SUSTAIN_TIME_S)
+            })
+    }
+
+    /// Returns the value of `METERED_POWER_LANE` in W, as the `meter` module describes it.
+    fn compute_reported_power(
+        &self,
+        now: Instant,
+        totals: Option<&FleetTotals>,
+        target: Power,
+    ) -> f64 {
+        let Some(reading) = self.get_fresh_reading(now) else {
+            return 0.0;
+        };
+        if !reading.is_operating {
+            return reading.power.0 as f64;
+        }
+        let compute_power = |target| {
+            let assigned = self.blender.compute_final_power(target).0 as f64;
+            self.health
+                .get_range()
+                .clamp(self.compute_write_limits(now).clamp(assigned))
+        };
+        let target = self.meter.get_metered_target().unwrap_or(target);
+        let expected = match totals.filter(|_| self.is_fleet_active) {
+            None => self.health.get_range().clamp(0.0),
+            // The balancing flows sum to zero, so all sites must start to report them in the same epoch.
+            Some(totals) if totals.is_idle() => compute_power(target) - compute_power(Power::ZERO),
+            Some(_) => compute_power(target),
+        };
+        expected + self.meter.get_deviation()
     }
 
     fn get_fresh_reading(&self, now: Instant) -> Option<BatteryReading> {

@@ -4,14 +4,13 @@
 //! to a range. The site offers that range. While it is assigned an end of the range, it writes slightly
 //! more: a faulty battery does not react, so the probe costs no error until the battery has recovered.
 
+use crate::history::History;
 use crate::limits::PowerRange;
 use nexbridge_types::Instant;
-use std::collections::VecDeque;
 use std::time::Duration;
 
 /// A working inverter reaches a written power within this time.
 const SETTLING_TIME: Duration = Duration::from_millis(900);
-const MAX_WRITE_COUNT: usize = 32;
 /// Metered power may differ from written power by these shares of that power and of the rating.
 const POWER_MARGIN: f64 = 0.02;
 const RATING_MARGIN: f64 = 0.001;
@@ -34,8 +33,7 @@ enum Observation {
 pub(crate) struct HealthMonitor {
     rating: f64,
     range: PowerRange,
-    /// The writes that may still affect the metered power, oldest first.
-    writes: VecDeque<(Instant, f64)>,
+    writes: History<f64>,
     observation: Observation,
     observation_count: u32,
     reading_count: u32,
@@ -46,7 +44,7 @@ impl HealthMonitor {
         Self {
             rating,
             range: PowerRange::UNBOUNDED,
-            writes: VecDeque::new(),
+            writes: History::new(SETTLING_TIME),
             observation: Observation::AsExpected,
             observation_count: 0,
             reading_count: 0,
@@ -75,12 +73,7 @@ impl HealthMonitor {
         } else {
             assigned
         });
-        if self.writes.len() == MAX_WRITE_COUNT {
-            self.writes.pop_front();
-        }
-        if self.writes.back().is_none_or(|(_, last)| *last != power) {
-            self.writes.push_back((now, power));
-        }
+        self.writes.push_value(now, power);
         power
     }
 
@@ -115,30 +108,15 @@ impl HealthMonitor {
     }
 
     fn classify_power(&mut self, now: Instant, metered: f64) -> Observation {
-        while self
-            .writes
-            .get(1)
-            .is_some_and(|(time, _)| now - *time >= SETTLING_TIME)
-        {
-            self.writes.pop_front();
-        }
-        if self
-            .writes
-            .front()
-            .is_none_or(|(time, _)| now - *time < SETTLING_TIME)
-        {
+        let Some(writes) = self.writes.list_values(now) else {
             return Observation::AsExpected;
-        }
-        let expected = || {
-            self.writes
-                .iter()
-                .map(|(_, power)| self.range.clamp(*power))
         };
+        let expected = self.range.clamp_range(PowerRange::from_points(writes));
         let margin = POWER_MARGIN * metered.abs() + RATING_MARGIN * self.rating;
         let half_probe = self.rating * PROBE_SHARE / 2.0;
-        if expected().all(|power| metered < power - margin) {
+        if metered < expected.lowest - margin {
             Observation::BelowWritten
-        } else if expected().all(|power| metered > power + margin) {
+        } else if metered > expected.highest + margin {
             Observation::AboveWritten
         } else if metered > self.range.highest + half_probe {
             Observation::AboveRange

@@ -11,6 +11,7 @@ mod blend;
 mod charge_filter;
 mod controller;
 mod health;
+mod history;
 mod limits;
 mod meter;
 mod offer;

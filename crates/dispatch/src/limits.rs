@@ -107,6 +107,14 @@ impl PowerRange {
         }
     }
 
+    /// Returns the smallest range that contains all of `powers`, which must not be empty.
+    pub(crate) fn from_points(powers: impl Iterator<Item = f64> + Clone) -> Self {
+        Self {
+            lowest: powers.clone().fold(f64::INFINITY, f64::min),
+            highest: powers.fold(f64::NEG_INFINITY, f64::max),
+        }
+    }
+
     pub(crate) fn clamp(self, power: f64) -> f64 {
         power.max(self.lowest).min(self.highest)
     }

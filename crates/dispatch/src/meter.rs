@@ -1,51 +1,67 @@
 //! The metered power that a site reports.
 //!
-//! Sites poll their batteries at different times. While they ramp against each other, the sum of their
-//! readings would show a shortfall that does not exist, so each adds the change that it has written
-//! since its reading. The step to a new command is not added: it is reported only once it is metered.
+//! Sites poll their batteries at different times. While large balancing flows start or ramp, the sum
+//! of their readings is a power that the fleet never had. A site therefore reports the deviation of
+//! its reading from its writes, plus its assignment under the newest result, which all sites of an
+//! epoch share. The assignment is for the target that the reading has settled on, so a new command is
+//! reported only once it is metered. At constant power, the report equals the reading.
 
-use nexbridge_types::Instant;
+use crate::history::History;
+use crate::limits::PowerRange;
+use nexbridge_types::{Instant, Power};
+use std::time::Duration;
 
-/// The assumed first-order lag of the inverter.
-const INVERTER_LAG_S: f64 = 0.05;
+/// An inverter with a lag of 50 ms is within 0.01% of a step after this time. What a slower one has
+/// not delivered by then counts as a deviation.
+const SETTLING_TIME: Duration = Duration::from_millis(500);
 
-#[derive(Default)]
 pub(crate) struct MeterAligner {
-    written: f64,
-    written_at: Instant,
-    /// The part of the added changes that the inverter had not made by `written_at`.
-    unsettled: f64,
-    change_since_reading: f64,
-    is_step_expected: bool,
+    writes: History<f64>,
+    targets: History<Power>,
+    deviation: f64,
+    metered_target: Option<Power>,
 }
 
 impl MeterAligner {
-    /// Marks the next write as the step to a new command.
-    pub(crate) fn expect_step(&mut self) {
-        self.is_step_expected = true;
+    pub(crate) fn new() -> Self {
+        Self {
+            writes: History::new(SETTLING_TIME),
+            targets: History::new(SETTLING_TIME),
+            deviation: 0.0,
+            metered_target: None,
+        }
+    }
+
+    /// Takes the fleet power that the site follows, or `None` while no result counts the site.
+    pub(crate) fn handle_target(&mut self, now: Instant, target: Option<Power>) {
+        match target {
+            Some(target) => self.targets.push_value(now, target),
+            None => {
+                self.targets.clear();
+                self.metered_target = None;
+            }
+        }
     }
 
     pub(crate) fn handle_write(&mut self, now: Instant, power: f64) {
-        let is_step = std::mem::take(&mut self.is_step_expected);
-        let change = if is_step { 0.0 } else { power - self.written };
-        self.change_since_reading += change;
-        self.unsettled = self.compute_unsettled(now) + change;
-        (self.written, self.written_at) = (power, now);
+        self.writes.push_value(now, power);
     }
 
-    pub(crate) fn handle_reading(&mut self, now: Instant) {
-        self.change_since_reading = self.compute_unsettled(now);
+    /// `range` holds the powers that the battery is known to deliver.
+    pub(crate) fn handle_reading(&mut self, now: Instant, metered: f64, range: PowerRange) {
+        let expected = self.writes.list_values(now).map_or(0.0, |writes| {
+            range.clamp(PowerRange::from_points(writes).clamp(metered))
+        });
+        self.deviation = metered - expected;
+        self.metered_target = (self.targets.list_values(now)).and_then(|mut values| values.next());
     }
 
-    pub(crate) fn get_write_time(&self) -> Instant {
-        self.written_at
+    /// Returns the part of the newest reading that the recent writes do not explain.
+    pub(crate) fn get_deviation(&self) -> f64 {
+        self.deviation
     }
 
-    pub(crate) fn align_power(&self, now: Instant, metered: f64) -> f64 {
-        metered + self.change_since_reading - self.compute_unsettled(now)
-    }
-
-    fn compute_unsettled(&self, now: Instant) -> f64 {
-        self.unsettled * (-(now - self.written_at).as_secs_f64() / INVERTER_LAG_S).exp()
+    pub(crate) fn get_metered_target(&self) -> Option<Power> {
+        self.metered_target
     }
 }

@@ -24,6 +24,9 @@ pub(crate) const TIME_UNIT_S: f64 = 4.0;
 /// The value of a demand of one tolerance floor in `SLEW_DEMAND_LANE`.
 pub(crate) const SLEW_DEMAND_SCALE: f64 = 16_384.0;
 
+/// The value in `SLEW_DEMAND_LANE` of a site that has not yet seen a setpoint.
+pub(crate) const IDLE_SLEW_DEMAND: i32 = -1;
+
 /// Power in W at each knot, non-decreasing.
 pub(crate) type Curve = [f64; KNOT_COUNT];
 
@@ -167,6 +170,11 @@ impl FleetTotals {
     /// Returns the root of the summed squares of the sites' slew demands, in tolerance floors.
     pub(crate) fn get_slew_demand(&self) -> f64 {
         (f64::from(self.lanes[SLEW_DEMAND_LANE].max(0)) / SLEW_DEMAND_SCALE).sqrt()
+    }
+
+    /// Whether the offers predate the first setpoint. In a mixed epoch, the sites still agree on it.
+    pub(crate) fn is_idle(&self) -> bool {
+        self.lanes[SLEW_DEMAND_LANE] < 0
     }
 
     /// Whether these totals count the sites of `previous` and few others, as far as sums can show.
