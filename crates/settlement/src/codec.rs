@@ -1,6 +1,7 @@
 //! Borsh encoding. Its integers have a fixed width, so no length depends on a private value.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use std::io;
 
 pub fn encode(value: &impl BorshSerialize) -> Vec<u8> {
     let mut bytes = Vec::new();
@@ -11,6 +12,20 @@ pub fn encode(value: &impl BorshSerialize) -> Vec<u8> {
 /// Returns `None` unless `bytes` is exactly one value.
 pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Option<T> {
     borsh::from_slice(bytes).ok()
+}
+
+/// Encodes `None` with the length of `Some`, for a field whose presence is private.
+pub(crate) fn serialize_padded<T: BorshSerialize + Copy + Default>(
+    value: &Option<T>,
+    writer: &mut impl io::Write,
+) -> io::Result<()> {
+    (value.is_some(), value.unwrap_or_default()).serialize(writer)
+}
+
+pub(crate) fn deserialize_padded<T: BorshDeserialize>(
+    reader: &mut impl io::Read,
+) -> io::Result<Option<T>> {
+    <(bool, T)>::deserialize_reader(reader).map(|(is_some, value)| is_some.then_some(value))
 }
 
 /// Appends a BLAKE3 checksum, which detects torn writes and corruption.

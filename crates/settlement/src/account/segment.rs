@@ -2,6 +2,7 @@
 
 use super::meter::{Plausibility, Registers};
 use crate::Interval;
+use crate::codec::{deserialize_padded, serialize_padded};
 use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::{Add, AddAssign, Sub};
 use std::time::Duration;
@@ -28,7 +29,7 @@ pub struct Totals {
     pub service_kwh_s: i64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct MeterSample {
     pub time_ms: u64,
     pub registers: Registers,
@@ -41,9 +42,17 @@ pub(super) struct Segment {
     /// The part of the span during which the site was running.
     pub observed_ms: u64,
     /// The first and the last meter sample.
+    #[borsh(
+        serialize_with = "serialize_padded",
+        deserialize_with = "deserialize_padded"
+    )]
     pub samples: Option<[MeterSample; 2]>,
     pub totals: Totals,
     /// The newest interval that was closed within the span, and the totals at its end.
+    #[borsh(
+        serialize_with = "serialize_padded",
+        deserialize_with = "deserialize_padded"
+    )]
     pub boundary: Option<(Interval, Totals)>,
 }
 

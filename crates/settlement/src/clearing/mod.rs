@@ -47,10 +47,11 @@ pub(crate) enum Role {
 }
 
 impl Role {
-    /// The time from the interval's end to the start. Every site has read its meter after 1.1 s.
+    /// The time from the interval's end to the start. Every site has read its meter after 1.25 s. An
+    /// earlier start would wait for readings, and show a wiretap their times.
     pub fn get_start_delay(self) -> Duration {
         Duration::from_millis(match self {
-            Self::PreviousInitiator => 1_100,
+            Self::PreviousInitiator => 1_400,
             Self::DispatchRoot => 1_900,
             Self::Fallback => 8_000,
         })

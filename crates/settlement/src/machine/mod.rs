@@ -284,6 +284,7 @@ impl Site {
         self.emit_checkpoint(environment);
         self.timeout = None;
         let mut timeouts = vec![self.account.poll_timeout(), self.presence.poll_timeout()];
+        timeouts.push(Some(self.checkpoint_at).filter(|time| *time > now));
         if let Some(ledger) = &mut self.ledger {
             let (account, presence) = (&mut self.account, &self.presence);
             ledger.update_evidence();
@@ -309,8 +310,8 @@ impl Site {
         self.timeout = timeouts.into_iter().flatten().min().map(|t| t.max(floor));
     }
 
-    /// Sends each checkpoint to the store and to one neighbor in turn. Readings and rounds arrive
-    /// often enough that this needs no timeout.
+    /// Sends each checkpoint to the store and to one neighbor in turn. It has a timeout of its
+    /// own, because the times of readings follow the battery's power and must not show on a link.
     fn emit_checkpoint(&mut self, environment: &mut Environment) {
         let now = environment.now;
         let Some(ledger) = self.ledger.as_mut().filter(|_| now >= self.checkpoint_at) else {

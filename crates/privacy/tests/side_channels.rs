@@ -1,0 +1,80 @@
+//! Non-interference: a wiretap's view must be the same whatever the charge levels are.
+
+use nexbridge_protocol::Direction;
+use nexbridge_scenario::{GeneratorOptions, Settings, generate_scenario};
+use nexbridge_simulator::{CaptureKind, Simulation, SimulationOptions};
+use nexbridge_types::NodeId;
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+const DURATION_S: f64 = 60.0;
+/// Timers have a resolution of 1 ms, within which any other wake-up of the process can move them.
+const TIMER_RESOLUTION_S: f64 = 0.001_01;
+
+/// Per sender and recipient, the time and length of each datagram.
+type Traffic = BTreeMap<(NodeId, NodeId), Vec<(f64, usize)>>;
+
+fn capture_traffic(seed: u64, initial_percent: RangeInclusive<f64>) -> Traffic {
+    let scenario = generate_scenario(&GeneratorOptions {
+        site_count: 8,
+        settings: Settings {
+            duration_s: DURATION_S,
+            settlement_interval_s: 15,
+            ..Settings::default()
+        },
+        initial_soc_percent: Some(initial_percent),
+        ..GeneratorOptions::default()
+    })
+    .unwrap();
+    let options = SimulationOptions {
+        seed,
+        ..SimulationOptions::default()
+    };
+    let mut simulation = Simulation::new(&scenario, options).unwrap();
+    let ids: Vec<_> = (simulation.get_manifest().members.iter())
+        .map(|member| member.id)
+        .collect();
+    ids.iter()
+        .for_each(|id| simulation.start_capture(*id, None));
+    simulation.advance_to(DURATION_S);
+    let mut traffic = Traffic::new();
+    for id in ids {
+        for capture in simulation.drain_captures(id) {
+            if (capture.kind, capture.direction) == (CaptureKind::Ciphertext, Direction::Sent) {
+                let datagrams = traffic.entry((id, capture.peer)).or_default();
+                datagrams.push((capture.time_s, capture.bytes.len()));
+            }
+        }
+    }
+    traffic
+}
+
+/// Two runs diverge after their first difference, so only that one is judged.
+#[test]
+fn sizes_and_times_do_not_depend_on_charge_levels() {
+    let mut identical_run_count = 0;
+    for seed in 0..4 {
+        let expected = capture_traffic(seed, 50.0..=50.0);
+        assert!(expected.values().map(Vec::len).sum::<usize>() > 1000);
+        for initial_percent in [20.0..=80.0, 0.0..=3.0, 97.0..=100.0] {
+            let traffic = capture_traffic(seed, initial_percent.clone());
+            let first_difference = (traffic.iter())
+                .filter_map(|(link, datagrams)| {
+                    let (a, b) = datagrams
+                        .iter()
+                        .zip(&expected[link])
+                        .find(|(a, b)| a != b)?;
+                    Some((a.0.min(b.0), link, a, b))
+                })
+                .min_by(|left, right| left.0.total_cmp(&right.0));
+            match first_difference {
+                None => identical_run_count += 1,
+                Some((_, link, a, b)) => assert!(
+                    a.1 == b.1 && (a.0 - b.0).abs() < TIMER_RESOLUTION_S,
+                    "seed {seed}, levels {initial_percent:?}%, link {link:?}: {a:?}, expected {b:?}"
+                ),
+            }
+        }
+    }
+    assert!(identical_run_count > 0);
+}
