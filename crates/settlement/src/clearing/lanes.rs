@@ -16,6 +16,9 @@ const FRACTION_BITS: u32 = 16;
 /// The bound of a mask, in units of the energy that an average site can move in one interval.
 /// Larger masks hide a position better, and are a larger debt until the record is saved.
 const MASK_FACTOR: i128 = 2;
+/// Each further attempt at an interval shows a neighbor the same balance under new masks, so the
+/// n-th has masks n times as large, up to this factor. See `journal/mask-scale.md`.
+const MAX_MASK_GROWTH: usize = 4;
 /// 1 TWh, far above any balance, so that sums of records cannot overflow.
 const MAX_FLOW_WH: u64 = 1_000_000_000_000;
 /// Half a watt-hour per link, and one for the correction itself.
@@ -77,16 +80,19 @@ pub struct Masks {
     pub has_link_masks: bool,
 }
 
+/// `attempt_count` counts the site's attempts at this interval, from 1.
 pub(crate) fn build_epoch_settings(
     parameters: &FleetParameters,
     masks: Masks,
+    attempt_count: usize,
 ) -> Settings<LANE_COUNT> {
     let scale_mask = |fleet_total: i64, divisor: i128| {
         let interval_ms = i128::from(Schedule::new(parameters).interval_ms);
         let site_mean = i128::from(fleet_total) / i128::from(parameters.site_count.max(1));
         (MASK_FACTOR * site_mean * interval_ms / divisor).clamp(1, 1 << 40) as i64
     };
-    let energy_wh = scale_mask(parameters.total_rating.0, 3_600_000);
+    let growth = attempt_count.min(MAX_MASK_GROWTH) as i64;
+    let energy_wh = growth * scale_mask(parameters.total_rating.0, 3_600_000);
     // Lanes that enter no flow get masks that span the modulus and hide perfectly.
     let Mass(scale) = Mass::from(Lanes {
         credit_wh: energy_wh,

@@ -167,7 +167,7 @@ impl Ledger {
         let totals = self.get_totals(now, account, id.interval);
         let mut sources = previous.map_or_else(Vec::new, |part| part.sources);
         sources.push(source);
-        let settings = build_epoch_settings(parameters, environment.masks);
+        let settings = build_epoch_settings(parameters, environment.masks, sources.len());
         self.participation = Some(Participation {
             interval: id.interval,
             totals,
