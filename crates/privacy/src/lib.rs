@@ -21,6 +21,7 @@ mod report;
 
 pub use capture::{create_capture, decode_capture};
 pub use estimator::Observer;
+pub use observer::{CAPACITY_LANE, STORED_ENERGY_LANE};
 pub use plan::{AuditPlan, Shard, ShardIndex};
 pub use plot::write_plot;
 pub use report::Report;

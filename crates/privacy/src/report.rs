@@ -266,3 +266,46 @@ impl fmt::Display for Report {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::experiment::observe_fleet;
+
+    #[test]
+    fn an_unmasked_product_and_an_unbroken_control_are_failures() {
+        let plan = AuditPlan {
+            site_count: 40,
+            duration_s: 30,
+            seed: 0,
+        };
+        let observe = |seed| observe_fleet(8, plan.duration_s, Masking::Unmasked, seed).unwrap();
+        let fleets: Vec<_> = (0..5).map(observe).collect();
+        let mut control = VariantResult::measure("control", &fleets, plan.duration_s);
+        control
+            .estimators
+            .retain(|result| result.observer == Observer::Wiretap);
+        let report = Report {
+            plan,
+            product: VariantResult::measure("product", &fleets, plan.duration_s),
+            exposures: vec![ExposureResult {
+                name: "unmeasured",
+                site_count: 0,
+                error: Check {
+                    value: f64::NAN,
+                    bound: Some(KEY_HOLDER_MIN_ERROR),
+                },
+            }],
+            controls: vec![control],
+        };
+        let failures = report.list_failures().join("\n");
+        for expected in [
+            "\"one link\" breaks a bound",
+            "\"mean of offers\" breaks a bound",
+            "\"unmeasured\" breaks a bound",
+            "the key holder fails to break \"control\"",
+        ] {
+            assert!(failures.contains(expected), "{failures}");
+        }
+    }
+}

@@ -6,6 +6,7 @@ mod totals;
 mod transfers;
 mod wiretap;
 
+pub use dispatch::{CAPACITY_LANE, STORED_ENERGY_LANE};
 pub use totals::TotalsObserver;
 pub use wiretap::TrafficStatistics;
 

@@ -1,0 +1,173 @@
+//! Nothing that a running fleet emits shows a level, and no random value repeats after a restart.
+
+use crate::harness::wait_until;
+use crate::processes::{CAPACITY_WH, CHARGE_PERCENT, CapturedFleet, SITE_COUNT};
+use nexbridge_privacy::STORED_ENERGY_LANE;
+use nexbridge_types::NodeId;
+use std::collections::HashSet;
+use std::fs;
+use std::io::{Read, Write};
+use std::net::{TcpStream, UdpSocket};
+use std::os::unix::fs::PermissionsExt;
+use std::time::Duration;
+
+/// Whether `value` is within the offset of one site's or the fleet's stored energy in Wh.
+fn is_stored_energy(value: f64) -> bool {
+    [1.0, f64::from(SITE_COUNT)]
+        .iter()
+        .any(|count| (100.0 * value / (count * CAPACITY_WH) - CHARGE_PERCENT).abs() < 1.0)
+}
+
+/// Returns the numbers in `text` that could be the level, in percent with decimals or in Wh.
+fn find_levels(text: &str) -> Vec<&str> {
+    let words = text.split(|symbol: char| !symbol.is_alphanumeric() && symbol != '.');
+    let is_level = |word: &&str| {
+        word.parse::<f64>().is_ok_and(|value| {
+            (word.contains('.') && (value - CHARGE_PERCENT).abs() < 1.0) || is_stored_energy(value)
+        })
+    };
+    words.filter(is_level).collect()
+}
+
+fn fetch_page(fleet: &CapturedFleet, path: &str) -> String {
+    let mut stream = TcpStream::connect(fleet.get_http_address()).unwrap();
+    write!(stream, "GET {path} HTTP/1.0\r\nHost: 127.0.0.1\r\n\r\n").unwrap();
+    let mut response = String::new();
+    stream.read_to_string(&mut response).unwrap();
+    assert!(response.contains(" 200 OK"), "{path}: {response}");
+    response
+}
+
+#[test]
+fn no_log_metric_reply_record_or_share_carries_a_level() {
+    assert_eq!(
+        find_levels("soc=73.9% stored 1467400 Wh at 73 s"),
+        ["73.9", "1467400"]
+    );
+    let mut fleet = CapturedFleet::start_others();
+    let capture_name = fleet.start_process("0");
+    fleet.wait_for_full_result(&capture_name);
+    let data_directory = fleet.fleet.get_directory().get_data_path(NodeId(0));
+    let read_records = || {
+        nexbridge_ledger::read_trace_rows(&data_directory)
+            .unwrap()
+            .records
+    };
+    wait_until("site 0 has a record", || !read_records().is_empty());
+
+    // The fleet is idle, so a level would be in every sample, unlike a number that only resembles it.
+    let sample_outputs = || {
+        std::thread::sleep(Duration::from_millis(300));
+        [
+            fetch_page(&fleet, "/v1/status"),
+            fetch_page(&fleet, "/metrics"),
+            fleet.fleet.run("status"),
+            format!("{:?}", read_records()),
+        ]
+    };
+    let samples = [(); 4].map(|()| sample_outputs());
+    for (index, text) in samples[0].iter().enumerate() {
+        let is_clean = samples
+            .iter()
+            .any(|sample| find_levels(&sample[index]).is_empty());
+        assert!(is_clean, "{:?} in {text}", find_levels(text));
+    }
+    for entry in fs::read_dir(fleet.fleet.get_path("fleet/logs")).unwrap() {
+        let text = fs::read_to_string(entry.unwrap().path()).unwrap();
+        assert!(
+            find_levels(&text).is_empty(),
+            "{:?} in {text}",
+            find_levels(&text)
+        );
+    }
+
+    // A share is a fraction of the stored energy. A masked one is that small in 0.1% of all cases.
+    let frames = fleet.list_sent_frames(&capture_name, "epoch");
+    let sums: Vec<_> = (frames.iter())
+        .filter(|frame| frame["message"]["stage"] == 1)
+        .map(|frame| {
+            frame["message"]["running_sum"][STORED_ENERGY_LANE]
+                .as_f64()
+                .unwrap()
+        })
+        .collect();
+    let small_count = sums.iter().filter(|sum| sum.abs() < CAPACITY_WH).count();
+    assert!(sums.len() >= 10 && small_count * 4 < sums.len(), "{sums:?}");
+
+    let directory = fleet.fleet.get_directory();
+    for path in [
+        directory.get_key_path(NodeId(0)),
+        directory.get_key_path(NodeId::from_gateway_index(0)),
+        directory.get_authority_key_path(),
+        directory.get_operator_key_path(),
+        fleet.fleet.get_path(&capture_name),
+    ] {
+        let mode = fs::metadata(&path).unwrap().permissions().mode();
+        assert_eq!(mode & 0o077, 0, "{} has mode {mode:o}", path.display());
+    }
+}
+
+/// Returns the ephemeral key of the first handshake of a new process of site 0 with site 1.
+fn observe_ephemeral_key(fleet: &mut CapturedFleet) -> String {
+    fleet.processes.kill(&["1".to_owned()]);
+    let socket = UdpSocket::bind(fleet.get_listen_address("1")).unwrap();
+    socket
+        .set_read_timeout(Some(Duration::from_secs(60)))
+        .unwrap();
+    fleet.start_process("0");
+    let mut datagram = [0; 2000];
+    while datagram[..5] != [0x11, 0, 0, 0, 0] {
+        socket.recv(&mut datagram).unwrap();
+    }
+    drop(socket);
+    fleet.processes.kill(&["0".to_owned()]);
+    fleet.start_process("1");
+    hex::encode(&datagram[5..37])
+}
+
+/// Runs site 0, and returns the masked check lanes of its offers and the nonces of its checkpoints.
+fn observe_masks_and_nonces(fleet: &mut CapturedFleet) -> HashSet<String> {
+    let capture_name = fleet.start_process("0");
+    let mut values = HashSet::new();
+    wait_until("site 0 has sent a sealed checkpoint", || {
+        let frames = fleet.list_sent_frames(&capture_name, "settlement");
+        let payloads = frames
+            .iter()
+            .map(|frame| frame["payload"].as_str().unwrap());
+        // In hexadecimal: the tag 1, the length, and the nonce.
+        let checkpoints = payloads.filter(|payload| payload.starts_with("01"));
+        values.extend(checkpoints.map(|payload| payload[10..58].to_owned()));
+        !values.is_empty()
+    });
+    fleet.wait_for_full_result(&capture_name);
+    fleet.processes.kill(&["0".to_owned()]);
+    let frames = fleet.list_sent_frames(&capture_name, "epoch");
+    let offers = frames.iter().filter(|frame| frame["message"]["stage"] == 1);
+    values.extend(offers.map(|frame| {
+        let lanes = frame["message"]["running_sum"].as_array().unwrap();
+        lanes[lanes.len() - 1].to_string()
+    }));
+    values
+}
+
+#[test]
+fn no_key_nonce_or_mask_repeats_after_a_restart_rollback_or_wipe() {
+    let mut fleet = CapturedFleet::start_others();
+    let data_directory = fleet.fleet.get_directory().get_data_path(NodeId(0));
+    let backup_path = fleet.fleet.get_path("backup");
+    let mut seen = HashSet::new();
+    for step in ["start", "restart", "rollback", "wipe"] {
+        match step {
+            "restart" => nexbridge_ledger::back_up_ledger(&data_directory, &backup_path).unwrap(),
+            "rollback" => nexbridge_ledger::restore_ledger(&backup_path, &data_directory).unwrap(),
+            "wipe" => fs::remove_dir_all(&data_directory).unwrap(),
+            _ => {}
+        }
+        let mut values = observe_masks_and_nonces(&mut fleet);
+        values.insert(observe_ephemeral_key(&mut fleet));
+        assert!(values.len() > 2, "{values:?}");
+        for value in values {
+            assert!(seen.insert(value.clone()), "{value} repeats after a {step}");
+        }
+    }
+}
