@@ -4,19 +4,42 @@ use nexbridge_scenario::{FaultAction, Scenario};
 use nexbridge_simulator::campaign::{generate_random_scenario, run_campaign};
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
+use std::sync::Mutex;
 
 const QUICK_SEEDS: RangeInclusive<u64> = 0..=39;
 
+/// Rules that some seeds still break, with the accepted number of quick seeds for each. The defects
+/// are listed in `docs/simulator.md`. Lower a limit when its defect is fixed, and never raise one.
+const OPEN_RULES: [(&str, usize); 5] = [
+    ("truthful_status", 5),
+    ("power_tolerance", 4),
+    ("metered_energy", 4),
+    ("restart_counts_energy_once", 1),
+    ("fair_share", 1),
+];
+
 #[test]
-#[ignore = "open protocol and settlement defects"]
-fn quick_seeds_keep_every_promise_and_invariant() {
+fn quick_seeds_keep_every_invariant_and_every_closed_rule() {
+    let all_failures = Mutex::new(Vec::new());
     let summary = run_campaign(QUICK_SEEDS, |seed, failures| {
-        println!("seed {seed}: {failures:#?}");
+        all_failures.lock().unwrap().extend(
+            failures
+                .iter()
+                .map(|failure| format!("{failure} (seed {seed})")),
+        );
         Ok(())
     })
     .unwrap();
-    assert_eq!((summary.seed_count, summary.failed_seed_count), (40, 0));
+    assert_eq!(summary.seed_count, 40);
     assert!(summary.audited_result_count > 40 * 100);
+    let mut failures = all_failures.into_inner().unwrap();
+    for (rule, max_count) in OPEN_RULES {
+        let matching: Vec<_> = failures
+            .extract_if(.., |failure| failure.starts_with(rule))
+            .collect();
+        assert!(matching.len() <= max_count, "{matching:#?}");
+    }
+    assert_eq!(failures, [""; 0]);
 }
 
 #[test]
