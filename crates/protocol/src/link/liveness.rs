@@ -13,6 +13,10 @@ const MIN_RETRY_MARGIN: Duration = Duration::from_millis(20);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// At 2% loss each way, six requests all fail with probability 4e-9.
 const REQUESTS_PER_TIMEOUT: u32 = 6;
+/// On a slow or congested link, repeated requests overlap instead of each waiting for its reply, so
+/// that detecting a failure takes about three reply timeouts instead of seven.
+const OVERLAPPING_REQUEST_COUNT: u32 = 3;
+const MIN_OVERLAPPING_INTERVAL: Duration = Duration::from_millis(70);
 const MIN_LINK_TIMEOUT: Duration = Duration::from_millis(350);
 /// A down link is probed at this interval, which bounds the time to notice that a partition has healed.
 const PROBE_INTERVAL: Duration = Duration::from_millis(300);
@@ -159,12 +163,13 @@ impl Liveness {
     }
 
     fn get_retry_interval(&self) -> Duration {
-        let is_first_probe = self.request.is_some_and(|request| request.retry_count < 2);
-        let floor = if self.is_up || is_first_probe {
-            Duration::ZERO
-        } else {
-            PROBE_INTERVAL
-        };
-        self.get_reply_timeout().max(floor)
+        let timeout = self.get_reply_timeout();
+        match self.request {
+            Some(request) if !self.is_up && request.retry_count >= 2 => timeout.max(PROBE_INTERVAL),
+            Some(_) => (timeout / OVERLAPPING_REQUEST_COUNT)
+                .max(MIN_OVERLAPPING_INTERVAL)
+                .min(timeout),
+            None => timeout,
+        }
     }
 }
