@@ -126,6 +126,24 @@ impl Command {
         }
     }
 
+    /// Keeps the adopted result in use while no epoch finishes, if an epoch that started at
+    /// `started_at` shows that this node is still connected to a majority of the gateways.
+    pub fn renew_result(
+        &mut self,
+        started_at: Instant,
+        gateways: GatewaySet,
+        parameters: &FleetParameters,
+    ) {
+        if let Some((adopted, expires_at)) = &mut self.adopted
+            && self.flood.has_quorum(started_at, gateways, parameters)
+        {
+            let limit = adopted.announced_at + MAX_RESULT_LIFETIME;
+            *expires_at = (started_at + BASE_RESULT_LIFETIME)
+                .min(limit)
+                .max(*expires_at);
+        }
+    }
+
     pub fn drop_result(&mut self, now: Instant) {
         if self.adopted.take().is_some() {
             self.unsent_event = Some(ServiceEvent::RoundExpired);

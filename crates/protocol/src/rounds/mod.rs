@@ -131,8 +131,11 @@ impl Rounds {
         context.counters.epochs_initiated += 1;
         self.newest_own_epoch = Some(id);
         self.own_result.take_if(|_| id.sequence == 0);
+        let links = context.peers.iter().zip(context.up_links);
+        let live_peers = links.filter_map(|(peer, is_up)| is_up.then_some(*peer));
         let announcement = Announcement {
             initiator: self.id,
+            linked_gateways: live_peers.chain([self.id]).collect(),
             unit: LaneUnit::from_parameters(context.parameters),
             age_ms: 0,
             period_ms: u16::try_from(period.as_millis()).unwrap_or(u16::MAX),
@@ -275,6 +278,9 @@ impl Rounds {
                 ),
             );
         }
+        context
+            .command
+            .renew_result(started_at, announcement.linked_gateways, context.parameters);
         let offer = context
             .command
             .build_offer(context.now, announcement.unit, context.parameters);

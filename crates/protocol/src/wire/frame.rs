@@ -41,6 +41,8 @@ pub struct EpochResult {
 #[derive(Clone, Copy)]
 pub struct Announcement {
     pub initiator: NodeId,
+    /// The initiator and its neighbors over working links, as far as they are gateways.
+    pub linked_gateways: GatewaySet,
     pub unit: LaneUnit,
     /// Estimated time from the start of the epoch to the arrival of this frame.
     pub age_ms: u16,
@@ -200,6 +202,7 @@ impl Announcement {
     fn encode(&self, output: &mut impl BufMut) {
         output.put_u32_le(self.initiator.0);
         output.put_u8(self.unit.exponent);
+        output.put_u16_le(self.linked_gateways.0);
         output.put_u16_le(self.age_ms);
         output.put_u16_le(self.period_ms);
         output.put_uint_le(self.started_at.map_or(0, |time| time.0), 6);
@@ -216,6 +219,7 @@ impl Announcement {
 
     fn decode(input: &mut &[u8]) -> Result<Self, DatagramError> {
         let (initiator, unit) = (NodeId(input.try_get_u32_le()?), decode_unit(input)?);
+        let linked_gateways = GatewaySet(input.try_get_u16_le()?);
         let (age_ms, period_ms) = (input.try_get_u16_le()?, input.try_get_u16_le()?);
         let started_at_ms = input.try_get_uint_le(6)?;
         let result = match input.try_get_u8()? {
@@ -240,6 +244,7 @@ impl Announcement {
         };
         Ok(Self {
             initiator,
+            linked_gateways,
             unit,
             age_ms,
             period_ms,

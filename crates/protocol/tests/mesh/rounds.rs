@@ -113,3 +113,24 @@ fn dead_peer_is_detected_although_its_timeout_exceeds_the_epoch_period() {
     network.run_for(12.0);
     assert_eq!(network.get_site_count(0), Some(3));
 }
+
+#[test]
+fn dispatch_continues_while_crashes_keep_epochs_from_finishing() {
+    let mut network = Network::start(build_ring_manifest(6, 1));
+    network.submit_setpoint(6, network.build_setpoint(1, 600_000, 60_000));
+    network.run_for(1.0);
+    let get_count = |network: &Network, index: usize| network.hosts[index].node.get_counters();
+    let adopted_count = get_count(&network, 0).results_adopted;
+    // Site 3 loses its state in the middle of every epoch.
+    let end = network.now + std::time::Duration::from_secs(15);
+    let mut joined_count = get_count(&network, 3).epochs_joined;
+    while network.now < end {
+        network.run_for(0.005);
+        if get_count(&network, 3).epochs_joined > joined_count {
+            network.hosts[3] = network.start_host(3);
+            joined_count = 0;
+        }
+    }
+    assert!(get_count(&network, 0).results_adopted <= adopted_count + 2);
+    network.assert_power([0], 100_000);
+}
