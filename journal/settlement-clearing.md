@@ -42,3 +42,20 @@ for longer, and each restarted the whole fleet's attempt. The two changes were n
 
 An unlimited number of attempts also let a neighbor average the masks away, so they are limited per
 neighbor and interval.
+
+## Spreading the signatures
+
+An interval costs a site about 13 ms of CPU, so 4,000 sites on one machine need about 50 core-seconds.
+Slower pacing was tried to flatten that:
+
+| Commit spacing, acknowledgement delay, retransmission | 1,000 simulated sites, p50 / maximum | 100 processes, p50 / maximum | Sent per site at 10 s intervals |
+|---|---|---|---|
+| **300, 350, 700 ms** | 3.6 / 5.9 s | 3.1 / 4.9 s | 4.75 kB/s |
+| 500, 550, 900 ms | 4.4 / 7.8 s | 3.9 / 6.8 s | 4.74 kB/s |
+
+It saved no traffic or CPU and used up the margin to 10 s, so it was reverted. Its effect on response
+time at 4,000 processes was not measured, because the machine was never idle.
+
+The slower pacing also moved a test's crash between two records of one interval, which showed that the
+test's tolerance for a retired site was arbitrary. The masks of the saved records then fall to the fleet.
+The test now computes that amount and holds each share to 900 Wh instead of 10,000.

@@ -45,6 +45,6 @@ The harness in this crate had missed all of these causes:
 | A reset is obvious | A young register counts past its old value within seconds. A consistent run from a lower value now wins |
 
 Afterwards, 14 of 600 seeds still exceeded the checker's tolerance on metered energy. Each has a
-meter fault, mostly a reset, which destroys what the register counted since the last reading. Bridging that with the
+meter reset, which destroys what the register counted since the last reading. Bridging that with the
 power reading would book energy that no meter recorded, so it is left as a stated limit. Seven seeds
 exceeded the tolerance on fair share.

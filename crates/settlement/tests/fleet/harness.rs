@@ -39,7 +39,7 @@ pub struct Site {
     service: Option<MemoryService>,
     incarnation: u64,
     links: BTreeMap<usize, LinkEnd>,
-    capacity_wh: i64,
+    pub capacity_wh: i64,
     /// Power per watt-hour of capacity by which the site deviates from the others.
     bias: f64,
 }

@@ -169,8 +169,21 @@ fn dead_site_blocks_nobody_and_retirement_releases_its_balance() {
         }
         fleet.retire_site(3);
         let last = finish_run(&mut fleet, 0, 8_000);
-        // What the retired site was owed, or owed, falls to the others.
-        assert_settled(&fleet, last, 10_000.0);
+        // The others share what the retired site was paid beyond its position, masks included.
+        let summaries =
+            [0, 2, 4, 6].map(|index| fleet.sites[index].disk.read_view().unwrap().summary);
+        let paid_wh: i64 = summaries
+            .iter()
+            .map(|summary| -summary.chains[&3].saved_wh)
+            .sum();
+        let retired = &fleet.sites[3];
+        let excess_wh = (paid_wh - retired.get_metered_wh()) as f64 + retired.ideal_share_wh;
+        let capacity_wh =
+            fleet.sites.iter().map(|site| site.capacity_wh).sum::<i64>() - retired.capacity_wh;
+        for site in &mut fleet.sites {
+            site.ideal_share_wh += excess_wh * site.capacity_wh as f64 / capacity_wh as f64;
+        }
+        assert_settled(&fleet, last, 2.0 * SECOND_OF_SHARE_WH);
     }
 }
 
