@@ -1,6 +1,7 @@
 //! `nexbridge gateway`, and the options with which other commands find the gateways.
 
 use anyhow::{Context, Result, ensure};
+use nexbridge_fleet::files::read_fleet_parameters;
 use nexbridge_fleet::{FleetDirectory, read_manifest, read_secret_key};
 use nexbridge_gateway::client::{ClientOptions, GatewayClient, OperatorClient};
 use nexbridge_gateway::server::{
@@ -116,11 +117,7 @@ impl ConnectionArguments {
     }
 
     pub fn read_parameters(&self) -> Result<FleetParameters> {
-        Ok(
-            read_manifest(&FleetDirectory::new(&self.fleet).get_manifest_path())?
-                .value
-                .parameters,
-        )
+        read_fleet_parameters(&FleetDirectory::new(&self.fleet).get_manifest_path())
     }
 
     fn find_local_urls(&self) -> Result<Vec<String>> {

@@ -4,7 +4,7 @@ use crate::validate::{validate_manifest, validate_node_manifest};
 use anyhow::{Context, Result, bail, ensure};
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::signed::Signable;
-use nexbridge_types::{Manifest, NodeManifest, SecretKey, Signed};
+use nexbridge_types::{FleetParameters, Manifest, NodeManifest, SecretKey, Signed};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::fs::{self, File, Permissions};
@@ -132,6 +132,14 @@ pub fn read_manifest(path: &Path) -> Result<Signed<Manifest>> {
         verify_authority(&manifest, &manifest.value.parameters.authority_key)?;
         validate_manifest(&manifest.value)?;
         Ok(manifest)
+    })
+}
+
+/// Decodes only the leading parameters of a fleet manifest, so it cannot check the signature. The
+/// operator's commands use it, because [`read_manifest`] would delay every setpoint of a large fleet.
+pub fn read_fleet_parameters(path: &Path) -> Result<FleetParameters> {
+    MANIFEST.read_file(path, |content| {
+        postcard::from_bytes(MANIFEST.strip_header(content)?).context("it is truncated or corrupt")
     })
 }
 

@@ -26,6 +26,7 @@ import { formatQuantity, formatTime } from "./format.js";
  * @property {{due_interval: number | null, saved_site_count: number, counted_site_count: number}} settlement
  */
 /** @typedef {{site_id: number, capacity_wh: number, is_reachable: boolean, cause: string, since_ms: number}} Outage */
+/** @typedef {{is_current: boolean, outage_count: number, outages: Outage[]}} OutageList */
 /** @typedef {{time_ms: number, kind: string, message: string}} LogEvent */
 /** @typedef {"" | "good" | "warning" | "critical"} Severity */
 
@@ -139,20 +140,18 @@ async function fetchJson(path, handleBody) {
 }
 
 function loadOutages() {
-  return fetchJson("v1/outages", (/** @type {{is_current: boolean, outages: Outage[]}} */ list) => {
-    const rows = list.outages
-      .slice(0, MAX_ROW_COUNT)
-      .map((outage) =>
-        createRow([
-          String(outage.site_id),
-          outage.is_reachable ? "out of service" : "unreachable",
-          outage.cause,
-          formatTime(outage.since_ms),
-          formatQuantity(outage.capacity_wh, "Wh"),
-        ]),
-      );
+  return fetchJson(`v1/outages?limit=${MAX_ROW_COUNT}`, (/** @type {OutageList} */ list) => {
+    const rows = list.outages.map((outage) =>
+      createRow([
+        String(outage.site_id),
+        outage.is_reachable ? "out of service" : "unreachable",
+        outage.cause,
+        formatTime(outage.since_ms),
+        formatQuantity(outage.capacity_wh, "Wh"),
+      ]),
+    );
     getElement("#outages").replaceChildren(...rows);
-    const count = list.outages.length;
+    const count = list.outage_count;
     const summary = count > rows.length ? `First ${rows.length} of ${count}` : `${count || "None"}`;
     getElement("#outage-note").textContent = list.is_current ? summary : "Not current";
   });

@@ -219,6 +219,8 @@ pub struct Outage {
 pub struct OutageList {
     /// Whether the list agrees with the site count of a fresh round. It lags a fault by seconds.
     pub is_current: bool,
+    /// The number of outages, including those beyond the request's `limit`.
+    pub outage_count: usize,
     /// Sorted by `site_id`.
     pub outages: Vec<Outage>,
 }

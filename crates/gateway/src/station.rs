@@ -16,12 +16,15 @@ use iec104::types::{InformationObjects, MMeNc1, MSpNa1};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 const SETPOINT_ADDRESS: u32 = 1;
 const HOLDS_COMMAND_ADDRESS: u32 = 201;
 const WATTS_PER_MEGAWATT: f64 = 1e6;
 const POLL_PERIOD: Duration = Duration::from_millis(500);
+/// Unchanged points are sent this often too. The `iec104` crate answers an interrogation of the
+/// global address with that address instead of the station's, and clients discard such answers.
+const REFRESH_PERIOD: Duration = Duration::from_secs(2);
 
 pub struct StationOptions {
     pub listen: SocketAddr,
@@ -82,7 +85,12 @@ pub fn run_station(
             renewing_station.lock_holder().poll_renewal();
         }
     });
+    let mut refreshed_at = Instant::now();
     loop {
+        let is_refresh_due = refreshed_at.elapsed() >= REFRESH_PERIOD;
+        if is_refresh_due {
+            refreshed_at = Instant::now();
+        }
         let status = station
             .client
             .fetch_best_status()
@@ -91,7 +99,7 @@ pub fn run_station(
             points.iter_mut().zip(build_points(common_address, &status))
         {
             // A failure concerns one controlling station's connection. The next period repeats the update.
-            if point.1 != value
+            if (is_refresh_due || point.1 != value)
                 && runtime
                     .block_on(server.set_point(address, value.clone()))
                     .is_ok()

@@ -9,12 +9,7 @@ use std::fs;
 fn assert_saturated_power(fleet: &TestFleet, site_count: u32, key_option: &str) {
     fleet.wait_for_sites(site_count);
     fleet.run(&format!("setpoint 100MW --once {key_option}"));
-    let expected_w = i64::from(site_count) * 1_000_000;
-    fleet.wait_for_status(&format!("the fleet delivers {expected_w} W"), |status| {
-        status
-            .delivered_w
-            .is_some_and(|delivered_w| delivered_w.abs_diff(expected_w) < 50_000)
-    });
+    fleet.wait_for_power(i64::from(site_count) * 1_000_000);
 }
 
 fn wait_for_revision(fleet: &TestFleet, data_directory: &str, revision: u64) {
@@ -72,12 +67,12 @@ fn running_fleet_enrolls_rekeys_and_retires_sites_and_replaces_its_operator() {
 
     // Site 5 is offline during the next three revisions, and returns with an empty disk.
     let directory = fleet.get_directory();
-    let mut plan = HostPlan::load(&directory).unwrap();
-    let entry = plan.processes.remove("5").unwrap();
-    plan.save(&directory).unwrap();
-    wait_until("site 5 has stopped", || {
-        !fleet.read_process_ids().contains_key("5")
-    });
+    let entry = HostPlan::load(&directory)
+        .unwrap()
+        .processes
+        .remove("5")
+        .unwrap();
+    fleet.stop_process("5");
     fs::remove_dir_all(fleet.get_path("fleet/data/5")).unwrap();
 
     let old_key = fleet.run("fleet operator list");

@@ -1,7 +1,9 @@
 //! A fleet in a temporary working directory, on free loopback ports.
 
 use nexbridge_fleet::FleetDirectory;
+use nexbridge_fleet::host::HostPlan;
 use nexbridge_gateway::api::Status;
+use serde::de::DeserializeOwned;
 use std::collections::BTreeMap;
 use std::fs;
 use std::net::{TcpListener, UdpSocket};
@@ -43,6 +45,13 @@ pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
             "timeout while waiting until {description}"
         );
         std::thread::sleep(Duration::from_millis(100));
+    }
+}
+
+#[track_caller]
+pub fn assert_contains(text: &str, expected_parts: &[&str]) {
+    for part in expected_parts {
+        assert!(text.contains(part), "expected `{part}` in:\n{text}");
     }
 }
 
@@ -121,12 +130,43 @@ impl TestFleet {
         );
     }
 
+    /// Returns the command's standard output if it is valid JSON, whatever the exit code.
+    pub fn fetch_json<T: DeserializeOwned>(&self, arguments: &str) -> Option<T> {
+        serde_json::from_slice(&self.build_command(arguments).output().unwrap().stdout).ok()
+    }
+
     #[track_caller]
-    pub fn wait_for_status(&self, description: &str, condition: impl Fn(&Status) -> bool) {
+    pub fn wait_for_status(
+        &self,
+        description: &str,
+        condition: impl Fn(&Status) -> bool,
+    ) -> Status {
+        let mut status: Option<Status> = None;
         wait_until(description, || {
-            let output = self.build_command("status --json").output().unwrap();
-            serde_json::from_slice(&output.stdout)
-                .is_ok_and(|status: Status| status.holds_command && condition(&status))
+            status = self.fetch_json("status --json");
+            status
+                .as_ref()
+                .is_some_and(|status| status.holds_command && condition(status))
+        });
+        status.unwrap()
+    }
+
+    #[track_caller]
+    pub fn wait_for_power(&self, expected_w: i64) -> Status {
+        self.wait_for_status(&format!("the fleet delivers {expected_w} W"), |status| {
+            status
+                .delivered_w
+                .is_some_and(|delivered_w| delivered_w.abs_diff(expected_w) < 50_000)
+        })
+    }
+
+    /// Removes a process from the supervisor's plan, and waits until it has exited.
+    pub fn stop_process(&self, name: &str) {
+        let mut plan = HostPlan::load(&self.get_directory()).unwrap();
+        plan.processes.remove(name).unwrap();
+        plan.save(&self.get_directory()).unwrap();
+        wait_until(&format!("{name} has stopped"), || {
+            !self.read_process_ids().contains_key(name)
         });
     }
 

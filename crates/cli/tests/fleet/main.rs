@@ -1,6 +1,9 @@
-//! `nexbridge fleet` and `nexbridge site init`, on real processes.
+//! The commands of the control room and of site owners, on real processes.
 
 mod changes;
+mod gateway_api;
 mod harness;
 mod init;
+mod journey;
 mod lifecycle;
+mod setpoints;

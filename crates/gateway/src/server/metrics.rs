@@ -2,26 +2,31 @@
 
 use crate::api::{BalancingState, RefusalCode, Status};
 use nexbridge_protocol::Counters;
-use prometheus_client::metrics::counter::{ConstCounter, Counter};
-use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::ConstGauge;
-use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
-use prometheus_client::registry::Registry;
+use prometheus::{
+    Gauge, Histogram, HistogramOpts, IntCounter, IntCounterVec, Opts, Registry, Result,
+    TextEncoder, exponential_buckets,
+};
 use std::time::Duration;
 
-pub(super) const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 const JOULES_PER_WATT_HOUR: f64 = 3600.0;
 
 pub(super) struct RequestMetrics {
-    outcomes: Family<[(&'static str, String); 1], Counter>,
+    outcomes: IntCounterVec,
     durations: Histogram,
 }
 
 impl RequestMetrics {
-    pub fn new() -> Self {
+    pub fn new() -> Result<Self> {
+        let outcomes = Opts::new("setpoint_requests_total", "Submitted setpoints by outcome");
+        let durations = HistogramOpts::new(
+            "setpoint_request_duration_seconds",
+            "Time from a decoded request to its outcome",
+        );
         let metrics = Self {
-            outcomes: Family::default(),
-            durations: Histogram::new(exponential_buckets(0.000_125, 2.0, 12)),
+            outcomes: IntCounterVec::new(outcomes, &["outcome"])?,
+            durations: Histogram::with_opts(
+                durations.buckets(exponential_buckets(0.000_125, 2.0, 12)?),
+            )?,
         };
         // A series that starts at zero lets `increase` see the first refusal.
         for code in [
@@ -32,7 +37,7 @@ impl RequestMetrics {
         ] {
             metrics.get_outcome_counter(code);
         }
-        metrics
+        Ok(metrics)
     }
 
     pub fn record_setpoint(&self, refusal_code: Option<RefusalCode>, duration: Duration) {
@@ -40,29 +45,21 @@ impl RequestMetrics {
         self.durations.observe(duration.as_secs_f64());
     }
 
-    fn get_outcome_counter(&self, refusal_code: Option<RefusalCode>) -> Counter {
-        let outcome = serde_json::json!(refusal_code)
-            .as_str()
-            .unwrap_or("accepted")
-            .to_owned();
-        self.outcomes.get_or_create(&[("outcome", outcome)]).clone()
+    fn get_outcome_counter(&self, refusal_code: Option<RefusalCode>) -> IntCounter {
+        let code = serde_json::json!(refusal_code);
+        self.outcomes
+            .with_label_values(&[code.as_str().unwrap_or("accepted")])
     }
 
-    pub fn encode(&self, status: &Status, counters: &Counters) -> String {
-        let mut registry = Registry::with_prefix("nexbridge");
-        registry.register(
-            "setpoint_requests",
-            "Submitted setpoints by outcome",
-            self.outcomes.clone(),
-        );
-        registry.register(
-            "setpoint_request_duration_seconds",
-            "Time from a decoded request to its outcome",
-            self.durations.clone(),
-        );
+    pub fn encode(&self, status: &Status, counters: &Counters) -> Result<String> {
+        let registry = Registry::new_custom(Some("nexbridge".into()), None)?;
+        registry.register(Box::new(self.outcomes.clone()))?;
+        registry.register(Box::new(self.durations.clone()))?;
         for (name, help, value) in list_gauges(status) {
             if let Some(value) = value {
-                registry.register(name, help, ConstGauge::new(value));
+                let gauge = Gauge::new(name, help)?;
+                gauge.set(value);
+                registry.register(Box::new(gauge))?;
             }
         }
         for (name, value) in serde_json::json!(counters)
@@ -71,16 +68,11 @@ impl RequestMetrics {
             .flatten()
         {
             let help = format!("This gateway's {} since it started", name.replace('_', " "));
-            registry.register(
-                format!("mesh_{name}"),
-                help,
-                ConstCounter::new(value.as_u64().unwrap_or(0)),
-            );
+            let counter = IntCounter::new(format!("mesh_{name}_total"), help)?;
+            counter.inc_by(value.as_u64().unwrap_or(0));
+            registry.register(Box::new(counter))?;
         }
-        let mut text = String::new();
-        prometheus_client::encoding::text::encode(&mut text, &registry)
-            .expect("writing to a String is infallible");
-        text
+        TextEncoder.encode_to_string(&registry.gather())
     }
 }
 

@@ -29,7 +29,7 @@ use storage::Storage;
 
 const STORAGE_QUEUE_LENGTH: usize = 1024;
 const NOTIFICATION_QUEUE_LENGTH: usize = 64;
-/// For history reads and manifest updates.
+/// For outage lists, history reads and manifest updates.
 const MAX_BLOCKING_THREAD_COUNT: usize = 2;
 
 pub struct GatewayOptions {
@@ -86,7 +86,7 @@ pub fn run_gateway(options: GatewayOptions) -> Result<()> {
         storage,
         storage_requests,
         notifications: tokio::sync::broadcast::Sender::new(NOTIFICATION_QUEUE_LENGTH),
-        metrics: metrics::RequestMetrics::new(),
+        metrics: metrics::RequestMetrics::new()?,
     });
     let (handle, census_state) = (runtime.get_handle(), state.clone());
     let handle_census = Box::new(move |result| census_state.handle_census(result));

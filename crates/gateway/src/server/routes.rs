@@ -2,7 +2,6 @@
 
 use super::access::{AccessPolicy, check_access};
 use super::dashboard::build_dashboard_router;
-use super::metrics;
 use super::state::{GatewayState, Notification};
 use crate::api::{
     Acknowledgement, Event, EventKind, ManifestReceipt, OutageList, PowerSample, Refusal,
@@ -18,7 +17,7 @@ use axum::{Json, Router, middleware};
 use futures_util::{Stream, StreamExt, stream};
 use nexbridge_fleet::update::MAX_UPDATE_LENGTH;
 use nexbridge_types::{Setpoint, Signed};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::time::Instant;
 use tokio::sync::oneshot;
@@ -93,6 +92,12 @@ impl IntoResponse for Refusal {
             );
         }
         response
+    }
+}
+
+impl From<QueryRejection> for Refusal {
+    fn from(rejection: QueryRejection) -> Self {
+        build_invalid_request(rejection.body_text())
     }
 }
 
@@ -173,10 +178,29 @@ async fn get_status(State(state): SharedState) -> Json<Status> {
     Json(state.build_status())
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct OutageParameters {
+    /// The number of outages to list; all by default.
+    limit: Option<usize>,
+}
+
 /// List the sites that are unreachable, drained or without a working battery
-#[utoipa::path(get, path = "/v1/outages", responses((status = 200, description = "The newest list", body = OutageList)))]
-async fn get_outages(State(state): SharedState) -> Json<OutageList> {
-    Json(state.lock_view().build_outage_list(state.read_clock()))
+#[utoipa::path(get, path = "/v1/outages", params(OutageParameters), responses(
+    (status = 200, description = "The newest list", body = OutageList),
+    (status = 400, description = "Invalid parameter", body = Refusal),
+))]
+async fn get_outages(
+    State(state): SharedState,
+    query: Result<Query<OutageParameters>, QueryRejection>,
+) -> Result<Response, Refusal> {
+    let limit = query?.limit.unwrap_or(usize::MAX);
+    run_blocking(state, RefusalCode::Unavailable, move |state| {
+        Ok(state
+            .lock_view()
+            .build_outage_list(state.read_clock(), limit))
+    })
+    .await
 }
 
 /// Get commanded and delivered power for the last five minutes
@@ -233,9 +257,8 @@ struct HistoryParameters {
 async fn get_event_history(
     State(state): SharedState,
     query: Result<Query<HistoryParameters>, QueryRejection>,
-) -> Result<Json<Vec<Event>>, Refusal> {
-    let Query(parameters) =
-        query.map_err(|rejection| build_invalid_request(rejection.body_text()))?;
+) -> Result<Response, Refusal> {
+    let Query(parameters) = query?;
     let limit = parameters.limit.unwrap_or(DEFAULT_EVENT_COUNT);
     if limit > MAX_EVENT_COUNT {
         return Err(build_invalid_request(format!(
@@ -259,7 +282,7 @@ async fn get_event_history(
 async fn submit_manifest_update(
     State(state): SharedState,
     body: Result<Bytes, BytesRejection>,
-) -> Result<Json<ManifestReceipt>, Refusal> {
+) -> Result<Response, Refusal> {
     let update = body.map_err(|rejection| build_invalid_request(rejection.body_text()))?;
     run_blocking(state, RefusalCode::InvalidRequest, move |state| {
         Ok(ManifestReceipt {
@@ -269,23 +292,24 @@ async fn submit_manifest_update(
     .await
 }
 
-async fn run_blocking<T: Send + 'static>(
+/// Runs `job` and encodes its result outside the thread that serves setpoints.
+async fn run_blocking<T: Serialize>(
     state: Arc<GatewayState>,
     error_code: RefusalCode,
     job: impl FnOnce(&GatewayState) -> anyhow::Result<T> + Send + 'static,
-) -> Result<Json<T>, Refusal> {
-    let outcome = tokio::task::spawn_blocking(move || job(&state)).await;
+) -> Result<Response, Refusal> {
+    let outcome =
+        tokio::task::spawn_blocking(move || job(&state).map(|body| Json(body).into_response()))
+            .await;
     (outcome.unwrap_or_else(|error| Err(error.into())))
-        .map(Json)
         .map_err(|error| Refusal::new(error_code, format!("{error:#}")))
 }
 
 /// Get Prometheus metrics
-#[utoipa::path(get, path = "/metrics", responses((status = 200, description = "OpenMetrics text", content_type = "application/openmetrics-text", body = String)))]
-async fn get_metrics(State(state): SharedState) -> impl IntoResponse {
+#[utoipa::path(get, path = "/metrics", responses((status = 200, description = "The Prometheus text format", content_type = "text/plain", body = String)))]
+async fn get_metrics(State(state): SharedState) -> Result<impl IntoResponse, Refusal> {
     let counters = *state.lock_counters();
-    (
-        [(header::CONTENT_TYPE, metrics::CONTENT_TYPE)],
-        state.metrics.encode(&state.build_status(), &counters),
-    )
+    let text = (state.metrics.encode(&state.build_status(), &counters))
+        .map_err(|error| Refusal::new(RefusalCode::Unavailable, error.to_string()))?;
+    Ok(([(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)], text))
 }

@@ -267,12 +267,14 @@ impl FleetView {
         }
     }
 
-    pub fn build_outage_list(&self, now: Instant) -> OutageList {
+    /// Lists at most `limit` outages.
+    pub fn build_outage_list(&self, now: Instant, limit: usize) -> OutageList {
         OutageList {
             is_current: self
                 .get_fresh_report(now)
                 .is_some_and(|report| self.find_listed_capacity(report).is_some()),
-            outages: self.roster.outages.clone(),
+            outage_count: self.roster.outages.len(),
+            outages: self.roster.outages.iter().take(limit).cloned().collect(),
         }
     }
 
@@ -368,14 +370,14 @@ mod tests {
             view.build_status(now).unreachable_capacity_wh,
             Some(SITE_CAPACITY_WH)
         );
-        assert!(view.build_outage_list(now).is_current);
+        assert!(view.build_outage_list(now, 0).is_current);
 
         view.roster.unreachable = Some((0, 0));
         assert_eq!(
             view.build_status(now).unreachable_capacity_wh,
             Some(SITE_CAPACITY_WH + 3_999)
         );
-        assert!(!view.build_outage_list(now).is_current);
+        assert!(!view.build_outage_list(now, 0).is_current);
     }
 
     #[test]

@@ -1,0 +1,165 @@
+//! A running gateway's HTTP API: replay protection, access control and the event stream.
+
+use crate::harness::{TestFleet, wait_until};
+use nexbridge_fleet::{ProcessSet, read_manifest, read_secret_key};
+use nexbridge_gateway::api::{Refusal, RefusalCode, SetpointRequest};
+use nexbridge_types::{FleetTime, Power, Setpoint, Signed};
+use std::fs;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpStream;
+use std::time::Duration;
+
+/// Sends an HTTP/1.0 request to gateway g0, so that the body is not chunked.
+fn open_request(fleet: &TestFleet, target: &str, host: &str, body: &str) -> TcpStream {
+    let mut stream = TcpStream::connect(("127.0.0.1", fleet.first_port)).unwrap();
+    let timeout = Some(Duration::from_secs(60));
+    stream.set_read_timeout(timeout).unwrap();
+    let length = body.len();
+    let request = format!(
+        "{target} HTTP/1.0\r\nHost: {host}\r\nContent-Type: application/json\r\nContent-Length: {length}\r\n\r\n{body}"
+    );
+    stream.write_all(request.as_bytes()).unwrap();
+    stream
+}
+
+/// Returns the status code and the body.
+fn read_response(mut stream: TcpStream) -> (u16, String) {
+    let mut response = String::new();
+    stream.read_to_string(&mut response).unwrap();
+    let (head, body) = response.split_once("\r\n\r\n").unwrap();
+    (head[9..12].parse().unwrap(), body.to_owned())
+}
+
+fn post_setpoint(fleet: &TestFleet, body: &str) -> Result<(), (u16, RefusalCode)> {
+    match read_response(open_request(fleet, "POST /v1/setpoints", "localhost", body)) {
+        (200, _) => Ok(()),
+        (code, body) => Err((code, serde_json::from_str::<Refusal>(&body).unwrap().code)),
+    }
+}
+
+/// Returns a request for 1 MW that is issued now.
+fn sign_setpoint(fleet: &TestFleet, sequence: u64) -> String {
+    let directory = fleet.get_directory();
+    let parameters = read_manifest(&directory.get_manifest_path())
+        .unwrap()
+        .value
+        .parameters;
+    let setpoint = Setpoint {
+        fleet_id: parameters.fleet_id,
+        sequence,
+        power: Power(1_000_000),
+        issued_at: FleetTime(
+            fleet
+                .wait_for_status("a gateway answers", |_| true)
+                .fleet_time_ms,
+        ),
+        lifetime_ms: 30_000,
+        gateways: parameters.gateways,
+        operator_key: parameters.operator_keys[0],
+    };
+    let secret = read_secret_key(&directory.get_operator_key_path()).unwrap();
+    serde_json::to_string(&SetpointRequest::from(&Signed::new(setpoint, &secret))).unwrap()
+}
+
+#[test]
+fn setpoint_is_refused_when_altered_or_replayed_after_a_restart() {
+    let fleet = TestFleet::create(5, "--gateways 1");
+    fleet.run("fleet up");
+    let events = open_request(&fleet, "GET /v1/events", "localhost", "");
+    let request = sign_setpoint(&fleet, 7);
+    let altered = request.replace("\"power_w\":1000000", "\"power_w\":2000000");
+    assert_eq!(
+        post_setpoint(&fleet, &altered),
+        Err((403, RefusalCode::Forbidden))
+    );
+    assert_eq!(
+        post_setpoint(&fleet, "{}"),
+        Err((400, RefusalCode::InvalidRequest))
+    );
+    assert_eq!(post_setpoint(&fleet, &request), Ok(()));
+    fleet.wait_for_power(1_000_000);
+    let mut lines = BufReader::new(events).lines().take(1_000);
+    assert!(lines.any(|line| line.unwrap().contains("\"kind\":\"setpoint_changed\"")));
+
+    let watermark_path = fleet.get_path("fleet/data/g0/sequence.json");
+    wait_until("the watermark is stored", || watermark_path.exists());
+    fleet.run("fleet down");
+    fleet.run("fleet up");
+    for stale_request in [&request, &sign_setpoint(&fleet, 7)] {
+        assert_eq!(
+            post_setpoint(&fleet, stale_request),
+            Err((409, RefusalCode::StaleSequence))
+        );
+    }
+
+    fleet.run("fleet down");
+    fs::remove_file(watermark_path).unwrap();
+    fleet.run("fleet up");
+    assert_eq!(
+        post_setpoint(&fleet, &request),
+        Err((409, RefusalCode::StaleTime))
+    );
+    assert_eq!(post_setpoint(&fleet, &sign_setpoint(&fleet, 8)), Ok(()));
+    fleet.wait_for_power(1_000_000);
+
+    let fetch_path =
+        |path: &str, host| read_response(open_request(&fleet, &format!("GET {path}"), host, ""));
+    assert_eq!(fetch_path("/v1/status", "other.invalid").0, 403);
+    let description: serde_json::Value =
+        serde_json::from_str(&fetch_path("/openapi.json", "localhost").1).unwrap();
+    let paths = description["paths"].as_object().unwrap();
+    assert!(paths.contains_key("/v1/setpoints") && paths.contains_key("/v1/status"));
+    for (path, _) in paths
+        .iter()
+        .filter(|(path, item)| item["get"].is_object() && *path != "/v1/events")
+    {
+        let (code, body) = fetch_path(path, "localhost");
+        assert_eq!(code, 200, "{path}");
+        for word in ["soc", "percent", "level"] {
+            assert!(
+                !body.to_lowercase().contains(word),
+                "{path} contains `{word}`: {body}"
+            );
+        }
+    }
+}
+
+#[test]
+fn gateway_requires_tls_and_a_token_beyond_loopback() {
+    let fleet = TestFleet::create(5, "--gateways 1");
+    let certified = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    for (name, content) in [
+        ("certificate.pem", certified.cert.pem()),
+        ("key.pem", certified.signing_key.serialize_pem()),
+        ("token", "a".repeat(32)),
+        ("wrong-token", "b".repeat(32)),
+    ] {
+        fs::write(fleet.get_path(name), content).unwrap();
+    }
+    let gateway = "gateway --key fleet/keys/g0.key --manifest fleet/fleet.manifest --data fleet/data/g0 --listen 127.0.0.1:0";
+    let (tls, token) = (
+        "--tls-certificate certificate.pem --tls-key key.pem",
+        "--token-file token",
+    );
+    for options in ["", tls, token] {
+        fleet.assert_refused(
+            &format!("{gateway} --http 0.0.0.0:0 {options}"),
+            "is not a loopback address",
+        );
+    }
+
+    let mut processes = ProcessSet::new().unwrap();
+    let command = fleet.build_command(&format!("{gateway} --http 127.0.0.1:0 {tls} {token}"));
+    processes.spawn("gateway", command).unwrap();
+    wait_until("the gateway answers over TLS", || {
+        let mut command = fleet.build_command(&format!("status --ca-file certificate.pem {token}"));
+        command.output().unwrap().stdout.starts_with(b"Gateway g0")
+    });
+    for options in ["", "--token-file wrong-token"] {
+        fleet.assert_refused(
+            &format!("status --ca-file certificate.pem {options}"),
+            "the access token is missing or wrong",
+        );
+    }
+    fleet.assert_refused(&format!("status {token}"), "certificate");
+}

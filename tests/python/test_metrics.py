@@ -1,0 +1,46 @@
+"""Checks the metrics and the example Prometheus files with promtool."""
+
+import re
+import subprocess
+from pathlib import Path
+
+from running_fleet import SITE_COUNT, TIMEOUT_S, run_fleet
+
+DEPLOY_DIRECTORY = Path(__file__).parents[2] / "deploy" / "prometheus"
+
+
+def run_promtool(arguments: str, standard_input: bytes = b"") -> None:
+    command = ["promtool", *arguments.split()]
+    subprocess.run(
+        command,
+        input=standard_input,
+        cwd=DEPLOY_DIRECTORY,
+        timeout=TIMEOUT_S,
+        check=True,
+    )
+
+
+def test_example_configuration_and_alert_rules_pass() -> None:
+    run_promtool("check config prometheus.yml")
+    run_promtool("test rules alerts_test.yml")
+
+
+def test_metrics_are_valid_and_cover_the_alert_rules(tmp_path: Path) -> None:
+    with run_fleet(tmp_path) as fleet:
+        fleet.run_command("setpoint 2MW --once --hold 10min")
+        fleet.wait_for_power(2_000_000)
+        metrics = fleet.fetch_path("/metrics")
+    run_promtool("check metrics", metrics)
+    samples = dict(
+        line.split() for line in metrics.decode().splitlines() if line[0] != "#"
+    )
+    assert float(samples["nexbridge_commanded_power_watts"]) == 2e6
+    assert abs(float(samples["nexbridge_delivered_power_watts"]) - 2e6) < 20_000
+    assert float(samples["nexbridge_sites"]) == SITE_COUNT
+    assert float(samples['nexbridge_setpoint_requests_total{outcome="accepted"}']) == 1
+    rule_names = set(
+        re.findall(r"nexbridge_\w+", (DEPLOY_DIRECTORY / "alerts.yml").read_text())
+    )
+    # The settlement gauges are absent until an interval is due.
+    missing_names = rule_names - {name.partition("{")[0] for name in samples}
+    assert missing_names <= {"nexbridge_settlement_lag_intervals"}
