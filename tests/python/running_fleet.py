@@ -59,6 +59,15 @@ class Fleet:
             command, cwd=self.directory, env={}, timeout=TIMEOUT_S, check=True
         )
 
+    @contextmanager
+    def start_command(self, arguments: str) -> Iterator[None]:
+        command = [BINARY, *arguments.split()]
+        with subprocess.Popen(command, cwd=self.directory, env={}) as process:
+            try:
+                yield
+            finally:
+                process.kill()
+
     def fetch_path(self, path: str, body: object = None) -> bytes:
         """Sends a GET request, or a POST request with `body` as JSON."""
         request = urllib.request.Request(

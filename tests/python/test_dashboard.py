@@ -4,6 +4,7 @@ import re
 import shutil
 import signal
 from collections.abc import Iterator
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
@@ -29,12 +30,12 @@ def test_dashboard_shows_power_outages_and_a_lost_gateway(
 ) -> None:
     errors: list[str] = []
     page.on("pageerror", lambda error: errors.append(error.message))
-    with run_fleet(tmp_path) as fleet:
+    with run_fleet(tmp_path) as fleet, ExitStack() as commands:
         page.goto(fleet.url)
         expect(page.get_by_role("status")).to_have_text("Holds the command")
         expect(page.locator("#commanded .value")).to_have_text("None")
 
-        fleet.run_command("setpoint 10MW --once --hold 10min")
+        commands.enter_context(fleet.start_command("setpoint 10MW --hold 10min"))
         fleet.run_command("site drain --data fleet/data/1")
         fleet.send_signal("4", signal.SIGSTOP)
         expect(page.locator("#outages tr")).to_have_text(

@@ -27,7 +27,7 @@ def test_independently_signed_setpoint_is_delivered(tmp_path: Path) -> None:
             "sequence": status["highest_sequence"] + 1,
             "power_w": power_w,
             "issued_at_ms": status["fleet_time_ms"],
-            "lifetime_ms": 600_000,
+            "lifetime_ms": 30_000,
             "gateway_mask": 0b1,
         }
         unsigned_fields = {**fields, "power_w": power_w << 1 ^ power_w >> 63}

@@ -1,7 +1,6 @@
 """Tests the IEC 60870-5-104 station with the independent c104 client."""
 
 import signal
-import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -9,7 +8,7 @@ from typing import Any
 import c104
 import pytest
 
-from running_fleet import BINARY, HOST, PORT_COUNT, Fleet, run_fleet, wait_until
+from running_fleet import HOST, PORT_COUNT, Fleet, run_fleet, wait_until
 
 SETPOINT, UNKNOWN_SETPOINT = 1, 2
 DELIVERED, AVAILABLE_DISCHARGE, AVAILABLE_CHARGE, COMMANDED, SHORTFALL, UNREACHABLE = (
@@ -28,7 +27,6 @@ def fleet(tmp_path: Path) -> Iterator[Fleet]:
 @pytest.fixture
 def points(fleet: Fleet) -> Iterator[Points]:
     port = fleet.first_port + PORT_COUNT - 1
-    command = [BINARY, "iec104", "--listen", f"{HOST}:{port}", "--hold", "10min"]
     client = c104.Client(command_timeout_ms=10_000)
     connection = client.add_connection(ip=HOST, port=port, init=c104.Init.INTERROGATION)
     assert connection is not None
@@ -44,7 +42,7 @@ def points(fleet: Fleet) -> Iterator[Points]:
         address: station.add_point(io_address=address, type=kind)
         for address, kind in types.items()
     }
-    with subprocess.Popen(command, cwd=fleet.directory, env={}) as process:
+    with fleet.start_command(f"iec104 --listen {HOST}:{port} --hold 10min"):
         try:
             client.start()
             wait_until(
@@ -53,7 +51,6 @@ def points(fleet: Fleet) -> Iterator[Points]:
             yield points
         finally:
             client.stop()
-            process.kill()
 
 
 def send_setpoint(point: Any, power_mw: float) -> bool:

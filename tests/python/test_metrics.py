@@ -27,7 +27,7 @@ def test_example_configuration_and_alert_rules_pass() -> None:
 
 def test_metrics_are_valid_and_cover_the_alert_rules(tmp_path: Path) -> None:
     with run_fleet(tmp_path) as fleet:
-        fleet.run_command("setpoint 2MW --once --hold 10min")
+        fleet.run_command("setpoint 2MW --once")
         fleet.wait_for_power(2_000_000)
         metrics = fleet.fetch_path("/metrics")
     run_promtool("check metrics", metrics)

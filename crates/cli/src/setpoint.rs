@@ -2,11 +2,9 @@
 
 use crate::gateway::OperatorArguments;
 use anyhow::{Context, Result, ensure};
-use nexbridge_gateway::client::{
-    GatewayClient, Holder, OperatorClient, RENEWED_LIFETIME, Submission,
-};
+use nexbridge_gateway::client::{GatewayClient, Holder, OperatorClient, Submission};
 use nexbridge_gateway::quantity::{format_quantity, parse_power};
-use nexbridge_types::setpoint::MAX_SETPOINT_LIFETIME_MS;
+use nexbridge_gateway::view::MAX_LIFETIME;
 use nexbridge_types::{FleetParameters, GatewaySet, NodeId, Power};
 use std::io::{BufRead, Read};
 use std::process::ExitCode;
@@ -28,7 +26,7 @@ pub struct Arguments {
     /// How long to hold each value, such as 90s or 15min
     #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = parse_hold)]
     hold: Duration,
-    /// Send one setpoint that is valid for the whole hold, at most 1h, and exit at once
+    /// Send one setpoint that is valid for the whole hold, at most 30s, and exit at once
     #[arg(long)]
     once: bool,
     /// When no majority is left: the gateways whose majority suffices, such as g0 or g0,g2
@@ -57,8 +55,8 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         .then(|| parse_power(&arguments.power))
         .transpose()?;
     ensure!(
-        !once || (power.is_some() && hold.as_millis() <= MAX_SETPOINT_LIFETIME_MS.into()),
-        "--once requires a single power and a --hold of at most 1h"
+        !once || (power.is_some() && hold <= MAX_LIFETIME),
+        "--once requires a single power and a --hold of at most {MAX_LIFETIME:?}"
     );
     let (client, operator, parameters) = arguments.operator.create_operator()?;
     select_gateways(&operator, &arguments.gateways, &parameters)?;
@@ -109,10 +107,8 @@ fn select_gateways(
     if !ids.is_empty() && gateways != parameters.gateways {
         // The mesh waits for the earlier setpoints that it has seen. This covers one that only
         // the unreachable gateways have received.
-        println!(
-            "Waiting {RENEWED_LIFETIME:?} until setpoints that name all gateways have expired"
-        );
-        thread::sleep(RENEWED_LIFETIME);
+        println!("Waiting {MAX_LIFETIME:?} until setpoints that name all gateways have expired");
+        thread::sleep(MAX_LIFETIME);
         operator.set_gateways(gateways);
     }
     Ok(())

@@ -18,7 +18,7 @@ pub struct SetpointRequest {
     pub sequence: u64,
     pub power_w: i64,
     pub issued_at_ms: u64,
-    /// Validity from the submission.
+    /// Validity from the submission, at most 30,000.
     pub lifetime_ms: u32,
     /// Bit `i` is gateway `g<i>`. The component with a majority of these delivers the command.
     pub gateway_mask: u16,
@@ -116,7 +116,7 @@ impl Refusal {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum BalancingState {
-    /// There are no fresh figures, or no site is in service.
+    /// There are no fresh figures, no site is in service, or there has been no setpoint yet.
     #[default]
     Unknown,
     Balanced,

@@ -5,26 +5,26 @@ use crate::api::Status;
 use crate::client::{GatewayClient, Holder, OperatorClient};
 use crate::quantity::{convert_to_power, format_quantity};
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use iec104::asdu::Asdu;
 use iec104::config::ServerConfig;
 use iec104::cot::Cot;
-use iec104::rtu_server::{
-    CommandContext, CommandHandling, PointAddress, PointValue, RtuCommandHandler, RtuServer,
-};
+use iec104::server::{ConnectionId, Server, ServerCallback};
 use iec104::types::information_elements::{SelectExecute, Siq, Spi};
 use iec104::types::quality_descriptors::Qds;
-use iec104::types::{InformationObjects, MMeNc1, MSpNa1};
+use iec104::types::{GenericObject, InformationObjects, MMeNc1, MSpNa1};
+use iec104::types_id::TypeId;
 use std::net::{IpAddr, SocketAddr};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::mpsc::{SyncSender, sync_channel};
+use std::sync::{Mutex, MutexGuard};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+const GLOBAL_COMMON_ADDRESS: u16 = 0xffff;
+const REQUEST_QUEUE_LENGTH: usize = 16;
 const SETPOINT_ADDRESS: u32 = 1;
 const HOLDS_COMMAND_ADDRESS: u32 = 201;
 const WATTS_PER_MEGAWATT: f64 = 1e6;
 const POLL_PERIOD: Duration = Duration::from_millis(500);
-/// Unchanged points are sent this often too. The `iec104` crate answers an interrogation of the
-/// global address with that address instead of the station's, and clients discard such answers.
-const REFRESH_PERIOD: Duration = Duration::from_secs(2);
 
 pub struct StationOptions {
     pub listen: SocketAddr,
@@ -39,6 +39,19 @@ struct Station {
     options: StationOptions,
     client: GatewayClient,
     holder: Mutex<Holder>,
+    /// The newest measurements, as they were last sent.
+    measurements: Mutex<[Asdu; 2]>,
+}
+
+struct RequestQueue(SyncSender<(Asdu, ConnectionId, SocketAddr)>);
+
+#[async_trait::async_trait]
+impl ServerCallback for RequestQueue {
+    async fn on_new_objects(&self, request: Asdu, id: ConnectionId, peer: SocketAddr) {
+        if let Err(error) = self.0.try_send((request, id, peer)) {
+            log::warn!("dropped a request from {peer}: {error}");
+        }
+    }
 }
 
 /// Runs until the process is terminated.
@@ -52,11 +65,12 @@ pub fn run_station(
         listen.ip().is_loopback() || !options.allowed_peers.is_empty(),
         "--listen {listen} is not a loopback address and IEC 104 has no authentication, so it requires --allow-peer"
     );
-    let station = Arc::new(Station {
+    let station = Station {
         options,
         client,
         holder: Mutex::new(Holder::new(operator)),
-    });
+        measurements: Mutex::new(build_measurements(common_address, &Status::default())),
+    };
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(1)
         .enable_all()
@@ -66,53 +80,44 @@ pub fn run_station(
         port: listen.port(),
         ..ServerConfig::default()
     };
-    let mut points = build_points(common_address, &Status::default());
-    let server = runtime
-        .block_on(RtuServer::start(
-            configuration,
-            points.clone(),
-            station.clone(),
-        ))
+    let (request_sender, requests) = sync_channel(REQUEST_QUEUE_LENGTH);
+    let server = (runtime.block_on(Server::start(configuration, RequestQueue(request_sender))))
         .map_err(|_| {
             anyhow!("cannot listen for IEC 104 on {listen}; the address is in use or not local")
         })?;
     log::info!("IEC 104 station {common_address} listens on {listen}");
 
-    let renewing_station = station.clone();
-    thread::spawn(move || {
-        loop {
-            thread::sleep(POLL_PERIOD);
-            renewing_station.lock_holder().poll_renewal();
-        }
-    });
-    let mut refreshed_at = Instant::now();
-    loop {
-        let is_refresh_due = refreshed_at.elapsed() >= REFRESH_PERIOD;
-        if is_refresh_due {
-            refreshed_at = Instant::now();
-        }
-        let status = station
-            .client
-            .fetch_best_status()
-            .map_or_else(|_| Status::default(), |(_, status)| status);
-        for (point, (address, value)) in
-            points.iter_mut().zip(build_points(common_address, &status))
-        {
-            // A failure concerns one controlling station's connection. The next period repeats the update.
-            if (is_refresh_due || point.1 != value)
-                && runtime
-                    .block_on(server.set_point(address, value.clone()))
-                    .is_ok()
-            {
-                point.1 = value;
+    // Sending fails only on a broken connection, whose peer interrogates again when it reconnects.
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            loop {
+                thread::sleep(POLL_PERIOD);
+                lock_mutex(&station.holder).poll_renewal();
+            }
+        });
+        scope.spawn(|| {
+            loop {
+                for measurement in station.poll_changed_measurements() {
+                    drop(runtime.block_on(server.broadcast_asdu(measurement)));
+                }
+                thread::sleep(POLL_PERIOD);
+            }
+        });
+        for (request, id, peer) in requests {
+            for reply in station.handle_request(request, peer) {
+                drop(runtime.block_on(server.send_asdu(id, reply)));
             }
         }
-        thread::sleep(POLL_PERIOD);
-    }
+    });
+    Ok(())
+}
+
+fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no holder of the lock panics")
 }
 
 /// Without fresh figures, the measured values carry the invalid flag.
-fn build_points(common_address: u16, status: &Status) -> Vec<(PointAddress, PointValue)> {
+fn build_measurements(common_address: u16, status: &Status) -> [Asdu; 2] {
     let to_megawatts =
         |power_w: Option<i64>| (power_w.unwrap_or(0) as f64 / WATTS_PER_MEGAWATT) as f32;
     let measurements = [
@@ -135,28 +140,88 @@ fn build_points(common_address: u16, status: &Status) -> Vec<(PointAddress, Poin
         },
         ..Siq::default()
     };
-    (measurements.into_iter())
-        .map(|(address, value)| {
-            (
-                address,
-                PointValue::MMeNc1(MMeNc1 {
-                    value,
-                    qds: qds.clone(),
-                }),
-            )
-        })
-        .chain([(HOLDS_COMMAND_ADDRESS, PointValue::MSpNa1(MSpNa1 { siq }))])
-        .map(|(address, value)| (PointAddress::new(common_address, address), value))
-        .collect()
+    let values = measurements.map(|(address, value)| GenericObject {
+        address,
+        object: MMeNc1 {
+            value,
+            qds: qds.clone(),
+        },
+    });
+    let flag = GenericObject {
+        address: HOLDS_COMMAND_ADDRESS,
+        object: MSpNa1 { siq },
+    };
+    [
+        (TypeId::M_ME_NC_1, InformationObjects::MMeNc1(values.into())),
+        (TypeId::M_SP_NA_1, InformationObjects::MSpNa1(vec![flag])),
+    ]
+    .map(|(type_id, information_objects)| Asdu {
+        type_id,
+        cot: Cot::SpontaneousData,
+        originator_address: 0,
+        address_field: common_address,
+        sequence: false,
+        test: false,
+        negative: false,
+        information_objects,
+    })
 }
 
 impl Station {
-    fn lock_holder(&self) -> MutexGuard<'_, Holder> {
-        self.holder.lock().expect("no holder of the lock panics")
+    fn poll_changed_measurements(&self) -> Vec<Asdu> {
+        let status = (self.client.fetch_best_status())
+            .map_or_else(|_| Status::default(), |(_, status)| status);
+        let current = build_measurements(self.options.common_address, &status);
+        let previous = std::mem::replace(&mut *lock_mutex(&self.measurements), current.clone());
+        current
+            .into_iter()
+            .filter(|asdu| !previous.contains(asdu))
+            .collect()
     }
 
-    fn execute_command(&self, context: &CommandContext<'_>) -> Result<()> {
-        let (asdu, peer) = (context.asdu, context.peer.ip().to_canonical());
+    fn handle_request(&self, mut request: Asdu, peer: SocketAddr) -> Vec<Asdu> {
+        // The answer to a global request carries the station's own address. A setpoint is never global.
+        if request.address_field == GLOBAL_COMMON_ADDRESS && request.type_id != TypeId::C_SE_NC_1 {
+            request.address_field = self.options.common_address;
+        }
+        let build_reply = |cot, negative| Asdu {
+            cot,
+            negative,
+            ..request.clone()
+        };
+        let confirmation_cause = match request.cot {
+            Cot::Deactivation => Cot::DeactivationConfirmation,
+            _ => Cot::ActivationConfirmation,
+        };
+        let confirmation = build_reply(confirmation_cause, false);
+        let termination = build_reply(Cot::ActivationTermination, false);
+        match request.type_id {
+            _ if request.address_field != self.options.common_address => {
+                vec![build_reply(Cot::UnknownAsduAddress, true)]
+            }
+            TypeId::C_IC_NA_1 => {
+                let measurements = lock_mutex(&self.measurements).clone().map(|asdu| Asdu {
+                    cot: Cot::InterrogationGeneral,
+                    ..asdu
+                });
+                [&[confirmation][..], &measurements, &[termination]].concat()
+            }
+            // No point has a time tag, so a clock synchronization needs no action.
+            TypeId::C_CS_NA_1 | TypeId::C_TS_TA_1 => vec![confirmation],
+            TypeId::C_SE_NC_1 => match self.execute_command(&request, peer.ip().to_canonical()) {
+                Ok(SelectExecute::Select) => vec![confirmation],
+                Ok(SelectExecute::Execute) => vec![confirmation, termination],
+                Err(error) => {
+                    log::warn!("refused a command from {peer}: {error:#}");
+                    vec![build_reply(confirmation_cause, true)]
+                }
+            },
+            _ => vec![build_reply(Cot::UnknownType, true)],
+        }
+    }
+
+    /// Returns whether the command was a selection or has been executed.
+    fn execute_command(&self, asdu: &Asdu, peer: IpAddr) -> Result<SelectExecute> {
         ensure!(
             peer.is_loopback() || self.options.allowed_peers.contains(&peer),
             "the peer is not named by --allow-peer"
@@ -167,13 +232,10 @@ impl Station {
         let [command] = objects.as_slice() else {
             bail!("the command has {} objects, expected 1", objects.len());
         };
-        let (address, expected_address) = (
-            (asdu.address_field, command.address),
-            (self.options.common_address, SETPOINT_ADDRESS),
-        );
         ensure!(
-            address == expected_address,
-            "the common and object address are {address:?}, expected {expected_address:?}"
+            command.address == SETPOINT_ADDRESS,
+            "the object address is {}, expected {SETPOINT_ADDRESS}",
+            command.address
         );
         ensure!(!asdu.test, "the test flag is set");
         let value = command.object.value;
@@ -181,10 +243,12 @@ impl Station {
             .with_context(|| format!("{value} MW is out of range"))?;
         match (asdu.cot, command.object.qos.se) {
             (Cot::Activation, SelectExecute::Execute) => {}
-            (Cot::Activation | Cot::Deactivation, SelectExecute::Select) => return Ok(()),
+            (Cot::Activation | Cot::Deactivation, SelectExecute::Select) => {
+                return Ok(SelectExecute::Select);
+            }
             (cause, _) => bail!("the cause of transmission is {cause:?}, expected Activation"),
         }
-        let mut submission = self.lock_holder().hold_power(power, self.options.hold);
+        let mut submission = lock_mutex(&self.holder).hold_power(power, self.options.hold);
         let receipt = submission.wait_for_delivery();
         let description = format!(
             "{}: {}",
@@ -192,7 +256,7 @@ impl Station {
             receipt.describe_replies(&self.client)
         );
         if !receipt.is_acknowledged() {
-            self.lock_holder().release_power();
+            lock_mutex(&self.holder).release_power();
             bail!(description);
         }
         let level = if receipt.is_delivered() {
@@ -201,20 +265,6 @@ impl Station {
             log::Level::Warn
         };
         log::log!(level, "{description}");
-        Ok(())
-    }
-}
-
-#[async_trait::async_trait]
-impl RtuCommandHandler for Station {
-    async fn handle_command(&self, context: CommandContext<'_>) -> CommandHandling {
-        let outcome = tokio::task::block_in_place(|| self.execute_command(&context))
-            .inspect_err(|error| log::warn!("refused a command from {}: {error:#}", context.peer));
-        CommandHandling {
-            negative: outcome.is_err(),
-            reply_type_id: context.asdu.type_id,
-            reply_information_objects: context.asdu.information_objects.clone(),
-            apply_updates: Vec::new(),
-        }
+        Ok(SelectExecute::Execute)
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::harness::{TestFleet, wait_until};
 use nexbridge_fleet::{ProcessSet, read_manifest, read_secret_key};
-use nexbridge_gateway::api::{Refusal, RefusalCode, SetpointRequest};
+use nexbridge_gateway::api::{Refusal, RefusalCode, SetpointRequest, Status};
 use nexbridge_types::{FleetTime, Power, Setpoint, Signed};
 use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
@@ -122,6 +122,20 @@ fn setpoint_is_refused_when_altered_or_replayed_after_a_restart() {
             );
         }
     }
+}
+
+#[test]
+fn connections_beyond_512_are_closed_until_others_end() {
+    let fleet = TestFleet::create(5, "--gateways 1");
+    fleet.run("fleet up");
+    let connections: Vec<_> = (0..512)
+        .map(|_| TcpStream::connect(("127.0.0.1", fleet.first_port)).unwrap())
+        .collect();
+    wait_until("the gateway refuses a connection", || {
+        fleet.fetch_json::<Status>("status --json").is_none()
+    });
+    drop(connections);
+    fleet.wait_for_sites(5);
 }
 
 #[test]

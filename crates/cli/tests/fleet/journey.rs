@@ -90,7 +90,14 @@ fn site_is_enrolled_limited_drained_restored_and_billed() {
     let [address, battery] =
         [20, 21].map(|offset| format!("127.0.0.1:{}", fleet.first_port + offset));
     let mut owner = ProcessSet::new().unwrap();
+    // At 90% among sites at 50%, balancing makes the battery discharge at its limit.
     fleet.write_sites("owner.csv", 100..101);
+    let path = fleet.get_path("owner.csv");
+    fs::write(
+        &path,
+        fs::read_to_string(&path).unwrap().replace(",50,", ",90,"),
+    )
+    .unwrap();
     let command = fleet.build_command(&format!("battery --sites owner.csv --listen {battery}"));
     owner.spawn("battery", command).unwrap();
     let build_site_command = || {
@@ -104,7 +111,9 @@ fn site_is_enrolled_limited_drained_restored_and_billed() {
     fleet.run("fleet add 100.enrollment");
     owner.spawn("site", build_site_command()).unwrap();
     fleet.wait_for_sites(6);
-    fleet.run("setpoint 3MW --once --hold 10min");
+    owner
+        .spawn("operator", fleet.build_command("setpoint 3MW --hold 10min"))
+        .unwrap();
 
     // The other sites make up for the owner's limit.
     fleet.assert_refused(
@@ -157,6 +166,7 @@ fn site_is_enrolled_limited_drained_restored_and_billed() {
     });
     close_month(&fleet);
 
+    owner.kill(&["operator"]);
     fleet.run("fleet down");
     fleet.run("fleet up");
     assert_contains(

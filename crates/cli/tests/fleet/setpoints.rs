@@ -20,7 +20,7 @@ fn setpoint_is_streamed_renewed_superseded_and_expires() {
         status.highest_sequence > sequence && status.commanded_w == -500_000
     });
 
-    let output = fleet.run("setpoint 20MW --once --hold 10min");
+    let output = fleet.run("setpoint 20MW --once");
     assert_contains(&output, &["20 MW, expires 20", "acknowledged by g"]);
     drop(input);
     assert_eq!(
@@ -44,6 +44,7 @@ fn setpoint_is_streamed_renewed_superseded_and_expires() {
     fleet.wait_for_status("the setpoint expires", |status| status.setpoint.is_none());
     assert_eq!(fleet.wait_for_power(0).commanded_w, 0);
     fleet.assert_refused("setpoint 180", "180");
+    fleet.assert_refused("setpoint 1MW --once --hold 31s", "at most 30s");
 }
 
 #[test]
@@ -67,6 +68,6 @@ fn one_gateway_of_three_delivers_only_a_setpoint_that_names_it() {
         &["NOT DELIVERED"],
     );
     fleet.assert_refused("setpoint 3MW --gateways g7", "not a gateway of this fleet");
-    fleet.run("setpoint 3MW --once --hold 10min --gateways g2");
+    fleet.run("setpoint 3MW --once --gateways g2");
     fleet.wait_for_power(3_000_000);
 }

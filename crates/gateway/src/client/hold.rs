@@ -4,7 +4,7 @@ use super::{OperatorClient, Submission};
 use nexbridge_types::Power;
 use std::time::{Duration, Instant};
 
-pub const RENEWED_LIFETIME: Duration = Duration::from_secs(10);
+const RENEWED_LIFETIME: Duration = Duration::from_secs(10);
 /// Two renewals in a row may fail without the command expiring.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(3);
 

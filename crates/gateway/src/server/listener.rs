@@ -4,15 +4,42 @@ use super::access::AccessPolicy;
 use super::routes::build_router;
 use super::state::GatewayState;
 use anyhow::{Context, Result, ensure};
-use axum_server::accept::NoDelayAcceptor;
+use axum::Extension;
+use axum::middleware::AddExtension;
+use axum_server::accept::Accept;
 use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
+use std::future::{Ready, ready};
+use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
+use tokio::net::TcpStream;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tower_layer::Layer;
 
 /// Closes idle connections too. It exceeds the 90 s for which the client library keeps one.
 const HEADER_READ_TIMEOUT: Duration = Duration::from_secs(120);
+/// Leaves half of the usual limit of 1,024 file descriptors to the storage thread and the node.
+const MAX_CONNECTION_COUNT: usize = 512;
+
+/// Closes a new connection if no permit is left. The connection's service holds the permit.
+#[derive(Clone)]
+struct BoundedAcceptor(Arc<Semaphore>);
+
+impl<S> Accept<TcpStream, S> for BoundedAcceptor {
+    type Stream = TcpStream;
+    type Service = AddExtension<S, Arc<OwnedSemaphorePermit>>;
+    type Future = Ready<io::Result<(TcpStream, Self::Service)>>;
+
+    fn accept(&self, stream: TcpStream, service: S) -> Self::Future {
+        let permit = self.0.clone().try_acquire_owned().map_err(io::Error::other);
+        ready(
+            (stream.set_nodelay(true).and(permit))
+                .map(|permit| (stream, Extension(Arc::new(permit)).layer(service))),
+        )
+    }
+}
 
 pub struct TlsFiles {
     /// A PEM certificate chain.
@@ -73,14 +100,15 @@ impl Listener {
             (server.http_builder().http1())
                 .timer(hyper_util::rt::TokioTimer::new())
                 .header_read_timeout(HEADER_READ_TIMEOUT);
+            let acceptor = BoundedAcceptor(Arc::new(Semaphore::new(MAX_CONNECTION_COUNT)));
             match self.tls {
                 Some(tls) => {
                     server
-                        .acceptor(RustlsAcceptor::new(tls).acceptor(NoDelayAcceptor))
+                        .acceptor(RustlsAcceptor::new(tls).acceptor(acceptor))
                         .serve(service)
                         .await
                 }
-                None => server.acceptor(NoDelayAcceptor).serve(service).await,
+                None => server.acceptor(acceptor).serve(service).await,
             }
         };
         if let Err(error) = serve.await {

@@ -10,8 +10,10 @@ use nexbridge_types::{FleetParameters, FleetTime, Instant, Setpoint};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
-/// A setpoint may be as old as its lifetime, clamped to this range.
-const AGE_LIMITS_MS: (u32, u32) = (2_000, 30_000);
+/// Bounds how long gateways that are cut off can deliver a setpoint that the others have not seen.
+pub const MAX_LIFETIME: Duration = Duration::from_secs(30);
+/// A setpoint may be as old as its lifetime, or as this if that is longer.
+const MIN_AGE_LIMIT_MS: u32 = 2_000;
 const MAX_FUTURE_MS: u64 = 5_000;
 /// Every accepted setpoint floods the mesh, so the rate is limited to 20 a second.
 const RATE_INTERVAL: Duration = Duration::from_millis(50);
@@ -78,12 +80,19 @@ impl Admission {
             ..
         } = *setpoint;
         let highest_sequence = self.get_highest_sequence();
-        let max_age_ms = u64::from(setpoint.lifetime_ms.clamp(AGE_LIMITS_MS.0, AGE_LIMITS_MS.1));
+        let max_age_ms = u64::from(setpoint.lifetime_ms.max(MIN_AGE_LIMIT_MS));
         let uptime_ms = (now - self.started_at).as_millis() as u64;
         let earliest_ms = time.0.saturating_sub(max_age_ms.min(uptime_ms));
         let latest_ms = time.0 + MAX_FUTURE_MS;
         let max_sequence = time.0.saturating_mul(MAX_SEQUENCE_PER_MS);
-        let (code, message) = if sequence <= highest_sequence {
+        let (lifetime_ms, max_lifetime_ms) =
+            (setpoint.lifetime_ms, MAX_LIFETIME.as_millis() as u32);
+        let (code, message) = if lifetime_ms > max_lifetime_ms {
+            (
+                RefusalCode::InvalidRequest,
+                format!("lifetime_ms is {lifetime_ms}, expected at most {max_lifetime_ms}"),
+            )
+        } else if sequence <= highest_sequence {
             (
                 RefusalCode::StaleSequence,
                 format!(
@@ -156,6 +165,19 @@ mod tests {
                 expected_code,
                 "{issued_at_ms}"
             );
+        }
+    }
+
+    #[test]
+    fn lifetime_above_30_seconds_is_refused() {
+        for (lifetime_ms, is_accepted) in [(30_000, true), (30_001, false)] {
+            let setpoint = Setpoint {
+                lifetime_ms,
+                ..build_setpoint(1, TIME.0)
+            };
+            let outcome =
+                Admission::new(None, Instant(0)).admit_setpoint(&setpoint, Instant(0), TIME);
+            assert_eq!(outcome.is_ok(), is_accepted);
         }
     }
 

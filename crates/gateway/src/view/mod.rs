@@ -4,7 +4,7 @@ mod admission;
 mod alarms;
 mod roster;
 
-pub use admission::Watermark;
+pub use admission::{MAX_LIFETIME, Watermark};
 
 use crate::api::{
     Acknowledgement, ActiveSetpoint, BalancingState, Event, Outage, OutageList, Refusal,
@@ -257,6 +257,8 @@ impl FleetView {
             balancing: match fresh_report.filter(|report| report.in_service_capacity.0 > 0) {
                 None => BalancingState::Unknown,
                 Some(report) if report.unbalanced_site_count == 0 => BalancingState::Balanced,
+                // Sites do not balance before the first setpoint.
+                Some(_) if self.setpoint.is_none() => BalancingState::Unknown,
                 Some(_) => BalancingState::LimitedByPower,
             },
             unbalanced_site_count: report.map(|report| report.unbalanced_site_count),
