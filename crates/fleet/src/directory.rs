@@ -97,36 +97,47 @@ impl FleetDirectory {
         write_manifest(&self.get_manifest_path(), manifest)
     }
 
-    /// Writes a site's manifest without synchronizing it. A gateway uses the full manifest.
-    pub(crate) fn install_node_manifest(
+    /// Writes the sites' manifests without synchronizing them. A gateway uses the full manifest.
+    pub(crate) fn install_node_manifests(
         &self,
-        excerpt: NodeManifest,
+        excerpts: Vec<NodeManifest>,
         authority: &SecretKey,
     ) -> Result<()> {
-        if excerpt.member.id.is_gateway() {
-            return Ok(());
-        }
-        let path = self.get_node_manifest_path(excerpt.member.id);
-        fs::write(
-            &path,
-            NODE_MANIFEST.encode(&Signed::new(excerpt, authority)),
-        )
-        .with_context(|| format!("cannot write {}", path.display()))
+        let files: Vec<_> = (excerpts.into_par_iter())
+            .filter(|excerpt| !excerpt.member.id.is_gateway())
+            .map(|excerpt| {
+                let path = self.get_node_manifest_path(excerpt.member.id);
+                (path, NODE_MANIFEST.encode(&Signed::new(excerpt, authority)))
+            })
+            .collect();
+        // Creating a file locks its directory, so more threads would only spin.
+        files.into_iter().try_for_each(|(path, content)| {
+            fs::write(&path, content).with_context(|| format!("cannot write {}", path.display()))
+        })
     }
 
-    /// Writes each node's key, manifest and empty data directory without synchronizing them.
+    /// Writes each node's key and manifest without synchronizing them. A node creates its own data
+    /// directory.
     pub(crate) fn install_nodes(
         &self,
         nodes: Vec<(NodeManifest, &SecretKey)>,
         authority: &SecretKey,
     ) -> Result<()> {
         self.create_subdirectories(&["keys", "manifests", "data"])?;
-        nodes.into_par_iter().try_for_each(|(excerpt, secret)| {
-            let id = excerpt.member.id;
-            create_secret_key_file(&self.get_key_path(id), secret)?;
-            self.create_subdirectories(&[&format!("data/{id}")])?;
-            self.install_node_manifest(excerpt, authority)
-        })
+        let (excerpts, secrets): (Vec<_>, Vec<_>) = (nodes.into_iter())
+            .map(|(excerpt, secret)| {
+                let path = self.get_key_path(excerpt.member.id);
+                (excerpt, (path, secret))
+            })
+            .unzip();
+        let install_keys = || {
+            (secrets.iter())
+                .try_for_each(|(path, secret)| create_secret_key_file(path, secret).map(drop))
+        };
+        let (keys, manifests) = rayon::join(install_keys, || {
+            self.install_node_manifests(excerpts, authority)
+        });
+        keys.and(manifests)
     }
 }
 
@@ -223,7 +234,7 @@ pub(crate) fn list_gateway_ids(gateway_count: u8) -> Result<impl Iterator<Item =
     Ok((0..gateway_count).map(NodeId::from_gateway_index))
 }
 
-/// Writes the keys, manifests and empty data directories of this host's nodes into `root`.
+/// Writes the keys and manifests of this host's nodes into `root`.
 ///
 /// `get_settings` is called once per node: sites, then gateways, each in the order of their ids.
 /// The per-node files are not synchronized to disk.

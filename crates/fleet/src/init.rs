@@ -216,8 +216,7 @@ pub fn create_enrolled_fleet(
     )?;
     let manifest = Signed::new(manifest, &authority);
     directory.install_authority(&manifest, &authority, operator.as_ref())?;
-    (manifest.value.build_node_manifests().into_par_iter())
-        .try_for_each(|excerpt| directory.install_node_manifest(excerpt, &authority))?;
+    directory.install_node_manifests(manifest.value.build_node_manifests(), &authority)?;
     synchronize_file_system(directory)?;
     Ok(manifest.value)
 }

@@ -184,7 +184,10 @@ impl<'a> Host<'a> {
             }
             let snapshot_path = self.get_snapshot_path(fault_index, id);
             if !snapshot_path.exists() {
-                copy_directory(&self.fleet.get_data_path(id), &snapshot_path)
+                // A node that has not started yet has no data directory.
+                let data_path = self.fleet.get_data_path(id);
+                (fs::create_dir_all(&data_path).map_err(Into::into))
+                    .and_then(|()| copy_directory(&data_path, &snapshot_path))
                     .with_context(|| format!("cannot create {}", snapshot_path.display()))?;
             }
             if running_id.is_some() {

@@ -26,7 +26,8 @@ use std::time::Instant;
 const MAX_ATTEMPT_COUNT: u32 = 4;
 const STARTUP_BASE_TIME_S: f64 = 2.0;
 const STARTUP_ROUND_TRIP_COUNT: f64 = 25.0;
-const STARTUP_CPU_TIME_PER_SITE_S: f64 = 0.08;
+/// 4,000 sites on 32 cores need up to 0.03 s each beyond the other terms of the estimate.
+const STARTUP_CPU_TIME_PER_SITE_S: f64 = 0.05;
 
 #[derive(Clone)]
 struct ScenarioLinks {
