@@ -4,6 +4,7 @@ mod balance;
 mod dispatch;
 mod expected;
 mod ledger;
+mod meters;
 mod reference;
 mod report;
 mod run;

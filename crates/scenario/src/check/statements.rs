@@ -3,16 +3,13 @@
 //! The comparisons are cumulative, because corrections go into later intervals.
 
 use super::ledger::{SAVE_DEADLINE_S, orient_record};
+use super::meters::{BOUNDARY_ERROR_S, METER_ROUNDING_WH, Meters};
 use super::{DISPATCH_DEADLINE_S, Figures, Rule, Run};
 use crate::traces::StatementRow;
 use std::collections::BTreeMap;
 
-/// A site's view of an interval boundary may be off by this much.
-const BOUNDARY_ERROR_S: f64 = 1.5;
 /// The mesh's view of the time at which a site left or joined may be off by this much.
 const MEMBERSHIP_ERROR_S: f64 = 5.0;
-/// Resolution of the energy registers at both ends of a difference.
-const METER_ROUNDING_WH: f64 = 2.0;
 /// Accepted error of the fair share, relative to the share of the fleet's absolute energy.
 const FAIR_SHARE_ERROR: f64 = 0.01;
 const MAX_CARRIED_FRACTION: f64 = 0.001;
@@ -63,6 +60,7 @@ pub(super) fn check_statements(run: &Run, figures: &mut Figures) -> (Vec<Rule>, 
     }
     check_identities(run, &accounts, &mut identity);
 
+    let meters = Meters::new(run);
     let mut moved_wh = 0.0;
     for interval in (0..).take_while(|interval| run.get_interval_end_s(*interval) <= run.duration_s)
     {
@@ -70,7 +68,7 @@ pub(super) fn check_statements(run: &Run, figures: &mut Figures) -> (Vec<Rule>, 
         let start_s = end_s - f64::from(run.scenario.settings.settlement_interval_s);
         let is_due = end_s + SAVE_DEADLINE_S <= run.duration_s;
         accrue_fair_shares(run, start_s, end_s, &mut accounts);
-        let boundary = Boundary::new(run, end_s);
+        let boundary_share = bound_boundary_share(run, &meters, end_s);
         for pair in run.get_snapshots(start_s, end_s).windows(2) {
             let rows = pair[0].rows.iter().zip(pair[1].rows.iter());
             moved_wh += rows
@@ -109,13 +107,12 @@ pub(super) fn check_statements(run: &Run, figures: &mut Figures) -> (Vec<Rule>, 
                 expected_share_wh,
                 ..
             } = *account;
-            let tolerance_wh = account.share_tolerance_wh
-                + boundary.peak_share * site.nameplate.capacity.0 as f64 * BOUNDARY_ERROR_S
-                    / 3600.0;
+            let tolerance_wh =
+                account.share_tolerance_wh + boundary_share * site.nameplate.capacity.0 as f64;
             fair_share.expect((fair_share_wh - expected_share_wh).abs() <= tolerance_wh, || {
                 format!("site {id} states a fair share of {fair_share_wh} Wh up to interval {interval}, expected {expected_share_wh:.0} Wh within {tolerance_wh:.0} Wh")
             });
-            let Some((expected_wh, tolerance_wh)) = boundary.read_meter(index) else {
+            let Some((expected_wh, tolerance_wh)) = meters.read_meter(index, end_s) else {
                 continue;
             };
             let is_correct = (metered_wh - expected_wh).abs() <= tolerance_wh;
@@ -295,63 +292,9 @@ fn accrue_fair_shares(run: &Run, start_s: f64, end_s: f64, accounts: &mut [Accou
     }
 }
 
-/// The end of an interval.
-struct Boundary<'a> {
-    run: &'a Run<'a>,
-    time_s: f64,
-    /// The highest fleet power near the boundary, in watts per watt-hour of connected capacity.
-    peak_share: f64,
-    /// Sorted indexes of the sites whose registers cannot be read near the boundary.
-    unreadable_indexes: Vec<usize>,
-}
-
-impl<'a> Boundary<'a> {
-    fn new(run: &'a Run<'a>, time_s: f64) -> Self {
-        use crate::FaultAction::{BatterySilent, MeterReset, MeterRollover, MeterZero};
-        let faults = run.traces.faults.iter().filter(|fault| {
-            let end_s = match fault.action {
-                BatterySilent | MeterZero => fault.get_end_s(),
-                MeterReset | MeterRollover => fault.time_s,
-                _ => return false,
-            };
-            fault.time_s <= time_s + BOUNDARY_ERROR_S && end_s >= time_s - DISPATCH_DEADLINE_S
-        });
-        let mut unreadable_indexes: Vec<_> = faults
-            .flat_map(|fault| &fault.nodes)
-            .filter_map(|id| run.scenario.find_site_index(*id))
-            .collect();
-        unreadable_indexes.sort_unstable();
-        let capacity_wh = sum_capacity_wh(run, run.topology.get_segment(time_s).expand_connected());
-        let peak_share =
-            find_peak_power_w(run, time_s - BOUNDARY_ERROR_S, time_s + BOUNDARY_ERROR_S)
-                / capacity_wh.max(1.0);
-        Self {
-            run,
-            time_s,
-            peak_share,
-            unreadable_indexes,
-        }
-    }
-
-    /// The site's true net energy since time 0, and the error that the timing of its reading allows.
-    fn read_meter(&self, site_index: usize) -> Option<(f64, f64)> {
-        let Self { run, time_s, .. } = *self;
-        let snapshot = run.get_snapshots(time_s - 1e-3, time_s + 1e-3).first()?;
-        let nameplate = run.scenario.sites[site_index].nameplate;
-        let nearby = run.get_snapshots(time_s - 2.0, time_s + 2.0);
-        let peak_w = match nearby.len() {
-            5.. => nearby
-                .iter()
-                .map(|snapshot| snapshot.rows[site_index].power_w.abs())
-                .fold(0.0, f64::max),
-            _ => nameplate.max_charge.max(nameplate.max_discharge).0 as f64,
-        };
-        let energy_wh = snapshot.rows[site_index].net_energy_wh
-            - run.snapshots[0].rows[site_index].net_energy_wh;
-        let is_readable = self.unreadable_indexes.binary_search(&site_index).is_err();
-        is_readable.then_some((
-            energy_wh,
-            METER_ROUNDING_WH + peak_w * BOUNDARY_ERROR_S / 3600.0,
-        ))
-    }
+/// The error of the fleet's metered energy at an interval boundary, per watt-hour of connected capacity.
+fn bound_boundary_share(run: &Run, meters: &Meters, time_s: f64) -> f64 {
+    let capacity_wh = sum_capacity_wh(run, run.topology.get_segment(time_s).expand_connected());
+    let peak_w = find_peak_power_w(run, time_s - BOUNDARY_ERROR_S, time_s + BOUNDARY_ERROR_S);
+    (peak_w * BOUNDARY_ERROR_S / 3600.0 + meters.bound_unmetered_wh(time_s)) / capacity_wh.max(1.0)
 }

@@ -96,6 +96,31 @@ fn statements_match_the_meters() {
 }
 
 #[test]
+fn meter_reset_excuses_only_the_energy_since_the_last_reading() {
+    let reset = build_fault(FaultAction::MeterReset, 0..1, 15.0, 1.0);
+    let mut fleet = IdealFleet::with_fault(reset);
+    (fleet.scenario.sites.iter_mut()).for_each(|site| site.initial_soc_percent = 50.0);
+    fleet.set_commands(&[(0.0, 2000), (20.0, 0)]);
+    let mut traces = fleet.simulate();
+    // The ideal fleet idles every site that a fault lists, so the site's power is planted.
+    let rows = traces.batteries.iter_mut().step_by(SITE_COUNT);
+    rows.take(20).for_each(|row| row.power_w = 360e3);
+    for row in traces.batteries.iter_mut().step_by(SITE_COUNT).skip(25) {
+        row.power_w = 0.0;
+    }
+    // 360 kW are 100 Wh per second.
+    for (lost_wh, expected) in [(140, Verdict::Pass), (170, Verdict::Fail)] {
+        let mut traces = traces.clone();
+        traces.statements[0].metered_wh -= lost_wh;
+        assert_verdict(
+            &check_promises(&fleet.scenario, &traces),
+            "metered_energy",
+            expected,
+        );
+    }
+}
+
+#[test]
 fn fair_share_follows_capacity_and_time_in_service() {
     let mut fleet = IdealFleet::with_fault(build_fault(FaultAction::Kill, 0..1, 2.0, 60.0));
     fleet.scenario.settings.duration_s = 120.0;

@@ -1,0 +1,139 @@
+//! The battery models' true energy, and how closely a site can know it from its registers.
+
+use super::{DISPATCH_DEADLINE_S, Run};
+use crate::FaultAction::{BatterySilent, MeterReset, MeterRollover, MeterZero, Pause};
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+/// A site's view of an interval boundary may be off by this much, and its last reading this old.
+pub(super) const BOUNDARY_ERROR_S: f64 = 1.5;
+/// Resolution of the energy registers at both ends of a difference.
+pub(super) const METER_ROUNDING_WH: f64 = 2.0;
+
+/// The faults of one site that affect its readings.
+#[derive(Default)]
+struct MeterFaults {
+    /// The registers return no value or a false one.
+    register_outages: Vec<Range<f64>>,
+    /// The site is dead or paused, or has a register outage.
+    reading_gaps: Vec<Range<f64>>,
+    reset_times: Vec<f64>,
+}
+
+impl MeterFaults {
+    fn find_register_outage(&self, time_s: f64) -> Option<&Range<f64>> {
+        self.register_outages.iter().find(|outage| {
+            outage.start <= time_s + BOUNDARY_ERROR_S && outage.end >= time_s - DISPATCH_DEADLINE_S
+        })
+    }
+
+    /// The time of the last valid reading before `time_s`.
+    fn find_last_reading_s(&self, time_s: f64) -> f64 {
+        let mut reading_s = time_s - BOUNDARY_ERROR_S;
+        while let Some(gap) = (self.reading_gaps.iter())
+            .find(|gap| gap.end > reading_s && gap.start < reading_s + BOUNDARY_ERROR_S - 1e-6)
+        {
+            reading_s = gap.start - BOUNDARY_ERROR_S;
+        }
+        reading_s
+    }
+}
+
+pub(super) struct Meters<'a> {
+    run: &'a Run<'a>,
+    /// By site index.
+    faults: BTreeMap<usize, MeterFaults>,
+}
+
+impl<'a> Meters<'a> {
+    pub fn new(run: &'a Run<'a>) -> Self {
+        let mut faults = BTreeMap::<_, MeterFaults>::new();
+        for fault in &run.traces.faults {
+            let period = match fault.action {
+                MeterReset | MeterRollover => fault.time_s..fault.time_s,
+                BatterySilent | MeterZero | Pause => fault.time_s..fault.get_end_s(),
+                action if action.is_kill() => fault.time_s..fault.get_end_s(),
+                _ => continue,
+            };
+            for index in (fault.nodes.iter()).filter_map(|id| run.scenario.find_site_index(*id)) {
+                let site_faults = faults.entry(index).or_default();
+                if fault.action.is_battery() {
+                    site_faults.register_outages.push(period.clone());
+                }
+                if fault.action == MeterReset {
+                    site_faults.reset_times.push(fault.time_s);
+                }
+                if !period.is_empty() {
+                    site_faults.reading_gaps.push(period.clone());
+                }
+            }
+        }
+        Self { run, faults }
+    }
+
+    /// The site's true net energy since time 0, and the error that its readings allow. `None` if
+    /// the registers cannot be read near `time_s`.
+    pub fn read_meter(&self, site_index: usize, time_s: f64) -> Option<(f64, f64)> {
+        let run = self.run;
+        let snapshot = run.get_snapshots(time_s - 1e-3, time_s + 1e-3).first()?;
+        let faults = self.faults.get(&site_index);
+        if faults.is_some_and(|faults| faults.find_register_outage(time_s).is_some()) {
+            return None;
+        }
+        let energy_wh = snapshot.rows[site_index].net_energy_wh
+            - run.snapshots[0].rows[site_index].net_energy_wh;
+        let timing_wh = self.find_peak_w(site_index, time_s, time_s) * BOUNDARY_ERROR_S / 3600.0;
+        let destroyed_wh = self.bound_destroyed_wh(site_index, time_s);
+        Some((energy_wh, METER_ROUNDING_WH + timing_wh + destroyed_wh))
+    }
+
+    /// The energy of the whole fleet that meter faults keep from the statements up to `time_s`.
+    pub fn bound_unmetered_wh(&self, time_s: f64) -> f64 {
+        let bounds = self.faults.iter().map(|(&index, faults)| {
+            let delayed_wh = faults.find_register_outage(time_s).map_or(0.0, |outage| {
+                self.bound_energy_wh(
+                    index,
+                    faults.find_last_reading_s(outage.start.min(time_s)),
+                    time_s,
+                )
+            });
+            delayed_wh + self.bound_destroyed_wh(index, time_s)
+        });
+        bounds.sum()
+    }
+
+    /// A reset destroys what the registers have counted since the site's last valid reading.
+    fn bound_destroyed_wh(&self, site_index: usize, time_s: f64) -> f64 {
+        let Some(faults) = self.faults.get(&site_index) else {
+            return 0.0;
+        };
+        let reset_times = faults
+            .reset_times
+            .iter()
+            .filter(|reset_s| **reset_s <= time_s);
+        reset_times
+            .map(|&reset_s| {
+                self.bound_energy_wh(site_index, faults.find_last_reading_s(reset_s), reset_s)
+            })
+            .sum()
+    }
+
+    fn bound_energy_wh(&self, site_index: usize, start_s: f64, end_s: f64) -> f64 {
+        let start_s = start_s.max(0.0);
+        self.find_peak_w(site_index, start_s, end_s) * (end_s - start_s) / 3600.0
+    }
+
+    /// The site's highest absolute power within 2 s of the interval, or its rating if the trace
+    /// lacks a row per second there.
+    fn find_peak_w(&self, site_index: usize, start_s: f64, end_s: f64) -> f64 {
+        let nearby = self.run.get_snapshots(start_s - 2.0, end_s + 2.0);
+        if nearby.len() as f64 + 1e-3 < (end_s - start_s + 4.0).floor() {
+            let nameplate = self.run.scenario.sites[site_index].nameplate;
+            return nameplate.max_charge.max(nameplate.max_discharge).0 as f64;
+        }
+        let powers = nearby
+            .iter()
+            .map(|snapshot| snapshot.rows[site_index].power_w.abs());
+        powers.fold(0.0, f64::max)
+    }
+}
