@@ -1,6 +1,7 @@
 """Tests the IEC 60870-5-104 station with the independent c104 client."""
 
 import signal
+import socket
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -24,6 +25,11 @@ def fleet(tmp_path: Path) -> Iterator[Fleet]:
         yield fleet
 
 
+def is_listening(port: int) -> bool:
+    with socket.socket() as probe:
+        return probe.connect_ex((HOST, port)) == 0
+
+
 @pytest.fixture
 def points(fleet: Fleet) -> Iterator[Points]:
     port = fleet.first_port + PORT_COUNT - 1
@@ -44,6 +50,8 @@ def points(fleet: Fleet) -> Iterator[Points]:
     }
     with fleet.start_command(f"iec104 --listen {HOST}:{port} --hold 10min"):
         try:
+            # The client backs off for many seconds after a refused connection.
+            wait_until("the station listens", lambda: is_listening(port))
             client.start()
             wait_until(
                 "the station holds the command", lambda: points[HOLDS_COMMAND].value

@@ -2,7 +2,7 @@
 
 use crate::harness::{TestFleet, wait_until};
 use nexbridge_fleet::{ProcessSet, read_manifest, read_secret_key};
-use nexbridge_gateway::api::{Refusal, RefusalCode, SetpointRequest, Status};
+use nexbridge_gateway::api::{Refusal, RefusalCode, SetpointRequest};
 use nexbridge_types::{FleetTime, Power, Setpoint, Signed};
 use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
@@ -128,12 +128,19 @@ fn setpoint_is_refused_when_altered_or_replayed_after_a_restart() {
 fn connections_beyond_512_are_closed_until_others_end() {
     let fleet = TestFleet::create(5, "--gateways 1");
     fleet.run("fleet up");
-    let connections: Vec<_> = (0..512)
-        .map(|_| TcpStream::connect(("127.0.0.1", fleet.first_port)).unwrap())
-        .collect();
-    wait_until("the gateway refuses a connection", || {
-        fleet.fetch_json::<Status>("status --json").is_none()
+    // Only a response shows that the gateway has accepted the connection and holds it open.
+    let open_connection = || {
+        let mut stream = TcpStream::connect(("127.0.0.1", fleet.first_port))?;
+        stream.write_all(b"GET /v1/status HTTP/1.1\r\nHost: localhost\r\n\r\n")?;
+        stream.read_exact(&mut [0]).map(|()| stream)
+    };
+    let mut connections = Vec::new();
+    wait_until("512 connections are open", || {
+        let missing_count = 512 - connections.len();
+        connections.extend((0..missing_count).map_while(|_| open_connection().ok()));
+        connections.len() == 512
     });
+    assert!(open_connection().is_err());
     drop(connections);
     fleet.wait_for_sites(5);
 }
