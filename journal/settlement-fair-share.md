@@ -48,3 +48,19 @@ Afterwards, 14 of 600 seeds still exceeded the checker's tolerance on metered en
 meter reset, which destroys what the register counted since the last reading. Bridging that with the
 power reading would book energy that no meter recorded, so it is left as a stated limit. Seven seeds
 exceeded the tolerance on fair share.
+
+## A register that steps back
+
+On real machines, 3 of 400 sites that restarted after a power loss booked energy twice. Their meters
+had resumed from a value about a second old. Any decrease was taken for a reset if the battery could
+have counted the new value from zero during the outage, which holds for a new meter or a long outage.
+A single stale reading had the same effect on a smaller scale: the register "overtook" its old value,
+and the range was counted again.
+
+| Option | Outcome |
+|---|---|
+| Book nothing for a small decrease | The total then depends on which checkpoint survived, and a stale reading still counts its range twice. Not built |
+| **Book the decrease** | The statements add up to the register, whichever checkpoint survived. Chosen |
+
+A reset now requires a fall to half the value or less. On a register that is only seconds old, both
+explanations can fit; the nearer one is wrong by at most twice the step.

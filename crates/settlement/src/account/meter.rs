@@ -1,4 +1,5 @@
-//! Filters the two cumulative meter registers, so that a glitch, reset or rollover books no energy.
+//! Filters the two cumulative meter registers, so that a glitch, reset, rollback or rollover books no
+//! energy.
 
 use nexbridge_types::{BatteryReading, Instant, Nameplate};
 use std::time::Duration;
@@ -7,6 +8,9 @@ use std::time::Duration;
 const MAX_RESOLUTION_WH: i64 = 10_000;
 /// How long a register must count consistently from an implausible value before that is believed.
 const RESET_CONFIRMATION_TIME: Duration = Duration::from_secs(5);
+/// A meter that loses power resumes from its last stored value. A decrease of up to this much time at
+/// full power is such a rollback.
+const MAX_ROLLBACK_TIME: Duration = Duration::from_secs(10);
 
 /// Discharged and charged energy in watt-hours.
 pub(super) type Registers = [i64; 2];
@@ -32,17 +36,26 @@ impl Plausibility {
         (0..=limit_wh + i128::from(self.resolution_wh)).contains(&increase_wh)
     }
 
-    /// The energy between two trusted values. After a reset or rollover, only the part that the
-    /// register has counted from zero is known.
-    pub fn get_increase_wh(self, from_wh: i64, to_wh: i64, elapsed: Duration) -> i64 {
-        let by_power_alone = Self {
+    fn ignore_resolution(self) -> Self {
+        Self {
             resolution_wh: 0,
             ..self
-        };
+        }
+    }
+
+    /// The energy between two trusted values.
+    ///
+    /// After a reset or rollover, only the part that the register has counted from zero is known. A
+    /// rollback yields a negative result, because the register counts the same range again. If both
+    /// explain a decrease, `to_wh` continues from whichever of zero and `from_wh` is nearer.
+    pub fn get_increase_wh(self, from_wh: i64, to_wh: i64, elapsed: Duration) -> i64 {
         if self.is_plausible(from_wh, to_wh, elapsed) {
             to_wh - from_wh
-        } else if to_wh < from_wh && by_power_alone.is_plausible(0, to_wh, elapsed) {
-            to_wh
+        } else if to_wh <= from_wh / 2 {
+            let is_reset = self.ignore_resolution().is_plausible(0, to_wh, elapsed);
+            if is_reset { to_wh } else { 0 }
+        } else if self.is_plausible(to_wh, from_wh, MAX_ROLLBACK_TIME) {
+            to_wh - from_wh
         } else {
             0
         }
@@ -77,16 +90,20 @@ impl Register {
     }
 
     fn handle_sample(&mut self, sample: Sample, limits: Plausibility) {
-        let follows = |earlier: Sample| {
+        let is_reachable = |earlier: Sample, limits: Plausibility| {
             limits.is_plausible(
                 earlier.value_wh,
                 sample.value_wh,
                 sample.time - earlier.time,
             )
         };
-        // A register that was reset at a low value soon counts past that value again.
+        let follows = |earlier| is_reachable(earlier, limits);
+        // A register that was reset at a low value soon counts past that value again. A glitch
+        // returns to it faster than the battery's power explains.
         let has_overtaken = follows(self.accepted)
-            && (self.suspect_run).is_some_and(|(_, latest)| latest.value_wh > 0 && follows(latest));
+            && (self.suspect_run).is_some_and(|(_, latest)| {
+                latest.value_wh > 0 && is_reachable(latest, limits.ignore_resolution())
+            });
         if follows(self.accepted) && !has_overtaken {
             self.is_confirmed |= sample.value_wh != 0;
             self.total_wh += sample.value_wh - self.accepted.value_wh;
@@ -200,7 +217,7 @@ mod tests {
     #[test]
     fn glitch_of_any_duration_changes_nothing() {
         for start_wh in [100, 5_000_000] {
-            for glitch_wh in [0, i64::from(u32::MAX), i64::MAX, -1] {
+            for glitch_wh in [0, 1, i64::from(u32::MAX), i64::MAX, -1] {
                 for duration_s in [1, 4, 60] {
                     let values = count_from(start_wh).map(|(second, value_wh)| {
                         let is_glitch = (10..10 + duration_s).contains(&second);
@@ -237,6 +254,28 @@ mod tests {
                 }
             });
             assert_eq!(measure_total_wh(values), 20_000 - 50);
+        }
+    }
+
+    #[test]
+    fn rollback_counts_no_range_twice() {
+        for start_wh in [0, 5_000_000] {
+            for rollback_wh in [201, 250, 900, 4_000] {
+                let values = count_from(start_wh)
+                    .map(|(second, value_wh)| value_wh - if second > 50 { rollback_wh } else { 0 });
+                assert_eq!(measure_total_wh(values), 20_000 - rollback_wh);
+            }
+        }
+    }
+
+    #[test]
+    fn stale_reading_changes_nothing() {
+        for start_wh in [0, 5_000_000] {
+            for lag_wh in [201, 250, 900, 9_000] {
+                let values = count_from(start_wh)
+                    .map(|(second, value_wh)| value_wh - if second == 50 { lag_wh } else { 0 });
+                assert_eq!(measure_total_wh(values), 20_000, "{start_wh} {lag_wh}");
+            }
         }
     }
 

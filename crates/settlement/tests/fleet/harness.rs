@@ -95,13 +95,23 @@ impl Site {
 
 impl Fleet {
     pub fn new(site_count: usize, links: &[(usize, usize)], seed: u64) -> Self {
+        Self::with_registers(site_count, links, seed, 7e6)
+    }
+
+    /// Every meter register starts at `initial_wh`.
+    pub fn with_registers(
+        site_count: usize,
+        links: &[(usize, usize)],
+        seed: u64,
+        initial_wh: f64,
+    ) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let sites: Vec<_> = (0..site_count)
             .map(|_| Site {
                 disk: MemoryDisk::new(),
                 is_paused: false,
                 partition: 0,
-                registers_wh: [7e6; 2],
+                registers_wh: [initial_wh; 2],
                 ideal_share_wh: 0.0,
                 secret: SecretKey::from_bytes(rng.random()),
                 service: None,

@@ -150,6 +150,34 @@ fn whole_fleet_resumes_after_power_loss() {
 }
 
 #[test]
+fn meter_rollback_during_an_outage_books_nothing_twice() {
+    // A new meter could have counted its whole value during the outage, as after a reset.
+    for (initial_wh, keeps_running) in [(0.0, false), (0.0, true), (7e6, false), (7e6, true)] {
+        let mut fleet = Fleet::with_registers(8, &build_ring(8, &[1, 3]), 9, initial_wh);
+        fleet.run_until(18_500);
+        let stored_wh = Vec::from_iter(fleet.sites.iter().map(|site| site.registers_wh));
+        fleet.run_until(21_700);
+        for index in [1, 4, 6] {
+            match keeps_running {
+                true => fleet.sites[index].is_paused = true,
+                false => fleet.kill_site(index),
+            }
+            fleet.sites[index].registers_wh = stored_wh[index];
+        }
+        fleet.run_for(25_000);
+        for index in [1, 4, 6] {
+            fleet.start_site(index);
+            fleet.sites[index].is_paused = false;
+        }
+        // A running site books a rollback once the register counts again, so both must.
+        fleet.run_for(110_000);
+        let last = finish_run(&mut fleet, 1, 8_000);
+        // The energy that the meters lost becomes discrepancy, which changes every share.
+        assert_settled(&fleet, last, 3.0 * SECOND_OF_SHARE_WH);
+    }
+}
+
+#[test]
 fn dead_site_blocks_nobody_and_retirement_releases_its_balance() {
     for delay_ms in (1_200..2_800).step_by(200) {
         let mut fleet = build_fleet(delay_ms);
