@@ -1,0 +1,64 @@
+//! Converts a peer's battery writes to traces, and summarizes them.
+
+use nexbridge_battery::{BatteryBank, BatteryModel};
+use nexbridge_scenario::traces::PowerRow;
+use nexbridge_scenario::{Scenario, SetpointRow, Traces, check_promises};
+use nexbridge_types::{Instant, NodeId, Power};
+use std::time::Duration;
+
+/// One write of a power setpoint to a battery.
+#[derive(Clone, Copy)]
+pub(crate) struct BatteryWrite {
+    pub time: Instant,
+    pub site_index: usize,
+    pub power: Power,
+}
+
+/// Applies `writes` to the scenario's battery models. `origin` is time 0 of the traces.
+pub(crate) fn build_traces(
+    scenario: &Scenario,
+    origin: Instant,
+    mut writes: Vec<BatteryWrite>,
+    setpoints: Vec<SetpointRow>,
+) -> Traces {
+    let sites = &scenario.sites;
+    let models = sites.iter().map(|site| BatteryModel::new(site.into()));
+    let mut bank = BatteryBank::new(models.collect());
+    bank.start_sampling(origin);
+    writes.sort_by_key(|write| write.time);
+    let mut writes = writes.into_iter().peekable();
+    let mut traces = Traces {
+        setpoints,
+        // The checker expects the command from the sites that a majority of the gateways reach.
+        gateway_links: (0..scenario.settings.gateway_count)
+            .map(|index| (NodeId::from_gateway_index(index), sites[0].id))
+            .collect(),
+        ..Traces::default()
+    };
+    for second in 0..=scenario.settings.duration_s.ceil() as u64 {
+        let now = origin + Duration::from_secs(second);
+        while let Some(write) = writes.next_if(|write| write.time <= now) {
+            bank.set_power(write.site_index, write.time, write.power);
+        }
+        let samples = bank.drain_power_samples(now);
+        traces.power.extend(samples.iter().map(|sample| PowerRow {
+            time_s: (sample.time - origin).as_millis() as f64 / 1e3,
+            total_power_w: sample.total_power.0 as f64,
+        }));
+        let rows = bank.advance_all(now).iter().zip(sites);
+        (traces.batteries)
+            .extend(rows.map(|(model, site)| model.to_trace_row(site.id, second as f64)));
+    }
+    traces
+}
+
+/// Returns the checker's report for `traces`. The last line holds the p99 response time.
+pub fn format_summary(scenario: &Scenario, traces: &Traces) -> String {
+    let mut report = check_promises(scenario, traces);
+    // The peers do not settle, restart or mask.
+    (report.promises).retain(|promise| ["P1", "P2"].contains(&promise.id));
+    match report.figures.response_time_s {
+        Some(times) => format!("{report}\n\np99 response time: {:.3} s", times.p99),
+        None => format!("{report}\n\nThe scenario has no setpoint change."),
+    }
+}
