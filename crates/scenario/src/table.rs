@@ -187,6 +187,15 @@ impl Row<'_> {
             .trim()
     }
 
+    /// Whether every cell is empty, a dash, or the unit of its column, as in `-,(kWh),%`.
+    fn is_unit_row(&self) -> bool {
+        let mut cells = self.record.iter().zip(&self.table.column_names);
+        cells.all(|(cell, column)| {
+            let text = cell.trim().trim_matches(['(', ')', '[', ']']);
+            matches!(strip_unit(text, column), "" | "-")
+        })
+    }
+
     pub fn get_number(&self, column: &str, range: RangeInclusive<f64>) -> Result<f64, FileError> {
         self.get_optional_number(column, range)?
             .ok_or_else(|| self.build_error(format!("{column} is empty")))
@@ -282,6 +291,9 @@ pub(crate) fn read_table<T>(
                 row.record.len(),
                 char::from(table.separator)
             )));
+        }
+        if values.is_empty() && row.is_unit_row() {
+            continue;
         }
         if values.len() == max_row_count {
             return Err(row.build_error(format!(

@@ -61,6 +61,7 @@ fn spreadsheet_variants_give_the_same_sites() {
         clean
             .replace("1500", "1500 kWh")
             .replace("750.5", "750.5kW"),
+        format!("{SITES_HEADER}\n-,(kWh),kW,[kw],%,percent\n{SITE_ROWS}"),
         format!("Fleet \"North\n,,,\n{clean}"),
     ];
     for variant in variants {
@@ -76,6 +77,12 @@ fn spreadsheet_variants_give_the_same_sites() {
         .collect();
     assert_eq!(read_bytes(&utf16, read_sites), Ok(expected));
     assert_error(read_bytes(&utf16[2..], read_sites), "save it as UTF-8");
+}
+
+#[test]
+fn row_of_other_units_is_an_error() {
+    let setpoints = read_bytes("time_s,power_mw\n-,kW\n0,1", read_setpoints);
+    assert_error(setpoints, "line 2");
 }
 
 #[test]
