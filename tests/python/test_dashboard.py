@@ -34,6 +34,7 @@ def test_dashboard_shows_power_outages_and_a_lost_gateway(
         page.goto(fleet.url)
         expect(page.get_by_role("status")).to_have_text("Holds the command")
         expect(page.locator("#commanded .value")).to_have_text("None")
+        expect(page.locator("#balancing .value")).to_have_text("Idle")
 
         commands.enter_context(fleet.start_command("setpoint 10MW --hold 10min"))
         fleet.run_command("site drain --data fleet/data/1")

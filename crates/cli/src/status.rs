@@ -61,7 +61,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     Ok(ExitCode::from(u8::from(!status.holds_command)))
 }
 
-fn format_time(time_ms: u64) -> String {
+pub fn format_time(time_ms: u64) -> String {
     humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_millis(time_ms))
         .to_string()
 }
@@ -97,6 +97,7 @@ fn format_status(status: &Status) -> Vec<String> {
         .zip(status.unreachable_capacity_wh);
     let balancing = match status.balancing {
         BalancingState::Unknown => None,
+        BalancingState::Idle => Some("idle until the first setpoint".into()),
         BalancingState::Balanced => Some("balanced".into()),
         BalancingState::LimitedByPower => Some(format!(
             "limited by power at {} sites",

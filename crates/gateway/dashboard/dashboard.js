@@ -21,7 +21,7 @@ import { formatQuantity, formatTime } from "./format.js";
  * @property {number | null} unreachable_capacity_wh
  * @property {number} gateway_count
  * @property {string[]} reachable_gateways
- * @property {"unknown" | "balanced" | "limited_by_power"} balancing
+ * @property {"unknown" | "idle" | "balanced" | "limited_by_power"} balancing
  * @property {number | null} unbalanced_site_count
  * @property {{due_interval: number | null, saved_site_count: number, counted_site_count: number}} settlement
  */
@@ -100,6 +100,7 @@ function showStatus(status) {
     status.unreachable_site_count ? "warning" : "",
   );
   if (status.balancing === "unknown") showTile("balancing", "–", "Unknown");
+  else if (status.balancing === "idle") showTile("balancing", "Idle", "Starts with the first setpoint");
   else if (status.balancing === "balanced") showTile("balancing", "Balanced", "All sites are within the band");
   else showTile("balancing", "Power-limited", `Sites still converging: ${status.unbalanced_site_count}`, "warning");
   if (settlement.due_interval === null) {

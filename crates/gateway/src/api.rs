@@ -116,9 +116,11 @@ impl Refusal {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum BalancingState {
-    /// There are no fresh figures, no site is in service, or there has been no setpoint yet.
+    /// There are no fresh figures, or no site is in service.
     #[default]
     Unknown,
+    /// The batteries do not balance before the first setpoint.
+    Idle,
     Balanced,
     /// Some sites are outside the band and approach it as fast as their power allows.
     LimitedByPower,

@@ -202,16 +202,23 @@ pub fn convert_status(status: &Status) -> StatusRow {
         unreachable_site_count: status.unreachable_site_count,
         unreachable_capacity_wh: status.unreachable_capacity_wh,
         age_s: status.age_s,
-        is_balancing_power_limited: (status.balancing != BalancingState::Unknown)
-            .then_some(status.balancing == BalancingState::LimitedByPower),
+        is_balancing_power_limited: match status.balancing {
+            BalancingState::Unknown | BalancingState::Idle => None,
+            BalancingState::Balanced => Some(false),
+            BalancingState::LimitedByPower => Some(true),
+        },
     }
 }
 
 fn describe_status(status: Status) -> String {
     let commanded = format!("commanded {:8.3} MW", status.commanded_w as f64 / 1e6);
-    match (status.delivered_w, status.reachable_site_count) {
-        (Some(delivered_w), Some(site_count)) if status.is_fresh => format!(
-            "{commanded}, delivered {:8.3} MW, {site_count} of {} sites reachable",
+    match (
+        status.delivered_w,
+        status.reachable_site_count,
+        status.age_s,
+    ) {
+        (Some(delivered_w), Some(site_count), Some(age_s)) if status.is_fresh => format!(
+            "{commanded}, delivered {:8.3} MW (figures {age_s:.1} s old), {site_count} of {} sites reachable",
             delivered_w as f64 / 1e6,
             status.site_count
         ),

@@ -154,7 +154,8 @@ impl SingleHostRun<'_> {
         }
         let startup_s = truncate_time(clock.get_time_s() + allowance_s);
         (options.print_progress)(&format!(
-            "the fleet is up after {startup_s:.1} s; dashboard: {dashboard_url}"
+            "the fleet is up after {startup_s:.1} s; setpoints start in {:.1} s; dashboard: {dashboard_url}",
+            allowance_s - startup_s
         ));
 
         execution.wait_until(-PREPARATION_TIME_S)?;

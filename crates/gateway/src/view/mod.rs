@@ -256,9 +256,8 @@ impl FleetView {
                 .map_or(Vec::new(), |report| list_gateway_names(report.gateways)),
             balancing: match fresh_report.filter(|report| report.in_service_capacity.0 > 0) {
                 None => BalancingState::Unknown,
+                Some(_) if self.setpoint.is_none() => BalancingState::Idle,
                 Some(report) if report.unbalanced_site_count == 0 => BalancingState::Balanced,
-                // Sites do not balance before the first setpoint.
-                Some(_) if self.setpoint.is_none() => BalancingState::Unknown,
                 Some(_) => BalancingState::LimitedByPower,
             },
             unbalanced_site_count: report.map(|report| report.unbalanced_site_count),
