@@ -27,7 +27,11 @@ pub fn back_up_ledger(source: &Path, destination_file: &Path) -> Result<(), Ledg
 /// Installs a backup in the data directory of a stopped site. An existing ledger is renamed, never
 /// deleted. At its next start the site fetches everything newer from its neighbors.
 pub fn restore_ledger(source_file: &Path, data_directory: &Path) -> Result<(), LedgerError> {
-    LedgerReader::open(source_file)?;
+    let identity = LedgerReader::open(source_file)?.get_summary().identity;
+    // An unreadable ledger is a reason to restore, so it prevents nothing.
+    if LedgerReader::open(data_directory).is_ok_and(|own| own.get_summary().identity != identity) {
+        return Err(ErrorKind::ForeignBackup(identity.site).with_path(source_file));
+    }
     let prepare_directory = || {
         let lock = lock_checkpoint_file(data_directory)?;
         rename_ledger(data_directory, "replaced")?;

@@ -20,6 +20,14 @@ pub enum ErrorKind {
     NewerSchema(i32),
     #[error("the ledger (of site {0}) differs from the manifest in its site, fleet or schedule")]
     ForeignIdentity(u32),
+    #[error(
+        "the backup (of site {0}) differs from the data directory's ledger in its site, fleet or schedule"
+    )]
+    ForeignBackup(u32),
+    #[error(
+        "expected the unmodified output of `ledger export --content records` (spreadsheets alter hashes and signatures): {0}"
+    )]
+    MalformedExport(std::io::Error),
     #[error("the file already exists")]
     AlreadyExists,
     #[error("another process is using this data directory")]

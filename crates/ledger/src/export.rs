@@ -172,8 +172,8 @@ pub fn write_rows(
 
 /// Reads what `ledger export --content records` wrote.
 pub fn read_record_rows(path: &Path, format: Format) -> Result<Vec<RecordRow>, LedgerError> {
-    let read_rows = || -> io::Result<_> {
-        let bytes = fs::read(path)?;
+    let bytes = fs::read(path).map_err(|error| ErrorKind::from(error).with_path(path))?;
+    let parse_rows = || -> io::Result<_> {
         Ok(match format {
             Format::Csv => csv::Reader::from_reader(&*bytes)
                 .deserialize()
@@ -181,5 +181,5 @@ pub fn read_record_rows(path: &Path, format: Format) -> Result<Vec<RecordRow>, L
             Format::Json => serde_json::from_slice(&bytes)?,
         })
     };
-    read_rows().map_err(|error| ErrorKind::from(error).with_path(path))
+    parse_rows().map_err(|error| ErrorKind::MalformedExport(error).with_path(path))
 }

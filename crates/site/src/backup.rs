@@ -3,6 +3,7 @@
 use crate::OwnerSettings;
 use crate::data_directory::lock_data_directory;
 use anyhow::{Context, Result, ensure};
+use nexbridge_ledger::LedgerReader;
 use std::fs::DirBuilder;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
@@ -16,6 +17,8 @@ pub fn back_up_site(data_directory: &Path, backup_directory: &Path) -> Result<()
         "the data directory {} does not exist",
         data_directory.display()
     );
+    // Without a readable ledger, no empty backup may be left behind.
+    LedgerReader::open(data_directory)?;
     let settings = OwnerSettings::load(data_directory)?;
     (DirBuilder::new().mode(0o700).create(backup_directory)).with_context(|| {
         format!(

@@ -5,6 +5,7 @@ mod init;
 mod owner;
 mod probe;
 mod serve;
+mod status;
 
 use std::process::ExitCode;
 

@@ -1,7 +1,8 @@
 //! `nexbridge site status`, `drain`, `resume`, `limits`, `backup` and `restore`.
 
-use anyhow::{Result, ensure};
-use nexbridge_gateway::quantity::{format_quantity, parse_power};
+use super::status::{describe_limits, print_status};
+use anyhow::{Context, Result, ensure};
+use nexbridge_gateway::quantity::parse_power;
 use nexbridge_site::OwnerSettings;
 use nexbridge_site::backup::{back_up_site, restore_site};
 use nexbridge_site::control::{Request, SiteStatus, send_request};
@@ -22,7 +23,7 @@ pub struct Site {
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Show the running site's links, battery and role in the fleet
+    /// Show the running site's links, battery, settlement and role in the fleet
     Status {
         #[command(flatten)]
         site: Site,
@@ -39,10 +40,10 @@ pub enum Command {
         #[command(flatten)]
         site: Site,
         /// Do not discharge below this level
-        #[arg(long, value_name = "PERCENT")]
+        #[arg(long, value_name = "PERCENT", value_parser = parse_percent)]
         min_charge: Option<f64>,
         /// Do not charge above this level
-        #[arg(long, value_name = "PERCENT")]
+        #[arg(long, value_name = "PERCENT", value_parser = parse_percent)]
         max_charge: Option<f64>,
         /// For example 250kW
         #[arg(long, value_name = "POWER", value_parser = parse_power)]
@@ -70,10 +71,7 @@ pub enum Command {
 
 pub fn run(command: Command) -> Result<ExitCode> {
     match command {
-        Command::Status { site, json: true } => {
-            println!("{}", serde_json::to_string_pretty(&fetch_status(&site)?)?)
-        }
-        Command::Status { site, json: false } => print_status(&fetch_status(&site)?),
+        Command::Status { site, json } => print_status(&fetch_status(&site)?, &site.data, json)?,
         Command::Drain(site) => {
             change_settings(&site, |settings| settings.is_drained = true)?;
             println!("draining");
@@ -134,6 +132,12 @@ pub fn run(command: Command) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
+fn parse_percent(text: &str) -> Result<f64> {
+    (text.trim_end_matches('%').trim().parse().ok())
+        .filter(|percent| (0.0..=100.0).contains(percent))
+        .context("expected a number from 0 to 100")
+}
+
 fn fetch_status(site: &Site) -> Result<SiteStatus> {
     send_request(&site.data, &Request::GetStatus)
 }
@@ -142,70 +146,4 @@ fn change_settings(site: &Site, change: impl FnOnce(&mut OwnerSettings)) -> Resu
     let mut settings = fetch_status(site)?.settings;
     change(&mut settings);
     send_request(&site.data, &Request::SetSettings(settings))
-}
-
-fn describe_limits(settings: &OwnerSettings) -> String {
-    let describe = |limit: Option<Power>| limit.map_or("the nameplate".to_owned(), format_power);
-    format!(
-        "{}% to {}%, charging up to {}, discharging up to {}",
-        settings.min_charge_percent,
-        settings.max_charge_percent,
-        describe(settings.max_charge_w),
-        describe(settings.max_discharge_w)
-    )
-}
-
-fn print_status(status: &SiteStatus) {
-    let state = match (
-        status.settings.is_drained,
-        status.is_drain_complete,
-        status.is_in_service,
-    ) {
-        (true, true, _) => "drained",
-        (true, false, _) => "draining",
-        (false, _, true) => "in service",
-        (false, _, false) => "out of service",
-    };
-    println!(
-        "site {}: {state} (manifest revision {})",
-        status.site_id, status.manifest_revision
-    );
-    match status.reachable_site_count {
-        Some(count) => {
-            let role = if status.holds_command {
-                "connected"
-            } else {
-                "island"
-            };
-            println!(
-                "mesh:     {role}, {count} of {} sites",
-                status.fleet_site_count
-            );
-        }
-        None => println!("mesh:     no current result, so the battery idles"),
-    }
-    println!(
-        "setpoint: {}",
-        status
-            .fleet_setpoint_w
-            .map_or("none".to_owned(), format_power)
-    );
-    match (status.battery_power_w, status.is_battery_operating) {
-        (Some(power), true) => println!("battery:  {}", format_power(power)),
-        (Some(_), false) => println!("battery:  the inverter is not operating"),
-        (None, _) => println!("battery:  not answering"),
-    }
-    println!("limits:   {}", describe_limits(&status.settings));
-    for link in &status.links {
-        let state = if link.is_up {
-            format!("up, round trip {} ms", link.round_trip_ms)
-        } else {
-            "down".to_owned()
-        };
-        println!("link to {}: {state}", link.peer);
-    }
-}
-
-fn format_power(power: Power) -> String {
-    format_quantity(power.0, "W")
 }

@@ -120,7 +120,9 @@ fn site_is_enrolled_limited_drained_restored_and_billed() {
         &format!("site limits {DATA} --min-charge 80 --max-charge 20"),
         "80",
     );
-    fleet.run(&format!("site limits {DATA} --max-discharge-power 100kW"));
+    fleet.run(&format!(
+        "site limits {DATA} --min-charge 10% --max-discharge-power 100kW"
+    ));
     wait_for_battery_power(&fleet, 100_000);
     fleet.wait_for_power(3_000_000);
     fleet.run(&format!("site backup {DATA} backup"));
@@ -140,7 +142,7 @@ fn site_is_enrolled_limited_drained_restored_and_billed() {
     wait_for_battery_power(&fleet, 0);
     assert_contains(
         &fleet.run(&format!("site status {DATA}")),
-        &["site 100: drain", "discharging up to 100 kW"],
+        &["site 100: drain", "10% to 100%", "discharging up to 100 kW"],
     );
     fleet.run(&format!("site resume {DATA}"));
     wait_for_battery_power(&fleet, 100_000);
@@ -164,11 +166,25 @@ fn site_is_enrolled_limited_drained_restored_and_billed() {
     fleet.wait_for_status("every site has saved an interval", |status| {
         status.settlement.saved_site_count == 6
     });
+    assert_contains(
+        &fleet.run(&format!("site status {DATA}")),
+        &["ledger:   saved on all links until 20"],
+    );
     close_month(&fleet);
 
+    // Another site's backup replaces no ledger. On an empty disk, `site status` reveals the mistake.
     owner.kill(&["operator"]);
     fleet.run("fleet down");
+    fleet.assert_refused("site restore --data fleet/data/0 backup", "of site 100");
+    fs::remove_dir_all(fleet.get_path("fleet/data/0")).unwrap();
+    fleet.run("site restore --data fleet/data/0 backup");
+    fleet.assert_refused("site backup --data fleet/keys unused", "no ledger");
+    assert!(!fleet.get_path("unused").exists());
     fleet.run("fleet up");
+    assert_contains(
+        &fleet.run("site status --data fleet/data/0"),
+        &["SUSPENDED: it belongs to site 100"],
+    );
     assert_contains(
         &fleet.run("status --events 1000"),
         &[

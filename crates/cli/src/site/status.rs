@@ -1,0 +1,113 @@
+//! The output of `nexbridge site status`.
+
+use crate::status::format_time;
+use anyhow::Result;
+use nexbridge_gateway::quantity::format_quantity;
+use nexbridge_ledger::{ErrorKind, LedgerReader};
+use nexbridge_site::OwnerSettings;
+use nexbridge_site::control::SiteStatus;
+use nexbridge_types::Power;
+use std::path::Path;
+
+pub fn print_status(status: &SiteStatus, data_directory: &Path, is_json: bool) -> Result<()> {
+    let settlement = describe_settlement(&status.site_id, data_directory);
+    if is_json {
+        let mut object = serde_json::to_value(status)?;
+        object["settlement"] = settlement.into();
+        println!("{object:#}");
+    } else {
+        print_lines(status, &settlement);
+    }
+    Ok(())
+}
+
+/// Reads the ledger itself, because a site whose settlement is suspended keeps dispatching.
+fn describe_settlement(site_id: &str, data_directory: &Path) -> String {
+    let reader = match LedgerReader::open(data_directory) {
+        Ok(reader) => reader,
+        Err(error) if matches!(error.kind, ErrorKind::Missing) => return "none yet".into(),
+        Err(error) => return format!("SUSPENDED: {error}"),
+    };
+    let summary = reader.get_summary();
+    let identity = summary.identity;
+    match summary.get_saved_interval() {
+        _ if identity.site.to_string() != site_id => {
+            format!("SUSPENDED: it belongs to site {}", identity.site)
+        }
+        Some(interval) => format!(
+            "saved on all links until {} (interval {interval})",
+            format_time(identity.schedule.get_end_ms(interval))
+        ),
+        None => "no interval is saved on all links yet".into(),
+    }
+}
+
+pub fn describe_limits(settings: &OwnerSettings) -> String {
+    let describe = |limit: Option<Power>| limit.map_or("the nameplate".to_owned(), format_power);
+    format!(
+        "{}% to {}%, charging up to {}, discharging up to {}",
+        settings.min_charge_percent,
+        settings.max_charge_percent,
+        describe(settings.max_charge_w),
+        describe(settings.max_discharge_w)
+    )
+}
+
+fn print_lines(status: &SiteStatus, settlement: &str) {
+    let state = match (
+        status.settings.is_drained,
+        status.is_drain_complete,
+        status.is_in_service,
+    ) {
+        (true, true, _) => "drained",
+        (true, false, _) => "draining",
+        (false, _, true) => "in service",
+        (false, _, false) => "out of service",
+    };
+    println!(
+        "site {}: {state} (manifest revision {})",
+        status.site_id, status.manifest_revision
+    );
+    match status.reachable_site_count {
+        Some(count) => {
+            let role = if status.holds_command {
+                "connected"
+            } else {
+                "island"
+            };
+            println!(
+                "mesh:     {role}, {count} of {} sites",
+                status.fleet_site_count
+            );
+        }
+        None => println!("mesh:     no current result, so the battery idles"),
+    }
+    println!(
+        "setpoint: {}",
+        status
+            .fleet_setpoint_w
+            .map_or("none".to_owned(), format_power)
+    );
+    match (status.battery_power_w, status.is_battery_operating) {
+        (Some(power), true) => println!("battery:  {}", format_power(power)),
+        (Some(_), false) => println!("battery:  the inverter is not operating"),
+        (None, _) => println!("battery:  not answering"),
+    }
+    println!("limits:   {}", describe_limits(&status.settings));
+    println!("ledger:   {settlement}");
+    if status.links.is_empty() {
+        println!("no links: the manifest has retired this site or replaced its key");
+    }
+    for link in &status.links {
+        let state = if link.is_up {
+            format!("up, round trip {} ms", link.round_trip_ms)
+        } else {
+            "down".to_owned()
+        };
+        println!("link to {}: {state}", link.peer);
+    }
+}
+
+fn format_power(power: Power) -> String {
+    format_quantity(power.0, "W")
+}
