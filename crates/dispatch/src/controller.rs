@@ -155,9 +155,9 @@ impl Controller {
             self.active_at = now;
         }
         let limits = self.compute_write_limits(now);
-        let power = self.health.prepare_write(now, power.0 as f64, limits);
-        self.meter.handle_write(now, power);
-        Power(power as i64)
+        let written = self.health.prepare_write(now, power.0 as f64, limits);
+        self.meter.handle_write(now, power.0 as f64, written);
+        Power(written as i64)
     }
 
     /// Builds the input to a new epoch. `totals` is the newest result and `target` the current fleet power.
@@ -229,15 +229,10 @@ impl Controller {
         if !reading.is_operating {
             return reading.power.0 as f64;
         }
-        let compute_power = |target| {
-            let assigned = self.blender.compute_final_power(target).0 as f64;
-            self.health
-                .get_range()
-                .clamp(self.compute_write_limits(now).clamp(assigned))
-        };
+        let compute_power = |target| self.blender.compute_final_power(target).0 as f64;
         let target = self.meter.get_metered_target().unwrap_or(target);
         let expected = match totals.filter(|_| self.is_fleet_active) {
-            None => self.health.get_range().clamp(0.0),
+            None => 0.0,
             // The balancing flows sum to zero, so all sites must start to report them in the same epoch.
             Some(totals) if totals.is_idle() => compute_power(target) - compute_power(Power::ZERO),
             Some(_) => compute_power(target),
