@@ -2,6 +2,7 @@
 
 use super::run::slice_by_time;
 use super::{DISPATCH_DEADLINE_S, Distribution, Figures, Run};
+use crate::FaultAction;
 use crate::traces::PowerRow;
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -20,7 +21,7 @@ pub(super) struct Excursion {
     pub start_s: f64,
     /// The first sample that is within tolerance again, or the end of the run.
     pub end_s: f64,
-    /// The latest setpoint change or fault event at or before the start, otherwise time 0.
+    /// The latest setpoint change, fault event or derate onset at or before the start, otherwise time 0.
     pub cause_s: f64,
     pub last_sample: PowerRow,
 }
@@ -33,10 +34,33 @@ pub(super) fn get_expected_w(run: &Run, sample: &PowerRow) -> f64 {
     range.get_nearest_w(sample.total_power_w)
 }
 
+/// A derate cannot be observed until the battery first reaches the derated limit, so it counts as a
+/// fault from then, once per site and direction. Each time is that of the last snapshot before.
+fn find_derate_onsets(run: &Run) -> Vec<f64> {
+    let mut onsets = Vec::new();
+    let faults = run.traces.faults.iter();
+    for fault in faults.filter(|fault| fault.action == FaultAction::BatteryDerate) {
+        let fraction = fault.value.unwrap_or(0.0) / 100.0;
+        let snapshots = run.get_snapshots(fault.time_s, fault.get_end_s());
+        for index in (fault.nodes.iter()).filter_map(|id| run.scenario.find_site_index(*id)) {
+            let nameplate = run.scenario.sites[index].nameplate;
+            for (sign, limit) in [(1.0, nameplate.max_discharge), (-1.0, nameplate.max_charge)] {
+                let limit_w = fraction * limit.0 as f64;
+                let earlier = (snapshots.iter())
+                    .position(|snapshot| sign * snapshot.rows[index].power_w >= limit_w - 1.0)
+                    .and_then(|position| snapshots[..position].last());
+                onsets.extend(earlier.map(|snapshot| snapshot.time_s));
+            }
+        }
+    }
+    onsets
+}
+
 pub(super) fn find_excursions(run: &Run) -> Vec<Excursion> {
     let change_times = run.changes.iter().map(|change| change.time_s);
     let mut cause_times: Vec<_> = change_times
         .chain(run.fault_times.iter().copied())
+        .chain(find_derate_onsets(run))
         .chain([0.0])
         .collect();
     cause_times.sort_by(f64::total_cmp);

@@ -298,3 +298,29 @@ fn untrue_status_fails() {
         _ = traces.status.drain(30..40)
     });
 }
+
+#[test]
+fn derate_counts_from_the_first_time_that_it_binds() {
+    let derate = Fault {
+        value: Some(90.0),
+        ..build_fault(FaultAction::BatteryDerate, 0..1, 5.0, 60.0)
+    };
+    let scenario = build_balanced_fleet(&[(0.0, 500)], &[derate]).scenario;
+    let limit_w = 0.9 * scenario.sites[0].nameplate.max_discharge.0 as f64;
+    let assert_tolerance = |binding_times_s: &[f64], excursion: Range<f64>, expected| {
+        let mut traces = build_balanced_fleet(&[(0.0, 500)], &[]).simulate();
+        traces.faults = scenario.faults.clone();
+        for row in &mut traces.batteries {
+            if row.site_id == NodeId(0) && binding_times_s.contains(&row.time_s) {
+                row.power_w = limit_w;
+            }
+        }
+        change_power(&mut traces, excursion, |power_w| power_w * 0.9);
+        let report = check_promises(&scenario, &traces);
+        assert_verdict(&report, "power_tolerance", expected);
+    };
+    assert_tolerance(&[30.0], 29.5..38.5, Verdict::Pass);
+    assert_tolerance(&[30.0], 29.5..39.5, Verdict::Fail);
+    assert_tolerance(&[], 29.5..30.0, Verdict::Fail);
+    assert_tolerance(&[30.0, 50.0], 49.5..50.0, Verdict::Fail);
+}
