@@ -105,6 +105,12 @@ impl Host {
         self.process.is_some() && !self.is_paused
     }
 
+    pub fn holds_setpoint(&self, now: Instant, setpoint: &Signed<Setpoint>) -> bool {
+        (self.process.as_ref().filter(|_| !self.is_paused))
+            .and_then(|process| process.node.get_setpoint(process.clock.read(now)))
+            .is_some_and(|status| status.setpoint == *setpoint)
+    }
+
     pub fn apply_change(&mut self, now: Instant, change: NodeChange, batteries: &mut BatteryBank) {
         let mut set_misbehavior = |action, value, is_active| {
             if let (Some(index), Some(misbehavior)) =

@@ -1,12 +1,13 @@
 //! The operator's client, which signs the scenario's setpoints and polls the status.
 
+use crate::clock::NEVER;
 use nexbridge_gateway::api::Status;
 use nexbridge_runner::{SETPOINT_LIFETIME, convert_status};
 use nexbridge_scenario::traces::StatusRow;
 use nexbridge_types::{FleetParameters, FleetTime, Instant, Power, SecretKey, Setpoint, Signed};
 
 /// The renewal interval of `nexbridge setpoint`.
-pub const RETRY_INTERVAL: std::time::Duration = std::time::Duration::from_secs(3);
+pub const RENEWAL_INTERVAL: std::time::Duration = std::time::Duration::from_secs(3);
 const SEQUENCES_PER_MS: u64 = 1_000;
 const HISTORY_LENGTH: usize = 2;
 
@@ -20,8 +21,10 @@ pub struct Operator {
     secret: SecretKey,
     /// The newest setpoints, oldest first.
     pub history: Vec<Signed<Setpoint>>,
-    /// When and what to submit again, because no gateway that holds the command has acknowledged it.
-    pub retry: Option<(Instant, Power)>,
+    /// When `nexbridge setpoint` would renew the newest setpoint.
+    pub renew_at: Instant,
+    /// Whether a gateway that holds the command has acknowledged the newest setpoint.
+    pub is_acknowledged: bool,
 }
 
 impl Operator {
@@ -29,7 +32,8 @@ impl Operator {
         Self {
             secret,
             history: Vec::new(),
-            retry: None,
+            renew_at: NEVER,
+            is_acknowledged: false,
         }
     }
 

@@ -7,7 +7,7 @@ use crate::capture::{Capture, Recorder};
 use crate::clock::{NEVER, TimeBase, WALL_ORIGIN};
 use crate::executor::run_windows;
 use crate::host::Host;
-use crate::operator::{Operator, RETRY_INTERVAL};
+use crate::operator::{Operator, RENEWAL_INTERVAL};
 use crate::schedule::{Action, build_schedule};
 use crate::shard::Shard;
 use crate::traffic::Traffic;
@@ -230,8 +230,10 @@ impl<'a> Simulation<'a> {
         while self.now < end {
             let sample_time = self.world.time_base.to_instant(self.next_sample_s as f64);
             let action_time = self.actions.front().map_or(NEVER, |(time, _)| *time);
-            let retry_time = self.operator.retry.map_or(NEVER, |(time, _)| time);
-            let stop_time = end.min(sample_time).min(action_time).min(retry_time);
+            let stop_time = end
+                .min(sample_time)
+                .min(action_time)
+                .min(self.operator.renew_at);
             run_windows(
                 &mut self.shards,
                 &self.world,
@@ -247,9 +249,24 @@ impl<'a> Simulation<'a> {
             while let Some((_, action)) = self.actions.pop_front_if(|(time, _)| *time <= self.now) {
                 self.apply_action(action);
             }
-            if let Some((_, power)) = self.operator.retry.take_if(|(time, _)| *time <= self.now) {
-                self.apply_action(Action::SubmitSetpoint(power));
+            if self.operator.renew_at <= self.now {
+                self.renew_setpoint();
             }
+        }
+    }
+
+    /// The real client renews unconditionally, which would hide a mesh that fails to spread a setpoint.
+    /// This one renews only a setpoint that is unacknowledged or that no running process has any more.
+    fn renew_setpoint(&mut self) {
+        self.operator.renew_at = self.now + RENEWAL_INTERVAL;
+        let newest = self
+            .operator
+            .history
+            .last()
+            .expect("a submission set renew_at");
+        let is_held = |host: &Host| host.holds_setpoint(self.now, newest);
+        if !self.operator.is_acknowledged || !self.iterate_hosts().any(is_held) {
+            self.apply_action(Action::SubmitSetpoint(newest.value.power));
         }
     }
 
@@ -308,7 +325,8 @@ impl<'a> Simulation<'a> {
                     is_delivered |=
                         self.update_host(id, |host, _| host.submit_setpoint(now, &setpoint));
                 }
-                self.operator.retry = (!is_delivered).then_some((now + RETRY_INTERVAL, power));
+                self.operator.is_acknowledged = is_delivered;
+                self.operator.renew_at = now + RENEWAL_INTERVAL;
             }
             Action::ReplaySetpoints(id) => {
                 for setpoint in self.operator.history.clone() {
