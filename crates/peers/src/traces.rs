@@ -2,7 +2,7 @@
 
 use nexbridge_battery::{BatteryBank, BatteryModel};
 use nexbridge_scenario::traces::PowerRow;
-use nexbridge_scenario::{Scenario, SetpointRow, Traces, check_promises};
+use nexbridge_scenario::{Scenario, SetpointRow, Traces, Verdict, check_promises};
 use nexbridge_types::{Instant, NodeId, Power};
 use std::time::Duration;
 
@@ -52,13 +52,29 @@ pub(crate) fn build_traces(
     traces
 }
 
-/// Returns the checker's report for `traces`. The last line holds the p99 response time.
+/// Returns the checker's verdicts on dispatch and balance, its figures, and last the p99 response time.
 pub fn format_summary(scenario: &Scenario, traces: &Traces) -> String {
-    let mut report = check_promises(scenario, traces);
-    // The peers do not settle, restart or mask.
-    (report.promises).retain(|promise| ["P1", "P2"].contains(&promise.id));
-    match report.figures.response_time_s {
-        Some(times) => format!("{report}\n\np99 response time: {:.3} s", times.p99),
-        None => format!("{report}\n\nThe scenario has no setpoint change."),
-    }
+    let report = check_promises(scenario, traces);
+    // The peers do not report status, settle, restart or mask.
+    let rules = (report.promises.iter())
+        .filter(|promise| ["P1", "P2"].contains(&promise.id))
+        .flat_map(|promise| &promise.rules)
+        .filter(|rule| rule.name != "truthful_status" && rule.verdict != Verdict::NotApplicable)
+        .map(|rule| {
+            (
+                rule.name.to_owned(),
+                format!("{} {}", rule.verdict, rule.reason),
+            )
+        });
+    let p99_row = (report.figures.response_time_s).map(|times| {
+        (
+            "p99 response time".to_owned(),
+            format!("{:.3} s", times.p99),
+        )
+    });
+    let rows = rules.chain(report.figures.format_rows()).chain(p99_row);
+    let lines: Vec<_> = rows
+        .map(|(label, value)| format!("{label:<34} {value}"))
+        .collect();
+    lines.join("\n")
 }
