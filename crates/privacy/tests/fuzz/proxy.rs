@@ -11,12 +11,15 @@ const HEADER_LENGTH: usize = 5;
 const DATA_HEADER_LENGTH: usize = HEADER_LENGTH + 6;
 const MAC_LENGTH: usize = 16;
 
+/// The initiating end's datagram, the one that was forwarded, and the two states.
+type Handshake = (Vec<u8>, Vec<u8>, [HandshakeState; 2]);
+
 /// Arrays are indexed by the end that a state talks to.
 pub struct Proxy {
     fleet_id: [u8; 16],
     secrets: [SecretKey; 2],
-    /// Per initiating end: its datagram, the one that was forwarded, and the two states.
-    handshakes: [Option<(Vec<u8>, Vec<u8>, [HandshakeState; 2])>; 2],
+    /// Per initiating end.
+    handshakes: [Option<Handshake>; 2],
     sessions: Vec<[StatelessTransportState; 2]>,
 }
 
