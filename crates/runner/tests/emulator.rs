@@ -5,7 +5,7 @@ use nexbridge_scenario::Delivery;
 use std::net::{SocketAddr, UdpSocket};
 use std::time::{Duration, Instant};
 
-const NODE_COUNT: usize = 3;
+const SOCKET_COUNT: usize = 3;
 const DELAY: Duration = Duration::from_millis(30);
 const UNREACHABLE_INDEX: usize = 2;
 
@@ -21,8 +21,8 @@ impl LinkModel for FixedDelay {
     }
 }
 
-fn start_network(capture: Option<Capture>) -> (Emulator, [UdpSocket; NODE_COUNT]) {
-    let emulator = Emulator::start(NODE_COUNT, vec![FixedDelay; 2], capture).unwrap();
+fn start_network(capture: Option<Capture>) -> (Emulator, [UdpSocket; SOCKET_COUNT]) {
+    let emulator = Emulator::start(SOCKET_COUNT, vec![FixedDelay; 2], capture).unwrap();
     let sockets = std::array::from_fn(|index| {
         let socket = UdpSocket::bind(emulator.get_addresses().get_listen_address(index)).unwrap();
         (socket.set_read_timeout(Some(Duration::from_secs(10)))).unwrap();

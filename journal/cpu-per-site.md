@@ -1,0 +1,35 @@
+# CPU time per site
+
+## Problem
+
+The first complete version used 0.29% of a core per site, against a target of 0.2%.
+
+## Roofline
+
+A site of degree 6 sends and receives two datagrams per link and epoch, plus its gather, the setpoints
+and one Modbus poll and write. That is about 23 datagrams a second in each direction at the default
+period. Encryption takes 0.8 µs per datagram, 0.004% of a core. A bare loop that only wakes for a
+datagram was measured at 71 to 84 µs per datagram on such a machine, which gives 0.16 to 0.19% if each
+datagram causes its own wake-up.
+
+`perf` on 4,000 processes showed about 75 µs per wake-up and a flat profile. With 125 processes per
+core, every wake-up starts with cold caches and an empty TLB, so the cost follows the memory that is
+touched and not the instructions.
+
+## Options
+
+| Change | CPU per site, median of the sites | Method |
+|---|---|---|
+| None (`3d0e57f`), 500 ms period, settlement every 20 s | 0.291% (0.286 to 0.291) | Three alternating runs |
+| Visit only changed links, and run services only when they have work (`e8dd5b7`) | 0.274% (0.266 to 0.274) | The same. The link scan had been a tenth of the profile; the two changes were not timed apart |
+| Period of 750 ms, no settlement in the run (`c8e0f9e`) | 0.112 to 0.144% | Six runs with different faults |
+
+I expected more than 6% from the first change. The period and settlement's cost
+([settlement-cost.md](settlement-cost.md)) mattered far more than any code on the path.
+
+Not built:
+
+- **Reading the socket once per tick** would cut the cost per datagram to about 21 µs, but adds half a
+  tick to every hop of a setpoint and of an epoch. A second socket for setpoints would spare the first.
+  The target was met without it.
+- **`recvmmsg`** saves one system call per wake-up, since most wake-ups find one datagram.

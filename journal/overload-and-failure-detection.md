@@ -1,0 +1,40 @@
+# Failure detection, and behavior on overloaded hosts
+
+## Problem
+
+Recovery within 3 s needs a link timeout of a few hundred milliseconds. A saturated host answers later
+than that, and every false suspicion, election and retransmission adds to its load.
+
+## Failure detection
+
+A link is down after six unanswered requests and at least 350 ms. At 2% loss each way, six independent
+requests all fail with probability 4e-9. Requests are counted as well as timed, so a stall of the
+local process does not look like a silent peer. A false suspicion drops one link from one epoch and
+excludes no site that has another link.
+
+## What failed
+
+1. **Congestion collapse.** On a machine that was also compiling, the initiator started epochs faster
+   than the fleet finished them. Late waves caused elections, and each new term started more epochs.
+   The fleet did not recover by itself. Now the initiator stretches its period, up to 3 s, so that about
+   three epochs are unfinished at most, and the election margin follows the measured reply timeout.
+2. **Seven reply timeouts to notice a crash.** With 80 sites on each of 50 one-core machines, round
+   trips rose to 120 to 500 ms during settlement and the reply timeout to its cap of 1 s. Each request
+   waited for its own timeout, so detection took 7 s. Five machines lost power 6 s apart, every epoch
+   contained a dead committed node, and no epoch finished for about 30 s. Requests now overlap, which
+   takes about three reply timeouts.
+3. **Idling was the wrong reaction to that.** When the last result expired, all sites went to 0 W,
+   although 98% of them were alive and had the setpoint. A result expires so that an island cannot keep
+   delivering, and that reason does not apply while epochs keep arriving from a gateway that is linked
+   to a majority. Such an announcement now renews the result, for at most 30 s.
+
+In the simulator, which has no processor limit, 80 kills every 6 s recovered in 1.9 to 2.9 s. Only
+real, saturated machines showed failures 2 and 3.
+
+## Toward 2 s
+
+Recovery from a kill or a pause is 1.8 to 2.1 s on 4,000 real processes. A dead site's inverter holds
+its setpoint until the 2 s revert timer expires. The fleet takes over after about 1.5 s and is then
+*above* the command until that timer runs out, so a shorter link timeout cannot improve the figure and
+was not pursued. A shorter revert timer would, but SunSpec counts it in whole seconds, and 1 s would
+need two or three writes a second and stop batteries whenever a host stalls.
