@@ -5,6 +5,8 @@ use std::time::Duration;
 
 /// Largest `payload` of a message, chosen so that a datagram fits a 1,280-byte path MTU.
 pub const MAX_MESSAGE_LENGTH: usize = 1150;
+/// With one copy, a single loss would delay the message by a whole retransmission timeout.
+pub const PIGGYBACK_COUNT: u8 = 2;
 
 /// Selects the service that receives a message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -78,6 +80,10 @@ pub enum ServiceEvent {
 pub enum ServiceOutput {
     /// Sends an encrypted message that may be lost or reordered, but is never duplicated.
     Send { peer: NodeId, payload: Vec<u8> },
+    /// Adds a message to the next [`PIGGYBACK_COUNT`] datagrams to `peer` that have room for it, and
+    /// causes no datagram. Dispatch sends two on every link in each epoch period. The message may be
+    /// lost, reordered or duplicated, and it replaces an earlier one that is still waiting.
+    Piggyback { peer: NodeId, payload: Vec<u8> },
     /// Makes the node use a new manifest, which the service has verified and stored.
     ApplyManifest(Box<NodeManifest>),
 }

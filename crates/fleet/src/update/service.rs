@@ -110,7 +110,7 @@ impl Service for ManifestService {
                     );
                 }
             }
-            Some(ServiceOutput::Send { .. }) => {}
+            Some(_) => {}
             None => {
                 if let Some(job) = self.replicator.poll_job() {
                     self.start_job(now, job);

@@ -190,7 +190,8 @@ impl TestNode {
             }
             while let Some(output) = self.replicator.poll_output(now) {
                 match output {
-                    ServiceOutput::Send { peer, payload } => messages.push((peer, payload)),
+                    ServiceOutput::Send { peer, payload }
+                    | ServiceOutput::Piggyback { peer, payload } => messages.push((peer, payload)),
                     ServiceOutput::ApplyManifest(manifest) => self.applied = *manifest,
                 }
             }

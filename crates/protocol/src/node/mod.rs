@@ -48,6 +48,8 @@ struct Neighbor {
     link: Link,
     flood: PeerFloodState,
     outbox: VecDeque<(Channel, Vec<u8>)>,
+    /// A message that waits for other datagrams, with the number of copies still to send.
+    piggyback: Option<(Channel, Vec<u8>, u8)>,
     /// Whether the next `LinkUp` is the first with this process of the peer.
     is_new_session: bool,
 }
@@ -267,7 +269,7 @@ impl Node {
             self.repeat_awaited_frames(link_index);
         } else {
             self.counters.link_failures += 1;
-            neighbor.outbox = VecDeque::new();
+            (neighbor.outbox, neighbor.piggyback) = (VecDeque::new(), None);
             self.events
                 .push_back((None, ServiceEvent::LinkDown { peer }));
             self.run_rounds(now, |rounds, context| {
@@ -361,6 +363,7 @@ impl Node {
                     link: Link::new(now, &self.identity, member.clone()),
                     flood: PeerFloodState::default(),
                     outbox: VecDeque::new(),
+                    piggyback: None,
                     is_new_session: true,
                 },
             };

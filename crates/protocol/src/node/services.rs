@@ -1,7 +1,7 @@
 //! Connects a node to the services that share its links.
 
 use super::Node;
-use nexbridge_types::service::MAX_MESSAGE_LENGTH;
+use nexbridge_types::service::{MAX_MESSAGE_LENGTH, PIGGYBACK_COUNT};
 use nexbridge_types::{Channel, Instant, NodeId, Service, ServiceOutput};
 use std::ops::DerefMut;
 
@@ -30,15 +30,17 @@ impl Node {
             }
             for service in services.iter_mut() {
                 while let Some(output) = service.poll_output(now) {
+                    let get_channel =
+                        || (service.get_channel()).expect("a service that sends has a channel");
                     match output {
                         ServiceOutput::Send { peer, payload } => {
-                            self.queue_message(
-                                peer,
-                                service
-                                    .get_channel()
-                                    .expect("a service that sends has a channel"),
-                                payload,
-                            );
+                            self.queue_message(peer, get_channel(), payload);
+                        }
+                        ServiceOutput::Piggyback { peer, payload } => {
+                            if let Some(index) = self.find_up_link_index(peer) {
+                                self.neighbors[index].piggyback =
+                                    Some((get_channel(), payload, PIGGYBACK_COUNT));
+                            }
                         }
                         ServiceOutput::ApplyManifest(manifest) => {
                             self.apply_manifest(now, manifest)
@@ -52,15 +54,17 @@ impl Node {
         }
     }
 
+    fn find_up_link_index(&self, peer: NodeId) -> Option<usize> {
+        (self.find_link_index(peer)).filter(|index| self.up_links[*index])
+    }
+
     fn queue_message(&mut self, peer: NodeId, channel: Channel, payload: Vec<u8>) {
         assert!(
             payload.len() <= MAX_MESSAGE_LENGTH,
             "a {channel:?} message of {} bytes is too long",
             payload.len()
         );
-        let link_index = self
-            .find_link_index(peer)
-            .filter(|index| self.up_links[*index]);
+        let link_index = self.find_up_link_index(peer);
         match link_index.filter(|index| self.neighbors[*index].outbox.len() < MAX_OUTBOX_LENGTH) {
             Some(index) => {
                 self.neighbors[index].outbox.push_back((channel, payload));

@@ -1,6 +1,6 @@
 //! Packs each link's pending frames into datagrams.
 
-use super::{Direction, Node};
+use super::{Direction, Neighbor, Node};
 use crate::wire::MAX_DATAGRAM_LENGTH;
 use crate::wire::datagram::{LinkHeader, MAX_PLAINTEXT_LENGTH};
 use crate::wire::frame::{Frame, MAX_CONTROL_FRAME_LENGTH, MESSAGE_OVERHEAD};
@@ -53,11 +53,21 @@ impl Node {
         if self.up_links[link_index] {
             self.write_frames(now, link_index, &mut output);
         }
-        let length = MAX_PLAINTEXT_LENGTH - output.len();
-        let link = &mut self.neighbors[link_index].link;
-        if length == LinkHeader::LENGTH && !link.is_datagram_due() {
+        let Neighbor {
+            link, piggyback, ..
+        } = &mut self.neighbors[link_index];
+        if output.len() == MAX_PLAINTEXT_LENGTH - LinkHeader::LENGTH && !link.is_datagram_due() {
             return None;
         }
+        if let Some((channel, payload, copy_count)) = piggyback
+            && payload.len() + MESSAGE_OVERHEAD <= output.len()
+        {
+            let channel = *channel;
+            Frame::Message { channel, payload }.encode(&mut output);
+            *copy_count -= 1;
+            piggyback.take_if(|(.., copy_count)| *copy_count == 0);
+        }
+        let length = MAX_PLAINTEXT_LENGTH - output.len();
         let written =
             link.seal_datagram(now, &self.identity, &mut plaintext[..length], datagram)?;
         if let Some(tap) = &mut self.tap {
