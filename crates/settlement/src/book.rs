@@ -120,6 +120,8 @@ pub(crate) struct Book {
     /// The first statement that this process wrote.
     first_own_statement: Option<Interval>,
     is_changed: bool,
+    /// When [`Self::poll_request`] first saw the pending changes.
+    changed_at: Option<Instant>,
     is_urgent: bool,
     entries: Vec<(Series, Entry)>,
     /// Each read with the neighbor for which it is.
@@ -136,6 +138,7 @@ impl Book {
             summary,
             first_own_statement: None,
             is_changed: false,
+            changed_at: None,
             is_urgent: false,
             entries: Vec::new(),
             reads: Vec::new(),
@@ -229,13 +232,18 @@ impl Book {
         self.issued_count + 1
     }
 
-    pub fn poll_timeout(&self) -> Option<Instant> {
-        (self.is_changed && self.outstanding_reads.is_none()).then_some(self.earliest_commit)
+    pub fn poll_timeout(&self, commit_delay: Duration) -> Option<Instant> {
+        let changed_at = self
+            .changed_at
+            .filter(|_| self.outstanding_reads.is_none())?;
+        Some(self.earliest_commit.max(changed_at + commit_delay))
     }
 
-    pub fn poll_request(&mut self, now: Instant) -> Option<StoreRequest> {
+    /// A commit waits `commit_delay` from its first change, unless it is expedited.
+    pub fn poll_request(&mut self, now: Instant, commit_delay: Duration) -> Option<StoreRequest> {
         let is_due = if self.is_changed {
-            self.is_urgent || now >= self.earliest_commit
+            self.changed_at.get_or_insert(now);
+            self.is_urgent || (self.poll_timeout(commit_delay)).is_some_and(|time| now >= time)
         } else {
             !self.reads.is_empty()
         };
@@ -244,6 +252,7 @@ impl Book {
         }
         let commit = std::mem::take(&mut self.is_changed).then(|| {
             (self.earliest_commit, self.is_urgent) = (now + COMMIT_SPACING, false);
+            self.changed_at = None;
             Commit {
                 summary: self.summary.clone(),
                 entries: std::mem::take(&mut self.entries),

@@ -6,6 +6,7 @@
 //! | `clearing` | Runs one masked push-sum epoch per interval, whose net transfers are the flows |
 //! | `exchange` | Agrees on and signs one record at a time on one link |
 //! | `link` | Sends the exchange's state reliably, and replicates and restores ledger entries |
+//! | `pacing` | Aligns messages and commits with the dispatch epochs |
 //! | `book`, `store` | The durable state, and the requests that a store executes |
 //! | `machine` | [`Settlement`], which connects the above |
 //! | `view` | Derives statements and balances from a stored ledger |
@@ -22,6 +23,7 @@ mod keys;
 mod link;
 mod machine;
 mod memory;
+mod pacing;
 mod record;
 mod statement;
 pub mod store;

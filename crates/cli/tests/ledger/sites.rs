@@ -162,7 +162,9 @@ impl Sites {
         }
         let output_count = outputs.len();
         for output in outputs {
-            if let ServiceOutput::Send { peer, payload } = output {
+            if let ServiceOutput::Send { peer, payload }
+            | ServiceOutput::Piggyback { peer, payload } = output
+            {
                 self.handle_event(
                     peer.0,
                     &ServiceEvent::Message {

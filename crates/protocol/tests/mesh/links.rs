@@ -2,7 +2,7 @@
 
 use crate::network::{Network, build_ring_manifest};
 use nexbridge_protocol::wire::DatagramError;
-use nexbridge_types::NodeId;
+use nexbridge_types::{NodeId, ServiceOutput};
 use std::net::SocketAddr;
 
 fn capture_datagrams(
@@ -18,6 +18,24 @@ fn capture_datagrams(
         .filter(|(from, to, _)| (*from, *to) == (sender, recipient))
         .map(|(.., datagram)| datagram)
         .collect()
+}
+
+#[test]
+fn piggybacked_message_arrives_twice_and_causes_no_datagram() {
+    let run_network = |payload: Option<Vec<u8>>| {
+        let mut network = Network::start(build_ring_manifest(4, 1));
+        network.hosts[0].observer.output = payload.map(|payload| ServiceOutput::Piggyback {
+            peer: NodeId(1),
+            payload,
+        });
+        let datagram_count = capture_datagrams(&mut network, 3.0, 0, 1).len();
+        (datagram_count, network.hosts[1].observer.payloads.clone())
+    };
+    let (expected_count, _) = run_network(None);
+    assert_eq!(
+        run_network(Some(vec![7; 300])),
+        (expected_count, vec![vec![7; 300]; 2])
+    );
 }
 
 #[test]

@@ -17,11 +17,12 @@ pub struct Observer {
     pub round: Option<RoundReport>,
     pub link_down_count: usize,
     pub output: Option<ServiceOutput>,
+    pub payloads: Vec<Vec<u8>>,
 }
 
 impl Service for Observer {
     fn get_channel(&self) -> Option<Channel> {
-        None
+        Some(Channel::Settlement)
     }
 
     fn handle_event(&mut self, _now: Instant, event: &ServiceEvent) {
@@ -29,6 +30,7 @@ impl Service for Observer {
             ServiceEvent::Round(report) => self.round = Some(*report),
             ServiceEvent::RoundExpired => self.round = None,
             ServiceEvent::LinkDown { .. } => self.link_down_count += 1,
+            ServiceEvent::Message { payload, .. } => self.payloads.push(payload.clone()),
             _ => {}
         }
     }

@@ -6,6 +6,7 @@ mod transport;
 use crate::account::Account;
 use crate::book::{Book, RequestNumber};
 use crate::exchange::{Flow, Party};
+use crate::pacing::Pacing;
 use crate::wire::{Evidence, LinkState, Sync};
 use crate::{Checkpoint, Interval, LinkStatus, SavedRecord, SiteId, SiteKeys};
 use nexbridge_types::keys::SignerKey;
@@ -13,6 +14,7 @@ use nexbridge_types::{Instant, Member, NodeManifest};
 use rand_chacha::ChaCha20Rng;
 use replication::Fetch;
 use std::time::Duration;
+pub(crate) use transport::Transmission;
 use transport::Transport;
 
 /// After an outage, a link gets zero records for at most this many past intervals.
@@ -71,6 +73,8 @@ pub(crate) struct Link {
     pub is_restored: bool,
     /// Nothing is sent until the store has completed this request.
     pub required_request: RequestNumber,
+    /// When the link is behind unless it has saved the newest statement's record.
+    pub piggyback_deadline: Option<Instant>,
 
     /// No record is proposed for an earlier interval, because the link did not exist.
     first_interval: Interval,
@@ -93,6 +97,7 @@ impl Link {
             is_stale: true,
             is_restored: false,
             required_request: 0,
+            piggyback_deadline: None,
 
             first_interval,
             status: LinkStatus::CatchingUp,
@@ -234,7 +239,9 @@ impl Link {
     }
 
     /// Returns a message only if everything that it reveals is durable.
-    pub fn poll_message(&mut self, context: &mut Context) -> Option<Sync> {
+    pub fn poll_message(&mut self, context: &mut Context) -> Option<(Sync, Transmission)> {
+        let is_saved = context.get_saved_interval(self.peer) >= context.book.summary.last_statement;
+        (self.piggyback_deadline).take_if(|time| is_saved || context.now >= *time);
         if self.is_stale {
             self.fetch_entries(context);
         }
@@ -245,7 +252,23 @@ impl Link {
             let state = self.build_state(context);
             self.transport.set_state(context.now, state);
         }
-        self.transport.poll_message(context.now)
+        let pacing = self.find_pacing(context);
+        self.transport.poll_message(context.now, pacing)
+    }
+
+    /// `None` if either end is catching up, or a record is overdue.
+    pub fn find_pacing(&self, context: &Context) -> Option<Pacing> {
+        let peer_state = self.peer_state.as_ref()?;
+        let is_on_schedule = self.status == LinkStatus::CaughtUp
+            && self.is_restored
+            && peer_state.evidence == Evidence::CaughtUp
+            && peer_state.restore_requests.is_empty()
+            && self.fetches.iter().all(Fetch::is_routine)
+            && self.find_next_flow(context).is_none_or(|flow| {
+                Some(flow.interval) == context.book.summary.last_statement
+                    && self.piggyback_deadline.is_some()
+            });
+        Pacing::new(&context.manifest.parameters).filter(|_| is_on_schedule)
     }
 
     pub fn poll_timeout(&self, book: &Book) -> Option<Instant> {
@@ -254,6 +277,7 @@ impl Link {
         transport_timeout
             .into_iter()
             .chain(self.holder_timeout)
+            .chain(self.piggyback_deadline)
             .min()
     }
 

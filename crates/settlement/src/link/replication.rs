@@ -32,6 +32,14 @@ pub(super) struct Fetch {
     entries: Vec<Entry>,
 }
 
+impl Fetch {
+    /// Whether this is the backup of a single new entry, as in every interval.
+    pub fn is_routine(&self) -> bool {
+        let intervals = &self.read.intervals;
+        matches!(self.stream, Stream::Backup { .. }) && intervals.start() == intervals.end()
+    }
+}
+
 fn find_head(heads: &[(SiteId, Interval)], subject: SiteId) -> Option<Interval> {
     (heads.iter().find(|(id, _)| *id == subject)).map(|(_, interval)| *interval)
 }
@@ -119,12 +127,17 @@ impl Link {
         (self.fetches).retain(|fetch| needed.iter().any(|(_, read)| *read == fetch.read));
         for (stream, read) in needed {
             if self.fetches.iter().all(|fetch| fetch.read != read) {
-                self.required_request = context.book.queue_read(self.peer, read.clone());
-                self.fetches.push(Fetch {
+                let request = context.book.queue_read(self.peer, read.clone());
+                let fetch = Fetch {
                     stream,
                     read,
                     entries: Vec::new(),
-                });
+                };
+                // An offer does not wait for the statement's commit, so it travels with the totals.
+                if !fetch.is_routine() {
+                    self.required_request = request;
+                }
+                self.fetches.push(fetch);
             }
         }
         self.fetches.sort_by_key(|fetch| fetch.stream);

@@ -1,5 +1,6 @@
 //! Delivers the newest [`LinkState`] of each end to the other, over lossy and unordered messages.
 
+use crate::pacing::Pacing;
 use crate::wire::{LinkState, Sync, Version};
 use nexbridge_types::Instant;
 use std::time::Duration;
@@ -13,10 +14,18 @@ pub(super) struct Transport {
     state: Option<LinkState>,
     /// When to transmit `state`. `None` once the peer has acknowledged it.
     transmit_at: Option<Instant>,
+    is_transmitted: bool,
     acknowledge_at: Option<Instant>,
     peer_version: Option<Version>,
     /// Whether the peer's current session has acknowledged any version.
     pub is_acknowledged: bool,
+}
+
+/// Whether a message causes a datagram or waits for one.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Transmission {
+    Immediate,
+    Piggyback,
 }
 
 pub(super) struct Delivery {
@@ -33,6 +42,7 @@ impl Transport {
             },
             state: None,
             transmit_at: None,
+            is_transmitted: false,
             acknowledge_at: None,
             peer_version: None,
             is_acknowledged: false,
@@ -43,6 +53,7 @@ impl Transport {
         if self.state.as_ref() != Some(&state) {
             self.version.sequence += 1;
             (self.state, self.transmit_at) = (Some(state), Some(now));
+            self.is_transmitted = false;
         }
     }
 
@@ -86,17 +97,34 @@ impl Transport {
             .min()
     }
 
-    pub fn poll_message(&mut self, now: Instant) -> Option<Sync> {
-        self.poll_timeout().filter(|timeout| *timeout <= now)?;
+    /// With `pacing`, everything but a retransmission is piggybacked. Every message has the state
+    /// until that is acknowledged, so it may replace an earlier message.
+    pub fn poll_message(
+        &mut self,
+        now: Instant,
+        pacing: Option<Pacing>,
+    ) -> Option<(Sync, Transmission)> {
+        let is_state_due = self.transmit_at.is_some_and(|time| now >= time);
+        let pacing = pacing.filter(|_| !(is_state_due && self.is_transmitted));
+        let is_acknowledgement_due =
+            (self.acknowledge_at).is_some_and(|time| pacing.is_some() || now >= time);
+        if !is_state_due && !is_acknowledgement_due {
+            return None;
+        }
         self.acknowledge_at = None;
-        let state = self.transmit_at.as_mut().and_then(|transmit_at| {
-            *transmit_at = now + RETRANSMISSION_TIMEOUT;
-            self.state.clone()
-        });
-        Some(Sync {
+        if let Some(transmit_at) = &mut self.transmit_at
+            && (is_state_due || pacing.is_none())
+        {
+            *transmit_at =
+                now + pacing.map_or(RETRANSMISSION_TIMEOUT, Pacing::get_retransmission_timeout);
+            self.is_transmitted = true;
+        }
+        let message = Sync {
             version: self.version,
             acknowledged: self.peer_version,
-            state,
-        })
+            state: self.transmit_at.and_then(|_| self.state.clone()),
+        };
+        let transmission = pacing.map_or(Transmission::Immediate, |_| Transmission::Piggyback);
+        Some((message, transmission))
     }
 }

@@ -5,6 +5,7 @@ use super::{Environment, Ledger};
 use crate::account::Account;
 use crate::clearing::{AttemptId, Contribution, Decision, Lanes, Role, build_epoch_settings};
 use crate::exchange::Flow;
+use crate::pacing::{MAX_PIGGYBACK_TIME, PIGGYBACK_DEADLINE_MS};
 use crate::wire::ClearingMessage;
 use crate::{Interval, Outcome, SiteId, Statement, Totals};
 use nexbridge_types::Instant;
@@ -263,7 +264,12 @@ impl Ledger {
         };
         self.book.write_own_statement(&statement);
         account.discard_totals_before(interval);
-        self.links.iter_mut().for_each(|link| link.is_stale = true);
+        let deadline_ms = account.schedule.get_end_ms(interval) + PIGGYBACK_DEADLINE_MS;
+        let deadline = (account.clock).map_or(now, |clock| clock.to_instant(deadline_ms));
+        for link in &mut self.links {
+            link.is_stale = true;
+            link.piggyback_deadline = Some(deadline.min(now + MAX_PIGGYBACK_TIME));
+        }
         for &(peer, receivable_wh) in &decision.flows_wh {
             if let Some(link) = self.find_link(peer) {
                 link.add_flow(Flow {

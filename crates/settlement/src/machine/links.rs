@@ -1,13 +1,16 @@
 //! Keeps a site's links in step with the manifest and with each other.
 
 use super::presence::Presence;
-use super::{Environment, Ledger};
+use super::{Environment, Ledger, build_output};
 use crate::account::Account;
 use crate::link::{Context, Link};
+use crate::pacing::Pacing;
 use crate::wire::Message;
 use crate::{Interval, LinkStatus, SiteId};
+use nexbridge_types::ServiceOutput;
 use rand::Rng;
 use std::collections::VecDeque;
+use std::time::Duration;
 
 impl Ledger {
     pub(super) fn find_link(&mut self, peer: SiteId) -> Option<&mut Link> {
@@ -50,27 +53,34 @@ impl Ledger {
         }
     }
 
+    /// Returns how long the next commit may wait for further changes.
     pub(super) fn advance_links(
         &mut self,
         environment: &mut Environment,
         account: &mut Account,
         presence: &Presence,
-        messages: &mut VecDeque<(SiteId, Message)>,
-    ) {
+        messages: &mut VecDeque<ServiceOutput>,
+    ) -> Duration {
         // Every exchange advances first, because a saved record is news for its holder's link.
         for index in 0..self.links.len() {
             let peer = self.links[index].peer;
             self.run_on_link(environment, account, peer, Link::advance_exchange);
         }
+        let mut pacing = Pacing::new(&environment.manifest.parameters).filter(|_| self.is_resumed);
         for index in 0..self.links.len() {
             let peer = self.links[index].peer;
             if presence.is_up(peer) {
                 self.run_on_link(environment, account, peer, |link, context| {
-                    let message = link.poll_message(context);
-                    messages.extend(message.map(|sync| (peer, Message::Sync(Box::new(sync)))));
+                    if let Some((sync, transmission)) = link.poll_message(context) {
+                        let message = Message::Sync(Box::new(sync));
+                        messages.push_back(build_output(peer, &message, transmission));
+                    }
+                    pacing = pacing.and_then(|_| link.find_pacing(context));
                 });
             }
         }
+        let site = self.book.summary.identity.site;
+        pacing.map_or(Duration::ZERO, |pacing| pacing.get_commit_delay(site))
     }
 
     /// Runs `action` on the link with `peer`, if there is one, and tells the links that are affected

@@ -7,7 +7,7 @@ mod presence;
 use crate::account::Account;
 use crate::book::Book;
 use crate::clearing::{Clearing, Masks};
-use crate::link::Link;
+use crate::link::{Link, Transmission};
 use crate::store::{StoreRequest, StoreResponse};
 use crate::wire::Message;
 use crate::{Checkpoint, Identity, Interval, Schedule, SiteId, SiteKeys, Summary, decode, encode};
@@ -44,7 +44,7 @@ struct Site {
     checkpoint_at: Instant,
     checkpoint_count: usize,
     unstored_checkpoint: Option<Checkpoint>,
-    messages: VecDeque<(SiteId, Message)>,
+    messages: VecDeque<ServiceOutput>,
     request: Option<StoreRequest>,
     /// When [`Site::advance_state`] next has work.
     timeout: Option<Instant>,
@@ -69,6 +69,14 @@ struct Environment<'a> {
     keys: &'a SiteKeys,
     masks: Masks,
     rng: &'a mut ChaCha20Rng,
+}
+
+fn build_output(peer: SiteId, message: &Message, transmission: Transmission) -> ServiceOutput {
+    let (peer, payload) = (NodeId(peer), encode(message));
+    match transmission {
+        Transmission::Immediate => ServiceOutput::Send { peer, payload },
+        Transmission::Piggyback => ServiceOutput::Piggyback { peer, payload },
+    }
 }
 
 impl Settlement {
@@ -183,11 +191,7 @@ impl Settlement {
     }
 
     pub fn poll_output(&mut self, now: Instant) -> Option<ServiceOutput> {
-        let (peer, message) = self.advance_site(now).messages.pop_front()?;
-        Some(ServiceOutput::Send {
-            peer: NodeId(peer),
-            payload: encode(&message),
-        })
+        self.advance_site(now).messages.pop_front()
     }
 
     pub fn poll_store_request(&mut self, now: Instant) -> Option<StoreRequest> {
@@ -294,14 +298,20 @@ impl Site {
                 presence,
                 self.is_dispatch_root,
             ));
-            let clearing_messages = ledger.clearing.messages.drain(..);
-            (self.messages).extend(clearing_messages.map(|(id, m)| (id, Message::Clearing(m))));
-            ledger.advance_links(environment, account, presence, &mut self.messages);
+            for (peer, message) in ledger.clearing.messages.drain(..) {
+                let message = Message::Clearing(message);
+                (self.messages).push_back(build_output(peer, &message, Transmission::Immediate));
+            }
+            let commit_delay =
+                ledger.advance_links(environment, account, presence, &mut self.messages);
             self.request = self
                 .request
                 .take()
-                .or_else(|| ledger.book.poll_request(now));
-            timeouts.extend([ledger.book.poll_timeout(), ledger.clearing.poll_timeout()]);
+                .or_else(|| ledger.book.poll_request(now, commit_delay));
+            timeouts.extend([
+                ledger.book.poll_timeout(commit_delay),
+                ledger.clearing.poll_timeout(),
+            ]);
             let up_links = ledger.links.iter().filter(|link| presence.is_up(link.peer));
             timeouts.extend(up_links.map(|link| link.poll_timeout(&ledger.book)));
         }
@@ -334,7 +344,8 @@ impl Site {
         let index = self.checkpoint_count % holders.clone().count().max(1);
         if let Some(link) = holders.into_iter().nth(index) {
             let sealed = environment.keys.seal_value(&checkpoint, environment.rng);
-            (self.messages).push_back((link.peer, Message::Checkpoint(sealed)));
+            let message = Message::Checkpoint(sealed);
+            (self.messages).push_back(build_output(link.peer, &message, Transmission::Immediate));
         }
     }
 }

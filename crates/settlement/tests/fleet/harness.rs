@@ -4,7 +4,8 @@ use nexbridge_settlement::{MemoryDisk, MemoryService};
 use nexbridge_types::{
     BatteryReading, Energy, FleetParameters, FleetTime, Instant, Manifest, Member, Nameplate,
     NodeId, OffsetCharge, Power, RoundReport, SecretKey, Service, ServiceEvent, ServiceOutput,
-    manifest::Finish, service::MAX_MESSAGE_LENGTH,
+    manifest::Finish,
+    service::{MAX_MESSAGE_LENGTH, PIGGYBACK_COUNT},
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -24,6 +25,8 @@ struct LinkEnd {
     is_up: bool,
     peer_incarnation: Option<u64>,
     working_at_ms: u64,
+    /// With the number of copies still to send.
+    piggyback: Option<(Vec<u8>, u8)>,
 }
 
 pub struct Site {
@@ -59,6 +62,8 @@ pub struct Fleet {
     pub load: f64,
     /// Every message's length, in the order sent.
     pub message_lengths: Vec<usize>,
+    /// Messages that were not piggybacked.
+    pub datagram_count: usize,
     manifest: Manifest,
     now_ms: u64,
     in_flight: BTreeMap<u64, Vec<Datagram>>,
@@ -161,6 +166,7 @@ impl Fleet {
             loss_probability: 0.02,
             load: 0.0,
             message_lengths: Vec::new(),
+            datagram_count: 0,
             manifest,
             now_ms: 0,
             in_flight: BTreeMap::new(),
@@ -382,6 +388,12 @@ impl Fleet {
             };
             self.handle_event(index, &ServiceEvent::Round(report));
         }
+        // The offers and the commits of a dispatch epoch.
+        if [0, 40].contains(&(self.now_ms % 500)) {
+            for peer in self.sites[index].links.keys().copied().collect::<Vec<_>>() {
+                self.send_piggyback(index, peer);
+            }
+        }
         let timeout = self.sites[index]
             .service
             .as_ref()
@@ -392,29 +404,52 @@ impl Fleet {
     }
 
     fn poll_site(&mut self, index: usize) {
-        let (site, now) = (&mut self.sites[index], Instant(self.now_ms * 1000));
-        let service = site.service.as_mut().unwrap();
-        while let Some(ServiceOutput::Send { peer, payload }) = service.poll_output(now) {
-            assert!(
-                payload.len() <= MAX_MESSAGE_LENGTH,
-                "{} bytes",
-                payload.len()
-            );
-            self.message_lengths.push(payload.len());
-            let peer = peer.0 as usize;
-            let delay_ms = TICK_MS * self.rng.random_range(2..=3);
-            if let Some(incarnation) = site.links.get(&peer).and_then(|end| end.peer_incarnation)
-                && !self.rng.random_bool(self.loss_probability)
-            {
-                self.in_flight
-                    .entry(self.now_ms + delay_ms)
-                    .or_default()
-                    .push(Datagram {
-                        source: (index, site.incarnation),
-                        destination: (peer, incarnation),
-                        payload,
-                    });
+        let now = Instant(self.now_ms * 1000);
+        let service = self.sites[index].service.as_mut().unwrap();
+        let mut destinations = Vec::new();
+        for output in Vec::from_iter(std::iter::from_fn(|| service.poll_output(now))) {
+            match output {
+                ServiceOutput::Send { peer, payload } => {
+                    self.datagram_count += 1;
+                    destinations.push(peer.0 as usize);
+                    self.send_message(index, peer.0 as usize, payload);
+                }
+                ServiceOutput::Piggyback { peer, payload } => {
+                    let end = self.sites[index].links.get_mut(&(peer.0 as usize));
+                    end.unwrap().piggyback = Some((payload, PIGGYBACK_COUNT));
+                }
+                ServiceOutput::ApplyManifest(_) => panic!("settlement changes no manifest"),
             }
+        }
+        (destinations.into_iter()).for_each(|peer| self.send_piggyback(index, peer));
+    }
+
+    fn send_piggyback(&mut self, index: usize, peer: usize) {
+        if let Some(end) = self.sites[index].links.get_mut(&peer)
+            && let Some((payload, copy_count)) = end.piggyback.take()
+        {
+            end.piggyback = (copy_count > 1).then(|| (payload.clone(), copy_count - 1));
+            self.send_message(index, peer, payload);
+        }
+    }
+
+    fn send_message(&mut self, index: usize, peer: usize, payload: Vec<u8>) {
+        assert!(
+            payload.len() <= MAX_MESSAGE_LENGTH,
+            "{} bytes",
+            payload.len()
+        );
+        self.message_lengths.push(payload.len());
+        let (site, delay_ms) = (&self.sites[index], TICK_MS * self.rng.random_range(2..=3));
+        if let Some(incarnation) = site.links.get(&peer).and_then(|end| end.peer_incarnation)
+            && !self.rng.random_bool(self.loss_probability)
+        {
+            let datagram = Datagram {
+                source: (index, site.incarnation),
+                destination: (peer, incarnation),
+                payload,
+            };
+            (self.in_flight.entry(self.now_ms + delay_ms).or_default()).push(datagram);
         }
     }
 }

@@ -77,7 +77,7 @@ fn partition_at_settlement_changes_no_payment() {
 
 #[test]
 fn site_recovers_from_any_disk_at_any_step() {
-    for (delay_ms, index) in (0..4_000).step_by(130).zip((0..8).cycle()) {
+    for (delay_ms, index) in (0..6_000).step_by(130).zip((0..8).cycle()) {
         for disk_kind in ["intact", "empty", "old"] {
             let (mut fleet, mut history) = (build_fleet(delay_ms), History::default());
             fleet.run_until(18_000);
@@ -255,6 +255,19 @@ fn traffic_does_not_depend_on_energy() {
         fleet.message_lengths
     };
     assert_eq!(record_lengths(0.0), record_lengths(1.0));
+}
+
+#[test]
+fn signing_causes_no_datagram_without_loss() {
+    let mut fleet = build_fleet(10);
+    fleet.loss_probability = 0.0;
+    fleet.run_until(2 * INTERVAL_MS);
+    fleet.datagram_count = 0;
+    fleet.run_until(3 * INTERVAL_MS);
+    assert!((fleet.sites.iter()).all(|site| site.disk.get_saved_interval() == Some(1)));
+    // An offer, a commit and the totals per link end; a gather and its acknowledgement per site but
+    // the initiator; a checkpoint per site and second.
+    assert_eq!(fleet.datagram_count, 3 * 32 + 2 * 7 + 8 * 10);
 }
 
 #[test]
