@@ -296,11 +296,6 @@ impl Host {
                     .advance_model(index, now)
                     .get_reading(self.charge_offset);
                 process.node.handle_battery_reading(local_now, reading);
-                let saved_interval = self.disk.directory.ledger.get_saved_interval();
-                process
-                    .membership
-                    .get_state_handle()
-                    .set_saved_interval(saved_interval.map(u64::from));
             } else if let Role::Gateway(gateway) = &mut process.role {
                 let wall_time = world
                     .time_base
@@ -310,6 +305,13 @@ impl Host {
                     .synchronize_node(local_now, &mut process.node, local_now, wall_time);
                 self.disk.directory.watermark = gateway.view.get_watermark();
             }
+        }
+        if process.node.has_service_events() {
+            let saved_interval = self.disk.directory.ledger.get_saved_interval();
+            process
+                .membership
+                .get_state_handle()
+                .set_saved_interval(saved_interval.map(u64::from));
         }
         let service_deadline = process.drive_services(
             local_now,
