@@ -85,7 +85,8 @@ pub(crate) struct Blender {
 }
 
 impl Blender {
-    pub(crate) fn handle_outcome(&mut self, now: Instant, outcome: EpochOutcome) {
+    /// Returns whether the result continues the previous one.
+    pub(crate) fn handle_outcome(&mut self, now: Instant, outcome: EpochOutcome) -> bool {
         let period = outcome.epoch_period;
         let gap = now - std::mem::replace(&mut self.arrived_at, now);
         if gap > period * MAX_MISSED_EPOCH_COUNT {
@@ -119,27 +120,44 @@ impl Blender {
             start,
             end,
         });
+        is_continuation
     }
 
     pub(crate) fn compute_power(&self, now: Instant, target: Power) -> Power {
+        self.blend_outcomes(now, |outcome| {
+            outcome.totals.compute_site_power(&outcome.offer, target)
+        })
+    }
+
+    /// Returns the sum of all sites' powers: `target`, unless a result cannot deliver that.
+    pub(crate) fn compute_fleet_power(&self, now: Instant, target: Power) -> Power {
+        self.blend_outcomes(now, |outcome| outcome.totals.clamp_power(target))
+    }
+
+    fn blend_outcomes(&self, now: Instant, get_power: impl Fn(&EpochOutcome) -> Power) -> Power {
         let (mut power, mut previous) = (0.0, 0.0);
         for (index, ramp) in self.ramps.iter().enumerate() {
-            let outcome = &ramp.outcome;
             let weight = if index == 0 {
                 1.0
             } else {
                 ramp.compute_weight(now)
             };
-            let cleared = outcome.totals.compute_site_power(&outcome.offer, target).0 as f64;
+            let cleared = get_power(&ramp.outcome).0 as f64;
             power += weight * (cleared - previous);
             previous = cleared;
         }
         Power(power.round() as i64)
     }
 
-    /// Returns the power at the end of the open ramps.
-    pub(crate) fn compute_final_power(&self, target: Power) -> Power {
-        self.compute_power(Instant(u64::MAX), target)
+    /// Returns the site's part of `fleet_power` under the newest result. The parts of all sites sum to
+    /// `fleet_power`, also beyond that result's limits, which an earlier result may have exceeded.
+    pub(crate) fn compute_final_power(&self, fleet_power: Power) -> f64 {
+        self.ramps.back().map_or(0.0, |Ramp { outcome, .. }| {
+            let EpochOutcome { totals, offer, .. } = outcome;
+            let excess = fleet_power - totals.clamp_power(fleet_power);
+            totals.compute_site_power(offer, fleet_power).0 as f64
+                + excess.0 as f64 * totals.compute_range_share(offer)
+        })
     }
 
     pub(crate) fn get_next_write_time(&self, now: Instant) -> Option<Instant> {

@@ -114,12 +114,16 @@ impl Controller {
 
     /// Takes a result that counts this site, for [`Self::compute_assignment`].
     pub fn handle_outcome(&mut self, now: Instant, outcome: EpochOutcome) {
-        self.blender.handle_outcome(now, outcome);
+        if !self.blender.handle_outcome(now, outcome) {
+            // The fleet powers of other sites' results say nothing about these sites.
+            self.meter.handle_target(now, None);
+        }
     }
 
     /// Returns the site's share of the fleet power `target`, which ramps between successive results.
     pub fn compute_assignment(&mut self, now: Instant, target: Power) -> Power {
-        self.meter.handle_target(now, Some(target));
+        let fleet_power = self.blender.compute_fleet_power(now, target);
+        self.meter.handle_target(now, Some(fleet_power));
         self.blender.compute_power(now, target)
     }
 
@@ -180,8 +184,10 @@ impl Controller {
         lanes[SITE_COUNT_LANE] = 1;
 
         lanes[REACHABLE_CAPACITY_LANE] = unit.encode(capacity);
-        self.meter.handle_target(now, totals.map(|_| target));
-        lanes[METERED_POWER_LANE] = unit.encode(self.compute_reported_power(now, totals, target));
+        let fleet_power = self.blender.compute_fleet_power(now, target);
+        self.meter.handle_target(now, totals.map(|_| fleet_power));
+        lanes[METERED_POWER_LANE] =
+            unit.encode(self.compute_reported_power(now, totals, fleet_power));
         if let Some(level) = self.get_level_percent(now) {
             let gain = self.blender.compute_budget_gain();
             let budget = totals.map(|totals| SlewBudget::new(totals, target, gain));
@@ -229,7 +235,7 @@ impl Controller {
         if !reading.is_operating {
             return reading.power.0 as f64;
         }
-        let compute_power = |target| self.blender.compute_final_power(target).0 as f64;
+        let compute_power = |target| self.blender.compute_final_power(target);
         let target = self.meter.get_metered_target().unwrap_or(target);
         let expected = match totals.filter(|_| self.is_fleet_active) {
             None => 0.0,

@@ -113,12 +113,24 @@ impl FleetTotals {
         Power(self.find_clearing_point(target).interpolate(&curve).round() as i64)
     }
 
+    /// Limits `target` to what the counted sites offer.
+    pub(crate) fn clamp_power(&self, target: Power) -> Power {
+        let get_knot = |knot: usize| Power(self.unit.decode(self.lanes[knot]));
+        target.max(get_knot(0)).min(get_knot(KNOT_COUNT - 1))
+    }
+
+    /// Returns the share of the fleet's power range that `offer` contributes.
+    pub(crate) fn compute_range_share(&self, offer: &Offer) -> f64 {
+        let get_width = |lanes: &[i32]| f64::from(lanes[KNOT_COUNT - 1]) - f64::from(lanes[0]);
+        get_width(&offer.lanes) / get_width(&self.lanes).max(1.0)
+    }
+
     /// Returns the fields of a report that derive from the totals, for a fleet power of `target`.
     pub fn build_report(&self, target: Power) -> RoundReport {
         let decode_lane = |lane: usize| self.unit.decode(self.lanes[lane]);
         let (lowest, highest) = (Power(decode_lane(0)), Power(decode_lane(KNOT_COUNT - 1)));
         RoundReport {
-            expected_power: target.max(lowest).min(highest),
+            expected_power: self.clamp_power(target),
             metered_power: Power(decode_lane(METERED_POWER_LANE)),
             available_charge: -lowest,
             available_discharge: highest,
