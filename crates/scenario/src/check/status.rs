@@ -1,6 +1,7 @@
 //! P1: the gateway's status is true, fresh, and hides no shortfall.
 
 use super::{DISPATCH_DEADLINE_S, Rule, Run};
+use crate::Site;
 use crate::traces::StatusRow;
 
 const MAX_ROW_GAP_S: f64 = 5.0;
@@ -13,17 +14,26 @@ pub(super) fn check_status(run: &Run) -> Rule {
     let mut rule = Rule::new("truthful_status", "no component ever held the command");
     let mut previous_s = 0.0;
     let mut last_exact_s = 0.0;
+    let max_rounding_w = run.scenario.sites.iter().map(compute_max_rounding_w).sum();
     let rows = super::run::slice_by_time(&run.traces.status, 0.0, run.duration_s, |row| row.time_s);
     for row in rows {
         check_gap(run, previous_s, row.time_s, &mut rule);
         previous_s = row.time_s;
-        let outcome = check_row(run, row, &mut last_exact_s);
+        let outcome = check_row(run, row, max_rounding_w, &mut last_exact_s);
         rule.expect(outcome.is_ok(), || {
             format!("status at {:.2} s: {}", row.time_s, outcome.unwrap_err())
         });
     }
     check_gap(run, previous_s, run.duration_s, &mut rule);
     rule
+}
+
+/// Half a step of the site's power register, which has 16 bits and a decimal scale factor. It exceeds
+/// the site's part of the tolerance floor only for ratings of 3.3 to 5 times a power of ten.
+fn compute_max_rounding_w(site: &Site) -> f64 {
+    let rating = site.nameplate.max_charge.max(site.nameplate.max_discharge);
+    let exponent = (rating.0 as f64 / f64::from(i16::MAX)).log10().ceil();
+    10_f64.powf(exponent.max(0.0)) / 2.0
 }
 
 fn check_gap(run: &Run, start_s: f64, end_s: f64, rule: &mut Rule) {
@@ -47,7 +57,12 @@ macro_rules! ensure {
 }
 
 /// `last_exact_s` is the last time at which the row was complete, or was not required to be.
-fn check_row(run: &Run, row: &StatusRow, last_exact_s: &mut f64) -> Result<(), String> {
+fn check_row(
+    run: &Run,
+    row: &StatusRow,
+    max_rounding_w: f64,
+    last_exact_s: &mut f64,
+) -> Result<(), String> {
     let time_s = row.time_s;
     let segment = run.topology.get_segment(time_s);
     let is_stable = !run.has_fault_event(time_s - DISPATCH_DEADLINE_S, time_s + POLL_MARGIN_S);
@@ -158,7 +173,8 @@ fn check_row(run: &Run, row: &StatusRow, last_exact_s: &mut f64) -> Result<(), S
     );
     let tolerance_w = run
         .expected
-        .get_tolerance_w(lowest_w.abs().max(highest_w.abs()));
+        .get_tolerance_w(lowest_w.abs().max(highest_w.abs()))
+        .max(max_rounding_w);
     ensure!(
         (lowest_w - tolerance_w..=highest_w + tolerance_w).contains(&(delivered_w as f64)),
         "delivered_w is {delivered_w} with age_s {age_s}, but the meters show {lowest_w:.0} to {highest_w:.0} W"

@@ -324,3 +324,20 @@ fn derate_counts_from_the_first_time_that_it_binds() {
     assert_tolerance(&[], 29.5..30.0, Verdict::Fail);
     assert_tolerance(&[30.0, 50.0], 49.5..50.0, Verdict::Fail);
 }
+
+#[test]
+fn status_may_differ_by_the_meters_resolution() {
+    let mut fleet = build_balanced_fleet(&[(0.0, 0)], &[]);
+    for site in &mut fleet.scenario.sites {
+        // The register's step is 100 W, and the site's part of the tolerance floor is 40 W.
+        (site.nameplate.max_charge.0, site.nameplate.max_discharge.0) = (400_000, 400_000);
+    }
+    for (error_per_site_w, expected) in [(49, Verdict::Pass), (51, Verdict::Fail)] {
+        let mut traces = fleet.simulate();
+        let error_w = error_per_site_w * SITE_COUNT as i64;
+        let row = &mut traces.status[30];
+        (row.delivered_w, row.shortfall_w) = (Some(error_w), Some(-error_w));
+        let report = check_promises(&fleet.scenario, &traces);
+        assert_verdict(&report, "truthful_status", expected);
+    }
+}
