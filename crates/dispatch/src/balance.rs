@@ -30,10 +30,11 @@ const BRAKING_DELAY_S: f64 = 7.0;
 const BRAKING_DELAY_SHARE: f64 = 0.005;
 /// Ramping up to its balancing power may cost a site this share of its time to the band.
 const RAMP_DELAY_SHARE: f64 = 0.04;
-/// A site that cannot brake within its slew limit steps this long before it would leave the band.
-const STEP_LEAD_TIME_S: f64 = 4.0;
-/// The expected time to the next change of the target.
-const SETPOINT_PERIOD_S: f64 = 10.0;
+/// A site exceeds its slew limit only for a distance of this many points beyond the safe one, at which
+/// it is likely to be outside the band.
+const FORCING_MARGIN_PERCENT: f64 = 0.5;
+/// A site that is already beyond that distance stops within this many points.
+const MIN_STOPPING_DISTANCE_PERCENT: f64 = 0.15;
 /// Speed and deceleration of a site that is in no danger of missing the deadline.
 const APPROACH_SPEED: f64 = 0.25 / SECONDS_PER_POINT_AT_1C;
 const APPROACH_DECELERATION: f64 = 3e-5;
@@ -130,48 +131,36 @@ impl BalanceInput {
         power * self.convert_to_speed(power) / room
     }
 
-    /// Whether a site at `power` would leave the band on the far side unless it exceeds its slew limit.
-    pub(crate) fn is_overshooting(
-        &self,
-        power: f64,
-        desired_power: f64,
-        is_target_new: bool,
-    ) -> bool {
-        let lead_time_s = STEP_LEAD_TIME_S
-            + if is_target_new {
-                SETPOINT_PERIOD_S
-            } else {
-                0.0
-            };
-        let (speed, progress) = (
-            self.convert_to_speed(power.abs()),
-            -self.distance * power.signum(),
-        );
-        let stop_position = progress + speed * power.abs() / (2.0 * self.slew_rate);
-        let excess_power = power.abs() - (desired_power * power.signum()).max(0.0);
-        let is_braking = excess_power > self.slew_rate * lead_time_s;
-        is_braking
-            && progress + speed * lead_time_s > self.compute_safe_distance()
-            && stop_position > self.compute_step_distance(is_target_new)
+    /// Returns the rate in W/s at which a site must move from `power` to `desired_power` in order not
+    /// to leave the band on the far side, or zero if it is not braking.
+    pub(crate) fn compute_stopping_rate(&self, power: f64, desired_power: f64) -> f64 {
+        if (power - desired_power) * power <= 0.0 {
+            return 0.0;
+        }
+        let room =
+            self.compute_safe_distance() + FORCING_MARGIN_PERCENT + self.distance * power.signum();
+        power * self.convert_to_speed(power) / (2.0 * room.max(MIN_STOPPING_DISTANCE_PERCENT))
     }
 
-    /// Whether a site at `power` would reach the band too late unless it exceeds its slew limit.
-    pub(crate) fn is_late(&self, power: f64, desired_power: f64, is_target_new: bool) -> bool {
+    /// Returns the rate in W/s at which a site must move from `power` to `desired_power` in order to
+    /// reach the band in time, or zero if its slew limit is enough.
+    pub(crate) fn compute_catch_up_rate(&self, power: f64, desired_power: f64) -> f64 {
         let excess = self.distance.abs() - self.compute_safe_distance();
+        let lag = (desired_power - power) * self.distance.signum();
+        if excess <= FORCING_MARGIN_PERCENT || lag <= 0.0 || desired_power == 0.0 {
+            return 0.0;
+        }
         let deadline_s = self.get_deadline_s();
         let desired_speed = self.convert_to_speed(desired_power.abs());
         let slack_s = (deadline_s - excess / desired_speed).max(0.0)
             + BRAKING_DELAY_S
             + RAMP_DELAY_SHARE * deadline_s.max(self.compute_min_time_to_band_s());
-        let lag = ((desired_power - power) * self.distance.signum()).max(0.0);
         let delay_s = lag * lag / (2.0 * self.braking_rate * desired_power.abs());
-        self.distance.abs() > self.compute_step_distance(is_target_new) && delay_s > slack_s
-    }
-
-    /// Right after a change of the target a step only lengthens the response time, so the site steps if
-    /// it may be outside the band. Otherwise a step breaks the tolerance, so it must be likely to be.
-    fn compute_step_distance(&self, is_target_new: bool) -> f64 {
-        self.compute_safe_distance() + if is_target_new { 0.2 } else { 0.8 }
+        if delay_s > slack_s {
+            lag / slack_s
+        } else {
+            0.0
+        }
     }
 
     fn get_deadline_s(&self) -> f64 {

@@ -123,6 +123,10 @@ impl Blender {
         is_continuation
     }
 
+    pub(crate) fn clear_ramps(&mut self) {
+        self.ramps.clear();
+    }
+
     pub(crate) fn compute_power(&self, now: Instant, target: Power) -> Power {
         self.blend_outcomes(now, |outcome| {
             outcome.totals.compute_site_power(&outcome.offer, target)

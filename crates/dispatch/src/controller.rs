@@ -7,7 +7,8 @@ use crate::health::HealthMonitor;
 use crate::limits::{OwnerLimits, OwnerLimitsError, PowerRange};
 use crate::meter::MeterAligner;
 use crate::offer::*;
-use crate::slew::{SlewBudget, SlewLimiter};
+use crate::slew::SlewBudget;
+use crate::tracker::{CurveTracker, Goal};
 use nexbridge_types::{BatteryReading, Instant, Nameplate, Power};
 use std::time::Duration;
 
@@ -19,12 +20,6 @@ const OUTER_SUSTAIN_TIME_S: f64 = 10.0;
 const INNER_SUSTAIN_TIME_S: f64 = 40.0;
 /// A write never exceeds what the battery can sustain for this time, however old the offer is.
 const WRITE_SUSTAIN_TIME_S: f64 = 2.5;
-/// A site whose curve lags for this long within the band steps, so that balancing ends in time.
-const MAX_LAG_TIME: Duration = Duration::from_secs(400);
-/// The least claim on the slew budget, as a share of the rating per second.
-const MIN_NEEDED_RATE: f64 = 0.008;
-/// A drain that the slew limit has not finished by then ends with a step.
-const DRAIN_RAMP_TIMEOUT: Duration = Duration::from_secs(50);
 /// After this time without power in its offers or assignments, a draining site is drained.
 const DRAIN_SETTLING_TIME: Duration = Duration::from_secs(3);
 /// Resolution of the level in `STORED_ENERGY_LANE`.
@@ -37,7 +32,7 @@ pub struct Controller {
     charge_filter: Option<ChargeFilter>,
     health: HealthMonitor,
     balancer: Balancer,
-    slew_limiter: SlewLimiter,
+    tracker: CurveTracker,
     blender: Blender,
     meter: MeterAligner,
     /// The curve of the previous offer.
@@ -46,9 +41,6 @@ pub struct Controller {
     balancing_since: Instant,
     /// False until the first setpoint. An idle fleet delivers nothing, so its curves need no slew limit.
     is_fleet_active: bool,
-    target: Power,
-    /// The last time at which the curve had no lag or the site was outside the band.
-    lag_free_at: Instant,
     is_drain_requested: bool,
     drain_started_at: Option<Instant>,
     /// The last time at which an offer or an assignment had power.
@@ -62,17 +54,15 @@ impl Controller {
             owner_limits: OwnerLimits::default(),
             reading: None,
             charge_filter: None,
-            health: HealthMonitor::new(get_rating(&nameplate)),
+            health: HealthMonitor::new(&nameplate),
             balancer: Balancer::default(),
-            slew_limiter: SlewLimiter::default(),
+            tracker: CurveTracker::default(),
             blender: Blender::default(),
             meter: MeterAligner::new(),
             curve: [0.0; KNOT_COUNT],
             offered_at: Instant::default(),
             balancing_since: Instant::default(),
             is_fleet_active: false,
-            target: Power::ZERO,
-            lag_free_at: Instant::default(),
             is_drain_requested: false,
             drain_started_at: None,
             active_at: Instant::default(),
@@ -82,7 +72,7 @@ impl Controller {
     /// Replaces the nameplate, and forgets what was learned about the previous battery.
     pub fn set_nameplate(&mut self, nameplate: Nameplate) {
         self.nameplate = nameplate;
-        self.health = HealthMonitor::new(get_rating(&nameplate));
+        self.health = HealthMonitor::new(&nameplate);
     }
 
     /// Replaces the owner's limits. They bind the next write, so a limit below the current power
@@ -118,6 +108,13 @@ impl Controller {
             // The fleet powers of other sites' results say nothing about these sites.
             self.meter.handle_target(now, None);
         }
+    }
+
+    /// Takes a result that does not count this site, and whose offer is [`Offer::EMPTY`]. If the next
+    /// result counts the site again, it ramps up from zero while the other sites ramp down.
+    pub fn handle_exclusion(&mut self, now: Instant, outcome: EpochOutcome) {
+        self.blender.clear_ramps();
+        self.blender.handle_outcome(now, outcome);
     }
 
     /// Returns the site's share of the fleet power `target`, which ramps between successive results.
@@ -159,9 +156,9 @@ impl Controller {
             self.active_at = now;
         }
         let limits = self.compute_write_limits(now);
-        let written = self.health.prepare_write(now, power.0 as f64, limits);
-        self.meter.handle_write(now, power.0 as f64, written);
-        Power(written as i64)
+        let requested = self.health.prepare_write(now, power.0 as f64, limits);
+        self.meter.handle_write(now, power.0 as f64, requested);
+        Power(limits.clamp(requested * self.health.get_gain()) as i64)
     }
 
     /// Builds the input to a new epoch. `totals` is the newest result and `target` the current fleet power.
@@ -192,14 +189,14 @@ impl Controller {
             let gain = self.blender.compute_budget_gain();
             let budget = totals.map(|totals| SlewBudget::new(totals, target, gain));
             let input = self.build_balance_input(now, level, totals, budget.as_ref());
-            self.update_curve(now, level, &input, budget.as_ref(), target != self.target);
+            self.update_curve(now, level, &input, budget.as_ref());
             lanes[SLEW_DEMAND_LANE] =
-                (self.slew_limiter.get_demand().powi(2) * SLEW_DEMAND_SCALE).round() as i32;
+                (self.tracker.get_demand().powi(2) * SLEW_DEMAND_SCALE).round() as i32;
             if !self.has_left() && !self.health.is_stuck() {
                 write_balance_lanes(&mut lanes, unit, level, &input);
             }
         } else {
-            (self.curve, self.lag_free_at) = ([0.0; KNOT_COUNT], now);
+            (self.curve, self.tracker) = ([0.0; KNOT_COUNT], CurveTracker::default());
         }
         if !self.is_fleet_active {
             lanes[SLEW_DEMAND_LANE] = IDLE_SLEW_DEMAND;
@@ -210,7 +207,7 @@ impl Controller {
         if self.curve != [0.0; KNOT_COUNT] {
             self.active_at = now;
         }
-        (self.offered_at, self.target) = (now, target);
+        self.offered_at = now;
         Offer { lanes }
     }
 
@@ -294,49 +291,12 @@ impl Controller {
         }
     }
 
-    /// Moves the curve toward `desired` within the slew limit. It steps, at the cost of a spike in the
-    /// fleet's power, only if the limit would break the balance promise or stall a drain.
-    fn advance_curve(
-        &mut self,
-        now: Instant,
-        input: &BalanceInput,
-        desired: Curve,
-        budget: &SlewBudget,
-        is_target_new: bool,
-    ) {
-        let (power, desired_power) = (self.curve[CENTER_KNOT], desired[CENTER_KNOT]);
-        let needed_rate = input
-            .compute_needed_rate(power)
-            .max(input.compute_needed_rate(desired_power))
-            .max(get_rating(&self.nameplate) * MIN_NEEDED_RATE);
-        let needed_change = needed_rate * self.blender.get_epoch_period().as_secs_f64();
-        self.slew_limiter
-            .advance_curve(&mut self.curve, &desired, needed_change, budget);
-        if let Some(time) = self.drain_started_at {
-            if now - time > DRAIN_RAMP_TIMEOUT {
-                self.curve = desired;
-            }
-        } else if input.is_overshooting(power, desired_power, is_target_new) {
-            let bias = if desired_power * power > 0.0 {
-                desired_power
-            } else {
-                0.0
-            };
-            self.curve = input.build_curve(bias, input.range);
-        } else if now - self.lag_free_at > MAX_LAG_TIME
-            || (!self.balancer.has_overshot() && input.is_late(power, desired_power, is_target_new))
-        {
-            self.curve = desired;
-        }
-    }
-
     fn update_curve(
         &mut self,
         now: Instant,
         level: f64,
         input: &BalanceInput,
         budget: Option<&SlewBudget>,
-        is_target_new: bool,
     ) {
         let range = self.compute_offer_range(level, OUTER_SUSTAIN_TIME_S);
         if !self.balancer.is_active() || !self.is_fleet_active || self.curve == [0.0; KNOT_COUNT] {
@@ -353,13 +313,18 @@ impl Controller {
             // Without totals the site knows neither the mean nor the budget, and keeps its curve.
             None if !is_leaving => {}
             Some(budget) if self.is_fleet_active => {
-                self.advance_curve(now, input, desired, budget, is_target_new)
+                let goal = Goal {
+                    curve: desired,
+                    input,
+                    rating: get_rating(&self.nameplate),
+                    period: self.blender.get_epoch_period(),
+                    has_overshot: self.balancer.has_overshot(),
+                    drain_started_at: self.drain_started_at,
+                };
+                self.tracker
+                    .advance_curve(now, &mut self.curve, &goal, budget)
             }
-            _ => self.curve = desired,
-        }
-        let lag = (desired[CENTER_KNOT] - self.curve[CENTER_KNOT]).abs();
-        if lag <= input.slew_rate || input.distance.abs() > INNER_BAND_PERCENT {
-            self.lag_free_at = now;
+            _ => self.tracker.skip_ramp(&mut self.curve, desired),
         }
         // Limits bind at once, and the fleet can call on all of the site's power at once.
         if !is_leaving {

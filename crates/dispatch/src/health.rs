@@ -3,16 +3,22 @@
 //! A derated battery, and one that ignores its setpoint, both behave like a battery that is clipped
 //! to a range. The site offers that range. While it is assigned an end of the range, it writes slightly
 //! more: a faulty battery does not react, so the probe costs no error until the battery has recovered.
+//! A limit that is found in one direction is presumed in the other, where the probe can lift it without
+//! an error, whereas finding it later would leave the fleet short for several seconds.
+//!
+//! A small deviation may be the inverter's gain error instead. The site corrects its writes by the
+//! deviation, and takes it for a limit only if the metered power does not react.
 
 use crate::history::History;
 use crate::limits::PowerRange;
-use nexbridge_types::Instant;
+use nexbridge_types::{Instant, Nameplate};
 use std::time::Duration;
 
 /// A working inverter reaches a written power within this time.
 const SETTLING_TIME: Duration = Duration::from_millis(900);
-/// Metered power may differ from written power by these shares of that power and of the rating.
-const POWER_MARGIN: f64 = 0.02;
+/// The largest gain error that the writes are corrected for.
+const MAX_GAIN_ERROR: f64 = 0.02;
+/// Metered power may differ from the requested power by this share of the rating.
 const RATING_MARGIN: f64 = 0.001;
 /// A probe exceeds the range by this share of the rating, which a 16-bit power register resolves.
 const PROBE_SHARE: f64 = 0.0005;
@@ -30,21 +36,45 @@ enum Observation {
     AboveRange,
 }
 
+/// The state before a correction of the gain that the next reading has yet to confirm.
+#[derive(Clone, Copy)]
+struct GainTrial {
+    gain: f64,
+    metered: f64,
+    deviation: f64,
+}
+
 pub(crate) struct HealthMonitor {
     rating: f64,
+    /// The charge rating divided by the discharge rating, or 1 if either is zero.
+    charge_ratio: f64,
     range: PowerRange,
+    /// The requested powers, before the gain.
     writes: History<f64>,
+    gain: f64,
+    trial: Option<GainTrial>,
     observation: Observation,
     observation_count: u32,
     reading_count: u32,
 }
 
 impl HealthMonitor {
-    pub(crate) fn new(rating: f64) -> Self {
+    pub(crate) fn new(nameplate: &Nameplate) -> Self {
+        let (charge, discharge) = (
+            nameplate.max_charge.0 as f64,
+            nameplate.max_discharge.0 as f64,
+        );
         Self {
-            rating,
+            rating: charge.max(discharge),
+            charge_ratio: if charge.min(discharge) > 0.0 {
+                charge / discharge
+            } else {
+                1.0
+            },
             range: PowerRange::UNBOUNDED,
             writes: History::new(SETTLING_TIME),
+            gain: 1.0,
+            trial: None,
             observation: Observation::AsExpected,
             observation_count: 0,
             reading_count: 0,
@@ -60,7 +90,7 @@ impl HealthMonitor {
         self.range.highest - self.range.lowest <= self.rating * RATING_MARGIN
     }
 
-    /// Returns the power to write for `assigned`: within `limits`, and with a probe if one is due.
+    /// Returns the power to request for `assigned`: within `limits`, and with a probe if one is due.
     pub(crate) fn prepare_write(&mut self, now: Instant, assigned: f64, limits: PowerRange) -> f64 {
         let probe = self.rating * PROBE_SHARE;
         let is_at_highest = assigned > self.range.highest - probe;
@@ -77,6 +107,11 @@ impl HealthMonitor {
         power
     }
 
+    /// Returns the factor by which a write must exceed the requested power.
+    pub(crate) fn get_gain(&self) -> f64 {
+        self.gain
+    }
+
     /// Discards the write history, after an interval in which the writes may not have had an effect.
     pub(crate) fn clear_writes(&mut self) {
         self.writes.clear();
@@ -85,7 +120,16 @@ impl HealthMonitor {
 
     pub(crate) fn handle_metered_power(&mut self, now: Instant, metered: f64) {
         self.reading_count = self.reading_count.wrapping_add(1);
-        let observation = self.classify_power(now, metered);
+        let expected = self
+            .writes
+            .list_values(now)
+            .map(|writes| (self.range.clamp_range(PowerRange::from_points(writes))).clamp(metered));
+        let observation = expected.map_or(Observation::AsExpected, |expected| {
+            self.classify_power(metered, expected)
+        });
+        if self.correct_gain(metered, expected.unwrap_or(metered)) {
+            self.observation_count = 0;
+        }
         if observation != self.observation {
             (self.observation, self.observation_count) = (observation, 0);
         }
@@ -97,9 +141,15 @@ impl HealthMonitor {
         match observation {
             Observation::AsExpected => {}
             Observation::BelowWritten => {
+                if metered >= 0.0 {
+                    range.lowest = range.lowest.max(-metered * self.charge_ratio);
+                }
                 (range.lowest, range.highest) = (range.lowest.min(metered), metered)
             }
             Observation::AboveWritten => {
+                if metered <= 0.0 {
+                    range.highest = range.highest.min(-metered / self.charge_ratio);
+                }
                 (range.lowest, range.highest) = (metered, range.highest.max(metered))
             }
             Observation::BelowRange => range.lowest = f64::NEG_INFINITY,
@@ -107,16 +157,42 @@ impl HealthMonitor {
         }
     }
 
-    fn classify_power(&mut self, now: Instant, metered: f64) -> Observation {
-        let Some(writes) = self.writes.list_values(now) else {
-            return Observation::AsExpected;
-        };
-        let expected = self.range.clamp_range(PowerRange::from_points(writes));
-        let margin = POWER_MARGIN * metered.abs() + RATING_MARGIN * self.rating;
+    /// Starts a trial if a gain error explains the reading, and returns whether it has. A trial that
+    /// had no effect on the metered power is undone.
+    fn correct_gain(&mut self, metered: f64, expected: f64) -> bool {
+        let (trial, deviation) = (self.trial.take(), metered - expected);
+        if deviation.abs() <= RATING_MARGIN * self.rating {
+            return false;
+        }
+        let gain = self.gain * expected / metered;
+        let is_gain_error = (gain - 1.0).abs() <= MAX_GAIN_ERROR;
+        match trial {
+            Some(trial)
+                if !is_gain_error
+                    || (metered - trial.metered).abs() < trial.deviation.abs() / 2.0 =>
+            {
+                self.gain = trial.gain;
+                false
+            }
+            _ if is_gain_error => {
+                self.trial = Some(GainTrial {
+                    gain: std::mem::replace(&mut self.gain, gain),
+                    metered,
+                    deviation,
+                });
+                true
+            }
+            _ => false,
+        }
+    }
+
+    /// `expected` is the power nearest to `metered` that the recent writes explain.
+    fn classify_power(&self, metered: f64, expected: f64) -> Observation {
+        let margin = RATING_MARGIN * self.rating;
         let half_probe = self.rating * PROBE_SHARE / 2.0;
-        if metered < expected.lowest - margin {
+        if metered < expected - margin {
             Observation::BelowWritten
-        } else if metered > expected.highest + margin {
+        } else if metered > expected + margin {
             Observation::AboveWritten
         } else if metered > self.range.highest + half_probe {
             Observation::AboveRange
@@ -125,5 +201,57 @@ impl HealthMonitor {
         } else {
             Observation::AsExpected
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use nexbridge_types::{Energy, Power};
+
+    const RATING: f64 = 1e6;
+
+    /// Assigns each of `powers` for 1 s to an inverter that maps written to metered power with
+    /// `respond`, and returns the monitor with the last metered power.
+    fn run_inverter(powers: &[f64], respond: impl Fn(f64) -> f64) -> (HealthMonitor, f64) {
+        let mut monitor = HealthMonitor::new(&Nameplate {
+            capacity: Energy(1_000_000),
+            max_charge: Power(RATING as i64 / 2),
+            max_discharge: Power(RATING as i64),
+        });
+        let (mut now, mut metered) = (Instant(0), 0.0);
+        for power in powers {
+            let assigned = monitor.get_range().clamp(*power);
+            let requested = monitor.prepare_write(now, assigned, PowerRange::UNBOUNDED);
+            metered = respond(requested * monitor.get_gain());
+            now += Duration::from_secs(1);
+            monitor.handle_metered_power(now, metered);
+        }
+        (monitor, metered)
+    }
+
+    #[test]
+    fn gain_error_is_corrected_and_is_no_limit() {
+        for gain in [0.985, 1.015] {
+            let powers = [1e4, 1e5, 1e5, 8e5, -4e5, -4e5];
+            let (monitor, metered) = run_inverter(&powers, |power| gain * power);
+            assert!((metered + 4e5).abs() < 1.0, "{metered} W at gain {gain}");
+            let PowerRange { lowest, highest } = monitor.get_range();
+            assert!(lowest.is_infinite() && highest.is_infinite());
+        }
+    }
+
+    #[test]
+    fn limit_within_the_gain_error_is_learned_and_presumed_in_the_other_direction() {
+        let (monitor, _) = run_inverter(&[5.05e5; 2], |power| power.min(5e5));
+        let PowerRange { lowest, highest } = monitor.get_range();
+        assert_eq!((lowest, highest, monitor.get_gain()), (-2.5e5, 5e5, 1.0));
+    }
+
+    #[test]
+    fn probe_lifts_a_presumed_limit_that_does_not_exist() {
+        let powers = [8e5, 8e5, -4e5, -4e5, -4e5];
+        let (monitor, metered) = run_inverter(&powers, |power| power.min(1e5));
+        assert_eq!((metered, monitor.get_range().highest), (-4e5, 1e5));
     }
 }

@@ -16,6 +16,7 @@ mod limits;
 mod meter;
 mod offer;
 mod slew;
+mod tracker;
 
 pub use blend::EpochOutcome;
 pub use controller::Controller;

@@ -17,6 +17,8 @@ const FIXED_BUDGET: f64 = 0.3;
 const SHARED_BUDGET: f64 = 0.48;
 /// The largest change of one site per epoch, in tolerances. A late site causes that error by itself.
 const MAX_SITE_CHANGE: f64 = 0.4;
+/// The same for a site that exceeds its share of the budget to meet the balance deadline.
+const MAX_FORCED_CHANGE: f64 = 0.8;
 /// A site uses a demand only once it has announced it in this many offers, so that the totals count it.
 const ANNOUNCEMENT_COUNT: usize = 4;
 
@@ -59,6 +61,11 @@ impl SlewBudget {
         share.min(MAX_SITE_CHANGE) * self.gain * self.tolerance_floor
     }
 
+    /// Returns the largest change in W per epoch that is unlikely to break the current tolerance.
+    pub(crate) fn compute_max_forced_change(&self) -> f64 {
+        MAX_FORCED_CHANGE * self.gain * self.tolerance
+    }
+
     /// Returns the least tolerance of the fleet powers at which `knot` has an effect, or the current
     /// tolerance if that is larger.
     fn get_knot_tolerance(&self, knot: usize) -> f64 {
@@ -86,12 +93,14 @@ impl SlewLimiter {
     }
 
     /// Moves `curve` toward `desired` by one epoch's allowance. The site's claim on the shared budget
-    /// is in proportion to `needed_change`, in W per epoch.
+    /// is in proportion to `needed_change`, in W per epoch. Each knot may move by its `min_changes`
+    /// whatever the budget.
     pub(crate) fn advance_curve(
         &mut self,
         curve: &mut Curve,
         desired: &Curve,
         needed_change: f64,
+        min_changes: Curve,
         budget: &SlewBudget,
     ) {
         let lags: Curve = std::array::from_fn(|knot| (desired[knot] - curve[knot]).abs());
@@ -111,10 +120,11 @@ impl SlewLimiter {
         let fixed = FIXED_BUDGET / budget.site_count.sqrt();
         let allowance =
             (shared.min(MAX_SITE_CHANGE) * budget.gain).max(fixed * budget.gain.min(1.0));
-        let change = lag.min(allowance * budget.tolerance);
+        let min_change = budget.clearing_point.interpolate(&min_changes);
+        let change = lag.min(min_change.max(allowance * budget.tolerance));
         self.needs_ramp = change > 2.0 * MIN_RAMP_DEMAND * budget.tolerance_floor;
         for knot in 0..KNOT_COUNT {
-            let max_change = allowance * budget.get_knot_tolerance(knot);
+            let max_change = min_changes[knot].max(allowance * budget.get_knot_tolerance(knot));
             curve[knot] += (desired[knot] - curve[knot]).clamp(-max_change, max_change);
         }
         // The knots have different allowances. Those next to the clearing point keep their values.

@@ -112,8 +112,8 @@ impl Command {
     pub fn handle_foreign_result(
         &mut self,
         now: Instant,
-        id: EpochId,
-        gateways: GatewaySet,
+        (id, result): (EpochId, EpochResult),
+        (announced_at, epoch_period): (Instant, Duration),
         parameters: &FleetParameters,
     ) {
         self.newest_result_id = Some(id);
@@ -121,8 +121,18 @@ impl Command {
             .adopted
             .as_ref()
             .is_some_and(|(adopted, _)| adopted.id.rank == id.rank);
-        if is_same_term || self.flood.has_quorum(now, gateways, parameters) {
+        if is_same_term || self.flood.has_quorum(now, result.gateways, parameters) {
             self.drop_result(now);
+        }
+        if let (Some(controller), None) = (&mut self.controller, &self.adopted) {
+            let outcome = EpochOutcome {
+                totals: result.totals,
+                offer: Offer::EMPTY,
+                age: now - announced_at,
+                announced_at,
+                epoch_period,
+            };
+            controller.handle_exclusion(now, outcome);
         }
     }
 

@@ -100,7 +100,8 @@ fn uneven_sites_follow_the_command() {
 
 #[test]
 fn restarted_sites_join_without_a_dip_or_spike() {
-    for command in [Power::ZERO, Power(100 * PEAK_POWER_PER_SITE)] {
+    // The largest command needs the restarted sites' power from their first result on.
+    for command in [0, 100 * PEAK_POWER_PER_SITE, 90_000_000].map(Power) {
         let mut fleet = create_fleet(&generate_sites(
             100,
             &[],

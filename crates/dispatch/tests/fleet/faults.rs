@@ -25,8 +25,6 @@ fn fleet_covers_for_faulty_batteries_and_takes_them_back_within_tolerance() {
             fleet.measurement.get_peak_error() > 1.0,
             "{misbehavior:?} had no effect"
         );
-        // The other direction is found out when the command first calls for it.
-        hold_command(&mut fleet, -COMMAND, 10);
         let recovery_s = fleet.measurement.get_response_time_s(1.0);
         println!("{misbehavior:?}: recovery in {recovery_s} s");
         assert!(
@@ -34,7 +32,9 @@ fn fleet_covers_for_faulty_batteries_and_takes_them_back_within_tolerance() {
             "{misbehavior:?}: recovery in {recovery_s} s"
         );
 
+        // The fault causes no further error when the command first calls for the other direction.
         fleet.measurement.setpoints.clear();
+        hold_command(&mut fleet, -COMMAND, 10);
         vary_command(&mut fleet, COMMAND, 60);
         hold_command(&mut fleet, Power::ZERO, 20);
         assert_within_tolerance(&fleet);

@@ -13,7 +13,7 @@ fn drained_site_leaves_and_returns_without_a_dip() {
         let capacity = fleet.totals.build_report(command).in_service_capacity;
         fleet.get_controller_mut(0).set_drained(true);
         assert!(!fleet.get_controller_mut(0).is_drained());
-        hold_command(&mut fleet, command, 60);
+        hold_command(&mut fleet, command, 20);
         assert!(fleet.get_controller_mut(0).is_drained());
         assert_eq!(fleet.get_battery(0).get_power(), Power::ZERO);
         let report = fleet.totals.build_report(command);

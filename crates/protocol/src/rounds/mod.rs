@@ -351,8 +351,8 @@ impl Rounds {
             }
             None => context.command.handle_foreign_result(
                 context.now,
-                id,
-                result.gateways,
+                (id, result),
+                (announced_at, period),
                 context.parameters,
             ),
         }

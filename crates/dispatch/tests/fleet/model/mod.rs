@@ -262,21 +262,22 @@ impl Site {
                 .pop_front()
                 .filter(|offer| offer.lanes != Offer::EMPTY.lanes);
             self.adopted = offer.map(|offer| (totals, offer));
-            if let Some(offer) = offer.filter(|_| timing.is_blending) {
+            if timing.is_blending {
                 let error_us = (self.wave_phase * START_TIME_DEVIATION_S * 1e6) as i64;
                 let wave_start_us = now.0 - now.0 % EPOCH_PERIOD.as_micros() as u64;
                 let announced_at = Instant(wave_start_us.saturating_add_signed(error_us));
                 let age = EPOCH_PERIOD * timing.delay_epoch_count as u32 + (now - announced_at);
-                self.controller.handle_outcome(
-                    now,
-                    EpochOutcome {
-                        totals,
-                        offer,
-                        age,
-                        announced_at,
-                        epoch_period: EPOCH_PERIOD,
-                    },
-                );
+                let outcome = EpochOutcome {
+                    totals,
+                    offer: offer.unwrap_or(Offer::EMPTY),
+                    age,
+                    announced_at,
+                    epoch_period: EPOCH_PERIOD,
+                };
+                match offer {
+                    Some(_) => self.controller.handle_outcome(now, outcome),
+                    None => self.controller.handle_exclusion(now, outcome),
+                }
             }
         }
         let totals = self.adopted.as_ref().map(|(totals, _)| totals);

@@ -1,0 +1,125 @@
+//! Moves a site's curve toward the desired one.
+//!
+//! The slew limit sets the rate unless that would break the balance promise or stall a drain. The
+//! site then follows a forced ramp: the slowest one that is in time, because the error of the fleet's
+//! power is in proportion to the rate.
+
+use crate::balance::{BalanceInput, INNER_BAND_PERCENT};
+use crate::offer::{CENTER_KNOT, Curve, KNOT_COUNT};
+use crate::slew::{SlewBudget, SlewLimiter};
+use nexbridge_types::Instant;
+use std::time::Duration;
+
+/// A curve that lags for this long within the band is ramped to the desired one within
+/// `LAG_RAMP_TIME_S`, so that balancing ends in time.
+const MAX_LAG_TIME: Duration = Duration::from_secs(400);
+const LAG_RAMP_TIME_S: f64 = 40.0;
+/// A draining site's curve is zero after at most this time.
+const DRAIN_RAMP_TIME: Duration = Duration::from_secs(12);
+/// In fleets up to this size, a returning site offers its desired curve at once. The fleet is still
+/// within its recovery time then, whereas a ramp under the slew limit would outlast that time.
+const MAX_JOIN_STEP_SITE_COUNT: u32 = 50;
+/// The least claim on the slew budget, as a share of the rating per second.
+const MIN_NEEDED_RATE: f64 = 0.008;
+
+/// The desired curve, and what determines how soon the site must reach it.
+pub(crate) struct Goal<'a> {
+    pub(crate) curve: Curve,
+    pub(crate) input: &'a BalanceInput,
+    pub(crate) rating: f64,
+    /// Time between offers.
+    pub(crate) period: Duration,
+    pub(crate) has_overshot: bool,
+    pub(crate) drain_started_at: Option<Instant>,
+}
+
+#[derive(Default)]
+pub(crate) struct CurveTracker {
+    limiter: SlewLimiter,
+    /// False until the first offer since a restart or a battery outage.
+    has_started: bool,
+    /// Since when the curve has lagged while the site was within the band.
+    lagging_since: Option<Instant>,
+    /// The rate of the forced ramp in W/s, or zero.
+    forced_rate: f64,
+}
+
+impl CurveTracker {
+    /// Returns the site's claim on the slew budget, in tolerance floors.
+    pub(crate) fn get_demand(&self) -> f64 {
+        self.limiter.get_demand()
+    }
+
+    /// Sets `curve` to `desired` while no slew limit applies.
+    pub(crate) fn skip_ramp(&mut self, curve: &mut Curve, desired: Curve) {
+        (*curve, self.has_started) = (desired, true);
+    }
+
+    pub(crate) fn advance_curve(
+        &mut self,
+        now: Instant,
+        curve: &mut Curve,
+        goal: &Goal,
+        budget: &SlewBudget,
+    ) {
+        let (input, period_s) = (goal.input, goal.period.as_secs_f64());
+        let (power, desired_power) = (curve[CENTER_KNOT], goal.curve[CENTER_KNOT]);
+        if let Some(time) = goal.drain_started_at {
+            let remaining_s = (time + DRAIN_RAMP_TIME - now).as_secs_f64().max(period_s);
+            let min_changes = curve.map(|power| power.abs() * period_s / remaining_s);
+            return (self.limiter).advance_curve(
+                curve,
+                &goal.curve,
+                f64::INFINITY,
+                min_changes,
+                budget,
+            );
+        }
+        if !std::mem::replace(&mut self.has_started, true)
+            && input.site_count <= MAX_JOIN_STEP_SITE_COUNT
+        {
+            self.limiter.advance_curve(
+                curve,
+                &goal.curve,
+                f64::INFINITY,
+                [f64::INFINITY; KNOT_COUNT],
+                budget,
+            );
+            return;
+        }
+        let needed_rate = input
+            .compute_needed_rate(power)
+            .max(input.compute_needed_rate(desired_power))
+            .max(goal.rating * MIN_NEEDED_RATE);
+        self.update_forced_rate(now, power, goal, budget);
+        let min_changes = [self.forced_rate * period_s; KNOT_COUNT];
+        (self.limiter).advance_curve(
+            curve,
+            &goal.curve,
+            needed_rate * period_s,
+            min_changes,
+            budget,
+        );
+        let is_lagging = (desired_power - curve[CENTER_KNOT]).abs() > input.slew_rate;
+        if !is_lagging {
+            self.forced_rate = 0.0;
+        }
+        self.lagging_since = (is_lagging && input.distance.abs() <= INNER_BAND_PERCENT)
+            .then(|| self.lagging_since.unwrap_or(now));
+    }
+
+    /// The rate never falls before the ramp ends, since a ramp that slows with its lag would be late.
+    fn update_forced_rate(&mut self, now: Instant, power: f64, goal: &Goal, budget: &SlewBudget) {
+        let desired_power = goal.curve[CENTER_KNOT];
+        let stopping_rate = goal.input.compute_stopping_rate(power, desired_power);
+        let rate = if (self.lagging_since).is_some_and(|time| now - time > MAX_LAG_TIME) {
+            (desired_power - power).abs() / LAG_RAMP_TIME_S
+        } else if goal.has_overshot {
+            0.0
+        } else {
+            let max_rate = budget.compute_max_forced_change() / goal.period.as_secs_f64();
+            (goal.input.compute_catch_up_rate(power, desired_power)).min(max_rate)
+        };
+        self.forced_rate = self.forced_rate.max(stopping_rate).max(rate);
+    }
+}
