@@ -1,6 +1,6 @@
 //! The push-sum lanes of a dispatch epoch, their masks, and their conversion to fleet totals.
 
-use nexbridge_dispatch::{FleetTotals, LANE_COUNT, LaneUnit, Offer};
+use nexbridge_dispatch::{FleetTotals, LANE_COUNT, LaneUnit, Offer, SITE_COUNT_LANE};
 use nexbridge_push_sum::{Epoch, LaneWidth, MaskSettings, Mass, Message, Settings};
 use nexbridge_types::manifest::Finish;
 use nexbridge_types::{GatewaySet, NodeId};
@@ -51,7 +51,10 @@ pub fn build_settings(finish: Finish, masking: Masking) -> Settings<EPOCH_LANE_C
     };
     let build_scales = |scale, is_enabled: bool| {
         std::array::from_fn(|lane| {
-            if lane == CHECK_LANE || (is_enabled && lane != WEIGHT_LANE) {
+            // Diffuse leaves a few units of noise in a lane, which would corrupt these public values.
+            let is_unmasked = lane == WEIGHT_LANE
+                || finish == Finish::Diffuse && [GATEWAY_LANE, SITE_COUNT_LANE].contains(&lane);
+            if lane == CHECK_LANE || (is_enabled && !is_unmasked) {
                 scale
             } else {
                 0

@@ -103,6 +103,19 @@ fn diffuse_finish_follows_a_setpoint() {
 }
 
 #[test]
+fn diffuse_mask_residue_does_not_change_the_gateway_set() {
+    // On a ring of 6, the residue exceeds one lane unit, but not the 1 kW tolerance of `assert_power`.
+    let mut manifest = build_ring_manifest(6, 1);
+    manifest.parameters.finish = Finish::Diffuse;
+    let mut network = Network::start(manifest);
+    network.submit_setpoint(6, network.build_setpoint(1, 600_000, 60_000));
+    for _ in 0..5 {
+        network.run_for(1.0);
+        network.assert_power(0..6, 600_000);
+    }
+}
+
+#[test]
 fn dead_peer_is_detected_although_its_timeout_exceeds_the_epoch_period() {
     let mut network = Network::start(build_ring_manifest(4, 1));
     for step in 0..40 {
