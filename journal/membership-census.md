@@ -1,0 +1,38 @@
+# A census by echo, with a digest in the steady state
+
+The totals of an epoch say how many sites are reachable, but the control room needs their ids, since
+when, and whether the cause is maintenance. The promised traffic leaves a site a few hundred bytes per
+second for this.
+
+Only the chosen option was built. The costs of the others are arithmetic.
+
+| Option | Cost | Why not |
+|---|---|---|
+| A bitmap of all sites in every epoch | 500 bytes per message at 4,000 sites, 5,000 at 40,000 | It exceeds a datagram, and the traffic target |
+| Neighbors report a silent link | Nothing in the steady state | Nobody reports the interior of an island, or a site whose neighbors have died too |
+| Every site sends heartbeats to the gateways | Linear in the fleet's size at the entry sites | It needs routing, and loads a few owners' links |
+| An invertible Bloom filter of the reachable ids | Linear in the number of outages that it can decode | It fails in a partition, when the list matters most |
+| **Echo: flood a query, and merge the replies along its spanning tree** | One message per link and direction, plus pages of ids only after a change | |
+
+Every 30 s a census returns a constant-size summary with a digest of the sites' states. A listing
+follows when the digest or an epoch's totals change. It waits until the totals have been unchanged for
+2 s, so that it does not compete with a recovery. A listing with fewer sites than every epoch since its
+start is discarded, because a crash during it loses a subtree of running sites.
+
+`cargo test --release -p nexbridge-gateway --lib -- --ignored --nocapture measure_census_cost` simulates
+three gateways, 2% loss and 20 to 30 ms of delay each way. It is seeded, and counts 60 bytes of headers
+per message.
+
+| Sites | Steady-state traffic per site, mean / maximum | From killing 10% until all three lists are right |
+|---|---|---|
+| 400 | 47 / 97 B/s | 3.9 s |
+| 4,000 | 47 / 137 B/s | 4.5 s |
+| 40,000 | 47 / 192 B/s | 13.4 s |
+
+## What remains
+
+- A link carries one page of 175 ids per round trip, and a node forwards nothing before its whole
+  subtree has answered. Pipelining the pages was not tried.
+- A change that leaves the totals equal shows only in the next digest, up to 30 s later. In a rolling
+  restart of 6 real sites, three drains appeared in no event, and one site was listed as drained for
+  about 20 s after its return.
