@@ -1,6 +1,6 @@
 //! `nexbridge site status`, `drain`, `resume`, `limits`, `backup` and `restore`.
 
-use super::status::{describe_limits, print_status};
+use super::status::{describe_battery, describe_limits, print_status};
 use anyhow::{Context, Result, ensure};
 use nexbridge_gateway::quantity::parse_power;
 use nexbridge_site::OwnerSettings;
@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(300);
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(250);
+const DRAIN_PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Site {
@@ -74,15 +75,7 @@ pub fn run(command: Command) -> Result<ExitCode> {
         Command::Status { site, json } => print_status(&fetch_status(&site)?, &site.data, json)?,
         Command::Drain(site) => {
             change_settings(&site, |settings| settings.is_drained = true)?;
-            println!("draining");
-            let started_at = Instant::now();
-            while !fetch_status(&site)?.is_drain_complete {
-                ensure!(
-                    started_at.elapsed() < DRAIN_TIMEOUT,
-                    "the drain has not finished after {DRAIN_TIMEOUT:?}; it continues"
-                );
-                std::thread::sleep(DRAIN_POLL_INTERVAL);
-            }
+            wait_until_drained(&site)?;
             println!("drained: the battery is idle, and the site may be stopped");
         }
         Command::Resume(site) => {
@@ -130,6 +123,25 @@ pub fn run(command: Command) -> Result<ExitCode> {
         }
     }
     Ok(ExitCode::SUCCESS)
+}
+
+fn wait_until_drained(site: &Site) -> Result<()> {
+    let (started_at, mut progress_time) = (Instant::now(), Duration::ZERO);
+    loop {
+        let status = fetch_status(site)?;
+        if status.is_drain_complete {
+            return Ok(());
+        }
+        ensure!(
+            started_at.elapsed() < DRAIN_TIMEOUT,
+            "the drain has not finished after {DRAIN_TIMEOUT:?}; it continues"
+        );
+        if started_at.elapsed() >= progress_time {
+            println!("draining; battery: {}", describe_battery(&status));
+            progress_time += DRAIN_PROGRESS_INTERVAL;
+        }
+        std::thread::sleep(DRAIN_POLL_INTERVAL);
+    }
 }
 
 fn parse_percent(text: &str) -> Result<f64> {

@@ -42,6 +42,14 @@ fn describe_settlement(site_id: &str, data_directory: &Path) -> String {
     }
 }
 
+pub fn describe_battery(status: &SiteStatus) -> String {
+    match (status.battery_power_w, status.is_battery_operating) {
+        (Some(power), true) => format_power(power),
+        (Some(_), false) => "the inverter is not operating".into(),
+        (None, _) => "not answering".into(),
+    }
+}
+
 pub fn describe_limits(settings: &OwnerSettings) -> String {
     let describe = |limit: Option<Power>| limit.map_or("the nameplate".to_owned(), format_power);
     format!(
@@ -88,11 +96,7 @@ fn print_lines(status: &SiteStatus, settlement: &str) {
             .fleet_setpoint_w
             .map_or("none".to_owned(), format_power)
     );
-    match (status.battery_power_w, status.is_battery_operating) {
-        (Some(power), true) => println!("battery:  {}", format_power(power)),
-        (Some(_), false) => println!("battery:  the inverter is not operating"),
-        (None, _) => println!("battery:  not answering"),
-    }
+    println!("battery:  {}", describe_battery(status));
     println!("limits:   {}", describe_limits(&status.settings));
     println!("ledger:   {settlement}");
     if status.links.is_empty() {
