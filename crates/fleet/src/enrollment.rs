@@ -6,6 +6,7 @@ use anyhow::{Context, Result, ensure};
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::signed::Signable;
 use nexbridge_types::{Energy, Member, Nameplate, NodeId, Power, PublicKeys, Signed};
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -124,7 +125,7 @@ pub fn read_enrollment(path: &Path) -> Result<Member> {
 
 /// Reads every `*.enrollment` file in `directory`, sorted by node id.
 pub fn read_enrollments(directory: &Path) -> Result<Vec<Member>> {
-    let mut requests = Vec::new();
+    let mut paths = Vec::new();
     for entry in directory
         .read_dir()
         .with_context(|| format!("cannot read {}", directory.display()))?
@@ -134,14 +135,17 @@ pub fn read_enrollments(directory: &Path) -> Result<Vec<Member>> {
             .extension()
             .is_some_and(|extension| extension.eq_ignore_ascii_case(EXTENSION))
         {
-            requests.push((read_enrollment(&path)?, path));
+            paths.push(path);
         }
     }
     ensure!(
-        !requests.is_empty(),
+        !paths.is_empty(),
         "{} contains no *.{EXTENSION} file",
         directory.display()
     );
+    let mut requests = (paths.into_par_iter())
+        .map(|path| Ok((read_enrollment(&path)?, path)))
+        .collect::<Result<Vec<_>>>()?;
     requests.sort_by_key(|request| request.0.id);
     for [(first, first_path), (second, second_path)] in requests.array_windows() {
         ensure!(

@@ -10,6 +10,7 @@ use nexbridge_ledger::verify::{Audit, Directory};
 use nexbridge_ledger::{ErrorKind, LedgerReader, Period};
 use nexbridge_settlement::Schedule;
 use nexbridge_types::{FleetParameters, Manifest, Member, Signed};
+use rayon::prelude::*;
 use std::collections::BTreeMap;
 use std::fs;
 use std::io::Write;
@@ -37,8 +38,8 @@ pub struct CloseArguments {
     month: Period,
     #[arg(long, default_value = "csv")]
     format: FormatName,
-    /// Files from `ledger sign`
-    #[arg(required = true, value_name = "FILE")]
+    /// Files from `ledger sign`, or directories of them
+    #[arg(required = true, value_name = "PATH")]
     statements: Vec<PathBuf>,
 }
 
@@ -143,26 +144,45 @@ pub fn verify_ledgers(
     Ok(ExitCode::from(u8::from(!problems.is_empty())))
 }
 
+/// Replaces each directory with its entries, because a large fleet's paths exceed a command line.
+fn expand_directories(paths: &[PathBuf]) -> anyhow::Result<Vec<PathBuf>> {
+    let mut files = Vec::new();
+    for path in paths {
+        if !path.is_dir() {
+            files.push(path.clone());
+            continue;
+        }
+        for entry in fs::read_dir(path).with_context(|| path.display().to_string())? {
+            let entry = entry?;
+            if !entry.file_name().as_encoded_bytes().starts_with(b".") {
+                files.push(entry.path());
+            }
+        }
+    }
+    Ok(files)
+}
+
 pub fn close_month(arguments: &CloseArguments, output: impl Write) -> anyhow::Result<ExitCode> {
     let manifest = read_manifest(&arguments.manifest)?.value;
     let directory = build_fleet_directory(&manifest);
+    let read_statement = |path: &PathBuf| {
+        let signed: Signed<MonthlyStatement> = serde_json::from_slice(&fs::read(path)?)?;
+        match MonthlyStatement::find_defect(&signed, &directory, arguments.month) {
+            Some(defect) => bail!(defect),
+            None => Ok(signed.value),
+        }
+    };
+    let paths = expand_directories(&arguments.statements)?;
+    let results: Vec<_> = paths.par_iter().map(read_statement).collect();
     let mut statements = BTreeMap::new();
-    for path in &arguments.statements {
-        let mut add_statement = || {
-            let signed: Signed<MonthlyStatement> = serde_json::from_slice(&fs::read(path)?)?;
-            if let Some(defect) =
-                MonthlyStatement::find_defect(&signed, &directory, arguments.month)
-            {
-                bail!(defect);
-            }
-            let site = signed.value.site_id;
-            ensure!(
-                statements.insert(site, signed.value).is_none(),
-                "site {site} occurs twice"
-            );
-            Ok(())
-        };
-        add_statement().with_context(|| path.display().to_string())?;
+    for (path, result) in paths.iter().zip(results) {
+        let path = path.display();
+        let statement = result.with_context(|| path.to_string())?;
+        let site = statement.site_id;
+        ensure!(
+            statements.insert(site, statement).is_none(),
+            "{path}: site {site} occurs twice"
+        );
     }
     let sites = manifest
         .members

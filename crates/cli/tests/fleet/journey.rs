@@ -43,7 +43,8 @@ fn close_month(fleet: &TestFleet) {
         _ => (format!("fleet/data/{id}"), format!("fleet/keys/{id}.key")),
     };
     // A month in progress has equal copies only between two rounds of signing.
-    let files = SITE_IDS.map(|id| format!("{id}.statement"));
+    let files = SITE_IDS.map(|id| format!("statements/{id}.statement"));
+    fs::create_dir(fleet.get_path("statements")).unwrap();
     let close =
         format!("ledger close --manifest fleet/fleet.manifest --month {month} --format json");
     let mut rows: Vec<Value> = Vec::new();
@@ -56,7 +57,7 @@ fn close_month(fleet: &TestFleet) {
             fs::write(fleet.get_path(file), command.output().unwrap().stdout).unwrap();
         }
         rows = fleet
-            .fetch_json(&format!("{close} {}", files.join(" ")))
+            .fetch_json(&format!("{close} statements"))
             .unwrap_or_default();
         rows.len() == SITE_IDS.len()
             && rows.iter().all(|row| row["status"] == "provisional")
