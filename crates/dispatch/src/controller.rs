@@ -22,8 +22,6 @@ const INNER_SUSTAIN_TIME_S: f64 = 40.0;
 const WRITE_SUSTAIN_TIME_S: f64 = 2.5;
 /// After this time without power in its offers or assignments, a draining site is drained.
 const DRAIN_SETTLING_TIME: Duration = Duration::from_secs(3);
-/// Resolution of the level in `STORED_ENERGY_LANE`.
-const LEVEL_RESOLUTION_PERCENT: f64 = 0.0625;
 
 pub struct Controller {
     nameplate: Nameplate,
@@ -358,9 +356,10 @@ fn write_balance_lanes(
     } else {
         level - excess
     };
-    let rounded_level = (level / LEVEL_RESOLUTION_PERCENT).round() * LEVEL_RESOLUTION_PERCENT;
     lanes[IN_SERVICE_CAPACITY_LANE] = unit.encode(input.capacity).max(1);
-    lanes[STORED_ENERGY_LANE] = unit.encode(input.capacity * rounded_level / 100.0);
+    // A rounded level would move the total in steps that identify the site by its capacity. See
+    // `journal/privacy-estimators.md`.
+    lanes[STORED_ENERGY_LANE] = unit.encode(input.capacity * level / 100.0);
     lanes[UNBALANCED_COUNT_LANE] = i32::from(input.distance.abs() > input.compute_safe_distance());
     lanes[TIME_TO_BAND_LANE] = (input.compute_max_time_to_band_s() / TIME_UNIT_S).round() as i32;
 }

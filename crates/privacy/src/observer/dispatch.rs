@@ -195,7 +195,7 @@ mod tests {
             max_discharge: Power(1_000_000),
         });
         let reading = BatteryReading {
-            charge: OffsetCharge::from_percent(25.0),
+            charge: OffsetCharge::from_percent(25.015_625),
             power: Power(1234),
             discharged_energy: Energy::ZERO,
             charged_energy: Energy::ZERO,
@@ -204,7 +204,8 @@ mod tests {
         controller.handle_reading(Instant(0), Some(reading));
         let offer = controller.build_offer(Instant(0), LaneUnit { exponent: 0 }, None, Power::ZERO);
         assert_eq!(offer.lanes[CAPACITY_LANE], 2_000_000);
-        assert_eq!(offer.lanes[STORED_ENERGY_LANE], 500_000);
+        // The level is not rounded, because steps of the total would identify the site.
+        assert_eq!(offer.lanes[STORED_ENERGY_LANE], 500_312);
         assert_eq!(offer.lanes[POWER_LANES[5]], 1234);
     }
 }
