@@ -16,6 +16,12 @@ const FRACTION_BITS: u32 = 16;
 /// The bound of a mask, in units of the energy that an average site can move in one interval.
 /// Larger masks hide a position better, and are a larger debt until the record is saved.
 const MASK_FACTOR: i128 = 2;
+/// Multiplies the node masks of the balance. They widen the edges of an offer's distribution, which
+/// reveal the most, and add little debt, because an offer carries only a share of them.
+const NODE_MASK_FACTOR: i64 = 3;
+/// A shorter interval shows a neighbor more samples of the same power, so below this length the
+/// masks shrink only with its square root.
+const REFERENCE_INTERVAL_MS: i128 = 300_000;
 /// Each further attempt at an interval shows a neighbor the same balance under new masks, so the
 /// n-th has masks n times as large, up to this factor. See `journal/mask-scale.md`.
 const MAX_MASK_GROWTH: usize = 4;
@@ -81,20 +87,21 @@ pub struct Masks {
 }
 
 /// `attempt_count` counts the site's attempts at this interval, from 1.
-pub(crate) fn build_epoch_settings(
+pub fn build_epoch_settings(
     parameters: &FleetParameters,
     masks: Masks,
     attempt_count: usize,
 ) -> Settings<LANE_COUNT> {
+    let interval_ms = i128::from(Schedule::new(parameters).interval_ms);
+    let duration_ms = interval_ms.max((interval_ms * REFERENCE_INTERVAL_MS).isqrt());
     let scale_mask = |fleet_total: i64, divisor: i128| {
-        let interval_ms = i128::from(Schedule::new(parameters).interval_ms);
         let site_mean = i128::from(fleet_total) / i128::from(parameters.site_count.max(1));
-        (MASK_FACTOR * site_mean * interval_ms / divisor).clamp(1, 1 << 40) as i64
+        (MASK_FACTOR * site_mean * duration_ms / divisor).clamp(1, 1 << 40) as i64
     };
     let growth = attempt_count.min(MAX_MASK_GROWTH) as i64;
     let energy_wh = growth * scale_mask(parameters.total_rating.0, 3_600_000);
     // Lanes that enter no flow get masks that span the modulus and hide perfectly.
-    let Mass(scale) = Mass::from(Lanes {
+    let link_scale = Lanes {
         credit_wh: energy_wh,
         debit_wh: energy_wh,
         correction_wh: energy_wh / 4,
@@ -103,17 +110,22 @@ pub(crate) fn build_epoch_settings(
         site_count: 0,
         readiness: 0,
         check: i64::MAX,
-    });
-    let unmasked = Mass::from(Lanes {
+    };
+    let node_scale = Lanes {
+        credit_wh: NODE_MASK_FACTOR * energy_wh,
+        debit_wh: NODE_MASK_FACTOR * energy_wh,
+        ..link_scale
+    };
+    let unmasked = Lanes {
         check: i64::MAX,
         ..Lanes::default()
-    });
-    let select_scale = |is_masked| if is_masked { scale } else { unmasked.0 };
+    };
+    let select_scale = |is_masked, scale| Mass::from(if is_masked { scale } else { unmasked }).0;
     Settings {
         lane_width: LaneWidth::Bits64,
         masks: MaskSettings {
-            node_scale: select_scale(masks.has_node_masks),
-            link_scale: select_scale(masks.has_link_masks),
+            node_scale: select_scale(masks.has_node_masks, node_scale),
+            link_scale: select_scale(masks.has_link_masks, link_scale),
             decay_per_256: 224,
         },
         exchange_count: 2,

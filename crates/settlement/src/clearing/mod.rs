@@ -7,8 +7,7 @@ mod attempt;
 mod lanes;
 
 pub use attempt::AttemptId;
-pub(crate) use lanes::build_epoch_settings;
-pub use lanes::{LANE_COUNT, Lanes, Masks};
+pub use lanes::{LANE_COUNT, Lanes, Masks, build_epoch_settings};
 
 use crate::wire::{ClearingBody, ClearingMessage, Message};
 use crate::{Interval, Outcome, SiteId};
