@@ -1,7 +1,7 @@
 //! Non-interference: a wiretap's view must be the same whatever the charge levels are.
 
 use nexbridge_protocol::Direction;
-use nexbridge_scenario::{GeneratorOptions, Settings, generate_scenario};
+use nexbridge_scenario::{FaultPreset, GeneratorOptions, Settings, generate_scenario};
 use nexbridge_simulator::{CaptureKind, Simulation, SimulationOptions};
 use nexbridge_types::NodeId;
 use std::collections::BTreeMap;
@@ -14,6 +14,14 @@ const TIMER_RESOLUTION_S: f64 = 0.001_01;
 /// Per sender and recipient, the time and length of each datagram.
 type Traffic = BTreeMap<(NodeId, NodeId), Vec<(f64, usize)>>;
 
+/// The faults of each seed.
+const FAULT_PRESETS: [&[FaultPreset]; 4] = [
+    &[],
+    &[FaultPreset::Kill, FaultPreset::Partition],
+    &[FaultPreset::Wipe, FaultPreset::Pause],
+    &[FaultPreset::Rollback, FaultPreset::GatewayKill],
+];
+
 fn capture_traffic(seed: u64, initial_percent: RangeInclusive<f64>) -> Traffic {
     let scenario = generate_scenario(&GeneratorOptions {
         site_count: 8,
@@ -23,6 +31,8 @@ fn capture_traffic(seed: u64, initial_percent: RangeInclusive<f64>) -> Traffic {
             ..Settings::default()
         },
         initial_soc_percent: Some(initial_percent),
+        fault_presets: FAULT_PRESETS[seed as usize % FAULT_PRESETS.len()].to_vec(),
+        fault_period_s: 18.0,
         ..GeneratorOptions::default()
     })
     .unwrap();
