@@ -35,6 +35,13 @@ struct AuditArguments {
     /// Simulated seconds of traffic. The stated bounds are for 86400
     #[arg(long, value_name = "SECONDS", default_value_t = 3630, value_parser = clap::value_parser!(u32).range(30..=604_800))]
     duration: u32,
+    /// Length of the fleets' settlement interval
+    #[arg(long, value_name = "SECONDS", default_value_t = 300, value_parser = clap::value_parser!(u32).range(15..=3600))]
+    settlement_interval: u32,
+    /// Link each site to 2 others instead of 4 to 8
+    #[arg(long)]
+    cycle: bool,
+    /// Determines the fleets, their faults and their masks
     #[arg(long, default_value_t = 1)]
     seed: u64,
     /// Receives report.json and errors.svg, or the shard file
@@ -47,7 +54,7 @@ struct AuditArguments {
     #[arg(long, value_name = "INDEX/COUNT")]
     shard: Option<ShardIndex>,
     /// Score the shard files of one audit instead of simulating
-    #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["sites", "duration", "seed", "shard"])]
+    #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["sites", "duration", "settlement_interval", "cycle", "seed", "shard"])]
     merge: Vec<PathBuf>,
 }
 
@@ -79,12 +86,14 @@ fn run_audit(arguments: AuditArguments) -> Result<ExitCode> {
         site_count: arguments.sites as usize,
         duration_s: arguments.duration,
         seed: arguments.seed,
+        settlement_interval_s: arguments.settlement_interval,
+        is_cycle: arguments.cycle,
     };
     let shard = match merged {
         Some(shard) => shard,
         None => {
             eprintln!(
-                "Simulating {} s of traffic for {} sites, and two weakened controls",
+                "Simulating {} s of traffic for {} sites, and two weakened controls, which must break the bounds",
                 plan.duration_s, plan.site_count
             );
             plan.run_shard(arguments.shard.unwrap_or(ShardIndex::WHOLE))?
@@ -110,6 +119,9 @@ fn run_audit(arguments: AuditArguments) -> Result<ExitCode> {
         report_path.display(),
         plot_path.display()
     );
+    if let Some(shortfall) = report.plan.describe_shortfall() {
+        println!("{shortfall}");
+    }
     let failures = report.list_failures();
     for failure in &failures {
         println!("FAIL: {failure}");

@@ -23,7 +23,7 @@ pub struct Estimator {
     pub feature_sets: &'static [FeatureSet],
 }
 
-pub const ESTIMATORS: [Estimator; 10] = {
+pub const ESTIMATORS: [Estimator; 11] = {
     use FeatureSet::*;
     use Observer::{KeyHolder, Wiretap};
     const fn define(
@@ -47,10 +47,11 @@ pub const ESTIMATORS: [Estimator; 10] = {
         define(KeyHolder, "link sums and gathers", &[LinkSums]),
         define(KeyHolder, "settlement records", &[Records]),
         define(KeyHolder, "settlement transfers", &[Records, Clearing]),
+        define(KeyHolder, "likelihood of transfers", &[Posteriors]),
         define(
             KeyHolder,
             "all of the above",
-            &[Averages, Extremes, LinkSums, Records, Clearing],
+            &[Averages, Extremes, LinkSums, Records, Clearing, Posteriors],
         ),
     ]
 };

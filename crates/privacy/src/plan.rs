@@ -17,6 +17,8 @@ use std::str::FromStr;
 /// Small fleets favor the observer: one site is a larger part of the totals.
 const FLEET_SIZES: [usize; 3] = [16, 12, 8];
 const MEAN_FLEET_SIZE: usize = 12;
+const FULL_SITE_COUNT: usize = 1000;
+const FULL_DURATION_S: u32 = 86_400;
 const MAX_CONTROL_SITE_COUNT: usize = 240;
 const MAX_CONTROL_DURATION_S: u32 = 1230;
 
@@ -26,6 +28,9 @@ pub struct AuditPlan {
     pub site_count: usize,
     pub duration_s: u32,
     pub seed: u64,
+    pub settlement_interval_s: u32,
+    /// Links each site to two others instead of 4 to 8, which leaves the fewest masks.
+    pub is_cycle: bool,
 }
 
 /// Selects every `count`-th fleet, starting at `index`.
@@ -67,6 +72,17 @@ impl AuditPlan {
         }
     }
 
+    /// Describes a plan that is smaller than the one for which the bounds are stated.
+    pub fn describe_shortfall(&self) -> Option<String> {
+        (self.site_count < FULL_SITE_COUNT || self.duration_s < FULL_DURATION_S).then(|| {
+            format!(
+                "This run covers {} s of traffic for {} sites. The bounds are stated for a day: \
+                 --duration {FULL_DURATION_S} --sites {FULL_SITE_COUNT}",
+                self.duration_s, self.site_count
+            )
+        })
+    }
+
     /// The masking and size of each fleet: those of the product, then those of the controls.
     fn list_fleets(&self) -> Vec<(Masking, usize)> {
         let control_site_count = self.site_count.min(MAX_CONTROL_SITE_COUNT);
@@ -95,7 +111,7 @@ impl AuditPlan {
         });
         let own_jobs = jobs.into_iter().skip(shard.index).step_by(shard.count);
         let records = own_jobs.par_bridge().map(|(index, masking, size, seed)| {
-            let record = observe_fleet(size, self.get_duration_s(masking), masking, seed)?;
+            let record = observe_fleet(self, size, masking, seed)?;
             log::debug!("observed fleet {index}: {size} sites, masking {masking:?}");
             Ok((index, record))
         });

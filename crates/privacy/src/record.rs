@@ -14,9 +14,10 @@ pub enum FeatureSet {
     LinkSums,
     Records,
     Clearing,
+    Posteriors,
 }
 
-pub const FEATURE_SET_COUNT: usize = FeatureSet::Clearing as usize + 1;
+pub const FEATURE_SET_COUNT: usize = FeatureSet::Posteriors as usize + 1;
 
 #[derive(Serialize, Deserialize)]
 pub struct Window {

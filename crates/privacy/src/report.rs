@@ -278,8 +278,10 @@ mod tests {
             site_count: 40,
             duration_s: 30,
             seed: 0,
+            settlement_interval_s: 300,
+            is_cycle: false,
         };
-        let observe = |seed| observe_fleet(8, plan.duration_s, Masking::Unmasked, seed).unwrap();
+        let observe = |seed| observe_fleet(&plan, 8, Masking::Unmasked, seed).unwrap();
         let fleets: Vec<_> = (0..5).map(observe).collect();
         let mut control = VariantResult::measure("control", &fleets, plan.duration_s);
         control

@@ -21,6 +21,11 @@ fn merged_shards_give_the_report_and_its_exit_code() {
     let expected_code = i32::from(text.contains("\nFAIL: "));
     assert_eq!(output.status.code(), Some(expected_code), "{text}");
 
+    assert!(
+        text.contains("covers 60 s of traffic for 60 sites"),
+        "{text}"
+    );
+
     let report = fs::read(workspace.get_path("privacy-audit/report.json")).unwrap();
     let report: Value = serde_json::from_slice(&report).unwrap();
     let get_error = |variant: &Value| {

@@ -101,7 +101,7 @@ impl Member {
     pub fn close_window(&mut self, context: &WindowContext) {
         for link in &mut self.links {
             let [averages, extremes, link_sums] = link.key_holder.dispatch.take_features();
-            let [records, clearing] = link.key_holder.clearing.take_features();
+            let [records, clearing, posteriors] = link.key_holder.clearing.take_features();
             let own_percent = context.levels_percent[self.index];
             // In the order of `FeatureSet`.
             let features = [
@@ -118,6 +118,7 @@ impl Member {
                 link_sums,
                 records,
                 clearing,
+                posteriors,
             ];
             link.windows.push(Window {
                 level_percent: context.levels_percent[link.peer_index][1] as f32,

@@ -4,6 +4,7 @@ mod member;
 mod scenario;
 
 use crate::observer::Target;
+use crate::plan::AuditPlan;
 use crate::record::{Exposure, FleetRecord, SiteExposures};
 use anyhow::Result;
 use member::{Disclosure, Member, WindowContext};
@@ -47,13 +48,14 @@ struct Experiment<'a> {
 
 /// Equal arguments give equal records.
 pub fn observe_fleet(
+    plan: &AuditPlan,
     site_count: usize,
-    duration_s: u32,
     masking: Masking,
     seed: u64,
 ) -> Result<FleetRecord> {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
-    let scenario = build_scenario(site_count, duration_s, &mut rng)?;
+    let duration_s = plan.get_duration_s(masking);
+    let scenario = build_scenario(plan, site_count, duration_s, &mut rng)?;
     let mut experiment = Experiment::new(&scenario, masking, rng.random())?;
     let window_ends_s = list_window_ends_s(duration_s);
     for time_s in 0..=duration_s {
@@ -99,10 +101,7 @@ impl<'a> Experiment<'a> {
         for manifest in &manifests[..scenario.sites.len()] {
             simulation.start_capture(manifest.member.id, None);
             neighbors.push(manifest.neighbors.iter().map(|peer| peer.id).collect());
-            targets.push(Target {
-                nameplate: manifest.member.nameplate,
-                link_count: manifest.neighbors.len(),
-            });
+            targets.push(Target::new(manifest, masking));
         }
         let build_member = |index: usize| Member::new(index, &neighbors[index], &targets);
         let levels_percent = scenario

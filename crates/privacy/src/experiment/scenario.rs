@@ -1,5 +1,6 @@
 //! The fleet of one experiment, and its faults.
 
+use crate::plan::AuditPlan;
 use anyhow::Result;
 use nexbridge_scenario::{
     Fault, FaultAction, GeneratorOptions, Scenario, Settings, generate_scenario,
@@ -12,7 +13,12 @@ pub const ISOLATION_DURATION_S: u32 = 16;
 pub const COARSE_RESTART_DELAY_S: u32 = 7;
 const MAX_EARLY_RESTART_S: f64 = 600.0;
 
-pub fn build_scenario(site_count: usize, duration_s: u32, rng: &mut impl Rng) -> Result<Scenario> {
+pub fn build_scenario(
+    plan: &AuditPlan,
+    site_count: usize,
+    duration_s: u32,
+    rng: &mut impl Rng,
+) -> Result<Scenario> {
     let get_isolation_start_s = |index: usize| duration_s + index as u32 * ISOLATION_DURATION_S;
     let mut scenario = generate_scenario(&GeneratorOptions {
         site_count,
@@ -20,11 +26,17 @@ pub fn build_scenario(site_count: usize, duration_s: u32, rng: &mut impl Rng) ->
         settings: Settings {
             duration_s: get_isolation_start_s(site_count).into(),
             gateway_count: 1,
+            settlement_interval_s: plan.settlement_interval_s,
             ..Settings::default()
         },
         initial_soc_percent: Some(20.0..=80.0),
         ..GeneratorOptions::default()
     })?;
+    if plan.is_cycle {
+        let ids = Vec::from_iter(scenario.sites.iter().map(|site| site.id));
+        scenario.links = ids.windows(2).map(|pair| (pair[0], pair[1])).collect();
+        scenario.links.insert(1, (ids[0], ids[site_count - 1]));
+    }
     let restart_actions = [FaultAction::Kill, FaultAction::Wipe, FaultAction::Rollback];
     for (index, site) in scenario.sites.iter().enumerate() {
         let build_fault = |time_s, action, duration_s, value| Fault {
