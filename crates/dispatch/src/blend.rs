@@ -85,8 +85,7 @@ pub(crate) struct Blender {
 }
 
 impl Blender {
-    /// Returns whether the result continues the previous one.
-    pub(crate) fn handle_outcome(&mut self, now: Instant, outcome: EpochOutcome) -> bool {
+    pub(crate) fn handle_outcome(&mut self, now: Instant, outcome: EpochOutcome) {
         let period = outcome.epoch_period;
         let gap = now - std::mem::replace(&mut self.arrived_at, now);
         if gap > period * MAX_MISSED_EPOCH_COUNT {
@@ -120,7 +119,6 @@ impl Blender {
             start,
             end,
         });
-        is_continuation
     }
 
     pub(crate) fn clear_ramps(&mut self) {
@@ -131,11 +129,6 @@ impl Blender {
         self.blend_outcomes(now, |outcome| {
             outcome.totals.compute_site_power(&outcome.offer, target)
         })
-    }
-
-    /// Returns the sum of all sites' powers: `target`, unless a result cannot deliver that.
-    pub(crate) fn compute_fleet_power(&self, now: Instant, target: Power) -> Power {
-        self.blend_outcomes(now, |outcome| outcome.totals.clamp_power(target))
     }
 
     fn blend_outcomes(&self, now: Instant, get_power: impl Fn(&EpochOutcome) -> Power) -> Power {
@@ -153,14 +146,15 @@ impl Blender {
         Power(power.round() as i64)
     }
 
-    /// Returns the site's part of `fleet_power` under the newest result. The parts of all sites sum to
-    /// `fleet_power`, also beyond that result's limits, which an earlier result may have exceeded.
-    pub(crate) fn compute_final_power(&self, fleet_power: Power) -> f64 {
+    /// Returns a power that does not depend on the progress of the ramps, except that its sum over all
+    /// sites is that of [`Self::compute_power`]. The two sums differ from `target` beyond the limits.
+    pub(crate) fn compute_aligned_power(&self, now: Instant, target: Power) -> f64 {
+        let fleet_power = self.blend_outcomes(now, |outcome| outcome.totals.clamp_power(target));
         self.ramps.back().map_or(0.0, |Ramp { outcome, .. }| {
             let EpochOutcome { totals, offer, .. } = outcome;
-            let excess = fleet_power - totals.clamp_power(fleet_power);
-            totals.compute_site_power(offer, fleet_power).0 as f64
-                + excess.0 as f64 * totals.compute_range_share(offer)
+            let lag = fleet_power - totals.clamp_power(target);
+            totals.compute_site_power(offer, target).0 as f64
+                + lag.0 as f64 * totals.compute_range_share(offer)
         })
     }
 

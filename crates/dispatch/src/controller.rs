@@ -102,10 +102,7 @@ impl Controller {
 
     /// Takes a result that counts this site, for [`Self::compute_assignment`].
     pub fn handle_outcome(&mut self, now: Instant, outcome: EpochOutcome) {
-        if !self.blender.handle_outcome(now, outcome) {
-            // The fleet powers of other sites' results say nothing about these sites.
-            self.meter.handle_target(now, None);
-        }
+        self.blender.handle_outcome(now, outcome);
     }
 
     /// Takes a result that does not count this site, and whose offer is [`Offer::EMPTY`]. If the next
@@ -117,8 +114,7 @@ impl Controller {
 
     /// Returns the site's share of the fleet power `target`, which ramps between successive results.
     pub fn compute_assignment(&mut self, now: Instant, target: Power) -> Power {
-        let fleet_power = self.blender.compute_fleet_power(now, target);
-        self.meter.handle_target(now, Some(fleet_power));
+        self.meter.handle_target(now, Some(target));
         self.blender.compute_power(now, target)
     }
 
@@ -155,7 +151,7 @@ impl Controller {
         }
         let limits = self.compute_write_limits(now);
         let requested = self.health.prepare_write(now, power.0 as f64, limits);
-        self.meter.handle_write(now, power.0 as f64, requested);
+        self.meter.handle_write(now, requested);
         Power(limits.clamp(requested * self.health.get_gain()) as i64)
     }
 
@@ -179,10 +175,8 @@ impl Controller {
         lanes[SITE_COUNT_LANE] = 1;
 
         lanes[REACHABLE_CAPACITY_LANE] = unit.encode(capacity);
-        let fleet_power = self.blender.compute_fleet_power(now, target);
-        self.meter.handle_target(now, totals.map(|_| fleet_power));
-        lanes[METERED_POWER_LANE] =
-            unit.encode(self.compute_reported_power(now, totals, fleet_power));
+        self.meter.handle_target(now, totals.map(|_| target));
+        lanes[METERED_POWER_LANE] = unit.encode(self.compute_reported_power(now, totals, target));
         if let Some(level) = self.get_level_percent(now) {
             let gain = self.blender.compute_budget_gain();
             let budget = totals.map(|totals| SlewBudget::new(totals, target, gain));
@@ -230,10 +224,15 @@ impl Controller {
         if !reading.is_operating {
             return reading.power.0 as f64;
         }
-        let compute_power = |target| self.blender.compute_final_power(target);
+        let compute_power = |target| {
+            let assigned = self.blender.compute_power(now, target).0 as f64;
+            let delivered =
+                (self.health.get_range()).clamp(self.compute_write_limits(now).clamp(assigned));
+            self.blender.compute_aligned_power(now, target) + delivered - assigned
+        };
         let target = self.meter.get_metered_target().unwrap_or(target);
         let expected = match totals.filter(|_| self.is_fleet_active) {
-            None => 0.0,
+            None => self.health.get_range().clamp(0.0),
             // The balancing flows sum to zero, so all sites must start to report them in the same epoch.
             Some(totals) if totals.is_idle() => compute_power(target) - compute_power(Power::ZERO),
             Some(_) => compute_power(target),

@@ -2,9 +2,11 @@
 //!
 //! Sites poll their batteries at different times. While large balancing flows start or ramp, the sum
 //! of their readings is a power that the fleet never had. A site therefore reports the deviation of
-//! its reading from its assignments, plus its assignment under the newest result, which all sites of
-//! an epoch share. The assignment is for the target that the reading has settled on, so a new command is
-//! reported only once it is metered. At constant power, the report equals the reading.
+//! its reading from its writes, plus its assignment under the newest result, which all sites of an
+//! epoch share. The assignment is for the target that the reading has settled on, so a new command is
+//! reported only once it is metered. What a known limit of the site or the fleet withholds is
+//! subtracted as of the offer, whose time all sites share too. At constant power, the report equals
+//! the reading.
 
 use crate::history::History;
 use crate::limits::PowerRange;
@@ -15,15 +17,8 @@ use std::time::Duration;
 /// not delivered by then counts as a deviation.
 const SETTLING_TIME: Duration = Duration::from_millis(500);
 
-#[derive(Clone, Copy, PartialEq)]
-struct Write {
-    assigned: f64,
-    /// Differs from `assigned` if a limit binds.
-    written: f64,
-}
-
 pub(crate) struct MeterAligner {
-    writes: History<Write>,
+    writes: History<f64>,
     targets: History<Power>,
     deviation: f64,
     metered_target: Option<Power>,
@@ -50,24 +45,20 @@ impl MeterAligner {
         }
     }
 
-    pub(crate) fn handle_write(&mut self, now: Instant, assigned: f64, written: f64) {
-        self.writes.push_value(now, Write { assigned, written });
+    pub(crate) fn handle_write(&mut self, now: Instant, power: f64) {
+        self.writes.push_value(now, power);
     }
 
     /// `range` holds the powers that the battery is known to deliver.
     pub(crate) fn handle_reading(&mut self, now: Instant, metered: f64, range: PowerRange) {
         let expected = self.writes.list_values(now).map_or(0.0, |writes| {
-            let written = PowerRange::from_points(writes.clone().map(|write| write.written));
-            // A known limit is a deviation too. Like the target, it is that of the settled write.
-            let shortfall = (writes.clone().next())
-                .map_or(0.0, |write| write.assigned - range.clamp(write.written));
-            range.clamp(written.clamp(metered)) + shortfall
+            range.clamp(PowerRange::from_points(writes).clamp(metered))
         });
         self.deviation = metered - expected;
         self.metered_target = (self.targets.list_values(now)).and_then(|mut values| values.next());
     }
 
-    /// Returns the part of the newest reading that the recent assignments do not explain.
+    /// Returns the part of the newest reading that the recent writes do not explain.
     pub(crate) fn get_deviation(&self) -> f64 {
         self.deviation
     }
