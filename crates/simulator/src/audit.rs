@@ -1,10 +1,11 @@
 //! Invariants that only full knowledge reveals: exact sums, and the age and order of setpoints.
 
 use crate::operator::get_submission_time;
+use crate::world::World;
 use nexbridge_dispatch::LANE_COUNT;
 use nexbridge_protocol::wire::frame::{EpochId, EpochResult};
 use nexbridge_protocol::{EpochTap, EpochTapEvent, SetpointStatus};
-use nexbridge_types::{FleetTime, GatewaySet, Instant, NodeId};
+use nexbridge_types::{GatewaySet, Instant, NodeId};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -189,16 +190,16 @@ impl HostAudit {
         }
     }
 
-    /// Checks the setpoint that a site holds when it writes a power at the true time `wall_time`.
+    /// Checks the setpoint that a site holds when it writes a power.
     pub fn check_setpoint(
         &mut self,
         id: NodeId,
-        time_s: f64,
-        wall_time: FleetTime,
+        now: Instant,
         status: &SetpointStatus,
+        world: &World,
         audit: &mut Audit,
     ) {
-        let setpoint = &status.setpoint.value;
+        let (setpoint, time_s) = (&status.setpoint.value, world.time_base.to_seconds(now));
         let previous_sequence = std::mem::replace(&mut self.applied_sequence, setpoint.sequence);
         if setpoint.sequence < previous_sequence {
             audit.record_violation(format!(
@@ -206,10 +207,14 @@ impl HostAudit {
                 setpoint.sequence
             ));
         }
+        // A gateway without a watermark can tell a replay from a new setpoint only by its wall clock.
+        let clock_lag_ms = world.replay_clock_lags_ms.get(&setpoint.sequence);
+        let max_excess_ms = MAX_LIFETIME_ERROR_MS + clock_lag_ms.unwrap_or(&0);
+        let wall_time = world.time_base.read_wall_clock(now, 0.0);
         let local_expiry_ms = wall_time.0 + status.remaining_lifetime.as_millis() as u64;
         let excess_ms = local_expiry_ms
             .saturating_sub(get_submission_time(setpoint).0 + u64::from(setpoint.lifetime_ms));
-        if !status.remaining_lifetime.is_zero() && excess_ms > MAX_LIFETIME_ERROR_MS {
+        if !status.remaining_lifetime.is_zero() && excess_ms > max_excess_ms {
             audit.record_violation(format!(
                 "setpoint_expiry: at {time_s} s, site {id} holds sequence {} for {excess_ms} ms beyond its lifetime",
                 setpoint.sequence

@@ -10,7 +10,7 @@ use crate::process::{Process, Role};
 use crate::traffic::Traffic;
 use crate::world::{Window, World, decode_address, encode_address};
 use nexbridge_battery::{BatteryBank, ChargeOffset, Misbehavior};
-use nexbridge_gateway::api::Status;
+use nexbridge_gateway::api::{Acknowledgement, Status};
 use nexbridge_protocol::{Direction, MAX_DATAGRAM_LENGTH};
 use nexbridge_scenario::NodeChange;
 use nexbridge_types::manifest::Finish;
@@ -49,7 +49,7 @@ pub struct Host {
     /// The index in the shard's bank. `None` at a gateway.
     pub battery_index: Option<usize>,
     pub charge_offset: ChargeOffset,
-    wall_clock_offset_s: f64,
+    pub wall_clock_offset_s: f64,
     /// When the process starts or its timer expires, unless it is paused.
     wake_at: Instant,
     is_paused: bool,
@@ -146,8 +146,12 @@ impl Host {
         self.recorder = Some(recorder);
     }
 
-    /// Returns whether a gateway whose component holds the command has acknowledged the setpoint.
-    pub fn submit_setpoint(&mut self, now: Instant, setpoint: &Signed<Setpoint>) -> bool {
+    /// `None` unless the host is a running gateway that accepts the setpoint.
+    pub fn submit_setpoint(
+        &mut self,
+        now: Instant,
+        setpoint: &Signed<Setpoint>,
+    ) -> Option<Acknowledgement> {
         if let Some(Process {
             node,
             clock,
@@ -165,9 +169,9 @@ impl Host {
                 setpoint.value.sequence
             );
             self.wake_at = now;
-            return reply.is_ok_and(|acknowledgement| acknowledgement.holds_command);
+            return reply.ok();
         }
-        false
+        None
     }
 
     /// `None` unless the host is a running gateway.
@@ -278,9 +282,8 @@ impl Host {
         if let (Some(index), Some(power)) = (self.battery_index, power) {
             environment.batteries.set_power(index, now, power);
             if let Some(status) = process.node.get_setpoint(local_now) {
-                let wall_time = world.time_base.read_wall_clock(now, 0.0);
                 self.audit
-                    .check_setpoint(self.id, time_s, wall_time, &status, environment.audit);
+                    .check_setpoint(self.id, now, &status, world, environment.audit);
             }
         }
         let (min_poll_interval, max_poll_interval) = match process.role {

@@ -5,6 +5,7 @@ use crate::mailbox::{Envelope, Mailbox};
 use nexbridge_protocol::Masking;
 use nexbridge_scenario::NetworkModel;
 use nexbridge_types::{Instant, Manifest, NodeId};
+use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -46,6 +47,8 @@ pub struct World {
     pub lookahead: Duration,
     /// Links that drop everything until the given time, with the lower id first.
     pub cut_links: Vec<((NodeId, NodeId), Instant)>,
+    /// By sequence, how far the wall clock of a gateway was behind when it accepted a replayed setpoint.
+    pub replay_clock_lags_ms: BTreeMap<u64, u64>,
     /// A shard has 2^`shard_bits` consecutive hosts.
     pub shard_bits: u32,
     /// Per shard: one mailbox is read in the current window, while the other is filled.
@@ -71,6 +74,7 @@ impl World {
             masking,
             lookahead,
             cut_links: Vec::new(),
+            replay_clock_lags_ms: BTreeMap::new(),
             shard_bits,
             mailboxes: (0..shard_count).map(|_| Default::default()).collect(),
         }

@@ -18,7 +18,7 @@ use nexbridge_fleet::{FleetSettings, FleetSpecification};
 use nexbridge_gateway::api::Status;
 use nexbridge_protocol::Masking;
 use nexbridge_scenario::{NetworkModel, Scenario, Traces};
-use nexbridge_types::{Instant, Manifest, NodeId};
+use nexbridge_types::{Instant, Manifest, NodeId, Setpoint, Signed};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -322,17 +322,31 @@ impl<'a> Simulation<'a> {
                 let mut is_delivered = false;
                 for id in (0..self.scenario.settings.gateway_count).map(NodeId::from_gateway_index)
                 {
-                    is_delivered |=
-                        self.update_host(id, |host, _| host.submit_setpoint(now, &setpoint));
+                    is_delivered |= self
+                        .update_host(id, |host, _| host.submit_setpoint(now, &setpoint))
+                        .is_some_and(|acknowledgement| acknowledgement.holds_command);
                 }
                 self.operator.is_acknowledged = is_delivered;
                 self.operator.renew_at = now + RENEWAL_INTERVAL;
             }
             Action::ReplaySetpoints(id) => {
                 for setpoint in self.operator.history.clone() {
-                    self.update_host(id, |host, _| host.submit_setpoint(now, &setpoint));
+                    self.replay_setpoint(id, &setpoint);
                 }
             }
+        }
+    }
+
+    fn replay_setpoint(&mut self, id: NodeId, setpoint: &Signed<Setpoint>) {
+        let now = self.now;
+        let clock_offset_s = self.update_host(id, |host, _| {
+            host.submit_setpoint(now, setpoint)
+                .map(|_| host.wall_clock_offset_s)
+        });
+        if let Some(offset_s) = clock_offset_s.filter(|offset_s| *offset_s < 0.0) {
+            let lags_ms = &mut self.world.replay_clock_lags_ms;
+            let lag_ms = lags_ms.entry(setpoint.value.sequence).or_default();
+            *lag_ms = (*lag_ms).max((-offset_s * 1e3) as u64);
         }
     }
 }
