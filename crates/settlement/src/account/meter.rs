@@ -10,7 +10,7 @@ const MAX_RESOLUTION_WH: i64 = 10_000;
 const RESET_CONFIRMATION_TIME: Duration = Duration::from_secs(5);
 /// A meter that loses power resumes from its last stored value. A decrease of up to this much time at
 /// full power is such a rollback.
-const MAX_ROLLBACK_TIME: Duration = Duration::from_secs(10);
+const MAX_ROLLBACK_TIME: Duration = Duration::from_secs(2);
 
 /// Discharged and charged energy in watt-hours.
 pub(super) type Registers = [i64; 2];
