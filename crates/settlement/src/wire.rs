@@ -52,7 +52,7 @@ pub(crate) enum Evidence {
     AwaitingHolder,
     /// The site has no other neighbor.
     NoHolder,
-    /// The site has everything that the holder of the third copy has.
+    /// The site has everything that the holder of the third copy has, or can have.
     CheckedHolder,
     /// The site has been running since the link caught up.
     CaughtUp,

@@ -140,10 +140,12 @@ impl Link {
         }
     }
 
-    /// `is_holder_restored` is `None` if there is no holder.
-    pub fn update_evidence(&mut self, is_holder_restored: Option<bool>) {
+    /// `is_current` means that the chain is too recent to lack a record. `is_holder_restored` is `None`
+    /// if there is no holder.
+    pub fn update_evidence(&mut self, is_current: bool, is_holder_restored: Option<bool>) {
         let evidence = match is_holder_restored {
             _ if self.evidence == Evidence::CaughtUp => Evidence::CaughtUp,
+            _ if is_current => Evidence::CheckedHolder,
             Some(true) => Evidence::CheckedHolder,
             Some(false) => Evidence::AwaitingHolder,
             None => Evidence::NoHolder,

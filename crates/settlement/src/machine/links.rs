@@ -3,6 +3,7 @@
 use super::presence::Presence;
 use super::{Environment, Ledger, build_output};
 use crate::account::Account;
+use crate::exchange::Chain;
 use crate::link::{Context, Link};
 use crate::pacing::Pacing;
 use crate::wire::Message;
@@ -45,11 +46,22 @@ impl Ledger {
         }
     }
 
-    pub(super) fn update_evidence(&mut self) {
+    pub(super) fn update_evidence(&mut self, account: &Account) {
+        // A lost record is for an interval that had ended when the ledger was opened.
+        let opened_interval = (account.clock)
+            .map(|clock| (account.schedule).get_interval(clock.to_fleet_ms(self.opened_at)));
         for index in 0..self.links.len() {
-            let holder = self.book.find_holder(self.links[index].peer);
+            let peer = self.links[index].peer;
+            let saved = self
+                .book
+                .summary
+                .chains
+                .get(&peer)
+                .and_then(Chain::get_saved_interval);
+            let is_current = opened_interval.is_some_and(|opened| opened.checked_sub(1) <= saved);
+            let holder = self.book.find_holder(peer);
             let is_restored = holder.and_then(|holder| Some(self.find_link(holder)?.is_restored));
-            self.links[index].update_evidence(is_restored);
+            self.links[index].update_evidence(is_current, is_restored);
         }
     }
 

@@ -53,6 +53,7 @@ struct Site {
 /// Everything that depends on the stored ledger.
 struct Ledger {
     book: Book,
+    opened_at: Instant,
     /// Sorted by peer.
     links: Vec<Link>,
     clearing: Clearing,
@@ -157,6 +158,7 @@ impl Settlement {
                 }
                 let mut ledger = Ledger {
                     book: Book::new(summary),
+                    opened_at: now,
                     links: Vec::new(),
                     clearing: Clearing::default(),
                     resume_at: None,
@@ -291,7 +293,7 @@ impl Site {
         timeouts.push(Some(self.checkpoint_at).filter(|time| *time > now));
         if let Some(ledger) = &mut self.ledger {
             let (account, presence) = (&mut self.account, &self.presence);
-            ledger.update_evidence();
+            ledger.update_evidence(account);
             timeouts.push(ledger.advance_intervals(
                 environment,
                 account,

@@ -136,6 +136,22 @@ fn third_copy_restores_records_after_both_disks_are_lost() {
 }
 
 #[test]
+fn ends_that_restart_within_an_interval_need_no_holder() {
+    // Site 2 holds both third copies of the link between sites 0 and 1.
+    let mut fleet = Fleet::new(6, &build_ring(6, &[1, 2]), 11);
+    fleet.run_until(27_000);
+    (0..3).for_each(|index| fleet.kill_site(index));
+    fleet.run_for(1_000);
+    (0..2).for_each(|index| fleet.start_site(index));
+    fleet.run_until(39_000);
+    let summary = fleet.sites[0].disk.read_view().unwrap().summary;
+    assert_eq!(summary.chains[&1].get_saved_interval(), Some(2));
+    fleet.start_site(2);
+    let last = finish_run(&mut fleet, 1, 8_000);
+    assert_settled(&fleet, last, 1.5 * SECOND_OF_SHARE_WH);
+}
+
+#[test]
 fn whole_fleet_resumes_after_power_loss() {
     let mut fleet = build_fleet(5);
     fleet.run_until(21_700);
