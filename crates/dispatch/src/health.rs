@@ -6,8 +6,8 @@
 //! A limit that is found in one direction is presumed in the other, where the probe can lift it without
 //! an error, whereas finding it later would leave the fleet short for several seconds.
 //!
-//! A small deviation may be the inverter's gain error instead. The site corrects its writes by the
-//! deviation, and takes it for a limit only if the metered power does not react.
+//! A small, lasting deviation may be the inverter's gain error instead. The site corrects its writes
+//! by the deviation, and takes it for a limit only if the metered power does not react.
 
 use crate::history::History;
 use crate::limits::PowerRange;
@@ -127,14 +127,14 @@ impl HealthMonitor {
         let observation = expected.map_or(Observation::AsExpected, |expected| {
             self.classify_power(metered, expected)
         });
-        if self.correct_gain(metered, expected.unwrap_or(metered)) {
-            self.observation_count = 0;
-        }
         if observation != self.observation {
             (self.observation, self.observation_count) = (observation, 0);
         }
         self.observation_count = self.observation_count.saturating_add(1);
-        if self.observation_count < CONFIRMATION_COUNT {
+        let trial = self.trial.take();
+        if self.observation_count < CONFIRMATION_COUNT
+            || self.correct_gain(trial, metered, expected.unwrap_or(metered))
+        {
             return;
         }
         let range = &mut self.range;
@@ -159,8 +159,8 @@ impl HealthMonitor {
 
     /// Starts a trial if a gain error explains the reading, and returns whether it has. A trial that
     /// had no effect on the metered power is undone.
-    fn correct_gain(&mut self, metered: f64, expected: f64) -> bool {
-        let (trial, deviation) = (self.trial.take(), metered - expected);
+    fn correct_gain(&mut self, trial: Option<GainTrial>, metered: f64, expected: f64) -> bool {
+        let deviation = metered - expected;
         if deviation.abs() <= RATING_MARGIN * self.rating {
             return false;
         }
@@ -213,7 +213,7 @@ mod tests {
 
     /// Assigns each of `powers` for 1 s to an inverter that maps written to metered power with
     /// `respond`, and returns the monitor with the last metered power.
-    fn run_inverter(powers: &[f64], respond: impl Fn(f64) -> f64) -> (HealthMonitor, f64) {
+    fn run_inverter(powers: &[f64], mut respond: impl FnMut(f64) -> f64) -> (HealthMonitor, f64) {
         let mut monitor = HealthMonitor::new(&Nameplate {
             capacity: Energy(1_000_000),
             max_charge: Power(RATING as i64 / 2),
@@ -233,7 +233,7 @@ mod tests {
     #[test]
     fn gain_error_is_corrected_and_is_no_limit() {
         for gain in [0.985, 1.015] {
-            let powers = [1e4, 1e5, 1e5, 8e5, -4e5, -4e5];
+            let powers = [1e4, 1e5, 1e5, 1e5, 8e5, -4e5, -4e5];
             let (monitor, metered) = run_inverter(&powers, |power| gain * power);
             assert!((metered + 4e5).abs() < 1.0, "{metered} W at gain {gain}");
             let PowerRange { lowest, highest } = monitor.get_range();
@@ -242,8 +242,15 @@ mod tests {
     }
 
     #[test]
+    fn single_deviating_reading_changes_no_gain() {
+        let mut factors = [1.0, 0.99, 1.0].into_iter();
+        let respond = |power: f64| power.min(RATING) * factors.next().unwrap();
+        assert_eq!(run_inverter(&[RATING; 3], respond).0.get_gain(), 1.0);
+    }
+
+    #[test]
     fn limit_within_the_gain_error_is_learned_and_presumed_in_the_other_direction() {
-        let (monitor, _) = run_inverter(&[5.05e5; 2], |power| power.min(5e5));
+        let (monitor, _) = run_inverter(&[5.05e5; 3], |power| power.min(5e5));
         let PowerRange { lowest, highest } = monitor.get_range();
         assert_eq!((lowest, highest, monitor.get_gain()), (-2.5e5, 5e5, 1.0));
     }
