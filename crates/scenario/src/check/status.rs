@@ -1,5 +1,6 @@
 //! P1: the gateway's status is true, fresh, and hides no shortfall.
 
+use super::topology::count_visible_sites;
 use super::{DISPATCH_DEADLINE_S, Rule, Run};
 use crate::Site;
 use crate::traces::StatusRow;
@@ -119,11 +120,8 @@ fn check_row(
         sites.len()
     );
     let segments = run.topology.get_segments(oldest_s, time_s + POLL_MARGIN_S);
-    let visible_count = segments
-        .iter()
-        .map(|segment| segment.max_visible_site_count)
-        .max()
-        .unwrap_or(0);
+    // An epoch counts each site when it reaches it, so they need not all be reachable at one time.
+    let visible_count = count_visible_sites(segments);
     ensure!(
         reachable_count <= visible_count || oldest_s < 0.0,
         "{reachable_count} sites are reported reachable with age_s {age_s}, but at most {visible_count} were"

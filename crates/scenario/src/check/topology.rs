@@ -16,7 +16,8 @@ pub(super) struct Segment {
     pub end_s: f64,
     /// The label of the component that contains a majority of the gateways.
     pub holder: Option<Label>,
-    /// The site count of the largest component that contains a gateway.
+    /// The label and the site count of the largest component that contains a gateway.
+    visible_label: Option<Label>,
     pub max_visible_site_count: usize,
     /// Site index and fault index of every active battery fault that affects dispatch.
     pub battery_faults: Vec<(usize, usize)>,
@@ -57,6 +58,20 @@ impl Segment {
             &other.battery_faults,
         )
     }
+}
+
+/// The number of sites that are in the largest component with a gateway in any of `segments`.
+pub(super) fn count_visible_sites(segments: &[Segment]) -> usize {
+    let mut is_visible = vec![false; segments[0].site_count];
+    for segment in segments {
+        for (is_visible, label) in is_visible.iter_mut().zip(segment.expand_labels()) {
+            *is_visible |= Some(label) == segment.visible_label;
+        }
+    }
+    is_visible
+        .into_iter()
+        .filter(|is_visible| *is_visible)
+        .count()
 }
 
 pub(super) struct Topology {
@@ -207,14 +222,14 @@ impl<'a> Mesh<'a> {
                 .count()
                 > gateway_count
         };
+        let visible_label =
+            (running_gateway_labels.clone()).max_by_key(|label| site_counts[*label as usize]);
         Segment {
             start_s,
             end_s,
             holder: running_gateway_labels.clone().find(has_majority),
-            max_visible_site_count: running_gateway_labels
-                .map(|label| site_counts[label as usize])
-                .max()
-                .unwrap_or(0),
+            visible_label,
+            max_visible_site_count: visible_label.map_or(0, |label| site_counts[label as usize]),
             battery_faults,
             common_label,
             other_labels: (0..)
