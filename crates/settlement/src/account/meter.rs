@@ -8,9 +8,6 @@ use std::time::Duration;
 const MAX_RESOLUTION_WH: i64 = 10_000;
 /// How long a register must count consistently from an implausible value before that is believed.
 const RESET_CONFIRMATION_TIME: Duration = Duration::from_secs(5);
-/// A meter that loses power resumes from its last stored value. A decrease of up to this much time at
-/// full power is such a rollback.
-const MAX_ROLLBACK_TIME: Duration = Duration::from_secs(2);
 
 /// Discharged and charged energy in watt-hours.
 pub(super) type Registers = [i64; 2];
@@ -46,15 +43,16 @@ impl Plausibility {
     /// The energy between two trusted values.
     ///
     /// After a reset or rollover, only the part that the register has counted from zero is known. A
-    /// rollback yields a negative result, because the register counts the same range again. If both
-    /// explain a decrease, `to_wh` continues from whichever of zero and `from_wh` is nearer.
+    /// meter that loses power rolls back to its last stored value. Up to `resolution_wh`, that yields
+    /// a negative result, because the register counts the same range again. If both explain a
+    /// decrease, `to_wh` continues from whichever of zero and `from_wh` is nearer.
     pub fn get_increase_wh(self, from_wh: i64, to_wh: i64, elapsed: Duration) -> i64 {
         if self.is_plausible(from_wh, to_wh, elapsed) {
             to_wh - from_wh
         } else if to_wh <= from_wh / 2 {
             let is_reset = self.ignore_resolution().is_plausible(0, to_wh, elapsed);
             if is_reset { to_wh } else { 0 }
-        } else if self.is_plausible(to_wh, from_wh, MAX_ROLLBACK_TIME) {
+        } else if (0..=self.resolution_wh).contains(&(from_wh - to_wh)) {
             to_wh - from_wh
         } else {
             0
