@@ -1,7 +1,8 @@
 //! `fleet up`, `down` and `restart`.
 
 use crate::harness::{TestFleet, kill_process, wait_until};
-use nexbridge_fleet::host::find_supervisor;
+use nexbridge_fleet::ProcessSet;
+use nexbridge_fleet::host::{HostPlan, find_supervisor};
 use std::fs;
 use std::net::UdpSocket;
 
@@ -64,4 +65,50 @@ fn killed_supervisor_leaves_no_process_and_the_fleet_starts_again() {
     wait_until("all processes have ended", || fleet.count_processes() == 0);
     fleet.run("fleet up");
     fleet.wait_for_sites(1);
+}
+
+/// Returns the summed power of the batteries, every 10 ms until now.
+fn read_power_samples(fleet: &TestFleet) -> Vec<f64> {
+    let text = fs::read_to_string(fleet.get_path("traces/power.csv")).unwrap_or_default();
+    let lines = (text.split_inclusive('\n').skip(1)).filter_map(|line| line.strip_suffix('\n'));
+    lines
+        .map(|line| line.split_once(',').unwrap().1.parse().unwrap())
+        .collect()
+}
+
+#[test]
+fn rolling_restart_keeps_the_metered_power_within_tolerance() {
+    const COMMANDED_W: f64 = 3e6;
+    let is_within_tolerance = |power_w: &f64| (power_w - COMMANDED_W).abs() <= 0.01 * COMMANDED_W;
+    let fleet = TestFleet::create(6, "");
+    let mut plan = HostPlan::load(&fleet.get_directory()).unwrap();
+    plan.processes.get_mut("battery").unwrap().extra_arguments = vec![
+        "--output".into(),
+        fleet.get_path("traces").display().to_string(),
+    ];
+    plan.save(&fleet.get_directory()).unwrap();
+    fleet.run("fleet up");
+    let mut operator = ProcessSet::new().unwrap();
+    let command = fleet.build_command("setpoint 3MW --hold 10min");
+    operator.spawn("operator", command).unwrap();
+    let mut start_index = 0;
+    wait_until("the power has been within tolerance for 3 s", || {
+        let samples = read_power_samples(&fleet);
+        start_index = samples.len();
+        start_index > 300 && samples[start_index - 300..].iter().all(is_within_tolerance)
+    });
+
+    fleet.run("fleet restart --nodes 1,4,g0,g1,g2");
+    fleet.wait_for_sites(6);
+    let samples = read_power_samples(&fleet).split_off(start_index);
+    // Each of the five nodes is observed for 3 s.
+    assert!(samples.len() > 1_000);
+    // Means over 1 s, because a loaded machine may delay one site's write during a ramp.
+    for (index, window) in samples.windows(100).enumerate() {
+        let mean_w = window.iter().sum::<f64>() / 100.0;
+        assert!(
+            is_within_tolerance(&mean_w),
+            "{mean_w} W from sample {index}"
+        );
+    }
 }
