@@ -4,6 +4,7 @@ use nexbridge_battery::{BatteryBank, BatteryModel};
 use nexbridge_scenario::traces::PowerRow;
 use nexbridge_scenario::{Scenario, SetpointRow, Traces, Verdict, check_promises};
 use nexbridge_types::{Instant, NodeId, Power};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// One write of a power setpoint to a battery.
@@ -66,13 +67,18 @@ pub fn format_summary(scenario: &Scenario, traces: &Traces) -> String {
                 format!("{} {}", rule.verdict, rule.reason),
             )
         });
+    // Both promises list the rule for complete traces.
+    let rules: BTreeMap<_, _> = rules.collect();
     let p99_row = (report.figures.response_time_s).map(|times| {
         (
             "p99 response time".to_owned(),
             format!("{:.3} s", times.p99),
         )
     });
-    let rows = rules.chain(report.figures.format_rows()).chain(p99_row);
+    let rows = rules
+        .into_iter()
+        .chain(report.figures.format_rows())
+        .chain(p99_row);
     let lines: Vec<_> = rows
         .map(|(label, value)| format!("{label:<34} {value}"))
         .collect();

@@ -13,8 +13,9 @@ use tokio::task::JoinSet;
 
 /// A periodic command is omitted this close to a setpoint, so that it cannot delay the setpoint.
 const SETPOINT_MARGIN_S: f64 = 0.3;
-/// Rounds before time 0, in which the sites learn the totals and build their curves.
-pub const WARM_UP_ROUND_COUNT: u32 = 8;
+/// Rounds before time 0, in which the sites learn the totals and build their curves, and TCP's
+/// retransmission timeouts converge after losses in the handshake.
+pub const WARM_UP_ROUND_COUNT: u32 = 25;
 
 pub struct Dispatcher {
     context: Arc<Context>,
