@@ -8,6 +8,7 @@
 //! result that announces no slew demand is applied on arrival.
 
 use crate::offer::{FleetTotals, Offer};
+use crate::phase::PhaseFilter;
 use nexbridge_types::manifest::DEFAULT_EPOCH_PERIOD_MS;
 use nexbridge_types::{Instant, Power};
 use std::collections::VecDeque;
@@ -80,6 +81,7 @@ pub(crate) struct Blender {
     /// Oldest first. The first ramp has ended.
     ramps: VecDeque<Ramp>,
     arrived_at: Instant,
+    phase: PhaseFilter,
     /// The mean time by which results missed the start of their ramps.
     mean_lateness_s: f64,
 }
@@ -94,7 +96,11 @@ impl Blender {
         // After the loss of sites or a merge of components, the previous result no longer clears.
         let is_continuation = (self.ramps.back())
             .is_some_and(|ramp| outcome.totals.is_continuation_of(&ramp.outcome.totals));
-        let due_at = outcome.announced_at + RAMP_DELAY;
+        let previous_count = (self.ramps.back()).map(|ramp| ramp.outcome.totals.get_site_count());
+        if previous_count != Some(outcome.totals.get_site_count()) {
+            self.phase.reset();
+        }
+        let due_at = self.phase.filter_time(outcome.announced_at, period) + RAMP_DELAY;
         let lateness = if is_continuation {
             (now - due_at).max(gap.saturating_sub(period * 3 / 2))
         } else {

@@ -15,6 +15,7 @@ mod history;
 mod limits;
 mod meter;
 mod offer;
+mod phase;
 mod slew;
 mod tracker;
 
