@@ -45,6 +45,10 @@ const FIRST_SHARE: f64 = 0.0625;
 const SECOND_SHARE: f64 = 0.25;
 /// At this distance a site's share doubles toward the mean and vanishes away from it.
 const SHARE_WEIGHT_DISTANCE_PERCENT: f64 = 0.5;
+/// From this share of unbalanced sites, a site offers all of its spare power at the inner knots.
+const FULL_SPARE_UNBALANCED_SHARE: f64 = 0.25;
+/// A site can sustain its spare power for at least this time.
+const MIN_SPARE_TIME_S: f64 = 20.0;
 
 /// One site's position relative to its fleet.
 pub(crate) struct BalanceInput {
@@ -55,6 +59,8 @@ pub(crate) struct BalanceInput {
     pub(crate) site_count: u32,
     /// The mean of `compute_max_time_to_band_s` over the unbalanced sites.
     pub(crate) mean_time_to_band_s: f64,
+    /// The share of the fleet's sites that are beyond their safe distance.
+    pub(crate) unbalanced_share: f64,
     /// False while the level may be off by half a step of a coarse reading.
     pub(crate) is_level_precise: bool,
     /// Time since the site started to balance.
@@ -105,11 +111,20 @@ impl BalanceInput {
             let first = bias + sign * self.capacity * FIRST_SHARE * (1.0 + feedback);
             let share = sign * self.capacity * SECOND_SHARE * (1.0 + feedback / 2.0);
             // A site that opposes the command yields at the second knot, unless it is among the slowest.
-            let second = if self.distance * sign < 0.0 {
+            let is_opposing = self.distance * sign < 0.0;
+            let second = if is_opposing {
                 protection * first + (1.0 - protection) * self.range.clamp(share)
             } else {
                 bias + share
             };
+            let weight = (self.unbalanced_share / FULL_SPARE_UNBALANCED_SHARE).min(1.0)
+                * if is_opposing { 1.0 - protection } else { 1.0 };
+            let [first, second] = [(first, INNER_BAND_PERCENT), (second, BAND_PERCENT)].map(
+                |(power, end_distance)| {
+                    let spare_power = self.compute_spare_power(sign * end_distance);
+                    power + sign * weight * (sign * (spare_power - power)).max(0.0)
+                },
+            );
             [first, sign * (sign * second).max(sign * first)].map(|power| self.range.clamp(power))
         };
         let ([charge, deep_charge], [discharge, deep_discharge]) =
@@ -125,6 +140,13 @@ impl BalanceInput {
         ]
     }
 
+    /// Returns the power that leaves the site `depth` points below the mean at the deadline. Offering
+    /// it lets the sites with room take a large command before the slowest ones do.
+    fn compute_spare_power(&self, depth: f64) -> f64 {
+        let speed = (self.distance + depth) / self.get_deadline_s().max(MIN_SPARE_TIME_S);
+        (self.range).clamp(speed * self.capacity * SECONDS_PER_POINT_AT_1C)
+    }
+
     /// Returns twice the change of power in W/s that stops a site at `power` within the safe distance.
     pub(crate) fn compute_needed_rate(&self, power: f64) -> f64 {
         let room = (self.compute_safe_distance() + self.distance * power.signum()).clamp(0.05, 2.0);
@@ -137,8 +159,9 @@ impl BalanceInput {
         if (power - desired_power) * power <= 0.0 {
             return 0.0;
         }
-        let room =
-            self.compute_safe_distance() + FORCING_MARGIN_PERCENT + self.distance * power.signum();
+        // A tiny fleet has a short safe distance and little tolerance, so its sites stop further out.
+        let room = (self.compute_safe_distance() + FORCING_MARGIN_PERCENT).max(INNER_BAND_PERCENT)
+            + self.distance * power.signum();
         power * self.convert_to_speed(power) / (2.0 * room.max(MIN_STOPPING_DISTANCE_PERCENT))
     }
 

@@ -278,6 +278,7 @@ impl Controller {
             range: self.compute_offer_range(level, INNER_SUSTAIN_TIME_S),
             site_count: totals.map_or(1, FleetTotals::get_site_count),
             mean_time_to_band_s: totals.map_or(0.0, FleetTotals::get_mean_time_to_band_s),
+            unbalanced_share: totals.map_or(0.0, FleetTotals::get_unbalanced_share),
             is_level_precise: self
                 .charge_filter
                 .as_ref()

@@ -150,6 +150,10 @@ impl FleetTotals {
         self.lanes[UNBALANCED_COUNT_LANE].max(0) as u32
     }
 
+    pub(crate) fn get_unbalanced_share(&self) -> f64 {
+        f64::from(self.get_unbalanced_count()) / f64::from(self.get_site_count().max(1))
+    }
+
     pub(crate) fn get_curve(&self) -> Curve {
         self.unit.decode_curve(&self.lanes)
     }

@@ -91,3 +91,18 @@ fn batteries_too_fast_for_the_slew_limit_still_balance() {
     assert_balanced_in_time(&fleet);
     assert!(fleet.measurement.get_throughput_ratio().unwrap() <= 1.0);
 }
+
+#[test]
+fn narrow_start_balances_in_time_under_commands_of_60_percent_of_the_rating() {
+    for seed in 0..16 {
+        let sites = generate_sites(50, &[], &NEAR_BAND, seed);
+        let rating: Power = sites
+            .iter()
+            .map(|site| site.battery.nameplate.max_discharge)
+            .sum();
+        let mut fleet = create_fleet(&sites);
+        vary_command(&mut fleet, Power(rating.0 * 3 / 5), 200);
+        assert_balanced_in_time(&fleet);
+        assert_within_tolerance(&fleet);
+    }
+}

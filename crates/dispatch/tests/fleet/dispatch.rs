@@ -117,3 +117,18 @@ fn restarted_sites_join_without_a_dip_or_spike() {
         assert!((0..10).all(|index| fleet.get_battery(index).get_power() != Power::ZERO));
     }
 }
+
+#[test]
+fn tiny_fleets_hold_zero_while_they_brake() {
+    for (site_count, seed) in [3, 5]
+        .into_iter()
+        .flat_map(|count| (0..10).map(move |seed| (count, seed)))
+    {
+        let mut fleet = create_fleet(&generate_sites(site_count, &[], &NEAR_BAND, seed));
+        // The first setpoint starts the balancing flows with a step.
+        fleet.run_setpoint(Power::ZERO);
+        fleet.measurement.setpoints.clear();
+        hold_command(&mut fleet, Power::ZERO, 600);
+        assert_within_tolerance(&fleet);
+    }
+}
