@@ -12,6 +12,8 @@ const MAX_STEP_PERCENT: f64 = 1.0;
 const MAX_INNOVATION_PERCENT: f64 = 1.25;
 /// A jump that lasts this long is a recalibration.
 const JUMP_TIMEOUT: Duration = Duration::from_secs(30);
+/// The same if every reading so far was 0%, which a faulty sensor explains better than a faulty jump.
+const ZERO_START_JUMP_TIMEOUT: Duration = Duration::from_secs(2);
 /// A jump to this level or below is a sensor that reads 0%, however long it lasts.
 const MAX_ZERO_READING_PERCENT: f64 = MAX_CHARGE_OFFSET_PERCENT;
 /// The estimate is unreliable once the battery has moved this far without a usable reading, or the
@@ -81,7 +83,14 @@ impl ChargeFilter {
         let percent = reading.charge.get_percent();
         let is_jump = (percent - self.level_percent).abs() > MAX_INNOVATION_PERCENT;
         // The first reading may itself be the glitch, so a young estimate is trusted only briefly.
-        let jump_timeout = JUMP_TIMEOUT.min(self.accepted_at - self.started_at);
+        let has_only_read_zero =
+            !self.has_seen_step && self.accepted_percent <= MAX_ZERO_READING_PERCENT;
+        let jump_timeout = if has_only_read_zero {
+            ZERO_START_JUMP_TIMEOUT
+        } else {
+            JUMP_TIMEOUT
+        }
+        .min(self.accepted_at - self.started_at);
         let is_recalibrated =
             is_jump && percent > MAX_ZERO_READING_PERCENT && now - self.accepted_at > jump_timeout;
         if elapsed > MAX_READING_GAP || is_recalibrated {

@@ -66,6 +66,11 @@ impl SlewBudget {
         MAX_FORCED_CHANGE * self.gain * self.tolerance
     }
 
+    /// The same for one `knot` of a draining site, which shares it with the other changing sites.
+    pub(crate) fn compute_max_drain_change(&self, knot: usize) -> f64 {
+        MAX_FORCED_CHANGE * self.gain * self.get_knot_tolerance(knot) / self.fleet_demand.max(1.0)
+    }
+
     /// Returns the least tolerance of the fleet powers at which `knot` has an effect, or the current
     /// tolerance if that is larger.
     fn get_knot_tolerance(&self, knot: usize) -> f64 {

@@ -14,8 +14,10 @@ use std::time::Duration;
 /// `LAG_RAMP_TIME_S`, so that balancing ends in time.
 const MAX_LAG_TIME: Duration = Duration::from_secs(400);
 const LAG_RAMP_TIME_S: f64 = 40.0;
-/// A draining site's curve is zero after at most this time.
-const DRAIN_RAMP_TIME: Duration = Duration::from_secs(12);
+/// A draining site's curve is zero after the first time if the tolerance allows, and after the second
+/// in any case.
+const DRAIN_RAMP_TIME: Duration = Duration::from_secs(6);
+const MAX_DRAIN_RAMP_TIME: Duration = Duration::from_secs(48);
 /// In fleets up to this size, a returning site offers its desired curve at once. The fleet is still
 /// within its recovery time then, whereas a ramp under the slew limit would outlast that time.
 const MAX_JOIN_STEP_SITE_COUNT: u32 = 50;
@@ -65,8 +67,15 @@ impl CurveTracker {
         let (input, period_s) = (goal.input, goal.period.as_secs_f64());
         let (power, desired_power) = (curve[CENTER_KNOT], goal.curve[CENTER_KNOT]);
         if let Some(time) = goal.drain_started_at {
-            let remaining_s = (time + DRAIN_RAMP_TIME - now).as_secs_f64().max(period_s);
-            let min_changes = curve.map(|power| power.abs() * period_s / remaining_s);
+            let compute_share = |ramp_time: Duration| {
+                period_s / (time + ramp_time - now).as_secs_f64().max(period_s)
+            };
+            let min_changes = std::array::from_fn(|knot| {
+                let power = curve[knot].abs();
+                (power * compute_share(DRAIN_RAMP_TIME))
+                    .min(budget.compute_max_drain_change(knot))
+                    .max(power * compute_share(MAX_DRAIN_RAMP_TIME))
+            });
             return (self.limiter).advance_curve(
                 curve,
                 &goal.curve,

@@ -105,3 +105,16 @@ fn coarse_charge_readings_balance_without_circulating() {
         assert!(fleet.measurement.get_throughput_ratio().unwrap() <= 1.0);
     }
 }
+
+#[test]
+fn site_that_started_with_a_zero_reading_offers_its_power_soon_after_the_sensor_recovers() {
+    let mut fleet = create_balanced_fleet(&generate_level_sites(SITE_COUNT, 50.0));
+    set_fault(&mut fleet, Misbehavior::ZeroCharge, true);
+    (0..FAULTY_COUNT).for_each(|index| fleet.restart_site(index));
+    hold_command(&mut fleet, Power::ZERO, 40);
+    set_fault(&mut fleet, Misbehavior::ZeroCharge, false);
+    fleet.measurement.setpoints.clear();
+    fleet.run_setpoint(Power(1_000_000_000));
+    let recovery_s = fleet.measurement.get_response_time_s(1.0);
+    assert!(recovery_s < 8.0, "recovery in {recovery_s} s");
+}
