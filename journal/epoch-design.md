@@ -62,3 +62,16 @@ period of 1 s was not tried on real processes.
 
 [overload-and-failure-detection.md](overload-and-failure-detection.md) has the failures under load, and
 [gather-or-diffuse.md](gather-or-diffuse.md) the comparison with mixing alone.
+
+## Fleet time after a gateway's restart
+
+Six of 10,000 campaign seeds moved fleet time by a gateway's clock error, up to a day, and settlement
+then closed thousands of intervals at once. A gateway took the time from its wall clock after three
+epochs of its own with any link up. Links to other gateways counted, and sites that still had the time
+could not tell an initiator that had none.
+
+A median of the gateways' clocks would not have helped, since the seeds skew all of them. A separate
+frame that moves one hop per epoch would have lost the race against the three epochs. Instead, a node
+that has the time adds it to the announcement and sends that with its gather. A finished epoch without
+a time therefore proves that no counted node has one. A restart of the whole fleet with wrong gateway
+clocks remains indistinguishable from a long outage.

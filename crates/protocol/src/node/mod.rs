@@ -182,8 +182,7 @@ impl Node {
 
     /// Gateways call this about once a second. Sites never read a wall clock.
     pub fn handle_wall_clock(&mut self, now: Instant, wall_time: FleetTime) {
-        self.rounds
-            .handle_wall_clock(now, wall_time, self.up_links.contains(&true));
+        self.rounds.handle_wall_clock(now, wall_time);
     }
 
     /// Takes one poll of the battery. `None` means that it does not answer.

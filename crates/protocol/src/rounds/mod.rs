@@ -73,6 +73,8 @@ pub struct Rounds {
     newest_own_epoch: Option<EpochId>,
     /// The newest result of this node's own term, which its next epoch announces.
     own_result: Option<EpochResult>,
+    /// Whether the newest epoch that finished at this node counted a site.
+    has_counted_site: bool,
 }
 
 fn get_period(parameters: &FleetParameters) -> Duration {
@@ -91,6 +93,7 @@ impl Rounds {
             clock: FleetClock::default(),
             newest_own_epoch: None,
             own_result: None,
+            has_counted_site: false,
         }
     }
 
@@ -102,12 +105,13 @@ impl Rounds {
         self.clock.get_time(now)
     }
 
-    /// `is_connected` keeps an isolated gateway from inventing a time that the fleet does not share.
-    pub fn handle_wall_clock(&mut self, now: Instant, wall_time: FleetTime, is_connected: bool) {
+    /// An epoch's gather returns the fleet time of any node that has one. A gateway therefore adopts
+    /// `wall_time` only if no node of a component with sites has a time.
+    pub fn handle_wall_clock(&mut self, now: Instant, wall_time: FleetTime) {
         let is_established = self
             .newest_own_epoch
             .is_some_and(|id| id.sequence >= CLOCK_SETTING_SEQUENCE);
-        if is_connected && is_established && self.election.is_initiator() {
+        if self.has_counted_site && is_established && self.election.is_initiator() {
             self.clock.follow_wall_clock(now, wall_time);
         }
     }
@@ -158,6 +162,7 @@ impl Rounds {
         {
             self.consider_epoch(context, link_index, frame, announcement);
         }
+        self.supply_missing_time(frame);
         if let Some(epoch) = self
             .epochs
             .find_mut(frame.id)
@@ -187,6 +192,22 @@ impl Rounds {
     pub fn handle_link_failure(&mut self, context: &mut Context, link_index: usize) {
         self.epochs.handle_link_failure(link_index, context.rng);
         self.collect_results(context);
+    }
+
+    /// Adds the fleet time to an epoch that was announced without one, from this node or from `frame`.
+    fn supply_missing_time(&mut self, frame: &EpochFrame) {
+        let Some(epoch) = (self.epochs.find_mut(frame.id))
+            .filter(|epoch| epoch.announcement.started_at.is_none())
+        else {
+            return;
+        };
+        let peer_time = frame
+            .announcement
+            .and_then(|announcement| announcement.started_at);
+        if let Some(time) = self.clock.get_time(epoch.started_at).or(peer_time) {
+            self.clock.set_time(epoch.started_at, time);
+            (epoch.announcement.started_at, epoch.is_time_supplied) = (Some(time), true);
+        }
     }
 
     fn compute_own_period(&mut self, context: &Context) -> Duration {
@@ -304,6 +325,7 @@ impl Rounds {
             engine,
             is_detached: false,
             is_collected: false,
+            is_time_supplied: false,
         });
     }
 
@@ -383,6 +405,7 @@ impl Rounds {
                 context.counters.check_lane_failures += 1;
                 continue;
             };
+            self.has_counted_site = totals.get_site_count() > 0;
             let result = EpochResult {
                 sequence: id.sequence,
                 gateways,

@@ -9,7 +9,7 @@ use nexbridge_types::manifest::Finish;
 use rand::Rng;
 use std::collections::VecDeque;
 
-/// At two epochs a second, this lets an epoch take 16 s, three times what a mesh of diameter 80 needs.
+/// At the default period this lets an epoch take 24 s, several times what a mesh of diameter 80 needs.
 const MAX_OPEN_EPOCH_COUNT: usize = 32;
 const MAX_DECLINE_COUNT: usize = 64;
 
@@ -24,6 +24,9 @@ pub struct OpenEpoch {
     pub is_detached: bool,
     /// Whether this node has read the totals from its own engine.
     pub is_collected: bool,
+    /// Whether this node added the fleet time to the announcement. Every transfer then carries the
+    /// announcement, so that the time reaches the initiator with the gather.
+    pub is_time_supplied: bool,
 }
 
 #[derive(Default)]
@@ -119,14 +122,13 @@ impl OpenEpochs {
         }
         self.iterate_attached().find_map(|epoch| {
             let message = epoch.engine.poll_message(link_index)?;
-            let announcement = (message.is_offer() && !epoch.engine.has_peer_joined(link_index))
-                .then(|| Announcement {
-                    age_ms: u16::try_from(
-                        (arrival - epoch.started_at).as_micros().div_ceil(500) / 2,
-                    )
+            let is_announced = (message.is_offer() && !epoch.engine.has_peer_joined(link_index))
+                || (epoch.is_time_supplied && matches!(message, Message::Transfer { .. }));
+            let announcement = is_announced.then(|| Announcement {
+                age_ms: u16::try_from((arrival - epoch.started_at).as_micros().div_ceil(500) / 2)
                     .unwrap_or(u16::MAX),
-                    ..epoch.announcement
-                });
+                ..epoch.announcement
+            });
             Some(EpochFrame {
                 id: epoch.id,
                 finish: epoch.finish,

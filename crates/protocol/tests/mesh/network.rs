@@ -62,6 +62,8 @@ pub struct Network {
     pub blocked: Vec<(usize, usize)>,
     /// Sender, recipient and bytes of every datagram, while this is `Some`.
     pub capture: Option<Vec<(usize, usize, Vec<u8>)>>,
+    /// Added to every gateway's wall clock.
+    pub wall_clock_step_ms: u64,
     start_count: u8,
 }
 
@@ -130,6 +132,7 @@ impl Network {
             hosts: Vec::new(),
             blocked: Vec::new(),
             capture: None,
+            wall_clock_step_ms: 0,
             start_count: 0,
         };
         network.hosts = (0..network.manifest.members.len())
@@ -241,8 +244,9 @@ impl Network {
             host.node.handle_battery_reading(now, Some(reading));
             if self.manifest.members[index].id.is_gateway() {
                 // Each gateway's wall clock is off by a different number of minutes.
+                let offset_ms = 60_000 * index as u64 + self.wall_clock_step_ms;
                 host.node
-                    .handle_wall_clock(now, FleetTime(now.0 / 1000 + 60_000 * index as u64));
+                    .handle_wall_clock(now, FleetTime(now.0 / 1000 + offset_ms));
             }
         }
         if now >= host.node.poll_timeout() {

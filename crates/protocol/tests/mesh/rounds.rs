@@ -13,6 +13,11 @@ fn get_initiator(network: &Network, index: usize) -> NodeId {
         .unwrap()
 }
 
+fn get_clock_offset(network: &Network) -> i64 {
+    network.hosts[4].node.get_fleet_time(network.now).unwrap().0 as i64
+        - network.now.0 as i64 / 1000
+}
+
 #[test]
 fn one_way_links_exclude_only_the_site_behind_them() {
     for blocked in [vec![(2, 3), (4, 3)], vec![(3, 2), (3, 4)]] {
@@ -37,10 +42,6 @@ fn another_gateway_takes_over_without_a_dip_or_a_clock_step() {
     let mut network = Network::start(build_ring_manifest(6, 3));
     network.submit_setpoint(6, network.build_setpoint(1, 600_000, 60_000));
     network.run_for(1.0);
-    let get_clock_offset = |network: &Network| {
-        network.hosts[4].node.get_fleet_time(network.now).unwrap().0 as i64
-            - network.now.0 as i64 / 1000
-    };
     let (initiator, clock_offset) = (get_initiator(&network, 0), get_clock_offset(&network));
     let index = network.manifest.find_member_index(initiator).unwrap();
     for step in 0..1000 {
@@ -55,6 +56,27 @@ fn another_gateway_takes_over_without_a_dip_or_a_clock_step() {
     let successor = get_initiator(&network, 0);
     assert!(successor.is_gateway() && successor != initiator);
     assert!((get_clock_offset(&network) - clock_offset).abs() < 50);
+}
+
+#[test]
+fn restarted_gateway_with_a_wrong_wall_clock_gets_the_time_from_the_sites() {
+    let mut network = Network::start(build_ring_manifest(8, 1));
+    let clock_offset = get_clock_offset(&network);
+    network.wall_clock_step_ms = 86_400_000;
+    // The restarted nodes have no time, and the nearest site with one is three links from the gateway.
+    let restarted_indexes = [8, 7, 0, 1];
+    network.partition(&restarted_indexes);
+    for index in restarted_indexes {
+        network.hosts[index] = network.start_host(index);
+    }
+    while network.hosts[8].node.get_counters().epochs_initiated == 0 {
+        network.run_for(0.005);
+    }
+    network.blocked.clear();
+    network.run_for(10.0);
+    assert!(get_initiator(&network, 4).is_gateway());
+    assert!((get_clock_offset(&network) - clock_offset).abs() < 50);
+    assert!(network.hosts[8].node.get_fleet_time(network.now).is_some());
 }
 
 #[test]
