@@ -52,6 +52,8 @@ pub(crate) struct HealthMonitor {
     /// The requested powers, before the gain.
     writes: History<f64>,
     gain: f64,
+    /// Whether a gain error may explain the newest reading.
+    has_gain_error: bool,
     trial: Option<GainTrial>,
     observation: Observation,
     observation_count: u32,
@@ -74,6 +76,7 @@ impl HealthMonitor {
             range: PowerRange::UNBOUNDED,
             writes: History::new(SETTLING_TIME),
             gain: 1.0,
+            has_gain_error: false,
             trial: None,
             observation: Observation::AsExpected,
             observation_count: 0,
@@ -131,10 +134,8 @@ impl HealthMonitor {
             (self.observation, self.observation_count) = (observation, 0);
         }
         self.observation_count = self.observation_count.saturating_add(1);
-        let trial = self.trial.take();
-        if self.observation_count < CONFIRMATION_COUNT
-            || self.correct_gain(trial, metered, expected.unwrap_or(metered))
-        {
+        let is_gain_error = self.correct_gain(metered, expected.unwrap_or(metered));
+        if is_gain_error || self.observation_count < CONFIRMATION_COUNT {
             return;
         }
         let range = &mut self.range;
@@ -157,33 +158,28 @@ impl HealthMonitor {
         }
     }
 
-    /// Starts a trial if a gain error explains the reading, and returns whether it has. A trial that
-    /// had no effect on the metered power is undone.
-    fn correct_gain(&mut self, trial: Option<GainTrial>, metered: f64, expected: f64) -> bool {
-        let deviation = metered - expected;
+    /// Returns whether a gain error may explain the reading, and starts a trial if it explains the
+    /// previous one too. A trial that had no effect on the metered power is undone.
+    fn correct_gain(&mut self, metered: f64, expected: f64) -> bool {
+        let (trial, deviation) = (self.trial.take(), metered - expected);
+        let was_gain_error = std::mem::take(&mut self.has_gain_error);
         if deviation.abs() <= RATING_MARGIN * self.rating {
             return false;
         }
         let gain = self.gain * expected / metered;
-        let is_gain_error = (gain - 1.0).abs() <= MAX_GAIN_ERROR;
-        match trial {
-            Some(trial)
-                if !is_gain_error
-                    || (metered - trial.metered).abs() < trial.deviation.abs() / 2.0 =>
-            {
-                self.gain = trial.gain;
-                false
-            }
-            _ if is_gain_error => {
-                self.trial = Some(GainTrial {
-                    gain: std::mem::replace(&mut self.gain, gain),
-                    metered,
-                    deviation,
-                });
-                true
-            }
-            _ => false,
+        self.has_gain_error = (gain - 1.0).abs() <= MAX_GAIN_ERROR
+            && trial
+                .is_none_or(|trial| (metered - trial.metered).abs() >= trial.deviation.abs() / 2.0);
+        if !self.has_gain_error {
+            self.gain = trial.map_or(self.gain, |trial| trial.gain);
+        } else if was_gain_error {
+            self.trial = Some(GainTrial {
+                gain: std::mem::replace(&mut self.gain, gain),
+                metered,
+                deviation,
+            });
         }
+        self.has_gain_error
     }
 
     /// `expected` is the power nearest to `metered` that the recent writes explain.
@@ -242,10 +238,10 @@ mod tests {
     }
 
     #[test]
-    fn single_deviating_reading_changes_no_gain() {
-        let mut factors = [1.0, 0.99, 1.0].into_iter();
+    fn tail_of_a_brief_derate_changes_no_gain() {
+        let mut factors = [1.0, 0.5, 0.99, 1.0].into_iter();
         let respond = |power: f64| power.min(RATING) * factors.next().unwrap();
-        assert_eq!(run_inverter(&[RATING; 3], respond).0.get_gain(), 1.0);
+        assert_eq!(run_inverter(&[RATING; 4], respond).0.get_gain(), 1.0);
     }
 
     #[test]
