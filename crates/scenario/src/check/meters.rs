@@ -7,6 +7,8 @@ use std::ops::Range;
 
 /// A site's view of an interval boundary may be off by this much, and its last reading this old.
 pub(super) const BOUNDARY_ERROR_S: f64 = 1.5;
+/// The battery of a site that has left keeps its power this long: the revert timer and one poll.
+const UNREPORTED_S: f64 = 3.0;
 /// Resolution of the energy registers at both ends of a difference.
 pub(super) const METER_ROUNDING_WH: f64 = 2.0;
 
@@ -100,6 +102,17 @@ impl<'a> Meters<'a> {
             delayed_wh + self.bound_destroyed_wh(index, time_s)
         });
         bounds.sum()
+    }
+
+    /// The energy that sites which leave in the interval move without the mesh knowing of it.
+    pub fn bound_unreported_wh(&self, start_s: f64, end_s: f64) -> f64 {
+        let outages = self.run.topology.outages.iter().enumerate();
+        let starts = outages
+            .flat_map(|(index, outages)| outages.iter().map(move |outage| (index, outage.start)));
+        starts
+            .filter(|(_, time_s)| (start_s..end_s).contains(time_s))
+            .map(|(index, time_s)| self.bound_energy_wh(index, time_s, time_s + UNREPORTED_S))
+            .sum()
     }
 
     /// A reset destroys what the registers have counted since the site's last valid reading.

@@ -6,6 +6,7 @@ use super::ledger::{SAVE_DEADLINE_S, orient_record};
 use super::meters::{BOUNDARY_ERROR_S, METER_ROUNDING_WH, Meters};
 use super::{DISPATCH_DEADLINE_S, Figures, Rule, Run};
 use crate::traces::StatementRow;
+use petgraph::unionfind::UnionFind;
 use std::collections::BTreeMap;
 
 /// The mesh's view of the time at which a site left or joined may be off by this much.
@@ -61,14 +62,30 @@ pub(super) fn check_statements(run: &Run, figures: &mut Figures) -> (Vec<Rule>, 
     check_identities(run, &accounts, &mut identity);
 
     let meters = Meters::new(run);
-    let mut moved_wh = 0.0;
+    let (mut moved_wh, mut unreported_wh) = (0.0, 0.0);
     for interval in (0..).take_while(|interval| run.get_interval_end_s(*interval) <= run.duration_s)
     {
         let end_s = run.get_interval_end_s(interval);
         let start_s = end_s - f64::from(run.scenario.settings.settlement_interval_s);
         let is_due = end_s + SAVE_DEADLINE_S <= run.duration_s;
         accrue_fair_shares(run, start_s, end_s, &mut accounts);
-        let boundary_share = bound_boundary_share(run, &meters, end_s);
+        // The first clearing that every site takes part in corrects the shares.
+        let is_complete = (0..accounts.len()).all(|index| {
+            (run.topology).is_connected_throughout(
+                index,
+                end_s - DISPATCH_DEADLINE_S,
+                end_s + SAVE_DEADLINE_S,
+            )
+        });
+        unreported_wh = match is_complete {
+            true => 0.0,
+            false => {
+                unreported_wh
+                    + meters
+                        .bound_unreported_wh(start_s + BOUNDARY_ERROR_S, end_s + BOUNDARY_ERROR_S)
+            }
+        };
+        let boundary_share = bound_boundary_share(run, &meters, end_s, unreported_wh);
         for pair in run.get_snapshots(start_s, end_s).windows(2) {
             let rows = pair[0].rows.iter().zip(pair[1].rows.iter());
             moved_wh += rows
@@ -127,12 +144,32 @@ pub(super) fn check_statements(run: &Run, figures: &mut Figures) -> (Vec<Rule>, 
             }
         }
         if let Some(carried_wh) = carried_wh {
+            let carried_wh = carried_wh - compute_unclearable_wh(run, &accounts, interval);
             carried.expect(carried_wh <= MAX_CARRIED_FRACTION * moved_wh, || {
                 format!("{carried_wh} Wh are carried after interval {interval}, more than 0.1% of the {moved_wh:.0} Wh that the fleet moved")
             });
         }
     }
     (vec![identity, metered, fair_share, carried], restarted)
+}
+
+/// Gateways hold no records, so groups of sites without a link between them cannot pay each other.
+fn compute_unclearable_wh(run: &Run, accounts: &[Account], interval: u64) -> f64 {
+    let mut groups = UnionFind::new(accounts.len());
+    for (a, b) in &run.scenario.links {
+        if let [Some(a), Some(b)] = [a, b].map(|id| run.scenario.find_site_index(*id)) {
+            groups.union(a, b);
+        }
+    }
+    let mut sums_wh = BTreeMap::<_, f64>::new();
+    for (index, account) in accounts.iter().enumerate() {
+        *sums_wh.entry(groups.find(index)).or_default() +=
+            account.statements[&interval].carried_wh as f64;
+    }
+    match sums_wh.len() {
+        1 => 0.0,
+        _ => sums_wh.values().map(|sum_wh| sum_wh.abs()).sum(),
+    }
 }
 
 fn build_accounts(run: &Run, identity: &mut Rule) -> Vec<Account> {
@@ -293,8 +330,9 @@ fn accrue_fair_shares(run: &Run, start_s: f64, end_s: f64, accounts: &mut [Accou
 }
 
 /// The error of the fleet's metered energy at an interval boundary, per watt-hour of connected capacity.
-fn bound_boundary_share(run: &Run, meters: &Meters, time_s: f64) -> f64 {
+fn bound_boundary_share(run: &Run, meters: &Meters, time_s: f64, unreported_wh: f64) -> f64 {
     let capacity_wh = sum_capacity_wh(run, run.topology.get_segment(time_s).expand_connected());
     let peak_w = find_peak_power_w(run, time_s - BOUNDARY_ERROR_S, time_s + BOUNDARY_ERROR_S);
-    (peak_w * BOUNDARY_ERROR_S / 3600.0 + meters.bound_unmetered_wh(time_s)) / capacity_wh.max(1.0)
+    (peak_w * BOUNDARY_ERROR_S / 3600.0 + meters.bound_unmetered_wh(time_s) + unreported_wh)
+        / capacity_wh.max(1.0)
 }

@@ -167,3 +167,42 @@ fn wiped_site_has_30_seconds_to_recover_its_records() {
     let report = check_promises(&fleet.scenario, &traces);
     assert!(!report.has_failure(), "{report}");
 }
+
+#[test]
+fn only_sites_without_a_path_may_carry_balances_against_each_other() {
+    let fleet = IdealFleet::new();
+    let mut split_scenario = fleet.scenario.clone();
+    (split_scenario.links).retain(|(a, b)| (a.0 < 2) == (b.0 < 2));
+    for (scenario, debtor_index, expected) in [
+        (&split_scenario, 2, Verdict::Pass),
+        (&split_scenario, 1, Verdict::Fail),
+        (&fleet.scenario, 2, Verdict::Fail),
+    ] {
+        let mut traces = fleet.simulate();
+        let gateway = NodeId::from_gateway_index(0);
+        traces
+            .gateway_links
+            .extend([0, 2].map(|id| (gateway, NodeId(id))));
+        traces.statements[0].carried_wh = 1_000;
+        traces.statements[debtor_index].carried_wh = -1_000;
+        let report = check_promises(scenario, &traces);
+        assert_verdict(&report, "carried_balance", expected);
+    }
+}
+
+#[test]
+fn share_may_lack_a_dead_sites_last_energy_only_until_it_returns() {
+    for (outage_s, expected) in [(50.0, Verdict::Pass), (3.0, Verdict::Fail)] {
+        let mut fleet =
+            IdealFleet::with_fault(build_fault(FaultAction::Kill, 0..1, 12.0, outage_s));
+        fleet.set_commands(&[(0.0, 0)]);
+        // No site delivers, so the tolerance has no term for the fleet's power.
+        fleet.gain = 0.0;
+        let mut traces = fleet.simulate();
+        // 3 s of this are 1,000 Wh.
+        traces.batteries[12 * SITE_COUNT].power_w = 1.2e6;
+        traces.statements[1].fair_share_wh += 10;
+        let report = check_promises(&fleet.scenario, &traces);
+        assert_verdict(&report, "fair_share", expected);
+    }
+}
