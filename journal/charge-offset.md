@@ -1,0 +1,34 @@
+# The charge offset
+
+## Problem
+
+Masks cancel in an exact sum. A neighbor therefore computes a site's input whenever it sees all of that
+site's live links, and any member does so by differencing the totals when the site leaves or joins. The
+input itself must differ from the true level, and by the same amount every time, or it averages out.
+
+## Size
+
+Sites balance their offset levels, and true levels must be within 2 points of the mean. An offset of at
+most 0.9 points leaves the control law 1.1 points. It is derived from the site's key, so a restart, a
+wipe or a rollback does not draw a new one.
+
+## Distribution
+
+| Offset | RMS error of a key holder (points) | The same if the battery reports whole points |
+|---|---|---|
+| Uniform in ±0.9 | 0.52 (computed) | 0.479 |
+| **Random sign, magnitude uniform from 0.1 to 0.9** | 0.544 | 0.504 |
+
+A reading in whole points reveals the offset modulo 1. With the uniform offset, remainders near zero
+had only one candidate, which broke the bound of 0.5. Now every remainder has two equally likely
+candidates one point apart, so the best possible error is exactly 0.5. The second row is from
+`privacy audit` on 1,008 sites.
+
+## What it does not cover
+
+A new key draws a new offset, and the totals show the difference between the two. Half of that
+difference estimates the offset with an error of 0.39 points (computed). Keeping the old offset would
+not help where the old key was stolen, and would need a second secret that survives a wipe.
+
+A true level of 0 or 100% is known without any traffic, so a site's input at that level reveals its
+offset. Sites stop on their offset level, with a reserve, and never drive the battery there.

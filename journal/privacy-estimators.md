@@ -1,0 +1,83 @@
+# Estimators, and the leaks that they found
+
+## Problem
+
+The privacy bounds are claims about every estimator, and an audit can run only some. It needs strong
+ones, evidence that they work, and no way to overfit.
+
+## Method
+
+Each observer reduces a link's traffic to a few statistics per time window. Ridge regression turns them
+into a correction of the baseline estimate, window by window, like a Kalman filter with fitted gains.
+Every fleet is scored with a model fitted on other fleets. Fleets have 8 to 16 sites, because a small
+fleet favors the observer and the fleets run in parallel.
+
+Ratios are the estimator's RMS error over its baseline's, with seed 1. The controls have 244 sites and
+1,230 s of traffic. They predate the likelihood estimator.
+
+| Estimator | No noise | Node masks only |
+|---|---|---|
+| Mean of the offers | 0.033 | 0.999 |
+| Extremes of the offers | 1.000 | 0.539 |
+| Link sums and gathers | 0.038 | 0.975 |
+| Settlement records | 0.880 | 0.975 |
+| Settlement transfers | 0.420 | 0.879 |
+| Sizes and times, with one byte leaked on purpose | 0.440 | 0.449 |
+
+Averaging alone does not break large textbook noise in 20 minutes. Its bounded range does.
+
+## Leaks found while building the audit
+
+| Leak | Fix |
+|---|---|
+| Battery readings follow power writes. A checkpoint that waited for the next event, an epoch that waited for a reading, and a checkpoint that grew after one all showed a wiretap what the control law did | Fixed times and padding. `tests/side_channels.rs` compares runs that differ only in their levels |
+| Eight forced settlement attempts averaged the masks down to 0.949 | [Growing masks](mask-scale.md) |
+| Readings in whole points left an error of 0.479 points | [A gap in the offset's range](charge-offset.md) |
+
+Fuzzing with authenticated frames found no panic in 674,000 changed frames.
+
+## A model's review
+
+A model that had written neither the masks nor the audit read the masks, every lane, the census and the
+status replies, and tried to beat the bounds on simulated fleets. No person has reviewed them. It
+succeeded three times. Two of the three are fixed.
+
+| Attempt | Result, 1,008 sites and 3,630 s | Now |
+|---|---|---|
+| Decode the steps of the total stored energy | Initial levels to **3.47 points**, where the audit's baseline had 14.48 | 14.43 |
+| Exact likelihood of settlement's offers | 0.977, where linear estimators had 0.998 | 0.992 |
+| The same with 30 s intervals | **0.839**, below the bound | 0.991 |
+| The same with 2 links per site | 0.967, and 0.965 for the linear one | 0.976 |
+| The same with EIA-860 batteries, whose sizes vary widely | 0.973 | 0.987 |
+| The same while a member blocks all settlement | **0.470**, below the bound | 0.594: [not fixed](mask-scale.md#blocked-settlement-not-fixed) |
+
+**Steps of the total.** Each site rounded its level to 1/16 point, in order to publish less. That made
+it publish more: the total moved in steps of one site's capacity divided by 1,600, and capacities are
+public. Matching each change against one or two such steps followed every site's travel to the mean.
+This broke no stated bound, because totals belong to the key holder's baseline. The rounding hid
+nothing either, since the knots depend on the exact level, so it was removed. The decoder was not
+kept, because it has nothing left to match.
+
+**Likelihood.** An offer is a share of the balance plus two uniform masks, so its density is a trapezoid
+with steep edges, and one of the credit and debit lanes is always zero. A value near an edge says much
+more than it contributes to a mean. This estimator is now part of the audit. Adding all other features
+to it makes it worse (0.996), because 84 fleets are too few to fit them.
+
+**Sizes and times.** 240 pairs of runs (12 sites, 200 s, with kills, pauses, partitions, wipes and
+rollbacks) that differed only in their levels: 133 were identical. The others first differed by a timer
+that fired 1 ms apart, or by one byte in a message that was probably a census reply. The simulator updated a site's saved
+interval at a battery reading, which a real site does not do. WIDE_RESULT
+
+**No leak found by reading.**
+
+- A dispatch offer is uniform over its lane. The commit and the gather contain the masks of the site's
+  other links, so they are uniform too while one other link counts.
+- Acknowledgements carry counters and delays. A census carries service state and saved intervals.
+  Status has no stored energy.
+- Settlement's service and correction lanes depend only on capacity and time in service. The
+  discrepancy lane's masks span its modulus.
+- Settlement's schedule depends on the manifest and on the protocol's progress, never on an amount.
+
+**Not tried.** The inner knots of the total are subset sums of the capacities of the sites above and
+below the mean. In a fleet of a few tens of sites that should reveal each site's side. Timing below a
+millisecond on real processes was not examined either.
