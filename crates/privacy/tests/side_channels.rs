@@ -14,7 +14,7 @@ const TIMER_RESOLUTION_S: f64 = 0.001_01;
 /// Per sender and recipient, the time and length of each datagram.
 type Traffic = BTreeMap<(NodeId, NodeId), Vec<(f64, usize)>>;
 
-/// The faults of each seed.
+/// Indexed by the seed, modulo the length.
 const FAULT_PRESETS: [&[FaultPreset]; 4] = [
     &[],
     &[FaultPreset::Kill, FaultPreset::Partition],
@@ -24,7 +24,8 @@ const FAULT_PRESETS: [&[FaultPreset]; 4] = [
 
 fn capture_traffic(seed: u64, initial_percent: RangeInclusive<f64>) -> Traffic {
     let scenario = generate_scenario(&GeneratorOptions {
-        site_count: 8,
+        site_count: 12,
+        seed,
         settings: Settings {
             duration_s: DURATION_S,
             settlement_interval_s: 15,
@@ -63,7 +64,8 @@ fn capture_traffic(seed: u64, initial_percent: RangeInclusive<f64>) -> Traffic {
 #[test]
 fn sizes_and_times_do_not_depend_on_charge_levels() {
     let mut identical_run_count = 0;
-    for seed in 0..4 {
+    // With seed 61, a restarted site starts an epoch between two battery readings.
+    for seed in [0, 1, 2, 3, 61] {
         let expected = capture_traffic(seed, 50.0..=50.0);
         assert!(expected.values().map(Vec::len).sum::<usize>() > 1000);
         for initial_percent in [20.0..=80.0, 0.0..=3.0, 97.0..=100.0] {

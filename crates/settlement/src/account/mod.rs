@@ -200,7 +200,14 @@ impl Account {
                 timeout: now + READING_TIMEOUT,
                 totals: self.get_own_totals(time, Duration::ZERO),
             };
-            self.boundary = Some(boundary);
+            // An interval that ended before the start needs only the first reading. The times of later
+            // ones follow the battery's power, and the first epoch's start would show them on the links.
+            let has_reading = self.meter.is_some() || self.zero_reading_at.is_some();
+            if has_reading && time <= self.started_at {
+                self.close_interval(&boundary);
+            } else {
+                self.boundary = Some(boundary);
+            }
         }
     }
 
