@@ -40,7 +40,7 @@ Fuzzing with authenticated frames found no panic in 674,000 changed frames.
 
 A model that had written neither the masks nor the audit read the masks, every lane, the census and the
 status replies, and tried to beat the bounds on simulated fleets. No person has reviewed them. It
-succeeded three times. Two of the three are fixed.
+broke the key holder's bound twice, of which one is fixed, and found two more leaks, which are fixed.
 
 | Attempt | Result, 1,008 sites and 3,630 s | Now |
 |---|---|---|
@@ -63,10 +63,17 @@ with steep edges, and one of the credit and debit lanes is always zero. A value 
 more than it contributes to a mean. This estimator is now part of the audit. Adding all other features
 to it makes it worse (0.996), because 84 fleets are too few to fit them.
 
-**Sizes and times.** 240 pairs of runs (12 sites, 200 s, with kills, pauses, partitions, wipes and
-rollbacks) that differed only in their levels: 133 were identical. The others first differed by a timer
-that fired 1 ms apart, or by one byte in a message that was probably a census reply. The simulator updated a site's saved
-interval at a battery reading, which a real site does not do. WIDE_RESULT
+**Sizes and times.** The comparison of runs that differ only in their levels had used no faults. With
+kills, pauses, partitions, wipes and rollbacks it found two differences:
+
+- A restarted site waited for its next battery reading before it started a settlement epoch, which moved
+  a datagram by 0.3 s in 5 of 640 pairs of runs (12 sites, 60 s). It now waits for the first reading only,
+  and none of the 640 shows it.
+- Some messages differed by one byte. The simulator updated a site's saved interval for the census at a
+  battery reading, which a real site does not do. The differences ended when the simulator was corrected.
+
+Of 240 longer pairs (200 s), 191 are now identical. The other 49 first differ by a timer that fires 1 ms
+apart, because another wake-up of the process preceded it.
 
 **No leak found by reading.**
 
