@@ -174,6 +174,7 @@ fn wait_for_sites(plan: &HostPlan, gateways: GatewaySet, timeout: Duration) -> a
             status.holds_command && status.reachable_site_count >= Some(site_count)
         }))
     };
+    println!("Waiting up to {timeout:?} until {site_count} sites are reachable.");
     if !wait_until(timeout, is_ready)? {
         eprintln!(
             "warning: after {timeout:?}, no gateway reports {site_count} reachable sites; see `nexbridge status`"
