@@ -13,7 +13,11 @@ fn build_shell_command(script: &str) -> Command {
 #[test]
 fn terminate_ends_paused_children_and_kills_those_that_ignore_the_signal() {
     let mut processes = ProcessSet::new().unwrap();
-    let scripts = ["echo; exec sleep 60", "trap '' INT; echo; exec sleep 60"];
+    // A test that runs as a shell's background job inherits an ignored SIGINT.
+    let scripts = [
+        "exec env --default-signal=INT sh -c 'echo; exec sleep 60'",
+        "trap '' INT; echo; exec sleep 60",
+    ];
     processes
         .spawn_all(
             scripts
