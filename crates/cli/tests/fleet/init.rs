@@ -4,6 +4,9 @@ use crate::harness::{RATINGS, TestFleet};
 use nexbridge_fleet::host::HostPlan;
 use nexbridge_fleet::{FleetDirectory, read_manifest, read_secret_key};
 use std::fs;
+use std::net::Shutdown;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::process::Command;
 
 #[test]
@@ -144,4 +147,17 @@ fn each_host_bundle_has_only_its_own_keys_and_valid_units() {
     // The command of the units reaches the node's own checks.
     fs::remove_file(fleet.get_path("fleet/hosts/127.0.0.2/keys/g0.key")).unwrap();
     fleet.assert_refused("fleet exec fleet/hosts/127.0.0.2 --process g0", "g0.key");
+}
+
+#[test]
+fn closed_output_pipe_ends_a_command_without_a_message() {
+    let fleet = TestFleet::create(5, "");
+    for arguments in ["fleet check", "ledger keys --manifest fleet/fleet.manifest"] {
+        // A socket can be shut down, whereas another test's child could inherit a pipe's read end.
+        let (output, _peer) = UnixStream::pair().unwrap();
+        output.shutdown(Shutdown::Write).unwrap();
+        let mut command = fleet.build_command(arguments);
+        let result = command.stdout(OwnedFd::from(output)).output().unwrap();
+        assert_eq!((result.status.code(), result.stderr), (Some(141), vec![]));
+    }
 }
