@@ -62,5 +62,8 @@ and the range was counted again.
 | Book nothing for a small decrease | The total then depends on which checkpoint survived, and a stale reading still counts its range twice. Not built |
 | **Book the decrease** | The statements add up to the register, whichever checkpoint survived. Chosen |
 
+The first bound on a booked decrease was 15 s of rated power. In the simulator, a battery 50 times the
+usual size then booked a jump of 65,536 Wh, so the bound is now the register's resolution.
+
 A reset now requires a fall to half the value or less. On a register that is only seconds old, both
 explanations can fit; the nearer one is wrong by at most twice the step.
