@@ -8,18 +8,8 @@ use std::sync::Mutex;
 
 const QUICK_SEEDS: RangeInclusive<u64> = 0..=39;
 
-/// Rules that some seeds still break, with the accepted number of quick seeds for each. The defects
-/// are listed in `docs/simulator.md`. Lower a limit when its defect is fixed, and never raise one.
-const OPEN_RULES: [(&str, usize); 5] = [
-    ("truthful_status", 5),
-    ("power_tolerance", 4),
-    ("metered_energy", 4),
-    ("restart_counts_energy_once", 1),
-    ("fair_share", 1),
-];
-
 #[test]
-fn quick_seeds_keep_every_invariant_and_every_closed_rule() {
+fn quick_seeds_keep_every_invariant_and_every_promise() {
     let all_failures = Mutex::new(Vec::new());
     let summary = run_campaign(QUICK_SEEDS, |seed, failures| {
         all_failures.lock().unwrap().extend(
@@ -32,14 +22,7 @@ fn quick_seeds_keep_every_invariant_and_every_closed_rule() {
     .unwrap();
     assert_eq!(summary.seed_count, 40);
     assert!(summary.audited_result_count > 40 * 100);
-    let mut failures = all_failures.into_inner().unwrap();
-    for (rule, max_count) in OPEN_RULES {
-        let matching: Vec<_> = failures
-            .extract_if(.., |failure| failure.starts_with(rule))
-            .collect();
-        assert!(matching.len() <= max_count, "{matching:#?}");
-    }
-    assert_eq!(failures, [""; 0]);
+    assert_eq!(all_failures.into_inner().unwrap(), [""; 0]);
 }
 
 #[test]
