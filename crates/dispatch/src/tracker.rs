@@ -18,9 +18,10 @@ const LAG_RAMP_TIME_S: f64 = 40.0;
 /// in any case.
 const DRAIN_RAMP_TIME: Duration = Duration::from_secs(6);
 const MAX_DRAIN_RAMP_TIME: Duration = Duration::from_secs(48);
-/// In fleets up to this size, a returning site offers its desired curve at once. The fleet is still
-/// within its recovery time then, whereas a ramp under the slew limit would outlast that time.
-const MAX_JOIN_STEP_SITE_COUNT: u32 = 50;
+/// In fleets up to this size, a returning site reaches its desired curve within this many offers. The
+/// fleet is still within its recovery time then, which a ramp under the slew limit would outlast.
+const MAX_FAST_JOIN_SITE_COUNT: u32 = 50;
+const JOIN_OFFER_COUNT: f64 = 4.0;
 /// The least claim on the slew budget, as a share of the rating per second.
 const MIN_NEEDED_RATE: f64 = 0.008;
 
@@ -85,16 +86,15 @@ impl CurveTracker {
             );
         }
         if !std::mem::replace(&mut self.has_started, true)
-            && input.site_count <= MAX_JOIN_STEP_SITE_COUNT
+            && input.site_count <= MAX_FAST_JOIN_SITE_COUNT
         {
-            self.limiter.advance_curve(
-                curve,
-                &goal.curve,
-                f64::INFINITY,
-                [f64::INFINITY; KNOT_COUNT],
-                budget,
-            );
-            return;
+            let change = (desired_power - power).abs() / JOIN_OFFER_COUNT;
+            // A ramp that would break the tolerance anyway gives way to a step, which ends sooner.
+            self.forced_rate = if change <= budget.compute_max_forced_change() {
+                change / period_s
+            } else {
+                2.0 * goal.rating / period_s
+            };
         }
         let needed_rate = input
             .compute_needed_rate(power)
