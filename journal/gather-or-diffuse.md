@@ -1,0 +1,82 @@
+# Finishing an epoch: gather or diffuse
+
+## Problem
+
+After the masked exchanges, an epoch can move all mass to one node (*gather*), or keep mixing until
+every node's ratios converge (*diffuse*). Mixing needs no initiator's tree, but its time depends on the
+mesh, and an ordinary partition leaves a poorly connected one.
+
+Gather was built first, on the evidence of Python models, and the protocol was tuned around it. Diffuse
+was added to the same engine as a switch, with a fixed 64 exchanges and no tuning. That biases the
+product's figures toward gather, so a model of mixing without that limit is included too.
+Non-backtracking diffusion exists only in that model.
+
+## Measurements
+
+`crates/peers/compare-finishes 4000 SEED`, for seeds 1 and 2, at commit `f2e799e` with the fix below.
+Pairs are the two seeds. A fault lasts 24 s.
+
+| Mesh | Finish | Results adopted in 15 s | Median age (s) | Recovery (s) | Median kB/s per site | p99 error (kW) |
+|---|---|---|---|---|---|---|
+| Random | gather | 80,060 / 80,060 | 0.84 / 0.84 | | 3.9 / 3.8 | 7 / 7 |
+| | diffuse | 56,042 / 53,888 | 3.58 / 3.57 | | 96 / 96 | 206 / 125 |
+| 10% killed | gather | 72,060 / 72,060 | 0.84 / 0.84 | 1.87 / 1.81 | 3.8 / 3.8 | 8 / 6 |
+| | diffuse | 57,554 / 50,402 | 3.48 / 3.50 | 4.39 / 4.74 | 93 / 87 | 503 / 743 |
+| 50% cut off | gather | 36,748 / 39,031 | 0.89 / 0.87 | 1.67 / 1.87 | 3.6 / 3.6 | 4 / 5 |
+| | diffuse | 14 / 9 | | 28.8 / 28.3 | 81 / 78 | 100,582 / 93,247 |
+| 67% cut off | gather | 22,194 / 22,260 | 1.70 / 1.68 | 1.85 / 2.25 | 3.7 / 3.6 | 5 / 6 |
+| | diffuse | 2 / 1 | | 28.4 / 28.1 | 82 / 78 | 115,380 / 115,548 |
+| Two regions | gather | 80,060 / 80,060 | 0.84 / 0.84 | | 3.6 / 3.7 | 7 / 6 |
+| | diffuse | 0 / 0 | | | 90 / 107 | 180,000 / 180,000 |
+
+Gather's age on a healthy mesh is mostly the wait for the next epoch, whose offers carry the result.
+Diffuse takes 56 ms per exchange, because every node waits for its slowest link. On the healthy mesh it
+kept the power within tolerance but still failed P1. At 200 and 1,000 sites the broken rule was the
+status, whose metered power was 4.4 s old and 6 to 13% off.
+
+The model, unmasked and to within 1%, needs these exchanges (5 runs per seed):
+
+| Mesh | Uniform, seed 1 | Uniform, seed 2 | Non-backtracking, seed 1 | Non-backtracking, seed 2 |
+|---|---|---|---|---|
+| Random | 34 to 37 | 32 to 37 | 14 to 16 | 15 to 17 |
+| 10% killed | 39 to 45 | 38 to 40 | 16 to 17 | 15 to 17 |
+| 50% cut off | 401 to 449 | 127 to 176 | 94 to 107 | 38 to 45 |
+| 67% cut off | 717 to 920 | 1,063 to 1,374 | 145 to 194 | 186 to 240 |
+| Two regions | 4,920 to 5,178 | 4,959 to 5,239 | 3,078 to 3,207 | 3,064 to 3,233 |
+
+At 56 ms and 1.5 kB/s per exchange, non-backtracking diffusion would take at least 0.8 s and 21 kB/s on
+the healthy mesh, 2 to 6 s after a 50% cut, 8 to 13 s after a 67% cut, and minutes across two regions.
+These are estimates, and masks would add to them. At best it equals gather's time with five times the
+traffic, so it was not built into the product.
+
+## Privacy
+
+Gather's first link mask is uniform over the wrapping lane, so that share carries no information.
+Diffuse divides real values, and its masks must decay before the last exchange, so they are bounded:
+±2^27 lane units per link and ±2^24 per node.
+
+The privacy audit decodes gather only. Instead, a one-off Monte Carlo model drew one link's first share
+in each of 172,800 epochs, for 1,000 sites of degree 6 with a constant level from 20 to 80%, and computed
+the posterior mean. That is a day at a period of 500 ms. It ignores the other 63 exchanges, so a real
+key holder can only do better.
+
+| Lane unit | RMS error (points) | Without traffic |
+|---|---|---|
+| 1 Wh, as in fleets of up to about 450 sites | 7.7 | 17.2 |
+| 16 Wh, as with 4,000 sites | 17.1 | 17.3 |
+
+## A bug that the comparison found
+
+Diffuse had been tested on 4 sites only. On 300 it delivered 2.9 of 4.9 MW. Mixing leaves a few units of
+mask residue in each lane, far below the check lane's threshold, and the gateway lane is a bit set. Sites
+read `110` or `1010` for `111`, and many stood down as islands. With diffuse, the gateway lane and the
+site count, which are public, are now unmasked.
+
+The other lanes stay inexact. On a ring of 8 sites the power was 1.4% off with results that passed the
+check lane, and at 300 sites it was 1% off for 1.4 s.
+
+## Decision
+
+Gather stays the default. It was better in every measured figure. Its costs are an elected initiator,
+and an epoch that never finishes when a committed node dies. Diffuse stays behind `finish = "diffuse"`,
+for comparison only.
