@@ -1,0 +1,32 @@
+# Summing metered power from readings that are not simultaneous
+
+## Problem
+
+Sites poll their batteries up to 1.25 s apart, and ramp against each other while they balance. A
+site therefore reports its assignment under the newest result, which sums to the command whatever the
+timing, plus its reading's deviation. 3 of campaign seeds 0 to 599, and 8 of 600 to 3,599, still broke
+`truthful_status`. In seed 490, status showed the command of -160 kW as delivered while the meters
+showed -1,438 to -653 kW: a hidden shortfall.
+
+## Causes
+
+1. A site clipped the *end* value of the open ramps to its known limit. Status then showed a
+   shortfall, or its correction, up to 1.5 s before the batteries did.
+2. Under a command beyond the fleet's limits, successive results clear to different totals, and
+   status showed the newest before the ramp had reached it (seed 1272: -15.2 MW against -13.6 to -15.0).
+3. A 42 MW battery meters in steps of 10 kW, and its fleet's tolerance floor was 4.5 kW (seed 3081).
+4. An epoch counted one site that had just returned and one that was cut off meanwhile (seed 4725).
+   The checker demanded that all counted sites be reachable at one time.
+
+## Options for the first two
+
+| Option | Result |
+|---|---|
+| Take the shortfall as of the reading (`c337de9`) | Fixed the three seeds of cause 1. 13 of seeds 0 to 3,999 failed, more than before: in a saturated fleet the shortfall was now counted against the wrong total |
+| Also report the blended fleet total as of the reading (`8b72038`) | Fixed cause 2, but not seeds 348 and 2011. One site's shortfall is timed by its own reading, and the total by the mean of all readings, so they do not cancel |
+| **Take both as of the offer** (`87a066f`) | Offers of one epoch are only a flood apart. No seed of cause 1 or 2 remained. It also needs no stored state |
+
+Causes 3 and 4 are no defects: no system can report finer than its meters, or reach all sites at one
+instant. The checker now allows the registers' rounding where that exceeds the tolerance, and bounds
+the count by the sites that were reachable at any time within the figure's age. A deadband at the
+sites would have passed cause 3 too, but it would hide real deviations of that size.
