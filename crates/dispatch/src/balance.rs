@@ -47,8 +47,6 @@ const SECOND_SHARE: f64 = 0.25;
 const SHARE_WEIGHT_DISTANCE_PERCENT: f64 = 0.5;
 /// From this share of unbalanced sites, a site offers all of its spare power at the inner knots.
 const FULL_SPARE_UNBALANCED_SHARE: f64 = 0.25;
-/// A site can sustain its spare power for at least this time.
-const MIN_SPARE_TIME_S: f64 = 20.0;
 
 /// One site's position relative to its fleet.
 pub(crate) struct BalanceInput {
@@ -143,7 +141,7 @@ impl BalanceInput {
     /// Returns the power that leaves the site `depth` points below the mean at the deadline. Offering
     /// it lets the sites with room take a large command before the slowest ones do.
     fn compute_spare_power(&self, depth: f64) -> f64 {
-        let speed = (self.distance + depth) / self.get_deadline_s().max(MIN_SPARE_TIME_S);
+        let speed = (self.distance + depth) / self.get_deadline_s().max(MIN_DEADLINE_S);
         (self.range).clamp(speed * self.capacity * SECONDS_PER_POINT_AT_1C)
     }
 

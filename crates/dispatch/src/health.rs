@@ -36,14 +36,6 @@ enum Observation {
     AboveRange,
 }
 
-/// The state before a correction of the gain that the next reading has yet to confirm.
-#[derive(Clone, Copy)]
-struct GainTrial {
-    gain: f64,
-    metered: f64,
-    deviation: f64,
-}
-
 pub(crate) struct HealthMonitor {
     rating: f64,
     /// The charge rating divided by the discharge rating, or 1 if either is zero.
@@ -52,9 +44,10 @@ pub(crate) struct HealthMonitor {
     /// The requested powers, before the gain.
     writes: History<f64>,
     gain: f64,
-    /// Whether a gain error may explain the newest reading.
-    has_gain_error: bool,
-    trial: Option<GainTrial>,
+    /// The newest reading, if a gain error may explain its deviation.
+    deviating_power: Option<f64>,
+    /// Set while the next reading has yet to confirm a correction of the gain.
+    gain_before_trial: Option<f64>,
     observation: Observation,
     observation_count: u32,
     reading_count: u32,
@@ -76,8 +69,8 @@ impl HealthMonitor {
             range: PowerRange::UNBOUNDED,
             writes: History::new(SETTLING_TIME),
             gain: 1.0,
-            has_gain_error: false,
-            trial: None,
+            deviating_power: None,
+            gain_before_trial: None,
             observation: Observation::AsExpected,
             observation_count: 0,
             reading_count: 0,
@@ -118,6 +111,7 @@ impl HealthMonitor {
     /// Discards the write history, after an interval in which the writes may not have had an effect.
     pub(crate) fn clear_writes(&mut self) {
         self.writes.clear();
+        self.deviating_power = None;
         self.observation_count = 0;
     }
 
@@ -158,28 +152,29 @@ impl HealthMonitor {
         }
     }
 
-    /// Returns whether a gain error may explain the reading, and starts a trial if it explains the
-    /// previous one too. A trial that had no effect on the metered power is undone.
+    /// Returns whether a gain error may explain the reading, and starts a trial if the previous reading
+    /// had such a deviation at the same power. A trial that had no effect on the metered power is undone.
     fn correct_gain(&mut self, metered: f64, expected: f64) -> bool {
-        let (trial, deviation) = (self.trial.take(), metered - expected);
-        let was_gain_error = std::mem::take(&mut self.has_gain_error);
-        if deviation.abs() <= RATING_MARGIN * self.rating {
+        let (previous_gain, previous_metered) =
+            (self.gain_before_trial.take(), self.deviating_power.take());
+        let deviation = (metered - expected).abs();
+        if deviation <= RATING_MARGIN * self.rating {
             return false;
         }
         let gain = self.gain * expected / metered;
-        self.has_gain_error = (gain - 1.0).abs() <= MAX_GAIN_ERROR
-            && trial
-                .is_none_or(|trial| (metered - trial.metered).abs() >= trial.deviation.abs() / 2.0);
-        if !self.has_gain_error {
-            self.gain = trial.map_or(self.gain, |trial| trial.gain);
-        } else if was_gain_error {
-            self.trial = Some(GainTrial {
-                gain: std::mem::replace(&mut self.gain, gain),
-                metered,
-                deviation,
-            });
+        let is_unchanged =
+            previous_metered.is_some_and(|power| (metered - power).abs() < deviation / 2.0);
+        let is_gain_error =
+            (gain - 1.0).abs() <= MAX_GAIN_ERROR && !(is_unchanged && previous_gain.is_some());
+        if !is_gain_error {
+            self.gain = previous_gain.unwrap_or(self.gain);
+            return false;
         }
-        self.has_gain_error
+        self.deviating_power = Some(metered);
+        if is_unchanged {
+            self.gain_before_trial = Some(std::mem::replace(&mut self.gain, gain));
+        }
+        true
     }
 
     /// `expected` is the power nearest to `metered` that the recent writes explain.
