@@ -67,3 +67,19 @@ usual size then booked a jump of 65,536 Wh, so the bound is now the register's r
 
 A reset now requires a fall to half the value or less. On a register that is only seconds old, both
 explanations can fit; the nearer one is wrong by at most twice the step.
+
+## Power loss of many sites at once
+
+The unsynchronized checkpoint relied on the copies at the neighbors. When most of a fleet was killed
+together, the sites that also lost power fell back on their last statement and the others did not, so
+equal service ended in unequal shares. A meter reset before the power loss also lost energy.
+
+| Option | Outcome |
+|---|---|
+| Commit the checkpoint after a reset (commit 3a8c327) | Fixed the energy only. Removed again |
+| **Synchronize the checkpoint file every 5 s** | Of 101 seeds that had failed a settlement rule, those failing on fair share fell from 14 to 5. The store's thread went from 0.5 to 0.8 ms per 10 s (80 processes each, side by side) |
+
+Of the five, two lose a disk while their neighbors restart, one has a wrong fleet time, one has the
+jump below, and one is not diagnosed. The remaining failures on metered energy have a wrong fleet time,
+a reset of a register that is only seconds old, a reset during a lost disk or power, or a jump by a
+multiple of 65,536 Wh on a battery large enough to explain it as a reset.

@@ -1,8 +1,8 @@
 //! Settlement at a real site: the state machine on the node's thread, and SQLite on another.
 
 use crate::worker::{Job, Worker};
-use nexbridge_settlement::store::StoreResponse;
-use nexbridge_settlement::{Checkpoint, Identity, Interval, Settlement};
+use nexbridge_settlement::store::{CheckpointWrite, StoreResponse};
+use nexbridge_settlement::{Identity, Interval, Settlement};
 use nexbridge_types::{
     Channel, Instant, NodeManifest, SecretKey, Service, ServiceEvent, ServiceOutput,
 };
@@ -18,7 +18,7 @@ pub struct LedgerService {
     settlement: Settlement,
     jobs: SyncSender<Job>,
     responses: Receiver<StoreResponse>,
-    queued_checkpoint: Weak<Checkpoint>,
+    queued_checkpoint: Weak<CheckpointWrite>,
     is_store_busy: bool,
     saved_interval: Option<Interval>,
     saved_interval_observer: Box<dyn Fn(Interval) + Send>,

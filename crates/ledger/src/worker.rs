@@ -3,7 +3,7 @@
 use crate::backup::rename_ledger;
 use crate::database::{LEDGER_FILE_NAME, LedgerWriter, open_private_file};
 use crate::error::ErrorKind;
-use nexbridge_settlement::store::{StoreRequest, StoreResponse};
+use nexbridge_settlement::store::{CheckpointWrite, StoreRequest, StoreResponse};
 use nexbridge_settlement::{Checkpoint, Identity, decode_checked, encode_checked};
 use std::fs::{self, File, TryLockError};
 use std::io;
@@ -21,7 +21,7 @@ const RETRIES_PER_LOG: u64 = 60;
 
 pub(crate) enum Job {
     Request(Box<StoreRequest>),
-    Checkpoint(Arc<Checkpoint>),
+    Checkpoint(Arc<CheckpointWrite>),
 }
 
 /// Opens the checkpoint file, whose lock excludes a second writer of the data directory.
@@ -161,12 +161,15 @@ impl Worker {
     }
 
     /// Overwrites the file in place, which needs no free space. The checksum exposes a torn write.
-    fn write_checkpoint(&self, files: &Files, checkpoint: &Checkpoint) {
-        let bytes = encode_checked(&(self.identity, checkpoint));
+    fn write_checkpoint(&self, files: &Files, write: &CheckpointWrite) {
+        let bytes = encode_checked(&(self.identity, write.checkpoint));
         let write_bytes = |file: &File| -> io::Result<()> {
             file.write_all_at(&bytes, 0)?;
             if file.metadata()?.len() > bytes.len() as u64 {
                 file.set_len(bytes.len() as u64)?;
+            }
+            if write.is_synchronized {
+                file.sync_data()?;
             }
             Ok(())
         };

@@ -18,8 +18,8 @@ const FULL_DISK_RETRY_DELAY: Duration = Duration::from_secs(1);
 struct Contents {
     summary: Option<Summary>,
     entries: BTreeMap<(Series, Interval), Vec<u8>>,
-    /// Written without synchronization.
     checkpoint: Option<Checkpoint>,
+    synchronized_checkpoint: Option<Checkpoint>,
     is_full: bool,
 }
 
@@ -39,7 +39,8 @@ impl MemoryDisk {
 
     /// Discards the writes that were not synchronized.
     pub fn cut_power(&self) {
-        self.lock_contents().checkpoint = None;
+        let mut contents = self.lock_contents();
+        contents.checkpoint = contents.synchronized_checkpoint;
     }
 
     pub fn set_full(&self, is_full: bool) {
@@ -154,10 +155,13 @@ impl MemoryService {
         if let Some(request) = self.settlement.poll_store_request(now) {
             self.request = Some((now + self.get_half_latency(&request), request));
         }
-        if let Some(checkpoint) = self.settlement.poll_checkpoint() {
+        if let Some(write) = self.settlement.poll_checkpoint() {
             let mut contents = self.disk.lock_contents();
             if !contents.is_full {
-                contents.checkpoint = Some(checkpoint);
+                contents.checkpoint = Some(write.checkpoint);
+                if write.is_synchronized {
+                    contents.synchronized_checkpoint = contents.checkpoint;
+                }
             }
         }
     }

@@ -48,6 +48,14 @@ pub struct StoreRequest {
     pub reads: Vec<Read>,
 }
 
+/// Replaces the stored checkpoint, outside the order of requests and without a response.
+#[derive(Clone, Copy, Debug)]
+pub struct CheckpointWrite {
+    pub checkpoint: Checkpoint,
+    /// Whether this checkpoint, or a later one, must survive a power loss.
+    pub is_synchronized: bool,
+}
+
 #[derive(Clone, Debug)]
 pub enum StoreResponse {
     /// The store has opened the ledger: at the start, or empty after it found the ledger corrupt.

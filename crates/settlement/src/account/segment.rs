@@ -110,16 +110,12 @@ pub struct Checkpoint {
 }
 
 impl Checkpoint {
-    /// Whether the meter's baseline would be lost if only `stored` survived. A reset or rollover
-    /// makes a new baseline, because the registers no longer show the energy since `stored`.
+    /// Whether the meter's baseline would be lost if only `stored` survived.
     pub(crate) fn has_newer_baseline(&self, stored: Option<&Self>, origin_ms: u64) -> bool {
         let get_registers = |checkpoint: &Self| Some(checkpoint.segment.samples?[1].registers);
-        match (stored.and_then(get_registers), get_registers(self)) {
-            (None, registers) => registers.is_some(),
-            (Some(stored), Some(registers)) if self.segment.end_ms >= origin_ms => {
-                registers[0] < stored[0] || registers[1] < stored[1]
-            }
-            (stored, registers) => self.segment.end_ms < origin_ms && registers != stored,
+        match stored.and_then(get_registers) {
+            None => self.segment.samples.is_some(),
+            registers => self.segment.end_ms < origin_ms && get_registers(self) != registers,
         }
     }
 }

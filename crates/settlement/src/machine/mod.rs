@@ -8,9 +8,9 @@ use crate::account::Account;
 use crate::book::Book;
 use crate::clearing::{Clearing, Masks};
 use crate::link::{Link, Transmission};
-use crate::store::{StoreRequest, StoreResponse};
+use crate::store::{CheckpointWrite, StoreRequest, StoreResponse};
 use crate::wire::Message;
-use crate::{Checkpoint, Identity, Interval, Schedule, SiteId, SiteKeys, Summary, decode, encode};
+use crate::{Identity, Interval, Schedule, SiteId, SiteKeys, Summary, decode, encode};
 use intervals::Participation;
 use nexbridge_types::{Instant, NodeId, NodeManifest, SecretKey, ServiceEvent, ServiceOutput};
 use presence::Presence;
@@ -22,6 +22,8 @@ use std::time::Duration;
 /// How much longer than the grace period an attempt waits for a link that it has committed to.
 /// Giving up restarts the attempt across the fleet, so this must outlast consecutive bursts of loss.
 const RECOVERY_TIMEOUT: Duration = Duration::from_millis(1_500);
+/// Bounds the share that a site loses if it and its neighbors lose power together.
+const CHECKPOINT_SYNC_PERIOD: Duration = Duration::from_secs(5);
 
 /// The caller passes events and store responses to the `handle_*` methods. After each, and at the
 /// time from [`Self::poll_timeout`], it calls the other `poll_*` methods until they return `None`.
@@ -43,7 +45,7 @@ struct Site {
     is_dispatch_root: bool,
     checkpoint_at: Instant,
     checkpoint_count: usize,
-    unstored_checkpoint: Option<Checkpoint>,
+    unstored_checkpoint: Option<CheckpointWrite>,
     messages: VecDeque<ServiceOutput>,
     request: Option<StoreRequest>,
     /// When [`Site::advance_state`] next has work.
@@ -200,8 +202,8 @@ impl Settlement {
         self.advance_site(now).request.take()
     }
 
-    /// A checkpoint to write without synchronization. Losing it is harmless.
-    pub fn poll_checkpoint(&mut self) -> Option<Checkpoint> {
+    /// A checkpoint to write. A busy store may drop it, since another follows.
+    pub fn poll_checkpoint(&mut self) -> Option<CheckpointWrite> {
         self.site.as_mut()?.unstored_checkpoint.take()
     }
 
@@ -340,7 +342,11 @@ impl Site {
             *stored = Some(checkpoint);
             ledger.book.mark_changed();
         }
-        self.unstored_checkpoint = Some(checkpoint);
+        let count_per_sync = (CHECKPOINT_SYNC_PERIOD.as_millis() / period.as_millis()) as usize;
+        self.unstored_checkpoint = Some(CheckpointWrite {
+            checkpoint,
+            is_synchronized: self.checkpoint_count.is_multiple_of(count_per_sync.max(1)),
+        });
         let holders =
             (ledger.links.iter()).filter(|link| link.is_restored && self.presence.is_up(link.peer));
         let index = self.checkpoint_count % holders.clone().count().max(1);

@@ -166,6 +166,25 @@ fn whole_fleet_resumes_after_power_loss() {
 }
 
 #[test]
+fn power_loss_of_half_the_fleet_costs_it_at_most_5_s_of_share() {
+    // The other half crashes at the same time, but keeps its unsynchronized writes.
+    let mut fleet = build_fleet(13);
+    fleet.run_until(9_900);
+    for index in 0..8 {
+        fleet.kill_site(index);
+        if index % 2 == 0 {
+            fleet.sites[index].disk.cut_power();
+        }
+    }
+    fleet.load = 0.0;
+    fleet.run_for(1_000);
+    (0..8).for_each(|index| fleet.start_site(index));
+    let last = finish_run(&mut fleet, 1, 8_000);
+    // The corrections return half of a site's loss to it.
+    assert_settled(&fleet, last, 2.5 * SECOND_OF_SHARE_WH);
+}
+
+#[test]
 fn meter_rollback_during_an_outage_books_nothing_twice() {
     // A new meter could have counted its whole value during the outage, as after a reset.
     for (initial_wh, keeps_running) in [(0.0, false), (0.0, true), (7e6, false), (7e6, true)] {
