@@ -26,8 +26,10 @@ use std::time::Instant;
 const MAX_ATTEMPT_COUNT: u32 = 4;
 const STARTUP_BASE_TIME_S: f64 = 2.0;
 const STARTUP_ROUND_TRIP_COUNT: f64 = 25.0;
-/// 4,000 sites on 32 cores need up to 0.03 s each beyond the other terms of the estimate.
-const STARTUP_CPU_TIME_PER_SITE_S: f64 = 0.05;
+/// Beyond the other terms of the estimate, 250 sites on 2 cores need about 0.2 s, and 4,000 sites on
+/// 32 cores up to 3.8 s, because creating files and processes does not scale with the cores.
+const STARTUP_CPU_TIME_PER_SITE_S: f64 = 0.015;
+const STARTUP_SERIAL_TIME_PER_SITE_S: f64 = 0.001;
 
 #[derive(Clone)]
 struct ScenarioLinks {
@@ -101,12 +103,13 @@ pub fn run_scenario(
 }
 
 fn estimate_startup_time_s(scenario: &Scenario) -> f64 {
-    let core_count = count_cores();
+    let site_time_s =
+        STARTUP_SERIAL_TIME_PER_SITE_S + STARTUP_CPU_TIME_PER_SITE_S / count_cores() as f64;
     let round_trip_s = (scenario.settings.round_trip_ms + scenario.settings.jitter_ms) / 1e3;
     STARTUP_BASE_TIME_S
         + compute_warmup_time_s(scenario)
         + STARTUP_ROUND_TRIP_COUNT * round_trip_s
-        + STARTUP_CPU_TIME_PER_SITE_S * scenario.sites.len() as f64 / core_count as f64
+        + site_time_s * scenario.sites.len() as f64
 }
 
 impl SingleHostRun<'_> {
