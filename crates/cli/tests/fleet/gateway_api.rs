@@ -1,8 +1,9 @@
 //! A running gateway's HTTP API: replay protection, access control and the event stream.
 
 use crate::harness::{TestFleet, wait_until};
+use nexbridge_fleet::host::HostPlan;
 use nexbridge_fleet::{ProcessSet, read_manifest, read_secret_key};
-use nexbridge_gateway::api::{Refusal, RefusalCode, SetpointRequest};
+use nexbridge_gateway::api::{OutageList, Refusal, RefusalCode, SetpointRequest};
 use nexbridge_types::{FleetTime, Power, Setpoint, Signed};
 use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
@@ -183,4 +184,23 @@ fn gateway_requires_tls_and_a_token_beyond_loopback() {
         );
     }
     fleet.assert_refused(&format!("status {token}"), "certificate");
+}
+
+#[test]
+fn gateways_that_have_never_reached_a_site_list_all_as_unreachable() {
+    let fleet = TestFleet::create(5, "");
+    let full_plan = HostPlan::load(&fleet.get_directory()).unwrap();
+    let mut plan = full_plan.clone();
+    plan.processes.retain(|name, _| name.starts_with('g'));
+    plan.save(&fleet.get_directory()).unwrap();
+    fleet.run("fleet up");
+    let wait_for_outage_count = |expected_count| {
+        wait_until(&format!("{expected_count} outages are listed"), || {
+            let list: Option<OutageList> = fleet.fetch_json("status --unreachable --json");
+            list.is_some_and(|list| list.is_current && list.outage_count == expected_count)
+        });
+    };
+    wait_for_outage_count(5);
+    full_plan.save(&fleet.get_directory()).unwrap();
+    wait_for_outage_count(0);
 }

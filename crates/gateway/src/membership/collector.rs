@@ -47,6 +47,8 @@ pub(super) struct Collector {
     /// The lowest site count of the rounds since then.
     lowest_site_count: u32,
     fleet_time: FleetTime,
+    /// The first of the consecutive rounds that had neither a site nor a fleet time.
+    empty_since: Option<Instant>,
 }
 
 impl Collector {
@@ -63,6 +65,7 @@ impl Collector {
             newest_start: (Instant(0), None),
             lowest_site_count: 0,
             fleet_time: FleetTime(0),
+            empty_since: None,
         }
     }
 
@@ -73,6 +76,11 @@ impl Collector {
         report: &RoundReport,
         is_running: bool,
     ) -> Option<Query> {
+        if report.site_count == 0 && report.fleet_time.is_none() {
+            self.handle_empty_round(now);
+        } else {
+            self.empty_since = None;
+        }
         self.fleet_time = report.fleet_time?;
         let totals = (
             report.site_count,
@@ -110,6 +118,22 @@ impl Collector {
                 is_listing: self.listing_cause.is_some(),
             }
         })
+    }
+
+    /// Gateways have no fleet time, and so take no census, until they have reached a site. If that
+    /// outlasts a normal start, the list is empty.
+    fn handle_empty_round(&mut self, now: Instant) {
+        let since = *self.empty_since.get_or_insert(now);
+        if now - since >= MAX_DELAY && self.listed_digest.is_none() {
+            let summary = Summary::default();
+            self.listed_digest = Some(summary.digest);
+            (self.handler)(CensusResult {
+                interval: None,
+                summary,
+                sites: Some(BTreeMap::new()),
+                changed_at: None,
+            });
+        }
     }
 
     pub fn handle_finished(&mut self, now: Instant, census: &mut Census) {
