@@ -140,6 +140,10 @@ fn observe_masks_and_nonces(fleet: &mut CapturedFleet) -> HashSet<String> {
         !values.is_empty()
     });
     fleet.wait_for_full_result(&capture_name);
+    let data_directory = fleet.fleet.get_directory().get_data_path(NodeId(0));
+    wait_until("site 0 has a ledger", || {
+        nexbridge_ledger::LedgerReader::open(&data_directory).is_ok()
+    });
     fleet.processes.kill(&["0".to_owned()]);
     let frames = fleet.list_sent_frames(&capture_name, "epoch");
     let offers = frames.iter().filter(|frame| frame["message"]["stage"] == 1);
