@@ -76,3 +76,6 @@ With 480 processes, `perf` attributes 6.7 ms per site to an interval: 2.7 ms in 
 and 4.0 ms in the main one, where no function exceeds 0.25 ms. The load at 4,000 processes is several
 times that per site. The cause was not profiled; 24,000 commits to one disk within five seconds are
 the suspect.
+
+An attempt to reproduce it with 3,000 processes on a machine that other jobs saturated failed: the
+sites were starved of CPU, and an interval cost only 3.1 ms per site.
