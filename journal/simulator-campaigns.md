@@ -54,12 +54,12 @@ system can do, so the model or the rule was replaced:
 | Seeds | What happened | Replacement |
 |---|---|---|
 | 271, 1562 | Every process died just after a setpoint was acknowledged | The operator renews a setpoint that no running process has. The real client renews always, which in the simulator would hide a failed flood |
-| 212, 737 | A derate first bound long after it began, and the 10 s ran from an unrelated event | The first contact with the derated limit, per site and direction, is a fault event. Later contacts are not |
+| 95 | A derate first bound long after it began, and the 10 s ran from an unrelated event | The first contact with the derated limit, per site and direction, is a fault event. Later contacts are not |
 | 6937, 6975, 7225 | A gateway with no watermark and a wall clock 3 s behind accepted a replay | That gateway's lag is added to the limit, for that setpoint only |
 | 1583 and 6 more | Removing links left groups of sites that only gateways connect, and gateways hold no records | Such a group's net balance may be carried. The seeds stay, because they are good tests of dispatch |
-| About 40 with `fair_share` | A balancing site died and kept its power for 2 s, which no live site can know. The tolerance assumed that it carried only its share of the net power | 3 s of its own power are allowed, until the first clearing with every site |
+| Most with `fair_share` | A balancing site died and kept its power for 2 s, which no live site can know. The tolerance assumed that it carried only its share of the net power | 3 s of its own power are allowed, until the first clearing with every site |
 
 The first guess for the last class was that sites disagree on the time of an interval's end while they
-circulate 100 times the net power. Allowing 0.1 s of the circulating power left 35 of the 57 seeds
+circulate 100 times the net power. Allowing 0.1 s of the circulating power left 33 of the 57 seeds
 failing. Comparing statements with the battery models then showed that the connected sites' metered
 energy was right to 7 Wh, while the shares were off by 400 to 1,500 Wh. That allowance was removed again.

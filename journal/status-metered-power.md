@@ -22,7 +22,7 @@ showed -1,438 to -653 kW: a hidden shortfall.
 
 | Option | Result |
 |---|---|
-| Take the shortfall as of the reading (`c337de9`) | Fixed the three seeds of cause 1. 13 of seeds 0 to 3,999 failed, more than before: in a saturated fleet the shortfall was now counted against the wrong total |
+| Take the shortfall as of the reading (`c337de9`) | Fixed the three seeds of cause 1. 13 of seeds 0 to 3,999 still failed: in a saturated fleet the shortfall was now counted against the wrong total |
 | Also report the blended fleet total as of the reading (`8b72038`) | Fixed cause 2, but not seeds 348 and 2011. One site's shortfall is timed by its own reading, and the total by the mean of all readings, so they do not cancel |
 | **Take both as of the offer** (`87a066f`) | Offers of one epoch are only a flood apart. No seed of cause 1 or 2 remained. It also needs no stored state |
 
