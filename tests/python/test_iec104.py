@@ -11,6 +11,7 @@ import pytest
 
 from running_fleet import HOST, PORT_COUNT, Fleet, run_fleet, wait_until
 
+GLOBAL_COMMON_ADDRESS = 0xFFFF
 SETPOINT, UNKNOWN_SETPOINT = 1, 2
 DELIVERED, AVAILABLE_DISCHARGE, AVAILABLE_CHARGE, COMMANDED, SHORTFALL, UNREACHABLE = (
     range(101, 107)
@@ -34,7 +35,7 @@ def is_listening(port: int) -> bool:
 def points(fleet: Fleet) -> Iterator[Points]:
     port = fleet.first_port + PORT_COUNT - 1
     client = c104.Client(command_timeout_ms=10_000)
-    connection = client.add_connection(ip=HOST, port=port, init=c104.Init.INTERROGATION)
+    connection = client.add_connection(ip=HOST, port=port, init=c104.Init.MUTED)
     assert connection is not None
     station = connection.add_station(common_address=1)
     assert station is not None
@@ -53,6 +54,11 @@ def points(fleet: Fleet) -> Iterator[Points]:
             # The client backs off for many seconds after a refused connection.
             wait_until("the station listens", lambda: is_listening(port))
             client.start()
+            # The client's own initialization sometimes never sends STARTDT.
+            wait_until("the client is connected", lambda: connection.is_connected)
+            connection.unmute()
+            wait_until("the client is unmuted", lambda: not connection.is_muted)
+            connection.interrogation(GLOBAL_COMMON_ADDRESS, wait_for_response=False)
             wait_until(
                 "the station holds the command", lambda: points[HOLDS_COMMAND].value
             )
