@@ -31,4 +31,4 @@ difference estimates the offset with an error of 0.39 points (computed). Keeping
 not help where the old key was stolen, and would need a second secret that survives a wipe.
 
 A true level of 0 or 100% is known without any traffic, so a site's input at that level reveals its
-offset. Sites stop on their offset level, with a reserve, and never drive the battery there.
+offset. A site's own charge limits apply to its offset level, so stopping at one reveals nothing.

@@ -6,7 +6,8 @@ Masks must survive a day of averaging by a neighbor. Large masks slow down mixin
 masks are debts until every record is saved.
 
 Ratios below are the best estimator's RMS error over its baseline's, from `privacy audit` on 1,008
-sites with seed 1. The bound is 0.95.
+sites with seed 1. The bound is 0.95. Other scales came from temporary builds with changed constants.
+Forced and blocked attempts came from builds that put a nonzero input into the check lane.
 
 ## What noise costs in convergence time
 
@@ -22,7 +23,7 @@ as the worst of three seeds. Node masks are an eighth of the link masks.
 | 3,000,000 | 66 | 68 | 77 | 163 |
 
 A factor of 100 in scale costs about 16 exchanges. A decay below 1/2 gains almost nothing, because the
-mesh's own mixing then sets the rate. That is why dispatch decays by 1/2.
+mesh's own mixing then sets the rate. Dispatch keeps its decay of 1/2.
 
 With gather, neither scale nor decay costs any time: the sum is exact after two exchanges whatever the
 masks are. Settlement's save times were identical to the millisecond in all rows below (p50 3.599 s).

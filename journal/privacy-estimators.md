@@ -61,7 +61,7 @@ kept, because it has nothing left to match.
 **Likelihood.** An offer is a share of the balance plus two uniform masks, so its density is a trapezoid
 with steep edges, and one of the credit and debit lanes is always zero. A value near an edge says much
 more than it contributes to a mean. This estimator is now part of the audit. Adding all other features
-to it makes it worse (0.996), because 84 fleets are too few to fit them.
+to it makes it worse (0.996), probably because 84 fleets are too few to fit them.
 
 **Sizes and times.** The comparison of runs that differ only in their levels had used no faults. With
 kills, pauses, partitions, wipes and rollbacks it found two differences:
@@ -84,6 +84,9 @@ apart, because another wake-up of the process preceded it.
 - Settlement's service and correction lanes depend only on capacity and time in service. The
   discrepancy lane's masks span its modulus.
 - Settlement's schedule depends on the manifest and on the protocol's progress, never on an amount.
+
+With the mask and rounding fixes, the full audit (a day, commit `c057f4b`) passes: 0.989 for the key holder
+and 0.999 for the wiretap, in 119 CPU-minutes.
 
 **Not tried.** The inner knots of the total are subset sums of the capacities of the sites above and
 below the mean. In a fleet of a few tens of sites that should reveal each site's side. Timing below a
