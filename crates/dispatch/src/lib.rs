@@ -22,7 +22,7 @@ mod tracker;
 pub use blend::EpochOutcome;
 pub use controller::Controller;
 pub use limits::{OwnerLimits, OwnerLimitsError};
-pub use offer::{FleetTotals, LANE_COUNT, LaneUnit, Offer, SITE_COUNT_LANE};
+pub use offer::{FleetTotals, LANE_COUNT, LaneUnit, Offer, SITE_COUNT_LANE, UNBALANCED_COUNT_LANE};
 
 /// A power of 1 W per Wh of capacity moves the charge level by one point in this time.
 const SECONDS_PER_POINT_AT_1C: f64 = 36.0;

@@ -11,7 +11,7 @@ pub(crate) const STORED_ENERGY_LANE: usize = KNOT_COUNT + 1;
 pub(crate) const METERED_POWER_LANE: usize = KNOT_COUNT + 2;
 pub(crate) const REACHABLE_CAPACITY_LANE: usize = KNOT_COUNT + 3;
 pub const SITE_COUNT_LANE: usize = KNOT_COUNT + 4;
-pub(crate) const UNBALANCED_COUNT_LANE: usize = KNOT_COUNT + 5;
+pub const UNBALANCED_COUNT_LANE: usize = KNOT_COUNT + 5;
 /// The time that the site needs at full power to reach the band with the least favorable offset.
 pub(crate) const TIME_TO_BAND_LANE: usize = KNOT_COUNT + 6;
 /// The square of the change that the site asks to make per epoch, as a share of the tolerance floor.

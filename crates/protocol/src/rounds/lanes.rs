@@ -1,6 +1,8 @@
 //! The push-sum lanes of a dispatch epoch, their masks, and their conversion to fleet totals.
 
-use nexbridge_dispatch::{FleetTotals, LANE_COUNT, LaneUnit, Offer, SITE_COUNT_LANE};
+use nexbridge_dispatch::{
+    FleetTotals, LANE_COUNT, LaneUnit, Offer, SITE_COUNT_LANE, UNBALANCED_COUNT_LANE,
+};
 use nexbridge_push_sum::{Epoch, LaneWidth, MaskSettings, Mass, Message, Settings};
 use nexbridge_types::manifest::Finish;
 use nexbridge_types::{GatewaySet, NodeId};
@@ -18,6 +20,8 @@ pub type EpochMessage = Message<EPOCH_LANE_COUNT>;
 
 /// Fraction bits of a diffused lane, which keep the rounding of shares negligible.
 const DIFFUSE_FRACTION_BITS: u32 = 24;
+/// Further fraction bits of the unbalanced count, which stays masked, so that its residue rounds to 0.
+const DIFFUSE_COUNT_BITS: u32 = 8;
 const DIFFUSE_WEIGHT: i64 = 1 << 40;
 const DIFFUSE_EXCHANGE_COUNT: u8 = 64;
 /// In lane units, where the fleet's size is 2^29 to 2^30: about 0.01% of the fleet's rating.
@@ -84,6 +88,7 @@ pub(crate) fn build_input(
     lanes[GATEWAY_LANE] = GatewaySet::from_iter([id]).0.into();
     if finish == Finish::Diffuse {
         lanes = lanes.map(|lane| lane << DIFFUSE_FRACTION_BITS);
+        lanes[UNBALANCED_COUNT_LANE] <<= DIFFUSE_COUNT_BITS;
         lanes[WEIGHT_LANE] = if is_initiator { DIFFUSE_WEIGHT } else { 0 };
     }
     Mass(lanes)
@@ -99,7 +104,8 @@ pub(crate) fn read_totals(
     let (lanes, is_valid) = match epoch.get_total() {
         Some(Mass(lanes)) => (lanes, lanes[CHECK_LANE] == 0),
         None => {
-            let Mass(lanes) = epoch.get_mixed_mass()?;
+            let Mass(mut lanes) = epoch.get_mixed_mass()?;
+            lanes[UNBALANCED_COUNT_LANE] >>= DIFFUSE_COUNT_BITS;
             let scale =
                 (DIFFUSE_WEIGHT >> DIFFUSE_FRACTION_BITS) as f64 / lanes[WEIGHT_LANE] as f64;
             let is_valid = (lanes[CHECK_LANE] as f64 * scale).abs() < DIFFUSE_CHECK_THRESHOLD;
