@@ -20,6 +20,22 @@ All numbers are from `examples/fleet_model.rs`, 10 seeds per case below 1,000 si
 
 Step 7 is the law in use. Any lower bound of the central dispatcher's time is a safe horizon: a site whose own time exceeds it runs at full power, so the slowest site always does. A mean is such a bound and, unlike a maximum, is a sum.
 
+## Large commands
+
+Beyond the second knot, every site took a command in proportion to its headroom, the slowest ones included. Sites now offer spare power at the inner knots. Missed deadlines in 912 narrow starts (8, 20 and 100 sites, commands of up to 0.02, 0.25, 0.45 and 0.7 W per Wh) and 120 wide starts (up to 0.02 and 0.3):
+
+| Option | Narrow | Wide |
+|---|---|---|
+| No spare power | 134 | 8 |
+| Spare power over at least 20 s, which also replaces the yielding at the second knot | 60 | 16 |
+| Spare power that only adds, at all sites | 53 | 5 |
+| The same, except at the slowest opposing sites | 61 | 4 |
+| The same over at least 55 s | 64 | 5 |
+
+The third row starved the 0.06C site of step 5 (1,261 s against the central 1,069 s). The last row is in use: with 20 s, sites whose offset hid that they were outside the band gave too much, and one campaign seed left the band. Eight other choices of the distances and times gave 53 to 71 misses. With equal offsets at all sites, 51 misses fell to 35, so most of the rest is not due to the offset.
+
+The fault campaign did not gain: of seeds 0 to 7,999, 7 missed the deadline before and 10 do now. Of the 13 misses in 10,000 seeds, 8 disappear when the offsets are zero.
+
 ## Wrong guesses
 
 - The overshoot rule took the sign of a zero power as positive. A restarted site below the mean was reset to zero in every offer. The restart test found it.
@@ -29,3 +45,5 @@ Step 7 is the law in use. Any lower bound of the central dispatcher's time is a 
 ## What cannot be met
 
 A site at an offset distance of 2.9 points may already be in the band, and one at 1.1 may not be. At 0.06C that stretch takes 1,080 s, more than the 600 s after which sites must stop charging each other. Stopping by the true level would reveal the offset, so the site continues. With 4,000 EIA-860 batteries at zero, throughput is then 1.8 times the allowance in the worst 5 minutes.
+
+With 200 EIA-860 batteries, one fleet needs 135 s against the central 110 s. Its 0.06C site is above the mean and runs at full power throughout. The others balance to 1.07 points of offset level, and their losses lower the mean from 49.805 to 49.760%, which costs that site the 25 s. Stopping them at the true band would reveal the offset.

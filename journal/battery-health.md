@@ -15,8 +15,29 @@ The second is in use. Both faults are modelled as a clip to a range, learned fro
 
 ## Measured
 
-`tests/fleet/faults.rs`, 10 faulty sites of 50 at ±10 MW. The fleet is back within tolerance after 2.3 s (trip), 3.8 s (no answer), 5.0 s (derate to 5%) and 6.4 s (setpoint ignored, including the 2 s revert timer). It stays within tolerance when the batteries recover.
+Before the changes of the last section: `tests/fleet/faults.rs`, 10 faulty sites of 50 at ±10 MW. The fleet is back within tolerance after 2.3 s (trip), 3.8 s (no answer), 5.0 s (derate to 5%) and 6.4 s (setpoint ignored, including the 2 s revert timer). It stays within tolerance when the batteries recover.
 
 ## Wrong guess
 
 A jump of the charge reading was accepted after 30 s. A battery at 97% whose sensor read 0% was then treated as empty, and the error reached 109 tolerances. A jump to 0% is now never accepted: the site follows its meter, and drains once that estimate is no longer reliable.
+
+## What the fault campaign found
+
+Of seeds 0 to 7,999, 63 broke the tolerance, about half of them during a derate or an ignored setpoint. After these changes and those in switching-offers.md, 8 do. That count includes two changes elsewhere: the checker times a derate from when it first binds, and the operator resubmits a lost setpoint. The changes were not counted one by one.
+
+| Cause | Change |
+|---|---|
+| A site learned one direction, then ramped into the other and needed another detection | A limit is presumed in both directions. The probe lifts a wrong presumption without an error. |
+| The margin of 2% of the power hid a shortfall of many tolerances | The margin is 0.1% of the rating. With the first change, recovery from a derate fell from 5.0 to 4.4 s, and from an ignored setpoint from 6.4 to 5.3 s. |
+| A site that started while its sensor read 0% stayed empty for up to 30 s afterward | It accepts the jump after 2 s. |
+
+With the small margin alone, an inverter with a gain of 0.99 would lower its limit at every reading. The site therefore corrects its writes first, and takes the deviation for a limit only if the battery does not react. The campaign refuted three versions of that trial, each of which left a wrong gain that a power limit or a ramp then hid:
+
+| A trial starts after | Fooled by |
+|---|---|
+| One small deviation | The last milliseconds of a brief derate (seed 1303) |
+| Two deviations, the second one small | A reading during the derate and one in its tail (713) |
+| Two small deviations | A trip that flapped at the period of the polls (3886) |
+| Two small deviations at the same power | None of the failures that were analyzed |
+
+A limit cannot be known before the written power crosses it. Crossing it by less than a tolerance per detection time would take about an hour per megawatt at a tolerance of 1 kW.

@@ -34,3 +34,42 @@ Option 4 is in use. On 200 real processes on a shared, busy machine the peak was
 - An arrival phase that drifted by 2 ms per epoch. After a change of the initiator, sites stayed out of phase for a minute, and the total was off by 1% for many seconds.
 - Dropping open ramps whenever the membership changed. Ten restarting sites caused an error of 22 tolerances.
 - Summing raw readings for status. Readings up to 1 s apart showed 37 kW where the meters showed at most 1.1 kW (200 sites ramping at zero). Each site now corrects its reading by its own writes.
+
+## Steps become ramps
+
+Option 4 still stepped when a site was late, was overshooting, or drained. The fault campaign and tiny fleets showed each kind breaking the tolerance. The error is the timing difference times the rate, so any ramp that is in time is better than a step.
+
+Runs that broke the tolerance: of 300 default scenarios of 300 s with 2 to 20 sites in `scenario simulate`, and of 800 narrow starts of such fleets in the fleet model.
+
+| Option | Simulator | Model |
+|---|---|---|
+| Steps | 18 | 147 |
+| A stop that begins 4 s before the safe distance and is spread over 0.3 points | 7 | |
+| The same without steps after a new setpoint | 7 | |
+| A stop at the rate that ends 0.5 points beyond the safe distance, from the start of braking | 0 | 10 |
+| Plus averaged start times (below) | | 8 |
+| Plus spare power (balancing-law.md) | | 7 |
+| Plus a stop no nearer than 1.1 points | 0 | 0 |
+
+The last row raised the model's runs that left the band after entering it from 2 to 5 (4 with the final spare power). It was kept because the tolerance is the main job.
+
+**Start times.** Each site averages the initiator's schedule over several results. Median peak error in tolerances, 16 simulated fleets at zero:
+
+| Results averaged | 5 sites, 10 ms jitter | 5 sites, 50 ms | 24 sites, 10 ms | 24 sites, 50 ms |
+|---|---|---|---|---|
+| 1 | 0.19 | 0.81 | 0.12 | 0.41 |
+| 8 | 0.13 | 0.47 | 0.06 | 0.26 |
+| 20 | 0.14 | 0.43 | 0.06 | 0.20 |
+
+12 is in use. The rest is probably each site's constant bias.
+
+**Returning sites.** A site that one result omitted kept its older results, so it stepped back to full power while the others ramped down for 1.5 s: 1.2 MW too much in seed 2505, and 7 to 23% in a rolling restart of 6 real processes. It now ramps from the result that omitted it. A first offer at full balancing power then gave 0.97% in that restart, and a ramp over four offers 0.33% (one run each on a loaded machine). An uncapped catch-up ramp of 160 kW/s broke a tolerance of 0.8 kW in seed 1168, hence the cap.
+
+**Drains.** Fleet model, one site of a fleet that balances from 20-80%:
+
+| Option | 3 sites: longest time, peak error | 20 sites | 200 sites |
+|---|---|---|---|
+| A fixed ramp of 12 s | 18 s, 3.65 | 18 s, 0.35 | 15 s, 0.05 |
+| 6 s, slowed to what the tolerance allows, at most 48 s | 54 s, 0.91 | 41 s, 0.35 | 12 s, 0.08 |
+
+The second is in use. With 20 of 200 sites draining at once, both exceed the tolerance (3.3 and 2.8); the cause was not found.
