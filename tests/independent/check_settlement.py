@@ -11,6 +11,7 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 from recording import Floats, Recording, RecordKey, Result, separates
+from scenario_files import DISK_ACTIONS
 
 SAVE_DEADLINE_S = 30.0
 
@@ -45,12 +46,30 @@ def check_matching_copies(run: Recording) -> Result:
     return result
 
 
+def loses_both_disks_early(run: Recording, key: RecordKey, saved_s: float) -> bool:
+    """P4 covers the loss of both disks only from one interval after the save."""
+    return all(
+        any(
+            fault.action in DISK_ACTIONS
+            and str(site_id) in fault.node_ids
+            and fault.start_s < saved_s + run.interval_s
+            and fault.end_s > saved_s
+            for fault in run.faults
+        )
+        for site_id in (key.site_a, key.site_b)
+    )
+
+
 def check_permanence(run: Recording) -> Result:
-    """Whatever was once saved is in the final ledger with the same value, also after disk loss."""
+    """What was once saved is in the final ledger with the same value, also after disk loss."""
     result = Result()
-    for time_s, key, energy_wh in list_saved_observations(run):
+    first_seen_s: dict[tuple[RecordKey, int], float] = {}
+    for time_s, key, energy_wh in sorted(list_saved_observations(run)):
+        first_seen_s.setdefault((key, energy_wh), time_s)
+    for (key, energy_wh), time_s in first_seen_s.items():
         result.require(
-            key in run.saved_keys and run.records[key] == energy_wh,
+            (key in run.saved_keys and run.records[key] == energy_wh)
+            or loses_both_disks_early(run, key, time_s),
             f"{key} was saved as {energy_wh} Wh at {time_s} s, and ends as {run.records.get(key)} (saved: {key in run.saved_keys})",
         )
     return result
@@ -203,12 +222,12 @@ def check_metered_energy(run: Recording) -> Result:
         end_s = (interval + 1) * run.interval_s
         index = run.find_sample_index(end_s)
         booked = sum_statements(run, "metered_wh", interval + 1)
-        allowed = (
-            2
-            + 1.5
-            * np.abs(run.power_w[max(0, index - 2) : index + 3]).max(axis=0)
-            / 3600
-        )
+        peak_w = np.abs(run.power_w[max(0, index - 2) : index + 3]).max(axis=0)
+        # The samples do not show the power between two setpoints that are less than 1 s apart,
+        # or after the end of the run.
+        if any(abs(time_s - end_s) < 1.5 for time_s, _ in run.setpoints):
+            peak_w = np.maximum(run.max_charge_w, run.max_discharge_w)
+        allowed = 2 + 1.5 * peak_w / 3600
         stopped = np.any(
             [
                 phase.stopped
@@ -259,8 +278,9 @@ def is_last_interval_stable(run: Recording) -> bool:
 def check_fair_share(run: Recording) -> Result:
     """The final cumulative share follows capacity and time in service.
 
-    The allowance is 1% of the gross share, 1.5 s at the last boundary, 5 s at each change of
-    the site's own membership, and its part of the energy that unconnected sites moved.
+    The allowance is 1% of the gross share, 1.5 s at the last boundary, its part of the energy
+    that unconnected sites moved, and 5 s at each change of membership. For a site that stays,
+    those 5 s are scaled by the fraction of the capacity that joins or leaves.
     """
     result = Result()
     if not is_last_interval_stable(run):
@@ -290,7 +310,11 @@ def check_fair_share(run: Recording) -> Result:
                 phase.start_s + 6
             )
         ]
-        allowed += 5 * np.abs(window).max() * (previous.connected != phase.connected)
+        changed = previous.connected != phase.connected
+        fraction = (run.capacity_wh @ changed) / max(
+            1, run.capacity_wh @ (previous.connected | phase.connected)
+        )
+        allowed += 5 * np.abs(window).max() * np.maximum(changed, fraction)
     shares = sum_statements(run, "fair_share_wh", run.interval_count)
     for site_id, share_wh, expected_wh, allowed_wh in zip(
         run.site_ids, shares, expected, allowed * run.capacity_wh + 5, strict=True

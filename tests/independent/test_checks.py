@@ -13,7 +13,7 @@ from check_run import CHECKS
 from check_settlement import encode_record
 from generate_workload import CANARY_PERCENT
 from recording import Recording, RecordKey
-from scenario_files import write_rows
+from scenario_files import Fault, write_rows
 
 DURATION_S = 1200
 INTERVAL_S = 300
@@ -241,3 +241,16 @@ def test_check_fails_on_planted_defect(
 
 def test_every_check_has_a_planted_defect() -> None:
     assert {name for name, _ in DEFECTS} == set(CHECKS)
+
+
+@pytest.mark.parametrize(
+    ("node_ids", "start_s", "is_promised"),
+    [("0", 311, True), ("01", 311, False), ("01", 310 + INTERVAL_S, True)],
+)
+def test_permanence_excuses_only_the_early_loss_of_both_disks(
+    correct_run: Recording, node_ids: str, start_s: float, is_promised: bool
+) -> None:
+    run = copy.deepcopy(correct_run)
+    run.faults.append(Fault(start_s, "wipe", frozenset(node_ids), start_s + 1))
+    run.saved_keys.remove(RECORD_KEY)
+    assert bool(CHECKS["P4 permanence"](run).violations) == is_promised
