@@ -1,0 +1,37 @@
+# From 50 to 1,000 machines
+
+[docs/scale.md](../docs/scale.md) has the current figures. This is how the runs went.
+
+| Run | Result | What followed |
+|---|---|---|
+| 4,000 sites on 50 one-core machines, 500 ms period | Median response 0.49 s. Settlement saturated the machines, and round trips reached 500 ms. Five power losses 6 s apart kept every epoch from finishing for 30 s, which broke P1. Three of 400 restarted sites counted energy twice | Overlapping requests and result renewal ([overload-and-failure-detection.md](overload-and-failure-detection.md)). A meter that steps back is no longer taken for a reset |
+| 2,000 sites on 50, six power losses | P1 to P4 held, and recovery took at most 4.5 s. p99 response 0.88 s | Settlement's signing moved into dispatch datagrams ([settlement-cost.md](settlement-cost.md)) |
+| The same without power losses, after that change | p99 0.48 s | The two runs differ in both the faults and the code, so they do not isolate the gain |
+| 8,000 sites on 200 | P1 to P4 held. p99 0.61 s | Two cores per machine for the last run |
+| 40,000 sites on 999 two-core machines | Median 0.40 s, p99 0.42 s | |
+
+## The response tail on one core
+
+I expected the slow setpoints of the 200-machine run to fall into settlement. They did not: the 0.61 s
+one came 5 s before an interval's end, and the 0.48 s ones were spread over the run. A machine was 53%
+busy, and `top` showed 29% stolen by its host, 8% in the tunnel and about 0.2% per site. The likely
+cause is a setpoint that meets an epoch's wave on a busy core. With two cores the tail was gone at five
+times the size, although the fleet is about one hop deeper. Size and cores changed together, so this
+is an inference.
+
+## Growth with size
+
+The median rose from 0.37 s to 0.40 s between 2,000 and 40,000 sites. One hop costs 22 ms, and a mesh
+of degree 6 that is 20 times larger is about 1.9 hops deeper, which predicts 0.04 s. The estimate that
+the project started from, 0.6 s, assumed a slower flood.
+
+## A partition that takes 21 s to arrive
+
+On 1,000 machines the partition was requested at 220.5 s and confirmed at 241.5 s. Epochs stalled from
+230 s to 237 s, because in each one another committed link failed. The sites kept the last result, and
+a reversal at 230.9 s still reached about 99% of the fleet's power. When the first result of the smaller
+fleet arrived, power overshot by 40% for about 0.5 s until the island stood down.
+
+The run cannot show when each machine applied the partition, so its P1 verdict depends on a date that
+comes from the mesh itself. Each machine should have logged that time. The budget allowed one run of
+this size.
