@@ -68,6 +68,8 @@ pub struct Summary {
     /// Current neighbors only. A pending record with any other site is released.
     pub links: BTreeMap<SiteId, LinkStatus>,
     pub backups: BTreeMap<SiteId, HeldBackups>,
+    /// Per counterparty, the interval through which other neighbors have confirmed a third copy.
+    pub copied_intervals: BTreeMap<SiteId, Interval>,
 }
 
 impl Summary {
@@ -82,6 +84,7 @@ impl Summary {
             chains: BTreeMap::new(),
             links: BTreeMap::new(),
             backups: BTreeMap::new(),
+            copied_intervals: BTreeMap::new(),
         }
     }
 
@@ -148,6 +151,10 @@ impl Book {
         }
     }
 
+    pub fn get_saved_interval(&self, peer: SiteId) -> Option<Interval> {
+        self.summary.chains.get(&peer)?.get_saved_interval()
+    }
+
     pub fn get_chain(&mut self, peer: SiteId) -> &mut Chain {
         self.summary.chains.entry(peer).or_default()
     }
@@ -164,7 +171,7 @@ impl Book {
         held
     }
 
-    /// The neighbor that holds the third copy of the records with `peer`: the next by id, cyclically.
+    /// The neighbor that holds a copy of every record with `peer`: the next by id, cyclically.
     pub fn find_holder(&self, peer: SiteId) -> Option<SiteId> {
         let others = (self.summary.links.keys().copied()).filter(|id| *id != peer);
         others.min_by_key(|id| id.wrapping_sub(peer))

@@ -46,16 +46,36 @@ pub(crate) struct Sync {
 }
 
 /// Why a site believes that its chain for a link lacks no record.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) enum Evidence {
-    /// The holder of the third copy has not been heard since the start.
-    AwaitingHolder,
-    /// The site has no other neighbor.
-    NoHolder,
-    /// The site has everything that the holder of the third copy has, or can have.
-    CheckedHolder,
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Evidence {
     /// The site has been running since the link caught up.
-    CaughtUp,
+    pub is_caught_up: bool,
+    /// Every other neighbor has answered since the start, and none holds a newer record.
+    pub has_checked_neighbors: bool,
+    pub chain_age: ChainAge,
+}
+
+/// Which of the intervals that had ended at the site's start may have a record that the chain lacks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum ChainAge {
+    /// None.
+    Current,
+    /// Only the last, and no neighbor has announced a record for it.
+    Recent,
+    /// Any.
+    #[default]
+    Old,
+}
+
+/// The subject under which a substitute holds the records with `peer`. That series has gaps, so it
+/// must stay separate from the complete one that the same neighbor holds if it becomes the holder.
+pub(crate) fn to_substitute_subject(peer: SiteId) -> SiteId {
+    !peer
+}
+
+/// The site whose statements or records `subject` names. Site ids have the highest bit clear.
+pub(crate) fn to_subject_site(subject: SiteId) -> SiteId {
+    subject.min(!subject)
 }
 
 /// Everything that a site tells one neighbor. A later version supersedes it.

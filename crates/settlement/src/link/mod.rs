@@ -7,12 +7,13 @@ use crate::account::Account;
 use crate::book::{Book, RequestNumber};
 use crate::exchange::{Flow, Party};
 use crate::pacing::Pacing;
-use crate::wire::{Evidence, LinkState, Sync};
+use crate::wire::{ChainAge, Evidence, LinkState, Sync};
 use crate::{Checkpoint, Interval, LinkStatus, SavedRecord, SiteId, SiteKeys};
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::{Instant, Member, NodeManifest};
 use rand_chacha::ChaCha20Rng;
 use replication::Fetch;
+use std::collections::BTreeMap;
 use std::time::Duration;
 pub(crate) use transport::Transmission;
 use transport::Transport;
@@ -21,7 +22,7 @@ use transport::Transport;
 const MAX_BACKLOG: Interval = 64;
 /// A link that is further behind than this is assigned no new flow.
 const MAX_BACKLOG_FOR_FLOW: Interval = 3;
-/// How long two restarted ends wait for the second holder once the first has been checked.
+/// How long two restarted ends wait for their other neighbors if a chain is [`ChainAge::Recent`].
 const HOLDER_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_CHECKPOINT_LENGTH: usize = 256;
 
@@ -47,7 +48,7 @@ impl Context<'_> {
     }
 
     fn get_saved_interval(&self, peer: SiteId) -> Option<Interval> {
-        self.book.summary.chains.get(&peer)?.get_saved_interval()
+        self.book.get_saved_interval(peer)
     }
 
     /// Stores the result, because no neighbor will send the checkpoint again after a restart.
@@ -75,11 +76,15 @@ pub(crate) struct Link {
     pub required_request: RequestNumber,
     /// When the link is behind unless it has saved the newest statement's record.
     pub piggyback_deadline: Option<Instant>,
+    /// Since when a saved record of this link has had no confirmed third copy.
+    pub uncopied_since: Option<Instant>,
 
     /// No record is proposed for an earlier interval, because the link did not exist.
     first_interval: Interval,
     status: LinkStatus,
     evidence: Evidence,
+    /// Whether the holder has answered, and no neighbor has announced a newer record.
+    has_checked_holder: bool,
     holder_timeout: Option<Instant>,
     transport: Transport,
     peer_state: Option<LinkState>,
@@ -87,6 +92,10 @@ pub(crate) struct Link {
     flows: Vec<Flow>,
     fetches: Vec<Fetch>,
     unusable_subjects: Vec<SiteId>,
+    /// Substitute subjects whose next entry follows a gap, each with the saved interval at the time.
+    blocked_subjects: BTreeMap<SiteId, Option<Interval>>,
+    /// The counterparties whose uncopied records the peer receives as a substitute.
+    substituted_peers: Vec<SiteId>,
 }
 
 impl Link {
@@ -98,16 +107,20 @@ impl Link {
             is_restored: false,
             required_request: 0,
             piggyback_deadline: None,
+            uncopied_since: None,
 
             first_interval,
             status: LinkStatus::CatchingUp,
-            evidence: Evidence::AwaitingHolder,
+            evidence: Evidence::default(),
+            has_checked_holder: false,
             holder_timeout: None,
             transport: Transport::new(session),
             peer_state: None,
             flows: Vec::new(),
             fetches: Vec::new(),
             unusable_subjects: Vec::new(),
+            blocked_subjects: BTreeMap::new(),
+            substituted_peers: Vec::new(),
         }
     }
 
@@ -140,22 +153,21 @@ impl Link {
         }
     }
 
-    /// `is_current` means that the chain is too recent to lack a record. `is_holder_restored` is `None`
-    /// if there is no holder.
-    pub fn update_evidence(&mut self, is_current: bool, is_holder_restored: Option<bool>) {
-        let evidence = match is_holder_restored {
-            _ if self.evidence == Evidence::CaughtUp => Evidence::CaughtUp,
-            _ if is_current => Evidence::CheckedHolder,
-            Some(true) => Evidence::CheckedHolder,
-            Some(false) => Evidence::AwaitingHolder,
-            None => Evidence::NoHolder,
-        };
-        self.is_stale |= std::mem::replace(&mut self.evidence, evidence) != evidence;
+    pub fn is_caught_up(&self) -> bool {
+        self.evidence.is_caught_up
     }
 
-    /// Whether the sum of the link's records is known to be up to date.
+    pub fn set_evidence(&mut self, evidence: Evidence, has_checked_holder: bool) {
+        self.is_stale |= std::mem::replace(&mut self.evidence, evidence) != evidence;
+        self.has_checked_holder = has_checked_holder;
+    }
+
+    /// Whether the sum of the link's records can enter a clearing. This needs less evidence than a
+    /// signature, because the next clearing corrects a wrong balance.
     pub fn is_balance_known(&self) -> bool {
-        matches!(self.evidence, Evidence::CaughtUp | Evidence::CheckedHolder)
+        self.is_caught_up()
+            || self.evidence.chain_age == ChainAge::Current
+            || self.has_checked_holder
     }
 
     /// Whether a flow for `interval` would soon be recorded.
@@ -212,7 +224,7 @@ impl Link {
             self.required_request = context.book.mark_changed();
         }
         if head == peer_head && self.can_trust_head(peer_evidence) {
-            (self.status, self.evidence) = (LinkStatus::CaughtUp, Evidence::CaughtUp);
+            (self.status, self.evidence.is_caught_up) = (LinkStatus::CaughtUp, true);
             self.holder_timeout = None;
         } else if let (Some(own), Some(other)) = (head, peer_head)
             && own.interval == other.interval
@@ -263,7 +275,7 @@ impl Link {
         let peer_state = self.peer_state.as_ref()?;
         let is_on_schedule = self.status == LinkStatus::CaughtUp
             && self.is_restored
-            && peer_state.evidence == Evidence::CaughtUp
+            && peer_state.evidence.is_caught_up
             && peer_state.restore_requests.is_empty()
             && self.fetches.iter().all(Fetch::is_routine)
             && self.find_next_flow(context).is_none_or(|flow| {
@@ -284,12 +296,17 @@ impl Link {
     }
 
     /// Whether equal heads show that the link lacks no record. They do not if both ends have lost
-    /// the same records, which only a third copy reveals.
+    /// the same records, which only a third copy reveals, and any neighbor may hold that.
+    ///
+    /// The record that a recent chain may lack was saved less than an interval before the start, so no
+    /// copy of it is promised. An absent neighbor therefore does not delay that link.
     fn can_trust_head(&self, peer_evidence: Evidence) -> bool {
-        let has_evidence = |kind| self.evidence == kind || peer_evidence == kind;
-        has_evidence(Evidence::CaughtUp)
-            || !has_evidence(Evidence::AwaitingHolder)
-            || (has_evidence(Evidence::CheckedHolder) && self.holder_timeout.is_none())
+        let ends = [self.evidence, peer_evidence];
+        let has_age = |age| ends.iter().any(|end| end.chain_age == age);
+        ends.iter().any(|end| end.is_caught_up)
+            || has_age(ChainAge::Current)
+            || ends.iter().all(|end| end.has_checked_neighbors)
+            || (has_age(ChainAge::Recent) && self.holder_timeout.is_none())
     }
 
     fn build_party<'a>(&self, context: &Context<'a>) -> Party<'a> {

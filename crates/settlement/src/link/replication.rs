@@ -6,7 +6,7 @@
 use super::{Context, Link};
 
 use crate::store::{Entry, Read, Series};
-use crate::wire::{Batch, LinkState, Stream};
+use crate::wire::{Batch, LinkState, Stream, to_subject_site, to_substitute_subject};
 use crate::{Interval, SavedRecord, SiteId, Statement, decode, encode};
 use borsh::{BorshDeserialize, BorshSerialize};
 use nexbridge_types::service::MAX_MESSAGE_LENGTH;
@@ -94,6 +94,25 @@ impl Link {
         self.is_stale = true;
     }
 
+    pub fn set_substituted_peers(&mut self, peers: Vec<SiteId>) {
+        self.is_stale |= self.substituted_peers != peers;
+        self.substituted_peers = peers;
+    }
+
+    /// The newest of this site's records with `counterparty` that the peer has announced it holds.
+    pub fn find_copied_interval(&self, counterparty: SiteId) -> Option<Interval> {
+        (self.peer_state.as_ref()?.held_heads.iter())
+            .filter(|(subject, _)| to_subject_site(*subject) == counterparty)
+            .filter(|(subject, _)| !self.unusable_subjects.contains(subject))
+            .map(|(_, interval)| *interval)
+            .max()
+    }
+
+    /// Whether the peer is a substitute, so that a record on any link may change what to announce.
+    pub fn depends_on_other_chains(&self) -> bool {
+        !self.blocked_subjects.is_empty() || !self.substituted_peers.is_empty()
+    }
+
     pub(super) fn list_held_heads(&self, context: &Context) -> Vec<(SiteId, Interval)> {
         (context.book.summary.backups.get(&self.peer).into_iter())
             .filter(|held| held.owner_key == self.peer_key.0)
@@ -106,16 +125,17 @@ impl Link {
         &self,
         context: &Context,
     ) -> Vec<(SiteId, Option<Interval>)> {
-        let peer_state = self.peer_state.iter().filter(|_| !self.is_restored);
-        (peer_state.flat_map(|state| &state.held_heads))
+        (self.peer_state.iter().flat_map(|state| &state.held_heads))
             .filter(|(subject, _)| !self.unusable_subjects.contains(subject))
+            .filter(|(subject, _)| !(self.is_restored && *subject == context.get_site()))
             .filter_map(|&(subject, head)| {
                 let known = if subject == context.get_site() {
                     context.book.restored_statement
                 } else {
-                    context.get_saved_interval(subject)
+                    context.get_saved_interval(to_subject_site(subject))
                 };
-                (Some(head) > known).then_some((subject, known))
+                let is_blocked = self.blocked_subjects.get(&subject) == Some(&known);
+                (Some(head) > known && !is_blocked).then_some((subject, known))
             })
             .take(MAX_RESTORE_REQUEST_COUNT)
             .collect()
@@ -209,6 +229,14 @@ impl Link {
                 let known = find_head(&peer_state.held_heads, subject);
                 add_read(Stream::Backup { subject }, series, known, head);
             }
+            for &peer in &self.substituted_peers {
+                let stream = Stream::Backup {
+                    subject: to_substitute_subject(peer),
+                };
+                let copied = summary.copied_intervals.get(&peer).copied();
+                let head = context.get_saved_interval(peer);
+                add_read(stream, Series::Records { peer }, copied, head);
+            }
         }
         reads
     }
@@ -238,22 +266,31 @@ impl Link {
         }
     }
 
-    /// Returns `None` if the entry cannot be decrypted or does not extend its series.
-    fn restore_entry(&self, context: &mut Context, subject: SiteId, entry: &Entry) -> Option<()> {
+    /// Returns `None` if the entry cannot be decrypted, or does not extend a series that has no gaps.
+    fn restore_entry(
+        &mut self,
+        context: &mut Context,
+        subject: SiteId,
+        entry: &Entry,
+    ) -> Option<()> {
         match context.keys.open_value(&entry.bytes)? {
             Backup::Statement(statement) => {
                 context.restore_checkpoint(&statement.checkpoint);
                 context.book.restore_statement(&statement);
             }
             Backup::Record(saved) => {
-                let record = &saved.signed.record;
-                (record.get_counterparty(context.get_site()) == subject).then_some(())?;
-                if Some(record.interval) > context.get_saved_interval(subject) {
+                let (record, peer) = (&saved.signed.record, to_subject_site(subject));
+                (record.get_counterparty(context.get_site()) == peer).then_some(())?;
+                let known = context.get_saved_interval(peer);
+                if Some(record.interval) > known {
                     let mut party = self.build_party(context);
-                    party.peer = subject;
-                    let chain = context.book.get_chain(subject);
-                    (chain.append_saved_record(&party, &saved.signed)).then_some(())?;
-                    context.save_record(&saved);
+                    party.peer = peer;
+                    if (context.book.get_chain(peer)).append_saved_record(&party, &saved.signed) {
+                        context.save_record(&saved);
+                    } else {
+                        (subject != peer).then_some(())?;
+                        self.blocked_subjects.insert(subject, known);
+                    }
                 }
             }
         }

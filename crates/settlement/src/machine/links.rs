@@ -3,7 +3,6 @@
 use super::presence::Presence;
 use super::{Environment, Ledger, build_output};
 use crate::account::Account;
-use crate::exchange::Chain;
 use crate::link::{Context, Link};
 use crate::pacing::Pacing;
 use crate::wire::Message;
@@ -46,25 +45,6 @@ impl Ledger {
         }
     }
 
-    pub(super) fn update_evidence(&mut self, account: &Account) {
-        // A lost record is for an interval that had ended when the ledger was opened.
-        let opened_interval = (account.clock)
-            .map(|clock| (account.schedule).get_interval(clock.to_fleet_ms(self.opened_at)));
-        for index in 0..self.links.len() {
-            let peer = self.links[index].peer;
-            let saved = self
-                .book
-                .summary
-                .chains
-                .get(&peer)
-                .and_then(Chain::get_saved_interval);
-            let is_current = opened_interval.is_some_and(|opened| opened.checked_sub(1) <= saved);
-            let holder = self.book.find_holder(peer);
-            let is_restored = holder.and_then(|holder| Some(self.find_link(holder)?.is_restored));
-            self.links[index].update_evidence(is_current, is_restored);
-        }
-    }
-
     /// Returns how long the next commit may wait for further changes.
     pub(super) fn advance_links(
         &mut self,
@@ -78,6 +58,7 @@ impl Ledger {
             let peer = self.links[index].peer;
             self.run_on_link(environment, account, peer, Link::advance_exchange);
         }
+        self.assign_substitutes(environment.now, presence);
         let mut pacing = Pacing::new(&environment.manifest.parameters).filter(|_| self.is_resumed);
         for index in 0..self.links.len() {
             let peer = self.links[index].peer;
@@ -120,8 +101,9 @@ impl Ledger {
             if let Some(link) = self.find_link(peer) {
                 (link.is_stale, link.required_request) = (true, request);
             }
-            if let Some(link) = (self.book.find_holder(peer)).and_then(|id| self.find_link(id)) {
-                link.is_stale = true;
+            let holder = self.book.find_holder(peer);
+            for link in &mut self.links {
+                link.is_stale |= Some(link.peer) == holder || link.depends_on_other_chains();
             }
         }
     }

@@ -1,5 +1,6 @@
 //! The settlement state machine of one site: events in; messages and store requests out.
 
+mod copies;
 mod intervals;
 mod links;
 mod presence;
@@ -315,6 +316,7 @@ impl Site {
             timeouts.extend([
                 ledger.book.poll_timeout(commit_delay),
                 ledger.clearing.poll_timeout(),
+                ledger.poll_copy_timeout(now),
             ]);
             let up_links = ledger.links.iter().filter(|link| presence.is_up(link.peer));
             timeouts.extend(up_links.map(|link| link.poll_timeout(&ledger.book)));

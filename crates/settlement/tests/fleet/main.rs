@@ -3,6 +3,7 @@
 mod checks;
 mod harness;
 mod random_faults;
+mod third_copies;
 
 use checks::{History, assert_settled, finish_run, list_statements, sum_positions_wh};
 use harness::{Fleet, INTERVAL_MS, build_ring};

@@ -1,0 +1,129 @@
+//! Records after both ends of a link have lost their disks. In these fleets, site 2 is the holder of
+//! both ends of the link between sites 0 and 1, and sites 4, 3 and 5 are their substitutes.
+
+use crate::checks::{History, assert_settled, finish_run};
+use crate::harness::{Fleet, build_ring};
+use crate::{SECOND_OF_SHARE_WH, replace_disk};
+use nexbridge_settlement::{Interval, MemoryDisk};
+
+const SITE_COUNT: usize = 6;
+const HOLDER: usize = 2;
+
+fn build_fleet(seed: u64) -> Fleet {
+    Fleet::new(SITE_COUNT, &build_ring(SITE_COUNT, &[1, 2]), seed)
+}
+
+fn restart_ends(fleet: &mut Fleet, history: &mut History, disks: [MemoryDisk; 2]) {
+    history.observe_ledgers(fleet);
+    for (index, disk) in disks.into_iter().enumerate() {
+        replace_disk(fleet, index, disk);
+    }
+    (0..2).for_each(|index| fleet.start_site(index));
+}
+
+fn get_saved_interval(fleet: &Fleet) -> Option<Interval> {
+    let summary = fleet.sites[0].disk.read_view()?.summary;
+    summary.chains.get(&1)?.get_saved_interval()
+}
+
+fn assert_recovered(mut fleet: Fleet, mut history: History) {
+    history.observe_ledgers(&fleet);
+    for index in 0..SITE_COUNT {
+        if fleet.is_member(index) {
+            fleet.start_site(index);
+        }
+        fleet.sites[index].partition = 0;
+        fleet.sites[index].disk.set_full(false);
+    }
+    let last = finish_run(&mut fleet, 2, 8_000);
+    history.assert_nothing_lost(&fleet);
+    assert_settled(&fleet, last, 3.0 * SECOND_OF_SHARE_WH);
+}
+
+#[test]
+fn substitute_keeps_records_while_the_holder_stores_nothing() {
+    // From 18 s on, the holder has interval 0, which must be restored before the substitutes' records.
+    for fault_ms in [5_000, 18_000] {
+        for is_disk_full in [false, true] {
+            let (mut fleet, mut history) = (build_fleet(fault_ms), History::default());
+            fleet.run_until(fault_ms);
+            match is_disk_full {
+                true => fleet.sites[HOLDER].disk.set_full(true),
+                false => fleet.kill_site(HOLDER),
+            }
+            fleet.run_until(50_500);
+            assert!(get_saved_interval(&fleet) >= Some(1));
+            restart_ends(&mut fleet, &mut history, Default::default());
+            fleet.run_until(68_000);
+            assert_recovered(fleet, history);
+        }
+    }
+}
+
+#[test]
+fn restarted_ends_wait_for_an_absent_substitute() {
+    for has_old_disks in [false, true] {
+        let (mut fleet, mut history) = (build_fleet(1), History::default());
+        fleet.run_until(18_000);
+        fleet.kill_site(HOLDER);
+        let old_disks = [0, 1].map(|index| fleet.sites[index].disk.copy_contents());
+        fleet.run_until(49_000);
+        assert_eq!(get_saved_interval(&fleet), Some(3));
+        // The holder returns with nothing that is newer than the old disks.
+        (3..SITE_COUNT).for_each(|index| fleet.kill_site(index));
+        let disks = if has_old_disks {
+            old_disks
+        } else {
+            Default::default()
+        };
+        restart_ends(&mut fleet, &mut history, disks);
+        fleet.start_site(HOLDER);
+        fleet.run_until(88_000);
+        assert_eq!(get_saved_interval(&fleet), Some(0));
+        assert_recovered(fleet, history);
+    }
+}
+
+#[test]
+fn substitute_that_becomes_the_holder_receives_every_record() {
+    let (mut fleet, mut history) = (build_fleet(2), History::default());
+    fleet.run_until(18_000);
+    fleet.kill_site(HOLDER);
+    fleet.run_until(39_000);
+    fleet.retire_site(HOLDER);
+    fleet.run_until(59_000);
+    restart_ends(&mut fleet, &mut history, Default::default());
+    fleet.run_until(78_000);
+    history.assert_nothing_lost(&fleet);
+    assert_eq!(get_saved_interval(&fleet), Some(6));
+}
+
+#[test]
+fn ends_that_restart_across_one_interval_end_need_no_holder() {
+    let mut fleet = build_fleet(3);
+    fleet.run_until(28_000);
+    (0..3).for_each(|index| fleet.kill_site(index));
+    fleet.run_until(32_000);
+    (0..2).for_each(|index| fleet.start_site(index));
+    fleet.run_until(59_000);
+    assert_eq!(get_saved_interval(&fleet), Some(4));
+    assert_recovered(fleet, History::default());
+}
+
+#[test]
+fn substitute_receives_records_only_during_the_outage() {
+    // A substitute's subject is the complement of the counterparty's id.
+    let find_head = |fleet: &Fleet| {
+        let summary = fleet.sites[4].disk.read_view().unwrap().summary;
+        summary.backups[&0].heads.get(&!1).copied()
+    };
+    let mut fleet = build_fleet(4);
+    fleet.loss_probability = 0.0;
+    fleet.run_until(38_000);
+    assert_eq!(find_head(&fleet), None);
+    fleet.kill_site(HOLDER);
+    fleet.run_until(58_000);
+    fleet.start_site(HOLDER);
+    fleet.run_until(88_000);
+    assert_eq!(find_head(&fleet), Some(4));
+}
