@@ -217,7 +217,12 @@ impl Book {
         self.write_entry(Series::Records { peer }, Entry { interval, bytes })
     }
 
+    /// A statement is dropped if its interval was restored meanwhile. It would replace the restored
+    /// entry, which the summary's sums already include.
     pub fn write_own_statement(&mut self, statement: &Statement) {
+        if Some(statement.interval) <= self.summary.last_statement {
+            return;
+        }
         self.first_own_statement.get_or_insert(statement.interval);
         self.summary.checkpoint = Some(statement.checkpoint);
         self.write_statement(statement);

@@ -336,3 +336,28 @@ fn malformed_messages_are_ignored() {
     let last = finish_run(&mut fleet, 1, 8_000);
     assert_settled(&fleet, last, 0.2 * SECOND_OF_SHARE_WH);
 }
+
+#[test]
+fn statement_that_is_restored_during_its_clearing_is_booked_once() {
+    for delay_ms in (0..1_600).step_by(200) {
+        let mut fleet = Fleet::new(4, &build_ring(4, &[1]), 14);
+        // Only site 3 receives site 0's statement for interval 1.
+        fleet.run_until(19_000);
+        fleet.sites[1].is_paused = true;
+        fleet.run_until(27_000);
+        assert_eq!(list_statements(&fleet, 0).len(), 2);
+        replace_disk(&mut fleet, 0, MemoryDisk::new());
+        (fleet.sites[1].is_paused, fleet.sites[3].is_paused) = (false, true);
+        fleet.start_site(0);
+        // Site 0 starts an attempt after 2 s, which then waits for site 1.
+        fleet.run_for(1_900);
+        fleet.sites[1].is_paused = true;
+        fleet.run_for(delay_ms);
+        fleet.sites[3].is_paused = false;
+        fleet.run_for(3_000);
+        fleet.sites[1].is_paused = false;
+        let last = finish_run(&mut fleet, 2, 8_000);
+        println!("{delay_ms} ms");
+        assert_settled(&fleet, last, 3.0 * SECOND_OF_SHARE_WH);
+    }
+}
