@@ -93,9 +93,9 @@ impl Service for LedgerService {
             self.is_store_busy = true;
             self.send_job(Job::Request(Box::new(request)));
         }
-        // While one checkpoint awaits the disk, later ones are dropped.
-        if let Some(checkpoint) = self.settlement.poll_checkpoint()
-            && self.queued_checkpoint.strong_count() == 0
+        // While one checkpoint awaits the disk, the newest one stays in `settlement`.
+        if self.queued_checkpoint.strong_count() == 0
+            && let Some(checkpoint) = self.settlement.poll_checkpoint()
         {
             let checkpoint = Arc::new(checkpoint);
             self.queued_checkpoint = Arc::downgrade(&checkpoint);

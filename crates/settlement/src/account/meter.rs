@@ -155,10 +155,20 @@ impl Meter {
     }
 
     pub fn handle_reading(&mut self, now: Instant, reading: &BatteryReading, limits: Plausibility) {
-        for (register, sample) in self.registers.iter_mut().zip(split_reading(now, reading)) {
-            register.handle_sample(sample, limits);
+        let samples = split_reading(now, reading);
+        let is_blank = samples.iter().all(|sample| sample.value_wh == 0);
+        for (register, sample) in self.registers.iter_mut().zip(samples) {
+            // A blank reading does not confirm a register at zero, which may be counting meanwhile.
+            if !is_blank || register.accepted.value_wh != 0 {
+                register.handle_sample(sample, limits);
+            }
         }
         self.last_time = now;
+    }
+
+    /// Whether the latest value of a register contradicts the accepted one.
+    pub fn has_suspect_value(&self) -> bool {
+        (self.registers.iter()).any(|register| register.suspect_run.is_some())
     }
 
     /// Discards the energy so far.
@@ -190,15 +200,19 @@ impl Meter {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use nexbridge_types::{Energy, Power};
+    use nexbridge_types::{Energy, OffsetCharge, Power};
 
-    /// Feeds one value per second to a 720 kW battery's register, which counts 200 Wh a second.
-    fn measure_total_wh(values_wh: impl IntoIterator<Item = i64>) -> i64 {
-        let limits = Plausibility::new(&Nameplate {
+    fn build_limits() -> Plausibility {
+        Plausibility::new(&Nameplate {
             capacity: Energy(1_000_000),
             max_charge: Power(720_000),
             max_discharge: Power(720_000),
-        });
+        })
+    }
+
+    /// Feeds one value per second to a 720 kW battery's register, which counts 200 Wh a second.
+    fn measure_total_wh(values_wh: impl IntoIterator<Item = i64>) -> i64 {
+        let limits = build_limits();
         let mut samples = (values_wh.into_iter().zip(0..)).map(|(value_wh, second)| Sample {
             time: Instant(second * 1_000_000),
             value_wh,
@@ -225,6 +239,26 @@ mod tests {
                 }
             }
         }
+    }
+
+    #[test]
+    fn register_that_first_counts_while_the_meter_reads_zero_loses_nothing() {
+        let build_reading = |discharged_wh, charged_wh| BatteryReading {
+            charge: OffsetCharge::from_percent(50.0),
+            power: Power(0),
+            discharged_energy: Energy(discharged_wh),
+            charged_energy: Energy(charged_wh),
+            is_operating: true,
+        };
+        let mut meter = Meter::new(Instant(0), &build_reading(3_000, 0));
+        for (second, charged_wh) in count_from(0).skip(1) {
+            let reading = match second {
+                ..80 => build_reading(0, 0),
+                _ => build_reading(3_000, charged_wh),
+            };
+            meter.handle_reading(Instant(second as u64 * 1_000_000), &reading, build_limits());
+        }
+        assert_eq!(meter.get_net_wh(), -20_000);
     }
 
     #[test]

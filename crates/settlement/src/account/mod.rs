@@ -148,6 +148,10 @@ impl Account {
         }
     }
 
+    pub fn has_suspect_reading(&self) -> bool {
+        self.meter.as_ref().is_some_and(Meter::has_suspect_value)
+    }
+
     pub fn handle_report(&mut self, now: Instant, report: &RoundReport) {
         if let Some(fleet_time) = report.fleet_time {
             let offset_ms = i128::from(fleet_time.0) - i128::from(now.0 / 1000);

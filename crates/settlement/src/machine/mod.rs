@@ -11,9 +11,11 @@ use crate::clearing::{Clearing, Masks};
 use crate::link::{Link, Transmission};
 use crate::store::{CheckpointWrite, StoreRequest, StoreResponse};
 use crate::wire::Message;
-use crate::{Identity, Interval, Schedule, SiteId, SiteKeys, Summary, decode, encode};
+use crate::{Checkpoint, Identity, Interval, Schedule, SiteId, SiteKeys, Summary, decode, encode};
 use intervals::Participation;
-use nexbridge_types::{Instant, NodeId, NodeManifest, SecretKey, ServiceEvent, ServiceOutput};
+use nexbridge_types::{
+    BatteryReading, Instant, NodeId, NodeManifest, SecretKey, ServiceEvent, ServiceOutput,
+};
 use presence::Presence;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
@@ -133,7 +135,7 @@ impl Settlement {
                 site.account.handle_report(now, report);
             }
             ServiceEvent::RoundExpired => site.account.handle_expiry(now),
-            ServiceEvent::Battery(Some(ref reading)) => site.account.handle_reading(now, reading),
+            ServiceEvent::Battery(Some(ref reading)) => site.handle_reading(now, reading),
             ServiceEvent::Battery(None) => {}
             ServiceEvent::ManifestChanged(ref manifest) => {
                 site.account.nameplate = manifest.member.nameplate;
@@ -203,7 +205,7 @@ impl Settlement {
         self.advance_site(now).request.take()
     }
 
-    /// A checkpoint to write. A busy store may drop it, since another follows.
+    /// The newest checkpoint to write. A busy store may call this later.
     pub fn poll_checkpoint(&mut self) -> Option<CheckpointWrite> {
         self.site.as_mut()?.unstored_checkpoint.take()
     }
@@ -254,6 +256,30 @@ impl Settlement {
 }
 
 impl Site {
+    /// A suspect value may be a reset, after which only this process knows what the register had
+    /// counted since the last synchronized checkpoint. No neighbor gets this checkpoint, because its
+    /// time would show the time of a reading.
+    fn handle_reading(&mut self, now: Instant, reading: &BatteryReading) {
+        let was_suspect = self.account.has_suspect_reading();
+        self.account.handle_reading(now, reading);
+        if self.account.has_suspect_reading()
+            && !was_suspect
+            && self.ledger.is_some()
+            && let Some(checkpoint) = self.account.build_checkpoint(now)
+        {
+            self.queue_checkpoint(checkpoint, true);
+        }
+    }
+
+    fn queue_checkpoint(&mut self, checkpoint: Checkpoint, is_synchronized: bool) {
+        let replaces_synchronized =
+            (self.unstored_checkpoint).is_some_and(|write| write.is_synchronized);
+        self.unstored_checkpoint = Some(CheckpointWrite {
+            checkpoint,
+            is_synchronized: is_synchronized || replaces_synchronized,
+        });
+    }
+
     fn handle_message(&mut self, environment: &mut Environment, peer: SiteId, message: Message) {
         let Some(ledger) = &mut self.ledger else {
             return;
@@ -345,10 +371,6 @@ impl Site {
             ledger.book.mark_changed();
         }
         let count_per_sync = (CHECKPOINT_SYNC_PERIOD.as_millis() / period.as_millis()) as usize;
-        self.unstored_checkpoint = Some(CheckpointWrite {
-            checkpoint,
-            is_synchronized: self.checkpoint_count.is_multiple_of(count_per_sync.max(1)),
-        });
         let holders =
             (ledger.links.iter()).filter(|link| link.is_restored && self.presence.is_up(link.peer));
         let index = self.checkpoint_count % holders.clone().count().max(1);
@@ -357,5 +379,7 @@ impl Site {
             let message = Message::Checkpoint(sealed);
             (self.messages).push_back(build_output(link.peer, &message, Transmission::Immediate));
         }
+        let is_synchronized = self.checkpoint_count.is_multiple_of(count_per_sync.max(1));
+        self.queue_checkpoint(checkpoint, is_synchronized);
     }
 }

@@ -216,18 +216,23 @@ fn meter_rollback_during_an_outage_books_nothing_twice() {
 #[test]
 fn meter_reset_before_a_power_loss_loses_no_earlier_energy() {
     // No neighbor holds a checkpoint. The reset follows a reading, so it destroys nothing.
-    let mut fleet = Fleet::new(1, &[], 12);
-    fleet.run_until(23_000);
-    let earlier_wh = std::mem::take(&mut fleet.sites[0].registers_wh);
-    fleet.run_until(30_500);
-    fleet.kill_site(0);
-    fleet.sites[0].disk.cut_power();
-    fleet.start_site(0);
-    let last = finish_run(&mut fleet, 1, 8_000);
-    for (register_wh, earlier_wh) in fleet.sites[0].registers_wh.iter_mut().zip(earlier_wh) {
-        *register_wh += earlier_wh.floor();
+    let early_power_losses = (23_000..28_000)
+        .step_by(1_000)
+        .map(|time_ms| (time_ms, 1_100));
+    for (reset_ms, delay_ms) in early_power_losses.chain([(23_000, 7_500)]) {
+        let mut fleet = Fleet::new(1, &[], 12);
+        fleet.run_until(reset_ms);
+        let earlier_wh = std::mem::take(&mut fleet.sites[0].registers_wh);
+        fleet.run_for(delay_ms);
+        fleet.kill_site(0);
+        fleet.sites[0].disk.cut_power();
+        fleet.start_site(0);
+        let last = finish_run(&mut fleet, 1, 8_000);
+        for (register_wh, earlier_wh) in fleet.sites[0].registers_wh.iter_mut().zip(earlier_wh) {
+            *register_wh += earlier_wh.floor();
+        }
+        assert_settled(&fleet, last, 2.0 * SECOND_OF_SHARE_WH);
     }
-    assert_settled(&fleet, last, 2.0 * SECOND_OF_SHARE_WH);
 }
 
 #[test]
