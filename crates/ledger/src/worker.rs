@@ -3,8 +3,8 @@
 use crate::backup::rename_ledger;
 use crate::database::{LEDGER_FILE_NAME, LedgerWriter, open_private_file};
 use crate::error::ErrorKind;
-use nexbridge_settlement::store::{CheckpointWrite, StoreRequest, StoreResponse};
-use nexbridge_settlement::{Checkpoint, Identity, decode_checked, encode_checked};
+use nexbridge_settlement::Identity;
+use nexbridge_settlement::store::{CheckpointWrite, Checkpoints, StoreRequest, StoreResponse};
 use std::fs::{self, File, TryLockError};
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -135,12 +135,9 @@ impl Worker {
             (files.writer, summary) = (Some(writer), stored.map(Box::new));
         }
         let bytes = fs::read(self.directory.join(CHECKPOINT_FILE_NAME))?;
-        let checkpoint = decode_checked::<(Identity, Checkpoint)>(&bytes)
-            .filter(|(identity, _)| *identity == self.identity)
-            .map(|(_, checkpoint)| Box::new(checkpoint));
         Ok(StoreResponse::Opened {
             summary,
-            checkpoint,
+            checkpoints: Checkpoints::from_bytes(&bytes, self.identity).map(Box::new),
         })
     }
 
@@ -162,7 +159,7 @@ impl Worker {
 
     /// Overwrites the file in place, which needs no free space. The checksum exposes a torn write.
     fn write_checkpoint(&self, files: &Files, write: &CheckpointWrite) {
-        let bytes = encode_checked(&(self.identity, write.checkpoint));
+        let bytes = write.checkpoints.to_bytes(self.identity);
         let write_bytes = |file: &File| -> io::Result<()> {
             file.write_all_at(&bytes, 0)?;
             if file.metadata()?.len() > bytes.len() as u64 {

@@ -1,8 +1,8 @@
 //! A store in memory with the failure modes of a disk, for simulations and tests.
 
-use crate::store::{Entry, MAX_READ_COUNT, Series, StoreRequest, StoreResponse};
+use crate::store::{Checkpoints, Entry, MAX_READ_COUNT, Series, StoreRequest, StoreResponse};
 use crate::view::{LedgerView, TraceRows};
-use crate::{Checkpoint, Interval, Masks, Settlement, Summary};
+use crate::{Interval, Masks, Settlement, Summary};
 use nexbridge_types::{
     Channel, Instant, NodeManifest, SecretKey, Service, ServiceEvent, ServiceOutput,
 };
@@ -18,8 +18,8 @@ const FULL_DISK_RETRY_DELAY: Duration = Duration::from_secs(1);
 struct Contents {
     summary: Option<Summary>,
     entries: BTreeMap<(Series, Interval), Vec<u8>>,
-    checkpoint: Option<Checkpoint>,
-    synchronized_checkpoint: Option<Checkpoint>,
+    checkpoints: Option<Checkpoints>,
+    synchronized_checkpoints: Option<Checkpoints>,
     is_full: bool,
 }
 
@@ -40,7 +40,7 @@ impl MemoryDisk {
     /// Discards the writes that were not synchronized.
     pub fn cut_power(&self) {
         let mut contents = self.lock_contents();
-        contents.checkpoint = contents.synchronized_checkpoint;
+        contents.checkpoints = contents.synchronized_checkpoints.clone();
     }
 
     pub fn set_full(&self, is_full: bool) {
@@ -136,7 +136,7 @@ impl MemoryService {
             let contents = self.disk.lock_contents();
             let response = StoreResponse::Opened {
                 summary: contents.summary.clone().map(Box::new),
-                checkpoint: contents.checkpoint.map(Box::new),
+                checkpoints: contents.checkpoints.clone().map(Box::new),
             };
             self.response = Some((now, response));
         }
@@ -158,9 +158,9 @@ impl MemoryService {
         if let Some(write) = self.settlement.poll_checkpoint() {
             let mut contents = self.disk.lock_contents();
             if !contents.is_full {
-                contents.checkpoint = Some(write.checkpoint);
+                contents.checkpoints = Some(write.checkpoints);
                 if write.is_synchronized {
-                    contents.synchronized_checkpoint = contents.checkpoint;
+                    contents.synchronized_checkpoints = contents.checkpoints.clone();
                 }
             }
         }

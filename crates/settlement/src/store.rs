@@ -1,6 +1,8 @@
 //! The contract between [`crate::Settlement`] and a store. One request is outstanding at a time.
 
-use crate::{Checkpoint, Interval, SiteId, Summary};
+use crate::{
+    Checkpoint, Identity, Interval, SiteId, Summary, decode_checked, encode, encode_checked,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::ops::RangeInclusive;
 
@@ -48,11 +50,35 @@ pub struct StoreRequest {
     pub reads: Vec<Read>,
 }
 
-/// Replaces the stored checkpoint, outside the order of requests and without a response.
-#[derive(Clone, Copy, Debug)]
+/// The state that changes too often for a commit.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Checkpoints {
+    pub own: Checkpoint,
+    /// The neighbors' sealed checkpoints, each with its owner.
+    pub held: Vec<(SiteId, Vec<u8>)>,
+}
+
+impl Checkpoints {
+    /// `own` has a checksum of its own and fits in the first sector, so a torn write loses only `held`.
+    pub fn to_bytes(&self, identity: Identity) -> Vec<u8> {
+        let own_bytes = encode_checked(&(identity, self.own));
+        [encode(&own_bytes), encode_checked(&self.held)].concat()
+    }
+
+    /// Returns `None` if `own` is damaged or was written under another `identity`.
+    pub fn from_bytes(mut bytes: &[u8], identity: Identity) -> Option<Self> {
+        let own_bytes = Vec::<u8>::deserialize(&mut bytes).ok()?;
+        let (stored_identity, own): (Identity, _) = decode_checked(&own_bytes)?;
+        let held = decode_checked(bytes).unwrap_or_default();
+        (stored_identity == identity).then_some(Self { own, held })
+    }
+}
+
+/// Replaces the stored checkpoints, outside the order of requests and without a response.
+#[derive(Clone, Debug)]
 pub struct CheckpointWrite {
-    pub checkpoint: Checkpoint,
-    /// Whether this checkpoint, or a later one, must survive a power loss.
+    pub checkpoints: Checkpoints,
+    /// Whether these checkpoints, or later ones, must survive a power loss.
     pub is_synchronized: bool,
 }
 
@@ -62,8 +88,49 @@ pub enum StoreResponse {
     /// This cancels an outstanding request.
     Opened {
         summary: Option<Box<Summary>>,
-        checkpoint: Option<Box<Checkpoint>>,
+        checkpoints: Option<Box<Checkpoints>>,
     },
     /// The outstanding request is complete. One list of entries per read.
     Completed(Vec<Vec<Entry>>),
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Schedule;
+
+    #[test]
+    fn damage_to_held_checkpoints_keeps_the_own_one() {
+        let identity = Identity {
+            fleet_id: [1; 16],
+            site: 7,
+            schedule: Schedule {
+                origin_ms: 0,
+                interval_ms: 300_000,
+            },
+        };
+        let own = Checkpoint::deserialize(&mut &[0; 256][..]).unwrap();
+        let checkpoints = Checkpoints {
+            own,
+            held: vec![(3, vec![9; 600])],
+        };
+        let mut bytes = checkpoints.to_bytes(identity);
+        assert_eq!(Checkpoints::from_bytes(&bytes, identity), Some(checkpoints));
+        assert_eq!(
+            Checkpoints::from_bytes(
+                &bytes,
+                Identity {
+                    site: 8,
+                    ..identity
+                }
+            ),
+            None
+        );
+        bytes[512..].fill(0);
+        let expected = Checkpoints {
+            own,
+            held: Vec::new(),
+        };
+        assert_eq!(Checkpoints::from_bytes(&bytes, identity), Some(expected));
+    }
 }

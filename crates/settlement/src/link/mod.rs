@@ -145,7 +145,7 @@ impl Link {
     }
 
     /// Only the first checkpoint, which has the peer's meter baseline, causes a commit. Later ones
-    /// are stored along with other changes.
+    /// are stored along with this site's own checkpoints.
     pub fn handle_checkpoint(&self, book: &mut Book, sealed: Vec<u8>) {
         let held = book.get_backups(self.peer, self.peer_key);
         if sealed.len() <= MAX_CHECKPOINT_LENGTH && held.checkpoint.replace(sealed).is_none() {

@@ -1,5 +1,6 @@
 //! The settlement state machine of one site: events in; messages and store requests out.
 
+mod checkpoints;
 mod copies;
 mod intervals;
 mod links;
@@ -11,11 +12,9 @@ use crate::clearing::{Clearing, Masks};
 use crate::link::{Link, Transmission};
 use crate::store::{CheckpointWrite, StoreRequest, StoreResponse};
 use crate::wire::Message;
-use crate::{Checkpoint, Identity, Interval, Schedule, SiteId, SiteKeys, Summary, decode, encode};
+use crate::{Identity, Interval, Schedule, SiteId, SiteKeys, Summary, decode, encode};
 use intervals::Participation;
-use nexbridge_types::{
-    BatteryReading, Instant, NodeId, NodeManifest, SecretKey, ServiceEvent, ServiceOutput,
-};
+use nexbridge_types::{Instant, NodeId, NodeManifest, SecretKey, ServiceEvent, ServiceOutput};
 use presence::Presence;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
@@ -25,8 +24,6 @@ use std::time::Duration;
 /// How much longer than the grace period an attempt waits for a link that it has committed to.
 /// Giving up restarts the attempt across the fleet, so this must outlast consecutive bursts of loss.
 const RECOVERY_TIMEOUT: Duration = Duration::from_millis(1_500);
-/// Bounds the share that a site loses if it and its neighbors lose power together.
-const CHECKPOINT_SYNC_PERIOD: Duration = Duration::from_secs(5);
 
 /// The caller passes events and store responses to the `handle_*` methods. After each, and at the
 /// time from [`Self::poll_timeout`], it calls the other `poll_*` methods until they return `None`.
@@ -153,13 +150,20 @@ impl Settlement {
         match response {
             StoreResponse::Opened {
                 summary,
-                checkpoint,
+                checkpoints,
             } => {
                 let (identity, is_stored) =
                     (Identity::new(environment.manifest), summary.is_some());
-                let summary = summary.map_or_else(|| Summary::new(identity), |summary| *summary);
-                for checkpoint in summary.checkpoint.iter().chain(checkpoint.as_deref()) {
+                let mut summary =
+                    summary.map_or_else(|| Summary::new(identity), |summary| *summary);
+                let (own, held) = checkpoints.map(|stored| (stored.own, stored.held)).unzip();
+                for checkpoint in summary.checkpoint.iter().chain(&own) {
                     site.account.handle_checkpoint(checkpoint);
+                }
+                for (owner, sealed) in held.unwrap_or_default() {
+                    if let Some(backups) = summary.backups.get_mut(&owner) {
+                        backups.checkpoint = Some(sealed);
+                    }
                 }
                 let mut ledger = Ledger {
                     book: Book::new(summary),
@@ -256,30 +260,6 @@ impl Settlement {
 }
 
 impl Site {
-    /// A suspect value may be a reset, after which only this process knows what the register had
-    /// counted since the last synchronized checkpoint. No neighbor gets this checkpoint, because its
-    /// time would show the time of a reading.
-    fn handle_reading(&mut self, now: Instant, reading: &BatteryReading) {
-        let was_suspect = self.account.has_suspect_reading();
-        self.account.handle_reading(now, reading);
-        if self.account.has_suspect_reading()
-            && !was_suspect
-            && self.ledger.is_some()
-            && let Some(checkpoint) = self.account.build_checkpoint(now)
-        {
-            self.queue_checkpoint(checkpoint, true);
-        }
-    }
-
-    fn queue_checkpoint(&mut self, checkpoint: Checkpoint, is_synchronized: bool) {
-        let replaces_synchronized =
-            (self.unstored_checkpoint).is_some_and(|write| write.is_synchronized);
-        self.unstored_checkpoint = Some(CheckpointWrite {
-            checkpoint,
-            is_synchronized: is_synchronized || replaces_synchronized,
-        });
-    }
-
     fn handle_message(&mut self, environment: &mut Environment, peer: SiteId, message: Message) {
         let Some(ledger) = &mut self.ledger else {
             return;
@@ -350,36 +330,5 @@ impl Site {
         // The floor keeps a timeout that is due but blocked from making the caller spin.
         let floor = Instant(now.0 + 1_000);
         self.timeout = timeouts.into_iter().flatten().min().map(|t| t.max(floor));
-    }
-
-    /// Sends each checkpoint to the store and to one neighbor in turn. It has a timeout of its
-    /// own, because the times of readings follow the battery's power and must not show on a link.
-    fn emit_checkpoint(&mut self, environment: &mut Environment) {
-        let now = environment.now;
-        let Some(ledger) = self.ledger.as_mut().filter(|_| now >= self.checkpoint_at) else {
-            return;
-        };
-        let Some(checkpoint) = self.account.build_checkpoint(now) else {
-            return;
-        };
-        let period = self.account.schedule.get_checkpoint_period();
-        self.checkpoint_at = (self.checkpoint_at + period).max(now + period / 2);
-        self.checkpoint_count += 1;
-        let (stored, schedule) = (&mut ledger.book.summary.checkpoint, self.account.schedule);
-        if checkpoint.has_newer_baseline(stored.as_ref(), schedule.origin_ms) {
-            *stored = Some(checkpoint);
-            ledger.book.mark_changed();
-        }
-        let count_per_sync = (CHECKPOINT_SYNC_PERIOD.as_millis() / period.as_millis()) as usize;
-        let holders =
-            (ledger.links.iter()).filter(|link| link.is_restored && self.presence.is_up(link.peer));
-        let index = self.checkpoint_count % holders.clone().count().max(1);
-        if let Some(link) = holders.into_iter().nth(index) {
-            let sealed = environment.keys.seal_value(&checkpoint, environment.rng);
-            let message = Message::Checkpoint(sealed);
-            (self.messages).push_back(build_output(link.peer, &message, Transmission::Immediate));
-        }
-        let is_synchronized = self.checkpoint_count.is_multiple_of(count_per_sync.max(1));
-        self.queue_checkpoint(checkpoint, is_synchronized);
     }
 }

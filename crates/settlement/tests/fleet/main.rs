@@ -186,6 +186,20 @@ fn power_loss_of_half_the_fleet_costs_it_at_most_5_s_of_share() {
 }
 
 #[test]
+fn site_that_loses_its_disk_in_a_fleet_outage_keeps_its_share() {
+    let mut fleet = build_fleet(15);
+    fleet.run_until(9_900);
+    (0..8).for_each(|index| fleet.kill_site(index));
+    let largest = (0..8).max_by_key(|index| fleet.sites[*index].capacity_wh);
+    fleet.sites[largest.unwrap()].disk = MemoryDisk::new();
+    fleet.load = 0.0;
+    fleet.run_for(1_000);
+    (0..8).for_each(|index| fleet.start_site(index));
+    let last = finish_run(&mut fleet, 1, 8_000);
+    assert_settled(&fleet, last, 2.0 * SECOND_OF_SHARE_WH);
+}
+
+#[test]
 fn meter_rollback_during_an_outage_books_nothing_twice() {
     // A new meter could have counted its whole value during the outage, as after a reset.
     for (initial_wh, keeps_running) in [(0.0, false), (0.0, true), (7e6, false), (7e6, true)] {
