@@ -1,7 +1,8 @@
-//! P2: time to balance, staying in the band, and circulating power.
+//! P2: time to balance, and staying in the band.
 
 use super::reference::CentralDispatcher;
 use super::run::{Snapshot, slice_by_time};
+use super::throughput::check_throughput;
 use super::topology::{STOPPED, Segment};
 use super::{BalancePhase, DISPATCH_DEADLINE_S, Figures, Rule, Run};
 use crate::Site;
@@ -14,16 +15,12 @@ const MAX_FAST_REFERENCE_S: f64 = 50.0;
 /// A fleet that has just touched the edge of the band may exceed it by this much, but never
 /// after its deadline.
 const ENTRY_HYSTERESIS_POINTS: f64 = 0.05;
-const THROUGHPUT_DELAY_S: f64 = 600.0;
-const THROUGHPUT_WINDOW_S: f64 = 300.0;
-const MIN_THROUGHPUT_SAMPLE_COUNT: usize = 30;
-const MAX_THROUGHPUT_RATIO: f64 = 1.02;
 
 /// The sites of one component that have no battery fault.
-struct Group<'a> {
-    run: &'a Run<'a>,
-    site_indexes: Vec<usize>,
-    holds_command: bool,
+pub(super) struct Group<'a> {
+    pub run: &'a Run<'a>,
+    pub site_indexes: Vec<usize>,
+    pub holds_command: bool,
 }
 
 struct BalanceRules {
@@ -142,7 +139,7 @@ impl Group<'_> {
         highest.max(-lowest)
     }
 
-    fn list_commands(&self, start_s: f64, end_s: f64) -> Vec<(f64, f64)> {
+    pub fn list_commands(&self, start_s: f64, end_s: f64) -> Vec<(f64, f64)> {
         if self.holds_command {
             self.run.list_commands(start_s, end_s)
         } else {
@@ -171,7 +168,7 @@ impl Group<'_> {
             })
     }
 
-    fn format_name(&self) -> String {
+    pub fn format_name(&self) -> String {
         match self.holds_command {
             true => "the connected sites".to_owned(),
             false => format!(
@@ -198,7 +195,7 @@ impl Group<'_> {
                 self.measure_spread(snapshot) > BAND_POINTS + margin
             });
             let (inside, outside) = snapshots.split_at(exit_index.unwrap_or(snapshots.len()));
-            self.check_throughput(inside, &mut rules.throughput);
+            check_throughput(self, inside, &mut rules.throughput);
             let Some(exit) = outside.first() else {
                 if inside.len() > 1 {
                     rules.band.expect(true, String::new);
@@ -291,45 +288,5 @@ impl Group<'_> {
         rule.expect(2 * limited_count > rows.len(), || {
             format!("only {limited_count} of {} status rows from {from_s} s to {to_s} s say that balancing is limited by power", rows.len())
         });
-    }
-
-    /// `snapshots` start with the entry into the band.
-    fn check_throughput(&self, snapshots: &[Snapshot], rule: &mut Rule) {
-        let snapshots = slice_by_time(
-            snapshots,
-            snapshots[0].time_s + THROUGHPUT_DELAY_S,
-            f64::INFINITY,
-            |snapshot| snapshot.time_s,
-        );
-        // Prefix sums of the sites' and the command's absolute power.
-        let mut sums_w = vec![(0.0, 0.0)];
-        for snapshot in snapshots {
-            let moved_w: f64 = self
-                .site_indexes
-                .iter()
-                .map(|index| snapshot.rows[*index].power_w.abs())
-                .sum();
-            let command_w = if self.holds_command {
-                self.run.get_command_w(snapshot.time_s.next_down())
-            } else {
-                0.0
-            };
-            let (moved_sum_w, command_sum_w) = sums_w[sums_w.len() - 1];
-            sums_w.push((moved_sum_w + moved_w, command_sum_w + command_w.abs()));
-        }
-        for (first, snapshot) in snapshots.iter().enumerate() {
-            let end = snapshots
-                .partition_point(|other| other.time_s < snapshot.time_s + THROUGHPUT_WINDOW_S);
-            let end = end.max(first + MIN_THROUGHPUT_SAMPLE_COUNT);
-            if end >= snapshots.len() {
-                break;
-            }
-            let sample_count = (end - first) as f64;
-            let moved_w = (sums_w[end].0 - sums_w[first].0) / sample_count;
-            let command_w = (sums_w[end].1 - sums_w[first].1) / sample_count;
-            rule.expect(moved_w <= MAX_THROUGHPUT_RATIO * command_w + self.run.expected.floor_w, || {
-                format!("{} moved a mean of {moved_w:.0} W for a command of {command_w:.0} W in the 5 minutes from {} s", self.format_name(), snapshot.time_s)
-            });
-        }
     }
 }

@@ -10,6 +10,7 @@ mod report;
 mod run;
 mod statements;
 mod status;
+mod throughput;
 mod timing;
 mod topology;
 

@@ -154,6 +154,7 @@ pub(super) fn check_statements(run: &Run, figures: &mut Figures) -> (Vec<Rule>, 
 }
 
 /// Gateways hold no records, so groups of sites without a link between them cannot pay each other.
+/// Only credits and debits that such payments would cancel count as unclearable.
 fn compute_unclearable_wh(run: &Run, accounts: &[Account], interval: u64) -> f64 {
     let mut groups = UnionFind::new(accounts.len());
     for (a, b) in &run.scenario.links {
@@ -166,10 +167,7 @@ fn compute_unclearable_wh(run: &Run, accounts: &[Account], interval: u64) -> f64
         *sums_wh.entry(groups.find(index)).or_default() +=
             account.statements[&interval].carried_wh as f64;
     }
-    match sums_wh.len() {
-        1 => 0.0,
-        _ => sums_wh.values().map(|sum_wh| sum_wh.abs()).sum(),
-    }
+    sums_wh.values().map(|sum_wh| sum_wh.abs()).sum::<f64>() - sums_wh.values().sum::<f64>().abs()
 }
 
 fn build_accounts(run: &Run, identity: &mut Rule) -> Vec<Account> {

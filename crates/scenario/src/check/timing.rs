@@ -13,7 +13,7 @@ const MIN_SETTLED_S: f64 = 0.1;
 /// setpoint until the revert timer expires.
 const MAX_FAULT_LATENCY_S: f64 = 3.0;
 /// The dispatch error excludes this time after a setpoint change.
-const TRANSIENT_S: f64 = 1.5;
+pub(super) const TRANSIENT_S: f64 = 1.5;
 const PRECISION_PERIOD_S: f64 = 10.0;
 
 /// A maximal period in which the summed power is out of tolerance.
@@ -46,6 +46,10 @@ fn find_derate_onsets(run: &Run) -> Vec<f64> {
             let nameplate = run.scenario.sites[index].nameplate;
             for (sign, limit) in [(1.0, nameplate.max_discharge), (-1.0, nameplate.max_charge)] {
                 let limit_w = fraction * limit.0 as f64;
+                if limit_w >= limit.0 as f64 {
+                    // The derate does not lower this limit, as with a rating of 0.
+                    continue;
+                }
                 let earlier = (snapshots.iter())
                     .position(|snapshot| sign * snapshot.rows[index].power_w >= limit_w - 1.0)
                     .and_then(|position| snapshots[..position].last());

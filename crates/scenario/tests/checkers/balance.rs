@@ -127,12 +127,40 @@ fn late_entry_has_no_hysteresis_after_the_deadline() {
     assert_verdict(&report, "stay_in_band", Verdict::Fail);
 }
 
-#[test]
-fn circulating_power_fails() {
+/// A run that lasts more than 900 s after the entry into the band.
+fn build_long_fleet(commands: &[(f64, i64)]) -> IdealFleet {
     let mut fleet = IdealFleet::new();
     fleet.scenario.settings.duration_s = 1000.0;
     fleet.scenario.settings.settlement_interval_s = 300;
-    fleet.set_commands(&[(0.0, 500)]);
+    fleet.set_commands(commands);
+    fleet
+}
+
+#[test]
+fn response_lag_is_no_circulation() {
+    // Each pulse starts just after a snapshot, and ends too late for the next snapshot to show it.
+    let pulses = (600..1000).step_by(10).map(f64::from);
+    let pulses = pulses.flat_map(|time_s| [(time_s + 0.1, 2000), (time_s + 0.95, 0)]);
+    let pulses: Vec<_> = [(0.0, 0)].into_iter().chain(pulses).collect();
+    for commands in [&pulses[..], &[(0.0, 0), (660.0, 3000), (680.0, 0)]] {
+        let report = build_long_fleet(commands).check();
+        assert_verdict(&report, "no_circulation", Verdict::Pass);
+    }
+}
+
+#[test]
+fn excess_net_power_between_snapshots_fails() {
+    let fleet = build_long_fleet(&[(0.0, 500)]);
+    assert_detected(&fleet, "no_circulation", |traces| {
+        let samples = traces.power.iter_mut();
+        (samples.filter(|sample| sample.time_s.fract() > 0.5))
+            .for_each(|sample| sample.total_power_w *= 1.05);
+    });
+}
+
+#[test]
+fn circulating_power_fails() {
+    let fleet = build_long_fleet(&[(0.0, 500)]);
     assert_detected(&fleet, "no_circulation", |traces| {
         // The sum is unchanged, and the throughput rises by 4%.
         for rows in traces.batteries.chunks_mut(SITE_COUNT).skip(650) {
@@ -140,4 +168,22 @@ fn circulating_power_fails() {
             rows[0].power_w = -10e3;
         }
     });
+}
+
+#[test]
+fn circulation_limit_is_2_percent_plus_the_floor() {
+    let fleet = build_long_fleet(&[(0.0, 500)]);
+    let sites = fleet.scenario.sites.iter();
+    let rating_w: i64 = sites.map(|site| site.nameplate.max_discharge.0).sum();
+    let max_excess_w = 0.02 * 500e3 + 1e-4 * rating_w as f64;
+    for (fraction, expected) in [(0.99, Verdict::Pass), (1.01, Verdict::Fail)] {
+        let mut traces = fleet.simulate();
+        let charge_w = fraction * max_excess_w / 2.0;
+        for rows in traces.batteries.chunks_mut(SITE_COUNT).skip(650) {
+            rows[1].power_w += rows[0].power_w + charge_w;
+            rows[0].power_w = -charge_w;
+        }
+        let report = check_promises(&fleet.scenario, &traces);
+        assert_verdict(&report, "no_circulation", expected);
+    }
 }

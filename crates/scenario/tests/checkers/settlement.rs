@@ -173,10 +173,11 @@ fn only_sites_without_a_path_may_carry_balances_against_each_other() {
     let fleet = IdealFleet::new();
     let mut split_scenario = fleet.scenario.clone();
     (split_scenario.links).retain(|(a, b)| (a.0 < 2) == (b.0 < 2));
-    for (scenario, debtor_index, expected) in [
-        (&split_scenario, 2, Verdict::Pass),
-        (&split_scenario, 1, Verdict::Fail),
-        (&fleet.scenario, 2, Verdict::Fail),
+    for (scenario, other_index, other_wh, expected) in [
+        (&split_scenario, 2, -1_000, Verdict::Pass),
+        (&split_scenario, 2, 1_000, Verdict::Fail),
+        (&split_scenario, 1, -1_000, Verdict::Fail),
+        (&fleet.scenario, 2, -1_000, Verdict::Fail),
     ] {
         let mut traces = fleet.simulate();
         let gateway = NodeId::from_gateway_index(0);
@@ -184,7 +185,7 @@ fn only_sites_without_a_path_may_carry_balances_against_each_other() {
             .gateway_links
             .extend([0, 2].map(|id| (gateway, NodeId(id))));
         traces.statements[0].carried_wh = 1_000;
-        traces.statements[debtor_index].carried_wh = -1_000;
+        traces.statements[other_index].carried_wh = other_wh;
         let report = check_promises(scenario, &traces);
         assert_verdict(&report, "carried_balance", expected);
     }
