@@ -148,8 +148,8 @@ fn print_summary(directory: &FleetDirectory, plan: &HostPlan) -> anyhow::Result<
         "Started {} processes. Logs are in {root}/logs.",
         plan.processes.len()
     )?;
-    for url in plan.list_gateway_urls() {
-        writeln!(output, "Gateway: {url}")?;
+    for endpoint in plan.list_gateway_endpoints() {
+        writeln!(output, "Gateway: {}", endpoint.url)?;
     }
     Ok(writeln!(
         output,
@@ -164,8 +164,16 @@ fn wait_for_sites(plan: &HostPlan, gateways: GatewaySet, timeout: Duration) -> a
         return Ok(());
     }
     let site_count = ids.iter().filter(|id| !id.is_gateway()).count() as u32;
+    let urls: Vec<_> = (plan.list_gateway_endpoints().into_iter())
+        .filter(|endpoint| !endpoint.needs_credentials)
+        .map(|endpoint| endpoint.url)
+        .collect();
+    if urls.is_empty() {
+        println!("Not waiting for the sites, because every gateway requires TLS or a token.");
+        return Ok(());
+    }
     let client = GatewayClient::new(&ClientOptions {
-        urls: plan.list_gateway_urls(),
+        urls,
         ..ClientOptions::default()
     })?;
     let is_ready = || {

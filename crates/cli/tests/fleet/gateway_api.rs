@@ -1,8 +1,8 @@
 //! A running gateway's HTTP API: replay protection, access control and the event stream.
 
-use crate::harness::{TestFleet, wait_until};
+use crate::harness::{TestFleet, assert_contains, wait_until};
 use nexbridge_fleet::host::HostPlan;
-use nexbridge_fleet::{ProcessSet, read_manifest, read_secret_key};
+use nexbridge_fleet::{read_manifest, read_secret_key};
 use nexbridge_gateway::api::{OutageList, Refusal, RefusalCode, SetpointRequest};
 use nexbridge_types::{FleetTime, Power, Setpoint, Signed};
 use std::fs;
@@ -170,9 +170,12 @@ fn gateway_requires_tls_and_a_token_beyond_loopback() {
         );
     }
 
-    let mut processes = ProcessSet::new().unwrap();
-    let command = fleet.build_command(&format!("{gateway} --http 127.0.0.1:0 {tls} {token}"));
-    processes.spawn("gateway", command).unwrap();
+    let mut plan = HostPlan::load(&fleet.get_directory()).unwrap();
+    plan.processes.get_mut("g0").unwrap().extra_arguments =
+        Vec::from_iter(format!("{tls} {token}").split(' ').map(String::from));
+    plan.save(&fleet.get_directory()).unwrap();
+    let url = format!("Gateway: https://127.0.0.1:{}", fleet.first_port);
+    assert_contains(&fleet.run("fleet up"), &[&url, "Not waiting"]);
     wait_until("the gateway answers over TLS", || {
         let mut command = fleet.build_command(&format!("status --ca-file certificate.pem {token}"));
         command.output().unwrap().stdout.starts_with(b"Gateway g0")

@@ -9,7 +9,7 @@ pub use control::{
     detach_from_terminal, find_supervisor, remove_retired_nodes, restart_processes,
     start_supervisor, stop_supervisor, wait_until,
 };
-pub use plan::{BATTERY_PROCESS_NAME, HostPlan, ProcessEntry, Program};
+pub use plan::{BATTERY_PROCESS_NAME, GatewayEndpoint, HostPlan, ProcessEntry, Program};
 pub use supervisor::{READY_MESSAGE, run_supervisor};
 
 use crate::FleetDirectory;

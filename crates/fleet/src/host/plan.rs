@@ -47,6 +47,10 @@ impl From<Program> for ProcessEntry {
 }
 
 impl ProcessEntry {
+    fn has_option(&self, option: &str) -> bool {
+        (self.extra_arguments.iter()).any(|argument| argument.split('=').next() == Some(option))
+    }
+
     pub fn build_command(
         &self,
         program: &Path,
@@ -140,13 +144,24 @@ impl HostPlan {
         nodes
     }
 
-    pub fn list_gateway_urls(&self) -> Vec<String> {
-        let addresses = self
-            .list_nodes()
-            .into_iter()
-            .filter_map(|node| node.1.get_http_address());
-        addresses
-            .map(|address| format!("http://{address}"))
-            .collect()
+    /// Sorted by gateway id.
+    pub fn list_gateway_endpoints(&self) -> Vec<GatewayEndpoint> {
+        let endpoints = self.list_nodes().into_iter().filter_map(|(id, launch)| {
+            let address = launch.get_http_address()?;
+            let entry = self.processes.get(&id.to_string())?;
+            let has_tls = entry.has_option("--tls-certificate");
+            Some(GatewayEndpoint {
+                url: format!("{}://{address}", if has_tls { "https" } else { "http" }),
+                needs_credentials: has_tls || entry.has_option("--token-file"),
+            })
+        });
+        endpoints.collect()
     }
+}
+
+/// The API of one of the host's gateways.
+pub struct GatewayEndpoint {
+    pub url: String,
+    /// Whether a client needs an access token or the certificate's authority.
+    pub needs_credentials: bool,
 }
