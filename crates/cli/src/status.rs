@@ -4,9 +4,9 @@ use crate::gateway::ConnectionArguments;
 use anyhow::{Result, ensure};
 use nexbridge_gateway::api::{BalancingState, OutageCause, OutageList, SettlementProgress, Status};
 use nexbridge_gateway::quantity::format_quantity;
+use nexbridge_ledger::format_time;
 use std::io::Write;
 use std::process::ExitCode;
-use std::time::{Duration, SystemTime};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -59,11 +59,6 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     // A reader such as `head` may close the pipe early.
     drop(writeln!(std::io::stdout(), "{text}"));
     Ok(ExitCode::from(u8::from(!status.holds_command)))
-}
-
-pub fn format_time(time_ms: u64) -> String {
-    humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_millis(time_ms))
-        .to_string()
 }
 
 fn format_heading(status: &Status) -> String {

@@ -1,5 +1,7 @@
 //! `scenario run` and `demo` on small fleets of real processes.
 
+mod support;
+
 use nexbridge_scenario::traces::RecordState;
 use nexbridge_scenario::{GeneratorOptions, Scenario, Traces, generate_scenario};
 use nexbridge_types::NodeId;
@@ -9,11 +11,11 @@ use std::io::{BufRead, BufReader};
 use std::net::UdpSocket;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::SystemTime;
+use support::{send_signal, wait_until};
 use tempfile::TempDir;
 
 const SITE_COUNT: usize = 12;
-const TIMEOUT: Duration = Duration::from_secs(60);
 
 struct Fixture {
     directory: TempDir,
@@ -86,25 +88,6 @@ impl Fixture {
 
     fn load_traces(&self) -> Traces {
         Traces::load(&self.get_path("output"), &self.scenario).unwrap()
-    }
-}
-
-fn send_signal(signal: &str, process_id: u32) {
-    let script = format!("kill -s {signal} {process_id}");
-    assert!(
-        Command::new("sh")
-            .args(["-c", &script])
-            .status()
-            .unwrap()
-            .success()
-    );
-}
-
-fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
-    let start = Instant::now();
-    while !condition() {
-        assert!(start.elapsed() < TIMEOUT, "timeout: {description}");
-        std::thread::sleep(Duration::from_millis(20));
     }
 }
 

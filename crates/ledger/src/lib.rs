@@ -15,5 +15,5 @@ pub use backup::{back_up_ledger, restore_ledger};
 pub use database::{LEDGER_FILE_NAME, LedgerReader, LedgerWriter, read_trace_rows};
 pub use error::{ErrorKind, LedgerError};
 pub use nexbridge_settlement::view::TraceRows;
-pub use period::{Period, PeriodError};
+pub use period::{Period, PeriodError, format_time};
 pub use service::LedgerService;

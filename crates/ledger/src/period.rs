@@ -33,7 +33,7 @@ fn to_timestamp(time_ms: u64) -> Timestamp {
 }
 
 /// RFC 3339 in UTC, to the second.
-pub(crate) fn format_time(time_ms: u64) -> String {
+pub fn format_time(time_ms: u64) -> String {
     format!("{:.0}", to_timestamp(time_ms))
 }
 

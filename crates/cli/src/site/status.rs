@@ -1,8 +1,8 @@
 //! The output of `nexbridge site status`.
 
-use crate::status::format_time;
 use anyhow::Result;
 use nexbridge_gateway::quantity::format_quantity;
+use nexbridge_ledger::format_time;
 use nexbridge_ledger::{ErrorKind, LedgerReader};
 use nexbridge_site::OwnerSettings;
 use nexbridge_site::control::SiteStatus;

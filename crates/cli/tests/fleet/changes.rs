@@ -1,6 +1,7 @@
 //! Manifest changes on a running fleet.
 
-use crate::harness::{RATINGS, TestFleet, kill_process, wait_until};
+use crate::harness::{RATINGS, TestFleet, wait_until};
+use crate::support::send_signal;
 use nexbridge_fleet::ProcessSet;
 use nexbridge_fleet::host::HostPlan;
 use std::fs;
@@ -111,7 +112,7 @@ fn running_fleet_enrolls_rekeys_and_retires_sites_and_replaces_its_operator() {
     assert_eq!(process_ids, expected);
 
     // The manifest file of site 0 still has revision 1, and its data directory has the rest.
-    kill_process(process_ids["0"]);
+    send_signal("KILL", process_ids["0"]);
     wait_until("site 0 has restarted", || {
         fleet
             .read_process_ids()

@@ -1,5 +1,6 @@
 //! A fleet in a temporary working directory, on free loopback ports.
 
+pub use crate::support::wait_until;
 use nexbridge_fleet::FleetDirectory;
 use nexbridge_fleet::host::HostPlan;
 use nexbridge_gateway::api::Status;
@@ -10,7 +11,6 @@ use std::net::{TcpListener, UdpSocket};
 use std::path::PathBuf;
 use std::process::{Command, Output};
 use std::sync::atomic::{AtomicU32, Ordering};
-use std::time::{Duration, Instant};
 use tempfile::TempDir;
 
 pub const RATINGS: &str = "--capacity-kwh 2000 --max-charge-kw 1000 --max-discharge-kw 1000";
@@ -34,18 +34,6 @@ fn find_free_ports() -> u16 {
         .map(|index| 20_000 + index as u16 * PORT_COUNT)
         .find(|&first| (first..first + PORT_COUNT).all(is_free))
         .expect("a range of ports is free")
-}
-
-#[track_caller]
-pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
-    let deadline = Instant::now() + Duration::from_secs(60);
-    while !condition() {
-        assert!(
-            Instant::now() < deadline,
-            "timeout while waiting until {description}"
-        );
-        std::thread::sleep(Duration::from_millis(100));
-    }
 }
 
 #[track_caller]
@@ -193,17 +181,6 @@ impl TestFleet {
             .filter(|command_line| command_line.contains(root.to_str().unwrap()))
             .count()
     }
-}
-
-pub fn kill_process(process_id: u32) {
-    let script = format!("kill -s KILL {process_id}");
-    assert!(
-        Command::new("/bin/sh")
-            .args(["-c", &script])
-            .status()
-            .unwrap()
-            .success()
-    );
 }
 
 impl Drop for TestFleet {

@@ -1,6 +1,7 @@
 //! `fleet up`, `down` and `restart`.
 
-use crate::harness::{TestFleet, kill_process, wait_until};
+use crate::harness::{TestFleet, wait_until};
+use crate::support::send_signal;
 use nexbridge_fleet::ProcessSet;
 use nexbridge_fleet::host::{HostPlan, find_supervisor};
 use std::fs;
@@ -17,7 +18,7 @@ fn supervisor_restarts_processes_and_down_leaves_none() {
     fleet.wait_for_sites(6);
 
     let before = fleet.read_process_ids();
-    kill_process(before["2"]);
+    send_signal("KILL", before["2"]);
     wait_until("site 2 has restarted", || {
         fleet
             .read_process_ids()
@@ -61,7 +62,10 @@ fn failed_start_names_the_cause_and_leaves_no_process() {
 fn killed_supervisor_leaves_no_process_and_the_fleet_starts_again() {
     let fleet = TestFleet::create(1, "--gateways 1");
     fleet.run("fleet up");
-    kill_process(find_supervisor(&fleet.get_directory()).unwrap().unwrap());
+    send_signal(
+        "KILL",
+        find_supervisor(&fleet.get_directory()).unwrap().unwrap(),
+    );
     wait_until("all processes have ended", || fleet.count_processes() == 0);
     fleet.run("fleet up");
     fleet.wait_for_sites(1);

@@ -7,3 +7,5 @@ mod init;
 mod journey;
 mod lifecycle;
 mod setpoints;
+#[path = "../support/mod.rs"]
+mod support;

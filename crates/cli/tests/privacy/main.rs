@@ -7,3 +7,6 @@ mod flood;
 mod harness;
 mod leaks;
 mod processes;
+#[allow(dead_code)]
+#[path = "../support/mod.rs"]
+mod support;

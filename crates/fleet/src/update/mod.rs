@@ -4,6 +4,7 @@
 //! fetches missing ones from its neighbors, and applies each to its own excerpt.
 
 mod delta;
+mod message;
 mod replicator;
 mod service;
 mod store;

@@ -5,15 +5,12 @@
 //! revisions send nothing, and a fleet at its first revision has never sent anything.
 
 use super::delta::MAX_UPDATE_LENGTH;
+use super::message::{CHUNK_LENGTH, Message, encode_message};
 use crate::build::FIRST_REVISION;
-use nexbridge_types::service::MAX_MESSAGE_LENGTH;
 use nexbridge_types::{Instant, NodeId, NodeManifest, PublicKeys, ServiceOutput};
-use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-/// Leaves room for the other fields of `Message::Chunk`.
-const CHUNK_LENGTH: usize = MAX_MESSAGE_LENGTH - 32;
 const RETRY_INTERVAL: Duration = Duration::from_millis(400);
 /// The interval between announcements doubles up to this many times, to 25.6 s.
 const MAX_BACKOFF_EXPONENT: u32 = 6;
@@ -22,27 +19,6 @@ const MAX_REQUEST_COUNT: u32 = 5;
 const SOURCE_PENALTY: Duration = Duration::from_secs(3);
 /// Longest time that a link outlives its removal. It may be the peer's only path to the update.
 pub const HANDOVER_TIMEOUT: Duration = Duration::from_secs(5);
-
-#[derive(Serialize, Deserialize)]
-enum Message<'a> {
-    Announce {
-        revision: u64,
-    },
-    /// Like `Announce`, but never answered.
-    Acknowledge {
-        revision: u64,
-    },
-    Request {
-        revision: u64,
-        index: u8,
-    },
-    /// A chunk shorter than `CHUNK_LENGTH` is the last.
-    Chunk {
-        revision: u64,
-        index: u8,
-        data: &'a [u8],
-    },
-}
 
 /// Storage work. At most one job is in progress.
 pub(super) enum Job {
@@ -418,9 +394,4 @@ fn find_keys(manifest: &NodeManifest, id: NodeId) -> Option<PublicKeys> {
         .iter()
         .find(|neighbor| neighbor.id == id)?;
     Some(neighbor.keys)
-}
-
-fn encode_message(peer: NodeId, message: &Message) -> ServiceOutput {
-    let payload = postcard::to_stdvec(message).expect("encoding into a Vec is infallible");
-    ServiceOutput::Send { peer, payload }
 }
