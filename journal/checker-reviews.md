@@ -1,0 +1,49 @@
+# Reviews of changed checkers and fault tests
+
+A failing fault test or checker may be replaced only by one as strict, and someone who did not write
+the change checks it. These reviews are a model's; no person has reviewed the changes. They cover every
+such change from the tag `baseline` to `8e2de17`, and ask two questions of each: did the old rule demand
+something that is not promised or not possible, and does the new one still catch every real violation?
+
+## Tightened
+
+| Commit | What it allows | Finding | Change |
+|---|---|---|---|
+| `cf61dc5`, `carried_balance` | Groups of sites that only gateways join may carry their net balances | Such groups have no link on which to pay each other, so the old rule was impossible for opposite balances. But the allowance also covered balances of the same sign. Those are the fleet's discrepancy, which stays uncorrected only because clearing does not pass through gateways. **It hid a limit of the product.** | Only credits and debits that cancel are excused. Six of its seven seeds fail again: 1583, 2647, 4429, 5060, 7235 and 8999, with 0.13 to 2.5% of the moved energy against 0.1% |
+| `2ff04a7`, `setpoint_expiry` | A replayed setpoint may outlast its lifetime by the accepting gateway's clock lag | A gateway with no record of a setpoint has only its clock, so the reason holds. But any acknowledgement earned the allowance, including that of a gateway that already held the setpoint. With a skew of a day, that disabled the rule for the setpoint | The gateway must have no record of the setpoint. Seeds 6937, 6975 and 7225 still pass |
+| `b41f0eb`, `power_tolerance` | The 10 s also start when a derate first binds | No controller can observe an unreported derate earlier, and later contacts restart nothing. But a direction with a rating of 0 counted as binding too | A limit that the derate does not lower has no onset. Seed 95 still passes |
+
+## Accepted
+
+| Commit | Change | Reason |
+|---|---|---|
+| `a32bade` | The simulated operator renews a setpoint that no running process has | The real client renews every 3 s in any case. A failed flood is still caught, because one holder suppresses the renewal. The API's page now says that a setpoint is not durable |
+| `9f4fd21` | Status may differ by the rounding of the power registers | A site cannot report finer than its 16-bit register. The rounding replaces the tolerance only where it is larger, and does not apply to the dispatched power |
+| `eac2f34` | The reachable count is bounded by the union over the figure's age | An epoch counts sites at different times. The exact bound in a stable mesh is unchanged |
+| `cf61dc5`, `fair_share` | 3 s of a leaving site's own power, until a clearing with every site | No live site knows that energy, and P3 puts corrections into later records. A test shows that the allowance ends. Where some site is always absent it never ends, so such a run checks the shares less tightly |
+| `13eae80` | A meter reset excuses the energy since the last valid reading | No register holds that energy any more. The bound uses the site's own power and reading gaps, and a test rejects 170 Wh where 150 are lost |
+| `82375af` | Settlement's harness piggybacks messages, and a sweep lasts 6 s instead of 4 s | The sweep is a superset, with the same step, seeds and assertions. The harness has an epoch every 500 ms and the product every 750 ms, so only the simulator and real runs test the save time |
+| `13b9988` | The retirement test computes the expected share | Its tolerance fell from 10,000 to 900 Wh |
+| `4fed9cd` | The battery fault test reverses the command after measuring the recovery | The reversal had 8 s to recover, and must now stay within tolerance |
+| `4d1d24d` | The quick seeds may break no rule | Stricter |
+| `553c037` | The side channel test has 12 sites instead of 8, and one more seed | It adds a case that failed before the product's fix, with the same assertions |
+| `4543f0f` | The unbalanced count has more fraction bits | It fixes the product. The failing test is unchanged |
+| `ef1d86b` | The connection limit test waits for a response on each connection | It now asserts that 512 connections are served and the next is not |
+| `fc3a153`, `ce8e5ee`, `d8bc786` | Tests reset an inherited signal disposition, wait for a ledger, and send STARTDT themselves | Each establishes a precondition, and changes no assertion |
+
+## A false alarm in `no_circulation`
+
+The rule compared the sites' absolute power with the command's, both sampled once a second. The
+batteries follow a step about 0.3 s late, so the samples misplace steps that occur at irregular times. Two
+runs of the independent check failed by 2.6 and 2.7% although no site charged another. P2 limits energy,
+so the rule was wrong.
+
+| Option | Assessment |
+|---|---|
+| Compare with the batteries' own net power | Misses a fleet that delivers too much |
+| Use the differences of the meters | Misses circulation that reverses between two snapshots, which a thinned trace makes likely |
+| **Sample only the circulating power, and integrate the net power and the command** | Uses the same samples for circulation as before, and sees excess net power between snapshots too |
+
+A window can contain the response to a command that ended just before it. The command's throughput is
+therefore that of the same window or of one 1.5 s earlier, whichever is larger. For a constant command the
+limit is unchanged: a test passes at 99% of the allowed excess and fails at 101%. Both runs now pass.
