@@ -35,7 +35,7 @@ something that is not promised or not possible, and does the new one still catch
 
 The rule compared the sites' absolute power with the command's, both sampled once a second. The
 batteries follow a step about 0.3 s late, so the samples misplace steps that occur at irregular times. Two
-runs of the independent check failed by 2.6 and 2.7% although no site charged another. P2 limits energy,
+runs of the independent check seemed to exceed the command by 2.6 and 2.7%, although no site charged another. P2 limits energy,
 so the rule was wrong.
 
 | Option | Assessment |
