@@ -95,8 +95,13 @@ def check_save_time(run: Recording) -> Result:
     """Both copies are saved once a link has worked for 30 s after the interval's end."""
     result = Result()
     first_seen_s: dict[RecordKey, float] = {}
-    for time_s, key, _ in run.saves:
-        first_seen_s[key] = min(time_s, first_seen_s.get(key, np.inf))
+    for time_s, key, _ in sorted(run.saves):
+        first_seen_s.setdefault(key, time_s)
+    for key, time_s in first_seen_s.items():
+        # A kill can hide a first save from the trace. The next save on that chain implies it.
+        first_seen_s[key] = min(
+            time_s, first_seen_s.get(key._replace(interval=key.interval + 1), np.inf)
+        )
     snapshots = defaultdict(list)
     for snapshot in run.snapshots:
         snapshots[snapshot["site_id"]].append(
