@@ -10,7 +10,7 @@ from blake3 import blake3
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
-from recording import Floats, Recording, RecordKey, Result, separates
+from recording import Floats, Mask, Recording, RecordKey, Result, separates
 from scenario_files import DISK_ACTIONS
 
 SAVE_DEADLINE_S = 30.0
@@ -216,11 +216,21 @@ def sum_statements(run: Recording, column: str, interval_count: int) -> Floats:
     return np.array(list(totals.values()), dtype=np.float64)
 
 
+def find_sites_without_time(run: Recording, time_s: float) -> Mask:
+    """Returns the sites that have not been connected for 2 s since they were last stopped."""
+    mask = np.zeros(len(run.site_ids), dtype=np.bool_)
+    for phase in (phase for phase in run.phases if phase.start_s <= time_s):
+        mask = (mask | phase.stopped) & ~(
+            phase.connected & (min(phase.end_s, time_s) - phase.start_s >= 2)
+        )
+    return mask
+
+
 def check_metered_energy(run: Recording) -> Result:
     """Cumulative statements equal the model's meter, within 2 Wh and 1.5 s of the site's power.
 
-    A site that was stopped near a boundary, or lost its disk after it, may book that energy
-    in a neighboring interval, so it is compared at the other boundaries.
+    A site that was stopped near a boundary, or that may have no fleet time,
+    may book energy in a neighboring interval. It is compared at the other boundaries.
     """
     result = Result()
     for interval in range(run.interval_count):
@@ -241,7 +251,9 @@ def check_metered_energy(run: Recording) -> Result:
             ],
             axis=0,
         )
-        for site_index in np.flatnonzero(~stopped):
+        for site_index in np.flatnonzero(
+            ~(stopped | find_sites_without_time(run, end_s))
+        ):
             site_id, expected = (
                 run.site_ids[site_index],
                 run.energy_wh[index, site_index] - run.energy_wh[0, site_index],

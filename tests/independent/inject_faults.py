@@ -92,7 +92,14 @@ class FaultInjector:
             self.list_nodes(time_s, "kill", *DISK_ACTIONS),
             self.list_nodes(time_s, "pause"),
         )
-        self.killed_ids = dead_ids | (self.killed_ids & paused_ids)
+        crashed_ids = {
+            node_id
+            for fault in self.faults
+            if fault.action == "kill" and fault.start_s <= time_s < fault.end_s
+            for node_id in fault.node_ids
+        }
+        # A node that dies during a pause restarts when the pause ends.
+        self.killed_ids = dead_ids | ((self.killed_ids | crashed_ids) & paused_ids)
         self.write_launch_file(self.killed_ids)
         for fault in self.faults:
             node_ids = set(fault.node_ids & self.launch["processes"].keys())
