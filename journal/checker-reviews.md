@@ -47,3 +47,6 @@ so the rule was wrong.
 A window can contain the response to a command that ended just before it. The command's throughput is
 therefore that of the same window or of one 1.5 s earlier, whichever is larger. For a constant command the
 limit is unchanged: a test passes at 99% of the allowed excess and fails at 101%. Both runs now pass.
+
+The model that wrote the independent checks read the new rule and accepts it. It measures what P2 limits, and
+the earlier window adds at most 1.5 s of the preceding command to 300 s.
