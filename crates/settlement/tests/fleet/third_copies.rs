@@ -5,6 +5,7 @@ use crate::checks::{History, assert_settled, finish_run};
 use crate::harness::{Fleet, build_ring};
 use crate::{SECOND_OF_SHARE_WH, replace_disk};
 use nexbridge_settlement::{Interval, MemoryDisk};
+use rand::Rng;
 
 const SITE_COUNT: usize = 6;
 const HOLDER: usize = 2;
@@ -81,6 +82,45 @@ fn restarted_ends_wait_for_an_absent_substitute() {
         fleet.run_until(88_000);
         assert_eq!(get_saved_interval(&fleet), Some(0));
         assert_recovered(fleet, history);
+    }
+}
+
+/// Kills or starts each site but the two ends, and keeps at least one of their neighbors running.
+fn draw_running_neighbors(fleet: &mut Fleet) {
+    let survivor = fleet.rng.random_range(2..SITE_COUNT);
+    for index in 2..SITE_COUNT {
+        match index == survivor || fleet.rng.random_bool(0.3) {
+            true => fleet.start_site(index),
+            false => fleet.kill_site(index),
+        }
+    }
+}
+
+#[test]
+fn records_survive_any_sequence_of_neighbors() {
+    for seed in 0..24 {
+        println!("seed {seed}");
+        let (mut fleet, mut history) = (build_fleet(seed), History::default());
+        let mut disks = <[MemoryDisk; 2]>::default();
+        for time_ms in (9_000..60_000).step_by(10_000) {
+            fleet.run_until(time_ms);
+            draw_running_neighbors(&mut fleet);
+            let index = fleet.rng.random_range(0..6);
+            if index < 2 && time_ms < 40_000 {
+                disks[index] = fleet.sites[index].disk.copy_contents();
+            }
+        }
+        fleet.run_until(70_500);
+        restart_ends(&mut fleet, &mut history, disks);
+        for _ in 0..3 {
+            draw_running_neighbors(&mut fleet);
+            fleet.run_for(9_000);
+            history.observe_ledgers(&fleet);
+        }
+        (2..SITE_COUNT).for_each(|index| fleet.start_site(index));
+        fleet.run_until(129_000);
+        history.assert_nothing_lost(&fleet);
+        assert_eq!(get_saved_interval(&fleet), Some(11));
     }
 }
 
