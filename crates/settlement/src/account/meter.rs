@@ -1,6 +1,7 @@
 //! Filters the two cumulative meter registers, so that a glitch, reset, rollback or rollover books no
 //! energy.
 
+use super::READING_TIMEOUT;
 use nexbridge_types::{BatteryReading, Instant, Nameplate};
 use std::time::Duration;
 
@@ -40,6 +41,19 @@ impl Plausibility {
         }
     }
 
+    /// The limits for a jump between two samples. If they are consecutive readings, their power shows
+    /// more closely than the rating how much a register can have counted from zero.
+    fn narrow_to_samples(self, from: Sample, to: Sample) -> Self {
+        let observed_w = match to.time - from.time <= READING_TIMEOUT {
+            true => from.power_w.max(to.power_w).saturating_mul(2),
+            false => i64::MAX,
+        };
+        Self {
+            max_power_w: self.max_power_w.min(observed_w),
+            ..self
+        }
+    }
+
     /// The energy between two trusted values.
     ///
     /// After a reset or rollover, only the part that the register has counted from zero is known. A
@@ -64,6 +78,8 @@ impl Plausibility {
 struct Sample {
     time: Instant,
     value_wh: i64,
+    /// The magnitude of the battery's power in the same reading.
+    power_w: i64,
 }
 
 struct Register {
@@ -121,6 +137,7 @@ impl Register {
             self.first_wh = start.value_wh;
         } else if has_overtaken || (has_counted && has_lasted) {
             let elapsed = start.time - self.accepted.time;
+            let limits = limits.narrow_to_samples(self.accepted, start);
             self.total_wh +=
                 limits.get_increase_wh(self.accepted.value_wh, start.value_wh, elapsed);
         } else {
@@ -142,6 +159,7 @@ fn split_reading(time: Instant, reading: &BatteryReading) -> [Sample; 2] {
     [reading.discharged_energy, reading.charged_energy].map(|energy| Sample {
         time,
         value_wh: energy.0.max(0),
+        power_w: reading.power.0.saturating_abs(),
     })
 }
 
@@ -212,10 +230,15 @@ mod tests {
 
     /// Feeds one value per second to a 720 kW battery's register, which counts 200 Wh a second.
     fn measure_total_wh(values_wh: impl IntoIterator<Item = i64>) -> i64 {
+        measure_total_at_power_wh(values_wh, 720_000)
+    }
+
+    fn measure_total_at_power_wh(values_wh: impl IntoIterator<Item = i64>, power_w: i64) -> i64 {
         let limits = build_limits();
         let mut samples = (values_wh.into_iter().zip(0..)).map(|(value_wh, second)| Sample {
             time: Instant(second * 1_000_000),
             value_wh,
+            power_w,
         });
         let mut register = Register::new(samples.next().unwrap());
         samples.for_each(|sample| register.handle_sample(sample, limits));
@@ -309,6 +332,16 @@ mod tests {
                 assert_eq!(measure_total_wh(values), 20_000, "{start_wh} {lag_wh}");
             }
         }
+    }
+
+    #[test]
+    fn fall_to_more_than_the_measured_power_explains_is_no_reset() {
+        // At 36 kW the register counts 10 Wh a second. The rating would explain 250 Wh.
+        let values = (0..=100).map(|second| match second {
+            ..50 => 5_000_000 + 10 * second,
+            _ => 250 + 10 * (second - 50),
+        });
+        assert_eq!(measure_total_at_power_wh(values, 36_000), 1_000 - 10);
     }
 
     #[test]
