@@ -31,7 +31,7 @@ code, and the signed format is 101 public bytes.
 
 Two ends that have both restarted may both be missing the same records, so equal heads prove nothing
 until a holder of the third copy has answered. A plain timeout was rejected: wiping two neighbors
-inside a partition would fork their chain.
+inside a partition would fork their chain. `settlement-third-copies.md` replaces the fixed holder.
 
 Key changes exposed two faults in the fleet tests:
 
