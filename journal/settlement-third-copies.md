@@ -46,6 +46,7 @@ neighbors' links. No rule can avoid that and stay safe, because the absent site 
 | 7272, 7567 | A power loss just after a reset lost up to 5 s of energy | A suspect reading synchronizes a checkpoint |
 | 447, 7775, 7925, 9668 | Neighbors kept checkpoints in memory, so a disk loss in a fleet-wide outage lost the share since the last statement | They go into the checkpoint file, which is written anyway |
 | 5559, 7761 | A jump to a small value was booked as a reset, 10 and 37 kWh, because the rating could explain it | Between consecutive readings, twice the measured power must explain it |
+| Three of the independent check | Two wiped neighbors took each other's empty answer for a restored history, and stated zero for past intervals | A site without statements waits for every neighbor, unless it is evidently new |
 
 The first regression test for 6124 passed without the fix: an attempt among idle neighbors ends before
 a restore can arrive. It now pauses a neighbor to keep the attempt open. Every change of a message's

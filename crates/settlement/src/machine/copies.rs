@@ -19,8 +19,7 @@ const COPY_TIMEOUTS_PER_INTERVAL: u64 = 8;
 impl Ledger {
     pub(super) fn update_evidence(&mut self, account: &Account) {
         // A lost record is for an interval that had ended when the ledger was opened.
-        let ended_count = (account.clock)
-            .map(|clock| (account.schedule).get_interval(clock.to_fleet_ms(self.opened_at)));
+        let ended_count = self.count_ended_intervals(account);
         for index in 0..self.links.len() {
             if self.links[index].is_caught_up() {
                 continue;

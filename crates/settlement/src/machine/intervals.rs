@@ -69,7 +69,7 @@ impl Ledger {
     ) -> Option<Instant> {
         let now = environment.now;
         if !self.is_resumed {
-            if self.links.iter().any(|link| link.is_restored) {
+            if self.links.iter().any(|link| link.is_restored) && !self.may_lack_history(account) {
                 self.resume_at.get_or_insert(now + RESUME_TIMEOUT);
             }
             self.is_resumed = self.links.iter().all(|link| link.is_restored)
@@ -111,6 +111,24 @@ impl Ledger {
             timeout
         };
         (next <= closed && !self.book.is_queue_full()).then_some(timeout)
+    }
+
+    /// Whether the ledger has no statement although the site may have written several. A neighbor that
+    /// has also lost its disk restores nothing, and resuming then would state zero for those intervals.
+    fn may_lack_history(&self, account: &Account) -> bool {
+        let summary = &self.book.summary;
+        let is_new_site = self.links.iter().any(|link| link.is_caught_up())
+            && (summary.chains.values()).all(|chain| chain.saved_head.is_none());
+        summary.last_statement.is_none()
+            && !is_new_site
+            && self
+                .count_ended_intervals(account)
+                .is_none_or(|count| count >= 2)
+    }
+
+    /// The intervals that had ended when the ledger was opened.
+    pub(super) fn count_ended_intervals(&self, account: &Account) -> Option<Interval> {
+        Some((account.schedule).get_interval(account.clock?.to_fleet_ms(self.opened_at)))
     }
 
     fn get_next_statement(&self, account: &Account) -> Option<Interval> {

@@ -1,7 +1,7 @@
 //! Records after both ends of a link have lost their disks. In these fleets, site 2 is the holder of
 //! both ends of the link between sites 0 and 1, and sites 4, 3 and 5 are their substitutes.
 
-use crate::checks::{History, assert_settled, finish_run};
+use crate::checks::{History, assert_settled, finish_run, list_statements};
 use crate::harness::{Fleet, build_ring};
 use crate::{SECOND_OF_SHARE_WH, replace_disk};
 use nexbridge_settlement::{Interval, MemoryDisk};
@@ -166,4 +166,19 @@ fn substitute_receives_records_only_during_the_outage() {
     fleet.start_site(HOLDER);
     fleet.run_until(88_000);
     assert_eq!(find_head(&fleet), Some(4));
+}
+
+#[test]
+fn ends_without_history_wait_for_their_statements() {
+    let (mut fleet, mut history) = (build_fleet(5), History::default());
+    fleet.run_until(39_000);
+    let expected = list_statements(&fleet, 0);
+    (0..2).for_each(|index| fleet.sites[index].partition = 1);
+    restart_ends(&mut fleet, &mut history, Default::default());
+    fleet.run_until(75_000);
+    (0..2).for_each(|index| fleet.sites[index].partition = 0);
+    fleet.run_until(99_000);
+    assert_eq!(list_statements(&fleet, 0)[..3], expected);
+    assert!(list_statements(&fleet, 0)[3].metered_wh != 0);
+    assert_recovered(fleet, history);
 }
