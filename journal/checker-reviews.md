@@ -2,7 +2,7 @@
 
 A failing fault test or checker may be replaced only by one as strict, and someone who did not write
 the change checks it. These reviews are a model's; no person has reviewed the changes. They cover every
-such change from the tag `baseline` to `8e2de17`, and ask two questions of each: did the old rule demand
+such change from the tag `baseline` to `6bf76cb`, and ask two questions of each: did the old rule demand
 something that is not promised or not possible, and does the new one still catch every real violation?
 
 ## Tightened
@@ -29,6 +29,9 @@ something that is not promised or not possible, and does the new one still catch
 | `553c037` | The side channel test has 12 sites instead of 8, and one more seed | It adds a case that failed before the product's fix, with the same assertions |
 | `4543f0f` | The unbalanced count has more fraction bits | It fixes the product. The failing test is unchanged |
 | `ef1d86b` | The connection limit test waits for a response on each connection | It now asserts that 512 connections are served and the next is not |
+| `833b8ab` | The meter reset test has five more cases | A superset, with the same assertions |
+| `0a20f0b` | The independent `save_time` check infers a save from the next one on its chain | A record contains its predecessor's hash, so the earlier save cannot be later |
+| `c4fd793` | The independent `metered_energy` check skips a boundary at which a site has not reconnected since it stopped | Such a site may not know the time. The comparison is cumulative, so the next boundary still shows lost or doubled energy |
 | `fc3a153`, `ce8e5ee`, `d8bc786` | Tests reset an inherited signal disposition, wait for a ledger, and send STARTDT themselves | Each establishes a precondition, and changes no assertion |
 
 ## A false alarm in `no_circulation`
@@ -46,7 +49,8 @@ so the rule was wrong.
 
 A window can contain the response to a command that ended just before it. The command's throughput is
 therefore that of the same window or of one 1.5 s earlier, whichever is larger. For a constant command the
-limit is unchanged: a test passes at 99% of the allowed excess and fails at 101%. Both runs now pass.
+limit is unchanged: a test passes at 99% of the allowed excess and fails at 101%. Both runs now pass,
+and the rule still detects its mutant in `crates/simulator/mutants`.
 
 The model that wrote the independent checks read the new rule and accepts it. It measures what P2 limits, and
 the earlier window adds at most 1.5 s of the preceding command to 300 s.
