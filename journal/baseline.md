@@ -11,7 +11,7 @@ All runs have 4,000 real processes under the reference conditions, on an idle 32
 ## Figures
 
 The baseline's figures are from one run each without settlement. The later ones are from
-[docs/performance.md](../docs/performance.md) at `12c1bf8` and `e25de69`. **The workloads differ**: the
+[docs/performance.md](../docs/performance.md) at `12c1bf8` to `6bf76cb`. **The workloads differ**: the
 later runs are longer, include settlements, and start the first three faults during a reversal.
 
 | Figure | Baseline | Later |
@@ -24,7 +24,7 @@ later runs are longer, include settlements, and start the first three faults dur
 | Two regions, maximum | 2.05, 2.95 s | 2.17, 0 s |
 | One crash a second, maximum | 4.23, 3.91 s (n = 48, 43; one response unfinished) | 4.19, 3.96 s (n = 118, 113; two unfinished) |
 | Kills under 1 s loss bursts, maximum | 4.23, 7.08 s | 4.51, 3.69 s, and P1 failed on status |
-| Balance (central dispatcher: 38.5 s) | 50.0 s | 47.0 s (`fd69299`, no settlement) |
+| Balance (central dispatcher: 38.5 s) | 50.0 s | 50.0 s; 47.0 s at `fd69299` without settlement |
 | CPU per site, p50 | 0.112 to 0.144% | 0.131 to 0.202% |
 | Memory per site (PSS) | 1.14 MiB | 1.16 MiB |
 | Traffic per site, p50 | 3.3 to 3.8 kB/s | 3.7 to 4.4 kB/s |
