@@ -33,8 +33,14 @@ real, saturated machines showed failures 2 and 3.
 
 ## Toward 2 s
 
-Recovery from a kill or a pause is 1.8 to 2.1 s on 4,000 real processes. A dead site's inverter holds
+Recovery from a kill or a pause takes at most 2.3 s on 4,000 real processes. A dead site's inverter holds
 its setpoint until the 2 s revert timer expires. The fleet takes over after about 1.5 s and is then
 *above* the command until that timer runs out, so a shorter link timeout cannot improve the figure and
 was not pursued. A shorter revert timer would, but SunSpec counts it in whole seconds, and 1 s would
 need two or three writes a second and stop batteries whenever a host stalls.
+
+A 50/50 partition during a reversal misses the 3 s target: the median of 14 is 2.37 s and the slowest
+3.16 s. It was not profiled. By design, the epochs in flight never finish, the next one starts up to
+750 ms later and waits about 400 ms for the link timeouts, and another one carries its result. The
+half that is left is also a deeper mesh, so each of those waves takes longer. A shorter period is the
+obvious remedy, at the cost in [cpu-per-site.md](cpu-per-site.md); it was not measured for this case.
