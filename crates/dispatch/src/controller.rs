@@ -4,7 +4,7 @@ use crate::balance::{BalanceInput, Balancer, INNER_BAND_PERCENT};
 use crate::blend::{Blender, EpochOutcome};
 use crate::charge_filter::ChargeFilter;
 use crate::health::HealthMonitor;
-use crate::limits::{OwnerLimits, OwnerLimitsError, PowerRange};
+use crate::limits::{OwnerLimits, OwnerLimitsError, PowerRange, get_rating};
 use crate::meter::MeterAligner;
 use crate::offer::*;
 use crate::slew::SlewBudget;
@@ -334,10 +334,6 @@ impl Controller {
             previous = *power;
         }
     }
-}
-
-fn get_rating(nameplate: &Nameplate) -> f64 {
-    nameplate.max_charge.max(nameplate.max_discharge).0 as f64
 }
 
 fn write_balance_lanes(

@@ -10,7 +10,7 @@
 //! by the deviation, and takes it for a limit only if the metered power does not react.
 
 use crate::history::History;
-use crate::limits::PowerRange;
+use crate::limits::{PowerRange, get_rating};
 use nexbridge_types::{Instant, Nameplate};
 use std::time::Duration;
 
@@ -60,7 +60,7 @@ impl HealthMonitor {
             nameplate.max_discharge.0 as f64,
         );
         Self {
-            rating: charge.max(discharge),
+            rating: get_rating(nameplate),
             charge_ratio: if charge.min(discharge) > 0.0 {
                 charge / discharge
             } else {

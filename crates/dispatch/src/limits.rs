@@ -137,3 +137,7 @@ impl PowerRange {
         .max(0.0)
     }
 }
+
+pub(crate) fn get_rating(nameplate: &Nameplate) -> f64 {
+    nameplate.max_charge.max(nameplate.max_discharge).0 as f64
+}

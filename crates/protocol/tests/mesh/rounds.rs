@@ -114,12 +114,18 @@ fn manifest_change_removes_a_link_without_a_dip() {
     assert_eq!(network.hosts[2].node.get_link_statuses().len(), 1);
 }
 
-#[test]
-fn diffuse_finish_follows_a_setpoint() {
-    let mut manifest = build_ring_manifest(4, 1);
+fn start_diffusing_ring(site_count: u32, setpoint_w: i64) -> Network {
+    let mut manifest = build_ring_manifest(site_count, 1);
     manifest.parameters.finish = Finish::Diffuse;
     let mut network = Network::start(manifest);
-    network.submit_setpoint(4, network.build_setpoint(1, 600_000, 60_000));
+    let gateway_index = site_count as usize;
+    network.submit_setpoint(gateway_index, network.build_setpoint(1, setpoint_w, 60_000));
+    network
+}
+
+#[test]
+fn diffuse_finish_follows_a_setpoint() {
+    let mut network = start_diffusing_ring(4, 600_000);
     network.run_for(1.0);
     network.assert_power(0..4, 600_000);
 }
@@ -127,10 +133,7 @@ fn diffuse_finish_follows_a_setpoint() {
 #[test]
 fn diffuse_mask_residue_does_not_change_the_gateway_set() {
     // On a ring of 6, the residue exceeds one lane unit, but not the 1 kW tolerance of `assert_power`.
-    let mut manifest = build_ring_manifest(6, 1);
-    manifest.parameters.finish = Finish::Diffuse;
-    let mut network = Network::start(manifest);
-    network.submit_setpoint(6, network.build_setpoint(1, 600_000, 60_000));
+    let mut network = start_diffusing_ring(6, 600_000);
     for _ in 0..5 {
         network.run_for(1.0);
         network.assert_power(0..6, 600_000);
