@@ -174,7 +174,10 @@ impl Controller {
         let mut lanes = [0; LANE_COUNT];
         lanes[SITE_COUNT_LANE] = 1;
 
-        lanes[REACHABLE_CAPACITY_LANE] = unit.encode(capacity);
+        (
+            lanes[REACHABLE_CAPACITY_LANE],
+            lanes[REACHABLE_REMAINDER_LANE],
+        ) = unit.encode_capacity(capacity);
         self.meter.handle_target(now, totals.map(|_| target));
         lanes[METERED_POWER_LANE] = unit.encode(self.compute_reported_power(now, totals, target));
         if let Some(level) = self.get_level_percent(now) {
@@ -352,7 +355,10 @@ fn write_balance_lanes(
     } else {
         level - excess
     };
-    lanes[IN_SERVICE_CAPACITY_LANE] = unit.encode(input.capacity).max(1);
+    (
+        lanes[IN_SERVICE_CAPACITY_LANE],
+        lanes[IN_SERVICE_REMAINDER_LANE],
+    ) = unit.encode_capacity(input.capacity);
     // A rounded level would move the total in steps that identify the site by its capacity. See
     // `journal/privacy-estimators.md`.
     lanes[STORED_ENERGY_LANE] = unit.encode(input.capacity * level / 100.0);

@@ -16,7 +16,10 @@ pub const UNBALANCED_COUNT_LANE: usize = KNOT_COUNT + 5;
 pub(crate) const TIME_TO_BAND_LANE: usize = KNOT_COUNT + 6;
 /// The square of the change that the site asks to make per epoch, as a share of the tolerance floor.
 pub(crate) const SLEW_DEMAND_LANE: usize = KNOT_COUNT + 7;
-pub const LANE_COUNT: usize = KNOT_COUNT + 8;
+/// The Wh that the two capacity lanes lose by rounding to the lane unit. They make both sums exact.
+pub(crate) const IN_SERVICE_REMAINDER_LANE: usize = KNOT_COUNT + 8;
+pub(crate) const REACHABLE_REMAINDER_LANE: usize = KNOT_COUNT + 9;
+pub const LANE_COUNT: usize = KNOT_COUNT + 10;
 
 /// The unit of `TIME_TO_BAND_LANE`, whose sum is unsigned.
 pub(crate) const TIME_UNIT_S: f64 = 4.0;
@@ -71,6 +74,12 @@ impl LaneUnit {
 
     pub(crate) fn decode(self, lane: i32) -> i64 {
         i64::from(lane) * self.get_size()
+    }
+
+    /// Returns the values of a capacity lane, which is at least 1, and of its remainder lane.
+    pub(crate) fn encode_capacity(self, capacity_wh: f64) -> (i32, i32) {
+        let lane = self.encode(capacity_wh).max(1);
+        (lane, (capacity_wh as i64 - self.decode(lane)) as i32)
     }
 
     fn decode_curve(self, lanes: &[i32; LANE_COUNT]) -> Curve {
@@ -128,6 +137,9 @@ impl FleetTotals {
     /// Returns the fields of a report that derive from the totals, for a fleet power of `target`.
     pub fn build_report(&self, target: Power) -> RoundReport {
         let decode_lane = |lane: usize| self.unit.decode(self.lanes[lane]);
+        let decode_capacity = |lane: usize, remainder_lane: usize| {
+            Energy(decode_lane(lane) + i64::from(self.lanes[remainder_lane]))
+        };
         let (lowest, highest) = (Power(decode_lane(0)), Power(decode_lane(KNOT_COUNT - 1)));
         RoundReport {
             expected_power: self.clamp_power(target),
@@ -135,8 +147,11 @@ impl FleetTotals {
             available_charge: -lowest,
             available_discharge: highest,
             site_count: self.get_site_count(),
-            reachable_capacity: Energy(decode_lane(REACHABLE_CAPACITY_LANE)),
-            in_service_capacity: Energy(decode_lane(IN_SERVICE_CAPACITY_LANE)),
+            reachable_capacity: decode_capacity(REACHABLE_CAPACITY_LANE, REACHABLE_REMAINDER_LANE),
+            in_service_capacity: decode_capacity(
+                IN_SERVICE_CAPACITY_LANE,
+                IN_SERVICE_REMAINDER_LANE,
+            ),
             unbalanced_site_count: self.get_unbalanced_count(),
             ..RoundReport::default()
         }

@@ -115,6 +115,25 @@ fn each_process_fault_removes_the_site_and_then_returns_it() {
 }
 
 #[test]
+fn status_has_the_exact_unreachable_capacity_before_a_census() {
+    let fault = build_fault(2.0, FaultAction::Kill, &[NodeId(4)], 20.0);
+    let mut scenario = build_scenario(10, 10.0, vec![fault]);
+    // A total of 10 GWh gives a lane unit of 16 Wh, which divides none of the capacities.
+    for site in &mut scenario.sites {
+        site.nameplate.capacity.0 = 1_000_000_001 + i64::from(site.id.0);
+    }
+    let traces = simulate(&scenario, SimulationOptions::default()).traces;
+    let mut figures: Vec<_> = (traces.status.iter())
+        .map(|row| (row.unreachable_site_count, row.unreachable_capacity_wh))
+        .collect();
+    figures.dedup();
+    assert_eq!(
+        figures,
+        [(Some(0), Some(0)), (Some(1), Some(1_000_000_005))]
+    );
+}
+
+#[test]
 fn a_link_without_delay_is_simulated() {
     let mut scenario = build_scenario(5, 3.0, Vec::new());
     (scenario.settings.round_trip_ms, scenario.settings.jitter_ms) = (0.0, 0.0);

@@ -15,6 +15,7 @@ use admission::Admission;
 use alarms::Alarms;
 use nexbridge_dispatch::LaneUnit;
 use nexbridge_protocol::{Node, SetpointError};
+use nexbridge_types::manifest::Finish;
 use nexbridge_types::node_id::MAX_GATEWAY_COUNT;
 use nexbridge_types::{
     FleetParameters, FleetTime, GatewaySet, Instant, Manifest, NodeId, NodeManifest, RoundReport,
@@ -23,14 +24,24 @@ use nexbridge_types::{
 use roster::Roster;
 use std::time::Duration;
 
-/// Figures are stale after this many epoch periods without a result, plus the result's own latency.
+/// Figures are stale at an age of this many epoch periods plus twice the usual latency of a result.
 const FRESH_PERIOD_COUNT: u32 = 4;
+/// The latency that counts toward freshness grows by at most this per result, so that the late result
+/// of a stalled epoch does not extend its own freshness.
+const MAX_LATENCY_GROWTH: Duration = Duration::from_millis(500);
 
 struct Round {
     report: RoundReport,
     received_at: Instant,
+    usual_latency: Duration,
     /// Whether the node has stopped using the result.
     is_expired: bool,
+}
+
+impl Round {
+    fn get_age(&self, now: Instant) -> Duration {
+        now - self.received_at + self.report.age
+    }
 }
 
 /// Every `now` is on one monotonic clock. `node_now` is the same moment on the node's clock, which
@@ -91,8 +102,12 @@ impl FleetView {
     pub fn handle_event(&mut self, now: Instant, event: &ServiceEvent) {
         match (event, &mut self.round) {
             (&ServiceEvent::Round(report), round) => {
+                let max_latency = (round.as_ref()).map_or(Duration::MAX, |previous| {
+                    previous.usual_latency + MAX_LATENCY_GROWTH
+                });
                 *round = Some(Round {
                     report,
+                    usual_latency: report.age.min(max_latency),
                     received_at: now,
                     is_expired: false,
                 })
@@ -207,7 +222,7 @@ impl FleetView {
         (self.round.as_ref())
             .filter(|round| {
                 !round.is_expired
-                    && now - round.received_at < period * FRESH_PERIOD_COUNT + round.report.age
+                    && round.get_age(now) < period * FRESH_PERIOD_COUNT + round.usual_latency * 2
             })
             .map(|round| &round.report)
     }
@@ -226,8 +241,7 @@ impl FleetView {
             fleet_time_ms: self.get_fleet_time(now).0,
             manifest_revision: self.parameters.revision,
             is_fresh: fresh_report.is_some(),
-            age_s: (self.round.as_ref())
-                .map(|round| (now - round.received_at + round.report.age).as_millis() as f64 / 1e3),
+            age_s: (self.round.as_ref()).map(|round| round.get_age(now).as_millis() as f64 / 1e3),
             holds_command: fresh_report.is_some_and(|report| report.holds_command),
             setpoint: setpoint.map(|(setpoint, expires_at)| ActiveSetpoint {
                 sequence: setpoint.sequence,
@@ -283,8 +297,8 @@ impl FleetView {
         self.parameters.site_count.saturating_sub(report.site_count)
     }
 
-    /// Exact when no site is missing or a census has listed the missing ones. Otherwise it includes
-    /// the rounding of each reachable site's capacity to the lane unit.
+    /// The sums of `Finish::Gather` are exact. Those of `Finish::Diffuse` are estimates, which a
+    /// matching census replaces.
     fn compute_unreachable_capacity(&self, report: &RoundReport) -> i64 {
         match self.count_unreachable_sites(report) {
             0 => 0,
@@ -299,11 +313,15 @@ impl FleetView {
     /// Returns the roster's unreachable capacity if the roster agrees with `report`.
     fn find_listed_capacity(&self, report: &RoundReport) -> Option<i64> {
         let (site_count, capacity_wh) = self.roster.unreachable?;
-        let max_rounding_wh =
-            u64::from(report.site_count) << LaneUnit::from_parameters(&self.parameters).exponent;
+        let max_error_wh = match self.parameters.finish {
+            Finish::Gather => 0,
+            Finish::Diffuse => {
+                u64::from(report.site_count) << LaneUnit::from_parameters(&self.parameters).exponent
+            }
+        };
         let difference_wh =
             capacity_wh.abs_diff((self.parameters.total_capacity - report.reachable_capacity).0);
-        (site_count == self.count_unreachable_sites(report) && difference_wh <= max_rounding_wh)
+        (site_count == self.count_unreachable_sites(report) && difference_wh <= max_error_wh)
             .then_some(capacity_wh)
     }
 }
@@ -316,84 +334,4 @@ fn list_gateway_names(gateways: GatewaySet) -> Vec<String> {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::test_fleet::{SITE_CAPACITY_WH, build_manifest, build_setpoint};
-    use nexbridge_types::{Energy, Power};
-
-    /// A fleet of 4,000 sites whose round counts `site_count`, with each capacity rounded down.
-    fn build_view(site_count: u32, now: Instant) -> FleetView {
-        let manifest = build_manifest(4_000)
-            .build_node_manifest(NodeId::from_gateway_index(0))
-            .unwrap();
-        let mut view = FleetView::new(now, FleetTime(0), &manifest, None, Vec::new());
-        let capacity = Energy((SITE_CAPACITY_WH - 1) * i64::from(site_count));
-        let report = RoundReport {
-            age: Duration::from_millis(400),
-            holds_command: true,
-            metered_power: Power(4_000_000_000),
-            site_count,
-            reachable_capacity: capacity,
-            in_service_capacity: capacity,
-            ..RoundReport::default()
-        };
-        view.handle_event(now, &ServiceEvent::Round(report));
-        view
-    }
-
-    #[test]
-    fn shortfall_is_the_unclamped_command_minus_metered_power() {
-        let now = Instant(0);
-        let mut view = build_view(4_000, now);
-        let setpoint = Setpoint {
-            power: Power(9_000_000_000),
-            ..build_setpoint(1, 0)
-        };
-        view.setpoint = Some((setpoint, now + Duration::from_secs(1)));
-        assert_eq!(view.build_status(now).shortfall_w, Some(5_000_000_000));
-        let status = view.build_status(now + Duration::from_secs(1));
-        assert_eq!((status.commanded_w, status.setpoint), (0, None));
-    }
-
-    #[test]
-    fn lane_rounding_does_not_appear_as_unreachable_capacity() {
-        let now = Instant(0);
-        assert_eq!(
-            build_view(4_000, now)
-                .build_status(now)
-                .unreachable_capacity_wh,
-            Some(0)
-        );
-
-        let mut view = build_view(3_999, now);
-        view.roster.unreachable = Some((1, SITE_CAPACITY_WH));
-        assert_eq!(
-            view.build_status(now).unreachable_capacity_wh,
-            Some(SITE_CAPACITY_WH)
-        );
-        assert!(view.build_outage_list(now, 0).is_current);
-
-        view.roster.unreachable = Some((0, 0));
-        assert_eq!(
-            view.build_status(now).unreachable_capacity_wh,
-            Some(SITE_CAPACITY_WH + 3_999)
-        );
-        assert!(!view.build_outage_list(now, 0).is_current);
-    }
-
-    #[test]
-    fn old_figures_are_marked_stale() {
-        let now = Instant(0);
-        let view = build_view(4_000, now);
-        assert!(
-            view.build_status(now + Duration::from_secs(2))
-                .holds_command
-        );
-        let status = view.build_status(now + Duration::from_secs(3));
-        assert!(!status.is_fresh && !status.holds_command);
-        assert_eq!(
-            (status.age_s, status.balancing),
-            (Some(3.4), BalancingState::Unknown)
-        );
-    }
-}
+mod tests;

@@ -1,0 +1,86 @@
+use super::*;
+use crate::test_fleet::{SITE_CAPACITY_WH, build_manifest, build_setpoint};
+use nexbridge_types::{Energy, Power};
+
+/// A fleet of 4,000 sites whose round counts `site_count`.
+fn build_view(site_count: u32, now: Instant) -> FleetView {
+    let manifest = build_manifest(4_000)
+        .build_node_manifest(NodeId::from_gateway_index(0))
+        .unwrap();
+    let mut view = FleetView::new(now, FleetTime(0), &manifest, None, Vec::new());
+    let capacity = Energy(SITE_CAPACITY_WH * i64::from(site_count));
+    let report = RoundReport {
+        age: Duration::from_millis(400),
+        holds_command: true,
+        metered_power: Power(4_000_000_000),
+        site_count,
+        reachable_capacity: capacity,
+        in_service_capacity: capacity,
+        ..RoundReport::default()
+    };
+    view.handle_event(now, &ServiceEvent::Round(report));
+    view
+}
+
+#[test]
+fn shortfall_is_the_unclamped_command_minus_metered_power() {
+    let now = Instant(0);
+    let mut view = build_view(4_000, now);
+    let setpoint = Setpoint {
+        power: Power(9_000_000_000),
+        ..build_setpoint(1, 0)
+    };
+    view.setpoint = Some((setpoint, now + Duration::from_secs(1)));
+    assert_eq!(view.build_status(now).shortfall_w, Some(5_000_000_000));
+    let status = view.build_status(now + Duration::from_secs(1));
+    assert_eq!((status.commanded_w, status.setpoint), (0, None));
+}
+
+#[test]
+fn unreachable_capacity_does_not_depend_on_the_census() {
+    let now = Instant(0);
+    let mut view = build_view(3_999, now);
+    for (listed, is_current) in [
+        (None, false),
+        (Some((0, 0)), false),
+        (Some((1, SITE_CAPACITY_WH + 1_000)), false),
+        (Some((1, SITE_CAPACITY_WH)), true),
+    ] {
+        view.roster.unreachable = listed;
+        let status = view.build_status(now);
+        assert_eq!(status.unreachable_capacity_wh, Some(SITE_CAPACITY_WH));
+        assert_eq!(view.build_outage_list(now, 0).is_current, is_current);
+    }
+}
+
+#[test]
+fn a_late_result_is_stale_unless_the_mesh_is_consistently_slow() {
+    let now = Instant(0);
+    let mut view = build_view(4_000, now);
+    let report = RoundReport {
+        age: Duration::from_secs(9),
+        ..view.round.as_ref().unwrap().report
+    };
+    let freshness = [(); 7].map(|()| {
+        view.handle_event(now, &ServiceEvent::Round(report));
+        assert_eq!(view.build_status(now).age_s, Some(9.0));
+        view.build_status(now).is_fresh
+    });
+    assert_eq!(freshness, [false, false, false, false, false, true, true]);
+}
+
+#[test]
+fn old_figures_are_marked_stale() {
+    let now = Instant(0);
+    let view = build_view(4_000, now);
+    assert!(
+        view.build_status(now + Duration::from_secs(2))
+            .holds_command
+    );
+    let status = view.build_status(now + Duration::from_secs(3));
+    assert!(!status.is_fresh && !status.holds_command);
+    assert_eq!(
+        (status.age_s, status.balancing),
+        (Some(3.4), BalancingState::Unknown)
+    );
+}
