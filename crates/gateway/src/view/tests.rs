@@ -66,7 +66,8 @@ fn a_late_result_is_stale_unless_the_mesh_is_consistently_slow() {
         assert_eq!(view.build_status(now).age_s, Some(9.0));
         view.build_status(now).is_fresh
     });
-    assert_eq!(freshness, [false, false, false, false, false, true, true]);
+    // The limit is 4 periods of 0.5 s, plus twice a latency that grows from 0.4 s by 0.5 s per result.
+    assert_eq!(freshness, [false, false, false, false, false, false, true]);
 }
 
 #[test]
