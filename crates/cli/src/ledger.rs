@@ -2,6 +2,7 @@
 
 mod audit;
 
+use crate::output::StandardOutput;
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand, ValueEnum};
 use nexbridge_fleet::files::read_secret_key;
@@ -12,7 +13,7 @@ use nexbridge_ledger::export::{
 use nexbridge_ledger::report::{Explanation, Report};
 use nexbridge_ledger::{LedgerReader, Period};
 use nexbridge_types::Signed;
-use std::io::{self, BufWriter, Write};
+use std::io::{BufWriter, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::UNIX_EPOCH;
@@ -129,7 +130,7 @@ struct SignArguments {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let mut output = BufWriter::new(io::stdout().lock());
+    let mut output = BufWriter::new(StandardOutput);
     match arguments.command {
         Command::Statement(arguments) => write_statement(&arguments, &mut output)?,
         Command::Export(arguments) => write_export(&arguments, &mut output)?,

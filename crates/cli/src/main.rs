@@ -2,6 +2,10 @@
 //!
 //! Exit codes: 0 for success, 1 for a failed check, 2 for bad input or any other error.
 
+// It comes first, so that its `println!` is in scope in the other modules.
+#[macro_use]
+mod output;
+
 mod battery;
 mod demo;
 mod fleet;
@@ -45,32 +49,7 @@ enum Command {
     Privacy(privacy::Arguments),
 }
 
-/// The exit code that a shell reports for a process that SIGPIPE has ended.
-const BROKEN_PIPE_EXIT_CODE: u8 = 141;
-
-/// Makes `println!` end the process quietly once a reader such as `head` has closed the pipe.
-/// Restoring SIGPIPE instead would also end a server whose client disconnects.
-fn install_broken_pipe_hook() {
-    let default_hook = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |panic| match panic.payload_as_str() {
-        Some(message) if message.starts_with("failed printing to stdout: Broken pipe") => {
-            std::process::exit(BROKEN_PIPE_EXIT_CODE.into())
-        }
-        _ => default_hook(panic),
-    }));
-}
-
-/// For a command whose only pipe is its buffered standard output.
-fn ignore_broken_pipe(error: anyhow::Error) -> anyhow::Result<ExitCode> {
-    // The CSV writer hides the kind of the I/O error.
-    match error.root_cause().to_string().starts_with("Broken pipe") {
-        true => Ok(ExitCode::from(BROKEN_PIPE_EXIT_CODE)),
-        false => Err(error),
-    }
-}
-
 fn main() -> ExitCode {
-    install_broken_pipe_hook();
     env_logger::Builder::from_env(env_logger::Env::new().filter_or("NEXBRIDGE_LOG", "info"))
         .format_target(false)
         .init();
@@ -84,7 +63,7 @@ fn main() -> ExitCode {
         Command::Setpoint(arguments) => setpoint::run(arguments),
         Command::Status(arguments) => status::run(arguments),
         Command::Iec104(arguments) => iec104::run(arguments),
-        Command::Ledger(arguments) => ledger::run(arguments).or_else(ignore_broken_pipe),
+        Command::Ledger(arguments) => ledger::run(arguments),
         Command::Privacy(arguments) => privacy::run(arguments),
     };
     outcome.unwrap_or_else(|error| {

@@ -4,7 +4,6 @@ use anyhow::{Context, Result};
 use nexbridge_privacy::{AuditPlan, Report, Shard, ShardIndex, decode_capture, write_plot};
 use nexbridge_types::NodeId;
 use std::fs;
-use std::io::{ErrorKind, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -62,12 +61,8 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     match arguments.command {
         Command::Audit(arguments) => run_audit(arguments),
         Command::Decode { file, peer } => {
-            let mut output = std::io::stdout().lock();
             for datagram in decode_capture(&file, peer.map(|id| id.to_string()))? {
-                match writeln!(output, "{}", datagram?) {
-                    Err(error) if error.kind() == ErrorKind::BrokenPipe => break,
-                    outcome => outcome?,
-                }
+                println!("{}", datagram?);
             }
             Ok(ExitCode::SUCCESS)
         }

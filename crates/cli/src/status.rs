@@ -5,7 +5,6 @@ use anyhow::{Result, ensure};
 use nexbridge_gateway::api::{BalancingState, OutageCause, OutageList, SettlementProgress, Status};
 use nexbridge_gateway::quantity::format_quantity;
 use nexbridge_ledger::format_time;
-use std::io::Write;
 use std::process::ExitCode;
 
 #[derive(clap::Args)]
@@ -56,8 +55,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         true => json,
         false => [vec![format_heading(&status)], lines].concat().join("\n"),
     };
-    // A reader such as `head` may close the pipe early.
-    drop(writeln!(std::io::stdout(), "{text}"));
+    println!("{text}");
     Ok(ExitCode::from(u8::from(!status.holds_command)))
 }
 

@@ -86,12 +86,15 @@ pub fn run(command: Command) -> anyhow::Result<()> {
             }
             let plan = HostPlan::load(&directory)?;
             if foreground {
-                return run_supervisor(&program, &directory, || print_summary(&directory, &plan));
+                return run_supervisor(&program, &directory, || {
+                    print_summary(&directory, &plan);
+                    Ok(())
+                });
             }
             let mut command = std::process::Command::new(program);
             command.args(["fleet", "supervise"]).arg(&directory.root);
             start_supervisor(&directory, command)?;
-            print_summary(&directory, &plan)?;
+            print_summary(&directory, &plan);
             let gateways = manifest.map(|manifest| manifest.value.parameters.gateways);
             wait_for_sites(
                 &plan,
@@ -140,21 +143,13 @@ pub fn run(command: Command) -> anyhow::Result<()> {
     }
 }
 
-fn print_summary(directory: &FleetDirectory, plan: &HostPlan) -> anyhow::Result<()> {
-    let mut output = std::io::stdout();
-    let root = directory.root.display();
-    writeln!(
-        output,
-        "Started {} processes. Logs are in {root}/logs.",
-        plan.processes.len()
-    )?;
+fn print_summary(directory: &FleetDirectory, plan: &HostPlan) {
+    let (root, process_count) = (directory.root.display(), plan.processes.len());
+    println!("Started {process_count} processes. Logs are in {root}/logs.");
     for endpoint in plan.list_gateway_endpoints() {
-        writeln!(output, "Gateway: {}", endpoint.url)?;
+        println!("Gateway: {}", endpoint.url);
     }
-    Ok(writeln!(
-        output,
-        "Stop them with: nexbridge fleet down {root}"
-    )?)
+    println!("Stop them with: nexbridge fleet down {root}");
 }
 
 /// Returns at once unless `plan` has a majority of `gateways`, since other hosts may still be down.
