@@ -12,7 +12,7 @@ pub struct Arguments {
     /// The station's TCP address; beyond loopback it requires --allow-peer
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:2404")]
     listen: SocketAddr,
-    /// The controlling stations whose commands are accepted, besides loopback
+    /// The controlling stations that may connect, besides loopback
     #[arg(long, value_name = "IP", value_delimiter = ',')]
     allow_peer: Vec<IpAddr>,
     /// The common address of the ASDUs

@@ -7,5 +7,6 @@ mod init;
 mod journey;
 mod lifecycle;
 mod setpoints;
+mod station;
 #[path = "../support/mod.rs"]
 mod support;
