@@ -185,6 +185,18 @@ fn applies_every_fault_action_and_keeps_the_promises() {
 }
 
 #[test]
+fn resubmits_a_setpoint_that_was_lost_with_every_gateway() {
+    // The gateways acknowledge the second setpoint while cut off, and die before it reaches a site.
+    let faults = ["1,partition,g0 g1 g2,1.5,", "1.7,kill,g0 g1 g2,1,"];
+    let fixture = Fixture::new(11.0, 300, &faults);
+    let setpoints = "time_s,power_mw\n0,1\n1.2,-1\n";
+    fs::write(fixture.get_path("scenario/setpoints.csv"), setpoints).unwrap();
+    expect_exit_code(fixture.run_command(RUN), 0);
+    let final_power_w = fixture.load_traces().power.last().unwrap().total_power_w;
+    assert!((final_power_w + 1e6).abs() < 1e4, "{final_power_w}");
+}
+
+#[test]
 fn exits_with_1_for_a_broken_promise() {
     // With 99% loss, no round completes, although no link is down.
     let fixture = Fixture::new(11.0, 300, &["0,loss,0-11,,99"]);

@@ -24,7 +24,7 @@ pub use execution::compute_snapshot_time_s;
 pub use interrupt::{Interrupt, Interrupted};
 pub use logs::UnexpectedExit;
 pub use multi_host::{HostOptions, merge_parts, run_host_share};
-pub use operator::{SETPOINT_LIFETIME, convert_status};
+pub use operator::{SETPOINT_LIFETIME, convert_status, needs_renewal};
 pub use single_host::run_scenario;
 pub use summary::{report_error, report_traces};
 

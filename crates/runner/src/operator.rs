@@ -4,7 +4,9 @@ use crate::clock::{RunClock, truncate_time};
 use crate::{Interrupt, RunOptions};
 use anyhow::Result;
 use nexbridge_gateway::api::{BalancingState, Status};
-use nexbridge_gateway::client::{ClientOptions, GatewayClient, OperatorClient, Submission};
+use nexbridge_gateway::client::{
+    ClientOptions, GatewayClient, OperatorClient, RENEWAL_INTERVAL, Submission,
+};
 use nexbridge_scenario::Scenario;
 use nexbridge_scenario::traces::{StatusRow, TraceRow, TraceWriter};
 use nexbridge_types::{FleetParameters, SecretKey};
@@ -16,10 +18,17 @@ use std::path::Path;
 use std::time::Duration;
 
 pub const SETPOINT_LIFETIME: Duration = Duration::from_secs(30);
-/// The renewal period of `nexbridge setpoint`.
-const RETRY_PERIOD_S: f64 = 3.0;
 /// Status is read at this fraction of every second, away from setpoints on whole seconds.
 const STATUS_PHASE_S: f64 = 0.9;
+
+/// Whether a scenario's operator renews its newest setpoint, which it decides every
+/// [`RENEWAL_INTERVAL`]. `is_held` tells whether a running process still has the setpoint.
+///
+/// `nexbridge setpoint` renews at the same times unconditionally, which would hide a mesh that fails
+/// to spread a setpoint.
+pub fn needs_renewal(is_delivered: bool, is_held: impl FnOnce() -> bool) -> bool {
+    !is_delivered || !is_held()
+}
 
 #[derive(Serialize, Deserialize)]
 struct SubmissionRow {
@@ -131,7 +140,7 @@ impl Operator {
                 }
                 let time_s = truncate_time(clock.get_time_s());
                 let submission = (self.client).submit_setpoint(setpoint.power, SETPOINT_LIFETIME);
-                scope.spawn(move || self.retry_submission(submission, next_time_s, clock, stop));
+                scope.spawn(move || self.renew_lost_setpoint(submission, next_time_s, clock, stop));
                 let power_mw = setpoint.power.0 as f64 / 1e6;
                 writer.write_row(&SubmissionRow { time_s, power_mw })?;
                 writer.flush()?;
@@ -140,9 +149,9 @@ impl Operator {
         })
     }
 
-    /// Renews the newest setpoint until a gateway that holds the command acknowledges it, or until
-    /// `end_s`.
-    fn retry_submission(
+    /// Renews the newest setpoint whenever [`needs_renewal`] holds, until `end_s`. Of the running
+    /// processes, it can ask only the gateways.
+    fn renew_lost_setpoint(
         &self,
         mut submission: Submission,
         end_s: f64,
@@ -150,14 +159,19 @@ impl Operator {
         stop: &Interrupt,
     ) {
         loop {
-            let retry_time_s = clock.get_time_s() + RETRY_PERIOD_S;
-            if retry_time_s >= end_s
-                || submission.wait_for_delivery().is_delivered()
-                || clock.sleep_until(retry_time_s, stop).is_err()
-            {
+            let renewal_time_s = clock.get_time_s() + RENEWAL_INTERVAL.as_secs_f64();
+            if renewal_time_s >= end_s || clock.sleep_until(renewal_time_s, stop).is_err() {
                 return;
             }
-            submission = self.client.renew_setpoint(SETPOINT_LIFETIME);
+            let receipt = submission.wait_for_delivery();
+            let is_held = || {
+                let statuses = self.gateways.fetch_all_statuses().into_iter().flatten();
+                (statuses.filter_map(|status| status.setpoint))
+                    .any(|setpoint| setpoint.sequence >= receipt.setpoint.sequence)
+            };
+            if needs_renewal(receipt.is_delivered(), is_held) {
+                submission = self.client.renew_setpoint(SETPOINT_LIFETIME);
+            }
         }
     }
 

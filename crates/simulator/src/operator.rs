@@ -6,8 +6,6 @@ use nexbridge_runner::{SETPOINT_LIFETIME, convert_status};
 use nexbridge_scenario::traces::StatusRow;
 use nexbridge_types::{FleetParameters, FleetTime, Instant, Power, SecretKey, Setpoint, Signed};
 
-/// The renewal interval of `nexbridge setpoint`.
-pub const RENEWAL_INTERVAL: std::time::Duration = std::time::Duration::from_secs(3);
 const SEQUENCES_PER_MS: u64 = 1_000;
 const HISTORY_LENGTH: usize = 2;
 

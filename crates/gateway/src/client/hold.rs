@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 const RENEWED_LIFETIME: Duration = Duration::from_secs(10);
 /// Two renewals in a row may fail without the command expiring.
-const RENEWAL_INTERVAL: Duration = Duration::from_secs(3);
+pub const RENEWAL_INTERVAL: Duration = Duration::from_secs(3);
 
 pub struct Holder {
     operator: OperatorClient,

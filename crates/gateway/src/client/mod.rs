@@ -4,7 +4,7 @@ pub(crate) mod clock;
 mod hold;
 mod operator;
 
-pub use hold::Holder;
+pub use hold::{Holder, RENEWAL_INTERVAL};
 pub use operator::{OperatorClient, Receipt, Submission};
 
 use crate::api::{Event, ManifestReceipt, OutageList, Refusal, Status};

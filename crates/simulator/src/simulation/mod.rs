@@ -7,7 +7,7 @@ use crate::capture::{Capture, Recorder};
 use crate::clock::{NEVER, TimeBase, WALL_ORIGIN};
 use crate::executor::run_windows;
 use crate::host::Host;
-use crate::operator::{Operator, RENEWAL_INTERVAL};
+use crate::operator::Operator;
 use crate::schedule::{Action, build_schedule};
 use crate::shard::Shard;
 use crate::traffic::Traffic;
@@ -16,7 +16,9 @@ use anyhow::Result;
 use nexbridge_battery::{BatteryBank, BatteryModel, TrueCharge};
 use nexbridge_fleet::{FleetSettings, FleetSpecification};
 use nexbridge_gateway::api::Status;
+use nexbridge_gateway::client::RENEWAL_INTERVAL;
 use nexbridge_protocol::Masking;
+use nexbridge_runner::needs_renewal;
 use nexbridge_scenario::{NetworkModel, Scenario, Traces};
 use nexbridge_types::{Instant, Manifest, NodeId, Setpoint, Signed};
 use rand::rngs::SmallRng;
@@ -255,8 +257,6 @@ impl<'a> Simulation<'a> {
         }
     }
 
-    /// The real client renews unconditionally, which would hide a mesh that fails to spread a setpoint.
-    /// This one renews only a setpoint that is unacknowledged or that no running process has any more.
     fn renew_setpoint(&mut self) {
         self.operator.renew_at = self.now + RENEWAL_INTERVAL;
         let newest = self
@@ -264,8 +264,11 @@ impl<'a> Simulation<'a> {
             .history
             .last()
             .expect("a submission set renew_at");
-        let is_held = |host: &Host| host.holds_setpoint(self.now, newest);
-        if !self.operator.is_acknowledged || !self.iterate_hosts().any(is_held) {
+        let is_held = || {
+            self.iterate_hosts()
+                .any(|host| host.holds_setpoint(self.now, newest))
+        };
+        if needs_renewal(self.operator.is_acknowledged, is_held) {
             self.apply_action(Action::SubmitSetpoint(newest.value.power));
         }
     }
