@@ -29,6 +29,23 @@ per message.
 | 4,000 | 47 / 137 B/s | 4.5 s |
 | 40,000 | 47 / 192 B/s | 13.4 s |
 
+## Status no longer depends on the census for its capacities
+
+The capacity lanes count in units of 16 Wh at 4,000 sites, rounded down per site. Status took the
+unreachable capacity from the census if that matched the round, and from the rounded sum otherwise. The
+assumption was that a census follows within seconds. Under loss bursts of 1 s with 10% of the sites
+killed, 6 of 131 simulated checks had no matching census, and the first gave 905,345,568 Wh instead of
+905,331,000. The capacity out of service was always rounded.
+
+| Option | Result |
+|---|---|
+| A faster census | Not built. Any census lags the round, so some rows would still be rounded |
+| The last exact figures with their age | Not built. Count and capacity would lag a fault by the census's 4 to 13 s |
+| Capacity modulo 2^32 in the existing lane | Not built. It is ambiguous once 4.3 GWh are out of service |
+| **Two lanes with the rounding remainders** | 0 of 131 checks fail. The median site sends 4.15 kB/s instead of 4.00 |
+
+The numbers are from one run each of `scenario simulate` on the `bursts` case with 4,000 sites.
+
 ## What remains
 
 - A link carries one page of 175 ids per round trip, and a node forwards nothing before its whole
