@@ -13,6 +13,7 @@ mod gateway;
 mod iec104;
 mod ledger;
 mod privacy;
+mod ratings;
 mod scenario;
 mod setpoint;
 mod site;

@@ -1,4 +1,4 @@
-//! Derives the next revision of a manifest from a change of membership or keys. No I/O.
+//! Derives the next revision of a manifest from a change of membership, keys or ratings. No I/O.
 
 use crate::build::attach_gateways;
 use crate::topology::editor::MeshEditor;
@@ -7,7 +7,7 @@ use crate::update::list_link_peers;
 use crate::validate::{update_totals, validate_manifest};
 use anyhow::{Context, Result, bail, ensure};
 use nexbridge_types::keys::SignerKey;
-use nexbridge_types::{Manifest, Member, NodeId};
+use nexbridge_types::{Manifest, Member, Nameplate, NodeId};
 
 #[derive(Clone, Debug)]
 pub enum Change {
@@ -15,6 +15,7 @@ pub enum Change {
     Retire(NodeId),
     /// Replaces the keys and the address of the member with the same id, and keeps its links.
     Rekey(Member),
+    SetRatings(NodeId, Nameplate),
     AddOperator(SignerKey),
     RemoveOperator(SignerKey),
 }
@@ -67,6 +68,12 @@ impl Change {
                     current.nameplate
                 );
                 current.clone_from(member);
+            }
+            &Self::SetRatings(id, nameplate) => {
+                ensure!(!id.is_gateway(), "gateway {id} has no ratings");
+                let current = &mut new.members[find_index(id)?].nameplate;
+                ensure!(*current != nameplate, "site {id} already has these ratings");
+                *current = nameplate;
             }
             Self::AddOperator(key) if operator_keys.contains(key) => {
                 bail!("{} is already an operator key", hex::encode(key.0))

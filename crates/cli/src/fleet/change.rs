@@ -1,7 +1,8 @@
-//! `nexbridge fleet add`, `retire`, `rekey`, `operator`, `publish` and `export`.
+//! `nexbridge fleet add`, `retire`, `rekey`, `set-ratings`, `operator`, `publish` and `export`.
 
 use super::{DirectoryArgument, parse_public_key};
 use crate::gateway::ConnectionArguments;
+use crate::ratings::RatingArguments;
 use anyhow::{Result, ensure};
 use nexbridge_fleet::authority::Authority;
 use nexbridge_fleet::change::Change;
@@ -9,8 +10,8 @@ use nexbridge_fleet::enrollment::read_enrollment;
 use nexbridge_fleet::host::remove_retired_nodes;
 use nexbridge_fleet::{FleetDirectory, generate_secret_key, read_manifest, write_secret_key};
 use nexbridge_gateway::client::GatewayClient;
-use nexbridge_types::NodeId;
 use nexbridge_types::keys::SignerKey;
+use nexbridge_types::{Member, NodeId};
 use std::path::PathBuf;
 
 #[derive(clap::Subcommand)]
@@ -33,6 +34,15 @@ pub enum Command {
     Rekey {
         /// The file from `nexbridge site init`, with the member's id and ratings
         request: PathBuf,
+        #[command(flatten)]
+        options: ChangeOptions,
+    },
+    /// Replace a site's capacity and power limits
+    SetRatings {
+        /// A site id
+        id: NodeId,
+        #[command(flatten)]
+        ratings: RatingArguments,
         #[command(flatten)]
         options: ChangeOptions,
     },
@@ -92,6 +102,14 @@ pub fn run(command: Command) -> Result<()> {
         Command::Rekey { request, options } => {
             commit_change(Change::Rekey(read_enrollment(&request)?), options)
         }
+        Command::SetRatings {
+            id,
+            ratings,
+            options,
+        } => commit_change(
+            Change::SetRatings(id, ratings.build_nameplate(id)?),
+            options,
+        ),
         Command::Retire { id, options } => commit_change(Change::Retire(id), options),
         Command::Operator(command) => run_operator_command(command),
         Command::Publish(connection) => {
@@ -145,8 +163,11 @@ fn commit_change(change: Change, options: ChangeOptions) -> Result<()> {
         update.added_links.len(),
         update.removed_links.len()
     );
-    if let Change::Add(member) | Change::Rekey(member) = &change {
-        export_node_manifest(&authority, member.id)?;
+    if let Change::Add(Member { id, .. })
+    | Change::Rekey(Member { id, .. })
+    | Change::SetRatings(id, _) = change
+    {
+        export_node_manifest(&authority, id)?;
     }
     match client {
         Some(client) => publish_updates(&authority, &client, &options.connection),

@@ -4,6 +4,8 @@ use crate::harness::{RATINGS, TestFleet, wait_until};
 use crate::support::send_signal;
 use nexbridge_fleet::ProcessSet;
 use nexbridge_fleet::host::HostPlan;
+use nexbridge_gateway::api::OutageList;
+use serde_json::Value;
 use std::fs;
 
 /// Each site delivers at most 1 MW, so the saturated power shows how many follow the setpoint.
@@ -120,6 +122,59 @@ fn running_fleet_enrolls_rekeys_and_retires_sites_and_replaces_its_operator() {
             .is_some_and(|id| *id != process_ids["0"])
     });
     assert_saturated_power(&fleet, 8, "--key new-operator.key");
+}
+
+#[test]
+fn new_ratings_change_the_power_the_fair_share_and_the_outages() {
+    const HALF_RATINGS: &str = "--capacity-kwh 1000 --max-charge-kw 500 --max-discharge-kw 500";
+    let fleet = TestFleet::create(5, "--settlement-interval 6");
+    fleet.run("fleet up");
+    let mut operator = ProcessSet::new().unwrap();
+    let command = fleet.build_command("setpoint 100MW --hold 10min");
+    operator.spawn("operator", command).unwrap();
+    fleet.wait_for_power(5_000_000);
+    fleet.assert_refused(&format!("fleet set-ratings 0 {RATINGS}"), "already has");
+    fleet.assert_refused("fleet set-ratings g0", "has no ratings");
+    fleet.assert_refused("fleet set-ratings 0", "requires --capacity-kwh");
+
+    fleet.run(&format!("fleet set-ratings 0 {HALF_RATINGS}"));
+    assert_eq!(fleet.wait_for_power(4_500_000).total_capacity_wh, 9_000_000);
+    // 4.5 MW for 6 s are 7,500 Wh. Site 0 has 1 of the 9 MWh, and site 1 has 2.
+    for (site_id, expected_wh) in [(0, 833), (1, 1_667)] {
+        wait_until(&format!("site {site_id} accrues {expected_wh} Wh"), || {
+            let data = format!("--data fleet/data/{site_id}");
+            let rows: Option<Vec<Value>> = fleet.fetch_json(&format!(
+                "ledger export {data} --content intervals --format json"
+            ));
+            let report: Option<Value> =
+                (rows.unwrap_or_default().iter().rev().nth(1)).and_then(|row| {
+                    fleet.fetch_json(&format!(
+                        "ledger statement {data} --json --interval {}",
+                        row["interval"]
+                    ))
+                });
+            report.is_some_and(|report| {
+                let get_wh = |name: &str| report[name].as_i64().unwrap();
+                get_wh("accrued_share_wh").abs_diff(expected_wh) <= 3
+                    && get_wh("pending_wh") == 0
+                    && get_wh("carried_wh").abs() <= 8
+            })
+        });
+    }
+
+    // No round's totals show the new ratings of an unreachable site.
+    let wait_for_outage = |expected_wh: i64| {
+        wait_until(&format!("an outage of {expected_wh} Wh is listed"), || {
+            (fleet.fetch_json("status --unreachable --json")).is_some_and(|list: OutageList| {
+                let capacities_wh = list.outages.iter().map(|outage| outage.capacity_wh);
+                list.is_current && capacities_wh.eq([expected_wh])
+            })
+        })
+    };
+    fleet.stop_process("4");
+    wait_for_outage(2_000_000);
+    fleet.run(&format!("fleet set-ratings 4 {HALF_RATINGS}"));
+    wait_for_outage(1_000_000);
 }
 
 #[test]

@@ -33,7 +33,7 @@ type Totals = (u32, Energy, Energy);
 
 pub(super) struct Collector {
     pub gateway_index: u8,
-    pub parameters: FleetParameters,
+    parameters: FleetParameters,
     handler: CensusHandler,
     totals: Totals,
     totals_changed_at: Instant,
@@ -66,6 +66,14 @@ impl Collector {
             lowest_site_count: 0,
             fleet_time: FleetTime(0),
             empty_since: None,
+        }
+    }
+
+    /// Adding, retiring or rerating an unreachable site changes the outages but no round's totals.
+    pub fn handle_parameters(&mut self, now: Instant, parameters: FleetParameters) {
+        self.parameters = parameters;
+        if self.listed_digest.is_some() {
+            self.mark_outdated(now);
         }
     }
 

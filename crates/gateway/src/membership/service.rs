@@ -254,7 +254,7 @@ impl Service for MembershipService {
                 self.neighbors
                     .retain(|peer, _| manifest.neighbors.iter().any(|member| member.id == *peer));
                 if let Some(collector) = &mut self.collector {
-                    collector.parameters = manifest.parameters.clone();
+                    collector.handle_parameters(now, manifest.parameters.clone());
                 }
             }
             _ => {}
