@@ -3,7 +3,9 @@
 //! The totals are the sum of two parts: what this process has observed, and a base taken from the
 //! checkpoints of earlier processes. A better checkpoint may replace the base at any time.
 
+mod estimate;
 mod meter;
+mod plausibility;
 mod segment;
 mod share;
 
@@ -11,9 +13,11 @@ pub use segment::{Checkpoint, Totals};
 
 use crate::Interval;
 use borsh::{BorshDeserialize, BorshSerialize};
-use meter::{Meter, Plausibility};
+use estimate::REVERT_TIME;
+use meter::Meter;
 use nexbridge_types::{BatteryReading, FleetParameters, Instant, Nameplate, RoundReport};
-use segment::{MeterSample, Segment};
+use plausibility::Plausibility;
+use segment::{Forecast, MeterSample, Segment};
 use share::Share;
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -89,9 +93,10 @@ pub(crate) struct Account {
     pub clock: Option<Clock>,
     process_id: u64,
     started_at: Instant,
-    /// `None` until a reading in which a register is not zero.
+    /// `None` until the first reading.
     meter: Option<Meter>,
-    /// The last reading before that. It is a new meter's baseline only if no checkpoint has another.
+    /// The last reading before any register was nonzero. It is a new meter's baseline only if no
+    /// checkpoint has another.
     zero_reading_at: Option<Instant>,
     share: Share,
     base: Option<Segment>,
@@ -121,19 +126,14 @@ impl Account {
 
     pub fn handle_reading(&mut self, now: Instant, reading: &BatteryReading) {
         self.advance_time(now);
-        if self.meter.is_none() && reading.discharged_energy.0 <= 0 && reading.charged_energy.0 <= 0
-        {
-            self.zero_reading_at = Some(now);
-            if let Some(boundary) = self.boundary.take() {
-                self.close_interval(&boundary);
-            }
-            return;
-        }
         let limits = self.get_limits();
-        let meter = self.meter.get_or_insert_with(|| Meter::new(now, reading));
-        let (previous_time, previous_wh) = (meter.last_time, meter.get_net_wh());
+        let meter = self.meter.get_or_insert_with(|| Meter::new(now, limits));
+        let (previous_time, previous_wh) = (meter.power.last_time, meter.get_provisional_wh());
         meter.handle_reading(now, reading, limits);
-        let increase_wh = meter.get_net_wh() - previous_wh;
+        let increase_wh = meter.get_provisional_wh() - previous_wh;
+        if meter.get_ends().is_none() {
+            self.zero_reading_at = Some(now);
+        }
         if let Some(mut boundary) = self.boundary.take() {
             let gap = now - previous_time;
             // Across a longer gap the site was paused, and its battery stopped early in the gap.
@@ -184,7 +184,7 @@ impl Account {
             self.share.reset_total(now);
             if let Some(meter) = &mut self.meter {
                 meter.reset_total();
-                self.zero_reading_at = None;
+                self.zero_reading_at.take_if(|_| meter.get_ends().is_some());
             }
         }
         if let Some(boundary) = self.boundary.take_if(|boundary| now >= boundary.timeout) {
@@ -206,8 +206,7 @@ impl Account {
             };
             // An interval that ended before the start needs only the first reading. The times of later
             // ones follow the battery's power, and the first epoch's start would show them on the links.
-            let has_reading = self.meter.is_some() || self.zero_reading_at.is_some();
-            if has_reading && time <= self.started_at {
+            if self.meter.is_some() && time <= self.started_at {
                 self.close_interval(&boundary);
             } else {
                 self.boundary = Some(boundary);
@@ -286,7 +285,7 @@ impl Account {
         };
         let sample = MeterSample {
             time_ms: self.clock?.to_fleet_ms(time),
-            registers: [0; 2],
+            ..MeterSample::default()
         };
         let empty = Segment {
             end_ms: own.start_ms,
@@ -297,6 +296,7 @@ impl Account {
         };
         Some(Segment {
             samples: Some([sample; 2]),
+            forecast: Forecast::default(),
             ..self.base.unwrap_or(empty)
         })
     }
@@ -308,7 +308,7 @@ impl Account {
     fn get_own_totals(&self, time: Instant, lead_time: Duration) -> Totals {
         let (accrued_share_wh, service_kwh_s) = self.share.get_totals(time, lead_time);
         Totals {
-            metered_wh: self.meter.as_ref().map_or(0, Meter::get_net_wh),
+            metered_wh: self.meter.as_ref().map_or(0, Meter::get_provisional_wh),
             accrued_share_wh,
             service_kwh_s,
         }
@@ -316,22 +316,39 @@ impl Account {
 
     fn build_own_segment(&self, now: Instant, lead_time: Duration) -> Option<Segment> {
         let clock = self.clock?;
-        let samples = self.meter.as_ref().map(|meter| {
-            [
-                (meter.first_time, meter.get_first_registers()),
-                (meter.get_accepted_time(), meter.get_last_registers()),
-            ]
-            .map(|(time, registers)| MeterSample {
-                time_ms: clock.to_fleet_ms(time),
-                registers,
+        let meter = self.meter.as_ref();
+        let samples = meter.and_then(Meter::get_ends).map(|ends| {
+            ends.map(|end| MeterSample {
+                time_ms: clock.to_fleet_ms(end.reading_time),
+                registers: end.registers,
+                distance_ms: end.distance.as_millis().try_into().unwrap_or(u32::MAX),
+                estimates: end.estimates,
             })
+        });
+        let forecast = meter.map_or_else(Forecast::default, |meter| {
+            let age = now - meter.power.last_time;
+            // A battery that does not answer receives no writes either.
+            let duration = REVERT_TIME
+                + if age > READING_TIMEOUT {
+                    Duration::ZERO
+                } else {
+                    age + lead_time
+                };
+            Forecast {
+                power_w: meter.power.last_power_w.try_into().unwrap_or(0),
+                duration_ms: duration.as_millis() as u16,
+            }
         });
         Some(Segment {
             start_ms: clock.to_fleet_ms(self.started_at),
             end_ms: clock.to_fleet_ms(now),
             observed_ms: (now - self.started_at).as_millis() as u64,
             samples,
-            totals: self.get_own_totals(now, lead_time),
+            forecast,
+            totals: Totals {
+                metered_wh: meter.map_or(0, Meter::get_registered_wh),
+                ..self.get_own_totals(now, lead_time)
+            },
             boundary: (self.closed.back().copied()).filter(|_| self.has_observed_boundary(clock)),
         })
     }

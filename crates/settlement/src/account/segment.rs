@@ -1,6 +1,8 @@
 //! Cumulative totals over a span of fleet time, and how spans from different processes combine.
 
-use super::meter::{Plausibility, Registers};
+use super::estimate::{Estimate, extrapolate_power};
+use super::meter::Registers;
+use super::plausibility::{Plausibility, RegisterSpan};
 use crate::Interval;
 use crate::codec::{deserialize_padded, serialize_padded};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -31,8 +33,48 @@ pub struct Totals {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct MeterSample {
+    /// The time of the segment's first or last reading.
     pub time_ms: u64,
+    /// The trusted values that are nearest to that reading, and at most `distance_ms` from it.
     pub registers: Registers,
+    pub distance_ms: u32,
+    /// Per register, the energy between its value and that reading.
+    pub estimates: [Estimate; 2],
+}
+
+/// What the battery is expected to do after a segment's last reading, if the process stops.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Forecast {
+    pub power_w: i32,
+    pub duration_ms: u16,
+}
+
+/// The net energy between the samples of two processes.
+fn compute_gap_wh(
+    (from, forecast): (MeterSample, Forecast),
+    to: MeterSample,
+    limits: Plausibility,
+) -> i64 {
+    let unobserved_ms = to.time_ms.saturating_sub(from.time_ms);
+    let active_time = Duration::from_millis(unobserved_ms.min(forecast.duration_ms.into()));
+    // If the register of the opposite direction has counted, the power has reversed at an unknown time.
+    let opposite = usize::from(forecast.power_w > 0);
+    let has_reversed = ![0, from.registers[opposite]].contains(&to.registers[opposite]);
+    let power_w = if has_reversed { 0 } else { forecast.power_w };
+    let unobserved = extrapolate_power(power_w.into(), active_time);
+    let elapsed_ms = unobserved_ms + u64::from(from.distance_ms) + u64::from(to.distance_ms);
+    let [discharged_wh, charged_wh] = [0, 1].map(|index| {
+        let (other_from_wh, other_to_wh) = (from.registers[1 - index], to.registers[1 - index]);
+        limits.get_increase_wh(RegisterSpan {
+            from_wh: from.registers[index],
+            to_wh: to.registers[index],
+            elapsed: Duration::from_millis(elapsed_ms),
+            estimate: (from.estimates[index].add_estimate(to.estimates[index]))
+                .add_estimate(unobserved[index].to_estimate()),
+            has_other_fallen: other_from_wh > 0 && other_to_wh <= other_from_wh / 2,
+        })
+    });
+    discharged_wh - charged_wh
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -47,6 +89,7 @@ pub(super) struct Segment {
         deserialize_with = "deserialize_padded"
     )]
     pub samples: Option<[MeterSample; 2]>,
+    pub forecast: Forecast,
     pub totals: Totals,
     /// The newest interval that was closed within the span, and the totals at its end.
     #[borsh(
@@ -61,11 +104,7 @@ impl Segment {
     pub fn extend_totals(&self, later: &Self, limits: Plausibility) -> Totals {
         let mut totals = self.totals;
         if let (Some([_, from]), Some([to, _])) = (self.samples, later.samples) {
-            let elapsed = Duration::from_millis(to.time_ms.saturating_sub(from.time_ms));
-            let [discharged_wh, charged_wh] = [0, 1].map(|index| {
-                limits.get_increase_wh(from.registers[index], to.registers[index], elapsed)
-            });
-            totals.metered_wh += discharged_wh - charged_wh;
+            totals.metered_wh += compute_gap_wh((from, self.forecast), to, limits);
         }
         totals
     }
@@ -81,6 +120,7 @@ impl Segment {
                 (Some([first, _]), Some([_, last])) => Some([first, last]),
                 (earlier, later) => earlier.or(later),
             },
+            forecast: later.samples.map_or(self.forecast, |_| later.forecast),
             totals: offset + later.totals,
             boundary: boundary.or(self.boundary),
         }
@@ -110,6 +150,13 @@ pub struct Checkpoint {
 }
 
 impl Checkpoint {
+    /// Lengthens the forecast of a checkpoint that may be the newest to survive for `duration` longer.
+    pub(crate) fn extend_forecast(mut self, duration: Duration) -> Self {
+        let duration_ms = &mut self.segment.forecast.duration_ms;
+        *duration_ms = duration_ms.saturating_add(duration.as_millis() as u16 / 2);
+        self
+    }
+
     /// Whether the meter's baseline would be lost if only `stored` survived.
     pub(crate) fn has_newer_baseline(&self, stored: Option<&Self>, origin_ms: u64) -> bool {
         let get_registers = |checkpoint: &Self| Some(checkpoint.segment.samples?[1].registers);
@@ -117,5 +164,60 @@ impl Checkpoint {
             None => self.segment.samples.is_some(),
             registers => self.segment.end_ms < origin_ms && get_registers(self) != registers,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use nexbridge_types::{Energy, Nameplate, Power};
+
+    /// A site stops at 720 kW, or 200 Wh a second, and restarts after a minute.
+    fn measure_gap_wh(from: Registers, to: Registers) -> i64 {
+        let limits = Plausibility::new(&Nameplate {
+            capacity: Energy(1_000_000),
+            max_charge: Power(720_000),
+            max_discharge: Power(720_000),
+        });
+        let forecast = Forecast {
+            power_w: 720_000,
+            duration_ms: 3_000,
+        };
+        let [from, to] = [(0, from), (60_000, to)].map(|(time_ms, registers)| MeterSample {
+            time_ms,
+            registers,
+            ..MeterSample::default()
+        });
+        compute_gap_wh((from, forecast), to, limits)
+    }
+
+    #[test]
+    fn registers_that_continue_override_the_forecast() {
+        for increase_wh in [0, 50, 700, 9_000] {
+            let to = [70_000 + increase_wh, 5_000];
+            assert_eq!(measure_gap_wh([70_000, 5_000], to), increase_wh);
+        }
+    }
+
+    #[test]
+    fn rollover_during_an_outage_is_exact() {
+        assert_eq!(measure_gap_wh([65_000, 5_000], [177, 5_000]), 713);
+    }
+
+    #[test]
+    fn reset_during_an_outage_books_the_forecast_or_the_larger_count() {
+        assert_eq!(measure_gap_wh([65_000, 5_000], [0, 0]), 600);
+        assert_eq!(measure_gap_wh([65_000, 5_000], [177, 0]), 600);
+        assert_eq!(measure_gap_wh([65_000, 5_000], [900, 0]), 900);
+    }
+
+    #[test]
+    fn reset_of_a_young_register_shows_in_the_other_register() {
+        assert_eq!(measure_gap_wh([100, 5_000], [300, 0]), 600);
+    }
+
+    #[test]
+    fn forecast_is_dropped_if_the_power_has_reversed() {
+        assert_eq!(measure_gap_wh([65_000, 5_000], [0, 300]), -300);
     }
 }

@@ -58,7 +58,11 @@ impl Site {
         self.queue_checkpoint(checkpoint, is_synchronized);
     }
 
-    fn queue_checkpoint(&mut self, own: Checkpoint, is_synchronized: bool) {
+    fn queue_checkpoint(&mut self, mut own: Checkpoint, is_synchronized: bool) {
+        if is_synchronized {
+            let period = self.account.schedule.get_checkpoint_period();
+            own = own.extend_forecast(CHECKPOINT_SYNC_PERIOD.saturating_sub(period));
+        }
         let held = (self
             .ledger
             .iter()

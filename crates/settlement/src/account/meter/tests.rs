@@ -1,0 +1,161 @@
+use super::*;
+use nexbridge_types::{Energy, Nameplate, OffsetCharge, Power};
+
+fn build_limits() -> Plausibility {
+    Plausibility::new(&Nameplate {
+        capacity: Energy(1_000_000),
+        max_charge: Power(720_000),
+        max_discharge: Power(720_000),
+    })
+}
+
+/// Feeds one value per second to a 720 kW battery's register, which counts 200 Wh a second.
+fn measure_total_wh(values_wh: impl IntoIterator<Item = i64>) -> i64 {
+    measure_total_at_power_wh(values_wh, 720_000)
+}
+
+fn measure_total_at_power_wh(values_wh: impl IntoIterator<Item = i64>, power_w: i64) -> i64 {
+    let mut meter = Meter::new(Instant(0), build_limits());
+    for (value_wh, second) in values_wh.into_iter().zip(0..) {
+        let reading = build_reading(power_w, [value_wh, 7_000_000]);
+        meter.handle_reading(Instant(second * 1_000_000), &reading, build_limits());
+    }
+    meter.get_registered_wh()
+}
+
+fn build_reading(power_w: i64, [discharged_wh, charged_wh]: Registers) -> BatteryReading {
+    BatteryReading {
+        charge: OffsetCharge::from_percent(50.0),
+        power: Power(power_w),
+        discharged_energy: Energy(discharged_wh),
+        charged_energy: Energy(charged_wh),
+        is_operating: true,
+    }
+}
+
+fn count_from(start_wh: i64) -> impl Iterator<Item = (i64, i64)> {
+    (0..=100).map(move |second| (second, start_wh + 200 * second))
+}
+
+#[test]
+fn glitch_of_any_duration_changes_nothing() {
+    for start_wh in [100, 5_000_000] {
+        for glitch_wh in [0, 1, i64::from(u32::MAX), i64::MAX, -1] {
+            for duration_s in [1, 4, 60] {
+                let values = count_from(start_wh).map(|(second, value_wh)| {
+                    let is_glitch = (10..10 + duration_s).contains(&second);
+                    if is_glitch { glitch_wh } else { value_wh }
+                });
+                assert_eq!(measure_total_wh(values), 20_000, "{glitch_wh} {duration_s}");
+            }
+        }
+    }
+}
+
+#[test]
+fn register_that_first_counts_while_the_meter_reads_zero_loses_nothing() {
+    let mut meter = Meter::new(Instant(0), build_limits());
+    for (second, charged_wh) in count_from(0) {
+        let registers = match second {
+            1..80 => [0, 0],
+            _ => [3_000, charged_wh],
+        };
+        let reading = build_reading(-720_000, registers);
+        meter.handle_reading(Instant(second as u64 * 1_000_000), &reading, build_limits());
+        assert_eq!(meter.get_provisional_wh(), -charged_wh);
+    }
+    assert_eq!(meter.get_registered_wh(), -20_000);
+}
+
+#[test]
+fn glitch_in_first_reading_is_not_the_baseline() {
+    let values =
+        count_from(5_000_000).map(|(second, value_wh)| if second < 2 { 0 } else { value_wh });
+    assert_eq!(measure_total_wh(values), 19_600);
+}
+
+#[test]
+fn rollover_is_exact_although_the_power_reading_is_not() {
+    for modulus in [1 << 16, 1 << 32, 100_000_000] {
+        let values = count_from(modulus - 4_050).map(|(_, value_wh)| value_wh % modulus);
+        assert_eq!(measure_total_at_power_wh(values, 705_000), 20_000);
+    }
+}
+
+#[test]
+fn reset_while_the_meter_reads_zero_loses_nothing() {
+    // The young register is past its old value when it can be read again.
+    for start_wh in [100, 5_000_000] {
+        let values = count_from(start_wh).map(|(second, value_wh)| match second {
+            ..10 => value_wh,
+            10..60 => 0,
+            _ => 200 * (second - 15),
+        });
+        assert_eq!(measure_total_wh(values), 20_000);
+    }
+}
+
+#[test]
+fn power_reading_does_not_override_a_register_that_continues() {
+    for power_w in [0, 360_000, 1_000_000, -720_000, i64::MAX, i64::MIN] {
+        let values = count_from(5_000_000).map(|(_, value_wh)| value_wh);
+        assert_eq!(measure_total_at_power_wh(values, power_w), 20_000);
+    }
+    let coarse_values = count_from(0).map(|(_, value_wh)| value_wh / 1_000 * 1_000);
+    assert_eq!(measure_total_wh(coarse_values), 20_000);
+}
+
+#[test]
+fn reset_loses_nothing() {
+    for reset_s in [3, 50] {
+        let values = count_from(100).map(|(second, value_wh)| {
+            if second < reset_s {
+                value_wh
+            } else {
+                150 + 200 * (second - reset_s)
+            }
+        });
+        assert_eq!(measure_total_wh(values), 20_000);
+    }
+}
+
+#[test]
+fn rollback_counts_no_range_twice() {
+    for start_wh in [0, 5_000_000] {
+        for rollback_wh in [201, 250, 900, 4_000] {
+            let values = count_from(start_wh)
+                .map(|(second, value_wh)| value_wh - if second > 50 { rollback_wh } else { 0 });
+            assert_eq!(measure_total_wh(values), 20_000 - rollback_wh);
+        }
+    }
+}
+
+#[test]
+fn stale_reading_changes_nothing() {
+    for start_wh in [0, 5_000_000] {
+        for lag_wh in [201, 250, 900, 9_000] {
+            let values = count_from(start_wh)
+                .map(|(second, value_wh)| value_wh - if second == 50 { lag_wh } else { 0 });
+            assert_eq!(measure_total_wh(values), 20_000, "{start_wh} {lag_wh}");
+        }
+    }
+}
+
+#[test]
+fn fall_to_more_than_the_measured_power_explains_is_no_reset() {
+    // At 36 kW the register counts 10 Wh a second. The rating would explain 250 Wh.
+    let values = (0..=100).map(|second| match second {
+        ..50 => 5_000_000 + 10 * second,
+        _ => 250 + 10 * (second - 50),
+    });
+    assert_eq!(measure_total_at_power_wh(values, 36_000), 1_000);
+}
+
+#[test]
+fn replaced_meter_books_no_jump() {
+    for jump_wh in [-5_005_000, -3_000_000, 3_000_000] {
+        let values = count_from(5_000_000)
+            .map(|(second, value_wh)| value_wh + if second > 50 { jump_wh } else { 0 });
+        assert_eq!(measure_total_wh(values), 20_000);
+    }
+}
