@@ -85,6 +85,9 @@ fn list_open_links(view: &LedgerView, get_age_s: impl Fn(Interval) -> u64) -> Ve
             (None, Some(_)) => "released, because the link was removed",
             (Some(LinkStatus::Forked), _) => "the counterparty holds a different record",
             (Some(LinkStatus::CatchingUp), _) => "not caught up since this site started",
+            (Some(LinkStatus::AwaitingWitnesses), _) => {
+                "both ends restarted; too few of their neighbors have answered to rule out a lost record"
+            }
             (_, Some(_)) if chain.unconfirmed.is_some() => "awaiting confirmation of the record",
             (_, Some(_)) => "awaiting the counterparty's signature",
             _ if saved < summary.last_statement => "awaiting the counterparty",

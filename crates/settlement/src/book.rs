@@ -13,6 +13,8 @@ use std::time::Duration;
 const COMMIT_SPACING: Duration = Duration::from_millis(300);
 /// Queued entries beyond which no statement is written.
 const MAX_QUEUED_ENTRY_COUNT: usize = 256;
+/// A sealed statement keeps only this many flows, so that it fits in a message.
+pub(crate) const MAX_BACKUP_FLOW_COUNT: usize = 16;
 
 /// What a ledger belongs to. A site refuses a ledger with a different identity.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -37,6 +39,9 @@ impl Identity {
 pub enum LinkStatus {
     /// The site has not compared the link's chain with the counterparty since it started.
     CatchingUp,
+    /// Both ends have restarted and hold the same records, but too few of their other neighbors have
+    /// answered to rule out that both have lost newer ones.
+    AwaitingWitnesses,
     CaughtUp,
     /// The two ends hold different records for one interval. Neither signs on the link.
     Forked,
@@ -70,6 +75,11 @@ pub struct Summary {
     pub backups: BTreeMap<SiteId, HeldBackups>,
     /// Per counterparty, the interval through which other neighbors have confirmed a third copy.
     pub copied_intervals: BTreeMap<SiteId, Interval>,
+    /// Per neighbor and interval, the flows that have no saved record yet, positive if this site is
+    /// paid. A record is zero unless both ends have the same flow.
+    pub flows_wh: BTreeMap<SiteId, BTreeMap<Interval, i64>>,
+    /// Per counterparty, the newest interval with a flow in a statement that a neighbor returned.
+    pub restored_flow_intervals: BTreeMap<SiteId, Interval>,
 }
 
 impl Summary {
@@ -85,6 +95,8 @@ impl Summary {
             links: BTreeMap::new(),
             backups: BTreeMap::new(),
             copied_intervals: BTreeMap::new(),
+            flows_wh: BTreeMap::new(),
+            restored_flow_intervals: BTreeMap::new(),
         }
     }
 
@@ -95,6 +107,18 @@ impl Summary {
 
     pub fn get_saved_wh(&self) -> i64 {
         self.chains.values().map(|chain| chain.saved_wh).sum()
+    }
+
+    /// The energy in the pending record and the unrecorded flows with `peer`, positive if this site is
+    /// paid.
+    pub fn get_unsaved_wh(&self, peer: SiteId) -> i64 {
+        let chain = self.chains.get(&peer);
+        let recorded = chain.and_then(Chain::get_recorded_interval);
+        let pending = chain.and_then(Chain::get_pending_record);
+        let flows = (self.flows_wh.get(&peer).into_iter().flatten())
+            .filter(|(interval, _)| Some(**interval) > recorded);
+        flows.map(|(_, flow_wh)| flow_wh).sum::<i64>()
+            + pending.map_or(0, |record| record.get_receivable_wh(self.identity.site))
     }
 
     /// The newest interval that is saved on every current link.
@@ -200,7 +224,10 @@ impl Book {
     pub fn set_link_status(&mut self, peer: SiteId, status: Option<LinkStatus>) {
         let previous = match status {
             Some(status) => self.summary.links.insert(peer, status),
-            None => self.summary.links.remove(&peer),
+            None => {
+                self.summary.flows_wh.remove(&peer);
+                self.summary.links.remove(&peer)
+            }
         };
         self.is_changed |= previous != status && !self.summary.is_empty();
     }
@@ -214,12 +241,16 @@ impl Book {
         let record = &saved.signed.record;
         let peer = record.get_counterparty(self.summary.identity.site);
         let (interval, bytes) = (record.interval, encode(saved));
+        if let Some(flows) = self.summary.flows_wh.get_mut(&peer) {
+            flows.retain(|index, _| *index > interval);
+        }
         self.write_entry(Series::Records { peer }, Entry { interval, bytes })
     }
 
     /// A statement is dropped if its interval was restored meanwhile. It would replace the restored
     /// entry, which the summary's sums already include.
     pub fn write_own_statement(&mut self, statement: &Statement) {
+        self.add_flows(statement);
         if Some(statement.interval) <= self.summary.last_statement {
             return;
         }
@@ -233,6 +264,7 @@ impl Book {
         let interval = statement.interval;
         if Some(interval) > self.restored_statement {
             self.restored_statement = Some(interval);
+            self.restore_flows(statement);
             if (self.first_own_statement).is_none_or(|first| interval < first) {
                 self.write_statement(statement);
             }
@@ -279,6 +311,31 @@ impl Book {
     /// Returns the reads of the request that the store has completed.
     pub fn complete_request(&mut self) -> Vec<(SiteId, Read)> {
         self.outstanding_reads.take().unwrap_or_default()
+    }
+
+    fn add_flows(&mut self, statement: &Statement) {
+        for &(peer, flow_wh) in &statement.flows_wh {
+            if self.summary.links.contains_key(&peer)
+                && Some(statement.interval) > self.get_saved_interval(peer)
+            {
+                let flows = self.summary.flows_wh.entry(peer).or_default();
+                flows.insert(statement.interval, flow_wh);
+            }
+        }
+    }
+
+    /// Only the newest statement's flows are valid, because a later clearing may have discarded others.
+    fn restore_flows(&mut self, statement: &Statement) {
+        let summary = &mut self.summary;
+        let is_truncated = statement.flows_wh.len() >= MAX_BACKUP_FLOW_COUNT;
+        let peers = (statement.flows_wh.iter().map(|(peer, _)| peer))
+            .chain(summary.links.keys().filter(|_| is_truncated));
+        (summary.restored_flow_intervals).extend(peers.map(|peer| (*peer, statement.interval)));
+        if Some(statement.interval) > summary.last_statement {
+            summary.flows_wh.clear();
+            self.add_flows(statement);
+        }
+        self.mark_changed();
     }
 
     fn write_statement(&mut self, statement: &Statement) {

@@ -1,6 +1,6 @@
 //! A site's own account of one interval.
 
-use crate::{Checkpoint, Interval, Totals};
+use crate::{Checkpoint, Interval, SiteId, Totals};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// The fleet totals of the epoch that cleared an interval.
@@ -28,6 +28,9 @@ pub struct Statement {
     /// The change in this site's part of the fleet's discrepancy.
     pub correction_wh: i64,
     pub outcome: Outcome,
+    /// Per neighbor, the energy for which the epoch pays this site. Ends that lose a record together
+    /// sign the same amount again.
+    pub flows_wh: Vec<(SiteId, i64)>,
     /// The account at the time of writing, from which a restarted site can continue.
     pub checkpoint: Checkpoint,
 }

@@ -2,6 +2,7 @@
 
 use crate::clearing::{AttemptId, Lanes};
 use crate::exchange::{Head, Proposal};
+use crate::link::Evidence;
 use crate::store::Entry;
 use crate::{Interval, SiteId};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -43,28 +44,6 @@ pub(crate) struct Sync {
     pub acknowledged: Option<Version>,
     /// `None` in a pure acknowledgement.
     pub state: Option<LinkState>,
-}
-
-/// Why a site believes that its chain for a link lacks no record.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Evidence {
-    /// The site has been running since the link caught up.
-    pub is_caught_up: bool,
-    /// Every other neighbor has answered since the start, and none holds a newer record.
-    pub has_checked_neighbors: bool,
-    pub chain_age: ChainAge,
-}
-
-/// Which of the intervals that had ended at the site's start may have a record that the chain lacks.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) enum ChainAge {
-    /// None.
-    Current,
-    /// Only the last, and no neighbor has announced a record for it.
-    Recent,
-    /// Any.
-    #[default]
-    Old,
 }
 
 /// The subject under which a substitute holds the records with `peer`. That series has gaps, so it

@@ -34,7 +34,7 @@ struct End {
     /// The image to which a rollback returns.
     backup: Disk,
     is_caught_up: bool,
-    /// A crash loses the flows, which the end then takes for zero.
+    /// The end takes flows for zero that it has discarded, or has lost before their statement's commit.
     has_lost_flows: bool,
     /// Whether it has lost a disk and has not yet stored all that the peer has.
     is_recovering: bool,
@@ -64,7 +64,8 @@ enum Action {
     Commit(usize),
     Announce(usize),
     BackUp(usize),
-    Crash(usize, Restart),
+    /// The flag says whether the flows are lost. Otherwise they are in the ledger or a restored statement.
+    Crash(usize, Restart, bool),
 }
 
 struct Exchange {
@@ -178,9 +179,12 @@ impl Model for Exchange {
                 actions.push(Action::Announce(index));
             }
             if state.crash_count < self.max_crash_count {
-                actions.extend([Action::BackUp(index), Action::Crash(index, Restart::Intact)]);
-                if !state.ends[1 - index].is_recovering {
-                    actions.extend([Restart::Empty, Restart::Old].map(|d| Action::Crash(index, d)));
+                actions.push(Action::BackUp(index));
+                for restart in [Restart::Intact, Restart::Empty, Restart::Old] {
+                    if restart == Restart::Intact || !state.ends[1 - index].is_recovering {
+                        actions
+                            .extend([false, true].map(|flag| Action::Crash(index, restart, flag)));
+                    }
                 }
             }
         }
@@ -212,7 +216,7 @@ impl Model for Exchange {
                 next.ends[index].backup = next.ends[index].disk.clone();
                 next.ends[1 - index].backup = Disk::default();
             }
-            Action::Crash(index, restart) => {
+            Action::Crash(index, restart, has_lost_flows) => {
                 next.crash_count += 1;
                 let end = &mut next.ends[index];
                 match restart {
@@ -221,7 +225,7 @@ impl Model for Exchange {
                     Restart::Old => end.disk = end.backup.clone(),
                 }
                 end.memory = end.disk.clone();
-                (end.is_caught_up, end.has_lost_flows) = (false, true);
+                (end.is_caught_up, end.has_lost_flows) = (false, has_lost_flows);
                 end.is_recovering |= restart != Restart::Intact;
                 // The link layer rejects datagrams of a former session.
                 for end in &mut next.ends {

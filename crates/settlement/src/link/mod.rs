@@ -1,5 +1,6 @@
 //! Settlement with one neighbor: catching up after a start, and driving the signing exchange.
 
+mod evidence;
 mod replication;
 mod transport;
 
@@ -7,8 +8,10 @@ use crate::account::Account;
 use crate::book::{Book, RequestNumber};
 use crate::exchange::{Flow, Party};
 use crate::pacing::Pacing;
-use crate::wire::{ChainAge, Evidence, LinkState, Sync};
+use crate::wire::{LinkState, Sync};
 use crate::{Checkpoint, Interval, LinkStatus, SavedRecord, SiteId, SiteKeys};
+use evidence::LinkEvidence;
+pub(crate) use evidence::{ChainAge, Evidence, Gap};
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::{Instant, Member, NodeManifest};
 use rand_chacha::ChaCha20Rng;
@@ -83,13 +86,11 @@ pub(crate) struct Link {
     first_interval: Interval,
     status: LinkStatus,
     evidence: Evidence,
-    /// Whether the holder has answered, and no neighbor has announced a newer record.
-    has_checked_holder: bool,
+    /// Whether the holder or most witnesses have answered, and have revealed no newer record.
+    has_checked_copies: bool,
     holder_timeout: Option<Instant>,
     transport: Transport,
     peer_state: Option<LinkState>,
-    /// Flows that have no record yet. They are volatile: if an end loses one, the record is zero.
-    flows: Vec<Flow>,
     fetches: Vec<Fetch>,
     unusable_subjects: Vec<SiteId>,
     /// Substitute subjects whose next entry follows a gap, each with the saved interval at the time.
@@ -112,11 +113,10 @@ impl Link {
             first_interval,
             status: LinkStatus::CatchingUp,
             evidence: Evidence::default(),
-            has_checked_holder: false,
+            has_checked_copies: false,
             holder_timeout: None,
             transport: Transport::new(session),
             peer_state: None,
-            flows: Vec::new(),
             fetches: Vec::new(),
             unusable_subjects: Vec::new(),
             blocked_subjects: BTreeMap::new(),
@@ -128,10 +128,13 @@ impl Link {
         let Some(delivery) = self.transport.handle_message(context.now, message) else {
             return;
         };
-        let mut state = delivery.state;
+        self.is_stale = true;
         if delivery.is_new_session {
-            self.holder_timeout = Some(context.now + HOLDER_TIMEOUT);
+            (self.peer_state, self.holder_timeout) = (None, Some(context.now + HOLDER_TIMEOUT));
         }
+        let Some(mut state) = delivery.state else {
+            return;
+        };
         let sealed = state.checkpoint.take();
         if let Some(checkpoint) = sealed.and_then(|sealed| context.keys.open_value(&sealed)) {
             context.restore_checkpoint(&checkpoint);
@@ -141,7 +144,6 @@ impl Link {
         }
         self.peer_state = Some(state);
         self.is_restored |= self.list_restore_requests(context).is_empty();
-        self.is_stale = true;
     }
 
     /// Only the first checkpoint, which has the peer's meter baseline, causes a commit. Later ones
@@ -157,9 +159,9 @@ impl Link {
         self.evidence.is_caught_up
     }
 
-    pub fn set_evidence(&mut self, evidence: Evidence, has_checked_holder: bool) {
+    pub fn set_evidence(&mut self, evidence: Evidence, has_checked_copies: bool) {
         self.is_stale |= std::mem::replace(&mut self.evidence, evidence) != evidence;
-        self.has_checked_holder = has_checked_holder;
+        self.has_checked_copies = has_checked_copies;
     }
 
     /// Whether the sum of the link's records can enter a clearing. This needs less evidence than a
@@ -167,7 +169,7 @@ impl Link {
     pub fn is_balance_known(&self) -> bool {
         self.is_caught_up()
             || self.evidence.chain_age == ChainAge::Current
-            || self.has_checked_holder
+            || self.has_checked_copies
     }
 
     /// Whether a flow for `interval` would soon be recorded.
@@ -179,25 +181,14 @@ impl Link {
         self.status == LinkStatus::CaughtUp
             && interval.checked_sub(next) <= Some(MAX_BACKLOG_FOR_FLOW)
             && Some(interval) > saved
-    }
-
-    pub fn add_flow(&mut self, flow: Flow) {
-        self.flows.push(flow);
+            && (self.peer_state.as_ref()).is_some_and(|state| {
+                LinkEvidence([self.evidence, state.evidence]).has_write_quorum()
+            })
     }
 
     /// Returns the unrecorded flows to the carried balance.
-    pub fn discard_flows(&mut self) {
-        self.is_stale |= !std::mem::take(&mut self.flows).is_empty();
-    }
-
-    /// The energy in the link's pending record and unrecorded flows, positive if this site is paid.
-    pub fn get_unsaved_wh(&self, book: &Book) -> i64 {
-        let chain = book.summary.chains.get(&self.peer);
-        let recorded = chain.and_then(|chain| chain.get_recorded_interval());
-        let pending = chain.and_then(|chain| chain.get_pending_record());
-        let flows = (self.flows.iter()).filter(|flow| Some(flow.interval) > recorded);
-        flows.map(|flow| flow.receivable_wh).sum::<i64>()
-            + pending.map_or(0, |r| r.get_receivable_wh(book.summary.identity.site))
+    pub fn discard_flows(&mut self, book: &mut Book) {
+        self.is_stale |= book.summary.flows_wh.remove(&self.peer).is_some();
     }
 
     /// Takes the steps of the exchange that the peer's latest state allows.
@@ -220,12 +211,17 @@ impl Link {
         }
         let chain = context.book.get_chain(self.peer);
         let head = chain.get_head();
-        if self.status == LinkStatus::CatchingUp && chain.renew_signature(&party) {
+        if !self.is_caught_up() && chain.renew_signature(&party) {
             self.required_request = context.book.mark_changed();
         }
-        if head == peer_head && self.can_trust_head(peer_evidence) {
-            (self.status, self.evidence.is_caught_up) = (LinkStatus::CaughtUp, true);
-            self.holder_timeout = None;
+        let is_timed_out = self.holder_timeout.is_none();
+        if head == peer_head {
+            if LinkEvidence([self.evidence, peer_evidence]).can_trust_head(is_timed_out) {
+                (self.status, self.evidence.is_caught_up) = (LinkStatus::CaughtUp, true);
+                self.holder_timeout = None;
+            } else if is_timed_out {
+                self.status = LinkStatus::AwaitingWitnesses;
+            }
         } else if let (Some(own), Some(other)) = (head, peer_head)
             && own.interval == other.interval
             && own.hash != other.hash
@@ -238,8 +234,6 @@ impl Link {
             );
         }
         context.book.set_link_status(self.peer, Some(self.status));
-        let saved = context.get_saved_interval(self.peer);
-        self.flows.retain(|flow| Some(flow.interval) > saved);
         if let Some(proposal) = proposal.filter(|_| self.status == LinkStatus::CaughtUp) {
             let mut chain = context.book.get_chain(self.peer).clone();
             if chain.handle_proposal(&party, &proposal, |index| self.find_flow(context, index)) {
@@ -295,20 +289,6 @@ impl Link {
             .min()
     }
 
-    /// Whether equal heads show that the link lacks no record. They do not if both ends have lost
-    /// the same records, which only a third copy reveals, and any neighbor may hold that.
-    ///
-    /// The record that a recent chain may lack was saved less than an interval before the start, so no
-    /// copy of it is promised. An absent neighbor therefore does not delay that link.
-    fn can_trust_head(&self, peer_evidence: Evidence) -> bool {
-        let ends = [self.evidence, peer_evidence];
-        let has_age = |age| ends.iter().any(|end| end.chain_age == age);
-        ends.iter().any(|end| end.is_caught_up)
-            || has_age(ChainAge::Current)
-            || ends.iter().all(|end| end.has_checked_neighbors)
-            || (has_age(ChainAge::Recent) && self.holder_timeout.is_none())
-    }
-
     fn build_party<'a>(&self, context: &Context<'a>) -> Party<'a> {
         Party {
             keys: context.keys,
@@ -320,13 +300,12 @@ impl Link {
     }
 
     fn find_flow(&self, context: &Context, interval: Interval) -> Option<Flow> {
-        let assigned = self.flows.iter().find(|flow| flow.interval == interval);
-        (Some(interval) <= context.book.summary.last_statement).then(|| {
-            assigned.copied().unwrap_or(Flow {
-                interval,
-                receivable_wh: 0,
-                tariff_micros_per_kwh: context.manifest.parameters.tariff_micros_per_kwh,
-            })
+        let summary = &context.book.summary;
+        let assigned_wh = (summary.flows_wh.get(&self.peer)).and_then(|flows| flows.get(&interval));
+        (Some(interval) <= summary.last_statement).then_some(Flow {
+            interval,
+            receivable_wh: assigned_wh.copied().unwrap_or(0),
+            tariff_micros_per_kwh: context.manifest.parameters.tariff_micros_per_kwh,
         })
     }
 

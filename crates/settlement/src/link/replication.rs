@@ -5,6 +5,7 @@
 
 use super::{Context, Link};
 
+use crate::book::MAX_BACKUP_FLOW_COUNT;
 use crate::store::{Entry, Read, Series};
 use crate::wire::{Batch, LinkState, Stream, to_subject_site, to_substitute_subject};
 use crate::{Interval, SavedRecord, SiteId, Statement, decode, encode};
@@ -13,7 +14,7 @@ use nexbridge_types::service::MAX_MESSAGE_LENGTH;
 
 /// Limits on what a neighbor can make this site announce and store per entry.
 const MAX_SUBJECT_COUNT: usize = 32;
-const MAX_ENTRY_LENGTH: usize = 400;
+const MAX_ENTRY_LENGTH: usize = 550;
 const MAX_RESTORE_REQUEST_COUNT: usize = 4;
 /// The part of a message that is not the [`LinkState`].
 const HEADER_LENGTH: usize = 27;
@@ -83,7 +84,10 @@ impl Link {
         if let Stream::Backup { .. } = fetch.stream {
             entries.retain_mut(|entry| {
                 let backup = match read.series {
-                    Series::Statements => decode(&entry.bytes).map(Backup::Statement),
+                    Series::Statements => decode(&entry.bytes).map(|mut statement: Statement| {
+                        statement.flows_wh.truncate(MAX_BACKUP_FLOW_COUNT);
+                        Backup::Statement(statement)
+                    }),
                     _ => decode(&entry.bytes).map(Backup::Record),
                 };
                 let sealed = backup.map(|backup| context.keys.seal_value(&backup, context.rng));

@@ -17,7 +17,9 @@ pub(super) struct Transport {
     is_transmitted: bool,
     acknowledge_at: Option<Instant>,
     peer_version: Option<Version>,
-    /// Whether the peer's current session has acknowledged any version.
+    /// The last sequence before the peer's current session was known.
+    former_sequence: u32,
+    /// Whether the peer's current session has acknowledged a version that was built for it.
     pub is_acknowledged: bool,
 }
 
@@ -29,7 +31,8 @@ pub(crate) enum Transmission {
 }
 
 pub(super) struct Delivery {
-    pub state: LinkState,
+    /// `None` if it was built for this site's former session.
+    pub state: Option<LinkState>,
     pub is_new_session: bool,
 }
 
@@ -45,6 +48,7 @@ impl Transport {
             is_transmitted: false,
             acknowledge_at: None,
             peer_version: None,
+            former_sequence: 0,
             is_acknowledged: false,
         }
     }
@@ -67,17 +71,15 @@ impl Transport {
             message.state.as_ref()?;
             // The current state was derived from the peer's former session, and is void.
             (self.state, self.transmit_at, self.is_acknowledged) = (None, None, false);
-        } else if acknowledged.is_some() {
-            self.is_acknowledged = true;
-            if acknowledged == Some(self.version) {
+            self.former_sequence = self.version.sequence;
+        } else if let Some(acknowledged) = acknowledged {
+            self.is_acknowledged |= acknowledged.sequence > self.former_sequence;
+            if acknowledged == self.version {
                 self.transmit_at = None;
             }
         }
-        let mut state = message.state?;
-        if message.acknowledged.is_some() && acknowledged.is_none() {
-            // The batches continue the entries of this site's former session.
-            state.batches.clear();
-        }
+        let is_current = message.acknowledged.is_none() || acknowledged.is_some();
+        let state = Some(message.state?).filter(|_| is_current);
         self.acknowledge_at
             .get_or_insert(now + ACKNOWLEDGEMENT_DELAY);
         if known.is_some_and(|known| message.version.sequence <= known.sequence) {

@@ -7,7 +7,7 @@ use super::Ledger;
 use super::presence::Presence;
 use crate::SiteId;
 use crate::account::Account;
-use crate::wire::{ChainAge, Evidence};
+use crate::link::{ChainAge, Evidence, Gap, Link};
 use nexbridge_types::Instant;
 use std::time::Duration;
 
@@ -17,36 +17,57 @@ const MIN_COPY_TIMEOUT: Duration = Duration::from_millis(2_500);
 const COPY_TIMEOUTS_PER_INTERVAL: u64 = 8;
 
 impl Ledger {
-    pub(super) fn update_evidence(&mut self, account: &Account) {
-        // A lost record is for an interval that had ended when the ledger was opened.
-        let ended_count = self.count_ended_intervals(account);
+    pub(super) fn update_evidence(&mut self, account: &Account, presence: &Presence) {
+        let is_reachable = |link: &Link| link.is_restored && presence.is_reachable(link.peer);
+        let reachable_count = self.links.iter().filter(|link| is_reachable(link)).count();
         for index in 0..self.links.len() {
-            if self.links[index].is_caught_up() {
-                continue;
+            let link = &self.links[index];
+            let mut evidence = Evidence {
+                is_caught_up: link.is_caught_up(),
+                witness_count: (self.links.len() - 1) as u8,
+                reachable_count: (reachable_count - usize::from(is_reachable(link))) as u8,
+                ..Evidence::default()
+            };
+            let mut has_checked_copies = true;
+            if !evidence.is_caught_up {
+                let answered = (self.links.iter())
+                    .filter(|other| other.peer != link.peer && other.is_restored);
+                let holder = self.book.find_holder(link.peer);
+                evidence.answered_count = answered.clone().count() as u8;
+                evidence.gap = self.find_gap(link.peer);
+                evidence.chain_age = self.find_chain_age(account, link.peer, evidence.gap);
+                let has_holder = answered.into_iter().any(|other| Some(other.peer) == holder);
+                has_checked_copies = match evidence.gap {
+                    Gap::None => has_holder || evidence.answered_count > evidence.witness_count / 2,
+                    Gap::Flow => has_holder,
+                    Gap::Record => false,
+                };
             }
-            let peer = self.links[index].peer;
-            let (saved, holder) = (
-                self.book.get_saved_interval(peer),
-                self.book.find_holder(peer),
-            );
-            let others = self.links.iter().filter(|link| link.peer != peer);
-            let has_newer_copy =
-                (others.clone()).any(|link| link.find_copied_interval(peer) > saved);
-            let mut unrestored = others.filter(|link| !link.is_restored);
-            let chain_age = match ended_count {
-                Some(count) if count.checked_sub(1) <= saved => ChainAge::Current,
-                Some(count) if count.checked_sub(2) <= saved && !has_newer_copy => ChainAge::Recent,
-                _ => ChainAge::Old,
-            };
-            let evidence = Evidence {
-                is_caught_up: false,
-                has_checked_neighbors: !has_newer_copy && unrestored.clone().next().is_none(),
-                chain_age,
-            };
-            let has_checked_holder = holder.is_some()
-                && !has_newer_copy
-                && unrestored.all(|link| Some(link.peer) != holder);
-            self.links[index].set_evidence(evidence, has_checked_holder);
+            self.links[index].set_evidence(evidence, has_checked_copies);
+        }
+    }
+
+    fn find_gap(&self, peer: SiteId) -> Gap {
+        let saved = self.book.get_saved_interval(peer);
+        let restored_flow = self.book.summary.restored_flow_intervals.get(&peer);
+        if (self.links.iter())
+            .any(|link| link.find_copied_interval(peer) > saved && link.peer != peer)
+        {
+            Gap::Record
+        } else if restored_flow.copied() > saved {
+            Gap::Flow
+        } else {
+            Gap::None
+        }
+    }
+
+    /// A lost record is for an interval that had ended when the ledger was opened.
+    fn find_chain_age(&self, account: &Account, peer: SiteId, gap: Gap) -> ChainAge {
+        let saved = self.book.get_saved_interval(peer);
+        match self.count_ended_intervals(account) {
+            Some(count) if count.checked_sub(1) <= saved => ChainAge::Current,
+            Some(count) if count.checked_sub(2) <= saved && gap != Gap::Record => ChainAge::Recent,
+            _ => ChainAge::Old,
         }
     }
 

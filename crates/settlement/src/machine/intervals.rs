@@ -4,7 +4,6 @@ use super::presence::Presence;
 use super::{Environment, Ledger};
 use crate::account::Account;
 use crate::clearing::{AttemptId, Contribution, Decision, Lanes, Role, build_epoch_settings};
-use crate::exchange::Flow;
 use crate::pacing::{MAX_PIGGYBACK_TIME, PIGGYBACK_DEADLINE_MS};
 use crate::wire::ClearingMessage;
 use crate::{Interval, Outcome, SiteId, Statement, Totals};
@@ -101,7 +100,7 @@ impl Ledger {
         }
         let parameters = &environment.manifest.parameters;
         if let Some(decision) = (self.clearing).advance_attempt(now, parameters, environment.rng) {
-            self.write_statement(now, account, &decision, parameters.tariff_micros_per_kwh);
+            self.write_statement(now, account, decision);
         }
         let next = self.get_next_statement(account)?;
         let timeout = clock.to_instant(schedule.get_end_ms(next) + CLEARING_TIMEOUT_MS);
@@ -159,7 +158,7 @@ impl Ledger {
                 correction_wh: 0,
                 flows_wh: Vec::new(),
             };
-            self.write_statement(now, account, &decision, 0);
+            self.write_statement(now, account, decision);
         }
     }
 
@@ -228,7 +227,7 @@ impl Ledger {
     ) -> Contribution {
         for link in &mut self.links {
             if !presence.is_reachable(link.peer) {
-                link.discard_flows();
+                link.discard_flows(&mut self.book);
             }
         }
         let (book, summary) = (&self.book, &self.book.summary);
@@ -245,7 +244,7 @@ impl Ledger {
             let unsaved_wh: i64 = self
                 .links
                 .iter()
-                .map(|link| link.get_unsaved_wh(book))
+                .map(|link| summary.get_unsaved_wh(link.peer))
                 .sum();
             let balance_wh =
                 uncorrected_wh - summary.correction_wh - summary.get_saved_wh() - unsaved_wh;
@@ -265,19 +264,14 @@ impl Ledger {
         (input, peers.collect())
     }
 
-    fn write_statement(
-        &mut self,
-        now: Instant,
-        account: &mut Account,
-        decision: &Decision,
-        tariff_micros_per_kwh: i64,
-    ) {
+    fn write_statement(&mut self, now: Instant, account: &mut Account, decision: Decision) {
         let interval = decision.interval;
         let statement = Statement {
             interval,
             totals: self.get_totals(now, account, interval) - self.book.summary.totals,
             correction_wh: decision.correction_wh,
             outcome: decision.outcome,
+            flows_wh: decision.flows_wh,
             checkpoint: (account.build_checkpoint(now)).expect("a closed interval implies a clock"),
         };
         self.book.write_own_statement(&statement);
@@ -287,15 +281,6 @@ impl Ledger {
         for link in &mut self.links {
             link.is_stale = true;
             link.piggyback_deadline = Some(deadline.min(now + MAX_PIGGYBACK_TIME));
-        }
-        for &(peer, receivable_wh) in &decision.flows_wh {
-            if let Some(link) = self.find_link(peer) {
-                link.add_flow(Flow {
-                    interval,
-                    receivable_wh,
-                    tariff_micros_per_kwh,
-                });
-            }
         }
     }
 }

@@ -302,7 +302,7 @@ impl Site {
         timeouts.push(Some(self.checkpoint_at).filter(|time| *time > now));
         if let Some(ledger) = &mut self.ledger {
             let (account, presence) = (&mut self.account, &self.presence);
-            ledger.update_evidence(account);
+            ledger.update_evidence(account, presence);
             timeouts.push(ledger.advance_intervals(
                 environment,
                 account,

@@ -4,7 +4,7 @@
 use crate::checks::{History, assert_settled, finish_run, list_statements};
 use crate::harness::{Fleet, build_ring};
 use crate::{SECOND_OF_SHARE_WH, replace_disk};
-use nexbridge_settlement::{Interval, MemoryDisk};
+use nexbridge_settlement::{Interval, LinkStatus, MemoryDisk};
 use rand::Rng;
 
 const SITE_COUNT: usize = 6;
@@ -148,6 +148,94 @@ fn ends_that_restart_across_one_interval_end_need_no_holder() {
     fleet.run_until(59_000);
     assert_eq!(get_saved_interval(&fleet), Some(4));
     assert_recovered(fleet, History::default());
+}
+
+/// Kills every site for over two intervals, and starts all but `absent_sites` again.
+fn interrupt_fleet(fleet: &mut Fleet, kill_ms: u64, absent_sites: &[usize]) {
+    fleet.run_until(kill_ms);
+    let sites = 0..fleet.sites.len();
+    sites.clone().for_each(|index| fleet.kill_site(index));
+    fleet.run_until(45_000);
+    for index in sites.filter(|index| !absent_sites.contains(index)) {
+        fleet.start_site(index);
+    }
+}
+
+fn find_record_wh(fleet: &Fleet, (a, b): (usize, usize), interval: Interval) -> Option<i64> {
+    let view = fleet.sites[a].disk.read_view()?;
+    let mut records = view.intervals.get(&interval)?.saved.iter();
+    let saved = records.find(|saved| saved.signed.record.site_b as usize == b)?;
+    Some(saved.signed.record.energy_wh)
+}
+
+#[test]
+fn sites_that_stay_down_after_a_fleet_outage_block_nobody() {
+    // At 0 ms no site has a ledger. The other times cover every step of interval 1's exchange.
+    let kill_times_ms = (21_000..24_500).step_by(400).chain([0, 18_000]);
+    let cases = [(2, &[2][..]), (3, &[2, 5])].into_iter().cycle();
+    for (kill_ms, (stride, absent_sites)) in kill_times_ms.zip(cases) {
+        let mut fleet = Fleet::new(8, &build_ring(8, &[1, stride]), kill_ms);
+        interrupt_fleet(&mut fleet, kill_ms, absent_sites);
+        fleet.run_until(68_000);
+        for (a, b) in fleet.list_links() {
+            if !absent_sites.contains(&a) && !absent_sites.contains(&b) {
+                let record_wh = find_record_wh(&fleet, (a, b), 5);
+                assert!(
+                    record_wh.is_some_and(|energy_wh| energy_wh != 0),
+                    "link {a}-{b} has {record_wh:?} after a kill at {kill_ms} ms"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn link_without_a_read_quorum_waits_and_reports_it() {
+    let mut fleet = build_fleet(6);
+    interrupt_fleet(&mut fleet, 18_000, &[HOLDER, 5]);
+    fleet.run_until(68_000);
+    let summary = fleet.sites[0].disk.read_view().unwrap().summary;
+    assert_eq!(summary.links[&1], LinkStatus::AwaitingWitnesses);
+    assert_eq!(get_saved_interval(&fleet), Some(0));
+    assert_recovered(fleet, History::default());
+}
+
+#[test]
+fn records_that_only_a_minority_witnessed_are_signed_again_unchanged() {
+    // To the restarted sites, this is a fleet outage from 18 s on after which site 3 stays down.
+    let (mut fleet, mut history) = (build_fleet(7), History::default());
+    fleet.run_until(18_000);
+    // The share of that time would be lost with site 3. The masks alone make a flow differ from zero.
+    fleet.load = 0.0;
+    [2, 4, 5]
+        .into_iter()
+        .for_each(|index| fleet.kill_site(index));
+    let old_disks = [0, 1].map(|index| fleet.sites[index].disk.copy_contents());
+    fleet.run_until(59_000);
+    assert_eq!(find_record_wh(&fleet, (0, 1), 3), Some(0));
+    fleet.kill_site(3);
+    restart_ends(&mut fleet, &mut history, old_disks);
+    [2, 4, 5]
+        .into_iter()
+        .for_each(|index| fleet.start_site(index));
+    fleet.run_until(78_000);
+    assert_eq!(get_saved_interval(&fleet), Some(6));
+    assert_recovered(fleet, history);
+}
+
+#[test]
+fn record_that_is_lost_before_its_third_copy_is_signed_again_unchanged() {
+    for seed in 0..6 {
+        let (mut fleet, mut history) = (build_fleet(seed), History::default());
+        fleet.run_until(30_000);
+        while get_saved_interval(&fleet) < Some(2) {
+            fleet.run_for(10);
+        }
+        assert_ne!(find_record_wh(&fleet, (0, 1), 2), Some(0));
+        restart_ends(&mut fleet, &mut history, Default::default());
+        fleet.run_until(48_000);
+        assert_recovered(fleet, history);
+    }
 }
 
 #[test]
