@@ -155,7 +155,8 @@ fn write_statement(arguments: &StatementArguments, mut output: impl Write) -> an
         !view.intervals.is_empty(),
         "{path}: nothing for {period}; the ledger has intervals {first} to {last}"
     );
-    let report = Report::new(&view, period, UNIX_EPOCH.elapsed()?.as_millis() as u64);
+    let now_ms = UNIX_EPOCH.elapsed()?.as_millis() as u64;
+    let report = Report::new(&view, period, reader.find_incomplete_reason(), now_ms);
     if arguments.json {
         writeln!(output, "{}", serde_json::to_string_pretty(&report)?)?;
     } else {
@@ -171,8 +172,8 @@ fn write_export(arguments: &ExportArguments, output: impl Write) -> anyhow::Resu
     let reader = LedgerReader::open(&arguments.data)?;
     let period = arguments.period.get_period().unwrap_or(Period::All);
     let view = reader.read_view(period.get_intervals(reader.get_summary().identity.schedule)?)?;
-    if !view.summary.is_complete() {
-        log::warn!("not every link has caught up, so records may be missing");
+    if let Some(reason) = reader.find_incomplete_reason() {
+        log::warn!("{reason}, so records may be missing");
     }
     let format = arguments.format.into();
     Ok(match arguments.content {

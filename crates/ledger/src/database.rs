@@ -1,6 +1,7 @@
 //! The ledger's schema, and the statements that read and write it.
 
 use crate::error::{ErrorKind, LedgerError};
+use crate::liveness::is_ledger_live;
 use nexbridge_settlement::store::{Commit, Entry, MAX_READ_COUNT, Read, Series};
 use nexbridge_settlement::view::{LedgerView, TraceRows};
 use nexbridge_settlement::{Interval, SiteId, Summary, decode_checked, encode_checked};
@@ -147,6 +148,7 @@ pub struct LedgerReader {
     pub(crate) connection: Connection,
     path: PathBuf,
     summary: Summary,
+    is_live: bool,
 }
 
 impl LedgerReader {
@@ -165,8 +167,11 @@ impl LedgerReader {
             let summary = read_summary(&connection)?.ok_or(ErrorKind::Missing)?;
             Ok((connection, summary))
         };
+        // The site may start or stop while the snapshot is opened.
+        let was_live = is_ledger_live(&path);
         let (connection, summary) = open_snapshot().map_err(|kind| kind.with_path(&path))?;
         Ok(Self {
+            is_live: was_live && is_ledger_live(&path),
             connection,
             path,
             summary,
@@ -175,6 +180,15 @@ impl LedgerReader {
 
     pub fn get_summary(&self) -> &Summary {
         &self.summary
+    }
+
+    /// Why the ledger may lack records, or `None` if its site is running and has caught up.
+    pub fn find_incomplete_reason(&self) -> Option<&'static str> {
+        if self.is_live {
+            (!self.summary.is_complete()).then_some("not every link has caught up")
+        } else {
+            Some("no running site has compared this ledger with its neighbors")
+        }
     }
 
     pub fn read_view(&self, range: RangeInclusive<Interval>) -> Result<LedgerView, LedgerError> {

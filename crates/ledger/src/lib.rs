@@ -5,6 +5,7 @@ pub mod close;
 mod database;
 mod error;
 pub mod export;
+mod liveness;
 mod period;
 pub mod report;
 mod service;

@@ -32,8 +32,9 @@ pub struct Report {
     pub site_id: SiteId,
     pub period: String,
     pub interval_count: usize,
-    /// False until every link has caught up after a start. Records may be missing until then.
+    /// Whether the site is running and every link has caught up. Otherwise records may be missing.
     pub is_complete: bool,
+    pub incomplete_reason: Option<&'static str>,
     pub metered_wh: i64,
     pub accrued_share_wh: i64,
     pub correction_wh: i64,
@@ -110,13 +111,19 @@ fn list_open_links(view: &LedgerView, get_age_s: impl Fn(Interval) -> u64) -> Ve
 }
 
 impl Report {
-    pub fn new(view: &LedgerView, period: Period, now_ms: u64) -> Self {
+    pub fn new(
+        view: &LedgerView,
+        period: Period,
+        incomplete_reason: Option<&'static str>,
+        now_ms: u64,
+    ) -> Self {
         let (site, schedule) = (view.summary.identity.site, view.summary.identity.schedule);
         let get_age_s = |interval| now_ms.saturating_sub(schedule.get_end_ms(interval)) / 1000;
         let mut report = Self {
             site_id: site,
             period: period.to_string(),
-            is_complete: view.summary.is_complete(),
+            is_complete: incomplete_reason.is_none(),
+            incomplete_reason,
             opening_carried_wh: view.get_opening_balance_wh(),
             carried_wh: view.get_opening_balance_wh(),
             open_links: list_open_links(view, get_age_s),
@@ -169,11 +176,8 @@ impl fmt::Display for Report {
             "Site {site_id}, {period} (intervals: {interval_count})"
         )?;
         writeln!(formatter, "Positive amounts are due to this site.")?;
-        if !self.is_complete {
-            writeln!(
-                formatter,
-                "INCOMPLETE: not every link has caught up; records may be missing."
-            )?;
+        if let Some(reason) = self.incomplete_reason {
+            writeln!(formatter, "INCOMPLETE: {reason}; records may be missing.")?;
         }
         let format_money = |nanos| format!("money {}", format_cents(round_to_cents(nanos)));
         let carried = (self.carried.as_ref()).map(|c| format!("for {} s: {}", c.age_s, c.reason));

@@ -3,6 +3,7 @@
 use crate::backup::rename_ledger;
 use crate::database::{LEDGER_FILE_NAME, LedgerWriter, open_private_file};
 use crate::error::ErrorKind;
+use crate::liveness::lock_live_ledger;
 use nexbridge_settlement::Identity;
 use nexbridge_settlement::store::{CheckpointWrite, Checkpoints, StoreRequest, StoreResponse};
 use std::fs::{self, File, TryLockError};
@@ -48,6 +49,8 @@ struct Files {
     checkpoint: Option<File>,
     /// `None` until there is a ledger. A new site creates it with its first commit.
     writer: Option<LedgerWriter>,
+    /// Held from this process's first commit to the ledger.
+    live_lock: Option<File>,
 }
 
 impl Worker {
@@ -86,7 +89,7 @@ impl Worker {
         for retry_count in 0.. {
             let result = operation(self, files).or_else(|error| match error {
                 ErrorKind::Corrupt(_) => {
-                    files.writer = None;
+                    (files.live_lock, files.writer) = (None, None);
                     let new_path = rename_ledger(&self.directory, "corrupt")?;
                     let (error, new_path) = (error.with_path(&path), new_path.display());
                     log::error!("{error}; renamed it to {new_path}, and recovering from neighbors");
@@ -152,6 +155,9 @@ impl Worker {
         };
         if let Some(commit) = &request.commit {
             writer.write_commit(commit)?;
+            if files.live_lock.is_none() {
+                files.live_lock = Some(lock_live_ledger(&self.directory)?);
+            }
         }
         let results = request.reads.iter().map(|read| writer.read_entries(read));
         Ok(StoreResponse::Completed(results.collect::<Result<_, _>>()?))

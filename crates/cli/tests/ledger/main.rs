@@ -106,6 +106,32 @@ fn statement_explains_what_an_absent_site_leaves_open() {
 }
 
 #[test]
+fn statement_is_complete_only_while_the_site_runs_and_has_caught_up() {
+    let mut sites = settle_four_intervals();
+    let is_complete = |sites: &Sites, path: &str| {
+        let text = run_ledger(sites, &format!("statement --json --data {path}"), 0);
+        serde_json::from_str::<serde_json::Value>(&text).unwrap()["is_complete"] == true
+    };
+    let data = sites.get_data_path(2);
+    back_up_ledger(&data, &data.join("backup.sqlite")).unwrap();
+    assert!(is_complete(&sites, "fleet/data/2"));
+    assert!(is_complete(&sites, "fleet/data/2/ledger.sqlite"));
+    assert!(!is_complete(&sites, "fleet/data/2/backup.sqlite"));
+    sites.run_until(58);
+    sites.stop_site(2);
+    restore_ledger(&data.join("backup.sqlite"), &data).unwrap();
+    assert_contains(
+        &run_ledger(&sites, "statement --data fleet/data/2", 0),
+        "INCOMPLETE: no running site",
+    );
+    // The site has not committed yet, so the ledger still says that every link has caught up.
+    sites.start_site(2);
+    assert!(!is_complete(&sites, "fleet/data/2"));
+    sites.run_until(63);
+    assert!(is_complete(&sites, "fleet/data/2"));
+}
+
+#[test]
 fn verify_names_altered_and_missing_records() {
     let sites = settle_four_intervals();
     assert_contains(
