@@ -14,6 +14,9 @@ pub struct OpenLink {
     pub reason: &'static str,
     /// The pending or released record's energy, positive if this site is paid.
     pub energy_wh: i64,
+    /// The flows that were assigned to the link and are not saved, positive if this site is paid. They
+    /// are part of the pending and carried amounts.
+    pub exposure_wh: i64,
     /// Since the end of the oldest interval that is not saved.
     pub age_s: u64,
 }
@@ -99,6 +102,7 @@ fn list_open_links(view: &LedgerView, get_age_s: impl Fn(Interval) -> u64) -> Ve
             counterparty: peer,
             reason,
             energy_wh: pending.map_or(0, |r| r.get_receivable_wh(summary.identity.site)),
+            exposure_wh: summary.flows.get_exposure_wh(peer),
             age_s: oldest.map_or(0, &get_age_s),
         })
     };
@@ -197,13 +201,14 @@ impl fmt::Display for Report {
             counterparty,
             reason,
             energy_wh,
+            exposure_wh,
             age_s,
         } in &self.open_links
         {
-            let energy = format_kwh(*energy_wh);
+            let (energy, exposure) = (format_kwh(*energy_wh), format_kwh(*exposure_wh));
             writeln!(
                 formatter,
-                "Link with site {counterparty}: {energy}, for {age_s} s: {reason}"
+                "Link with site {counterparty}: pending {energy}, exposure {exposure}, for {age_s} s: {reason}"
             )?;
         }
         Ok(())

@@ -1,6 +1,7 @@
 //! The site's ledger state in memory, and its queue of changes for the store.
 
 use crate::exchange::Chain;
+use crate::flows::{UnsavedFlow, UnsavedFlows};
 use crate::store::{Commit, Entry, Read, Series, StoreRequest};
 use crate::{Checkpoint, Interval, SavedRecord, Schedule, SiteId, Statement, Totals, encode};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -75,11 +76,7 @@ pub struct Summary {
     pub backups: BTreeMap<SiteId, HeldBackups>,
     /// Per counterparty, the interval through which other neighbors have confirmed a third copy.
     pub copied_intervals: BTreeMap<SiteId, Interval>,
-    /// Per neighbor and interval, the flows that have no saved record yet, positive if this site is
-    /// paid. A record is zero unless both ends have the same flow.
-    pub flows_wh: BTreeMap<SiteId, BTreeMap<Interval, i64>>,
-    /// Per counterparty, the newest interval with a flow in a statement that a neighbor returned.
-    pub restored_flow_intervals: BTreeMap<SiteId, Interval>,
+    pub flows: UnsavedFlows,
 }
 
 impl Summary {
@@ -95,8 +92,7 @@ impl Summary {
             links: BTreeMap::new(),
             backups: BTreeMap::new(),
             copied_intervals: BTreeMap::new(),
-            flows_wh: BTreeMap::new(),
-            restored_flow_intervals: BTreeMap::new(),
+            flows: UnsavedFlows::default(),
         }
     }
 
@@ -115,9 +111,7 @@ impl Summary {
         let chain = self.chains.get(&peer);
         let recorded = chain.and_then(Chain::get_recorded_interval);
         let pending = chain.and_then(Chain::get_pending_record);
-        let flows = (self.flows_wh.get(&peer).into_iter().flatten())
-            .filter(|(interval, _)| Some(**interval) > recorded);
-        flows.map(|(_, flow_wh)| flow_wh).sum::<i64>()
+        self.flows.sum_valid_wh(peer, recorded)
             + pending.map_or(0, |record| record.get_receivable_wh(self.identity.site))
     }
 
@@ -225,7 +219,7 @@ impl Book {
         let previous = match status {
             Some(status) => self.summary.links.insert(peer, status),
             None => {
-                self.summary.flows_wh.remove(&peer);
+                self.summary.flows.remove_flows(peer, Interval::MAX);
                 self.summary.links.remove(&peer)
             }
         };
@@ -241,16 +235,14 @@ impl Book {
         let record = &saved.signed.record;
         let peer = record.get_counterparty(self.summary.identity.site);
         let (interval, bytes) = (record.interval, encode(saved));
-        if let Some(flows) = self.summary.flows_wh.get_mut(&peer) {
-            flows.retain(|index, _| *index > interval);
-        }
+        self.summary.flows.remove_flows(peer, interval);
         self.write_entry(Series::Records { peer }, Entry { interval, bytes })
     }
 
     /// A statement is dropped if its interval was restored meanwhile. It would replace the restored
     /// entry, which the summary's sums already include.
     pub fn write_own_statement(&mut self, statement: &Statement) {
-        self.add_flows(statement);
+        self.add_flows(statement, false);
         if Some(statement.interval) <= self.summary.last_statement {
             return;
         }
@@ -264,7 +256,7 @@ impl Book {
         let interval = statement.interval;
         if Some(interval) > self.restored_statement {
             self.restored_statement = Some(interval);
-            self.restore_flows(statement);
+            self.add_flows(statement, true);
             if (self.first_own_statement).is_none_or(|first| interval < first) {
                 self.write_statement(statement);
             }
@@ -313,29 +305,32 @@ impl Book {
         self.outstanding_reads.take().unwrap_or_default()
     }
 
-    fn add_flows(&mut self, statement: &Statement) {
-        for &(peer, flow_wh) in &statement.flows_wh {
-            if self.summary.links.contains_key(&peer)
-                && Some(statement.interval) > self.get_saved_interval(peer)
+    /// A restored flow is valid only in the newest statement, because a later clearing may have
+    /// discarded it.
+    fn add_flows(&mut self, statement: &Statement, is_restored: bool) {
+        let interval = statement.interval;
+        let is_valid = !is_restored || Some(interval) > self.summary.last_statement;
+        let is_truncated = is_restored && statement.flows_wh.len() >= MAX_BACKUP_FLOW_COUNT;
+        for peer in Vec::from_iter(self.summary.links.keys().copied()) {
+            if is_restored && is_valid {
+                self.summary.flows.discard_flows(peer);
+            }
+            let flow = statement.flows_wh.iter().find(|(id, _)| *id == peer);
+            let receivable_wh = flow
+                .map(|(_, flow_wh)| *flow_wh)
+                .or(is_truncated.then_some(0));
+            if let Some(receivable_wh) = receivable_wh
+                && Some(interval) > self.get_saved_interval(peer)
             {
-                let flows = self.summary.flows_wh.entry(peer).or_default();
-                flows.insert(statement.interval, flow_wh);
+                let flow = UnsavedFlow {
+                    receivable_wh,
+                    is_valid,
+                    is_restored,
+                };
+                self.summary.flows.insert_flow(peer, interval, flow);
+                self.mark_changed();
             }
         }
-    }
-
-    /// Only the newest statement's flows are valid, because a later clearing may have discarded others.
-    fn restore_flows(&mut self, statement: &Statement) {
-        let summary = &mut self.summary;
-        let is_truncated = statement.flows_wh.len() >= MAX_BACKUP_FLOW_COUNT;
-        let peers = (statement.flows_wh.iter().map(|(peer, _)| peer))
-            .chain(summary.links.keys().filter(|_| is_truncated));
-        (summary.restored_flow_intervals).extend(peers.map(|peer| (*peer, statement.interval)));
-        if Some(statement.interval) > summary.last_statement {
-            summary.flows_wh.clear();
-            self.add_flows(statement);
-        }
-        self.mark_changed();
     }
 
     fn write_statement(&mut self, statement: &Statement) {

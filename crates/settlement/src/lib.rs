@@ -7,7 +7,7 @@
 //! | `exchange` | Agrees on and signs one record at a time on one link |
 //! | `link` | Sends the exchange's state reliably, and replicates and restores ledger entries |
 //! | `pacing` | Aligns messages and commits with the dispatch epochs |
-//! | `book`, `store` | The durable state, and the requests that a store executes |
+//! | `book`, `flows`, `store` | The durable state, and the requests that a store executes |
 //! | `machine` | [`Settlement`], which connects the above |
 //! | `view` | Derives statements and balances from a stored ledger |
 //!
@@ -19,6 +19,7 @@ mod book;
 mod clearing;
 mod codec;
 pub mod exchange;
+mod flows;
 mod keys;
 mod link;
 mod machine;

@@ -106,6 +106,28 @@ fn statement_explains_what_an_absent_site_leaves_open() {
 }
 
 #[test]
+fn statement_reports_the_exposure_to_an_absent_site() {
+    let mut sites = settle_four_intervals();
+    // Interval 4 has been cleared at 51.5 s, and no record for it is saved yet.
+    sites.run_until(52);
+    sites.stop_site(0);
+    sites.run_until(98);
+    let mut exposure_wh = 0;
+    for id in [1, 2] {
+        let text = run_ledger(
+            &sites,
+            &format!("statement --json --data fleet/data/{id}"),
+            0,
+        );
+        let report: serde_json::Value = serde_json::from_str(&text).unwrap();
+        assert_eq!(report["open_links"][0]["counterparty"], 0);
+        exposure_wh += report["open_links"][0]["exposure_wh"].as_i64().unwrap();
+    }
+    // The masks cancel in the sum, which leaves what site 0 owes for that interval.
+    assert_eq!(exposure_wh, 10 * ENERGY_PER_SECOND_WH);
+}
+
+#[test]
 fn statement_is_complete_only_while_the_site_runs_and_has_caught_up() {
     let mut sites = settle_four_intervals();
     let is_complete = |sites: &Sites, path: &str| {

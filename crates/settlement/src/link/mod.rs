@@ -7,6 +7,7 @@ mod transport;
 use crate::account::Account;
 use crate::book::{Book, RequestNumber};
 use crate::exchange::{Flow, Party};
+use crate::flows::MAX_UNSAVED_FLOW_COUNT;
 use crate::pacing::Pacing;
 use crate::wire::{LinkState, Sync};
 use crate::{Checkpoint, Interval, LinkStatus, SavedRecord, SiteId, SiteKeys};
@@ -23,8 +24,6 @@ use transport::Transport;
 
 /// After an outage, a link gets zero records for at most this many past intervals.
 const MAX_BACKLOG: Interval = 64;
-/// A link that is further behind than this is assigned no new flow.
-const MAX_BACKLOG_FOR_FLOW: Interval = 3;
 /// How long two restarted ends wait for their other neighbors if a chain is [`ChainAge::Recent`].
 const HOLDER_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_CHECKPOINT_LENGTH: usize = 256;
@@ -179,7 +178,7 @@ impl Link {
         let first = (self.first_interval).max(summary.first_statement.unwrap_or(interval));
         let next = saved.map_or(first, |saved| saved.saturating_add(1));
         self.status == LinkStatus::CaughtUp
-            && interval.checked_sub(next) <= Some(MAX_BACKLOG_FOR_FLOW)
+            && interval.checked_sub(next) < Some(MAX_UNSAVED_FLOW_COUNT)
             && Some(interval) > saved
             && (self.peer_state.as_ref()).is_some_and(|state| {
                 LinkEvidence([self.evidence, state.evidence]).has_write_quorum()
@@ -188,7 +187,7 @@ impl Link {
 
     /// Returns the unrecorded flows to the carried balance.
     pub fn discard_flows(&mut self, book: &mut Book) {
-        self.is_stale |= book.summary.flows_wh.remove(&self.peer).is_some();
+        self.is_stale |= book.summary.flows.discard_flows(self.peer);
     }
 
     /// Takes the steps of the exchange that the peer's latest state allows.
@@ -301,10 +300,9 @@ impl Link {
 
     fn find_flow(&self, context: &Context, interval: Interval) -> Option<Flow> {
         let summary = &context.book.summary;
-        let assigned_wh = (summary.flows_wh.get(&self.peer)).and_then(|flows| flows.get(&interval));
         (Some(interval) <= summary.last_statement).then_some(Flow {
             interval,
-            receivable_wh: assigned_wh.copied().unwrap_or(0),
+            receivable_wh: summary.flows.get_valid_wh(self.peer, interval),
             tariff_micros_per_kwh: context.manifest.parameters.tariff_micros_per_kwh,
         })
     }

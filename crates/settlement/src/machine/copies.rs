@@ -49,12 +49,11 @@ impl Ledger {
 
     fn find_gap(&self, peer: SiteId) -> Gap {
         let saved = self.book.get_saved_interval(peer);
-        let restored_flow = self.book.summary.restored_flow_intervals.get(&peer);
         if (self.links.iter())
             .any(|link| link.find_copied_interval(peer) > saved && link.peer != peer)
         {
             Gap::Record
-        } else if restored_flow.copied() > saved {
+        } else if self.book.summary.flows.has_restored_flow(peer) {
             Gap::Flow
         } else {
             Gap::None

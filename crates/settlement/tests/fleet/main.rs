@@ -1,6 +1,7 @@
 //! Fleets of settlement state machines under faults.
 
 mod checks;
+mod exposure;
 mod harness;
 mod random_faults;
 mod third_copies;
