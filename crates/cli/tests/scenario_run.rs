@@ -197,6 +197,51 @@ fn resubmits_a_setpoint_that_was_lost_with_every_gateway() {
 }
 
 #[test]
+fn fleet_time_survives_a_restart_and_a_reboot_of_every_node_under_wrong_clocks() {
+    let fixture = Fixture::new(
+        24.0,
+        6,
+        &[
+            "3,kill,0-11 g0 g1 g2,1,",
+            "3.5,clock_skew,0-1 g0 g1 g2,,86400",
+            "3.5,clock_skew,2-11,3,86400",
+            "10,kill,0-11 g0 g1 g2,3,",
+            "10.5,clock_skew,0-1 g0 g1 g2,,86400",
+        ],
+    );
+    let mut runner = fixture.start_command(RUN, "the fleet is up");
+    let sites = (0..SITE_COUNT).map(|id| id.to_string());
+    let names: Vec<_> = sites.chain(["g0", "g1", "g2"].map(String::from)).collect();
+    let get_path = |name: &str| fixture.get_path(&format!("output/fleet/data/{name}/clock.json"));
+    let read_clock = |name: &str| -> serde_json::Value {
+        serde_json::from_slice(&fs::read(get_path(name)).unwrap()).unwrap()
+    };
+    // The second outage becomes a reboot when the saved boot ids no longer match the machine's.
+    let offset_path = fixture.get_path("output/fleet/g0.clock-offset");
+    wait_until("the second outage", || {
+        fs::read_to_string(&offset_path).is_ok_and(|offset_s| offset_s == "172800")
+    });
+    for name in &names {
+        let mut clock = read_clock(name);
+        clock["reading"]["boot_id"] = 0.into();
+        fs::write(get_path(name), clock.to_string()).unwrap();
+    }
+    assert_eq!(runner.wait().unwrap().code(), Some(0));
+
+    let records = fixture.load_traces().records;
+    let saved_records = records.iter().filter(|row| row.state == RecordState::Saved);
+    assert_eq!(saved_records.map(|row| row.interval).max(), Some(3));
+    for (name, expected_s) in [("0", 172_800.0), ("2", 0.0), ("g0", 172_800.0)] {
+        let clock = read_clock(name);
+        let [wall_ms, fleet_ms] =
+            [&clock["reading"]["wall_time"], &clock["fleet_time"]].map(|ms| ms.as_f64().unwrap());
+        let offset_s = (wall_ms - fleet_ms) / 1e3;
+        assert!((offset_s - expected_s).abs() < 1.0, "{name}: {clock}");
+        assert_ne!(clock["reading"]["boot_id"], 0, "{name}: {clock}");
+    }
+}
+
+#[test]
 fn exits_with_1_for_a_broken_promise() {
     // With 99% loss, no round completes, although no link is down.
     let fixture = Fixture::new(11.0, 300, &["0,loss,0-11,,99"]);

@@ -19,8 +19,8 @@ pub mod validate;
 pub use build::{DEFAULT_GATEWAY_COUNT, FleetSettings, build_manifest};
 pub use directory::{FleetDirectory, FleetSpecification, NodeSettings, create_fleet_directory};
 pub use files::{
-    generate_secret_key, read_manifest, read_node_manifest, read_secret_key, write_manifest,
-    write_node_manifest, write_secret_key,
+    generate_secret_key, read_manifest, read_node_manifest, read_secret_key, replace_file,
+    write_manifest, write_node_manifest, write_secret_key,
 };
 pub use launch::{NodeLaunch, Role, build_node_command};
 pub use process_set::{ProcessSet, Signal, raise_file_limit};

@@ -1,8 +1,10 @@
 //! The I/O loop of a site or gateway process.
 
 mod handle;
+mod host_clock;
 mod runtime;
 mod socket;
 
 pub use handle::{QueueError, RuntimeHandle};
+pub use host_clock::read_wall_clock;
 pub use runtime::{Runtime, RuntimeOptions};

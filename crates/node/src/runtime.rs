@@ -2,6 +2,7 @@
 
 use crate::RuntimeHandle;
 use crate::handle::Job;
+use crate::host_clock::HostClock;
 use crate::socket::MeshSocket;
 use mio::{Events, Interest, Poll, Token, Waker};
 use nexbridge_battery::BatteryDriver;
@@ -11,6 +12,7 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook_mio::v1_0::Signals;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
@@ -28,10 +30,14 @@ pub struct RuntimeOptions {
     pub listen: SocketAddr,
     /// `None` at a gateway.
     pub battery: Option<BatteryDriver>,
+    pub data_directory: PathBuf,
+    /// For tests: a file with the seconds to add to the wall clock.
+    pub clock_offset_path: Option<PathBuf>,
 }
 
 pub struct Runtime {
     node: Node,
+    host_clock: HostClock,
     poll: Poll,
     socket: MeshSocket,
     battery: Option<BatteryDriver>,
@@ -54,12 +60,21 @@ impl Runtime {
             manifest,
             listen,
             mut battery,
+            data_directory,
+            clock_offset_path,
         }: RuntimeOptions,
     ) -> io::Result<Self> {
         let mut seed = [0; 32];
         getrandom::fill(&mut seed)?;
         let started_at = std::time::Instant::now();
-        let node = Node::new(CLOCK_ORIGIN, manifest, &secret, seed).map_err(io::Error::other)?;
+        let mut node =
+            Node::new(CLOCK_ORIGIN, manifest, &secret, seed).map_err(io::Error::other)?;
+        let host_clock = HostClock::start(
+            CLOCK_ORIGIN + started_at.elapsed(),
+            &mut node,
+            &data_directory,
+            clock_offset_path,
+        )?;
         let poll = Poll::new()?;
         let socket = MeshSocket::bind(listen, poll.registry(), SOCKET_TOKEN)?;
         if let Some(battery) = &mut battery {
@@ -71,6 +86,7 @@ impl Runtime {
         let (handle, jobs) = RuntimeHandle::new(Waker::new(poll.registry(), WAKER_TOKEN)?);
         Ok(Self {
             node,
+            host_clock,
             poll,
             socket,
             battery,
@@ -113,6 +129,7 @@ impl Runtime {
                 _ => {}
             }
             let now = self.read_clock();
+            self.host_clock.update_node(now, &mut self.node);
             let mut is_woken = false;
             for event in &events {
                 match (event.token(), &mut self.battery) {

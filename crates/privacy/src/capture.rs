@@ -138,7 +138,7 @@ fn describe_epoch_frame(frame: &EpochFrame) -> Value {
             "initiator": announcement.initiator.to_string(),
             "lane_exponent": announcement.unit.exponent,
             "age_ms": announcement.age_ms,
-            "fleet_time_ms": announcement.started_at.map(|time| time.0),
+            "fleet_time_ms": announcement.time.get_time().map(|time| time.0),
             "result": announcement.result.map(|result| json!({
                 "sequence": result.sequence,
                 "gateways": result.gateways.0,

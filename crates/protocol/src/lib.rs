@@ -13,6 +13,7 @@ mod rounds;
 pub mod wire;
 
 pub use counters::Counters;
+pub use fleet_clock::{AnnouncedTime, Ballot, Ballots, ClockReading, SavedClock, TimeRank};
 pub use flood::{SetpointError, SetpointStatus};
 pub use node::{Direction, KeyMismatchError, LinkStatus, Node, PlaintextTap, Transmit};
 pub use rounds::lanes::{self, Masking};

@@ -63,6 +63,8 @@ pub struct Host<'a> {
     directory: &'a RunDirectory,
     launches: BTreeMap<NodeId, NodeLaunch>,
     paused_ids: BTreeSet<NodeId>,
+    /// The nodes of `clock_skew` faults. Only they spend CPU time on reading an offset file.
+    skewed_ids: BTreeSet<NodeId>,
     /// The index of the rollback fault whose snapshot a dead node restarts with.
     rollback_indexes: BTreeMap<NodeId, usize>,
     meter: ResourceMeter,
@@ -74,6 +76,7 @@ impl<'a> Host<'a> {
         directory: &'a RunDirectory,
         battery: Option<BatteryProcess>,
         launches: BTreeMap<NodeId, NodeLaunch>,
+        faults: &[Fault],
     ) -> Result<Self> {
         // Gateways start first, so that the sites need not elect an initiator among themselves.
         let ids: Vec<_> = launches.keys().rev().copied().collect();
@@ -85,6 +88,10 @@ impl<'a> Host<'a> {
             directory,
             launches,
             paused_ids: BTreeSet::new(),
+            skewed_ids: (faults.iter())
+                .filter(|fault| fault.action == FaultAction::ClockSkew)
+                .flat_map(|fault| fault.nodes.iter().copied())
+                .collect(),
             rollback_indexes: BTreeMap::new(),
             meter: ResourceMeter::default(),
         };
@@ -244,7 +251,7 @@ impl<'a> Host<'a> {
     fn build_command(&self, id: NodeId) -> Result<Command> {
         let launch = &self.launches[&id];
         let mut command = build_node_command(&self.options.program, &self.fleet, id, launch);
-        if id.is_gateway() {
+        if self.skewed_ids.contains(&id) {
             (command.arg("--clock-offset-file")).arg(self.get_clock_offset_path(id));
         }
         command.stdout(Stdio::null());
@@ -265,15 +272,11 @@ impl<'a> Host<'a> {
         }
     }
 
-    /// Only gateways read the wall clock, so the offset of a site has no effect.
     fn write_clock_offset(&self, id: NodeId, offset_s: f64) -> Result<()> {
-        if id.is_gateway() {
-            let path = self.get_clock_offset_path(id);
-            let temporary_path = path.with_extension("new");
-            fs::write(&temporary_path, offset_s.to_string())?;
-            fs::rename(temporary_path, path)?;
-        }
-        Ok(())
+        let path = self.get_clock_offset_path(id);
+        let temporary_path = path.with_extension("new");
+        fs::write(&temporary_path, offset_s.to_string())?;
+        Ok(fs::rename(temporary_path, path)?)
     }
 
     fn set_misbehavior(

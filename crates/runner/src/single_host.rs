@@ -143,7 +143,13 @@ impl SingleHostRun<'_> {
         let dashboard_url = operator.get_dashboard_url().to_owned();
         let launches = fleet.nodes.into_iter().collect();
         let mut execution = Execution {
-            host: Host::start(options, directory, Some(battery), launches)?,
+            host: Host::start(
+                options,
+                directory,
+                Some(battery),
+                launches,
+                &scenario.faults,
+            )?,
             operator: Some(operator),
             options,
             scenario,

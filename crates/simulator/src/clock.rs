@@ -1,5 +1,6 @@
 //! Virtual time and each process's view of it.
 
+use nexbridge_protocol::ClockReading;
 use nexbridge_types::{FleetTime, Instant};
 use rand::Rng;
 use std::time::Duration;
@@ -35,6 +36,28 @@ impl TimeBase {
     pub fn read_wall_clock(self, now: Instant, offset_s: f64) -> FleetTime {
         let elapsed_ms = ((self.to_seconds(now) + offset_s) * 1e3).floor() as i64;
         FleetTime(WALL_ORIGIN.0.saturating_add_signed(elapsed_ms))
+    }
+}
+
+/// One machine's wall clock and boot clock, which outlive its processes.
+#[derive(Default)]
+pub struct HostClock {
+    pub wall_offset_s: f64,
+    boot_count: u64,
+    booted_at: Instant,
+}
+
+impl HostClock {
+    pub fn reboot(&mut self, now: Instant) {
+        (self.boot_count, self.booted_at) = (self.boot_count + 1, now);
+    }
+
+    pub fn read(&self, now: Instant, time_base: TimeBase) -> ClockReading {
+        ClockReading {
+            wall_time: time_base.read_wall_clock(now, self.wall_offset_s),
+            boot_id: self.boot_count,
+            uptime_ms: (now - self.booted_at).as_millis() as u64,
+        }
     }
 }
 

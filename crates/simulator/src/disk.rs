@@ -1,6 +1,7 @@
 //! One host's data directory, and the faults that replace it.
 
 use nexbridge_gateway::view::Watermark;
+use nexbridge_protocol::SavedClock;
 use nexbridge_scenario::DiskState;
 use nexbridge_scenario::traces::SaveRow;
 use nexbridge_settlement::MemoryDisk;
@@ -12,6 +13,7 @@ pub struct DataDirectory {
     pub ledger: MemoryDisk,
     /// A gateway's protection against replayed setpoints.
     pub watermark: Option<Watermark>,
+    pub clock: Option<SavedClock>,
 }
 
 #[derive(Default)]
@@ -30,6 +32,7 @@ impl Disk {
         self.snapshots.push_back(DataDirectory {
             ledger: self.directory.ledger.copy_contents(),
             watermark: self.directory.watermark,
+            clock: self.directory.clock,
         });
     }
 

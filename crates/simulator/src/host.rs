@@ -2,7 +2,7 @@
 
 use crate::audit::{Audit, HostAudit};
 use crate::capture::{CaptureKind, Recorder};
-use crate::clock::NEVER;
+use crate::clock::{HostClock, NEVER};
 use crate::disk::Disk;
 use crate::event_log::EventLog;
 use crate::mailbox::Envelope;
@@ -29,7 +29,7 @@ const MAX_POLL_INTERVAL: Duration = Duration::from_millis(1_250);
 const GATEWAY_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_FIRST_START_DELAY: Duration = Duration::from_secs(1);
 const MAX_RESTART_DELAY: Duration = Duration::from_millis(20);
-/// The share of the kills that also discard the writes that were not synchronized.
+/// The share of the kills that also reboot the machine and discard the writes that were not synchronized.
 const POWER_LOSS_PROBABILITY: f64 = 0.5;
 
 /// The parts of its shard that a host reads and changes.
@@ -49,7 +49,7 @@ pub struct Host {
     /// The index in the shard's bank. `None` at a gateway.
     pub battery_index: Option<usize>,
     pub charge_offset: ChargeOffset,
-    pub wall_clock_offset_s: f64,
+    pub clock: HostClock,
     /// When the process starts or its timer expires, unless it is paused.
     wake_at: Instant,
     is_paused: bool,
@@ -79,7 +79,7 @@ impl Host {
             index,
             battery_index: (!id.is_gateway()).then_some(battery_index),
             charge_offset: ChargeOffset::from_secret(&secret),
-            wall_clock_offset_s: 0.0,
+            clock: HostClock::default(),
             wake_at: NEVER,
             is_paused: false,
             socket_queue: Vec::new(),
@@ -127,6 +127,7 @@ impl Host {
                 self.socket_queue.clear();
                 if self.rng.random_bool(POWER_LOSS_PROBABILITY) {
                     self.disk.directory.ledger.cut_power();
+                    self.clock.reboot(now);
                 }
             }
             NodeChange::Restart(state) => {
@@ -135,7 +136,7 @@ impl Host {
             }
             NodeChange::Pause => self.is_paused = true,
             NodeChange::Resume => (self.is_paused, self.wake_at) = (false, now),
-            NodeChange::SetClockOffset(offset_s) => self.wall_clock_offset_s = offset_s,
+            NodeChange::SetClockOffset(offset_s) => self.clock.wall_offset_s = offset_s,
         }
     }
 
@@ -224,9 +225,7 @@ impl Host {
     }
 
     fn start_process(&mut self, now: Instant, world: &World) {
-        let wall_time = world
-            .time_base
-            .read_wall_clock(now, self.wall_clock_offset_s);
+        let wall_time = self.clock.read(now, world.time_base).wall_time;
         let mut process = Process::start(
             (now, wall_time),
             (&self.manifest, &self.secret),
@@ -293,6 +292,10 @@ impl Host {
         };
         if local_now >= process.polled_at + min_poll_interval {
             process.polled_at = local_now;
+            let clocks = self.clock.read(now, world.time_base);
+            if let Some(saved) = process.node.handle_clock_reading(local_now, clocks) {
+                self.disk.directory.clock = Some(saved);
+            }
             if let Some(index) = self.battery_index {
                 let reading = environment
                     .batteries
@@ -300,12 +303,12 @@ impl Host {
                     .get_reading(self.charge_offset);
                 process.node.handle_battery_reading(local_now, reading);
             } else if let Role::Gateway(gateway) = &mut process.role {
-                let wall_time = world
-                    .time_base
-                    .read_wall_clock(now, self.wall_clock_offset_s);
-                gateway
-                    .view
-                    .synchronize_node(local_now, &mut process.node, local_now, wall_time);
+                gateway.view.synchronize_node(
+                    local_now,
+                    &process.node,
+                    local_now,
+                    (clocks.wall_time, local_now),
+                );
                 self.disk.directory.watermark = gateway.view.get_watermark();
             }
         }

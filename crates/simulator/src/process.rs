@@ -26,7 +26,7 @@ pub struct Process {
     pub clock: MonotonicClock,
     pub role: Role,
     pub membership: MembershipService,
-    /// The local time of the newest poll of the battery or, at a gateway, of the wall clock.
+    /// The local time of the newest poll of the clocks and the battery.
     pub polled_at: Instant,
     /// The earliest timeout of the services when they last ran.
     service_deadline: Instant,
@@ -45,6 +45,9 @@ impl Process {
         let mut node = Node::new(local_now, manifest.clone(), secret, rng.random())
             .expect("the manifest was generated from this secret");
         node.set_masking(world.masking);
+        if let Some(saved) = directory.clock {
+            node.restore_clock(saved);
+        }
         let (role, membership) = match manifest.member.id.get_gateway_index() {
             Some(index) => {
                 let view = FleetView::new(

@@ -23,6 +23,8 @@ pub struct SiteOptions {
     pub battery_unit: u8,
     pub battery_sign: SetpointSign,
     pub plaintext_tap: Option<PlaintextTap>,
+    /// For tests: a file with the seconds to add to the wall clock.
+    pub clock_offset_path: Option<PathBuf>,
 }
 
 /// Runs the site on this thread until a signal stops it.
@@ -51,6 +53,8 @@ pub fn run_site(options: SiteOptions) -> Result<()> {
         manifest: manifest.clone(),
         listen: options.listen,
         battery: Some(battery),
+        data_directory: options.data_directory.clone(),
+        clock_offset_path: options.clock_offset_path,
     })?;
     let handle = runtime.get_handle();
     let build_waker = || {

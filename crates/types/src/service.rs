@@ -19,7 +19,7 @@ pub enum Channel {
 /// The totals of one finished dispatch epoch, as one node sees them. It contains no charge level.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct RoundReport {
-    /// `None` until the component has had contact with a gateway.
+    /// `None` until the component has agreed on a time.
     pub fleet_time: Option<FleetTime>,
     /// Time since the epoch started, which is the age of the totals.
     pub age: Duration,

@@ -33,7 +33,7 @@ impl Sub for Instant {
 
 /// Milliseconds since the Unix epoch on the clock that the mesh distributes.
 ///
-/// A gateway's wall clock initializes it, and every node extrapolates it monotonically, so a step
+/// A vote of the wall clocks initializes it, and every node extrapolates it monotonically, so a step
 /// of any wall clock does not affect it.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,

@@ -34,6 +34,9 @@ pub struct ServeArguments {
     /// the site's own charge level, and grows by about 1 GB a day
     #[arg(long, value_name = "FILE")]
     capture: Option<PathBuf>,
+    /// For tests: a file with the seconds to add to the wall clock
+    #[arg(long, hide = true)]
+    clock_offset_file: Option<PathBuf>,
 }
 
 pub fn run(arguments: ServeArguments) -> anyhow::Result<ExitCode> {
@@ -59,6 +62,7 @@ pub fn run(arguments: ServeArguments) -> anyhow::Result<ExitCode> {
         plaintext_tap: (arguments.capture.as_deref())
             .map(nexbridge_privacy::create_capture)
             .transpose()?,
+        clock_offset_path: arguments.clock_offset_file,
     })?;
     Ok(ExitCode::SUCCESS)
 }

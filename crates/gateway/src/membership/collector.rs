@@ -128,7 +128,7 @@ impl Collector {
         })
     }
 
-    /// Gateways have no fleet time, and so take no census, until they have reached a site. If that
+    /// New gateways have no fleet time, and so take no census, until they reach a site. If that
     /// outlasts a normal start, the list is empty.
     fn handle_empty_round(&mut self, now: Instant) {
         let since = *self.empty_since.get_or_insert(now);

@@ -13,14 +13,13 @@ pub use access::read_access_token;
 pub use listener::{HttpOptions, TlsFiles};
 pub use storage::URL_FILE_NAME;
 
-use crate::client::clock::read_wall_clock;
 use crate::membership::MembershipService;
 use crate::view::FleetView;
 use anyhow::{Context, Result};
 use listener::Listener;
 use nexbridge_fleet::update::{ManifestService, ManifestStore};
-use nexbridge_node::{Runtime, RuntimeOptions};
-use nexbridge_types::{FleetTime, Instant, Manifest, NodeId, SecretKey};
+use nexbridge_node::{Runtime, RuntimeOptions, read_wall_clock};
+use nexbridge_types::{Instant, Manifest, NodeId, SecretKey};
 use state::{GatewayState, RoundObserver, StorageRequest};
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -58,7 +57,7 @@ pub fn run_gateway(options: GatewayOptions) -> Result<()> {
     let manifests = ManifestStore::open_gateway(options.manifest, id, &options.data_directory)?;
     let manifest = manifests.get_node_manifest();
     let parameters = manifest.parameters.clone();
-    let wall_time = FleetTime(read_wall_clock().as_millis() as u64);
+    let wall_time = read_wall_clock(options.clock_offset_path.as_deref());
     let started_at = std::time::Instant::now();
     let view = FleetView::new(
         Instant(0),
@@ -72,6 +71,8 @@ pub fn run_gateway(options: GatewayOptions) -> Result<()> {
         manifest,
         listen: options.listen,
         battery: None,
+        data_directory: options.data_directory.clone(),
+        clock_offset_path: options.clock_offset_path.clone(),
     })
     .with_context(|| format!("cannot start the node on {}", options.listen))?;
 

@@ -2,8 +2,7 @@
 
 use super::state::{GatewayState, Notification};
 use crate::api::PowerSample;
-use crate::client::clock::read_wall_clock;
-use nexbridge_types::FleetTime;
+use nexbridge_node::read_wall_clock;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,19 +12,15 @@ const PERIOD: Duration = Duration::from_millis(500);
 /// Five minutes.
 const MAX_POWER_SAMPLE_COUNT: usize = 600;
 
-/// Gives the node the wall clock, and copies the node's state into the view.
+/// Copies the node's state and the wall clock into the view.
 pub(super) fn synchronize_node(state: &Arc<GatewayState>, clock_offset_path: Option<&Path>) {
-    let offset_s: f64 = clock_offset_path
-        .and_then(|path| std::fs::read_to_string(path).ok()?.trim().parse().ok())
-        .unwrap_or(0.0);
+    let wall_clock = (read_wall_clock(clock_offset_path), state.read_clock());
     let job_state = state.clone();
     // If the node's queue is full, the next period repeats the job.
     let _ = state.node.submit(move |node, now| {
-        let wall_time_ms = (read_wall_clock().as_secs_f64() + offset_s) * 1e3;
-        let wall_time = FleetTime(wall_time_ms as u64);
         job_state
             .lock_view()
-            .synchronize_node(job_state.read_clock(), node, now, wall_time);
+            .synchronize_node(job_state.read_clock(), node, now, wall_clock);
         *job_state.lock_counters() = node.get_counters();
     });
 }

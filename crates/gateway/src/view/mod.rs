@@ -140,16 +140,16 @@ impl FleetView {
         })
     }
 
-    /// Gives the node `wall_time` and reads its state. Call it at least once a second.
+    /// Reads the node's state. `wall_clock` stands in until it has the fleet time. Call it at least once
+    /// a second.
     pub fn synchronize_node(
         &mut self,
         now: Instant,
-        node: &mut Node,
+        node: &Node,
         node_now: Instant,
-        wall_time: FleetTime,
+        wall_clock: (FleetTime, Instant),
     ) {
-        node.handle_wall_clock(node_now, wall_time);
-        self.clock = (wall_time, now);
+        self.clock = wall_clock;
         self.read_node(now, node, node_now);
     }
 

@@ -5,7 +5,7 @@ use crate::proxy::Proxy;
 use nexbridge_fleet::update::{ManifestService, ManifestStore};
 use nexbridge_fleet::{FleetSettings, FleetSpecification};
 use nexbridge_gateway::membership::MembershipService;
-use nexbridge_protocol::{MAX_DATAGRAM_LENGTH, Node};
+use nexbridge_protocol::{ClockReading, MAX_DATAGRAM_LENGTH, Node};
 use nexbridge_settlement::{MemoryDisk, MemoryService};
 use nexbridge_types::*;
 use rand::{Rng, SeedableRng};
@@ -180,9 +180,13 @@ impl Fleet {
         let host = &mut self.hosts[index];
         host.energies_wh[usize::from(host.power.0 < 0)] +=
             host.power.0.abs() as f64 * STEP.as_secs_f64() / 3600.0;
-        if now.0.is_multiple_of(1_000_000) && index == SITE_COUNT {
-            host.node.handle_wall_clock(now, wall_time);
-        } else if now.0.is_multiple_of(1_000_000) {
+        let clocks = ClockReading {
+            wall_time,
+            boot_id: 0,
+            uptime_ms: now.0 / 1_000,
+        };
+        host.node.handle_clock_reading(now, clocks);
+        if now.0.is_multiple_of(1_000_000) && index != SITE_COUNT {
             let [discharged_wh, charged_wh] = host.energies_wh;
             let change = 100.0 * (charged_wh - discharged_wh) / NAMEPLATE.capacity.0 as f64;
             let reading = BatteryReading {

@@ -10,7 +10,7 @@ use crate::command::Command;
 use crate::flood::PeerFloodState;
 use crate::link::{Identity, Link, Liveness};
 use crate::rounds::{Context, Rounds};
-use crate::{Counters, EpochTap, Masking, SetpointError, SetpointStatus};
+use crate::{ClockReading, Counters, EpochTap, Masking, SavedClock, SetpointError, SetpointStatus};
 use nexbridge_dispatch::Controller;
 use nexbridge_types::{
     BatteryReading, Channel, FleetTime, Instant, Member, NodeId, NodeManifest, Power, SecretKey,
@@ -142,7 +142,7 @@ impl Node {
     }
 
     pub fn get_fleet_time(&self, now: Instant) -> Option<FleetTime> {
-        self.rounds.get_fleet_time(now)
+        self.rounds.clock.get_time(now)
     }
 
     /// The owner's controls. `None` at a gateway.
@@ -180,9 +180,18 @@ impl Node {
         outcome
     }
 
-    /// Gateways call this about once a second. Sites never read a wall clock.
-    pub fn handle_wall_clock(&mut self, now: Instant, wall_time: FleetTime) {
-        self.rounds.handle_wall_clock(now, wall_time);
+    /// Takes what an earlier process stored for [`Self::handle_clock_reading`], before the first call of it.
+    pub fn restore_clock(&mut self, saved: SavedClock) {
+        self.rounds.clock.restore(saved);
+    }
+
+    /// Call it at the start and then about once a second, and store what it returns.
+    pub fn handle_clock_reading(
+        &mut self,
+        now: Instant,
+        reading: ClockReading,
+    ) -> Option<SavedClock> {
+        self.rounds.handle_clock_reading(now, reading)
     }
 
     /// Takes one poll of the battery. `None` means that it does not answer.

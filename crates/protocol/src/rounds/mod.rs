@@ -11,13 +11,13 @@ pub use open_epochs::OpenEpochs;
 
 use crate::Counters;
 use crate::command::{AdoptedResult, Command};
-use crate::fleet_clock::FleetClock;
+use crate::fleet_clock::{ClockReading, FleetClock, SavedClock};
 use crate::wire::frame::{Announcement, EpochFrame, EpochId, EpochResult};
 use election::{Admission, Election};
 use lanes::{DispatchEpoch, Masking};
 use nexbridge_dispatch::{LaneUnit, Offer};
 use nexbridge_types::manifest::Finish;
-use nexbridge_types::{FleetParameters, FleetTime, Instant, NodeId};
+use nexbridge_types::{FleetParameters, Instant, NodeId};
 use open_epochs::OpenEpoch;
 use rand_chacha::ChaCha12Rng;
 use std::time::Duration;
@@ -28,8 +28,8 @@ const BOOT_MARGIN: Duration = Duration::from_millis(50);
 /// that, an overloaded fleet starts epochs faster than it finishes them and never recovers.
 const TARGET_UNFINISHED_EPOCH_COUNT: u32 = 3;
 const MAX_STRETCHED_PERIOD: Duration = Duration::from_secs(3);
-/// A gateway sets the fleet time only after this many epochs of its own, by when any competing
-/// gateway has yielded.
+/// An initiator holds a vote on the fleet time only after this many epochs of its own, by when any
+/// competing initiator has yielded.
 const CLOCK_SETTING_SEQUENCE: u32 = 3;
 
 /// The parts of a node that rounds read and change.
@@ -68,13 +68,9 @@ pub struct Rounds {
     id: NodeId,
     booted_at: Instant,
     election: Election,
-    clock: FleetClock,
-    /// The newest epoch that this node has started.
-    newest_own_epoch: Option<EpochId>,
+    pub clock: FleetClock,
     /// The newest result of this node's own term, which its next epoch announces.
     own_result: Option<EpochResult>,
-    /// Whether the newest epoch that finished at this node counted a site.
-    has_counted_site: bool,
 }
 
 fn get_period(parameters: &FleetParameters) -> Duration {
@@ -91,9 +87,7 @@ impl Rounds {
             booted_at: now,
             election: Election::new(now, id, get_period(parameters)),
             clock: FleetClock::default(),
-            newest_own_epoch: None,
             own_result: None,
-            has_counted_site: false,
         }
     }
 
@@ -101,19 +95,13 @@ impl Rounds {
         self.election.poll_timeout()
     }
 
-    pub fn get_fleet_time(&self, now: Instant) -> Option<FleetTime> {
-        self.clock.get_time(now)
-    }
-
-    /// An epoch's gather returns the fleet time of any node that has one. A gateway therefore adopts
-    /// `wall_time` only if no node of a component with sites has a time.
-    pub fn handle_wall_clock(&mut self, now: Instant, wall_time: FleetTime) {
-        let is_established = self
-            .newest_own_epoch
-            .is_some_and(|id| id.sequence >= CLOCK_SETTING_SEQUENCE);
-        if self.has_counted_site && is_established && self.election.is_initiator() {
-            self.clock.follow_wall_clock(now, wall_time);
-        }
+    pub fn handle_clock_reading(
+        &mut self,
+        now: Instant,
+        reading: ClockReading,
+    ) -> Option<SavedClock> {
+        let is_reference = self.id.is_gateway() && self.election.is_initiator();
+        self.clock.handle_reading(now, reading, is_reference)
     }
 
     /// Forgets every open epoch, because the rest of the fleet has moved on.
@@ -133,7 +121,6 @@ impl Rounds {
             return;
         };
         context.counters.epochs_initiated += 1;
-        self.newest_own_epoch = Some(id);
         self.own_result.take_if(|_| id.sequence == 0);
         let links = context.peers.iter().zip(context.up_links);
         let live_peers = links.filter_map(|(peer, is_up)| is_up.then_some(*peer));
@@ -143,7 +130,7 @@ impl Rounds {
             unit: LaneUnit::from_parameters(context.parameters),
             age_ms: 0,
             period_ms: u16::try_from(period.as_millis()).unwrap_or(u16::MAX),
-            started_at: self.clock.get_time(context.now),
+            time: self.clock.start_epoch(context.now, context.rng),
             result: self.own_result,
         };
         self.open_epoch(context, id, context.parameters.finish, announcement);
@@ -157,12 +144,17 @@ impl Rounds {
         frame: &EpochFrame,
         is_request: bool,
     ) {
-        if let Some(announcement) = frame.announcement
-            && self.epochs.find_mut(frame.id).is_none()
-        {
-            self.consider_epoch(context, link_index, frame, announcement);
+        if let Some(announcement) = &frame.announcement {
+            match self.epochs.find_mut(frame.id) {
+                Some(epoch) => {
+                    epoch.is_time_supplied |= self.clock.merge_peer_time(
+                        (epoch.started_at, &mut epoch.announcement.time),
+                        (announcement.estimate_start(context.now), &announcement.time),
+                    );
+                }
+                None => self.consider_epoch(context, link_index, frame, *announcement),
+            }
         }
-        self.supply_missing_time(frame);
         if let Some(epoch) = self
             .epochs
             .find_mut(frame.id)
@@ -192,22 +184,6 @@ impl Rounds {
     pub fn handle_link_failure(&mut self, context: &mut Context, link_index: usize) {
         self.epochs.handle_link_failure(link_index, context.rng);
         self.collect_results(context);
-    }
-
-    /// Adds the fleet time to an epoch that was announced without one, from this node or from `frame`.
-    fn supply_missing_time(&mut self, frame: &EpochFrame) {
-        let Some(epoch) = (self.epochs.find_mut(frame.id))
-            .filter(|epoch| epoch.announcement.started_at.is_none())
-        else {
-            return;
-        };
-        let peer_time = frame
-            .announcement
-            .and_then(|announcement| announcement.started_at);
-        if let Some(time) = self.clock.get_time(epoch.started_at).or(peer_time) {
-            self.clock.set_time(epoch.started_at, time);
-            (epoch.announcement.started_at, epoch.is_time_supplied) = (Some(time), true);
-        }
     }
 
     fn compute_own_period(&mut self, context: &Context) -> Duration {
@@ -273,18 +249,12 @@ impl Rounds {
         context: &mut Context,
         id: EpochId,
         finish: Finish,
-        announcement: Announcement,
+        mut announcement: Announcement,
     ) {
         let is_initiator = self.election.is_initiator();
-        let started_at = Instant(
-            context
-                .now
-                .0
-                .saturating_sub(u64::from(announcement.age_ms) * 1_000),
-        );
-        if let Some(time) = announcement.started_at.filter(|_| !is_initiator) {
-            self.clock.set_time(started_at, time);
-        }
+        let started_at = announcement.estimate_start(context.now);
+        let is_time_supplied = !is_initiator
+            && (self.clock).join_epoch(started_at, &mut announcement.time, context.rng);
         if let Some(result) = announcement.result {
             self.adopt_result(
                 context,
@@ -325,7 +295,7 @@ impl Rounds {
             engine,
             is_detached: false,
             is_collected: false,
-            is_time_supplied: false,
+            is_time_supplied,
         });
     }
 
@@ -396,16 +366,24 @@ impl Rounds {
                 .find_map(|epoch| {
                     let outcome = lanes::read_totals(&epoch.engine, epoch.announcement.unit)?;
                     epoch.is_collected = true;
-                    Some((epoch.id, epoch.finish, outcome))
+                    let time = (epoch.started_at, epoch.announcement.time);
+                    Some((epoch.id, epoch.finish, time, outcome))
                 });
-            let Some((id, finish, outcome)) = finished else {
+            let Some((id, finish, (started_at, time), outcome)) = finished else {
                 return;
             };
             let Ok((gateways, totals)) = outcome else {
                 context.counters.check_lane_failures += 1;
                 continue;
             };
-            self.has_counted_site = totals.get_site_count() > 0;
+            if self.election.is_initiator() {
+                self.clock.finish_epoch(
+                    (started_at, &time),
+                    totals.get_site_count(),
+                    id.sequence >= CLOCK_SETTING_SEQUENCE,
+                    context.parameters,
+                );
+            }
             let result = EpochResult {
                 sequence: id.sequence,
                 gateways,

@@ -24,8 +24,8 @@ pub struct OpenEpoch {
     pub is_detached: bool,
     /// Whether this node has read the totals from its own engine.
     pub is_collected: bool,
-    /// Whether this node added the fleet time to the announcement. Every transfer then carries the
-    /// announcement, so that the time reaches the initiator with the gather.
+    /// Whether this node changed the announcement's time or ballots. Every transfer then carries the
+    /// announcement, so that the change reaches the initiator with the gather.
     pub is_time_supplied: bool,
 }
 

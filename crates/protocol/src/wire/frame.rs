@@ -1,12 +1,13 @@
 //! The frames that follow the link header. No frame's length depends on a private value.
 
 use super::DatagramError;
+use crate::fleet_clock::{AnnouncedTime, Ballot, Ballots, TimeRank};
 use crate::lanes::{self, EpochMessage};
 use bytes::{Buf, BufMut};
 use nexbridge_dispatch::{FleetTotals, LANE_COUNT, LaneUnit};
 use nexbridge_types::manifest::Finish;
 use nexbridge_types::service::MAX_MESSAGE_LENGTH;
-use nexbridge_types::{Channel, FleetTime, GatewaySet, NodeId, Setpoint, Signed};
+use nexbridge_types::{Channel, FleetTime, GatewaySet, Instant, NodeId, Setpoint, Signed};
 
 const EPOCH_TAG: u8 = 0x00;
 const ANNOUNCEMENT_FLAG: u8 = 0x01;
@@ -14,9 +15,11 @@ const DIFFUSE_FLAG: u8 = 0x02;
 const SETPOINT_TAG: u8 = 0x04;
 const SETPOINT_ACKNOWLEDGEMENT_TAG: u8 = 0x05;
 const MESSAGE_TAG: u8 = 0x06;
+const RESULT_FLAG: u8 = 0x01;
+const TIME_LENGTH: usize = 6;
 
 /// Upper bound of the length of any frame other than a service message.
-pub const MAX_CONTROL_FRAME_LENGTH: usize = 280;
+pub const MAX_CONTROL_FRAME_LENGTH: usize = 380;
 pub const MESSAGE_OVERHEAD: usize = 4;
 
 /// Identifies one node's term as initiator. The lower rank wins when two terms meet.
@@ -48,8 +51,7 @@ pub struct Announcement {
     pub age_ms: u16,
     /// The longest time until the initiator's next epoch.
     pub period_ms: u16,
-    /// Fleet time at the start of the epoch.
-    pub started_at: Option<FleetTime>,
+    pub time: AnnouncedTime,
     pub result: Option<EpochResult>,
 }
 
@@ -77,6 +79,10 @@ pub struct EpochFrame {
     pub message: EpochMessage,
 }
 
+#[expect(
+    clippy::large_enum_variant,
+    reason = "a box would allocate for every datagram"
+)]
 pub enum Frame<'a> {
     Epoch(EpochFrame),
     Setpoint {
@@ -199,14 +205,35 @@ impl<'a> Frame<'a> {
 }
 
 impl Announcement {
+    /// Returns the start of the epoch, for an announcement that arrives `now`.
+    pub(crate) fn estimate_start(&self, now: Instant) -> Instant {
+        Instant(now.0.saturating_sub(u64::from(self.age_ms) * 1_000))
+    }
+
     fn encode(&self, output: &mut impl BufMut) {
         output.put_u32_le(self.initiator.0);
         output.put_u8(self.unit.exponent);
         output.put_u16_le(self.linked_gateways.0);
         output.put_u16_le(self.age_ms);
         output.put_u16_le(self.period_ms);
-        output.put_uint_le(self.started_at.map_or(0, |time| time.0), 6);
-        output.put_u8(self.result.is_some().into());
+        let result_flag = if self.result.is_some() {
+            RESULT_FLAG
+        } else {
+            0
+        };
+        match &self.time {
+            AnnouncedTime::Known(time, rank) => {
+                output.put_u8((*rank as u8) << 1 | result_flag);
+                output.put_uint_le(time.0, TIME_LENGTH);
+            }
+            AnnouncedTime::Unknown(ballots) => {
+                output.put_u8(result_flag);
+                output.put_u8(ballots.as_slice().len() as u8);
+                for ballot in ballots.as_slice() {
+                    output.put_u64_le(ballot.0);
+                }
+            }
+        }
         if let Some(result) = &self.result {
             output.put_u32_le(result.sequence);
             output.put_u16_le(result.gateways.0);
@@ -221,10 +248,11 @@ impl Announcement {
         let (initiator, unit) = (NodeId(input.try_get_u32_le()?), decode_unit(input)?);
         let linked_gateways = GatewaySet(input.try_get_u16_le()?);
         let (age_ms, period_ms) = (input.try_get_u16_le()?, input.try_get_u16_le()?);
-        let started_at_ms = input.try_get_uint_le(6)?;
-        let result = match input.try_get_u8()? {
+        let flags = input.try_get_u8()?;
+        let time = decode_time(flags >> 1, input)?;
+        let result = match flags & RESULT_FLAG {
             0 => None,
-            1 => {
+            _ => {
                 let (sequence, gateways) =
                     (input.try_get_u32_le()?, GatewaySet(input.try_get_u16_le()?));
                 let mut totals = FleetTotals {
@@ -240,7 +268,6 @@ impl Announcement {
                     totals,
                 })
             }
-            _ => return Err(DatagramError::Malformed),
         };
         Ok(Self {
             initiator,
@@ -248,10 +275,29 @@ impl Announcement {
             unit,
             age_ms,
             period_ms,
-            started_at: (started_at_ms > 0).then_some(FleetTime(started_at_ms)),
+            time,
             result,
         })
     }
+}
+
+fn decode_time(rank_number: u8, input: &mut &[u8]) -> Result<AnnouncedTime, DatagramError> {
+    if rank_number != 0 {
+        let rank = (TimeRank::ALL.into_iter())
+            .find(|rank| *rank as u8 == rank_number)
+            .ok_or(DatagramError::Malformed)?;
+        return Ok(AnnouncedTime::Known(
+            FleetTime(input.try_get_uint_le(TIME_LENGTH)?),
+            rank,
+        ));
+    }
+    let (count, mut ballots) = (input.try_get_u8()?, Ballots::default());
+    for _ in 0..count {
+        ballots.insert(Ballot(input.try_get_u64_le()?));
+    }
+    (ballots.as_slice().len() == usize::from(count))
+        .then_some(AnnouncedTime::Unknown(ballots))
+        .ok_or(DatagramError::Malformed)
 }
 
 fn decode_unit(input: &mut &[u8]) -> Result<LaneUnit, DatagramError> {

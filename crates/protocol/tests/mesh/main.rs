@@ -1,5 +1,6 @@
 //! A few nodes on an in-memory network that the tests control datagram by datagram.
 
+mod fleet_time;
 mod links;
 mod network;
 mod rounds;

@@ -1,6 +1,6 @@
 //! The in-memory network and fleet.
 
-use nexbridge_protocol::{MAX_DATAGRAM_LENGTH, Node};
+use nexbridge_protocol::{ClockReading, MAX_DATAGRAM_LENGTH, Node, SavedClock};
 use nexbridge_types::manifest::Finish;
 use nexbridge_types::*;
 use std::collections::VecDeque;
@@ -9,6 +9,8 @@ use std::time::Duration;
 
 const STEP: Duration = Duration::from_millis(5);
 const LINK_DELAY: Duration = Duration::from_millis(20);
+/// A correct wall clock at `Instant(0)`.
+pub const WALL_ORIGIN_MS: i64 = 1_800_000_000_000;
 pub const OPERATOR: SecretKey = SecretKey::from_bytes([200; 32]);
 pub const SITE_RATING: Power = Power(1_000_000);
 
@@ -53,6 +55,14 @@ pub struct Host {
     inbox: VecDeque<(Instant, SocketAddr, Vec<u8>)>,
 }
 
+#[derive(Clone, Default)]
+pub struct Machine {
+    pub wall_offset_ms: i64,
+    pub boot_id: u64,
+    pub saved_clock: Option<SavedClock>,
+    pub save_count: usize,
+}
+
 /// Hosts are indexed with the sites first and the gateways after them.
 pub struct Network {
     pub now: Instant,
@@ -62,8 +72,8 @@ pub struct Network {
     pub blocked: Vec<(usize, usize)>,
     /// Sender, recipient and bytes of every datagram, while this is `Some`.
     pub capture: Option<Vec<(usize, usize, Vec<u8>)>>,
-    /// Added to every gateway's wall clock.
-    pub wall_clock_step_ms: u64,
+    /// By host index. They outlive the hosts' processes.
+    pub machines: Vec<Machine>,
     start_count: u8,
 }
 
@@ -128,11 +138,11 @@ impl Network {
     pub fn start(manifest: Manifest) -> Self {
         let mut network = Self {
             now: Instant(100_000_000),
+            machines: vec![Machine::default(); manifest.members.len()],
             manifest,
             hosts: Vec::new(),
             blocked: Vec::new(),
             capture: None,
-            wall_clock_step_ms: 0,
             start_count: 0,
         };
         network.hosts = (0..network.manifest.members.len())
@@ -145,13 +155,16 @@ impl Network {
     pub fn start_host(&mut self, index: usize) -> Host {
         self.start_count += 1;
         let manifest = self.manifest.build_node_manifests().swap_remove(index);
-        let node = Node::new(
+        let mut node = Node::new(
             self.now,
             manifest,
             &build_secret(index),
             [self.start_count; 32],
         )
         .unwrap();
+        if let Some(saved) = self.machines[index].saved_clock {
+            node.restore_clock(saved);
+        }
         let address = SocketAddr::from(([127, 0, 0, 1], 1000 + index as u16));
         Host {
             node,
@@ -242,12 +255,17 @@ impl Network {
                 is_operating: true,
             };
             host.node.handle_battery_reading(now, Some(reading));
-            if self.manifest.members[index].id.is_gateway() {
-                // Each gateway's wall clock is off by a different number of minutes.
-                let offset_ms = 60_000 * index as u64 + self.wall_clock_step_ms;
-                host.node
-                    .handle_wall_clock(now, FleetTime(now.0 / 1000 + offset_ms));
-            }
+        }
+        let machine = &mut self.machines[index];
+        let clocks = ClockReading {
+            wall_time: FleetTime(
+                (WALL_ORIGIN_MS + now.0 as i64 / 1000 + machine.wall_offset_ms) as u64,
+            ),
+            boot_id: machine.boot_id,
+            uptime_ms: now.0 / 1000,
+        };
+        if let Some(saved) = host.node.handle_clock_reading(now, clocks) {
+            (machine.saved_clock, machine.save_count) = (Some(saved), machine.save_count + 1);
         }
         if now >= host.node.poll_timeout() {
             host.node.handle_timeout(now);

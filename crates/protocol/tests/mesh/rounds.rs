@@ -1,4 +1,4 @@
-//! Elections, membership and fleet time.
+//! Elections and membership.
 
 use crate::network::{Network, build_ring_manifest};
 use nexbridge_types::manifest::Finish;
@@ -56,27 +56,6 @@ fn another_gateway_takes_over_without_a_dip_or_a_clock_step() {
     let successor = get_initiator(&network, 0);
     assert!(successor.is_gateway() && successor != initiator);
     assert!((get_clock_offset(&network) - clock_offset).abs() < 50);
-}
-
-#[test]
-fn restarted_gateway_with_a_wrong_wall_clock_gets_the_time_from_the_sites() {
-    let mut network = Network::start(build_ring_manifest(8, 1));
-    let clock_offset = get_clock_offset(&network);
-    network.wall_clock_step_ms = 86_400_000;
-    // The restarted nodes have no time, and the nearest site with one is three links from the gateway.
-    let restarted_indexes = [8, 7, 0, 1];
-    network.partition(&restarted_indexes);
-    for index in restarted_indexes {
-        network.hosts[index] = network.start_host(index);
-    }
-    while network.hosts[8].node.get_counters().epochs_initiated == 0 {
-        network.run_for(0.005);
-    }
-    network.blocked.clear();
-    network.run_for(10.0);
-    assert!(get_initiator(&network, 4).is_gateway());
-    assert!((get_clock_offset(&network) - clock_offset).abs() < 50);
-    assert!(network.hosts[8].node.get_fleet_time(network.now).is_some());
 }
 
 #[test]

@@ -174,7 +174,7 @@ impl MultiHostRun<'_> {
             false => (None, Vec::new()),
         };
         let mut execution = Execution {
-            host: Host::start(options, directory, battery, launches)?,
+            host: Host::start(options, directory, battery, launches, &scenario.faults)?,
             operator,
             options,
             scenario,

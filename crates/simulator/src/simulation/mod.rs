@@ -348,7 +348,7 @@ impl<'a> Simulation<'a> {
                 && (host.fetch_status(now))
                     .is_some_and(|status| status.highest_sequence < setpoint.value.sequence);
             let is_accepted = host.submit_setpoint(now, setpoint).is_some();
-            (is_unknown && is_accepted).then_some(host.wall_clock_offset_s)
+            (is_unknown && is_accepted).then_some(host.clock.wall_offset_s)
         });
         if let Some(offset_s) = clock_offset_s.filter(|offset_s| *offset_s < 0.0) {
             let lags_ms = &mut self.world.replay_clock_lags_ms;
