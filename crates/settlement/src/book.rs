@@ -44,7 +44,7 @@ pub enum LinkStatus {
     /// answered to rule out that both have lost newer ones.
     AwaitingWitnesses,
     CaughtUp,
-    /// The two ends hold different records for one interval. Neither signs on the link.
+    /// The two ends hold different records for one interval. Neither signs until one has replaced its own.
     Forked,
 }
 

@@ -31,6 +31,18 @@ impl Party<'_> {
     pub fn is_site_a(&self) -> bool {
         self.site < self.peer
     }
+
+    /// Returns this end's signature, then the peer's.
+    fn split_signatures<'a>(&self, signed: &'a SignedRecord) -> (&'a [u8; 64], &'a [u8; 64]) {
+        match self.is_site_a() {
+            true => (&signed.signature_a, &signed.signature_b),
+            false => (&signed.signature_b, &signed.signature_a),
+        }
+    }
+
+    fn has_signed(&self, signed: &SignedRecord) -> bool {
+        (signed.record).is_signed_by(&self.keys.get_signer_key(), self.split_signatures(signed).0)
+    }
 }
 
 /// The amount that an epoch assigned to a link, as one end computed it.
@@ -78,6 +90,8 @@ pub enum Proposal {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Chain {
     pub saved_head: Option<Head>,
+    /// The record of `saved_head`.
+    saved_record: Option<FlowRecord>,
     /// The sum of the saved records, positive if this end is paid.
     pub saved_wh: i64,
     /// Follows `saved_head`. It has both signatures, but the peer has not confirmed storing it.
@@ -229,18 +243,13 @@ impl Chain {
     /// Saves a record that the peer holds durably, if it is authentic and extends the chain.
     pub fn handle_peer_record(&mut self, party: &Party, signed: &SignedRecord) -> bool {
         let record = &signed.record;
-        let (own_signature, peer_signature) = if party.is_site_a() {
-            (&signed.signature_a, &signed.signature_b)
-        } else {
-            (&signed.signature_b, &signed.signature_a)
-        };
         // A restored record may carry a former key of the peer, which this site no longer knows.
         // Its own signature suffices to show that it accepted the amount.
         let is_authentic = || {
             if self.get_pending_record() == Some(*record) {
-                record.is_signed_by(&party.peer_key, peer_signature)
+                record.is_signed_by(&party.peer_key, party.split_signatures(signed).1)
             } else {
-                record.is_signed_by(&party.keys.get_signer_key(), own_signature)
+                party.has_signed(signed)
             }
         };
         self.is_successor(party, record)
@@ -252,14 +261,53 @@ impl Chain {
     pub fn append_saved_record(&mut self, party: &Party, signed: &SignedRecord) -> bool {
         let is_successor = self.is_successor(party, &signed.record);
         if is_successor {
-            *self = Self {
-                saved_head: Some(build_head(&signed.record)),
-                saved_wh: self.saved_wh + signed.record.get_receivable_wh(party.site),
-                unconfirmed: None,
-                agreement: None,
-            };
+            self.set_head(party, signed.record);
         }
         is_successor
+    }
+
+    /// Whether this end has also signed a record that follows another one for the head's interval.
+    pub fn is_contradicted_by(&self, party: &Party, signed: &SignedRecord) -> bool {
+        self.get_head().is_some_and(|head| {
+            head.interval.checked_add(1) == Some(signed.record.interval)
+                && head.hash != signed.record.previous_hash
+                && party.has_signed(signed)
+        })
+    }
+
+    /// Resolves a fork of one record, which only a loss of both disks can cause: the longer chain wins,
+    /// or else that of site a. Returns the record that the peer's has replaced.
+    pub fn replace_head(
+        &mut self,
+        party: &Party,
+        signed: &SignedRecord,
+        peer_head: Head,
+    ) -> Option<FlowRecord> {
+        let own = (self.unconfirmed.map(|signed| signed.record)).or(self.saved_record)?;
+        let is_alternative = own != signed.record
+            && own
+                == FlowRecord {
+                    energy_wh: own.energy_wh,
+                    ..signed.record
+                };
+        let has_peer_won = (peer_head.interval, !party.is_site_a()) > (own.interval, false);
+        (is_alternative && has_peer_won && party.has_signed(signed)).then(|| {
+            if self.unconfirmed.is_none() {
+                self.saved_wh -= own.get_receivable_wh(party.site);
+            }
+            self.set_head(party, signed.record);
+            own
+        })
+    }
+
+    fn set_head(&mut self, party: &Party, record: FlowRecord) {
+        *self = Self {
+            saved_head: Some(build_head(&record)),
+            saved_record: Some(record),
+            saved_wh: self.saved_wh + record.get_receivable_wh(party.site),
+            unconfirmed: None,
+            agreement: None,
+        };
     }
 
     fn is_successor(&self, party: &Party, record: &FlowRecord) -> bool {

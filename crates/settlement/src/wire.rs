@@ -61,6 +61,8 @@ pub(crate) fn to_subject_site(subject: SiteId) -> SiteId {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct LinkState {
     pub head: Option<Head>,
+    /// Asks for the recipient's record of the head's interval, which differs.
+    pub is_forked: bool,
     pub evidence: Evidence,
     pub proposal: Option<Proposal>,
     /// The newest interval per subject of the backups that the sender holds for the recipient.

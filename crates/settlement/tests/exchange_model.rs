@@ -108,6 +108,10 @@ impl Exchange {
         for signed in &announcement.records {
             if memory.chain.handle_peer_record(&party, signed) {
                 memory.saved.push(*signed);
+            } else if let Some(head) = announcement.head {
+                // No fork arises while one disk survives.
+                assert_eq!(memory.chain.replace_head(&party, signed, head), None);
+                assert!(!memory.chain.is_contradicted_by(&party, signed));
             }
         }
         (memory.saved).extend(memory.chain.handle_peer_head(&party, announcement.head));

@@ -138,10 +138,11 @@ impl Link {
         if let Some(checkpoint) = sealed.and_then(|sealed| context.keys.open_value(&sealed)) {
             context.restore_checkpoint(&checkpoint);
         }
-        for batch in std::mem::take(&mut state.batches) {
+        let batches = std::mem::take(&mut state.batches);
+        self.peer_state = Some(state);
+        for batch in batches {
             self.handle_batch(context, batch);
         }
-        self.peer_state = Some(state);
         self.is_restored |= self.list_restore_requests(context).is_empty();
     }
 
@@ -224,13 +225,8 @@ impl Link {
         } else if let (Some(own), Some(other)) = (head, peer_head)
             && own.interval == other.interval
             && own.hash != other.hash
-            && std::mem::replace(&mut self.status, LinkStatus::Forked) != LinkStatus::Forked
         {
-            log::error!(
-                "site {} holds a different record for interval {}; the link settles nothing more",
-                self.peer,
-                own.interval
-            );
+            self.mark_forked(own.interval);
         }
         context.book.set_link_status(self.peer, Some(self.status));
         if let Some(proposal) = proposal.filter(|_| self.status == LinkStatus::CaughtUp) {
@@ -288,6 +284,13 @@ impl Link {
             .min()
     }
 
+    fn mark_forked(&mut self, interval: Interval) {
+        if std::mem::replace(&mut self.status, LinkStatus::Forked) != LinkStatus::Forked {
+            let peer = self.peer;
+            log::error!("site {peer} holds a different record for interval {interval}");
+        }
+    }
+
     fn build_party<'a>(&self, context: &Context<'a>) -> Party<'a> {
         Party {
             keys: context.keys,
@@ -322,6 +325,7 @@ impl Link {
         let chain = context.book.get_chain(self.peer);
         let mut state = LinkState {
             head: chain.get_head(),
+            is_forked: self.status == LinkStatus::Forked,
             evidence: self.evidence,
             proposal: (self.status == LinkStatus::CaughtUp)
                 .then(|| chain.build_proposal(&party, next_flow))

@@ -8,7 +8,7 @@ use super::{Context, Link};
 use crate::book::MAX_BACKUP_FLOW_COUNT;
 use crate::store::{Entry, Read, Series};
 use crate::wire::{Batch, LinkState, Stream, to_subject_site, to_substitute_subject};
-use crate::{Interval, SavedRecord, SiteId, Statement, decode, encode};
+use crate::{Interval, LinkStatus, SavedRecord, SiteId, Statement, decode, encode};
 use borsh::{BorshDeserialize, BorshSerialize};
 use nexbridge_types::service::MAX_MESSAGE_LENGTH;
 
@@ -221,7 +221,8 @@ impl Link {
             let head = find_head(&held_heads, subject);
             add_read(Stream::Restore { subject }, series, known, head);
         }
-        let known = peer_state.head.map(|head| head.interval);
+        let known = (peer_state.head)
+            .and_then(|head| head.interval.checked_sub(peer_state.is_forked.into()));
         let head = context.get_saved_interval(peer);
         add_read(Stream::Records, Series::Records { peer }, known, head);
         if self.is_restored {
@@ -250,9 +251,23 @@ impl Link {
             return;
         };
         let party = self.build_party(context);
-        if (context.book.get_chain(self.peer)).handle_peer_record(&party, &saved.signed) {
-            saved.saved_at_ms = saved.saved_at_ms.or(context.get_fleet_ms());
+        saved.saved_at_ms = saved.saved_at_ms.or(context.get_fleet_ms());
+        let (chain, signed) = (context.book.get_chain(self.peer), &saved.signed);
+        let peer_head = self.peer_state.as_ref().and_then(|state| state.head);
+        if chain.handle_peer_record(&party, signed) {
             context.save_record(&saved);
+        } else if let Some(own) =
+            peer_head.and_then(|head| chain.replace_head(&party, signed, head))
+        {
+            log::warn!(
+                "replaced the record for interval {} with that of site {}",
+                own.interval,
+                self.peer
+            );
+            self.status = LinkStatus::CatchingUp;
+            context.save_record(&saved);
+        } else if chain.is_contradicted_by(&party, signed) {
+            self.mark_forked(signed.record.interval - 1);
         }
     }
 

@@ -2,6 +2,7 @@
 
 mod checks;
 mod exposure;
+mod forks;
 mod harness;
 mod random_faults;
 mod third_copies;
