@@ -73,7 +73,7 @@ fn describe_outcome(outcome: &Outcome) -> String {
                 outcome.fleet_site_count
             )
         }
-        _ if !outcome.is_complete => "a site was catching up or had another manifest".into(),
+        _ if !outcome.is_corrected => "a site was catching up or had another manifest".into(),
         _ => "a flow was not recorded on some link".into(),
     }
 }
@@ -229,11 +229,11 @@ fn explain_statement(formatter: &mut fmt::Formatter<'_>, statement: &Statement) 
         statement.correction_wh,
         totals.service_kwh_s
     )?;
-    if outcome.is_complete {
+    if outcome.is_corrected {
         writeln!(
             formatter,
             "  corrections to date are this site's part of {} Wh, by its share of {} kWh·s",
-            outcome.discrepancy_wh, outcome.fleet_service_kwh_s
+            outcome.discrepancy_wh, outcome.total_service_kwh_s
         )
     } else {
         writeln!(formatter, "  no correction: {}", describe_outcome(&outcome))

@@ -34,7 +34,8 @@ mod wire;
 pub use account::{Checkpoint, Schedule, Totals};
 pub use book::{Identity, LinkStatus, Summary};
 pub use clearing::{
-    AttemptId, LANE_COUNT, Lanes, Masks, build_epoch_settings, decode_epoch_message, format_message,
+    AttemptId, FleetSum, LANE_COUNT, Lanes, Masks, build_epoch_settings, decode_epoch_message,
+    format_message,
 };
 pub use codec::{decode, decode_checked, encode, encode_checked};
 pub use keys::SiteKeys;

@@ -9,12 +9,13 @@ pub struct Outcome {
     /// Sites that took part. Zero if no epoch finished at this site.
     pub site_count: u32,
     pub fleet_site_count: u32,
-    /// Whether every site took part with a known balance. Otherwise the next two fields are zero.
-    pub is_complete: bool,
-    /// The fleet's metered energy minus its accrued shares, since the settlement origin.
+    /// Whether the epoch's sites booked a correction. Otherwise the next two fields are zero.
+    pub is_corrected: bool,
+    /// What their corrections to date add up to. With every site, it is the fleet's metered energy
+    /// minus its accrued shares.
     pub discrepancy_wh: i64,
-    /// The fleet's capacity times time in service, since the settlement origin.
-    pub fleet_service_kwh_s: i64,
+    /// Their capacity times time in service, since the settlement origin.
+    pub total_service_kwh_s: i64,
     /// The sum of the flows that the epoch assigned to this site's links.
     pub cleared_wh: i64,
 }

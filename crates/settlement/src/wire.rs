@@ -1,6 +1,6 @@
 //! The messages of the settlement channel.
 
-use crate::clearing::{AttemptId, Lanes};
+use crate::clearing::{AttemptId, Resolution};
 use crate::exchange::{Head, Proposal};
 use crate::link::Evidence;
 use crate::store::Entry;
@@ -13,6 +13,8 @@ pub(crate) enum Message {
     /// A sealed [`crate::Checkpoint`], which the recipient holds for the sender.
     Checkpoint(Vec<u8>),
     Clearing(ClearingMessage),
+    /// The only message that gateways take part in.
+    FleetSum(ClearingMessage),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -26,7 +28,7 @@ pub(crate) struct ClearingMessage {
 pub(crate) enum ClearingBody {
     /// An encoded `nexbridge_push_sum::Message`.
     Epoch(Vec<u8>),
-    Totals(Lanes),
+    Totals(Resolution),
 }
 
 /// Names one version of a site's [`LinkState`].

@@ -156,7 +156,7 @@ impl Host {
         if let Some(Process {
             node,
             clock,
-            role: Role::Gateway(gateway),
+            role: Role::Gateway(gateway, _),
             ..
         }) = self.process.as_mut().filter(|_| !self.is_paused)
         {
@@ -180,7 +180,7 @@ impl Host {
         match self.process.as_ref().filter(|_| !self.is_paused)? {
             Process {
                 clock,
-                role: Role::Gateway(gateway),
+                role: Role::Gateway(gateway, _),
                 ..
             } => Some(gateway.view.build_status(clock.read(now))),
             _ => None,
@@ -288,7 +288,7 @@ impl Host {
         let (min_poll_interval, max_poll_interval) = match process.role {
             Role::Site(_) if power.is_some() => (MIN_POLL_INTERVAL, MAX_POLL_INTERVAL),
             Role::Site(_) => (MAX_POLL_INTERVAL, MAX_POLL_INTERVAL),
-            Role::Gateway(_) => (GATEWAY_POLL_INTERVAL, GATEWAY_POLL_INTERVAL),
+            Role::Gateway(..) => (GATEWAY_POLL_INTERVAL, GATEWAY_POLL_INTERVAL),
         };
         if local_now >= process.polled_at + min_poll_interval {
             process.polled_at = local_now;
@@ -302,7 +302,7 @@ impl Host {
                     .advance_model(index, now)
                     .get_reading(self.charge_offset);
                 process.node.handle_battery_reading(local_now, reading);
-            } else if let Role::Gateway(gateway) = &mut process.role {
+            } else if let Role::Gateway(gateway, _) = &mut process.role {
                 gateway.view.synchronize_node(
                     local_now,
                     &process.node,

@@ -8,7 +8,7 @@ use crate::world::World;
 use nexbridge_gateway::membership::MembershipService;
 use nexbridge_gateway::view::FleetView;
 use nexbridge_protocol::{Masking, Node};
-use nexbridge_settlement::{Masks, MemoryService};
+use nexbridge_settlement::{FleetSum, Masks, MemoryService};
 use nexbridge_types::{FleetTime, Instant, NodeManifest, SecretKey, Service};
 use rand::Rng;
 use std::time::Duration;
@@ -18,7 +18,7 @@ const COMMIT_LATENCY_MS: std::ops::RangeInclusive<u64> = 2..=140;
 
 pub enum Role {
     Site(Box<MemoryService>),
-    Gateway(Box<Gateway>),
+    Gateway(Box<Gateway>, Box<FleetSum>),
 }
 
 pub struct Process {
@@ -59,7 +59,7 @@ impl Process {
                 );
                 let (gateway, handler) = Gateway::new(view, world.manifest.clone());
                 (
-                    Role::Gateway(Box::new(gateway)),
+                    Role::Gateway(Box::new(gateway), Box::new(FleetSum::new(rng.random()))),
                     MembershipService::with_collector(index, manifest.parameters.clone(), handler),
                 )
             }
@@ -97,11 +97,12 @@ impl Process {
         if !self.node.has_service_events() && now < self.service_deadline {
             return self.service_deadline;
         }
-        let role: &mut dyn Service = match &mut self.role {
-            Role::Site(settlement) => &mut **settlement,
-            Role::Gateway(gateway) => &mut **gateway,
+        let services: &mut [&mut dyn Service] = match &mut self.role {
+            Role::Site(settlement) => &mut [&mut self.membership, &mut **settlement, log],
+            Role::Gateway(gateway, fleet_sum) => {
+                &mut [&mut self.membership, &mut **gateway, &mut **fleet_sum, log]
+            }
         };
-        let mut services = [&mut self.membership, role, log];
         let service_count = services.len() - usize::from(!log::log_enabled!(log::Level::Trace));
         let services = &mut services[..service_count];
         self.node.drive_services(now, services);

@@ -184,3 +184,19 @@ fn captures_show_one_link_from_both_ends_until_it_is_cut() {
     assert!(simulation.inspect_battery(a).get_net_energy_wh() != 0.0);
     assert!(simulation.get_charge_offset_percent(a).abs() <= 0.9);
 }
+
+#[test]
+fn groups_that_only_gateways_join_share_the_discrepancy() {
+    // The killed sites' batteries keep their power for 2 s, which no round reports.
+    let fault = build_fault(4.0, FaultAction::Kill, &[NodeId(0), NodeId(1)], 4.0);
+    let mut scenario = build_scenario(7, 50.0, vec![fault]);
+    let links = [(0, 1), (0, 2), (1, 2), (3, 4), (3, 5), (4, 5)];
+    scenario.links = links.map(|(a, b)| (NodeId(a), NodeId(b))).into();
+    let traces = simulate(&scenario, SimulationOptions::default()).traces;
+    let statements = Vec::from_iter(traces.statements.iter().filter(|row| row.interval == 0));
+    assert_eq!(statements.len(), 7);
+    let carried_wh = Vec::from_iter(statements.iter().map(|row| row.carried_wh));
+    // The groups cannot pay each other, but their balances cancel up to each site's rounding.
+    assert!(carried_wh.iter().any(|energy_wh| energy_wh.abs() > 20));
+    assert!(carried_wh.iter().sum::<i64>().abs() <= 4, "{carried_wh:?}");
+}

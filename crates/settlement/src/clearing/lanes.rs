@@ -27,7 +27,7 @@ const REFERENCE_INTERVAL_MS: i128 = 300_000;
 const MAX_MASK_GROWTH: usize = 4;
 /// 1 TWh, far above any balance, so that sums of records cannot overflow.
 const MAX_FLOW_WH: u64 = 1_000_000_000_000;
-/// Half a watt-hour per link, and one for the correction itself.
+/// Half a watt-hour per link, and for each of the correction and the carried balance.
 const MAX_ROUNDING_WH: u64 = MAX_LINK_COUNT as u64 / 2 + 1;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -121,11 +121,32 @@ pub fn build_epoch_settings(
         ..Lanes::default()
     };
     let select_scale = |is_masked, scale| Mass::from(if is_masked { scale } else { unmasked }).0;
+    build_settings(
+        select_scale(masks.has_node_masks, node_scale),
+        select_scale(masks.has_link_masks, link_scale),
+    )
+}
+
+/// No lane of the sum over all groups enters a flow, so every private one is hidden perfectly.
+pub(super) fn build_sum_settings() -> Settings<LANE_COUNT> {
+    let Mass(scale) = Mass::from(Lanes {
+        service_kwh_s: i64::MAX,
+        discrepancy_wh: i64::MAX,
+        check: i64::MAX,
+        ..Lanes::default()
+    });
+    build_settings(scale, scale)
+}
+
+fn build_settings(
+    node_scale: [i64; LANE_COUNT],
+    link_scale: [i64; LANE_COUNT],
+) -> Settings<LANE_COUNT> {
     Settings {
         lane_width: LaneWidth::Bits64,
         masks: MaskSettings {
-            node_scale: select_scale(masks.has_node_masks, node_scale),
-            link_scale: select_scale(masks.has_link_masks, link_scale),
+            node_scale,
+            link_scale,
             decay_per_256: 224,
         },
         exchange_count: 2,
@@ -133,12 +154,42 @@ pub fn build_epoch_settings(
     }
 }
 
+/// What the initiator floods at the end of an epoch.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Resolution {
+    pub totals: Lanes,
+    /// Whether the sites set their corrections to their parts of `totals.discrepancy_wh`.
+    is_corrected: bool,
+}
+
+impl Resolution {
+    /// `discrepancy_wh` is what the corrections of the epoch's sites must add up to, if that is known.
+    pub fn new(totals: Lanes, discrepancy_wh: Option<i64>) -> Self {
+        match discrepancy_wh.filter(|energy_wh| totals.service_kwh_s > 0 || *energy_wh == 0) {
+            Some(discrepancy_wh) => Self {
+                totals: Lanes {
+                    discrepancy_wh,
+                    ..totals
+                },
+                is_corrected: true,
+            },
+            None => Self::without_correction(totals),
+        }
+    }
+
+    pub fn without_correction(totals: Lanes) -> Self {
+        Self {
+            totals,
+            is_corrected: false,
+        }
+    }
+}
+
 /// The linear combination that one epoch's totals define.
 pub(crate) struct Allocation {
     totals: Lanes,
     fleet_site_count: u32,
-    /// Whether the discrepancy is distributed, which requires every site.
-    is_complete: bool,
+    is_corrected: bool,
     /// The credits (if positive) or debits (if negative) that have no counterpart and are carried.
     excess_wh: i128,
 }
@@ -161,19 +212,18 @@ fn round_fraction(value: i128) -> Option<i64> {
 }
 
 impl Allocation {
-    pub fn new(totals: Lanes, parameters: &FleetParameters) -> Self {
+    pub fn new(resolution: Resolution, parameters: &FleetParameters) -> Self {
+        let Resolution {
+            totals,
+            is_corrected,
+        } = resolution;
         let [credit_wh, debit_wh] = [totals.credit_wh, totals.debit_wh].map(i128::from);
         let unbooked_wh = i128::from(totals.discrepancy_wh) - i128::from(totals.correction_wh);
-        let site_count = i128::from(parameters.site_count);
-        let is_complete = i128::from(totals.site_count) == site_count
-            && i128::from(totals.readiness) == site_count * (i128::from(parameters.revision) + 1)
-            && (totals.service_kwh_s > 0 || totals.discrepancy_wh == 0)
-            && (-debit_wh..=credit_wh).contains(&unbooked_wh);
         Self {
             totals,
             fleet_site_count: parameters.site_count,
-            is_complete,
-            excess_wh: credit_wh - debit_wh - if is_complete { unbooked_wh } else { 0 },
+            is_corrected,
+            excess_wh: credit_wh - debit_wh - if is_corrected { unbooked_wh } else { 0 },
         }
     }
 
@@ -186,18 +236,19 @@ impl Allocation {
 
     /// The change in the site's part of the discrepancy. `cleared_wh` is the sum of its flows.
     pub fn compute_correction_wh(&self, input: &Lanes, cleared_wh: i64) -> i64 {
-        if !self.is_complete {
+        if !self.is_corrected {
             return 0;
         }
         let Some(part_wh) = self.compute_part(input).and_then(round_fraction) else {
             return 0;
         };
         let correction_wh = part_wh.saturating_sub(input.correction_wh);
-        // Each flow is rounded. Booking that error here leaves exactly nothing carried, and the next
-        // correction takes it back, so it does not accumulate.
-        let remainder_wh = input.credit_wh - input.debit_wh - cleared_wh;
-        let is_rounding_error = remainder_wh.abs_diff(correction_wh) <= MAX_ROUNDING_WH;
-        if self.excess_wh == 0 && is_rounding_error {
+        // Each flow is rounded. Booking that error here leaves exactly the site's part of the excess
+        // carried, and the next correction takes it back, so it does not accumulate.
+        let carried_wh = (self.compute_carried(input).and_then(round_fraction)).unwrap_or(0);
+        let remainder_wh =
+            (input.credit_wh - input.debit_wh - cleared_wh).saturating_sub(carried_wh);
+        if remainder_wh.abs_diff(correction_wh) <= MAX_ROUNDING_WH {
             remainder_wh
         } else {
             correction_wh
@@ -205,13 +256,13 @@ impl Allocation {
     }
 
     pub fn build_outcome(&self, cleared_wh: i64) -> Outcome {
-        let complete_totals = Some(self.totals).filter(|_| self.is_complete);
+        let corrected_totals = Some(self.totals).filter(|_| self.is_corrected);
         Outcome {
             site_count: self.totals.site_count.try_into().unwrap_or(0),
             fleet_site_count: self.fleet_site_count,
-            is_complete: self.is_complete,
-            discrepancy_wh: complete_totals.map_or(0, |totals| totals.discrepancy_wh),
-            fleet_service_kwh_s: complete_totals.map_or(0, |totals| totals.service_kwh_s),
+            is_corrected: self.is_corrected,
+            discrepancy_wh: corrected_totals.map_or(0, |totals| totals.discrepancy_wh),
+            total_service_kwh_s: corrected_totals.map_or(0, |totals| totals.service_kwh_s),
             cleared_wh,
         }
     }
@@ -226,15 +277,25 @@ impl Allocation {
         )
     }
 
+    /// The side that has the excess carries it pro rata. An excess that a correction has made larger
+    /// than that side is carried by service, because a ratio above 1 would enlarge the masks.
+    fn compute_carried(&self, lanes: &Lanes) -> Option<i128> {
+        let get_side_wh = |lanes: &Lanes| match self.excess_wh > 0 {
+            true => lanes.credit_wh,
+            false => lanes.debit_wh,
+        };
+        let (weight, total_weight) = match self.excess_wh.abs() <= get_side_wh(&self.totals).into()
+        {
+            true => (get_side_wh(lanes), get_side_wh(&self.totals)),
+            false => (lanes.service_kwh_s, self.totals.service_kwh_s),
+        };
+        multiply_ratio(weight, self.excess_wh, total_weight)
+    }
+
     fn combine_lanes(&self, lanes: &Lanes) -> Option<i128> {
         let balance_wh = i128::from(lanes.credit_wh) - i128::from(lanes.debit_wh);
-        let carried = if self.excess_wh > 0 {
-            multiply_ratio(lanes.credit_wh, self.excess_wh, self.totals.credit_wh)?
-        } else {
-            multiply_ratio(lanes.debit_wh, self.excess_wh, self.totals.debit_wh)?
-        };
-        let cleared = (balance_wh << FRACTION_BITS).checked_sub(carried)?;
-        if !self.is_complete {
+        let cleared = (balance_wh << FRACTION_BITS).checked_sub(self.compute_carried(lanes)?)?;
+        if !self.is_corrected {
             return Some(cleared);
         }
         (cleared.checked_add(i128::from(lanes.correction_wh) << FRACTION_BITS))?

@@ -4,9 +4,14 @@
 //! only the previous initiator starts one, because it has the shortest delay.
 
 mod attempt;
+mod correction;
+mod fleet_sum;
 mod lanes;
 
 pub use attempt::AttemptId;
+pub(crate) use correction::{Corrector, GatheredEpoch};
+pub use fleet_sum::FleetSum;
+pub(crate) use lanes::Resolution;
 pub use lanes::{LANE_COUNT, Lanes, Masks, build_epoch_settings};
 
 use crate::wire::{ClearingBody, ClearingMessage, Message};
@@ -72,7 +77,7 @@ pub(crate) struct Decision {
 /// The totals of the last finished attempt, kept until the neighbors have them.
 struct Flood {
     attempt: AttemptId,
-    totals: Lanes,
+    resolution: Resolution,
     counted_peers: Vec<SiteId>,
     unacknowledged_peers: Vec<SiteId>,
     retransmit_at: Instant,
@@ -83,7 +88,7 @@ impl Flood {
         ClearingMessage {
             attempt: self.attempt,
             needs_reply,
-            body: ClearingBody::Totals(self.totals),
+            body: ClearingBody::Totals(self.resolution),
         }
     }
 }
@@ -92,7 +97,7 @@ impl Flood {
 pub(crate) struct Clearing {
     attempt: Option<Attempt>,
     /// The totals of `attempt`, once they are known.
-    totals: Option<Lanes>,
+    resolution: Option<Resolution>,
     flood: Option<Flood>,
     /// The greatest attempt that this site has left. It never rejoins, because its mass is gone.
     abandoned: Option<AttemptId>,
@@ -154,7 +159,7 @@ impl Clearing {
         self.abandoned = self
             .abandoned
             .max(self.attempt.take().map(|attempt| attempt.id));
-        self.totals = None;
+        self.resolution = None;
     }
 
     pub fn handle_message(
@@ -178,12 +183,12 @@ impl Clearing {
                     self.messages.push((peer, flood.build_message(false)));
                 }
             }
-            (ClearingBody::Totals(totals), _, Some((index, attempt)))
+            (ClearingBody::Totals(resolution), _, Some((index, attempt)))
                 if attempt.id == message.attempt
                     && attempt.is_gathered()
                     && attempt.is_link_counted(index) =>
             {
-                self.start_flood(now, *totals, Some(peer));
+                self.start_flood(now, *resolution, Some(peer));
             }
             (ClearingBody::Totals(_), ..) => {
                 let mut reply = message.clone();
@@ -245,13 +250,15 @@ impl Clearing {
         })
     }
 
-    /// Queues the messages that are due, and returns the decision once the totals are known.
+    /// Queues the messages that are due, and returns the attempt once its totals are known.
+    ///
+    /// The initiator calls `resolve` with the interval and the totals until it returns a value.
     pub fn advance_attempt(
         &mut self,
         now: Instant,
-        parameters: &FleetParameters,
+        resolve: impl FnOnce(Interval, Lanes) -> Option<Resolution>,
         rng: &mut impl Rng,
-    ) -> Option<Decision> {
+    ) -> Option<FinishedAttempt> {
         if let Some(attempt) = &mut self.attempt {
             // A neighbor must not be drawn into a new attempt before it has the last totals.
             let unacknowledged = self.flood.as_ref().map(|flood| &flood.unacknowledged_peers);
@@ -259,7 +266,9 @@ impl Clearing {
             attempt.poll_messages(now, is_blocked, rng, &mut self.messages);
             let totals = attempt.epoch.get_total().map(Lanes::from);
             if let Some(totals) = totals.filter(|totals| totals.check == 0) {
-                self.start_flood(now, totals, None);
+                if let Some(resolution) = resolve(attempt.id.interval, totals) {
+                    self.start_flood(now, resolution, None);
+                }
             } else if attempt.is_orphaned() {
                 self.abandon_attempt();
             }
@@ -273,11 +282,13 @@ impl Clearing {
             let peers = flood.unacknowledged_peers.iter();
             (self.messages).extend(peers.map(|peer| (*peer, flood.build_message(true))));
         }
-        let (totals, attempt) = (self.totals?, self.attempt.as_ref()?);
-        let decision = build_decision(attempt, &Allocation::new(totals, parameters));
-        self.was_initiator = attempt.epoch.is_initiator() && totals.site_count > 1;
-        self.abandon_attempt();
-        Some(decision)
+        let (resolution, attempt) = (self.resolution.take()?, self.attempt.take()?);
+        self.was_initiator = attempt.epoch.is_initiator() && resolution.totals.site_count > 1;
+        self.abandoned = self.abandoned.max(Some(attempt.id));
+        Some(FinishedAttempt {
+            attempt,
+            resolution,
+        })
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
@@ -291,14 +302,14 @@ impl Clearing {
     }
 
     /// Sends the totals on every counted link, so that a crash deprives no other site of them.
-    fn start_flood(&mut self, now: Instant, totals: Lanes, source: Option<SiteId>) {
+    fn start_flood(&mut self, now: Instant, resolution: Resolution, source: Option<SiteId>) {
         let Some(attempt) = &self.attempt else { return };
         let counted_links =
             (attempt.links.iter().enumerate()).filter(|(index, _)| attempt.is_link_counted(*index));
         let counted_peers: Vec<_> = counted_links.map(|(_, link)| link.peer).collect();
         let mut flood = Flood {
             attempt: attempt.id,
-            totals,
+            resolution,
             unacknowledged_peers: counted_peers.clone(),
             counted_peers,
             retransmit_at: now + RETRANSMISSION_TIMEOUT,
@@ -306,22 +317,30 @@ impl Clearing {
         let peers = flood.counted_peers.iter();
         (self.messages).extend(peers.map(|peer| (*peer, flood.build_message(false))));
         flood.unacknowledged_peers.retain(|id| Some(*id) != source);
-        (self.totals, self.flood) = (Some(totals), Some(flood));
+        (self.resolution, self.flood) = (Some(resolution), Some(flood));
     }
 }
 
-fn build_decision(attempt: &Attempt, allocation: &Allocation) -> Decision {
-    let flows_wh: Vec<_> = (attempt.links.iter().enumerate())
-        .filter_map(|(index, link)| {
-            let transfer = attempt.epoch.get_net_transfer(index)?;
-            Some((link.peer, allocation.compute_flow_wh(&transfer.into())))
-        })
-        .collect();
-    let cleared_wh = flows_wh.iter().map(|(_, flow_wh)| flow_wh).sum();
-    Decision {
-        interval: attempt.id.interval,
-        outcome: allocation.build_outcome(cleared_wh),
-        correction_wh: allocation.compute_correction_wh(&attempt.input, cleared_wh),
-        flows_wh,
+pub(crate) struct FinishedAttempt {
+    attempt: Attempt,
+    resolution: Resolution,
+}
+
+impl FinishedAttempt {
+    pub fn build_decision(&self, parameters: &FleetParameters) -> Decision {
+        let (attempt, allocation) = (&self.attempt, Allocation::new(self.resolution, parameters));
+        let flows_wh: Vec<_> = (attempt.links.iter().enumerate())
+            .filter_map(|(index, link)| {
+                let transfer = attempt.epoch.get_net_transfer(index)?;
+                Some((link.peer, allocation.compute_flow_wh(&transfer.into())))
+            })
+            .collect();
+        let cleared_wh = flows_wh.iter().map(|(_, flow_wh)| flow_wh).sum();
+        Decision {
+            interval: attempt.id.interval,
+            outcome: allocation.build_outcome(cleared_wh),
+            correction_wh: allocation.compute_correction_wh(&attempt.input, cleared_wh),
+            flows_wh,
+        }
     }
 }

@@ -3,7 +3,9 @@
 use super::presence::Presence;
 use super::{Environment, Ledger};
 use crate::account::Account;
-use crate::clearing::{AttemptId, Contribution, Decision, Lanes, Role, build_epoch_settings};
+use crate::clearing::{
+    AttemptId, Contribution, Corrector, Decision, GatheredEpoch, Lanes, Role, build_epoch_settings,
+};
 use crate::pacing::{MAX_PIGGYBACK_TIME, PIGGYBACK_DEADLINE_MS};
 use crate::wire::ClearingMessage;
 use crate::{Interval, Outcome, SiteId, Statement, Totals};
@@ -27,6 +29,7 @@ pub(super) struct Participation {
     interval: Interval,
     /// What the latest attempt clears. The statement must have the same totals.
     totals: Totals,
+    input: Lanes,
     /// Per attempt, the neighbor whose offer started it here, or this site.
     sources: Vec<SiteId>,
 }
@@ -64,6 +67,7 @@ impl Ledger {
         environment: &mut Environment,
         account: &mut Account,
         presence: &Presence,
+        corrector: &mut Corrector,
         is_dispatch_root: bool,
     ) -> Option<Instant> {
         let now = environment.now;
@@ -99,8 +103,18 @@ impl Ledger {
             self.enter_attempt(environment, account, presence, (id, site));
         }
         let parameters = &environment.manifest.parameters;
-        if let Some(decision) = (self.clearing).advance_attempt(now, parameters, environment.rng) {
-            self.write_statement(now, account, decision);
+        let own_input = self.participation.as_ref().map(|part| part.input);
+        let resolve = |interval, totals| {
+            let epoch = GatheredEpoch {
+                interval,
+                interval_end: clock.to_instant(schedule.get_end_ms(interval)),
+                own_input: own_input?,
+                totals,
+            };
+            corrector.resolve_totals(now, &epoch, parameters)
+        };
+        if let Some(finished) = (self.clearing).advance_attempt(now, resolve, environment.rng) {
+            self.write_statement(now, account, finished.build_decision(parameters));
         }
         let next = self.get_next_statement(account)?;
         let timeout = clock.to_instant(schedule.get_end_ms(next) + CLEARING_TIMEOUT_MS);
@@ -186,14 +200,15 @@ impl Ledger {
         let mut sources = previous.map_or_else(Vec::new, |part| part.sources);
         sources.push(source);
         let settings = build_epoch_settings(parameters, environment.masks, sources.len());
-        self.participation = Some(Participation {
-            interval: id.interval,
-            totals,
-            sources,
-        });
         let is_initiator = source == self.book.summary.identity.site;
         let contribution =
             self.build_contribution(presence, id.interval, totals, parameters.revision);
+        self.participation = Some(Participation {
+            interval: id.interval,
+            totals,
+            input: contribution.0,
+            sources,
+        });
         let rng = &mut *environment.rng;
         (self.clearing).enter_attempt(now, (id, is_initiator), contribution, settings, rng);
     }
@@ -202,6 +217,11 @@ impl Ledger {
         self.participation
             .as_ref()
             .filter(|part| part.interval == interval)
+    }
+
+    /// What this site has contributed to its latest attempt at `interval`.
+    pub(super) fn find_input(&self, interval: Interval) -> Option<Lanes> {
+        self.find_participation(interval).map(|part| part.input)
     }
 
     fn has_attempts_left(&self, interval: Interval, source: SiteId) -> bool {

@@ -8,13 +8,15 @@ mod presence;
 
 use crate::account::Account;
 use crate::book::Book;
-use crate::clearing::{Clearing, Masks};
+use crate::clearing::{Clearing, Corrector, Masks};
 use crate::link::{Link, Transmission};
 use crate::store::{CheckpointWrite, StoreRequest, StoreResponse};
 use crate::wire::Message;
 use crate::{Identity, Interval, Schedule, SiteId, SiteKeys, Summary, decode, encode};
 use intervals::Participation;
-use nexbridge_types::{Instant, NodeId, NodeManifest, SecretKey, ServiceEvent, ServiceOutput};
+use nexbridge_types::{
+    Instant, NodeId, NodeManifest, SecretKey, Service, ServiceEvent, ServiceOutput,
+};
 use presence::Presence;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
@@ -40,6 +42,7 @@ pub struct Settlement {
 struct Site {
     account: Account,
     presence: Presence,
+    corrector: Corrector,
     /// `None` until the store has opened the ledger.
     ledger: Option<Ledger>,
     is_dispatch_root: bool,
@@ -108,6 +111,7 @@ impl Settlement {
         }
         let (site, mut environment) = self.split_state(now);
         site.timeout = Some(now);
+        site.corrector.fleet_sum.handle_link_event(now, event);
         match *event {
             ServiceEvent::LinkUp {
                 peer,
@@ -130,8 +134,12 @@ impl Settlement {
             ServiceEvent::Round(ref report) => {
                 site.is_dispatch_root = report.parent.is_none_or(NodeId::is_gateway);
                 site.account.handle_report(now, report);
+                site.corrector.handle_report(now, report);
             }
-            ServiceEvent::RoundExpired => site.account.handle_expiry(now),
+            ServiceEvent::RoundExpired => {
+                site.account.handle_expiry(now);
+                site.corrector.handle_expiry();
+            }
             ServiceEvent::Battery(Some(ref reading)) => site.handle_reading(now, reading),
             ServiceEvent::Battery(None) => {}
             ServiceEvent::ManifestChanged(ref manifest) => {
@@ -238,6 +246,7 @@ impl Settlement {
             Site {
                 account: Account::new(now, schedule, nameplate, self.rng.random()),
                 presence: Presence::default(),
+                corrector: Corrector::new(self.rng.random()),
                 ledger: None,
                 is_dispatch_root: true,
                 checkpoint_at: now,
@@ -281,6 +290,10 @@ impl Site {
                 let (account, presence) = (&mut self.account, &self.presence);
                 ledger.handle_clearing_message(environment, account, presence, peer, &message);
             }
+            Message::FleetSum(message) => {
+                let input = ledger.find_input(message.attempt.interval);
+                (self.corrector.fleet_sum).handle_message(environment.now, peer, &message, input);
+            }
         }
     }
 
@@ -307,8 +320,12 @@ impl Site {
                 environment,
                 account,
                 presence,
+                &mut self.corrector,
                 self.is_dispatch_root,
             ));
+            let fleet_sum = &mut self.corrector.fleet_sum;
+            (self.messages).extend(std::iter::from_fn(|| fleet_sum.poll_output(now)));
+            timeouts.extend([fleet_sum.poll_timeout(), self.corrector.poll_timeout(now)]);
             for (peer, message) in ledger.clearing.messages.drain(..) {
                 let message = Message::Clearing(message);
                 (self.messages).push_back(build_output(peer, &message, Transmission::Immediate));

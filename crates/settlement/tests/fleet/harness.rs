@@ -375,6 +375,8 @@ impl Fleet {
             let partition = self.sites[index].partition;
             let (total_w, capacity_wh) = self.compute_totals();
             let root = (self.sites.iter()).position(|s| s.is_running() && s.partition == partition);
+            let reachable =
+                (self.sites.iter()).filter(|s| s.is_running() && s.partition == partition);
             let report = RoundReport {
                 fleet_time: Some(FleetTime(ORIGIN_MS + self.now_ms - WARM_UP_MS)),
                 parent: root
@@ -384,6 +386,8 @@ impl Fleet {
                 is_in_service: true,
                 metered_power: Power(total_w as i64),
                 in_service_capacity: Energy(capacity_wh),
+                site_count: reachable.clone().count() as u32,
+                reachable_capacity: Energy(reachable.map(|site| site.capacity_wh).sum()),
                 ..RoundReport::default()
             };
             self.handle_event(index, &ServiceEvent::Round(report));

@@ -1,6 +1,7 @@
 //! Fleets of settlement state machines under faults.
 
 mod checks;
+mod corrections;
 mod exposure;
 mod forks;
 mod harness;
