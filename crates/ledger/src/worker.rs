@@ -4,10 +4,10 @@ use crate::backup::rename_ledger;
 use crate::database::{LEDGER_FILE_NAME, LedgerWriter, open_private_file};
 use crate::error::ErrorKind;
 use crate::liveness::lock_live_ledger;
-use nexbridge_settlement::Identity;
 use nexbridge_settlement::store::{CheckpointWrite, Checkpoints, StoreRequest, StoreResponse};
+use nexbridge_settlement::{Identity, Keyring, decode_checked, encode_checked};
 use std::fs::{self, File, TryLockError};
-use std::io;
+use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -15,6 +15,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender};
 use std::time::{Duration, Instant};
 
 const CHECKPOINT_FILE_NAME: &str = "checkpoint";
+const KEYRING_FILE_NAME: &str = "keyring";
 const NICE_INCREMENT: i32 = 5;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A lasting error is logged on every this many retries.
@@ -141,7 +142,25 @@ impl Worker {
         Ok(StoreResponse::Opened {
             summary,
             checkpoints: Checkpoints::from_bytes(&bytes, self.identity).map(Box::new),
+            keyring: self.read_keyring()?,
         })
+    }
+
+    /// A damaged keyring counts as lost: the neighbors return it.
+    fn read_keyring(&self) -> io::Result<Option<Keyring>> {
+        match fs::read(self.directory.join(KEYRING_FILE_NAME)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            result => Ok(decode_checked(&result?)),
+        }
+    }
+
+    /// Only its owner can read a temporary file.
+    fn write_keyring(&self, keyring: &Keyring) -> io::Result<()> {
+        let mut file = tempfile::NamedTempFile::new_in(&self.directory)?;
+        file.write_all(&encode_checked(keyring))?;
+        file.as_file().sync_all()?;
+        file.persist(self.directory.join(KEYRING_FILE_NAME))?;
+        File::open(&self.directory)?.sync_all()
     }
 
     fn execute_request(
@@ -153,6 +172,9 @@ impl Worker {
             Some(writer) => writer,
             empty => empty.insert(LedgerWriter::open(&self.directory)?.0),
         };
+        if let Some(keyring) = &request.keyring {
+            self.write_keyring(keyring)?;
+        }
         if let Some(commit) = &request.commit {
             writer.write_commit(commit)?;
             if files.live_lock.is_none() {

@@ -2,8 +2,11 @@
 
 use crate::exchange::Chain;
 use crate::flows::{UnsavedFlow, UnsavedFlows};
+use crate::keyring::{Keyring, SealedKeyring};
 use crate::store::{Commit, Entry, Read, Series, StoreRequest};
-use crate::{Checkpoint, Interval, SavedRecord, Schedule, SiteId, Statement, Totals, encode};
+use crate::{
+    Checkpoint, Interval, SavedRecord, Schedule, SiteId, SiteKeys, Statement, Totals, encode,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::{Instant, NodeManifest};
@@ -51,11 +54,12 @@ pub enum LinkStatus {
 /// The sealed entries that a site holds for one neighbor.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct HeldBackups {
-    /// The owner's signing key. After a change of key, the owner seals everything again.
+    /// The owner's signing key. After a change, the owner sends its keyring or seals everything again.
     pub owner_key: [u8; 32],
     /// The newest interval per subject.
     pub heads: BTreeMap<SiteId, Interval>,
     pub checkpoint: Option<Vec<u8>>,
+    pub keyring: Option<SealedKeyring>,
 }
 
 /// Everything that a site reads at its start. Its size does not depend on the ledger's age.
@@ -136,6 +140,9 @@ pub(crate) type RequestNumber = u64;
 
 pub(crate) struct Book {
     pub summary: Summary,
+    pub keyring: Keyring,
+    /// Whether the next commit must store `keyring`.
+    pub is_keyring_changed: bool,
     /// Statements up to this interval need not be restored from a neighbor.
     pub restored_statement: Option<Interval>,
     /// The first statement that this process wrote.
@@ -153,8 +160,11 @@ pub(crate) struct Book {
 }
 
 impl Book {
-    pub fn new(summary: Summary) -> Self {
+    pub fn new(summary: Summary, keys: &SiteKeys, stored_keyring: Option<Keyring>) -> Self {
+        let keyring = Keyring::new(keys, stored_keyring.as_ref());
         Self {
+            is_keyring_changed: stored_keyring.as_ref() != Some(&keyring),
+            keyring,
             restored_statement: summary.last_statement,
             summary,
             first_own_statement: None,
@@ -175,6 +185,21 @@ impl Book {
 
     pub fn get_chain(&mut self, peer: SiteId) -> &mut Chain {
         self.summary.chains.entry(peer).or_default()
+    }
+
+    /// What `owner` can use under `key`.
+    pub fn find_backups(&self, owner: SiteId, key: SignerKey) -> Option<&HeldBackups> {
+        (self.summary.backups.get(&owner)).filter(|held| held.owner_key == key.0)
+    }
+
+    /// Keeps what `owner` has sealed under its previous key, which `keyring` opens.
+    pub fn hold_keyring(&mut self, owner: SiteId, key: SignerKey, keyring: SealedKeyring) {
+        if let Some(held) = self.summary.backups.get_mut(&owner)
+            && held.owner_key == keyring.previous_signer
+        {
+            (held.owner_key, held.checkpoint) = (key.0, None);
+        }
+        self.get_backups(owner, key).keyring = Some(keyring);
     }
 
     /// Forgets what `owner` has sealed under any other key.
@@ -297,7 +322,12 @@ impl Book {
         let reads = self.reads.iter().map(|(_, read)| read.clone()).collect();
         self.outstanding_reads = Some(std::mem::take(&mut self.reads));
         self.issued_count += 1;
-        Some(StoreRequest { commit, reads })
+        let has_keyring = commit.is_some() && std::mem::take(&mut self.is_keyring_changed);
+        Some(StoreRequest {
+            keyring: has_keyring.then(|| self.keyring.clone()),
+            commit,
+            reads,
+        })
     }
 
     /// Returns the reads of the request that the store has completed.

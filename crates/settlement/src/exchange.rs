@@ -21,6 +21,8 @@ use nexbridge_types::keys::SignerKey;
 /// One end of a link.
 pub struct Party<'a> {
     pub keys: &'a SiteKeys,
+    /// This end's former keys, each with the first interval for which it does not vouch.
+    pub former_signers: Vec<(SignerKey, Interval)>,
     pub fleet_id: [u8; 16],
     pub site: SiteId,
     pub peer: SiteId,
@@ -41,7 +43,10 @@ impl Party<'_> {
     }
 
     fn has_signed(&self, signed: &SignedRecord) -> bool {
-        (signed.record).is_signed_by(&self.keys.get_signer_key(), self.split_signatures(signed).0)
+        let (record, signature) = (&signed.record, self.split_signatures(signed).0);
+        record.is_signed_by(&self.keys.get_signer_key(), signature)
+            || (self.former_signers.iter())
+                .any(|(key, end)| record.interval < *end && record.is_signed_by(key, signature))
     }
 }
 

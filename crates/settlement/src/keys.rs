@@ -14,10 +14,22 @@ const NONCE_LENGTH: usize = 24;
 /// A MAC by which a site that has lost its state recognizes an amount that it had checked.
 pub type Approval = [u8; blake3::OUT_LEN];
 
+/// Short, so that a message holds several.
+pub(crate) type SealingKey = [u8; 16];
+
 pub struct SiteKeys {
     signing_key: SigningKey,
     approval_key: [u8; 32],
-    cipher: XChaCha20Poly1305,
+    pub(crate) sealing_key: SealingKey,
+}
+
+fn build_cipher(key: &SealingKey) -> XChaCha20Poly1305 {
+    XChaCha20Poly1305::new(&blake3::derive_key("nexbridge v1 settlement cipher key", key).into())
+}
+
+pub(crate) fn open_value<T: BorshDeserialize>(key: &SealingKey, sealed: &[u8]) -> Option<T> {
+    let (nonce, ciphertext) = sealed.split_first_chunk::<NONCE_LENGTH>()?;
+    decode(&build_cipher(key).decrypt(nonce.into(), ciphertext).ok()?)
 }
 
 impl SiteKeys {
@@ -26,7 +38,7 @@ impl SiteKeys {
         Self {
             signing_key: secret.derive_signing_key(),
             approval_key: secret.derive_secret("nexbridge v1 settlement approval key"),
-            cipher: XChaCha20Poly1305::new(&sealing_key.into()),
+            sealing_key: std::array::from_fn(|index| sealing_key[index]),
         }
     }
 
@@ -49,15 +61,14 @@ impl SiteKeys {
 
     /// Encrypts `value` for storage at a neighbor. The nonce is random, because a counter would
     /// repeat after a rollback.
-    pub(crate) fn seal_value(&self, value: &impl BorshSerialize, rng: &mut impl Rng) -> Vec<u8> {
+    pub(crate) fn seal_value<T: BorshSerialize>(&self, value: &T, rng: &mut impl Rng) -> Vec<u8> {
         let nonce: [u8; NONCE_LENGTH] = rng.random();
-        let ciphertext = (self.cipher.encrypt(&nonce.into(), &*encode(value)))
+        let ciphertext = (build_cipher(&self.sealing_key).encrypt(&nonce.into(), &*encode(value)))
             .expect("encrypting into a Vec is infallible");
         [&nonce[..], &ciphertext].concat()
     }
 
     pub(crate) fn open_value<T: BorshDeserialize>(&self, sealed: &[u8]) -> Option<T> {
-        let (nonce, ciphertext) = sealed.split_first_chunk::<NONCE_LENGTH>()?;
-        decode(&self.cipher.decrypt(nonce.into(), ciphertext).ok()?)
+        open_value(&self.sealing_key, sealed)
     }
 }

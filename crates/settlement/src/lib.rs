@@ -20,6 +20,7 @@ mod clearing;
 mod codec;
 pub mod exchange;
 mod flows;
+mod keyring;
 mod keys;
 mod link;
 mod machine;
@@ -38,6 +39,7 @@ pub use clearing::{
     format_message,
 };
 pub use codec::{decode, decode_checked, encode, encode_checked};
+pub use keyring::Keyring;
 pub use keys::SiteKeys;
 pub use machine::Settlement;
 pub use memory::{MemoryDisk, MemoryService};

@@ -2,7 +2,7 @@
 
 use crate::store::{Checkpoints, Entry, MAX_READ_COUNT, Series, StoreRequest, StoreResponse};
 use crate::view::{LedgerView, TraceRows};
-use crate::{Interval, Masks, Settlement, Summary};
+use crate::{Interval, Keyring, Masks, Settlement, Summary};
 use nexbridge_types::{
     Channel, Instant, NodeManifest, SecretKey, Service, ServiceEvent, ServiceOutput,
 };
@@ -20,6 +20,7 @@ struct Contents {
     entries: BTreeMap<(Series, Interval), Vec<u8>>,
     checkpoints: Option<Checkpoints>,
     synchronized_checkpoints: Option<Checkpoints>,
+    keyring: Option<Keyring>,
     is_full: bool,
 }
 
@@ -73,6 +74,7 @@ impl MemoryDisk {
 
 impl Contents {
     fn execute_request(&mut self, request: StoreRequest) -> StoreResponse {
+        self.keyring = request.keyring.or(self.keyring.take());
         if let Some(commit) = request.commit {
             self.summary = Some(commit.summary);
             for (series, entry) in commit.entries {
@@ -137,6 +139,7 @@ impl MemoryService {
             let response = StoreResponse::Opened {
                 summary: contents.summary.clone().map(Box::new),
                 checkpoints: contents.checkpoints.clone().map(Box::new),
+                keyring: contents.keyring.clone(),
             };
             self.response = Some((now, response));
         }

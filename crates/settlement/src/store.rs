@@ -1,7 +1,8 @@
 //! The contract between [`crate::Settlement`] and a store. One request is outstanding at a time.
 
 use crate::{
-    Checkpoint, Identity, Interval, SiteId, Summary, decode_checked, encode, encode_checked,
+    Checkpoint, Identity, Interval, Keyring, SiteId, Summary, decode_checked, encode,
+    encode_checked,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::ops::RangeInclusive;
@@ -42,10 +43,12 @@ pub struct Commit {
     pub entries: Vec<(Series, Entry)>,
 }
 
-/// The store makes `commit` durable, and then executes `reads`. If it cannot, it retries without
+/// The store makes `keyring` and `commit` durable, and then executes `reads`. If it cannot, it retries without
 /// responding, which suspends settlement at this site.
 #[derive(Clone, Debug)]
 pub struct StoreRequest {
+    /// Replaces the stored keyring.
+    pub keyring: Option<Keyring>,
     pub commit: Option<Commit>,
     pub reads: Vec<Read>,
 }
@@ -89,6 +92,7 @@ pub enum StoreResponse {
     Opened {
         summary: Option<Box<Summary>>,
         checkpoints: Option<Box<Checkpoints>>,
+        keyring: Option<Keyring>,
     },
     /// The outstanding request is complete. One list of entries per read.
     Completed(Vec<Vec<Entry>>),

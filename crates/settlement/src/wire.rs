@@ -2,6 +2,7 @@
 
 use crate::clearing::{AttemptId, Resolution};
 use crate::exchange::{Head, Proposal};
+use crate::keyring::SealedKeyring;
 use crate::link::Evidence;
 use crate::store::Entry;
 use crate::{Interval, SiteId};
@@ -73,7 +74,18 @@ pub(crate) struct LinkState {
     pub restore_requests: Vec<(SiteId, Option<Interval>)>,
     /// The recipient's last checkpoint, until the recipient has acknowledged a version.
     pub checkpoint: Option<Vec<u8>>,
+    /// How many of the recipient's former keys the sender holds.
+    pub held_key_count: u8,
+    pub keyring: Option<KeyringTransfer>,
     pub batches: Vec<Batch>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum KeyringTransfer {
+    /// The recipient's, until the recipient has acknowledged a version.
+    Restore(SealedKeyring),
+    /// The sender's, until the recipient holds it.
+    Backup(SealedKeyring),
 }
 
 /// In order of precedence. A peer with a new key accepts its older records only from its own backups,

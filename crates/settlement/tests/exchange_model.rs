@@ -95,6 +95,7 @@ impl Exchange {
     fn build_party(&self, index: usize) -> Party<'_> {
         Party {
             keys: &self.keys[index],
+            former_signers: Vec::new(),
             fleet_id: [0; 16],
             site: index as u32,
             peer: 1 - index as u32,

@@ -9,7 +9,7 @@ use crate::book::{Book, RequestNumber};
 use crate::exchange::{Flow, Party};
 use crate::flows::MAX_UNSAVED_FLOW_COUNT;
 use crate::pacing::Pacing;
-use crate::wire::{LinkState, Sync};
+use crate::wire::{KeyringTransfer, LinkState, Sync};
 use crate::{Checkpoint, Interval, LinkStatus, SavedRecord, SiteId, SiteKeys};
 use evidence::LinkEvidence;
 pub(crate) use evidence::{ChainAge, Evidence, Gap};
@@ -124,7 +124,9 @@ impl Link {
     }
 
     pub fn handle_sync(&mut self, context: &mut Context, message: Sync) {
-        let Some(delivery) = self.transport.handle_message(context.now, message) else {
+        let delivery = self.transport.handle_message(context.now, message);
+        self.is_stale |= self.is_keyring_needed(context);
+        let Some(delivery) = delivery else {
             return;
         };
         self.is_stale = true;
@@ -134,6 +136,9 @@ impl Link {
         let Some(mut state) = delivery.state else {
             return;
         };
+        if let Some(transfer) = state.keyring.take() {
+            self.handle_keyring(context, transfer);
+        }
         let sealed = state.checkpoint.take();
         if let Some(checkpoint) = sealed.and_then(|sealed| context.keys.open_value(&sealed)) {
             context.restore_checkpoint(&checkpoint);
@@ -149,6 +154,12 @@ impl Link {
     /// Only the first checkpoint, which has the peer's meter baseline, causes a commit. Later ones
     /// are stored along with this site's own checkpoints.
     pub fn handle_checkpoint(&self, book: &mut Book, sealed: Vec<u8>) {
+        // After a change of key, the older backups stay until the peer's keyring may have arrived.
+        if (book.summary.backups.get(&self.peer))
+            .is_some_and(|held| held.owner_key != self.peer_key.0)
+        {
+            return;
+        }
         let held = book.get_backups(self.peer, self.peer_key);
         if sealed.len() <= MAX_CHECKPOINT_LENGTH && held.checkpoint.replace(sealed).is_none() {
             book.mark_changed();
@@ -294,6 +305,7 @@ impl Link {
     fn build_party<'a>(&self, context: &Context<'a>) -> Party<'a> {
         Party {
             keys: context.keys,
+            former_signers: context.book.keyring.list_former_signers(),
             fleet_id: context.manifest.parameters.fleet_id,
             site: context.get_site(),
             peer: self.peer,
@@ -322,7 +334,9 @@ impl Link {
 
     fn build_state(&self, context: &mut Context) -> LinkState {
         let (party, next_flow) = (self.build_party(context), self.find_next_flow(context));
-        let chain = context.book.get_chain(self.peer);
+        let chain = context.book.get_chain(self.peer).clone();
+        let held = context.book.find_backups(self.peer, self.peer_key);
+        let held_keyring = held.and_then(|held| held.keyring.as_ref());
         let mut state = LinkState {
             head: chain.get_head(),
             is_forked: self.status == LinkStatus::Forked,
@@ -332,14 +346,19 @@ impl Link {
                 .flatten(),
             held_heads: self.list_held_heads(context),
             restore_requests: self.list_restore_requests(context),
-            checkpoint: (context
-                .book
-                .get_backups(self.peer, self.peer_key)
-                .checkpoint
-                .clone())
-            .filter(|_| !self.transport.is_acknowledged),
+            checkpoint: (held.and_then(|held| held.checkpoint.clone()))
+                .filter(|_| !self.transport.is_acknowledged),
+            held_key_count: held_keyring.map_or(0, |keyring| keyring.key_count),
+            keyring: (held_keyring.filter(|_| !self.transport.is_acknowledged))
+                .map(|keyring| KeyringTransfer::Restore(keyring.clone())),
             batches: Vec::new(),
         };
+        if self.is_keyring_needed(context) {
+            // A backup that arrived before the keyring would make the peer drop the older ones.
+            let keyring = (context.book.keyring).seal_former_keys(context.keys, context.rng);
+            state.keyring = state.keyring.or(keyring.map(KeyringTransfer::Backup));
+            return state;
+        }
         self.add_batches(context, &mut state);
         state
     }

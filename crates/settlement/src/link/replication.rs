@@ -7,7 +7,9 @@ use super::{Context, Link};
 
 use crate::book::MAX_BACKUP_FLOW_COUNT;
 use crate::store::{Entry, Read, Series};
-use crate::wire::{Batch, LinkState, Stream, to_subject_site, to_substitute_subject};
+use crate::wire::{
+    Batch, KeyringTransfer, LinkState, Stream, to_subject_site, to_substitute_subject,
+};
 use crate::{Interval, LinkStatus, SavedRecord, SiteId, Statement, decode, encode};
 use borsh::{BorshDeserialize, BorshSerialize};
 use nexbridge_types::service::MAX_MESSAGE_LENGTH;
@@ -15,6 +17,7 @@ use nexbridge_types::service::MAX_MESSAGE_LENGTH;
 /// Limits on what a neighbor can make this site announce and store per entry.
 const MAX_SUBJECT_COUNT: usize = 32;
 const MAX_ENTRY_LENGTH: usize = 550;
+const MAX_KEYRING_LENGTH: usize = 460;
 const MAX_RESTORE_REQUEST_COUNT: usize = 4;
 /// The part of a message that is not the [`LinkState`].
 const HEADER_LENGTH: usize = 27;
@@ -24,6 +27,15 @@ const HEADER_LENGTH: usize = 27;
 enum Backup {
     Statement(Statement),
     Record(SavedRecord),
+}
+
+impl Backup {
+    fn get_interval(&self) -> Interval {
+        match self {
+            Self::Statement(statement) => statement.interval,
+            Self::Record(saved) => saved.signed.record.interval,
+        }
+    }
 }
 
 /// Entries that were read from the store for one stream.
@@ -77,6 +89,26 @@ impl Link {
         }
     }
 
+    pub(super) fn handle_keyring(&mut self, context: &mut Context, transfer: KeyringTransfer) {
+        let book = &mut *context.book;
+        match transfer {
+            KeyringTransfer::Restore(held) => {
+                book.is_keyring_changed |= book.keyring.restore_former_keys(context.keys, &held);
+            }
+            KeyringTransfer::Backup(keyring) if keyring.sealed_keys.len() <= MAX_KEYRING_LENGTH => {
+                book.hold_keyring(self.peer, self.peer_key, keyring);
+                self.required_request = book.mark_changed();
+            }
+            KeyringTransfer::Backup(_) => {}
+        }
+    }
+
+    /// Whether the peer lacks any of this site's former keys.
+    pub(super) fn is_keyring_needed(&self, context: &Context) -> bool {
+        (self.peer_state.as_ref())
+            .is_some_and(|state| state.held_key_count < context.book.keyring.count_former_keys())
+    }
+
     pub fn handle_read(&mut self, context: &mut Context, read: &Read, mut entries: Vec<Entry>) {
         let Some(fetch) = self.fetches.iter_mut().find(|fetch| fetch.read == *read) else {
             return;
@@ -118,10 +150,12 @@ impl Link {
     }
 
     pub(super) fn list_held_heads(&self, context: &Context) -> Vec<(SiteId, Interval)> {
-        (context.book.summary.backups.get(&self.peer).into_iter())
-            .filter(|held| held.owner_key == self.peer_key.0)
-            .flat_map(|held| held.heads.clone())
-            .collect()
+        (context
+            .book
+            .find_backups(self.peer, self.peer_key)
+            .into_iter())
+        .flat_map(|held| held.heads.clone())
+        .collect()
     }
 
     /// The subjects of which the peer holds entries that this site lacks.
@@ -292,7 +326,7 @@ impl Link {
         subject: SiteId,
         entry: &Entry,
     ) -> Option<()> {
-        match context.keys.open_value(&entry.bytes)? {
+        match (context.book.keyring).open_entry(&entry.bytes, Backup::get_interval)? {
             Backup::Statement(statement) => {
                 context.restore_checkpoint(&statement.checkpoint);
                 context.book.restore_statement(&statement);

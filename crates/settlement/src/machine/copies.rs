@@ -18,6 +18,9 @@ const COPY_TIMEOUTS_PER_INTERVAL: u64 = 8;
 
 impl Ledger {
     pub(super) fn update_evidence(&mut self, account: &Account, presence: &Presence) {
+        if let Some(ended_count) = self.count_ended_intervals(account) {
+            self.book.is_keyring_changed |= self.book.keyring.expire_former_keys(ended_count);
+        }
         let is_reachable = |link: &Link| link.is_restored && presence.is_reachable(link.peer);
         let reachable_count = self.links.iter().filter(|link| is_reachable(link)).count();
         for index in 0..self.links.len() {

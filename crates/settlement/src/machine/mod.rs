@@ -159,6 +159,7 @@ impl Settlement {
             StoreResponse::Opened {
                 summary,
                 checkpoints,
+                keyring,
             } => {
                 let (identity, is_stored) =
                     (Identity::new(environment.manifest), summary.is_some());
@@ -174,7 +175,7 @@ impl Settlement {
                     }
                 }
                 let mut ledger = Ledger {
-                    book: Book::new(summary),
+                    book: Book::new(summary, environment.keys, keyring),
                     opened_at: now,
                     links: Vec::new(),
                     clearing: Clearing::default(),

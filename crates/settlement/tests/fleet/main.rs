@@ -5,6 +5,7 @@ mod corrections;
 mod exposure;
 mod forks;
 mod harness;
+mod key_changes;
 mod random_faults;
 mod third_copies;
 
