@@ -61,6 +61,11 @@ impl Command {
         }
     }
 
+    /// The result in use.
+    pub fn get_result(&self) -> Option<&EpochResult> {
+        self.adopted.as_ref().map(|(adopted, _)| &adopted.result)
+    }
+
     pub fn is_new_result(&self, id: EpochId) -> bool {
         self.newest_result_id
             .is_none_or(|newest| newest.rank != id.rank || newest.sequence < id.sequence)

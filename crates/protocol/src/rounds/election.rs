@@ -169,9 +169,9 @@ impl Election {
         Some(id)
     }
 
-    /// Starts the next epoch early, because it carries a result that the fleet needs at once.
-    pub fn hasten_start(&mut self) {
-        self.start_at = self.start_at.min(self.earliest_start_at);
+    /// Starts the next epoch at `time` if that is earlier than planned, or as soon after as allowed.
+    pub fn hasten_start(&mut self, time: Instant) {
+        self.start_at = self.start_at.min(self.earliest_start_at.max(time));
     }
 
     /// Stops initiating and listens first, so that a node that returns does not displace a working initiator.

@@ -3,6 +3,7 @@
 //! The initiator starts an epoch once per period, whether or not earlier ones have finished. Its
 //! announcement carries the newest result, so results need no datagrams of their own.
 
+mod debounce;
 mod election;
 pub mod lanes;
 mod open_epochs;
@@ -13,6 +14,7 @@ use crate::Counters;
 use crate::command::{AdoptedResult, Command};
 use crate::fleet_clock::{ClockReading, FleetClock, SavedClock};
 use crate::wire::frame::{Announcement, EpochFrame, EpochId, EpochResult};
+use debounce::{Debounce, Membership};
 use election::{Admission, Election};
 use lanes::{DispatchEpoch, Masking};
 use nexbridge_dispatch::{LaneUnit, Offer};
@@ -71,6 +73,7 @@ pub struct Rounds {
     pub clock: FleetClock,
     /// The newest result of this node's own term, which its next epoch announces.
     own_result: Option<EpochResult>,
+    debounce: Debounce,
 }
 
 fn get_period(parameters: &FleetParameters) -> Duration {
@@ -88,6 +91,7 @@ impl Rounds {
             election: Election::new(now, id, get_period(parameters)),
             clock: FleetClock::default(),
             own_result: None,
+            debounce: Debounce::default(),
         }
     }
 
@@ -237,6 +241,7 @@ impl Rounds {
                     (context.get_reply_timeout)(),
                     context.rng,
                 );
+                self.debounce.expect_epoch(now + period);
                 context.counters.epochs_joined += 1;
                 self.open_epoch(context, frame.id, frame.finish, announcement);
             }
@@ -396,12 +401,17 @@ impl Rounds {
                     result,
                     (context.now, get_period(context.parameters)),
                 ),
-                Finish::Gather => self.queue_own_result(id, result),
+                Finish::Gather => self.queue_own_result(context, (id, started_at), result),
             }
         }
     }
 
-    fn queue_own_result(&mut self, id: EpochId, result: EpochResult) {
+    fn queue_own_result(
+        &mut self,
+        context: &Context,
+        (id, started_at): (EpochId, Instant),
+        result: EpochResult,
+    ) {
         let is_current =
             self.election.is_initiator() && self.election.get_current_rank() == Some(id.rank);
         if !is_current
@@ -411,10 +421,19 @@ impl Rounds {
         {
             return;
         }
-        let get_membership =
-            |result: EpochResult| (result.gateways, result.totals.get_site_count());
-        if self.own_result.replace(result).map(get_membership) != Some(get_membership(result)) {
-            self.election.hasten_start();
+        let membership = Membership::from(&result);
+        let own_membership = self.own_result.as_ref().map(Membership::from);
+        let previous = own_membership.or(context.command.get_result().map(Membership::from));
+        if let Some(time) = self
+            .debounce
+            .withhold_until(started_at, membership, previous)
+        {
+            self.election.hasten_start(time);
+            return;
+        }
+        self.own_result = Some(result);
+        if own_membership != Some(membership) {
+            self.election.hasten_start(context.now);
         }
     }
 }

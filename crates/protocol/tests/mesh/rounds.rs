@@ -38,6 +38,37 @@ fn one_way_links_exclude_only_the_site_behind_them() {
 }
 
 #[test]
+fn loss_burst_that_cuts_off_sites_or_the_gateway_causes_no_dip() {
+    for cut_indexes in [&[3][..], &[2, 3], &[6]] {
+        let mut network = Network::start(build_ring_manifest(6, 1));
+        network.submit_setpoint(6, network.build_setpoint(1, 600_000, 60_000));
+        network.run_for(1.0);
+        // Successive bursts begin at different phases of the epoch period.
+        for step in 0..8 * 410 {
+            match step % 410 {
+                0 => network.partition(cut_indexes),
+                100 => network.blocked.clear(),
+                _ => {}
+            }
+            network.run_for(0.01);
+            network.assert_power(0..6, 600_000);
+            network.assert_power([3], 100_000);
+        }
+    }
+}
+
+#[test]
+fn both_sides_of_a_lasting_split_confirm_it_after_the_debounce_time() {
+    let mut network = Network::start(build_ring_manifest(6, 1));
+    network.submit_setpoint(6, network.build_setpoint(1, 600_000, 60_000));
+    network.run_for(1.0);
+    network.partition(&[2, 3]);
+    network.run_for(2.3);
+    network.assert_power([2, 3], 0);
+    network.assert_power([0, 1, 4, 5], 600_000);
+}
+
+#[test]
 fn another_gateway_takes_over_without_a_dip_or_a_clock_step() {
     let mut network = Network::start(build_ring_manifest(6, 3));
     network.submit_setpoint(6, network.build_setpoint(1, 600_000, 60_000));

@@ -1,0 +1,40 @@
+# Loss bursts: debouncing small losses of membership
+
+## Problem
+
+Four of 10,000 campaign seeds broke the power tolerance with no fault in the preceding 10 s. All had
+loss in bursts of 1 s. A link is down after about 0.4 s, and is probed every 0.3 s from then on, so two
+bursts in a row could make an epoch omit a site that had a working link at every instant. The other sites
+took over its share while it was still delivering, it stopped when it heard that result, and it ramped
+in again one epoch later. It also lost its fair share for that time.
+
+The inverter of a dead site keeps its power for up to 2 s, so a takeover after 0.5 s was too early
+for a real crash as well.
+
+## Options
+
+All figures are from `scenario simulate`. "Small fleets" are 200 scenarios of 120 s without faults, with
+10 to 200 sites and 5 or 10% loss in bursts of 1 s. The 4,000-site columns are one run each of the
+benchmark cases `bursts` and `crashes`, and of 8 partitions during a reversal.
+
+| Option | Small fleets that break `power_tolerance` / another rule | `bursts`: dispatch error p99, maximum (kW) | 50/50 partition: recovery p50, maximum (s) | `crashes`: recovery p50, p99 (s) |
+|---|---|---|---|---|
+| Announce every result (`5d3c618`) | 4 / 30 | 164, 1,393 | 1.94, 2.29 | 1.95, 4.19 |
+| Debounce, timed from each term's first reduced epoch | 0 / 3 | 29, 217 | **2.98, 3.37** | 1.77, 4.65 |
+| **Debounce, timed from the epoch that was missed** | 0 / 3 | 29, 217 | 1.91, 2.33 | 1.77, 4.65 |
+| The same, and probing every 70 ms in a link's first second down | 1 / 0 | 40, 601 | 1.96, 2.23 | 1.97, 4.24 |
+
+- A longer link timeout was not built. It would delay every epoch that meets a burst on any link, and
+  at 4,000 sites that is every epoch, although nearly all of those links have an alternative.
+- I expected the first debounce to leave large partitions alone, since it applies to at most 16 sites.
+  But a random half of a mesh has dozens of fragments of one or two sites. Each started its own
+  term late, restarted the timer when it found itself isolated, and kept delivering for a second more.
+  Both sides now count from the same missed epoch.
+- Faster probing has no clear gain. It costs 4 to 7% more traffic under bursts, and adds load when a
+  partition has just failed thousands of links. It was dropped.
+
+## Price
+
+A crash of up to 16 sites is covered 1.15 s later, which is about when their inverters revert. With one
+crash a second the slowest recoveries are 0.5 s longer. Status counts a lost site 1.15 s later, and its
+figures are that much older meanwhile.
