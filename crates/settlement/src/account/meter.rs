@@ -53,14 +53,16 @@ impl Register {
         })
     }
 
+    /// Whether the register can have counted the sample's value from zero since the accepted one.
+    fn may_follow_reset(&self, sample: Sample) -> bool {
+        let estimate = (sample.integral - self.accepted.integral).to_estimate();
+        !sample.is_blank && sample.value_wh <= *estimate.get_range_wh().end()
+    }
+
     /// The newest usable sample and the total up to it. A suspect run that a reset explains counts
     /// before it is confirmed. If it was a glitch, the estimate bridges the jump back.
     fn get_latest(&self, limits: Plausibility) -> (Sample, i64) {
-        let is_reset = |(start, _): &(Sample, Sample)| {
-            let estimate = (start.integral - self.accepted.integral).to_estimate();
-            !start.is_blank && start.value_wh <= *estimate.get_range_wh().end()
-        };
-        match self.suspect_run.filter(is_reset) {
+        match (self.suspect_run).filter(|(start, _)| self.may_follow_reset(*start)) {
             Some((start, latest)) => {
                 let increase_wh =
                     self.compute_increase_wh(start, limits) + latest.value_wh - start.value_wh;
@@ -101,7 +103,7 @@ impl Register {
         // loses nothing, because it has counted nothing.
         let has_counted = sample.value_wh != start.value_wh;
         let has_lasted = sample.time - start.time >= RESET_CONFIRMATION_TIME;
-        if !self.is_confirmed && sample.time > start.time {
+        if !self.is_confirmed && sample.time > start.time && !self.may_follow_reset(start) {
             self.first = start;
         } else if has_overtaken || (has_counted && has_lasted) {
             self.total_wh += self.compute_increase_wh(start, limits);

@@ -75,6 +75,21 @@ fn glitch_in_first_reading_is_not_the_baseline() {
 }
 
 #[test]
+fn reset_after_the_first_reading_keeps_that_baseline() {
+    let mut meter = Meter::new(Instant(0), build_limits());
+    for (second, value_wh) in count_from(-50).take(10) {
+        let value_wh = if second == 0 { 5_000_000 } else { value_wh };
+        let reading = build_reading(720_000, [value_wh, 7_000_000]);
+        meter.handle_reading(Instant(second as u64 * 1_000_000), &reading, build_limits());
+    }
+    assert_eq!(
+        meter.get_ends().unwrap()[0].registers,
+        [5_000_000, 7_000_000]
+    );
+    assert_eq!(meter.get_registered_wh(), 1_800);
+}
+
+#[test]
 fn rollover_is_exact_although_the_power_reading_is_not() {
     for modulus in [1 << 16, 1 << 32, 100_000_000] {
         let values = count_from(modulus - 4_050).map(|(_, value_wh)| value_wh % modulus);
