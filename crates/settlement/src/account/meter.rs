@@ -14,6 +14,7 @@ pub(super) type Registers = [i64; 2];
 
 #[derive(Clone, Copy)]
 struct Sample {
+    reading_index: u64,
     time: Instant,
     value_wh: i64,
     /// Whether both registers read zero.
@@ -89,7 +90,11 @@ impl Register {
             });
         if follows(self.accepted) && !has_overtaken {
             self.is_confirmed |= sample.value_wh != 0;
-            self.total_wh += self.compute_increase_wh(sample, limits);
+            // The power between two readings is arbitrary, so it cannot refute consecutive values.
+            self.total_wh += match sample.reading_index - self.accepted.reading_index {
+                1 => sample.value_wh - self.accepted.value_wh,
+                _ => self.compute_increase_wh(sample, limits),
+            };
             (self.accepted, self.suspect_run) = (sample, None);
             return;
         }
@@ -130,6 +135,7 @@ pub(super) struct MeterEnd {
 pub(super) struct Meter {
     pub power: PowerIntegrator,
     limits: Plausibility,
+    reading_count: u64,
     /// `None` until a reading in which a register is not zero.
     registers: Option<[Register; 2]>,
 }
@@ -138,6 +144,7 @@ impl Meter {
     pub fn new(now: Instant, limits: Plausibility) -> Self {
         Self {
             limits,
+            reading_count: 0,
             power: PowerIntegrator::new(now, 0),
             registers: None,
         }
@@ -149,11 +156,13 @@ impl Meter {
         let values = [reading.discharged_energy, reading.charged_energy];
         let is_blank = values.iter().all(|value| value.0 <= 0);
         let samples = [0, 1].map(|index| Sample {
+            reading_index: self.reading_count,
             time: now,
             is_blank,
             value_wh: values[index].0.max(0),
             integral: self.power.integrals[index],
         });
+        self.reading_count += 1;
         let Some(registers) = &mut self.registers else {
             self.registers = (!is_blank).then(|| samples.map(Register::new));
             return;

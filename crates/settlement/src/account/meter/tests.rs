@@ -116,6 +116,8 @@ fn power_reading_does_not_override_a_register_that_continues() {
         let values = count_from(5_000_000).map(|(_, value_wh)| value_wh);
         assert_eq!(measure_total_at_power_wh(values, power_w), 20_000);
     }
+    // The battery stops between the first readings of a young register.
+    assert_eq!(measure_total_wh([10, 60, 70, 270]), 260);
     let coarse_values = count_from(0).map(|(_, value_wh)| value_wh / 1_000 * 1_000);
     assert_eq!(measure_total_wh(coarse_values), 20_000);
 }
