@@ -129,7 +129,8 @@ impl Fault {
 
 fn parse_nodes(row: &Row, sites: &[Site], gateway_count: u8) -> Result<Vec<NodeId>, FileError> {
     let parse_node = |text: &str| {
-        let id: NodeId = text.parse().map_err(|_| {
+        // An export of a numeric column writes a single id as `5.0`.
+        let id: NodeId = text.strip_suffix(".0").unwrap_or(text).parse().map_err(|_| {
             let reason = format!(
                 "contains `{text:.20}`, which is neither a site id nor a gateway such as g0; if a \
                  spreadsheet converted a range to a date, format the column as text"

@@ -224,6 +224,7 @@ fn fault_lists_expand_ranges_and_gateways() {
         (fault.format_nodes().as_str(), fault.duration_s, fault.value),
         ("0-1 5 g0 g2", None, Some(-60.0))
     );
+    assert_eq!(read_rows("1,kill,5.0,1,").unwrap()[0].nodes, [NodeId(5)]);
     for (row, expected) in [
         ("1,crash,0,1,", "action `crash` is not one of kill, pause"),
         ("1,kill,g3,1,", "node `g3` is not in the fleet"),
