@@ -73,6 +73,8 @@ impl Collector {
     pub fn handle_parameters(&mut self, now: Instant, parameters: FleetParameters) {
         self.parameters = parameters;
         if self.listed_digest.is_some() {
+            // The listing waits as for a change of the totals, so that a joining site is in service.
+            self.totals_changed_at = now;
             self.mark_outdated(now);
         }
     }
