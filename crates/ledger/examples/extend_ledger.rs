@@ -1,7 +1,8 @@
 //! Grows a stopped site's ledger to a year of 5-minute intervals, and times opening it.
 //!
-//! Usage: `extend_ledger DATA_DIRECTORY`. It repeats interval 0, so the result has realistic sizes but
-//! invalid signatures. Use it on a copy.
+//! Usage: `extend_ledger DATA_DIRECTORY`. It repeats the first interval, so the result has realistic
+//! sizes but invalid signatures. Use it on a copy or a test fleet. If the fleet's origin is 105,120
+//! intervals before the ledger's first, it fills the past, and the site can run again.
 
 use nexbridge_ledger::{LEDGER_FILE_NAME, LedgerReader, LedgerWriter};
 use nexbridge_settlement::store::{Commit, Entry, Read, Series};
@@ -18,11 +19,11 @@ fn main() -> Result<(), Box<dyn Error>> {
             .nth(1)
             .ok_or("expected a data directory")?,
     );
-    let mut view = LedgerReader::open(&directory)?.read_view(0..=0)?;
-    let mut template = view
-        .intervals
-        .remove(&0)
-        .ok_or("the ledger has no interval 0")?;
+    let reader = LedgerReader::open(&directory)?;
+    let first = (reader.get_summary().first_statement).ok_or("the ledger has no statement")?;
+    let mut view = reader.read_view(first..=first)?;
+    drop(reader);
+    let mut template = view.intervals.remove(&first).unwrap_or_default();
     let mut summary = view.summary;
     let (mut writer, _) = LedgerWriter::open(&directory)?;
     let mut backups = Vec::new();
@@ -34,18 +35,24 @@ fn main() -> Result<(), Box<dyn Error>> {
         {
             let entries = writer.read_entries(&Read {
                 series,
-                intervals: 0..=0,
+                intervals: first..=first,
             })?;
             backups.extend(entries.into_iter().map(|entry| (series, entry.bytes)));
         }
     }
-    summary.identity.schedule.interval_ms = 300_000;
-    summary.last_statement = Some(INTERVAL_COUNT - 1);
+    let intervals = if let Some(start) = first.checked_sub(INTERVAL_COUNT) {
+        summary.first_statement = Some(start);
+        start..first
+    } else {
+        summary.identity.schedule.interval_ms = 300_000;
+        summary.last_statement = Some(INTERVAL_COUNT - 1);
+        first + 1..INTERVAL_COUNT
+    };
     let mut commit = Commit {
         summary,
         entries: Vec::new(),
     };
-    for interval in 1..INTERVAL_COUNT {
+    for interval in intervals.clone() {
         let mut contents = backups.clone();
         if let Some(statement) = &mut template.statement {
             statement.interval = interval;
@@ -63,7 +70,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             .into_iter()
             .map(|(series, bytes)| (series, Entry { interval, bytes }));
         commit.entries.extend(entries);
-        if interval % 1_000 == 0 || interval == INTERVAL_COUNT - 1 {
+        if interval % 1_000 == 0 || interval + 1 == intervals.end {
             writer.write_commit(&commit)?;
             commit.entries.clear();
         }
