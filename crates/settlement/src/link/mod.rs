@@ -197,9 +197,11 @@ impl Link {
             })
     }
 
-    /// Returns the unrecorded flows to the carried balance.
+    /// Returns the unrecorded flows to the carried balance. Restored ones stay, because their records
+    /// may have been saved and must be signed again unchanged.
     pub fn discard_flows(&mut self, book: &mut Book) {
-        self.is_stale |= book.summary.flows.discard_flows(self.peer);
+        let flows = &mut book.summary.flows;
+        self.is_stale |= !flows.has_restored_flow(self.peer) && flows.discard_flows(self.peer);
     }
 
     /// Takes the steps of the exchange that the peer's latest state allows.

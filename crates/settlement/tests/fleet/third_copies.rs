@@ -233,7 +233,11 @@ fn record_that_is_lost_before_its_third_copy_is_signed_again_unchanged() {
         }
         assert_ne!(find_record_wh(&fleet, (0, 1), 2), Some(0));
         restart_ends(&mut fleet, &mut history, Default::default());
-        fleet.run_until(48_000);
+        // Site 0 may take part in the next clearing before the ends meet.
+        fleet.sites[1].is_paused = seed % 2 == 1;
+        fleet.run_until(46_000);
+        fleet.sites[1].is_paused = false;
+        fleet.run_until(58_000);
         assert_recovered(fleet, history);
     }
 }
