@@ -13,8 +13,8 @@ use std::time::Duration;
 const MAX_EPOCH_PERIOD: Duration = Duration::from_secs(1);
 /// From a statement until a link that has not saved its record counts as behind.
 pub(crate) const MAX_PIGGYBACK_TIME: Duration = Duration::from_secs(5);
-/// The same limit from the interval's end, for a statement that is written late.
-pub(crate) const PIGGYBACK_DEADLINE_MS: u64 = 18_000;
+/// The same limit from the interval's end, so that a late statement can still be saved within 10 s.
+pub(crate) const PIGGYBACK_DEADLINE_MS: u64 = 7_000;
 /// Covers the transit times and the difference between two sites' phases in an epoch.
 const ACKNOWLEDGEMENT_MARGIN: Duration = Duration::from_millis(200);
 
