@@ -21,8 +21,9 @@ benchmark cases `bursts` and `crashes`, and of 8 partitions during a reversal.
 |---|---|---|---|---|
 | Announce every result (`5d3c618`) | 4 / 30 | 164, 1,393 | 1.94, 2.29 | 1.95, 4.19 |
 | Debounce, timed from each term's first reduced epoch | 0 / 3 | 29, 217 | **2.98, 3.37** | 1.77, 4.65 |
-| **Debounce, timed from the epoch that was missed** | 0 / 3 | 29, 217 | 1.91, 2.33 | 1.77, 4.65 |
+| A cut-off group times it from the epoch that it missed | 0 / 3 | 29, 217 | 1.91, 2.33 | 1.77, 4.65 |
 | The same, and probing every 70 ms in a link's first second down | 1 / 0 | 40, 601 | 1.96, 2.23 | 1.97, 4.24 |
+| **Both sides time it from the last complete epoch**, without that probing | 0 / 4 | 27, 109 | 1.89, 2.27 | 1.71, 4.56 |
 
 - A longer link timeout was not built. It would delay every epoch that meets a burst on any link, and
   at 4,000 sites that is every epoch, although nearly all of those links have an alternative.
@@ -30,11 +31,14 @@ benchmark cases `bursts` and `crashes`, and of 8 partitions during a reversal.
   But a random half of a mesh has dozens of fragments of one or two sites. Each started its own
   term late, restarted the timer when it found itself isolated, and kept delivering for a second more.
   Both sides now count from the same missed epoch.
+- The initiator first timed the debounce from the first reduced result. After a mass restart, several
+  epochs never finish, and the debounce then came on top of that: in seed 926 the fleet stayed at zero
+  for 3 s instead of 0.5 s. The last row also includes unrelated changes to the lanes and to settlement.
 - Faster probing has no clear gain. It costs 4 to 7% more traffic under bursts, and adds load when a
   partition has just failed thousands of links. It was dropped.
 
 ## Price
 
-A crash of up to 16 sites is covered 1.15 s later, which is about when their inverters revert. With one
-crash a second the slowest recoveries are 0.5 s longer. Status counts a lost site 1.15 s later, and its
-figures are that much older meanwhile.
+A crash of up to 16 sites is covered up to 1.15 s later, which is about when their inverters revert. With one
+crash a second the p99 of the recoveries is 0.4 s longer. Status counts a lost site that much later, and its
+figures are older meanwhile.

@@ -9,7 +9,7 @@ use crate::wire::frame::EpochResult;
 use nexbridge_types::{GatewaySet, Instant};
 use std::time::Duration;
 
-/// From the start of the first epoch that omits a node to the start of one that confirms it.
+/// From the start of the first epoch that can omit a node to the start of one that confirms it.
 const DEBOUNCE_TIME: Duration = Duration::from_millis(1150);
 /// A split with more sites than this on both sides takes effect at once. It is unlikely to be a loss
 /// burst, and a large mesh has no time to spare in its recovery.
@@ -41,30 +41,26 @@ impl Membership {
 
 #[derive(Default)]
 pub struct Debounce {
-    /// An epoch that starts at this time or later confirms the pending reduction.
-    confirmation_at: Option<Instant>,
+    /// An epoch that starts at this time or later confirms a reduction.
+    confirmation_at: Instant,
 }
 
 impl Debounce {
-    /// Takes the time at which another initiator's next epoch is due. If this node has to take over,
-    /// it was omitted from then on, so both sides of a split confirm it at the same time.
+    /// Takes the time at which the successor of an epoch with the current membership is due. A loss
+    /// counts from then, so both sides of a split confirm it at the same time.
     pub fn expect_epoch(&mut self, due_at: Instant) {
-        self.confirmation_at = Some(due_at + DEBOUNCE_TIME);
+        self.confirmation_at = due_at + DEBOUNCE_TIME;
     }
 
     /// Takes the membership of an epoch that started at `started_at`, and that of the result in use.
     /// If the epoch's result must be withheld, returns the earliest start of one that can replace it.
-    pub fn withhold_until(
-        &mut self,
+    pub fn find_confirmation_time(
+        &self,
         started_at: Instant,
         membership: Membership,
         previous: Option<Membership>,
     ) -> Option<Instant> {
-        let confirmation_at = self.confirmation_at.unwrap_or(started_at + DEBOUNCE_TIME);
-        let is_reduction =
-            previous.is_some_and(|previous| membership.is_small_reduction_of(previous));
-        self.confirmation_at =
-            (is_reduction && started_at < confirmation_at).then_some(confirmation_at);
-        self.confirmation_at
+        (started_at < self.confirmation_at && membership.is_small_reduction_of(previous?))
+            .then_some(self.confirmation_at)
     }
 }

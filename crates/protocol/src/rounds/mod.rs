@@ -426,12 +426,14 @@ impl Rounds {
         let previous = own_membership.or(context.command.get_result().map(Membership::from));
         if let Some(time) = self
             .debounce
-            .withhold_until(started_at, membership, previous)
+            .find_confirmation_time(started_at, membership, previous)
         {
             self.election.hasten_start(time);
             return;
         }
         self.own_result = Some(result);
+        self.debounce
+            .expect_epoch(started_at + get_period(context.parameters));
         if own_membership != Some(membership) {
             self.election.hasten_start(context.now);
         }
