@@ -12,6 +12,8 @@ const MIN_SETTLED_S: f64 = 0.1;
 /// The effect of a fault can be delayed this long, because the battery of a dead site keeps its
 /// setpoint until the revert timer expires.
 const MAX_FAULT_LATENCY_S: f64 = 3.0;
+/// An inverter with a lag of 50 ms is within 1 W of a limit this long after a step of 10 MW to it.
+const LIMIT_SETTLING_S: f64 = 0.81;
 /// The dispatch error excludes this time after a setpoint change.
 pub(super) const TRANSIENT_S: f64 = 1.5;
 const PRECISION_PERIOD_S: f64 = 10.0;
@@ -35,7 +37,7 @@ pub(super) fn get_expected_w(run: &Run, sample: &PowerRow) -> f64 {
 }
 
 /// A derate cannot be observed until the battery first reaches the derated limit, so it counts as a
-/// fault from then, once per site and direction. Each time is that of the last snapshot before.
+/// fault from then, once per site and direction. Each time is the earliest that the snapshots allow.
 fn find_derate_onsets(run: &Run) -> Vec<f64> {
     let mut onsets = Vec::new();
     let faults = run.traces.faults.iter();
@@ -53,7 +55,7 @@ fn find_derate_onsets(run: &Run) -> Vec<f64> {
                 let earlier = (snapshots.iter())
                     .position(|snapshot| sign * snapshot.rows[index].power_w >= limit_w - 1.0)
                     .and_then(|position| snapshots[..position].last());
-                onsets.extend(earlier.map(|snapshot| snapshot.time_s));
+                onsets.extend(earlier.map(|snapshot| snapshot.time_s - LIMIT_SETTLING_S));
             }
         }
     }

@@ -319,8 +319,11 @@ fn derate_counts_from_the_first_time_that_it_binds() {
         let report = check_promises(&scenario, &traces);
         assert_verdict(&report, "power_tolerance", expected);
     };
-    assert_tolerance(&[30.0], 29.5..38.5, Verdict::Pass);
-    assert_tolerance(&[30.0], 29.5..39.5, Verdict::Fail);
+    assert_tolerance(&[30.0], 29.5..38.1, Verdict::Pass);
+    assert_tolerance(&[30.0], 29.5..38.5, Verdict::Fail);
+    // A limit that binds at 28.9 s shows only at 30 s, because of the inverter's lag.
+    assert_tolerance(&[30.0], 28.9..33.0, Verdict::Pass);
+    assert_tolerance(&[30.0], 28.1..33.0, Verdict::Fail);
     assert_tolerance(&[], 29.5..30.0, Verdict::Fail);
     assert_tolerance(&[30.0, 50.0], 49.5..50.0, Verdict::Fail);
 }
