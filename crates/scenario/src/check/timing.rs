@@ -1,6 +1,7 @@
 //! Response time, recovery time and tracking accuracy, from the summed battery power.
 
 use super::run::slice_by_time;
+use super::topology::STOPPED;
 use super::{DISPATCH_DEADLINE_S, Distribution, Figures, Run};
 use crate::FaultAction;
 use crate::traces::PowerRow;
@@ -36,8 +37,9 @@ pub(super) fn get_expected_w(run: &Run, sample: &PowerRow) -> f64 {
     range.get_nearest_w(sample.total_power_w)
 }
 
-/// A derate cannot be observed until the battery first reaches the derated limit, so it counts as a
-/// fault from then, once per site and direction. Each time is the earliest that the snapshots allow.
+/// A derate cannot be observed until the battery first reaches the derated limit while its site runs, so
+/// it counts as a fault from then, once per site and direction. Each time is the earliest that the
+/// snapshots allow.
 fn find_derate_onsets(run: &Run) -> Vec<f64> {
     let mut onsets = Vec::new();
     let faults = run.traces.faults.iter();
@@ -53,7 +55,11 @@ fn find_derate_onsets(run: &Run) -> Vec<f64> {
                     continue;
                 }
                 let earlier = (snapshots.iter())
-                    .position(|snapshot| sign * snapshot.rows[index].power_w >= limit_w - 1.0)
+                    .position(|snapshot| {
+                        sign * snapshot.rows[index].power_w >= limit_w - 1.0
+                            && run.topology.get_segment(snapshot.time_s).expand_labels()[index]
+                                != STOPPED
+                    })
                     .and_then(|position| snapshots[..position].last());
                 onsets.extend(earlier.map(|snapshot| snapshot.time_s - LIMIT_SETTLING_S));
             }

@@ -305,7 +305,11 @@ fn derate_counts_from_the_first_time_that_it_binds() {
         value: Some(90.0),
         ..build_fault(FaultAction::BatteryDerate, 0..1, 5.0, 60.0)
     };
-    let scenario = build_balanced_fleet(&[(0.0, 500)], &[derate]).scenario;
+    let scenario = build_balanced_fleet(
+        &[(0.0, 500)],
+        &[derate, build_fault(FaultAction::Kill, 0..1, 5.5, 2.0)],
+    )
+    .scenario;
     let limit_w = 0.9 * scenario.sites[0].nameplate.max_discharge.0 as f64;
     let assert_tolerance = |binding_times_s: &[f64], excursion: Range<f64>, expected| {
         let mut traces = build_balanced_fleet(&[(0.0, 500)], &[]).simulate();
@@ -324,6 +328,8 @@ fn derate_counts_from_the_first_time_that_it_binds() {
     // A limit that binds at 28.9 s shows only at 30 s, because of the inverter's lag.
     assert_tolerance(&[30.0], 28.9..33.0, Verdict::Pass);
     assert_tolerance(&[30.0], 28.1..33.0, Verdict::Fail);
+    // The site is dead at 6 s, so it cannot learn the limit then.
+    assert_tolerance(&[6.0, 30.0], 29.5..33.0, Verdict::Pass);
     assert_tolerance(&[], 29.5..30.0, Verdict::Fail);
     assert_tolerance(&[30.0, 50.0], 49.5..50.0, Verdict::Fail);
 }
