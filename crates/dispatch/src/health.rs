@@ -4,10 +4,12 @@
 //! to a range. The site offers that range. While it is assigned an end of the range, it writes slightly
 //! more: a faulty battery does not react, so the probe costs no error until the battery has recovered.
 //! A limit that is found in one direction is presumed in the other, where the probe can lift it without
-//! an error, whereas finding it later would leave the fleet short for several seconds.
+//! an error, whereas finding it later would leave the fleet short for several seconds. Once the
+//! battery exceeds a limit that it has obeyed, the fault has ended, and both limits are lifted.
 //!
 //! A small, lasting deviation may be the inverter's gain error instead. The site corrects its writes
-//! by the deviation, and takes it for a limit only if the metered power does not react.
+//! by the deviation, and takes it for a limit only if the metered power does not react. It keeps the
+//! correction only if the next reading confirms it, because a ramp or a limit would hide a wrong one.
 
 use crate::history::History;
 use crate::limits::{PowerRange, get_rating};
@@ -36,16 +38,36 @@ enum Observation {
     AboveRange,
 }
 
+/// What supports one end of the range.
+#[derive(Clone, Copy, PartialEq)]
+enum Evidence {
+    /// The limit at the other end.
+    Presumed,
+    /// A reading that may have been taken while the power was still moving.
+    Learned,
+    /// A reading during a probe.
+    Probed,
+}
+
+/// A reading that differs from the power that the recent writes explain.
+#[derive(Clone, Copy)]
+struct Deviation {
+    metered: f64,
+    size: f64,
+}
+
 pub(crate) struct HealthMonitor {
     rating: f64,
     /// The charge rating divided by the discharge rating, or 1 if either is zero.
     charge_ratio: f64,
     range: PowerRange,
+    lowest_evidence: Evidence,
+    highest_evidence: Evidence,
     /// The requested powers, before the gain.
     writes: History<f64>,
     gain: f64,
     /// The newest reading, if a gain error may explain its deviation.
-    deviating_power: Option<f64>,
+    deviation: Option<Deviation>,
     /// Set while the next reading has yet to confirm a correction of the gain.
     gain_before_trial: Option<f64>,
     observation: Observation,
@@ -67,9 +89,11 @@ impl HealthMonitor {
                 1.0
             },
             range: PowerRange::UNBOUNDED,
+            lowest_evidence: Evidence::Presumed,
+            highest_evidence: Evidence::Presumed,
             writes: History::new(SETTLING_TIME),
             gain: 1.0,
-            deviating_power: None,
+            deviation: None,
             gain_before_trial: None,
             observation: Observation::AsExpected,
             observation_count: 0,
@@ -111,70 +135,92 @@ impl HealthMonitor {
     /// Discards the write history, after an interval in which the writes may not have had an effect.
     pub(crate) fn clear_writes(&mut self) {
         self.writes.clear();
-        self.deviating_power = None;
+        self.deviation = None;
+        self.gain = self.gain_before_trial.take().unwrap_or(self.gain);
         self.observation_count = 0;
     }
 
     pub(crate) fn handle_metered_power(&mut self, now: Instant, metered: f64) {
         self.reading_count = self.reading_count.wrapping_add(1);
-        let expected = self
-            .writes
-            .list_values(now)
-            .map(|writes| (self.range.clamp_range(PowerRange::from_points(writes))).clamp(metered));
-        let observation = expected.map_or(Observation::AsExpected, |expected| {
-            self.classify_power(metered, expected)
-        });
+        let Some(writes) = self.writes.list_values(now).map(PowerRange::from_points) else {
+            self.observation_count = 0;
+            return;
+        };
+        let expected = self.range.clamp_range(writes).clamp(metered);
+        let observation = self.classify_power(metered, expected);
         if observation != self.observation {
             (self.observation, self.observation_count) = (observation, 0);
         }
         self.observation_count = self.observation_count.saturating_add(1);
-        let is_gain_error = self.correct_gain(metered, expected.unwrap_or(metered));
+        let is_gain_error = self.correct_gain(metered, expected, writes.highest - writes.lowest);
         if is_gain_error || self.observation_count < CONFIRMATION_COUNT {
             return;
         }
         let range = &mut self.range;
         match observation {
-            Observation::AsExpected => {}
-            Observation::BelowWritten => {
-                if metered >= 0.0 {
-                    range.lowest = range.lowest.max(-metered * self.charge_ratio);
+            // The margin can hide an error of a limit that exceeds a small fleet's tolerance.
+            Observation::AsExpected => {
+                if writes.lowest > range.highest && self.highest_evidence != Evidence::Probed {
+                    self.set_highest(metered, Evidence::Probed);
+                } else if writes.highest < range.lowest && self.lowest_evidence != Evidence::Probed
+                {
+                    self.set_lowest(metered, Evidence::Probed);
                 }
-                (range.lowest, range.highest) = (range.lowest.min(metered), metered)
             }
-            Observation::AboveWritten => {
-                if metered <= 0.0 {
-                    range.highest = range.highest.min(-metered / self.charge_ratio);
-                }
-                (range.lowest, range.highest) = (metered, range.highest.max(metered))
+            Observation::BelowWritten => self.set_highest(metered, Evidence::Learned),
+            Observation::AboveWritten => self.set_lowest(metered, Evidence::Learned),
+            Observation::BelowRange if self.lowest_evidence == Evidence::Presumed => {
+                range.lowest = f64::NEG_INFINITY
             }
-            Observation::BelowRange => range.lowest = f64::NEG_INFINITY,
-            Observation::AboveRange => range.highest = f64::INFINITY,
+            Observation::AboveRange if self.highest_evidence == Evidence::Presumed => {
+                range.highest = f64::INFINITY
+            }
+            Observation::BelowRange | Observation::AboveRange => *range = PowerRange::UNBOUNDED,
         }
     }
 
+    fn set_highest(&mut self, power: f64, evidence: Evidence) {
+        let presumed = -power * self.charge_ratio;
+        if evidence == Evidence::Learned && power >= 0.0 && presumed > self.range.lowest {
+            (self.range.lowest, self.lowest_evidence) = (presumed, Evidence::Presumed);
+        }
+        self.range.lowest = self.range.lowest.min(power);
+        (self.range.highest, self.highest_evidence) = (power, evidence);
+    }
+
+    fn set_lowest(&mut self, power: f64, evidence: Evidence) {
+        let presumed = -power / self.charge_ratio;
+        if evidence == Evidence::Learned && power <= 0.0 && presumed < self.range.highest {
+            (self.range.highest, self.highest_evidence) = (presumed, Evidence::Presumed);
+        }
+        self.range.highest = self.range.highest.max(power);
+        (self.range.lowest, self.lowest_evidence) = (power, evidence);
+    }
+
     /// Returns whether a gain error may explain the reading, and starts a trial if the previous reading
-    /// had such a deviation at the same power. A trial that had no effect on the metered power is undone.
-    fn correct_gain(&mut self, metered: f64, expected: f64) -> bool {
-        let (previous_gain, previous_metered) =
-            (self.gain_before_trial.take(), self.deviating_power.take());
-        let deviation = (metered - expected).abs();
-        if deviation <= RATING_MARGIN * self.rating {
-            return false;
+    /// had the same deviation at the same power. `write_spread` is the width of the recent writes' range.
+    fn correct_gain(&mut self, metered: f64, expected: f64, write_spread: f64) -> bool {
+        let (previous, size) = (self.deviation.take(), (metered - expected).abs());
+        let get_change = |previous: Deviation| (metered - previous.metered).abs();
+        if let (Some(gain), Some(previous)) = (self.gain_before_trial.take(), previous) {
+            if size + write_spread > previous.size / 2.0 {
+                self.gain = gain;
+            }
+            return get_change(previous) >= previous.size / 2.0;
         }
-        let gain = self.gain * expected / metered;
-        let is_unchanged =
-            previous_metered.is_some_and(|power| (metered - power).abs() < deviation / 2.0);
-        let is_gain_error =
-            (gain - 1.0).abs() <= MAX_GAIN_ERROR && !(is_unchanged && previous_gain.is_some());
-        if !is_gain_error {
-            self.gain = previous_gain.unwrap_or(self.gain);
-            return false;
+        let (gain, margin) = (self.gain * expected / metered, RATING_MARGIN * self.rating);
+        // The writes have moved on, and the battery has not.
+        let is_clipped = previous.is_some_and(|previous| {
+            get_change(previous) < margin / 2.0 && size > previous.size + margin
+        });
+        let is_gain_error = size > margin && (gain - 1.0).abs() <= MAX_GAIN_ERROR && !is_clipped;
+        if is_gain_error {
+            self.deviation = Some(Deviation { metered, size });
+            if previous.is_some_and(|previous| get_change(previous) < size / 2.0) {
+                self.gain_before_trial = Some(std::mem::replace(&mut self.gain, gain));
+            }
         }
-        self.deviating_power = Some(metered);
-        if is_unchanged {
-            self.gain_before_trial = Some(std::mem::replace(&mut self.gain, gain));
-        }
-        true
+        is_gain_error
     }
 
     /// `expected` is the power nearest to `metered` that the recent writes explain.
@@ -237,6 +283,37 @@ mod tests {
         let mut factors = [1.0, 0.5, 0.99, 1.0].into_iter();
         let respond = |power: f64| power.min(RATING) * factors.next().unwrap();
         assert_eq!(run_inverter(&[RATING; 4], respond).0.get_gain(), 1.0);
+    }
+
+    #[test]
+    fn trial_that_a_recovery_interrupts_is_undone() {
+        // The battery is stuck at 505 kW for two readings, which starts a trial.
+        let mut stuck_powers = [5.05e5; 2].into_iter();
+        let respond = |power| stuck_powers.next().unwrap_or(power);
+        let (monitor, metered) = run_inverter(&[5e5, 5e5, 4e5, 3e5], respond);
+        assert_eq!((metered, monitor.get_gain()), (3e5, 1.0));
+    }
+
+    #[test]
+    fn ramp_into_a_limit_needs_no_trial() {
+        let (monitor, _) = run_inverter(&[5.02e5, 5.06e5], |power| power.min(5e5));
+        assert_eq!(monitor.get_range().highest, 5e5);
+    }
+
+    #[test]
+    fn limit_from_a_moving_reading_is_corrected_by_the_probe() {
+        let mut readings = [3e5, 600.0].into_iter();
+        let (monitor, _) = run_inverter(&[5e5; 9], |_| readings.next().unwrap_or(0.0));
+        let PowerRange { lowest, highest } = monitor.get_range();
+        assert_eq!((lowest, highest), (0.0, 0.0));
+    }
+
+    #[test]
+    fn recovery_in_one_direction_lifts_both_limits() {
+        let mut limits = [1e5; 3].into_iter();
+        let respond = |power: f64| power.min(limits.next().unwrap_or(RATING));
+        let PowerRange { lowest, highest } = run_inverter(&[8e5; 5], respond).0.get_range();
+        assert!(lowest.is_infinite() && highest.is_infinite());
     }
 
     #[test]

@@ -51,11 +51,16 @@ impl MeterAligner {
 
     /// `range` holds the powers that the battery is known to deliver.
     pub(crate) fn handle_reading(&mut self, now: Instant, metered: f64, range: PowerRange) {
+        let targets = self.targets.list_values(now);
+        // During a step, the writes explain any power between the old and the new one, even that of a
+        // stuck battery. The previous deviation then stands, as far as the reading allows.
+        let is_stepping = targets.clone().is_some_and(|targets| targets.count() > 1);
+        let presumed = metered - if is_stepping { self.deviation } else { 0.0 };
         let expected = self.writes.list_values(now).map_or(0.0, |writes| {
-            range.clamp(PowerRange::from_points(writes).clamp(metered))
+            range.clamp(PowerRange::from_points(writes).clamp(presumed))
         });
         self.deviation = metered - expected;
-        self.metered_target = (self.targets.list_values(now)).and_then(|mut values| values.next());
+        self.metered_target = targets.and_then(|mut targets| targets.next());
     }
 
     /// Returns the part of the newest reading that the recent writes do not explain.
@@ -65,5 +70,31 @@ impl MeterAligner {
 
     pub(crate) fn get_metered_target(&self) -> Option<Power> {
         self.metered_target
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reading_during_a_step_keeps_a_stuck_battery_visible() {
+        for (first_reading, expected_deviation) in [(0.0, 8e4), (-8e4, 0.0)] {
+            let mut aligner = MeterAligner::new();
+            for (time_ms, power, metered) in [
+                (0, -8e4, None),
+                (1_000, -8e4, Some(first_reading)),
+                (1_900, 3e5, None),
+                (2_000, 3e5, Some(0.0)),
+            ] {
+                let now = Instant(time_ms * 1_000);
+                aligner.handle_target(now, Some(Power(10 * power as i64)));
+                aligner.handle_write(now, power);
+                if let Some(metered) = metered {
+                    aligner.handle_reading(now, metered, PowerRange::UNBOUNDED);
+                }
+            }
+            assert_eq!(aligner.get_deviation(), expected_deviation);
+        }
     }
 }
