@@ -28,6 +28,8 @@ const MIN_WRITE_INTERVAL: Duration = Duration::from_millis(50);
 const LATENESS_WEIGHT: f64 = 0.05;
 /// After this many epochs without a result, the site may have been idle and does not ramp.
 const MAX_MISSED_EPOCH_COUNT: u32 = 6;
+/// A shortfall that falls by less than 1 part in this of the target is not worth a step.
+const MIN_RELIEF_DIVISOR: i64 = 1_000;
 const MAX_RESULT_COUNT: usize = 8;
 /// A result that takes longer than this comes from a long mesh, whose timing is less precise.
 const NOMINAL_RESULT_AGE: Duration = Duration::from_millis(1700);
@@ -132,14 +134,32 @@ impl Blender {
     }
 
     pub(crate) fn compute_power(&self, now: Instant, target: Power) -> Power {
-        self.blend_outcomes(now, |outcome| {
+        self.blend_outcomes(now, target, |outcome| {
             outcome.totals.compute_site_power(&outcome.offer, target)
         })
     }
 
-    fn blend_outcomes(&self, now: Instant, get_power: impl Fn(&EpochOutcome) -> Power) -> Power {
+    /// A result that brings a saturated fleet nearer to `target` applies at once, since a ramp would only
+    /// prolong the shortfall.
+    fn blend_outcomes(
+        &self,
+        now: Instant,
+        target: Power,
+        get_power: impl Fn(&EpochOutcome) -> Power,
+    ) -> Power {
         let (mut power, mut previous) = (0.0, 0.0);
-        for (index, ramp) in self.ramps.iter().enumerate() {
+        let get_shortfall = |index: usize| {
+            (target - self.ramps[index].outcome.totals.clamp_power(target))
+                .0
+                .abs()
+        };
+        let first_index = (1..self.ramps.len())
+            .rfind(|index| {
+                get_shortfall(index - 1) - get_shortfall(*index)
+                    > target.0.abs() / MIN_RELIEF_DIVISOR
+            })
+            .unwrap_or(0);
+        for (index, ramp) in self.ramps.range(first_index..).enumerate() {
             let weight = if index == 0 {
                 1.0
             } else {
@@ -155,7 +175,8 @@ impl Blender {
     /// Returns a power that does not depend on the progress of the ramps, except that its sum over all
     /// sites is that of [`Self::compute_power`]. The two sums differ from `target` beyond the limits.
     pub(crate) fn compute_aligned_power(&self, now: Instant, target: Power) -> f64 {
-        let fleet_power = self.blend_outcomes(now, |outcome| outcome.totals.clamp_power(target));
+        let fleet_power =
+            self.blend_outcomes(now, target, |outcome| outcome.totals.clamp_power(target));
         self.ramps.back().map_or(0.0, |Ramp { outcome, .. }| {
             let EpochOutcome { totals, offer, .. } = outcome;
             let lag = fleet_power - totals.clamp_power(target);

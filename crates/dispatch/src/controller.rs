@@ -22,6 +22,8 @@ const INNER_SUSTAIN_TIME_S: f64 = 40.0;
 const WRITE_SUSTAIN_TIME_S: f64 = 2.5;
 /// After this time without power in its offers or assignments, a draining site is drained.
 const DRAIN_SETTLING_TIME: Duration = Duration::from_secs(3);
+/// Keeps the effect of the switch requests on the mean charge negligible. A request that wraps is lost.
+const SWITCH_REQUEST_MODULUS: i32 = 32;
 
 pub struct Controller {
     nameplate: Nameplate,
@@ -43,6 +45,9 @@ pub struct Controller {
     drain_started_at: Option<Instant>,
     /// The last time at which an offer or an assignment had power.
     active_at: Instant,
+    /// Whether a limit withheld a significant part of the assignment at the previous offer.
+    is_urgent: bool,
+    switch_request_count: i32,
 }
 
 impl Controller {
@@ -64,6 +69,8 @@ impl Controller {
             is_drain_requested: false,
             drain_started_at: None,
             active_at: Instant::default(),
+            is_urgent: false,
+            switch_request_count: 0,
         }
     }
 
@@ -180,9 +187,13 @@ impl Controller {
         ) = unit.encode_capacity(capacity);
         self.meter.handle_target(now, totals.map(|_| target));
         lanes[METERED_POWER_LANE] = unit.encode(self.compute_reported_power(now, totals, target));
+        let mut is_urgent = false;
         if let Some(level) = self.get_level_percent(now) {
             let gain = self.blender.compute_budget_gain();
             let budget = totals.map(|totals| SlewBudget::new(totals, target, gain));
+            is_urgent = (budget.as_ref()).is_some_and(|budget| {
+                budget.is_significant(self.compute_withheld_power(now, target))
+            });
             let input = self.build_balance_input(now, level, totals, budget.as_ref());
             self.update_curve(now, level, &input, budget.as_ref());
             lanes[SLEW_DEMAND_LANE] =
@@ -203,7 +214,18 @@ impl Controller {
             self.active_at = now;
         }
         self.offered_at = now;
-        Offer { lanes }
+        let mut offer = Offer { lanes };
+        let was_urgent = std::mem::replace(&mut self.is_urgent, is_urgent);
+        self.switch_request_count += i32::from(is_urgent && !was_urgent);
+        self.switch_request_count %= SWITCH_REQUEST_MODULUS;
+        offer.encode_switch_requests(self.switch_request_count, unit);
+        offer
+    }
+
+    /// Returns the part of the site's assignment that a known limit keeps it from delivering.
+    fn compute_withheld_power(&self, now: Instant, target: Power) -> f64 {
+        let assigned = self.blender.compute_power(now, target).0 as f64;
+        assigned - (self.health.get_range()).clamp(self.compute_write_limits(now).clamp(assigned))
     }
 
     fn compute_write_limits(&self, now: Instant) -> PowerRange {
@@ -228,10 +250,8 @@ impl Controller {
             return reading.power.0 as f64;
         }
         let compute_power = |target| {
-            let assigned = self.blender.compute_power(now, target).0 as f64;
-            let delivered =
-                (self.health.get_range()).clamp(self.compute_write_limits(now).clamp(assigned));
-            self.blender.compute_aligned_power(now, target) + delivered - assigned
+            self.blender.compute_aligned_power(now, target)
+                - self.compute_withheld_power(now, target)
         };
         let target = self.meter.get_metered_target().unwrap_or(target);
         let expected = match totals.filter(|_| self.is_fleet_active) {

@@ -103,6 +103,16 @@ impl Offer {
         lanes: [0; LANE_COUNT],
     };
 
+    /// Moves `count` units of the capacity in service to its remainder lane, which leaves the capacity
+    /// exact. When a site raises `count`, the result is no continuation of the previous one, so every site
+    /// applies it at once.
+    pub(crate) fn encode_switch_requests(&mut self, count: i32, unit: LaneUnit) {
+        if self.lanes[IN_SERVICE_CAPACITY_LANE] > count {
+            self.lanes[IN_SERVICE_CAPACITY_LANE] -= count;
+            self.lanes[IN_SERVICE_REMAINDER_LANE] += count * unit.get_size() as i32;
+        }
+    }
+
     pub fn is_in_service(&self) -> bool {
         self.lanes[IN_SERVICE_CAPACITY_LANE] > 0
     }

@@ -61,6 +61,11 @@ impl SlewBudget {
         share.min(MAX_SITE_CHANGE) * self.gain * self.tolerance_floor
     }
 
+    /// Whether a site that withholds `power` of its assignment endangers the tolerance.
+    pub(crate) fn is_significant(&self, power: f64) -> bool {
+        power.abs() > self.tolerance / 2.0
+    }
+
     /// Returns the largest change in W per epoch that is unlikely to break the current tolerance.
     pub(crate) fn compute_max_forced_change(&self) -> f64 {
         MAX_FORCED_CHANGE * self.gain * self.tolerance

@@ -118,3 +118,22 @@ fn site_that_started_with_a_zero_reading_offers_its_power_soon_after_the_sensor_
     let recovery_s = fleet.measurement.get_response_time_s(1.0);
     assert!(recovery_s < 8.0, "recovery in {recovery_s} s");
 }
+
+#[test]
+fn balancing_fleet_covers_for_a_derate_and_takes_the_power_back_without_a_ramp() {
+    let charge = InitialCharge::Percent(48.0..=52.0);
+    let mut fleet = create_fleet(&generate_sites(SITE_COUNT, &[], &charge, 1));
+    let derate = Misbehavior::Derate { percent: 5.0 };
+    fleet.run_setpoint(COMMAND);
+    for (is_active, command) in [(true, COMMAND), (false, Power(1_000_000_000))] {
+        set_fault(&mut fleet, derate, is_active);
+        fleet.measurement.setpoints.clear();
+        fleet.run_setpoint(command);
+        let recovery_s = fleet.measurement.get_response_time_s(1.0);
+        println!("derate {is_active}: recovery in {recovery_s} s");
+        assert!(
+            recovery_s < 4.0,
+            "derate {is_active}: recovery in {recovery_s} s"
+        );
+    }
+}
