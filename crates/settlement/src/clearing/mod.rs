@@ -45,6 +45,8 @@ pub fn format_message(payload: &[u8]) -> Option<String> {
 pub(crate) enum Role {
     /// Any site, in case no other has started.
     Fallback,
+    /// The link to its parent in the dispatch tree lacks a write quorum, so no offer may reach it.
+    SubtreeRoot,
     /// No site is its parent in the dispatch tree. Every component of sites contains such a site.
     DispatchRoot,
     PreviousInitiator,
@@ -57,6 +59,7 @@ impl Role {
         Duration::from_millis(match self {
             Self::PreviousInitiator => 1_400,
             Self::DispatchRoot => 1_900,
+            Self::SubtreeRoot => 2_600,
             Self::Fallback => 8_000,
         })
     }

@@ -192,9 +192,14 @@ impl Link {
         self.status == LinkStatus::CaughtUp
             && interval.checked_sub(next) < Some(MAX_UNSAVED_FLOW_COUNT)
             && Some(interval) > saved
-            && (self.peer_state.as_ref()).is_some_and(|state| {
-                LinkEvidence([self.evidence, state.evidence]).has_write_quorum()
-            })
+            && !self.lacks_write_quorum()
+    }
+
+    /// Whether the link has caught up, but too few of its witnesses are reachable for a flow.
+    pub fn lacks_write_quorum(&self) -> bool {
+        let has_quorum =
+            |state: &LinkState| LinkEvidence([self.evidence, state.evidence]).has_write_quorum();
+        self.is_caught_up() && !self.peer_state.as_ref().is_some_and(has_quorum)
     }
 
     /// Returns the unrecorded flows to the carried balance. Restored ones stay, because their records

@@ -68,7 +68,7 @@ impl Ledger {
         account: &mut Account,
         presence: &Presence,
         corrector: &mut Corrector,
-        is_dispatch_root: bool,
+        dispatch_parent: Option<SiteId>,
     ) -> Option<Instant> {
         let now = environment.now;
         if !self.is_resumed {
@@ -86,10 +86,15 @@ impl Ledger {
         let timed_out_ms = clock.to_fleet_ms(now).saturating_sub(CLEARING_TIMEOUT_MS);
         let first_running = schedule.get_interval(timed_out_ms).min(closed + 1);
         self.carry_intervals_before(now, account, first_running);
-        let role = match (self.clearing.was_initiator, is_dispatch_root) {
-            (true, _) => Role::PreviousInitiator,
-            (false, true) => Role::DispatchRoot,
-            (false, false) => Role::Fallback,
+        let role = match dispatch_parent.map(|parent| self.find_link(parent)) {
+            None => Role::DispatchRoot,
+            Some(Some(link)) if link.lacks_write_quorum() => Role::SubtreeRoot,
+            Some(_) => Role::Fallback,
+        };
+        let role = if self.clearing.was_initiator {
+            Role::PreviousInitiator
+        } else {
+            role
         };
         let start_at = clock.to_instant(schedule.get_end_ms(closed)) + role.get_start_delay();
         let site = self.book.summary.identity.site;

@@ -45,7 +45,8 @@ struct Site {
     corrector: Corrector,
     /// `None` until the store has opened the ledger.
     ledger: Option<Ledger>,
-    is_dispatch_root: bool,
+    /// The parent in the dispatch tree, if that is a site.
+    dispatch_parent: Option<SiteId>,
     checkpoint_at: Instant,
     checkpoint_count: usize,
     unstored_checkpoint: Option<CheckpointWrite>,
@@ -132,7 +133,7 @@ impl Settlement {
                 }
             }
             ServiceEvent::Round(ref report) => {
-                site.is_dispatch_root = report.parent.is_none_or(NodeId::is_gateway);
+                site.dispatch_parent = report.parent.filter(|id| !id.is_gateway()).map(|id| id.0);
                 site.account.handle_report(now, report);
                 site.corrector.handle_report(now, report);
             }
@@ -249,7 +250,7 @@ impl Settlement {
                 presence: Presence::default(),
                 corrector: Corrector::new(self.rng.random()),
                 ledger: None,
-                is_dispatch_root: true,
+                dispatch_parent: None,
                 checkpoint_at: now,
                 checkpoint_count: 0,
                 unstored_checkpoint: None,
@@ -322,7 +323,7 @@ impl Site {
                 account,
                 presence,
                 &mut self.corrector,
-                self.is_dispatch_root,
+                self.dispatch_parent,
             ));
             let fleet_sum = &mut self.corrector.fleet_sum;
             (self.messages).extend(std::iter::from_fn(|| fleet_sum.poll_output(now)));

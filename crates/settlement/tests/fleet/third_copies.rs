@@ -212,7 +212,8 @@ fn records_that_only_a_minority_witnessed_are_signed_again_unchanged() {
         .for_each(|index| fleet.kill_site(index));
     let old_disks = [0, 1].map(|index| fleet.sites[index].disk.copy_contents());
     fleet.run_until(59_000);
-    assert_eq!(find_record_wh(&fleet, (0, 1), 3), Some(0));
+    // No offer reaches site 1, which must not wait for one until the fallback at 58 s.
+    assert_eq!(find_record_wh(&fleet, (0, 1), 4), Some(0));
     fleet.kill_site(3);
     restart_ends(&mut fleet, &mut history, old_disks);
     [2, 4, 5]
