@@ -38,7 +38,7 @@ impl fmt::Debug for TrueCharge {
 /// always leaves two candidates. See `journal/charge-offset.md`.
 const MIN_CHARGE_OFFSET_PERCENT: f64 = 1.0 - MAX_CHARGE_OFFSET_PERCENT;
 
-/// A site's fixed secret charge offset: a random sign and a uniform magnitude of 0.1 to 0.9 points.
+/// A site's fixed secret charge offset: a random sign and a uniform magnitude of 0.25 to 0.75 points.
 #[derive(Clone, Copy)]
 pub struct ChargeOffset(f64);
 
@@ -69,21 +69,21 @@ mod tests {
 
     #[test]
     fn offsets_are_uniform_between_the_bounds() {
-        let mut histogram = [0; 9];
+        let mut histogram = [0; 6];
         for index in 0..8_000_u16 {
             let mut bytes = [0; 32];
             bytes[..2].copy_from_slice(&index.to_le_bytes());
             let offset = ChargeOffset::from_secret(&SecretKey::from_bytes(bytes));
             let percent = offset.apply(TrueCharge::from_percent(50.0)).get_percent();
-            assert!((49.1..=50.9).contains(&percent));
-            histogram[((percent - 49.1) / 0.2) as usize] += 1;
+            assert!((49.25..=50.75).contains(&percent));
+            histogram[((percent - 49.25) / 0.25) as usize] += 1;
         }
-        let [a, b, c, d, center, e, f, g, h] = histogram;
-        assert_eq!(center, 0);
+        let [a, b, center_low, center_high, c, d] = histogram;
+        assert_eq!((center_low, center_high), (0, 0));
         assert!(
-            [a, b, c, d, e, f, g, h]
+            [a, b, c, d]
                 .iter()
-                .all(|count| (900..1_100).contains(count)),
+                .all(|count| (1_850..2_150).contains(count)),
             "{histogram:?}"
         );
     }

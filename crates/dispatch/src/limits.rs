@@ -6,8 +6,8 @@ use nexbridge_types::{Nameplate, Power};
 
 /// Limits that an owner sets on top of the nameplate.
 ///
-/// The charge limits apply to the offset level with a reserve of 0.9 points. The true level then stops
-/// 0 to 1.8 points short of the limit, and the level at which the mesh sees it stop does not depend on
+/// The charge limits apply to the offset level with a reserve of 0.75 points. The true level then stops
+/// 0 to 1.5 points short of the limit, and the level at which the mesh sees it stop does not depend on
 /// the secret offset.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct OwnerLimits {

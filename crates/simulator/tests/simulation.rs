@@ -182,7 +182,7 @@ fn captures_show_one_link_from_both_ends_until_it_is_cut() {
         }
     }
     assert!(simulation.inspect_battery(a).get_net_energy_wh() != 0.0);
-    assert!(simulation.get_charge_offset_percent(a).abs() <= 0.9);
+    assert!(simulation.get_charge_offset_percent(a).abs() <= 0.75);
 }
 
 #[test]

@@ -4,8 +4,8 @@ use crate::{Energy, Power};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
-/// Bound of the secret charge offset, in percentage points.
-pub const MAX_CHARGE_OFFSET_PERCENT: f64 = 0.9;
+/// Bound of the secret charge offset, in percentage points. See `journal/charge-offset.md`.
+pub const MAX_CHARGE_OFFSET_PERCENT: f64 = 0.75;
 
 /// Public ratings of a site. Both power limits are magnitudes and may be zero.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

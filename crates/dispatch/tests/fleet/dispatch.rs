@@ -58,7 +58,7 @@ fn no_site_is_commanded_past_empty_or_full() {
             for index in 0..50 {
                 let level = fleet.get_battery(index).get_charge().expose_percent();
                 assert!(
-                    level.min(100.0 - level) <= 1.81,
+                    level.min(100.0 - level) <= 1.51,
                     "site {index} stopped at {level}%"
                 );
             }

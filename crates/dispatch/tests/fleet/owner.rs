@@ -51,8 +51,8 @@ fn owner_limits_hold_while_other_sites_cover() {
         .unwrap();
     fleet.run_setpoint(Power::ZERO);
     for (command, duration_s, expected_percent) in [
-        (6_000_000, 2000, 47.0..=48.85),
-        (-6_000_000, 5000, 51.15..=53.0),
+        (6_000_000, 2000, 47.0..=48.55),
+        (-6_000_000, 5000, 51.45..=53.0),
     ] {
         hold_command(&mut fleet, Power(command), duration_s);
         let percent = fleet.get_battery(0).get_charge().expose_percent();
