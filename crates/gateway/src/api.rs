@@ -116,7 +116,7 @@ impl Refusal {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum BalancingState {
-    /// There are no fresh figures, or no site is in service.
+    /// There are no fresh figures, no site is in service, or sites have only just entered service.
     #[default]
     Unknown,
     /// The batteries do not balance before the first setpoint.

@@ -34,11 +34,18 @@ struct Round {
     report: RoundReport,
     received_at: Instant,
     usual_latency: Duration,
+    /// When a result first counted sites that its predecessor did not. They had no mean level until then.
+    grown_at: Instant,
     /// Whether the node has stopped using the result.
     is_expired: bool,
 }
 
 impl Round {
+    /// Whether every counted site knew the mean level when the round started.
+    fn has_mean_level(&self) -> bool {
+        self.received_at - self.grown_at >= self.report.age
+    }
+
     fn get_age(&self, now: Instant) -> Duration {
         now - self.received_at + self.report.age
     }
@@ -105,7 +112,13 @@ impl FleetView {
                 let max_latency = (round.as_ref()).map_or(Duration::MAX, |previous| {
                     previous.usual_latency + MAX_LATENCY_GROWTH
                 });
+                let grown_at = (round.as_ref())
+                    .filter(|previous| {
+                        previous.report.in_service_capacity >= report.in_service_capacity
+                    })
+                    .map_or(now, |previous| previous.grown_at);
                 *round = Some(Round {
+                    grown_at,
                     report,
                     usual_latency: report.age.min(max_latency),
                     received_at: now,
@@ -271,8 +284,11 @@ impl FleetView {
             balancing: match fresh_report.filter(|report| report.in_service_capacity.0 > 0) {
                 None => BalancingState::Unknown,
                 Some(_) if self.setpoint.is_none() => BalancingState::Idle,
-                Some(report) if report.unbalanced_site_count == 0 => BalancingState::Balanced,
-                Some(_) => BalancingState::LimitedByPower,
+                Some(report) if report.unbalanced_site_count > 0 => BalancingState::LimitedByPower,
+                Some(_) if self.round.as_ref().is_some_and(Round::has_mean_level) => {
+                    BalancingState::Balanced
+                }
+                Some(_) => BalancingState::Unknown,
             },
             unbalanced_site_count: report.map(|report| report.unbalanced_site_count),
             settlement: SettlementProgress {

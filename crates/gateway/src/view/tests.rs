@@ -85,3 +85,28 @@ fn old_figures_are_marked_stale() {
         (Some(3.4), BalancingState::Unknown)
     );
 }
+
+#[test]
+fn fleet_is_not_balanced_until_every_site_knows_the_mean_level() {
+    let mut view = build_view(3_999, Instant(0));
+    view.setpoint = Some((build_setpoint(1, 0), Instant(10_000_000)));
+    assert_eq!(
+        view.build_status(Instant(0)).balancing,
+        BalancingState::Unknown
+    );
+    for (time_us, site_count, expected) in [
+        (500_000, 3_999, BalancingState::Balanced),
+        (1_000_000, 4_000, BalancingState::Unknown),
+        (1_200_000, 4_000, BalancingState::Unknown),
+        (1_700_000, 3_998, BalancingState::Balanced),
+    ] {
+        let now = Instant(time_us);
+        let report = build_view(site_count, now).round.unwrap().report;
+        view.handle_event(now, &ServiceEvent::Round(report));
+        assert_eq!(
+            view.build_status(now).balancing,
+            expected,
+            "at {time_us} us"
+        );
+    }
+}
