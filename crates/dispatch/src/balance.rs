@@ -1,24 +1,24 @@
-//! The curve that a site would offer if it could change its power at once.
+//! The balancing power that a site would offer if it could change its power at once.
 //!
 //! Distances are in points of offset charge from the fleet mean, and speeds in points per second.
 
 use crate::SECONDS_PER_POINT_AT_1C;
+use crate::charge_filter::MAX_STEP_PERCENT;
 use crate::limits::PowerRange;
-use crate::offer::Curve;
 use nexbridge_types::battery::MAX_CHARGE_OFFSET_PERCENT;
 
-const BAND_PERCENT: f64 = 2.0;
+pub(crate) const BAND_PERCENT: f64 = 2.0;
 /// Up to this distance a site is within the band whatever its offset, if the offsets average to zero.
 pub(crate) const INNER_BAND_PERCENT: f64 = BAND_PERCENT - MAX_CHARGE_OFFSET_PERCENT;
 /// Beyond this distance a site is outside the band whatever its offset.
-const OUTER_BAND_PERCENT: f64 = BAND_PERCENT + MAX_CHARGE_OFFSET_PERCENT;
+pub(crate) const OUTER_BAND_PERCENT: f64 = BAND_PERCENT + MAX_CHARGE_OFFSET_PERCENT;
 /// Keeps the sum of the times to the band over 500,000 sites within 32 bits.
 const MAX_TIME_TO_BAND_S: f64 = 30_000.0;
 /// The mean time to the band less this time estimates a lower bound of what the fleet still needs. A
-/// site of 0.2C takes about as long for the 1.8 points between the outer and the inner band.
+/// site of 0.16C takes about as long for the 1.5 points between the outer and the inner band.
 const OFFSET_TRAVEL_TIME_S: f64 = 330.0;
 /// The time that every site has to reach the band, less the delay of the offers.
-const MIN_DEADLINE_S: f64 = 55.0;
+pub(crate) const MIN_DEADLINE_S: f64 = 55.0;
 /// A site takes at least this long to cover its distance, which exceeds the delay of the offers.
 const MIN_TIME_CONSTANT_S: f64 = 5.0;
 /// A site moves at a multiple of the constant speed that would meet the deadline: the larger one if
@@ -40,17 +40,11 @@ const APPROACH_SPEED: f64 = 0.25 / SECONDS_PER_POINT_AT_1C;
 const APPROACH_DECELERATION: f64 = 3e-5;
 /// Balancing must end 600 s after the fleet enters the band, which may be at the outer band.
 const MAX_APPROACH_TIME_S: f64 = 400.0;
-/// The share of the command at the two inner knots of each side, in W per Wh.
-const FIRST_SHARE: f64 = 0.0625;
-const SECOND_SHARE: f64 = 0.25;
-/// At this distance a site's share doubles toward the mean and vanishes away from it.
-const SHARE_WEIGHT_DISTANCE_PERCENT: f64 = 0.5;
-/// From this share of unbalanced sites, a site offers all of its spare power at the inner knots.
-const FULL_SPARE_UNBALANCED_SHARE: f64 = 0.25;
 
 /// One site's position relative to its fleet.
 pub(crate) struct BalanceInput {
     pub(crate) capacity: f64,
+    pub(crate) mean_capacity: f64,
     pub(crate) distance: f64,
     /// The powers that the inner knots may have.
     pub(crate) range: PowerRange,
@@ -77,6 +71,12 @@ impl BalanceInput {
         (INNER_BAND_PERCENT - margin).max(0.18)
     }
 
+    /// Returns the distance within which the site stops even at a risk to the tolerance. A tiny fleet has
+    /// a short safe distance and little tolerance, so its sites stop further out.
+    pub(crate) fn compute_max_stop_distance(&self) -> f64 {
+        (self.compute_safe_distance() + FORCING_MARGIN_PERCENT).max(INNER_BAND_PERCENT)
+    }
+
     /// Returns a lower bound of the time that the site needs to reach the band.
     fn compute_min_time_to_band_s(&self) -> f64 {
         self.compute_travel_time_s(OUTER_BAND_PERCENT)
@@ -99,67 +99,24 @@ impl BalanceInput {
         self.get_max_speed() > 0.0
     }
 
-    /// Returns the curve for the balancing power `bias`, whose outer knots are the ends of `outer_range`.
-    pub(crate) fn build_curve(&self, bias: f64, outer_range: PowerRange) -> Curve {
-        let protection =
-            (2.0 * self.compute_max_time_to_band_s() / self.mean_time_to_band_s.max(1.0) - 1.0)
-                .clamp(0.0, 1.0);
-        let build_side = |sign: f64| {
-            let feedback = (self.distance * sign / SHARE_WEIGHT_DISTANCE_PERCENT).clamp(-1.0, 1.0);
-            let first = bias + sign * self.capacity * FIRST_SHARE * (1.0 + feedback);
-            let share = sign * self.capacity * SECOND_SHARE * (1.0 + feedback / 2.0);
-            // A site that opposes the command yields at the second knot, unless it is among the slowest.
-            let is_opposing = self.distance * sign < 0.0;
-            let second = if is_opposing {
-                protection * first + (1.0 - protection) * self.range.clamp(share)
-            } else {
-                bias + share
-            };
-            let weight = (self.unbalanced_share / FULL_SPARE_UNBALANCED_SHARE).min(1.0)
-                * if is_opposing { 1.0 - protection } else { 1.0 };
-            let [first, second] = [(first, INNER_BAND_PERCENT), (second, BAND_PERCENT)].map(
-                |(power, end_distance)| {
-                    let spare_power = self.compute_spare_power(sign * end_distance);
-                    power + sign * weight * (sign * (spare_power - power)).max(0.0)
-                },
-            );
-            [first, sign * (sign * second).max(sign * first)].map(|power| self.range.clamp(power))
-        };
-        let ([charge, deep_charge], [discharge, deep_discharge]) =
-            (build_side(-1.0), build_side(1.0));
-        [
-            outer_range.lowest,
-            deep_charge,
-            charge,
-            self.range.clamp(bias),
-            discharge,
-            deep_discharge,
-            outer_range.highest,
-        ]
-    }
-
-    /// Returns the power that leaves the site `depth` points below the mean at the deadline. Offering
-    /// it lets the sites with room take a large command before the slowest ones do.
-    fn compute_spare_power(&self, depth: f64) -> f64 {
-        let speed = (self.distance + depth) / self.get_deadline_s().max(MIN_DEADLINE_S);
-        (self.range).clamp(speed * self.capacity * SECONDS_PER_POINT_AT_1C)
-    }
-
     /// Returns twice the change of power in W/s that stops a site at `power` within the safe distance.
     pub(crate) fn compute_needed_rate(&self, power: f64) -> f64 {
         let room = (self.compute_safe_distance() + self.distance * power.signum()).clamp(0.05, 2.0);
         power * self.convert_to_speed(power) / room
     }
 
-    /// Returns the rate in W/s at which a site must move from `power` to `desired_power` in order not
-    /// to leave the band on the far side, or zero if it is not braking.
-    pub(crate) fn compute_stopping_rate(&self, power: f64, desired_power: f64) -> f64 {
+    /// Returns the rate in W/s at which a site must move from `power` to `desired_power` in order to
+    /// stop within `end_distance` on the far side of the mean, or zero if it is not braking.
+    pub(crate) fn compute_stopping_rate(
+        &self,
+        power: f64,
+        desired_power: f64,
+        end_distance: f64,
+    ) -> f64 {
         if (power - desired_power) * power <= 0.0 {
             return 0.0;
         }
-        // A tiny fleet has a short safe distance and little tolerance, so its sites stop further out.
-        let room = (self.compute_safe_distance() + FORCING_MARGIN_PERCENT).max(INNER_BAND_PERCENT)
-            + self.distance * power.signum();
+        let room = end_distance + self.distance * power.signum();
         power * self.convert_to_speed(power) / (2.0 * room.max(MIN_STOPPING_DISTANCE_PERCENT))
     }
 
@@ -184,7 +141,7 @@ impl BalanceInput {
         }
     }
 
-    fn get_deadline_s(&self) -> f64 {
+    pub(crate) fn get_deadline_s(&self) -> f64 {
         (self.mean_time_to_band_s - OFFSET_TRAVEL_TIME_S)
             .max(MIN_DEADLINE_S - self.elapsed_s)
             .max(1.0)
@@ -214,7 +171,7 @@ impl BalanceInput {
         self.convert_to_speed(self.range.get_limit(self.distance))
     }
 
-    fn convert_to_speed(&self, power: f64) -> f64 {
+    pub(crate) fn convert_to_speed(&self, power: f64) -> f64 {
         power / (self.capacity * SECONDS_PER_POINT_AT_1C)
     }
 }
@@ -262,7 +219,7 @@ impl Balancer {
         let start_distance = if input.is_level_precise {
             (safe_distance + 0.25).min(INNER_BAND_PERCENT - 0.03)
         } else {
-            (stop_distance + 0.3).min(safe_distance)
+            (stop_distance + 0.3).clamp(safe_distance - MAX_STEP_PERCENT / 2.0, safe_distance)
         };
         self.is_active = distance
             > if self.is_active {

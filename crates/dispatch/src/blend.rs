@@ -38,6 +38,9 @@ const NOMINAL_RESULT_AGE: Duration = Duration::from_millis(1700);
 const GAIN_PERIOD: Duration = Duration::from_millis(500);
 const GAIN_TIME_S: f64 = 0.28;
 const TIMING_DEVIATION_S: f64 = 0.025;
+/// A site times its ramps from the earliest copy of an announcement, so jitter leaves a bias that no
+/// average removes. The mean jitter enters the timing deviation with this factor.
+const JITTER_WEIGHT: f64 = 5.0;
 /// Below this size, fewer hops and fewer terms in the error allow more slew.
 const SMALL_FLEET_SITE_COUNT: f64 = 200.0;
 const SIZE_GAIN_EXPONENT: f64 = 0.4;
@@ -98,9 +101,10 @@ impl Blender {
         // After the loss of sites or a merge of components, the previous result no longer clears.
         let is_continuation = (self.ramps.back())
             .is_some_and(|ramp| outcome.totals.is_continuation_of(&ramp.outcome.totals));
-        let previous_count = (self.ramps.back()).map(|ramp| ramp.outcome.totals.get_site_count());
-        if previous_count != Some(outcome.totals.get_site_count()) {
-            self.phase.reset();
+        if !(self.ramps.back())
+            .is_some_and(|ramp| outcome.totals.has_same_sites(&ramp.outcome.totals))
+        {
+            self.reset_phase();
         }
         let due_at = self.phase.filter_time(outcome.announced_at, period) + RAMP_DELAY;
         let lateness = if is_continuation {
@@ -127,6 +131,10 @@ impl Blender {
             start,
             end,
         });
+    }
+
+    pub(crate) fn reset_phase(&mut self) {
+        self.phase.reset();
     }
 
     pub(crate) fn clear_ramps(&mut self) {
@@ -194,6 +202,11 @@ impl Blender {
             .min()
     }
 
+    /// Whether the newest result counts the site's capacity, and so its level in the mean.
+    pub(crate) fn is_in_service(&self) -> bool {
+        (self.ramps.back()).is_none_or(|ramp| ramp.outcome.offer.is_in_service())
+    }
+
     pub(crate) fn get_epoch_period(&self) -> Duration {
         let default = Duration::from_millis(DEFAULT_EPOCH_PERIOD_MS.into());
         self.ramps
@@ -213,7 +226,8 @@ impl Blender {
         let write_deviation_s = get_write_interval(&outcome.totals).as_secs_f64() / 4.0;
         let deviation_s = (slowdown * TIMING_DEVIATION_S)
             .hypot(write_deviation_s)
-            .hypot(self.mean_lateness_s);
+            .hypot(self.mean_lateness_s)
+            .hypot(JITTER_WEIGHT * self.phase.get_jitter_s());
         let size_gain = (SMALL_FLEET_SITE_COUNT / f64::from(outcome.totals.get_site_count()))
             .powf(SIZE_GAIN_EXPONENT)
             .clamp(1.0, MAX_SIZE_GAIN);
@@ -224,4 +238,52 @@ impl Blender {
 
 fn get_write_interval(totals: &FleetTotals) -> Duration {
     MIN_WRITE_INTERVAL.max(WRITE_INTERVAL_PER_SITE * totals.get_site_count())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::offer::*;
+
+    const PERIOD: Duration = Duration::from_millis(750);
+
+    fn announce_result(blender: &mut Blender, announced_at: Instant, capacity_wh: i32) {
+        let mut lanes = [0; LANE_COUNT];
+        lanes[SITE_COUNT_LANE] = 10;
+        lanes[REACHABLE_CAPACITY_LANE] = capacity_wh;
+        lanes[SLEW_DEMAND_LANE] = SLEW_DEMAND_SCALE as i32;
+        let unit = LaneUnit { exponent: 0 };
+        let outcome = EpochOutcome {
+            totals: FleetTotals { lanes, unit },
+            offer: Offer::EMPTY,
+            age: PERIOD,
+            announced_at,
+            epoch_period: PERIOD,
+        };
+        blender.handle_outcome(announced_at, outcome);
+    }
+
+    fn create_blender(jitter_us: u64) -> Blender {
+        let mut blender = Blender::default();
+        for epoch in 1..=40 {
+            let announced_at = Instant(750_000 * epoch + jitter_us * (epoch % 2));
+            announce_result(&mut blender, announced_at, 1000);
+        }
+        blender
+    }
+
+    #[test]
+    fn ramps_follow_a_shifted_schedule_at_once_when_one_site_replaces_another() {
+        let mut blender = create_blender(0);
+        let announced_at = Instant(750_000 * 41 + 60_000);
+        announce_result(&mut blender, announced_at, 1001);
+        let start = blender.ramps.back().unwrap().start;
+        assert_eq!(start, announced_at + RAMP_DELAY);
+    }
+
+    #[test]
+    fn jitter_lowers_the_slew_budget() {
+        let [precise, jittery] = [0, 16_000].map(|us| create_blender(us).compute_budget_gain());
+        assert!(jittery < 0.6 * precise, "{jittery} against {precise}");
+    }
 }

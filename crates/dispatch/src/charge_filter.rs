@@ -7,7 +7,7 @@ use std::time::Duration;
 /// Assumed efficiency of one direction. The readings correct the error that it leaves.
 const ONE_WAY_EFFICIENCY: f64 = 0.95;
 /// The coarsest resolution of a charge reading, assumed until the readings show a finer one.
-const MAX_STEP_PERCENT: f64 = 1.0;
+pub(crate) const MAX_STEP_PERCENT: f64 = 1.0;
 /// A reading further than this from the estimate is a glitch or a recalibration.
 const MAX_INNOVATION_PERCENT: f64 = 1.25;
 /// A jump that lasts this long is a recalibration.

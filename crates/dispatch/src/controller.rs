@@ -4,6 +4,7 @@ use crate::balance::{BalanceInput, Balancer, INNER_BAND_PERCENT};
 use crate::blend::{Blender, EpochOutcome};
 use crate::charge_filter::ChargeFilter;
 use crate::health::HealthMonitor;
+use crate::knots::build_curve;
 use crate::limits::{OwnerLimits, OwnerLimitsError, PowerRange, get_rating};
 use crate::meter::MeterAligner;
 use crate::offer::*;
@@ -15,7 +16,8 @@ use std::time::Duration;
 /// A site whose newest reading is older than this leaves service. One poll may fail.
 const READING_TIMEOUT: Duration = Duration::from_millis(2400);
 /// Near a charge limit, the site offers what it can sustain for these times. The inner knots taper
-/// earlier, so that the site hands over its share slowly while the fleet has power to spare.
+/// earlier, so that the site hands over its share slowly while the fleet has power to spare. At 1C
+/// the outer taper and twice the largest offset add up to the 1.8 points that privacy may reserve.
 const OUTER_SUSTAIN_TIME_S: f64 = 10.0;
 const INNER_SUSTAIN_TIME_S: f64 = 40.0;
 /// A write never exceeds what the battery can sustain for this time, however old the offer is.
@@ -105,6 +107,12 @@ impl Controller {
     /// Takes the arrival of a setpoint. The first one ends the fleet's idle state.
     pub fn handle_setpoint(&mut self, _now: Instant) {
         self.is_fleet_active = true;
+    }
+
+    /// Must precede a result whose initiator or gateways differ from those of the previous one, because
+    /// the epochs then start on a new schedule.
+    pub fn handle_schedule_change(&mut self) {
+        self.blender.reset_phase();
     }
 
     /// Takes a result that counts this site, for [`Self::compute_assignment`].
@@ -297,6 +305,7 @@ impl Controller {
         let mean = totals.and_then(FleetTotals::get_mean_charge_percent);
         BalanceInput {
             capacity: self.nameplate.capacity.0.max(1) as f64,
+            mean_capacity: totals.map_or(1.0, FleetTotals::get_mean_capacity),
             distance: mean.map_or(0.0, |mean| level - mean),
             range: self.compute_offer_range(level, INNER_SUSTAIN_TIME_S),
             site_count: totals.map_or(1, FleetTotals::get_site_count),
@@ -328,11 +337,13 @@ impl Controller {
             [range.clamp(0.0); KNOT_COUNT]
         } else {
             self.balancer.handle_power(input, self.curve[CENTER_KNOT]);
-            input.build_curve(self.balancer.compute_bias(input), range)
+            build_curve(input, self.balancer.compute_bias(input), range)
         };
         match budget {
             // Without totals the site knows neither the mean nor the budget, and keeps its curve.
             None if !is_leaving => {}
+            // A mean that omits the returning sites could start their fast ramp in the wrong direction.
+            _ if !is_leaving && !self.tracker.has_started() && !self.blender.is_in_service() => {}
             Some(budget) if self.is_fleet_active => {
                 let goal = Goal {
                     curve: desired,

@@ -12,6 +12,7 @@ mod charge_filter;
 mod controller;
 mod health;
 mod history;
+mod knots;
 mod limits;
 mod meter;
 mod offer;

@@ -12,12 +12,18 @@ const MAX_SAMPLE_COUNT: u32 = 12;
 pub(crate) struct PhaseFilter {
     estimate: Instant,
     sample_count: u32,
+    /// The mean distance of the measurements from the schedule. It outlasts a change of the schedule.
+    jitter_s: f64,
 }
 
 impl PhaseFilter {
     /// Forgets the schedule, which the initiator leaves when the membership changes.
     pub(crate) fn reset(&mut self) {
         self.sample_count = 0;
+    }
+
+    pub(crate) fn get_jitter_s(&self) -> f64 {
+        self.jitter_s
     }
 
     /// Returns the estimate of the time that was measured as `measured`.
@@ -32,6 +38,9 @@ impl PhaseFilter {
         } else {
             1
         };
+        if self.sample_count > 1 {
+            self.jitter_s += (residual_s.abs() - self.jitter_s) / f64::from(MAX_SAMPLE_COUNT);
+        }
         let correction_s = residual_s * (f64::from(self.sample_count).recip() - 1.0);
         self.estimate = Instant((measured.0).saturating_add_signed((correction_s * 1e6) as i64));
         self.estimate

@@ -26,6 +26,8 @@ const ANNOUNCEMENT_COUNT: usize = 4;
 pub(crate) struct SlewBudget {
     fleet_curve: Curve,
     clearing_point: ClearingPoint,
+    /// The fleet's power per Wh of capacity in service, at which the mean level moves.
+    c_rate: f64,
     tolerance: f64,
     tolerance_floor: f64,
     site_count: f64,
@@ -41,16 +43,22 @@ impl SlewBudget {
         // An empty fleet offers no discharge power, so its charge power stands in for the rating.
         let rating = fleet_curve[KNOT_COUNT - 1].max(-fleet_curve[0] / 2.0);
         let tolerance_floor = (rating * RATING_TOLERANCE).max(1.0);
+        let power = clearing_point.interpolate(&fleet_curve);
         Self {
             fleet_curve,
             clearing_point,
-            tolerance: tolerance_floor
-                .max(POWER_TOLERANCE * clearing_point.interpolate(&fleet_curve).abs()),
+            c_rate: power / totals.get_in_service_capacity(),
+            tolerance: tolerance_floor.max(POWER_TOLERANCE * power.abs()),
             tolerance_floor,
             site_count: f64::from(totals.get_site_count().max(1)),
             fleet_demand: totals.get_slew_demand(),
             gain,
         }
+    }
+
+    /// Returns the part of a site's cleared power that moves its level relative to the mean.
+    pub(crate) fn compute_relative_power(&self, curve: &Curve, capacity: f64) -> f64 {
+        self.clearing_point.interpolate(curve) - self.c_rate * capacity
     }
 
     /// Returns the change in W per epoch that a site can count on at any target, if half of the fleet

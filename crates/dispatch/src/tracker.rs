@@ -20,7 +20,7 @@ const DRAIN_RAMP_TIME: Duration = Duration::from_secs(6);
 const MAX_DRAIN_RAMP_TIME: Duration = Duration::from_secs(48);
 /// In fleets up to this size, a returning site reaches its desired curve within this many offers. The
 /// fleet is still within its recovery time then, which a ramp under the slew limit would outlast.
-const MAX_FAST_JOIN_SITE_COUNT: u32 = 50;
+const MAX_SMALL_FLEET_SITE_COUNT: u32 = 50;
 const JOIN_OFFER_COUNT: f64 = 4.0;
 /// The least claim on the slew budget, as a share of the rating per second.
 const MIN_NEEDED_RATE: f64 = 0.008;
@@ -51,6 +51,10 @@ impl CurveTracker {
     /// Returns the site's claim on the slew budget, in tolerance floors.
     pub(crate) fn get_demand(&self) -> f64 {
         self.limiter.get_demand()
+    }
+
+    pub(crate) fn has_started(&self) -> bool {
+        self.has_started
     }
 
     /// Sets `curve` to `desired` while no slew limit applies.
@@ -86,7 +90,7 @@ impl CurveTracker {
             );
         }
         if !std::mem::replace(&mut self.has_started, true)
-            && input.site_count <= MAX_FAST_JOIN_SITE_COUNT
+            && input.site_count <= MAX_SMALL_FLEET_SITE_COUNT
         {
             let change = (desired_power - power).abs() / JOIN_OFFER_COUNT;
             // A ramp that would break the tolerance anyway gives way to a step, which ends sooner.
@@ -101,7 +105,9 @@ impl CurveTracker {
             .max(input.compute_needed_rate(desired_power))
             .max(goal.rating * MIN_NEEDED_RATE);
         self.update_forced_rate(now, power, goal, budget);
-        let min_changes = [self.forced_rate * period_s; KNOT_COUNT];
+        let min_change =
+            (self.forced_rate * period_s).max(compute_cleared_change(curve, goal, budget));
+        let min_changes = [min_change; KNOT_COUNT];
         (self.limiter).advance_curve(
             curve,
             &goal.curve,
@@ -120,7 +126,11 @@ impl CurveTracker {
     /// The rate never falls before the ramp ends, since a ramp that slows with its lag would be late.
     fn update_forced_rate(&mut self, now: Instant, power: f64, goal: &Goal, budget: &SlewBudget) {
         let desired_power = goal.curve[CENTER_KNOT];
-        let stopping_rate = goal.input.compute_stopping_rate(power, desired_power);
+        let stopping_rate = goal.input.compute_stopping_rate(
+            power,
+            desired_power,
+            goal.input.compute_max_stop_distance(),
+        );
         let rate = if (self.lagging_since).is_some_and(|time| now - time > MAX_LAG_TIME) {
             (desired_power - power).abs() / LAG_RAMP_TIME_S
         } else if goal.has_overshot {
@@ -131,4 +141,18 @@ impl CurveTracker {
         };
         self.forced_rate = self.forced_rate.max(stopping_rate).max(rate);
     }
+}
+
+/// Returns the change in W per epoch that keeps a site of a small fleet in time at the clearing point.
+/// That is far from the center knot when the sites above and below the mean differ in power.
+fn compute_cleared_change(curve: &Curve, goal: &Goal, budget: &SlewBudget) -> f64 {
+    let input = goal.input;
+    if input.site_count > MAX_SMALL_FLEET_SITE_COUNT {
+        return 0.0;
+    }
+    let [power, desired_power] =
+        [curve, &goal.curve].map(|curve| budget.compute_relative_power(curve, input.capacity));
+    let rate = (input.compute_stopping_rate(power, desired_power, input.compute_safe_distance()))
+        .max(input.compute_catch_up_rate(power, desired_power));
+    (rate * goal.period.as_secs_f64()).min(budget.compute_max_forced_change())
 }

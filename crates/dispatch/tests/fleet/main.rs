@@ -4,6 +4,7 @@ mod balance;
 mod dispatch;
 mod faults;
 mod model;
+mod offsets;
 mod owner;
 
 use model::{Fleet, InitialCharge, MeshTiming, SiteParameters, generate_sites};

@@ -1,0 +1,114 @@
+//! The curve that a site would offer if it could change its power at once.
+//!
+//! The inner knots decide which sites yield when the command, or the other sites' balancing, needs more
+//! power than the center knots sum to. `journal/balancing-law.md` has the measurements behind the constants.
+
+use crate::SECONDS_PER_POINT_AT_1C;
+use crate::balance::*;
+use crate::limits::PowerRange;
+use crate::offer::Curve;
+
+/// In a balanced fleet, the share of the command at the two inner knots of each side, in W per Wh.
+const FIRST_SHARE: f64 = 0.0625;
+const SECOND_SHARE: f64 = 0.25;
+/// At this distance a site's share doubles toward the mean and vanishes away from it.
+const SHARE_WEIGHT_DISTANCE_PERCENT: f64 = 0.5;
+/// From this share of unbalanced sites, the inner knots hold spare power instead of shares.
+const FULL_SPARE_UNBALANCED_SHARE: f64 = 0.25;
+/// The time constant with which a site moves to the first knot's end distance while the deadline is near.
+const SPARE_TIME_S: f64 = 24.0;
+/// The same for the stretch between the two end distances, where the offset may put a site outside the band.
+const RISKY_SPARE_TIME_S: f64 = 60.0;
+/// The same toward the mean at the second knot, where a site all but stops balancing.
+const SLOW_APPROACH_TIME_S: f64 = 240.0;
+/// Beyond the center, a site balances with at most this share of its limit. Its offset may overstate
+/// its need, and that of a site that seems nearer to the mean may hide one.
+const MAX_OPPOSING_SHARE: f64 = 0.85;
+/// The end distances of the two inner knots fall by this many points per unit of the logarithm of the
+/// mean capacity over the site's own, because the same energy moves a small site further.
+const SIZE_WEIGHTS_PERCENT: [f64; 2] = [0.25, 0.5];
+/// From this multiple of the mean time to the band, a site is an outlier even near the band.
+const MIN_OUTLIER_TIME_RATIO: f64 = 1.5;
+/// A site expects to brake at this multiple of the rate that it can count on.
+const EXPECTED_SLEW_GAIN: f64 = 2.0;
+
+/// Returns the curve for the balancing power `bias`, whose outer knots are the ends of `outer_range`.
+pub(crate) fn build_curve(input: &BalanceInput, bias: f64, outer_range: PowerRange) -> Curve {
+    let [[charge, deep_charge], [discharge, deep_discharge]] = [-1.0, 1.0].map(|sign| {
+        compute_inner_knots(input, sign * bias, sign).map(|power| input.range.clamp(sign * power))
+    });
+    [
+        outer_range.lowest,
+        deep_charge,
+        charge,
+        input.range.clamp(bias),
+        discharge,
+        deep_discharge,
+        outer_range.highest,
+    ]
+}
+
+/// `bias` and the returned powers are positive in the direction of `sign`.
+fn compute_inner_knots(input: &BalanceInput, bias: f64, sign: f64) -> [f64; 2] {
+    let lead = input.distance * sign;
+    let feedback = (lead / SHARE_WEIGHT_DISTANCE_PERCENT).clamp(-1.0, 1.0);
+    let shares = [
+        bias + input.capacity * FIRST_SHARE * (1.0 + feedback),
+        bias.max(0.0) + input.capacity * SECOND_SHARE * (1.0 + feedback / 2.0),
+    ];
+    let [first_spare, second_spare] = compute_spare_powers(input, sign);
+    let (spares, protection) = if lead < 0.0 {
+        (
+            [first_spare.max(bias), second_spare],
+            compute_protection(input),
+        )
+    } else {
+        ([first_spare.max(bias), second_spare.max(shares[1])], 0.0)
+    };
+    let weight = (input.unbalanced_share / FULL_SPARE_UNBALANCED_SHARE).min(1.0);
+    let [first, second] = [0, 1].map(|index| {
+        let power = interpolate(shares[index], spares[index], weight);
+        interpolate(power, shares[0], protection)
+    });
+    [first, second.max(first)]
+}
+
+/// Returns the powers, positive in the direction of `sign`, that move the site to each inner knot's end
+/// distance on the side of the mean that this direction leads to.
+fn compute_spare_powers(input: &BalanceInput, sign: f64) -> [f64; 2] {
+    let smallness = (input.mean_capacity / input.capacity).ln().clamp(-1.0, 1.0);
+    let slowdown = (input.get_deadline_s() / MIN_DEADLINE_S).max(1.0);
+    let deceleration = EXPECTED_SLEW_GAIN * input.convert_to_speed(input.slew_rate);
+    let first_distance = INNER_BAND_PERCENT.midpoint(input.compute_safe_distance());
+    let first_room = input.distance * sign + first_distance - SIZE_WEIGHTS_PERCENT[0] * smallness;
+    let second_room = input.distance * sign + BAND_PERCENT - SIZE_WEIGHTS_PERCENT[1] * smallness;
+    let second_speed = if second_room < 0.0 {
+        second_room / SLOW_APPROACH_TIME_S
+    } else {
+        let safe_room = first_room.clamp(0.0, second_room);
+        safe_room / SPARE_TIME_S + (second_room - safe_room) / RISKY_SPARE_TIME_S
+    };
+    [
+        (first_room, first_room / SPARE_TIME_S),
+        (second_room, second_speed),
+    ]
+    .map(|(room, speed)| {
+        let speed = (speed / slowdown).min((2.0 * deceleration * room.max(0.0)).sqrt());
+        (speed * input.capacity * SECONDS_PER_POINT_AT_1C)
+            .max(-MAX_OPPOSING_SHARE * input.range.get_limit(-sign))
+            .min(input.range.get_limit(sign))
+    })
+}
+
+/// Returns 1 for a site that must keep its balancing power up to the second knot: it is among the
+/// slowest to reach the band, by more than its offset can explain.
+fn compute_protection(input: &BalanceInput) -> f64 {
+    let relative_time = input.compute_max_time_to_band_s() / input.mean_time_to_band_s.max(1.0);
+    let certainty =
+        (input.distance.abs() - OUTER_BAND_PERCENT).max(relative_time - MIN_OUTLIER_TIME_RATIO);
+    (2.0 * relative_time - 1.0).clamp(0.0, 1.0) * certainty.clamp(0.0, 1.0)
+}
+
+fn interpolate(from: f64, to: f64, weight: f64) -> f64 {
+    from + weight * (to - from)
+}
