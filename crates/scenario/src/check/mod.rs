@@ -13,6 +13,7 @@ mod status;
 mod throughput;
 mod timing;
 mod topology;
+mod unassigned;
 
 pub use reference::CentralDispatcher;
 pub use report::{BalancePhase, Distribution, Figures, Promise, Report, Rule, Verdict};

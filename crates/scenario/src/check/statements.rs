@@ -4,6 +4,7 @@
 
 use super::ledger::{SAVE_DEADLINE_S, orient_record};
 use super::meters::{BOUNDARY_ERROR_S, METER_ROUNDING_WH, Meters};
+use super::unassigned::UnassignedEnergy;
 use super::{DISPATCH_DEADLINE_S, Figures, Rule, Run};
 use crate::traces::StatementRow;
 use petgraph::unionfind::UnionFind;
@@ -62,6 +63,7 @@ pub(super) fn check_statements(run: &Run, figures: &mut Figures) -> (Vec<Rule>, 
     check_identities(run, &accounts, &mut identity);
 
     let meters = Meters::new(run);
+    let mut unassigned = UnassignedEnergy::new(run);
     let (mut moved_wh, mut unreported_wh) = (0.0, 0.0);
     for interval in (0..).take_while(|interval| run.get_interval_end_s(*interval) <= run.duration_s)
     {
@@ -77,6 +79,7 @@ pub(super) fn check_statements(run: &Run, figures: &mut Figures) -> (Vec<Rule>, 
                 end_s + SAVE_DEADLINE_S,
             )
         });
+        unassigned.add_interval(run, start_s, end_s, is_complete);
         unreported_wh = match is_complete {
             true => 0.0,
             false => {
@@ -124,6 +127,8 @@ pub(super) fn check_statements(run: &Run, figures: &mut Figures) -> (Vec<Rule>, 
                 expected_share_wh,
                 ..
             } = *account;
+            let expected_share_wh = expected_share_wh
+                + unassigned.find_nearest_part_wh(index, fair_share_wh - expected_share_wh);
             let tolerance_wh =
                 account.share_tolerance_wh + boundary_share * site.nameplate.capacity.0 as f64;
             fair_share.expect((fair_share_wh - expected_share_wh).abs() <= tolerance_wh, || {

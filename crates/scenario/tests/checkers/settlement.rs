@@ -3,7 +3,7 @@
 use crate::ideal_fleet::{IdealFleet, SITE_COUNT, build_fault};
 use crate::{assert_detected, assert_verdict};
 use nexbridge_scenario::traces::RecordState;
-use nexbridge_scenario::{FaultAction, Traces, Verdict, check_promises};
+use nexbridge_scenario::{Fault, FaultAction, Traces, Verdict, check_promises};
 use nexbridge_types::NodeId;
 
 fn erase_ledger(traces: &mut Traces, id: NodeId) {
@@ -203,6 +203,34 @@ fn share_may_lack_a_dead_sites_last_energy_only_until_it_returns() {
         // 3 s of this are 1,000 Wh.
         traces.batteries[12 * SITE_COUNT].power_w = 1.2e6;
         traces.statements[1].fair_share_wh += 10;
+        let report = check_promises(&fleet.scenario, &traces);
+        assert_verdict(&report, "fair_share", expected);
+    }
+}
+
+#[test]
+fn energy_without_a_connected_site_is_shared_by_capacity_and_time_in_service() {
+    let mut fleet = IdealFleet::with_fault(Fault {
+        nodes: [0, 1].map(NodeId::from_gateway_index).into(),
+        ..build_fault(FaultAction::Kill, 0..0, 2.0, 17.0)
+    });
+    fleet.set_commands(&[(0.0, 0)]);
+    fleet.gain = 0.0;
+    let capacities_wh =
+        Vec::from_iter((fleet.scenario.sites.iter()).map(|site| site.nameplate.capacity.0 as f64));
+    let total_capacity_wh: f64 = capacities_wh.iter().sum();
+    for (shared_wh, expected) in [
+        (2_000.0, Verdict::Pass),
+        (1_900.0, Verdict::Fail),
+        (2_100.0, Verdict::Fail),
+        (0.0, Verdict::Fail),
+    ] {
+        let mut traces = fleet.simulate();
+        // 2,000 Wh from 10 to 12 s.
+        (traces.power[1_000..1_200].iter_mut()).for_each(|row| row.total_power_w = 3.6e6);
+        for (row, capacity_wh) in traces.statements.iter_mut().zip(&capacities_wh) {
+            row.fair_share_wh += (shared_wh * capacity_wh / total_capacity_wh).round() as i64;
+        }
         let report = check_promises(&fleet.scenario, &traces);
         assert_verdict(&report, "fair_share", expected);
     }
