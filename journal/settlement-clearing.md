@@ -59,3 +59,19 @@ time at 4,000 processes was not measured, because the machine was never idle.
 The slower pacing also moved a test's crash between two records of one interval, which showed that the
 test's tolerance for a retired site was arbitrary. The masks of the saved records then fall to the fleet.
 The test now computes that amount and holds each share to 900 Wh instead of 10,000.
+
+## Signing after a late clearing
+
+With bursts of loss, a clearing ends late, and the links then still took one step per dispatch epoch.
+`scenario simulate`, 4,000 sites, three 30 s intervals, p99 / maximum save time in seconds:
+
+| A link sends at once from | `--loss-burst 1`, three seeds | `--crash-period 1` | No fault |
+|---|---|---|---|
+| 18 s after the interval's end | 10.1 / 12.3, 11.4 / 13.7, 11.1 / 13.9 | 7.0 / 12.8 | 6.0 / 7.5 |
+| **7 s** | 9.0 / 10.7, 9.7 / 12.0, 9.3 / 10.8 | 7.1 / 12.8 | 6.1 / 7.5 |
+
+The maximum still misses the target of 10 s. The extra datagrams' effect on the response time of real
+processes was not measured.
+
+The timeout of 24 s stays, although a mesh of diameter 640 never clears within it. A longer one would
+miss the 30 s for saving instead.

@@ -24,8 +24,49 @@ a level, not an increment, so a missed or wrong correction is undone by the next
 the same way: each books the cumulative totals minus the sum of all stored statements. Gaps and
 statements restored late then need no special case.
 
-The price: no correction is booked while any site is absent, and a site that is drained for a whole
-interval can get a small correction in it.
+The price: a site that is drained for a whole interval can get a small correction in it.
+
+## Corrections without every site
+
+At first a correction needed one clearing with every site. Six of 10,000 campaign seeds carried 0.13 to
+2.5% of the moved energy, because only gateways joined two groups of sites. A large fleet also nearly
+always lacks some site. The sum over the present sites is the discrepancy minus the absent sites'
+positions, so either those must be reached or they must be known to be constant.
+
+| Option | Outcome |
+|---|---|
+| Each group absorbs its own sum | That sum is mostly the group's position, so the shares would be wrong. Not built |
+| Each site reports its meter minus the power that it announced | Needs no absent site, but misses the share that a crash misplaces. Not built |
+| Gateways join the clearing epoch | The masks on their links would be debts without a record. Not built |
+| A dispatch lane for the position | Costs traffic in every round. Not built |
+| **A second epoch over all links, on demand** | All six seeds pass. A fleet without faults sends nothing more |
+| **Book the change in the sum while the membership is constant** | In the 8-site test with one site down, the carried total stays within 7 Wh while a meter adds 80 Wh |
+
+Only the initiator decides, and floods the result with the totals, so both ends of a link always use
+the same coefficients. Both new cases set the same level as before. A test shows equal final positions,
+within rounding, with and without the provisional corrections.
+
+## Who bears the discrepancy
+
+Four of 10,000 seeds failed `fair_share`, and nine after other changes to the protocol. In some, the
+energy moved while no site held the command, and the checker expected nobody to bear it, which
+contradicts the zero sum. It now expects the documented split. The cause of the others remains.
+
+- In 1612, 4898 and 7821, a crash stalls the rounds or removes the command while megawatts are out of
+  balance. That leaves 6 to 12 kWh that no round reports, and a site that was absent bears its part.
+- In 9393, loss excludes a site from one result while its battery keeps running. The others accrue a
+  reported -627 kW where the fleet delivers -122 kW, and the correction also reaches the excluded site.
+
+The measured rows count seeds of 1,500 in which a share is off by more than half the checker's
+tolerance. Without a change there were 7.
+
+| Option | Outcome |
+|---|---|
+| Keep the previous power for the first result that lacks sites | 6. No clear gain |
+| Let a synchronized checkpoint's share run 2 s ahead instead of 0.5 s | 7 |
+| Share only what is new since the last correction, by the service since then | The amounts would depend on which clearings succeed. The absent site's service also falls into the same span. Not built |
+| Share each interval's discrepancy by that interval's service | Exact, but each interval stays open until all its sites report together, and a large fleet never clears that backlog. Not built |
+| Weigh service by the faults that a site has witnessed | Helps only while the weights are minutes old, and would distort who bears a retired site's balance. Not built |
 
 ## Surviving a crash
 
@@ -45,8 +86,8 @@ The harness in this crate had missed all of these causes:
 | A reset is obvious | A young register counts past its old value within seconds. A consistent run from a lower value now wins |
 
 Afterwards, 14 of 600 seeds still exceeded the checker's tolerance on metered energy. Each has a
-meter reset, which destroys what the register counted since the last reading. Bridging that with the
-power reading would book energy that no meter recorded, so it is left as a stated limit. Seven seeds
+meter reset, which destroys what the register counted since the last reading. That was a
+stated limit until it was [bridged](settlement-meter-gaps.md). Seven seeds
 exceeded the tolerance on fair share.
 
 ## A register that steps back

@@ -1,0 +1,37 @@
+# Energy that no register holds
+
+## Problem
+
+Eight of 10,000 campaign seeds lost 0.5 to 4.8 kWh of metered energy at one site. A reset destroys what
+the register has counted since the last reading, which is more after a power loss or a wipe (888, 8381,
+9375, 9897). A rollover was treated as a reset (2217). A young register that was reset behind zero
+readings or an outage counted past its old value unnoticed (2628, 5493, 6738).
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Book nothing | The earlier rule. It always errs against the energy that was moved |
+| The change of the charge level | It would cover the unknown time of a crash. But the level would have to be stored and sent in checkpoints, real devices report it in steps of up to 1 point, and it needs the efficiency. Not built |
+| Synchronize every checkpoint | Changes nothing at the default interval, where both periods are 5 s. Not built |
+| **Integrate the power readings, and let the register decide wherever it can** | Chosen |
+
+The integral has an error bound: half of each step in power, plus 3%. A register that continues is never
+overridden unless readings were missing and it is small enough to have restarted from zero. A rollover is
+exact, because the integral only selects the multiple of the modulus. For an outage, the checkpoint holds
+the last power and the expected time until the revert timer expires.
+
+The first version fixed six of the eight seeds. Later changes to the protocol changed the seeds' random
+draws, so the measure is the whole campaign: no seed of 10,000 failed `metered_energy` at commit c1b0f64.
+
+## Wrong guesses
+
+| Guess | What happened | Fix |
+|---|---|---|
+| A checkpoint needs only the confirmed value | After a reset and a power loss, the forecast replaced a count that the register had: 83 Wh too much | A reset counts in checkpoints before it is confirmed |
+| The last power holds until the crash | A reversal after the surviving checkpoint booked 2.8 kWh in the wrong direction | The forecast is dropped if the other register has counted |
+| An unconfirmed first value that the next contradicts is a glitch | A reset right after a restart discarded the exact energy of the outage, 0.9 kWh | It stays the baseline if a reset explains the fall |
+| Power is monotonic between two readings | A dip looked like a reset of a young register: up to 0.5 kWh of phantom energy in two of 5,000 seeds | Consecutive values that continue are always trusted |
+
+A synchronized checkpoint may be the last to survive for 1 s or for 5 s, and the site cannot tell
+which. Its forecast takes the middle, which in one of 1,500 runs with many more resets booked 0.8 kWh too much.
