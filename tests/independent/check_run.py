@@ -7,10 +7,11 @@ from pathlib import Path
 
 import numpy as np
 
+import check_accounts
 import check_balance
 import check_dispatch
 import check_privacy
-import check_settlement
+import check_records
 from recording import Recording, Result
 
 CHECKS: dict[str, Callable[[Recording], Result]] = {
@@ -23,16 +24,18 @@ CHECKS: dict[str, Callable[[Recording], Result]] = {
     "P2 band": check_balance.check_band,
     "P2 circulation": check_balance.check_circulation,
     "P2 power_limited_status": check_balance.check_power_limited_status,
-    "P3 matching_copies": check_settlement.check_matching_copies,
-    "P3 signatures": check_settlement.check_signatures,
-    "P3 save_time": check_settlement.check_save_time,
-    "P3 position_identity": check_settlement.check_position_identity,
-    "P3 fair_share": check_settlement.check_fair_share,
-    "P3 carried_balance": check_settlement.check_carried_balance,
-    "P4 permanence": check_settlement.check_permanence,
-    "P4 metered_energy": check_settlement.check_metered_energy,
-    "P4 meter_registers": check_settlement.check_meter_registers,
-    "P4 incomplete_marker": check_settlement.check_incomplete_marker,
+    "P3 matching_copies": check_records.check_matching_copies,
+    "P3 signatures": check_records.check_signatures,
+    "P3 save_time": check_records.check_save_time,
+    "P3 position_identity": check_accounts.check_position_identity,
+    "P3 fair_share": check_accounts.check_fair_share,
+    "P3 carried_balance": check_accounts.check_carried_balance,
+    "P3 exposure": check_accounts.check_exposure,
+    "P4 durability": check_records.check_durability,
+    "P4 permanence": check_records.check_permanence,
+    "P4 metered_energy": check_accounts.check_metered_energy,
+    "P4 meter_registers": check_accounts.check_meter_registers,
+    "P4 incomplete_marker": check_records.check_incomplete_marker,
     "P5 disclosures": check_privacy.check_disclosures,
 }
 

@@ -5,9 +5,9 @@ import random
 from pathlib import Path
 from typing import NamedTuple
 
-from scenario_files import GATEWAY_IDS, STOP_ACTIONS, Fault, write_faults, write_rows
+from fault_profiles import FAULT_PROFILES, INTERVAL_S, Mesh
+from scenario_files import write_faults, write_rows
 
-INTERVAL_S = 30
 # The initial level of one site without power limits, which therefore never changes.
 CANARY_PERCENT = 61.37
 
@@ -40,9 +40,9 @@ def draw_battery(rng: random.Random, site_id: int, is_narrow: bool) -> Battery:
     )
 
 
-def draw_mesh(rng: random.Random, site_ids: list[int]) -> dict[int, set[int]]:
+def draw_mesh(rng: random.Random, site_ids: list[int]) -> Mesh:
     """Returns each site's neighbors: two random cycles, then random links up to degree 8."""
-    neighbors: dict[int, set[int]] = {site_id: set() for site_id in site_ids}
+    neighbors: Mesh = {site_id: set() for site_id in site_ids}
     pairs = []
     for _ in range(2):
         order = rng.sample(site_ids, len(site_ids))
@@ -82,67 +82,6 @@ def draw_setpoints(
     return setpoints
 
 
-def draw_disk_losses(
-    rng: random.Random, neighbors: dict[int, set[int]], eligible: set[int], count: int
-) -> list[int]:
-    """Draws sites that are at least three hops apart, and one neighbor of the first."""
-    selected: list[int] = []
-    while eligible and len(selected) < count:
-        group = [rng.choice(sorted(eligible))]
-        if count > 1 and not selected:
-            group.append(min(neighbors[group[0]]))
-        selected += group
-        for site_id in group:
-            for neighbor in neighbors[site_id]:
-                eligible -= neighbors[neighbor] | {neighbor}
-    return selected
-
-
-def draw_faults(
-    rng: random.Random, neighbors: dict[int, set[int]], end_s: float, actions: list[str]
-) -> list[Fault]:
-    """Draws bursts of overlapping faults. Most begin near the end of an interval."""
-    site_ids = sorted(neighbors)
-    eligible = set(site_ids)
-    faults = []
-    pending_actions: list[str] = []
-    for boundary_s in range(INTERVAL_S, int(end_s) - 10, INTERVAL_S):
-        burst_s = boundary_s + rng.choice(
-            [rng.uniform(-1, 1.5), rng.uniform(1.5, 6), rng.uniform(-15, 0)]
-        )
-        for _ in range(rng.randint(2, 3)):
-            pending_actions = pending_actions or rng.sample(actions, len(actions))
-            action = pending_actions.pop()
-            fraction = rng.choice(
-                [0.1, 0.5, 0.7] if action == "partition" else [0, 0.02, 0.1, 0.25]
-            )
-            count = max(1, round(fraction * len(site_ids)))
-            if action in ("wipe", "rollback"):
-                selected = draw_disk_losses(
-                    rng, neighbors, eligible, min(count, 2 + len(site_ids) // 200)
-                )
-            else:
-                selected = rng.sample(site_ids, count)
-            node_ids = frozenset(
-                [
-                    *map(str, selected),
-                    *rng.sample(GATEWAY_IDS, rng.choice([0, 0, 0, 1, 1, 2])),
-                ]
-            )
-            start_s = burst_s + rng.choice([0, rng.uniform(0, 3)])
-            length_s = rng.choice(
-                [0.2, rng.uniform(0.5, 4), rng.uniform(11, 16), rng.uniform(14, 40)]
-            )
-            if node_ids:
-                value = rng.choice([10, 20]) if action == "loss" else 0
-                faults.append(
-                    Fault(
-                        start_s, action, node_ids, min(start_s + length_s, end_s), value
-                    )
-                )
-    return faults
-
-
 def write_workload(
     directory: Path, seed: int, site_count: int, duration_s: int, profile: str
 ) -> None:
@@ -153,16 +92,8 @@ def write_workload(
     if not is_narrow:
         batteries[-1] = Battery(site_ids[-1], 1000, 0, 0, CANARY_PERCENT, 90)
     neighbors = draw_mesh(rng, site_ids)
-    actions = [
-        *STOP_ACTIONS,
-        *(["partition", "loss"] if profile == "all-faults" else []),
-    ]
     # The last interval has no fault, so that the carried balances are due.
-    faults = (
-        []
-        if is_narrow
-        else draw_faults(rng, neighbors, duration_s - INTERVAL_S - 4, actions)
-    )
+    faults = FAULT_PROFILES[profile](rng, neighbors, duration_s - INTERVAL_S - 4)
     links = [
         (first, second)
         for first in site_ids
@@ -192,7 +123,7 @@ if __name__ == "__main__":
     parser.add_argument("--duration", type=int, default=180, help="a multiple of 30 s")
     parser.add_argument(
         "--profile",
-        choices=["all-faults", "process-faults", "balance"],
+        choices=FAULT_PROFILES,
         default="all-faults",
     )
     options = parser.parse_args()

@@ -69,7 +69,7 @@ def separates(fault: Fault, first: str, second: str) -> bool:
     if fault.action == "partition":
         return (first in fault.node_ids) != (second in fault.node_ids)
     is_total = fault.action in STOP_ACTIONS or (
-        fault.action == "loss" and fault.value >= 100
+        fault.action in ("loss", "loss_outbound") and fault.value >= 100
     )
     return is_total and (first in fault.node_ids or second in fault.node_ids)
 
@@ -184,8 +184,9 @@ class Recording:
             for row in read_rows(path)
         ]
         self.snapshots = read_json_lines(*sorted(directory.glob("snapshots*.jsonl")))
-        for snapshot in self.snapshots:
-            for row in snapshot["saved"]:
+        self.crash_images = read_json_lines(*directory.glob("crash-images*.jsonl"))
+        for snapshot in (*self.snapshots, *self.crash_images):
+            for row in (*snapshot["saved"], *snapshot.get("signed", ())):
                 row[2] -= self.interval_offset
         self.signed_records = [
             row
@@ -273,6 +274,20 @@ class Recording:
         """Returns the phase at `time_s` if it began at least DEADLINE_S earlier."""
         phase = self.find_phase(time_s)
         return phase if phase.start_s + DEADLINE_S <= time_s < phase.end_s else None
+
+    def find_stopped_sites(self, start_s: float, end_s: float) -> Mask:
+        """Returns the sites that are stopped at some time between `start_s` and `end_s`."""
+        masks = [
+            phase.stopped
+            for phase in self.phases
+            if phase.start_s < end_s and phase.end_s > start_s
+        ]
+        return np.array(np.any(masks, axis=0))
+
+    def compute_moved_energy(self, start_s: float, end_s: float) -> Floats:
+        """Returns each site's charged plus discharged energy in Wh."""
+        rows = slice(self.find_sample_index(start_s), self.find_sample_index(end_s) + 1)
+        return np.array(np.abs(np.diff(self.energy_wh[rows], axis=0)).sum(axis=0))
 
     def find_sample_index(self, time_s: float) -> int:
         """Returns the index of the last sample at or before `time_s`, or 0."""

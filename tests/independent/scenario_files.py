@@ -12,6 +12,7 @@ from typing import Any
 GATEWAY_IDS = ("g0", "g1", "g2")
 STOP_ACTIONS = ("kill", "pause", "wipe", "rollback")
 DISK_ACTIONS = ("wipe", "rollback")
+METER_ACTIONS = ("meter_zero", "meter_reset", "meter_rollover")
 
 
 @dataclass(frozen=True)
@@ -80,7 +81,7 @@ def write_faults(path: Path, faults: Iterable[Fault]) -> None:
             round(fault.start_s, 3),
             fault.action,
             " ".join(sorted(fault.node_ids)),
-            round(fault.end_s - fault.start_s, 3),
+            round(fault.end_s - fault.start_s, 3) if fault.end_s < math.inf else "",
             fault.value or "",
         )
         for fault in sorted(faults, key=lambda fault: fault.start_s)

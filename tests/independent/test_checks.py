@@ -1,7 +1,9 @@
 """Each check passes on a correct recording, and fails once a defect is planted in it."""
 
 import copy
+import math
 from collections.abc import Callable
+from itertools import product
 from pathlib import Path
 from typing import Any
 
@@ -9,8 +11,8 @@ import numpy as np
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from check_records import encode_record
 from check_run import CHECKS
-from check_settlement import encode_record
 from generate_workload import CANARY_PERCENT
 from recording import Recording, RecordKey
 from scenario_files import Fault, write_rows
@@ -128,6 +130,9 @@ def correct_run(tmp_path_factory: pytest.TempPathFactory) -> Recording:
         }
         for time_s in (310, 340)
     ]
+    run.crash_images = [
+        {"time_s": 320, "site_id": 0, "saved": [], "signed": [[0, 1, 0, -900]]}
+    ]
     run.disclosures = {"0.log": "the control socket is open after 61.371 s"}
     key = Ed25519PrivateKey.from_private_bytes(bytes(32))
     run.signing_keys = dict.fromkeys("01", key.public_key().public_bytes_raw().hex())
@@ -160,6 +165,28 @@ def add_to_statement(
 def set_status_field(run: Recording, name: str, value: float) -> None:
     for status in run.statuses:
         status[name] = value
+
+
+def add_fault(
+    run: Recording, action: str, start_s: float, end_s: float, node_id: str
+) -> None:
+    run.faults.append(Fault(start_s, action, frozenset([node_id]), end_s))
+    for name in ("phases", "fault_event_times_s"):
+        vars(run).pop(name, None)
+
+
+def stop_site_permanently(run: Recording) -> None:
+    """Site 2 stops at 650 s. The others carry the 300 Wh that it owes for interval 2."""
+    add_fault(run, "kill", 650, math.inf, "2")
+    for key in [key for key in run.records if key.site_b == 2 and key.interval >= 2]:
+        del run.records[key]
+    for site_id, interval in product((0, 1), (2, 3)):
+        add_to_statement(run, (site_id, interval), "carried_wh", 150)
+
+
+def raise_carried_balance(run: Recording) -> None:
+    for interval in (2, 3):
+        add_to_statement(run, (0, interval), "carried_wh", 1000)
 
 
 DEFECTS: list[tuple[str, Callable[[Recording], object]]] = [
@@ -209,6 +236,22 @@ DEFECTS: list[tuple[str, Callable[[Recording], object]]] = [
     ),
     ("P3 fair_share", lambda run: add_to_statement(run, (2, 0), "fair_share_wh", 200)),
     ("P3 carried_balance", lambda run: add_to_statement(run, (0, 3), "carried_wh", 25)),
+    ("P3 exposure", lambda run: run.records.update({RecordKey(0, 0, 2, 2): 1})),
+    ("P3 exposure", lambda run: add_to_statement(run, (0, 3), "carried_wh", 25)),
+    ("P3 exposure", raise_carried_balance),
+    ("P4 durability", lambda run: run.crash_images[0].update(signed=[])),
+    ("P4 durability", lambda run: run.crash_images[0].update(signed=[[0, 1, 0, -901]])),
+    (
+        "P4 durability",
+        lambda run: run.crash_images.append(
+            {
+                "time_s": 321,
+                "site_id": 2,
+                "saved": [[0, 2, 0, 1800]],
+                "signed": [[0, 2, 0, 1800]],
+            }
+        ),
+    ),
     ("P4 permanence", lambda run: run.snapshots[0].update(saved=[[0, 1, 0, -901]])),
     ("P4 permanence", lambda run: run.saved_keys.remove(RECORD_KEY)),
     ("P4 metered_energy", lambda run: add_to_statement(run, (0, 1), "metered_wh", 20)),
@@ -223,9 +266,17 @@ DEFECTS: list[tuple[str, Callable[[Recording], object]]] = [
 ]
 
 
+def copy_run(correct_run: Recording, name: str) -> Recording:
+    """Returns a correct recording that exercises the check `name`."""
+    run = copy.deepcopy(correct_run)
+    if name == "P3 exposure":
+        stop_site_permanently(run)
+    return run
+
+
 @pytest.mark.parametrize("name", CHECKS)
 def test_check_passes_on_correct_run(correct_run: Recording, name: str) -> None:
-    result = CHECKS[name](correct_run)
+    result = CHECKS[name](copy_run(correct_run, name))
     assert result.case_count > 0
     assert result.violations == []
 
@@ -234,7 +285,7 @@ def test_check_passes_on_correct_run(correct_run: Recording, name: str) -> None:
 def test_check_fails_on_planted_defect(
     correct_run: Recording, name: str, plant_defect: Callable[[Recording], object]
 ) -> None:
-    run = copy.deepcopy(correct_run)
+    run = copy_run(correct_run, name)
     plant_defect(run)
     assert CHECKS[name](run).violations
 
@@ -254,3 +305,23 @@ def test_permanence_excuses_only_the_early_loss_of_both_disks(
     run.faults.append(Fault(start_s, "wipe", frozenset(node_ids), start_s + 1))
     run.saved_keys.remove(RECORD_KEY)
     assert bool(CHECKS["P4 permanence"](run).violations) == is_promised
+
+
+@pytest.mark.parametrize(
+    ("action", "error_wh", "is_allowed"),
+    [
+        ("meter_reset", 30, True),
+        ("meter_reset", 40, False),
+        ("meter_rollover", 55, False),
+        ("meter_zero", 20, False),
+        ("disk_full", 20, False),
+    ],
+)
+def test_metered_energy_allows_only_what_a_reset_hides(
+    correct_run: Recording, action: str, error_wh: int, is_allowed: bool
+) -> None:
+    """A boundary and a reset each allow 2 Wh plus 1.5 s of SITE_POWER_W, which is 17 Wh."""
+    run = copy.deepcopy(correct_run)
+    add_fault(run, action, 280, 310, "0")
+    add_to_statement(run, (0, 0), "metered_wh", -error_wh)
+    assert (not CHECKS["P4 metered_energy"](run).violations) == is_allowed
