@@ -45,6 +45,8 @@ pub(crate) struct CurveTracker {
     lagging_since: Option<Instant>,
     /// The rate of the forced ramp in W/s, or zero.
     forced_rate: f64,
+    /// The same for the balance deadline. The current tolerance has priority over it.
+    catch_up_rate: f64,
 }
 
 impl CurveTracker {
@@ -104,9 +106,13 @@ impl CurveTracker {
             .compute_needed_rate(power)
             .max(input.compute_needed_rate(desired_power))
             .max(goal.rating * MIN_NEEDED_RATE);
-        self.update_forced_rate(now, power, goal, budget);
-        let min_change =
-            (self.forced_rate * period_s).max(compute_cleared_change(curve, goal, budget));
+        self.update_forced_rate(now, curve, goal, budget);
+        let min_change = (self
+            .catch_up_rate
+            .max(compute_cleared_rate(curve, goal, budget))
+            * period_s)
+            .min(budget.compute_max_forced_change())
+            .max(self.forced_rate * period_s);
         let min_changes = [min_change; KNOT_COUNT];
         (self.limiter).advance_curve(
             curve,
@@ -117,42 +123,121 @@ impl CurveTracker {
         );
         let is_lagging = (desired_power - curve[CENTER_KNOT]).abs() > input.slew_rate;
         if !is_lagging {
-            self.forced_rate = 0.0;
+            (self.forced_rate, self.catch_up_rate) = (0.0, 0.0);
         }
         self.lagging_since = (is_lagging && input.distance.abs() <= INNER_BAND_PERCENT)
             .then(|| self.lagging_since.unwrap_or(now));
     }
 
     /// The rate never falls before the ramp ends, since a ramp that slows with its lag would be late.
-    fn update_forced_rate(&mut self, now: Instant, power: f64, goal: &Goal, budget: &SlewBudget) {
-        let desired_power = goal.curve[CENTER_KNOT];
-        let stopping_rate = goal.input.compute_stopping_rate(
-            power,
-            desired_power,
-            goal.input.compute_max_stop_distance(),
-        );
+    fn update_forced_rate(
+        &mut self,
+        now: Instant,
+        curve: &Curve,
+        goal: &Goal,
+        budget: &SlewBudget,
+    ) {
+        let (input, power, desired_power) =
+            (goal.input, curve[CENTER_KNOT], goal.curve[CENTER_KNOT]);
+        // Only the part of the balancing power that is cleared moves the site toward the far side.
+        let cleared_power = (budget.compute_relative_power(curve, input.capacity))
+            .clamp(power.min(0.0), power.max(0.0));
+        let end_distance = input.compute_max_stop_distance();
+        let stopping_rate = input.compute_stopping_rate(cleared_power, desired_power, end_distance);
         let rate = if (self.lagging_since).is_some_and(|time| now - time > MAX_LAG_TIME) {
             (desired_power - power).abs() / LAG_RAMP_TIME_S
-        } else if goal.has_overshot {
-            0.0
         } else {
-            let max_rate = budget.compute_max_forced_change() / goal.period.as_secs_f64();
-            (goal.input.compute_catch_up_rate(power, desired_power)).min(max_rate)
+            0.0
         };
+        if !goal.has_overshot {
+            self.catch_up_rate =
+                (self.catch_up_rate).max(input.compute_catch_up_rate(power, desired_power));
+        }
         self.forced_rate = self.forced_rate.max(stopping_rate).max(rate);
     }
 }
 
-/// Returns the change in W per epoch that keeps a site of a small fleet in time at the clearing point.
+/// Returns the rate in W/s that keeps a site of a small fleet in time at the clearing point.
 /// That is far from the center knot when the sites above and below the mean differ in power.
-fn compute_cleared_change(curve: &Curve, goal: &Goal, budget: &SlewBudget) -> f64 {
+fn compute_cleared_rate(curve: &Curve, goal: &Goal, budget: &SlewBudget) -> f64 {
     let input = goal.input;
     if input.site_count > MAX_SMALL_FLEET_SITE_COUNT {
         return 0.0;
     }
     let [power, desired_power] =
         [curve, &goal.curve].map(|curve| budget.compute_relative_power(curve, input.capacity));
-    let rate = (input.compute_stopping_rate(power, desired_power, input.compute_safe_distance()))
-        .max(input.compute_catch_up_rate(power, desired_power));
-    (rate * goal.period.as_secs_f64()).min(budget.compute_max_forced_change())
+    (input.compute_stopping_rate(power, desired_power, input.compute_safe_distance()))
+        .max(input.compute_catch_up_rate(power, desired_power))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::limits::PowerRange;
+    use crate::offer::*;
+    use nexbridge_types::Power;
+
+    const RATING_W: f64 = 2e6;
+
+    /// Returns the budget of three sites whose summed curve is zero between the knots +1 and +2.
+    fn build_budget(target: Power) -> SlewBudget {
+        let mut lanes = [0; LANE_COUNT];
+        lanes[..KNOT_COUNT].copy_from_slice(&[-6, -6, -6, -5, -1, 4, 6].map(|mw| mw * 1_000_000));
+        (lanes[SITE_COUNT_LANE], lanes[IN_SERVICE_CAPACITY_LANE]) = (3, 6_000_000);
+        let unit = LaneUnit { exponent: 0 };
+        SlewBudget::new(&FleetTotals { lanes, unit }, target, 20.0)
+    }
+
+    /// Returns the change of the center knot in the last of the offers, which have one target each.
+    fn measure_last_change(mut curve: Curve, targets: &[Power]) -> f64 {
+        let input = BalanceInput {
+            capacity: 2e6,
+            mean_capacity: 2e6,
+            distance: 2.5,
+            range: PowerRange::from_points([-RATING_W, RATING_W].into_iter()),
+            site_count: 3,
+            mean_time_to_band_s: 60.0,
+            unbalanced_share: 1.0,
+            is_level_precise: true,
+            elapsed_s: 50.0,
+            slew_rate: 1e4,
+            braking_rate: 1e4,
+        };
+        let goal = Goal {
+            curve: [RATING_W; KNOT_COUNT],
+            input: &input,
+            rating: RATING_W,
+            period: Duration::from_millis(750),
+            has_overshot: false,
+            drain_started_at: None,
+        };
+        let mut tracker = CurveTracker {
+            has_started: true,
+            ..CurveTracker::default()
+        };
+        let changes = targets.iter().map(|target| {
+            let previous = curve[CENTER_KNOT];
+            tracker.advance_curve(Instant(0), &mut curve, &goal, &build_budget(*target));
+            curve[CENTER_KNOT] - previous
+        });
+        changes.collect::<Vec<_>>()[targets.len() - 1]
+    }
+
+    #[test]
+    fn forced_ramps_stay_within_the_current_tolerance_unless_the_site_moves_outward() {
+        let max_change = build_budget(Power::ZERO).compute_max_forced_change();
+        // The center knot charges a site that is above the mean, but the cleared power does not.
+        let not_cleared = [-1.0, -1.0, -1.0, -1.0, 0.0, 1.0, 1.0].map(|share| share * RATING_W);
+        for (curve, targets) in [
+            (not_cleared, &[Power::ZERO][..]),
+            ([0.0; KNOT_COUNT], &[Power(-5_000_000), Power::ZERO]),
+        ] {
+            let change = measure_last_change(curve, targets);
+            assert!(
+                (change - max_change).abs() < 1.0,
+                "{change} W, expected {max_change} W"
+            );
+        }
+        assert!(measure_last_change([-RATING_W; KNOT_COUNT], &[Power::ZERO]) > 10.0 * max_change);
+    }
 }
