@@ -4,7 +4,7 @@ use crate::harness::TestFleet;
 use serde_json::Value;
 use std::fs;
 
-const AUDIT: &str = "privacy audit --threads 2 --sites 60 --duration 60";
+const AUDIT: &str = "privacy audit --threads 2 --sites 60 --duration 240";
 
 /// So small an audit can break a bound by chance, so this checks the report instead of a pass.
 #[test]
@@ -22,7 +22,7 @@ fn merged_shards_give_the_report_and_its_exit_code() {
     assert_eq!(output.status.code(), Some(expected_code), "{text}");
 
     assert!(
-        text.contains("covers 60 s of traffic for 60 sites"),
+        text.contains("covers 240 s of traffic for 60 sites"),
         "{text}"
     );
 
