@@ -30,12 +30,13 @@ With 4,000 simulated sites, the save time was 5.3 s (median) and 7.5 s (maximum)
 | After one holder has answered, as before | A holder that returns knows nothing of the substitutes' records. `restarted_ends_wait_for_an_absent_substitute` fails |
 | Wait for all only if a neighbor reveals a lost disk | Two old disks with absent substitutes look exactly like an outage. Unsafe, not built |
 | Always wait for every neighbor of both ends | Any restart across an interval's end next to a dead site misses the 30 s. Not built |
-| **Wait for all, unless a ledger lacks at most the last ended interval** | Chosen |
+| Wait for all, unless a ledger lacks at most the last ended interval | Chosen at first. `settlement-quorums.md` replaces it |
 
 That last record was saved less than an interval before the start, which the promise does not cover. The
 exception also removed the independent check's late save, where two restarted ends waited 30.2 s for
 holders behind a partition. The price remains for longer outages: an absent site then stops its
-neighbors' links. No rule can avoid that and stay safe, because the absent site may hold the only copy.
+neighbors' links. We concluded that no rule can avoid that and stay safe, because the absent site may hold
+the only copy. That is true only of rules for the restart alone.
 
 ## Other faults that the campaign found
 
