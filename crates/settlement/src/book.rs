@@ -10,7 +10,7 @@ use crate::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::{Instant, NodeManifest};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// The minimum time between commits, during which the changes of all links accumulate.
@@ -81,6 +81,8 @@ pub struct Summary {
     /// Per counterparty, the interval through which other neighbors have confirmed a third copy.
     pub copied_intervals: BTreeMap<SiteId, Interval>,
     pub flows: UnsavedFlows,
+    /// The neighbors whose backups this site has lost, until they send a new statement.
+    pub lost_backup_owners: BTreeSet<SiteId>,
 }
 
 impl Summary {
@@ -97,6 +99,7 @@ impl Summary {
             backups: BTreeMap::new(),
             copied_intervals: BTreeMap::new(),
             flows: UnsavedFlows::default(),
+            lost_backup_owners: BTreeSet::new(),
         }
     }
 
@@ -192,6 +195,13 @@ impl Book {
         (self.summary.backups.get(&owner)).filter(|held| held.owner_key == key.0)
     }
 
+    /// Statements arrive in order, so a current one shows that `owner` has replaced the lost ones.
+    pub fn handle_held_statement(&mut self, owner: SiteId, interval: Interval) {
+        if self.first_own_statement.is_some() && Some(interval) >= self.summary.last_statement {
+            self.summary.lost_backup_owners.remove(&owner);
+        }
+    }
+
     /// Keeps what `owner` has sealed under its previous key, which `keyring` opens.
     pub fn hold_keyring(&mut self, owner: SiteId, key: SignerKey, keyring: SealedKeyring) {
         if let Some(held) = self.summary.backups.get_mut(&owner)
@@ -281,6 +291,7 @@ impl Book {
         let interval = statement.interval;
         if Some(interval) > self.restored_statement {
             self.restored_statement = Some(interval);
+            self.summary.lost_backup_owners = self.summary.links.keys().copied().collect();
             self.add_flows(statement, true);
             if (self.first_own_statement).is_none_or(|first| interval < first) {
                 self.write_statement(statement);

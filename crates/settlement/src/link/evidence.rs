@@ -17,8 +17,22 @@ pub(crate) struct Evidence {
     pub witness_count: u8,
     /// The witnesses that have returned all they hold since the start.
     pub answered_count: u8,
-    /// Those of them that are reachable now.
+    /// Those of them whose own disks are intact.
+    pub intact_count: u8,
+    /// Those of the answered that are reachable now.
     pub reachable_count: u8,
+    /// What this end is worth as a witness of the peer's other links.
+    pub disk: DiskState,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum DiskState {
+    /// The site's neighbors have not had time to return its statements.
+    #[default]
+    Unknown,
+    Intact,
+    /// It was empty or old, so the site may lack statements that the peer had given it.
+    Lost,
 }
 
 /// Which of the intervals that had ended at the site's start may have a record that the chain lacks.
@@ -59,11 +73,15 @@ impl LinkEvidence {
     /// copy of it is promised. Absent witnesses delay such a link only until `is_timed_out`.
     pub fn can_trust_head(self, is_timed_out: bool) -> bool {
         let has_age = |age| self.0.iter().any(|end| end.chain_age == age);
-        let absent_count = (self.sum_counts(|end| end.witness_count))
-            .saturating_sub(self.sum_counts(|end| end.answered_count));
+        let witness_count = self.sum_counts(|end| end.witness_count);
+        let has_all_answers = self.sum_counts(|end| end.answered_count) >= witness_count;
         let has_read_quorum = match self.0[0].gap.max(self.0[1].gap) {
-            Gap::None => absent_count < self.get_write_quorum().max(1),
-            Gap::Flow => absent_count == 0,
+            Gap::None => {
+                has_all_answers
+                    || self.sum_counts(|end| end.intact_count) + self.get_write_quorum()
+                        > witness_count
+            }
+            Gap::Flow => has_all_answers,
             Gap::Record => false,
         };
         self.0.iter().any(|end| end.is_caught_up)
@@ -94,6 +112,7 @@ mod tests {
         LinkEvidence([0, 1].map(|index| Evidence {
             witness_count: witness_counts[index],
             answered_count: masks[index].count_ones() as u8,
+            intact_count: masks[index].count_ones() as u8,
             reachable_count: masks[index].count_ones() as u8,
             ..Evidence::default()
         }))

@@ -12,7 +12,7 @@ use crate::pacing::Pacing;
 use crate::wire::{KeyringTransfer, LinkState, Sync};
 use crate::{Checkpoint, Interval, LinkStatus, SavedRecord, SiteId, SiteKeys};
 use evidence::LinkEvidence;
-pub(crate) use evidence::{ChainAge, Evidence, Gap};
+pub(crate) use evidence::{ChainAge, DiskState, Evidence, Gap};
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::{Instant, Member, NodeManifest};
 use rand_chacha::ChaCha20Rng;
@@ -74,6 +74,9 @@ pub(crate) struct Link {
     pub is_stale: bool,
     /// Whether this site has everything that the peer holds for it.
     pub is_restored: bool,
+    /// The peer's disk as a witness. `Lost` is final, because this site may refill that disk without
+    /// having its own history back.
+    pub peer_disk: DiskState,
     /// Nothing is sent until the store has completed this request.
     pub required_request: RequestNumber,
     /// When the link is behind unless it has saved the newest statement's record.
@@ -105,6 +108,7 @@ impl Link {
             peer_key: neighbor.keys.signing,
             is_stale: true,
             is_restored: false,
+            peer_disk: DiskState::Unknown,
             required_request: 0,
             piggyback_deadline: None,
             uncopied_since: None,
@@ -142,6 +146,9 @@ impl Link {
         let sealed = state.checkpoint.take();
         if let Some(checkpoint) = sealed.and_then(|sealed| context.keys.open_value(&sealed)) {
             context.restore_checkpoint(&checkpoint);
+        }
+        if self.peer_disk != DiskState::Lost {
+            self.peer_disk = state.evidence.disk;
         }
         let batches = std::mem::take(&mut state.batches);
         self.peer_state = Some(state);

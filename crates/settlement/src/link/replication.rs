@@ -314,6 +314,9 @@ impl Link {
         };
         if is_acceptable && entry.bytes.len() <= MAX_ENTRY_LENGTH {
             held.heads.insert(subject, entry.interval);
+            if subject == owner {
+                context.book.handle_held_statement(owner, entry.interval);
+            }
             let series = Series::Backup { owner, subject };
             self.required_request = context.book.write_entry(series, entry);
         }

@@ -7,17 +7,23 @@ use super::Ledger;
 use super::presence::Presence;
 use crate::SiteId;
 use crate::account::Account;
-use crate::link::{ChainAge, Evidence, Gap, Link};
+use crate::link::{ChainAge, DiskState, Evidence, Gap, Link};
 use nexbridge_types::Instant;
 use std::time::Duration;
 
 /// Covers a piggybacked copy, its commit and its confirmation, with one retransmission.
 const MIN_COPY_TIMEOUT: Duration = Duration::from_millis(2_500);
+/// From the first neighbor's answer until the others that are running have answered too.
+const DISK_CHECK_DELAY: Duration = Duration::from_secs(2);
 /// Seven other neighbors are tried in turn within one interval.
 const COPY_TIMEOUTS_PER_INTERVAL: u64 = 8;
 
 impl Ledger {
-    pub(super) fn update_evidence(&mut self, account: &Account, presence: &Presence) {
+    pub(super) fn update_evidence(&mut self, now: Instant, account: &Account, presence: &Presence) {
+        if self.links.iter().any(|link| link.is_restored) {
+            self.disk_checked_at.get_or_insert(now + DISK_CHECK_DELAY);
+        }
+        let is_disk_checked = self.disk_checked_at.is_some_and(|time| now >= time);
         if let Some(ended_count) = self.count_ended_intervals(account) {
             self.book.is_keyring_changed |= self.book.keyring.expire_former_keys(ended_count);
         }
@@ -29,6 +35,11 @@ impl Ledger {
                 is_caught_up: link.is_caught_up(),
                 witness_count: (self.links.len() - 1) as u8,
                 reachable_count: (reachable_count - usize::from(is_reachable(link))) as u8,
+                disk: match self.book.summary.lost_backup_owners.contains(&link.peer) {
+                    true => DiskState::Lost,
+                    false if is_disk_checked => DiskState::Intact,
+                    false => DiskState::Unknown,
+                },
                 ..Evidence::default()
             };
             let mut has_checked_copies = true;
@@ -37,11 +48,15 @@ impl Ledger {
                     .filter(|other| other.peer != link.peer && other.is_restored);
                 let holder = self.book.find_holder(link.peer);
                 evidence.answered_count = answered.clone().count() as u8;
+                let intact = answered
+                    .clone()
+                    .filter(|other| other.peer_disk == DiskState::Intact);
+                evidence.intact_count = intact.count() as u8;
                 evidence.gap = self.find_gap(link.peer);
                 evidence.chain_age = self.find_chain_age(account, link.peer, evidence.gap);
                 let has_holder = answered.into_iter().any(|other| Some(other.peer) == holder);
                 has_checked_copies = match evidence.gap {
-                    Gap::None => has_holder || evidence.answered_count > evidence.witness_count / 2,
+                    Gap::None => has_holder || evidence.intact_count > evidence.witness_count / 2,
                     Gap::Flow => has_holder,
                     Gap::Record => false,
                 };

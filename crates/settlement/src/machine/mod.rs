@@ -66,6 +66,8 @@ struct Ledger {
     /// When the site stops waiting for further neighbors to restore its history.
     resume_at: Option<Instant>,
     is_resumed: bool,
+    /// When the neighbors have had time to reveal a loss of this site's disk.
+    disk_checked_at: Option<Instant>,
     participation: Option<Participation>,
 }
 
@@ -182,6 +184,7 @@ impl Settlement {
                     clearing: Clearing::default(),
                     resume_at: None,
                     is_resumed: false,
+                    disk_checked_at: None,
                     participation: None,
                 };
                 ledger.update_links(&mut environment, 0);
@@ -317,7 +320,7 @@ impl Site {
         timeouts.push(Some(self.checkpoint_at).filter(|time| *time > now));
         if let Some(ledger) = &mut self.ledger {
             let (account, presence) = (&mut self.account, &self.presence);
-            ledger.update_evidence(account, presence);
+            ledger.update_evidence(now, account, presence);
             timeouts.push(ledger.advance_intervals(
                 environment,
                 account,

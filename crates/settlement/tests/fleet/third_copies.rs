@@ -225,6 +225,38 @@ fn records_that_only_a_minority_witnessed_are_signed_again_unchanged() {
 }
 
 #[test]
+fn witnesses_that_have_lost_their_disks_do_not_vouch() {
+    for has_old_disks in [false, true] {
+        // Only the holder, which is absent, keeps a disk among the ends and their witnesses.
+        let mut fleet = Fleet::new(10, &build_ring(10, &[1, 2]), 8);
+        let (mut history, lost_sites) = (History::default(), [0, 1, 3, 8, 9]);
+        fleet.run_until(18_000);
+        let old_disks = lost_sites.map(|index| fleet.sites[index].disk.copy_contents());
+        fleet.run_until(49_000);
+        history.observe_ledgers(&fleet);
+        let expected = find_record_wh(&fleet, (0, 1), 3);
+        fleet.kill_site(HOLDER);
+        for (index, old_disk) in lost_sites.into_iter().zip(old_disks) {
+            let disk = if has_old_disks {
+                old_disk
+            } else {
+                MemoryDisk::new()
+            };
+            replace_disk(&mut fleet, index, disk);
+        }
+        fleet.run_until(61_000);
+        lost_sites
+            .into_iter()
+            .for_each(|index| fleet.start_site(index));
+        fleet.run_until(95_000);
+        assert_eq!(find_record_wh(&fleet, (0, 1), 3), None);
+        fleet.start_site(HOLDER);
+        fleet.run_until(108_000);
+        assert_eq!(find_record_wh(&fleet, (0, 1), 3), expected);
+    }
+}
+
+#[test]
 fn record_that_is_lost_before_its_third_copy_is_signed_again_unchanged() {
     for seed in 0..6 {
         let (mut fleet, mut history) = (build_fleet(seed), History::default());
