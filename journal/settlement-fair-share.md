@@ -42,6 +42,10 @@ positions, so either those must be reached or they must be known to be constant.
 | **A second epoch over all links, on demand** | All six seeds pass. A fleet without faults sends nothing more |
 | **Book the change in the sum while the membership is constant** | In the 8-site test with one site down, the carried total stays within 7 Wh while a meter adds 80 Wh |
 
+The first version started the second epoch whenever dispatch reached more sites than the clearing.
+With bursts of loss at 4,000 sites, waiting for it raised the p99 save time from 11.1 to 14.8 s. A checksum
+lane now shows whether the group has a link to the missing sites, and only a group without one waits.
+
 Only the initiator decides, and floods the result with the totals, so both ends of a link always use
 the same coefficients. Both new cases set the same level as before. A test shows equal final positions,
 within rounding, with and without the provisional corrections.

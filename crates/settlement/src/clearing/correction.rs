@@ -108,7 +108,8 @@ impl Corrector {
             None
         } else if is_whole_fleet(&totals, parameters) {
             Some(totals.discrepancy_wh)
-        } else if is_fleet_reachable || is_waiting {
+        } else if totals.cut_checksum == 0 && (is_fleet_reachable || is_waiting) {
+            // A group that a fault has cut off does not wait, because its saves are late already.
             if !is_waiting {
                 self.wait = Some((epoch.interval, now + FLEET_SUM_TIMEOUT));
                 (self.fleet_sum).start_sum(now, epoch.interval, epoch.own_input);

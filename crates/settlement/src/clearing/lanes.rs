@@ -4,13 +4,13 @@
 //! of the lanes whose fleet total is zero therefore yields flows that sum, at each site, to that
 //! combination of its own inputs. The coefficients come from the fleet totals.
 
-use crate::{Outcome, Schedule};
+use crate::{Outcome, Schedule, SiteId};
 use borsh::{BorshDeserialize, BorshSerialize};
 use nexbridge_push_sum::{LaneWidth, MaskSettings, Mass, Settings};
 use nexbridge_types::FleetParameters;
 use nexbridge_types::manifest::MAX_LINK_COUNT;
 
-pub const LANE_COUNT: usize = 8;
+pub const LANE_COUNT: usize = 9;
 /// Fractional bits of the terms of a flow, which is rounded once.
 const FRACTION_BITS: u32 = 16;
 /// The bound of a mask, in units of the energy that an average site can move in one interval.
@@ -44,6 +44,9 @@ pub struct Lanes {
     pub site_count: i64,
     /// One more than the manifest revision, or zero if the site does not know its balance.
     pub readiness: i64,
+    /// Opposite at the two ends of each link of the manifest, so the total is zero if no site of the
+    /// epoch has a neighbor outside it.
+    pub cut_checksum: i64,
     /// Zero. A nonzero total shows that mass is missing.
     pub check: i64,
 }
@@ -58,6 +61,7 @@ impl From<Lanes> for Mass<LANE_COUNT> {
             lanes.discrepancy_wh,
             lanes.site_count,
             lanes.readiness,
+            lanes.cut_checksum,
             lanes.check,
         ])
     }
@@ -73,9 +77,19 @@ impl From<Mass<LANE_COUNT>> for Lanes {
             discrepancy_wh: lanes[4],
             site_count: lanes[5],
             readiness: lanes[6],
-            check: lanes[7],
+            cut_checksum: lanes[7],
+            check: lanes[8],
         }
     }
+}
+
+/// A site's input to [`Lanes::cut_checksum`].
+pub(crate) fn compute_cut_checksum(site: SiteId, peers: impl Iterator<Item = SiteId>) -> i64 {
+    let hash_id = |id: SiteId| {
+        let [a, b, c, d, ..] = *blake3::hash(&id.to_le_bytes()).as_bytes();
+        i64::from(u32::from_le_bytes([a, b, c, d]))
+    };
+    peers.map(|peer| hash_id(site) - hash_id(peer)).sum()
 }
 
 /// Which noise a site adds. A site process always adds both; the privacy audit omits them to show
@@ -109,6 +123,7 @@ pub fn build_epoch_settings(
         discrepancy_wh: i64::MAX,
         site_count: 0,
         readiness: 0,
+        cut_checksum: 0,
         check: i64::MAX,
     };
     let node_scale = Lanes {

@@ -11,8 +11,8 @@ mod lanes;
 pub use attempt::AttemptId;
 pub(crate) use correction::{Corrector, GatheredEpoch};
 pub use fleet_sum::FleetSum;
-pub(crate) use lanes::Resolution;
 pub use lanes::{LANE_COUNT, Lanes, Masks, build_epoch_settings};
+pub(crate) use lanes::{Resolution, compute_cut_checksum};
 
 use crate::wire::{ClearingBody, ClearingMessage, Message};
 use crate::{Interval, Outcome, SiteId};

@@ -5,6 +5,7 @@ use super::{Environment, Ledger};
 use crate::account::Account;
 use crate::clearing::{
     AttemptId, Contribution, Corrector, Decision, GatheredEpoch, Lanes, Role, build_epoch_settings,
+    compute_cut_checksum,
 };
 use crate::pacing::{MAX_PIGGYBACK_TIME, PIGGYBACK_DEADLINE_MS};
 use crate::wire::ClearingMessage;
@@ -262,6 +263,10 @@ impl Ledger {
         });
         let mut input = Lanes {
             site_count: 1,
+            cut_checksum: compute_cut_checksum(
+                summary.identity.site,
+                self.links.iter().map(|link| link.peer),
+            ),
             ..Lanes::default()
         };
         if self.links.iter().all(|link| link.is_balance_known()) {
