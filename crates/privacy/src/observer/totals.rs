@@ -1,8 +1,9 @@
 //! What a member learns from the fleet totals and its own battery.
 
-use super::dispatch::{CAPACITY_LANE, STORED_ENERGY_LANE};
+use super::dispatch::STORED_ENERGY_LANE;
 use super::{PRIOR_PERCENT, Target};
 use nexbridge_protocol::wire::frame::EpochFrame;
+use nexbridge_types::Power;
 
 /// Totals that are further apart than this are not differenced.
 const MAX_RESULT_GAP_S: f64 = 5.0;
@@ -61,7 +62,7 @@ impl TotalsObserver {
         let totals = Totals {
             id: (frame.id.rank.0, result.sequence),
             time_s,
-            capacity_wh: result.totals.lanes[CAPACITY_LANE].into(),
+            capacity_wh: (result.totals.build_report(Power::ZERO).in_service_capacity).0 as f64,
             stored_wh: result.totals.lanes[STORED_ENERGY_LANE].into(),
         };
         let is_stale = |newest: Totals| newest.id.0 == totals.id.0 && newest.id.1 >= totals.id.1;
