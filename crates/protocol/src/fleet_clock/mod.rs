@@ -12,6 +12,7 @@ pub use vote::{Ballot, Ballots};
 
 use nexbridge_types::{FleetParameters, FleetTime, Instant};
 use rand::Rng;
+use std::time::Duration;
 
 /// A gateway that is the initiator corrects fleet time toward its wall clock by at most 1 part in this.
 const SLEW_DIVISOR: i64 = 5_000;
@@ -25,11 +26,14 @@ const TOLERANCE_US: u64 = 250_000;
 const MAX_ROUND_TRIP_ERROR_US: u64 = 100_000;
 /// A follower corrects 1 part in this of its difference from each announcement.
 const SMOOTHING_DIVISOR: i64 = 4;
+/// A node that takes over sooner after it has taken a peer's time has that time confirmed first, since
+/// several datagrams that agree may all have been queued during one pause.
+const CONFIRMATION_PERIOD: Duration = Duration::from_secs(5);
 
 /// Decides between two fleet times that differ. The higher rank wins, and the initiator's at a tie.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum TimeRank {
-    /// From a single datagram, which may have been queued during a pause.
+    /// From datagrams that may have been queued during a pause.
     #[default]
     Unconfirmed = 1,
     /// From a vote in a component with a minority of the sites.
@@ -78,6 +82,8 @@ pub struct FleetClock {
     reading: Option<(Instant, ClockReading)>,
     saved: Option<SavedClock>,
     first_vote_at: Option<Instant>,
+    /// When the clock was last set from a peer.
+    adopted_at: Option<Instant>,
 }
 
 impl FleetClock {
@@ -130,6 +136,16 @@ impl FleetClock {
         is_due.then(|| *self.saved.insert(current))
     }
 
+    /// Must precede the first epoch of each term of this node.
+    pub fn start_term(&mut self, now: Instant) {
+        if self
+            .adopted_at
+            .is_some_and(|time| now - time < CONFIRMATION_PERIOD)
+        {
+            self.rank = TimeRank::Unconfirmed;
+        }
+    }
+
     /// Returns the time for an epoch that this node initiates.
     pub fn start_epoch(&self, started_at: Instant, rng: &mut impl Rng) -> AnnouncedTime {
         self.get_ranked_time(started_at).unwrap_or_else(|| {
@@ -165,6 +181,7 @@ impl FleetClock {
                 }
                 if offset_us.is_none() || rank >= self.rank {
                     self.set_time(started_at, time, TimeRank::Unconfirmed);
+                    self.adopted_at = Some(started_at);
                     return false;
                 }
             }
@@ -201,6 +218,7 @@ impl FleetClock {
             TimeRank::Unconfirmed
         };
         if self.offset_us.is_none() || rank > self.rank {
+            self.adopted_at = Some(started_at);
             self.set_time(
                 Instant(started_at.0.midpoint(peer_started_at.0)),
                 time,
@@ -277,4 +295,24 @@ fn compute_offset_us(instant: Instant, time: FleetTime) -> i64 {
 
 fn apply_offset(instant: Instant, offset_us: i64) -> FleetTime {
     FleetTime((instant.0 as i64 + offset_us).max(0) as u64 / 1_000)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rand::SeedableRng;
+
+    #[test]
+    fn announcements_from_one_queue_do_not_confirm_the_time_of_a_new_initiator() {
+        let rng = &mut rand_chacha::ChaCha12Rng::seed_from_u64(0);
+        for (delay_s, expected_rank) in [(0, TimeRank::Unconfirmed), (6, TimeRank::Majority)] {
+            let (mut clock, read_at) = (FleetClock::default(), Instant(10_000_000));
+            for time_ms in [50_000, 50_010] {
+                let mut announced = AnnouncedTime::Known(FleetTime(time_ms), TimeRank::Majority);
+                clock.join_epoch(read_at, &mut announced, rng);
+            }
+            clock.start_term(read_at + Duration::from_secs(delay_s));
+            assert_eq!(clock.rank, expected_rank);
+        }
+    }
 }

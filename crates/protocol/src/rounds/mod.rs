@@ -125,6 +125,9 @@ impl Rounds {
             return;
         };
         context.counters.epochs_initiated += 1;
+        if id.sequence == 0 {
+            self.clock.start_term(context.now);
+        }
         self.own_result.take_if(|_| id.sequence == 0);
         let links = context.peers.iter().zip(context.up_links);
         let live_peers = links.filter_map(|(peer, is_up)| is_up.then_some(*peer));
