@@ -41,3 +41,22 @@ With the small margin alone, an inverter with a gain of 0.99 would lower its lim
 | Two small deviations at the same power | None of the failures that were analyzed |
 
 A limit cannot be known before the written power crosses it. Crossing it by less than a tolerance per detection time would take about an hour per megawatt at a tolerance of 1 kW.
+
+## A campaign of battery faults
+
+The ordinary campaign has too few battery faults to compare changes. For these runs, every seed had them, and they were drawn from derates, ignored setpoints (a third each), trips and silence. The counts are for seeds 0 to 2,999, and each row includes those above it.
+
+| Change | `power_tolerance` | `truthful_status` |
+|---|---|---|
+| None | 37 | not counted |
+| The checker allows for the inverter's lag in a derate's first contact, and the mesh debounces exclusions | 33 | 2 |
+| A gain trial needs a confirmation, a recovery lifts both limits, and a deviation stands during a step | 25 | 1 |
+| No ramp for a new limit, or for power that returns to a saturated fleet | 13 | 1 |
+| The first probe corrects a limit, switch requests are counted, and the checker ignores contacts of a stopped site | 10 | 0 |
+
+- **Wrong gains were the worst finding.** A battery that was stuck or derated within 2% of its setpoint started a trial and then recovered. A balancing ramp hid the wrong gain afterward, from the site and from status: seed 1872 was 23 to 27 kW off a command of 23 kW until the next setpoint.
+- **A limit that was learned from the tail of a transient** stayed wrong by less than the margin, which was twice the tolerance of seed 1656.
+- **The first switch request was a flag:** one unit less capacity while a site withheld power. With several faulty sites, one that cleared its flag cancelled one that set it, and the fleet model's recovery from a derate stayed at 4.4 s. With a count per site it takes 3.3 s. A lane of its own would have cost 4 bytes in every epoch frame.
+- **Not built: a verdict from one reading** whose value equals the previous one. It would save 0.75 s, but a power register that updates slowly would look stuck.
+
+What remains is mostly a fault that first binds more than 6 s after the last event, or several that bind one after another.

@@ -73,5 +73,5 @@ could not tell an initiator that had none.
 A median of the gateways' clocks would not have helped, since the seeds skew all of them. A separate
 frame that moves one hop per epoch would have lost the race against the three epochs. Instead, a node
 that has the time adds it to the announcement and sends that with its gather. A finished epoch without
-a time therefore proves that no counted node has one. A restart of the whole fleet with wrong gateway
-clocks remains indistinguishable from a long outage.
+a time therefore proves that no counted node has one. [fleet-time.md](fleet-time.md) covers a restart of
+the whole fleet.

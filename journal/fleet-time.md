@@ -1,0 +1,52 @@
+# Fleet time after a restart of every node
+
+## Problem
+
+Fleet time lived only in memory, and a cold start took it from one gateway's wall clock. Nine of 10,000
+campaign seeds booked energy to the wrong intervals or stalled settlement.
+
+| Seeds | What happened |
+|---|---|
+| 395, 773, 1380, 1562, 3478, 9106 | Every node restarted, or every running one, while one or all gateways were off by 3 s to a day. The sites' clocks were right |
+| 7263 | The same, but one site that had the time was paused |
+| 8489 | The same, with 9 of 12 sites and all gateways a day ahead since 17 s before the restart |
+| 1265 | No wrong clock. A restarted gateway was paused, read a queued announcement about 2 s late, and at once became the initiator |
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Median of the gateways' clocks | Not built: in 773 and 3478 all of them are wrong |
+| Save fleet time against `CLOCK_BOOTTIME` and the boot id | Built. No wall clock matters unless the machine reboots |
+| Vote of all wall clocks | Built, for a blackout |
+| Save fleet time against the wall clock | Built. It covers 8489, and lets clocks that are minutes apart agree. It misleads a clock that was behind and is corrected during the outage; the vote has to outweigh that one |
+| The ledger as a lower bound | Not built. The saved clock gives a bound, and gateways have no ledger |
+| Count the votes in a lane | Not built: it costs bytes in every epoch, and needs a proposal first |
+| Flood every ballot | Not built: 4,000 ballots per link. The 15 ballots with the lowest random keys are a uniform sample, merge idempotently, and fit into the gather |
+| Rank a time by the most sites that ever shared it | Not built. One suspended machine that returns with an old time would then outrank a fleet that has restarted since. Only a current majority has the top rank |
+
+## Measured
+
+| Build | Seeds | Failures from fleet time |
+|---|---|---|
+| Before | 0 to 9,999 | 9 |
+| Saved clock, vote and ranks (`e763127`) | 0 to 9,999, at `3589de0` and at `7992699` | None, and 1265 |
+| The same, with every kill turned into a reboot, so that only the vote helps | 0 to 3,999 | 1 (745) |
+
+In 745, 12 of 21 sites and two gateways jump by 300 s while all sites are down, and the fleet is
+partitioned. No rule can tell that from a longer outage. The seed also fails in builds whose random
+draws reboot every site of one component.
+
+With 300 real sites, the median memory per site was 1.197 MiB before and 1.243 MiB after, together with
+the other changes of that hour. An announcement has the same length as before while the time is known.
+
+## Wrong guesses
+
+| Guess | Refutation | Change |
+|---|---|---|
+| Seed 1265 comes from an inflated round-trip estimate | The gateway's timer was only 0.6 s overdue, so it did not notice the pause and trusted its queue | A time from an announcement is unconfirmed, and every node with a better one returns that with the gather |
+| A returned time is exact | After a pause the estimates are inflated, and a test's fleet moved by 128 ms | The initiator takes the middle of both delay estimates, and the rank only if they are within 100 ms |
+| A second announcement confirms the first | 1265 came back in a later build, with two agreeing announcements in one queue | A node that takes over within 5 s of adopting a time has it confirmed again |
+
+A gateway used to slew fleet time toward its wall clock however wrong that was, by 17 s a day. It now
+ignores a clock that is more than 5 minutes off.
