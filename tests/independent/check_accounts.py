@@ -8,7 +8,7 @@ import numpy as np
 
 from check_records import SAVE_DEADLINE_S
 from recording import Floats, Mask, Recording, Result
-from scenario_files import METER_ACTIONS, STOP_ACTIONS, Fault
+from scenario_files import METER_ACTIONS, STOP_ACTIONS, Fault, find_permanent_stops
 
 ROLLOVER_WH = 65_536
 
@@ -263,12 +263,7 @@ def check_exposure(run: Recording) -> Result:
     Both may be off by the 0.1% of the moved energy that P3 allows.
     """
     result = Result()
-    stop_times_s = {
-        int(node_id): fault.start_s
-        for fault in run.faults
-        if fault.action == "kill" and fault.end_s == np.inf
-        for node_id in fault.node_ids
-    }
+    stop_times_s = find_permanent_stops(run.faults)
     if not (stop_times_s and is_last_interval_stable(run)):
         return result
     for key, energy_wh in run.records.items():
@@ -299,4 +294,30 @@ def check_exposure(run: Recording) -> Result:
         np.abs(last_wh).sum() <= np.abs(previous_wh).sum() + allowed_wh,
         f"the carried total grows from {np.abs(previous_wh).sum()} to {np.abs(last_wh).sum()} Wh",
     )
+    return result
+
+
+def check_exposure_report(run: Recording) -> Result:
+    """Each neighbor of a site that never returns names that link, with at least its pending amount."""
+    result = Result()
+    absent_ids = find_permanent_stops(run.faults).keys()
+    for statement in run.final_statements:
+        site_id = statement["site_id"]
+        reported_wh = {
+            link["counterparty"]: abs(link["exposure_wh"])
+            for link in statement["open_links"]
+        }
+        for absent_id in absent_ids:
+            if {str(site_id), str(absent_id)} in map(set, run.site_links):
+                pending_wh = sum(
+                    energy_wh
+                    for key, energy_wh in run.records.items()
+                    if key.holder == site_id
+                    and absent_id in (key.site_a, key.site_b)
+                    and key not in run.saved_keys
+                )
+                result.require(
+                    reported_wh.get(absent_id, -1) >= abs(pending_wh),
+                    f"site {site_id} reports {reported_wh.get(absent_id)} Wh for site {absent_id}, pending {pending_wh} Wh",
+                )
     return result

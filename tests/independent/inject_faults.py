@@ -1,6 +1,7 @@
 """Applies process and disk faults to the nodes of a fleet directory that `fleet up` runs."""
 
 import json
+import math
 import os
 import shutil
 import signal
@@ -14,6 +15,12 @@ from scenario_files import DISK_ACTIONS, Fault
 
 # A kill of at most this length is left to the supervisor's own restart.
 CRASH_LENGTH_S = 0.25
+
+
+def copy_durably(source: str, target: str) -> None:
+    """Synchronizes `target`, so that a later power loss does not turn a rollback into a wipe."""
+    with open(shutil.copy2(source, target), "rb") as file:
+        os.fsync(file.fileno())
 
 
 class FaultInjector:
@@ -83,7 +90,7 @@ class FaultInjector:
             )
             shutil.rmtree(target)
             if action == "rollback" and source.exists():
-                shutil.copytree(source, target)
+                shutil.copytree(source, target, copy_function=copy_durably)
             else:
                 target.mkdir()
 
@@ -126,7 +133,9 @@ class FaultInjector:
             if fault.action == "rollback"
         )
         for time_s in [
-            time_s for time_s in sorted(times_s) if origin_unix_s + time_s > time.time()
+            time_s
+            for time_s in sorted(times_s - {math.inf})
+            if origin_unix_s + time_s > time.time()
         ]:
             sleep_until(origin_unix_s + time_s)
             self.apply_events(time_s)

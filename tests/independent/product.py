@@ -4,6 +4,7 @@ import csv
 import json
 import os
 import subprocess
+import sys
 import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -18,13 +19,18 @@ def build_command(*arguments: object) -> list[str]:
 
 
 def run_command(*arguments: object) -> str:
-    return subprocess.run(
+    """Returns the standard output. Warnings are shown only if the command fails."""
+    process = subprocess.run(
         build_command(*arguments),
-        stdout=subprocess.PIPE,
+        capture_output=True,
         text=True,
-        check=True,
+        check=False,
         timeout=180,
-    ).stdout
+    )
+    if process.returncode:
+        sys.stderr.write(process.stderr)
+    process.check_returncode()
+    return process.stdout
 
 
 def sleep_until(unix_s: float) -> None:

@@ -184,6 +184,9 @@ class Recording:
             for row in read_rows(path)
         ]
         self.snapshots = read_json_lines(*sorted(directory.glob("snapshots*.jsonl")))
+        self.final_statements = read_json_lines(
+            *directory.glob("final-statements.jsonl")
+        )
         self.crash_images = read_json_lines(*directory.glob("crash-images*.jsonl"))
         for snapshot in (*self.snapshots, *self.crash_images):
             for row in (*snapshot["saved"], *snapshot.get("signed", ())):

@@ -75,6 +75,16 @@ def read_faults(path: Path) -> list[Fault]:
     ]
 
 
+def find_permanent_stops(faults: Iterable[Fault]) -> dict[int, float]:
+    """Returns the stop time of each site that never returns."""
+    return {
+        int(node_id): fault.start_s
+        for fault in faults
+        if fault.action == "kill" and fault.end_s == math.inf
+        for node_id in fault.node_ids.difference(GATEWAY_IDS)
+    }
+
+
 def write_faults(path: Path, faults: Iterable[Fault]) -> None:
     rows = (
         (

@@ -182,6 +182,9 @@ def stop_site_permanently(run: Recording) -> None:
         del run.records[key]
     for site_id, interval in product((0, 1), (2, 3)):
         add_to_statement(run, (site_id, interval), "carried_wh", 150)
+    run.final_statements = [
+        {"site_id": 0, "open_links": [{"counterparty": 2, "exposure_wh": 0}]}
+    ]
 
 
 def raise_carried_balance(run: Recording) -> None:
@@ -239,6 +242,8 @@ DEFECTS: list[tuple[str, Callable[[Recording], object]]] = [
     ("P3 exposure", lambda run: run.records.update({RecordKey(0, 0, 2, 2): 1})),
     ("P3 exposure", lambda run: add_to_statement(run, (0, 3), "carried_wh", 25)),
     ("P3 exposure", raise_carried_balance),
+    ("P3 exposure_report", lambda run: run.final_statements[0].update(open_links=[])),
+    ("P3 exposure_report", lambda run: run.records.update({RecordKey(0, 0, 2, 2): 1})),
     ("P4 durability", lambda run: run.crash_images[0].update(signed=[])),
     ("P4 durability", lambda run: run.crash_images[0].update(signed=[[0, 1, 0, -901]])),
     (
@@ -269,7 +274,7 @@ DEFECTS: list[tuple[str, Callable[[Recording], object]]] = [
 def copy_run(correct_run: Recording, name: str) -> Recording:
     """Returns a correct recording that exercises the check `name`."""
     run = copy.deepcopy(correct_run)
-    if name == "P3 exposure":
+    if name.startswith("P3 exposure"):
         stop_site_permanently(run)
     return run
 
