@@ -180,6 +180,7 @@ def stop_site_permanently(run: Recording) -> None:
     add_fault(run, "kill", 650, math.inf, "2")
     for key in [key for key in run.records if key.site_b == 2 and key.interval >= 2]:
         del run.records[key]
+        run.saved_keys.remove(key)
     for site_id, interval in product((0, 1), (2, 3)):
         add_to_statement(run, (site_id, interval), "carried_wh", 150)
     run.final_statements = [
