@@ -26,9 +26,15 @@ them again gives the same bytes. The reproduction now saves every due copy, and 
 which 8 of 80 sites stay down. Without faults, 4,000 simulated sites save in 5.3 s (median) and 7.5 s
 (maximum), as before.
 
-Of the independent check's late saves, seeds 21075, 21145 and 21198 now pass. Seed 21075 also needed the
-fleet time that nodes now keep across restarts. In 21198 a kill had only hidden the save from the trace.
-Seeds 21136 and 23179 are 2.1 and 2.2 s late: 5 of 9 and 7 of 12 witnesses are absent until then.
+The first version counted any witness that answered. The independent check wiped both ends and five
+witnesses at once (seed 41039). Their empty answers formed a quorum, and the link signed zeros although its
+holder was back 3 s later. We had dismissed that as a third lost disk. A witness now vouches only once its
+own neighbors have had 2 s to return a statement that it lacks.
+
+Of the independent check's late saves, seed 21075 now passes; it also needed the fleet time that nodes now
+keep across restarts. In 21198 the trace lacks the first save, and the check takes the next interval's.
+Seeds 21136, 21145 and 23179 are 2 to 5 s late, because 5 of 9, 3 of 6 and 7 of 12 witnesses are absent or
+have lost their disks. That is the case of the two histories, so those links wait.
 
 ## Cost
 
