@@ -54,7 +54,8 @@ within rounding, with and without the provisional corrections.
 
 Four of 10,000 seeds failed `fair_share`, and nine after other changes to the protocol. In some, the
 energy moved while no site held the command, and the checker expected nobody to bear it, which
-contradicts the zero sum. It now expects the documented split. The cause of the others remains.
+contradicts the zero sum. It now expects the documented split. Two of 10,000 seeds then failed, and
+their cause remains.
 
 - In 1612, 4898 and 7821, a crash stalls the rounds or removes the command while megawatts are out of
   balance. That leaves 6 to 12 kWh that no round reports, and a site that was absent bears its part.
