@@ -118,14 +118,16 @@ impl Blender {
         {
             self.ramps.pop_front();
         }
-        let (start, end) =
-            if !is_continuation || outcome.totals.get_slew_demand() <= MIN_RAMP_DEMAND {
-                (now, now)
-            } else if outcome.totals.get_site_count() > MAX_RAMP_SITE_COUNT {
-                (due_at, due_at + Duration::from_micros(1))
-            } else {
-                (due_at, due_at + period * RAMP_EPOCH_COUNT)
-            };
+        // Idle offers announce no demand, but they change, and the last ones are in use after the first setpoint.
+        let is_steady =
+            !outcome.totals.is_idle() && outcome.totals.get_slew_demand() <= MIN_RAMP_DEMAND;
+        let (start, end) = if !is_continuation || is_steady {
+            (now, now)
+        } else if outcome.totals.get_site_count() > MAX_RAMP_SITE_COUNT {
+            (due_at, due_at + Duration::from_micros(1))
+        } else {
+            (due_at, due_at + period * RAMP_EPOCH_COUNT)
+        };
         self.ramps.push_back(Ramp {
             outcome,
             start,

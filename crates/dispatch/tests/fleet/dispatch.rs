@@ -132,3 +132,16 @@ fn tiny_fleets_hold_zero_while_they_brake() {
         assert_within_tolerance(&fleet);
     }
 }
+
+#[test]
+fn late_sites_cause_no_error_while_the_last_idle_offers_are_in_use() {
+    for seed in 0..10 {
+        let mut fleet = Fleet::new(
+            &generate_sites(200, &[], &NEAR_BAND, seed),
+            MeshTiming::default(),
+            seed,
+        );
+        fleet.run_setpoint(Power::ZERO);
+        assert_within_tolerance(&fleet);
+    }
+}
