@@ -2,7 +2,7 @@
 
 ## Problem
 
-The fleet must balance nearly as fast as a central dispatcher, and then stop charging itself. A site knows only sums, and only its level plus an offset of ±0.9 points. The first law was proportional (12 s time constant, 9 knots ordered by charge). It was not measured on this model; it has no dead band and changes a site's power by up to 4% of its rating per epoch, which the tolerance does not allow (see switching-offers.md).
+The fleet must balance nearly as fast as a central dispatcher, and then stop charging itself. A site knows only sums, and only its level plus an offset of up to 0.75 points (0.9 until "Scarce power" below). The first law was proportional (12 s time constant, 9 knots ordered by charge). It was not measured on this model; it has no dead band and changes a site's power by up to 4% of its rating per epoch, which the tolerance does not allow (see switching-offers.md).
 
 All numbers are from `examples/fleet_model.rs`, 10 seeds per case below 1,000 sites. Steps 1 and 2 used a simpler bound than the checker's central dispatcher: each site alone at full power.
 
@@ -32,9 +32,47 @@ Beyond the second knot, every site took a command in proportion to its headroom,
 | The same, except at the slowest opposing sites | 61 | 4 |
 | The same over at least 55 s | 64 | 5 |
 
-The third row starved the 0.06C site of step 5 (1,261 s against the central 1,069 s). The last row is in use: with 20 s, sites whose offset hid that they were outside the band gave too much, and one campaign seed left the band. Eight other choices of the distances and times gave 53 to 71 misses. With equal offsets at all sites, 51 misses fell to 35, so most of the rest is not due to the offset.
+The third row starved the 0.06C site of step 5 (1,261 s against the central 1,069 s). The last row was kept until "Scarce power": with 20 s, sites whose offset hid that they were outside the band gave too much, and one campaign seed left the band. Eight other choices of the distances and times gave 53 to 71 misses. With equal offsets at all sites, 51 misses fell to 35, so most of the rest is not due to the offset.
 
 The fault campaign did not gain: of seeds 0 to 7,999, 7 missed the deadline before and 10 do now. Of the 13 misses in 10,000 seeds, 8 disappear when the offsets are zero.
+
+## Scarce power
+
+Small fleets also missed the deadline at a command of zero. When the sites on one side of the mean have less power than those on the other, the curve clears far from its center. A site that seemed nearly balanced then got no power, or was pushed outward to serve the others, although its offset could hide that it was outside the band.
+
+The figures are missed deadlines in a scratch model with the real controller, epochs of 750 ms and no network, on 1,500 default scenarios per column with 2 to 24 sites. The last column has 700 starts that are uniform within ±2.7 points. The mean rating is about 1.4 MW per site.
+
+| Option | Peak of 0.045 MW per site | Zero, after an outage | 0.3 MW | 0.8 MW | 2 MW | 2 MW, uniform |
+|---|---|---|---|---|---|---|
+| Before | 16 | 11 | 19 | 207 | 689 | 84 |
+| Offsets of at most 0.75 points (charge-offset.md) | 13 | 6 | 18 | 174 | 670 | 76 |
+| Plus new inner knots: a cap of 85%, shorter distances for small sites, a braking limit, and protection only beyond 2.75 points | 0 | 1 | 2 | 79 | 584 | 93 |
+| Plus protection from 1.5 times the mean time to the band | 0 | 1 | 2 | 80 | 597 | 78 |
+| **Plus 60 s instead of 24 s between the two end distances** | 1 | 1 | 2 | 62 | 581 | 79 |
+| The same with 240 s | 1 | 1 | 2 | 53 | 627 | 99 |
+
+The last two rows also have the forced ramps of switching-offers.md. A coordinate search over up to 24 constants lowered its objective by a further 10% at most, and the optimum was flat. In `scenario simulate`, 1,000 default scenarios with 2 to 20 sites went from 11 failures to none, and the campaign from 13 misses to 8.
+
+What did not help:
+
+- Always serving the site furthest from the mean, with no slew limit and no delay: 63 misses in 3,000 runs at zero, against 37 for the old law. It spends the power on sites whose offsets overstate their distance.
+- A higher balancing power at the center: 960 against 959 misses of 2,500 at 2 MW.
+- Protecting every slow site, as before: 21 against 4 misses of 2,500 at 0.3 MW. It is better for uniform starts under large commands, with 276 against 366.
+
+All 8 remaining seeds have commands above 60% of the rating for about half or more of their last 60 s. Without offsets, 2399, 3418, 6510 and 8902 pass, and 3109, 4828, 5817 and 8397 still fail. The central dispatcher knows which commands follow. Whether a law without that knowledge could pass those seeds is open.
+
+## The offset conflicts with the deadline
+
+Take three lossless sites at a command of zero. A and B have 1 MWh and 1 MW. C has 4 MWh and 0.8 MW, and is 1.125 points below the mean.
+
+| Fleet | A: distance, offset | B: distance, offset |
+|---|---|---|
+| 1 | 3.0, -0.75 | 1.5, +0.75 |
+| 2 | 1.5, +0.75 | 3.0, -0.75 |
+
+A central dispatcher moves 10 kWh out of one site in 36 s, so both fleets must be in the band at 60 s. Their offset levels are equal, so a law that sees only those dispatches both alike. It must then move 10 kWh out of each of A and B, and C absorbs only 13.3 kWh in 60 s. A law that treats the fleets differently shows a key holder which one it is in, and so both true levels.
+
+This does not prove that a particular seed is infeasible. A search among the default scenarios with 3 to 8 sites, of 2,000 seeds at zero, found no second fleet that conflicts with a seed's own. The checker is unchanged, and reports the misses.
 
 ## Wrong guesses
 
@@ -44,6 +82,6 @@ The fault campaign did not gain: of seeds 0 to 7,999, 7 missed the deadline befo
 
 ## What cannot be met
 
-A site at an offset distance of 2.9 points may already be in the band, and one at 1.1 may not be. At 0.06C that stretch takes 1,080 s, more than the 600 s after which sites must stop charging each other. Stopping by the true level would reveal the offset, so the site continues. With 4,000 EIA-860 batteries at zero, throughput is then 1.8 times the allowance in the worst 5 minutes.
+With offsets of up to 0.9 points, a site at an offset distance of 2.9 points may already be in the band, and one at 1.1 may not be. At 0.06C that stretch takes 1,080 s, more than the 600 s after which sites must stop charging each other. Stopping by the true level would reveal the offset, so the site continues. With 4,000 EIA-860 batteries at zero, throughput is then 1.8 times the allowance in the worst 5 minutes.
 
 With 200 EIA-860 batteries, one fleet needs 135 s against the central 110 s. Its 0.06C site is above the mean and runs at full power throughout. The others balance to 1.07 points of offset level, and their losses lower the mean from 49.805 to 49.760%, which costs that site the 25 s. Stopping them at the true band would reveal the offset.

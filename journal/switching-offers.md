@@ -73,3 +73,17 @@ The last row raised the model's runs that left the band after entering it from 2
 | 6 s, slowed to what the tolerance allows, at most 48 s | 54 s, 0.91 | 41 s, 0.35 | 12 s, 0.08 |
 
 The second is in use. With 20 of 200 sites draining at once, both exceed the tolerance (3.3 and 2.8); the cause was not found.
+
+## Errors just above the tolerance floor
+
+| Seed or run | Cause | Change |
+|---|---|---|
+| 2755 | A new initiator's schedule was about 65 ms off the old one. A site that had just joined followed it at once, while the others averaged it in over 12 results | All sites restart the average when the initiator, the gateways or the counted capacity change |
+| 2357 | 50 ms of jitter biased the timing of three sites that ramped at the largest forced rate | The budget falls with the measured jitter |
+| 354 | A site stopped its center knot at an uncapped rate, although the curve cleared elsewhere | Only cleared power forces a stop, and a catch-up ramp is capped by the current tolerance. The error fell from 3 to 0.2 kW |
+| A balanced fleet of 4,000 | Changes of about 2 kW rounded to a demand of zero, so results took effect on arrival | They round up. The simulated peak fell from 24 to 2.4 kW |
+| 200 sites in the model | The last idle offers changed, and took effect on arrival | Idle results are ramped. The peak fell from 1.12 to 0.08 tolerances |
+
+The jitter's weight was chosen on small fleets at zero with up to 50 ms of jitter and one outage. The p99 of the peak error was 0.46 tolerances without it and 0.30 with a weight of 6, in 1,500 runs, but slower ramps doubled the missed balance deadlines from 3 to 6. A weight of 5 is in use. Keeping the initiator's timer lateness from accumulating gained nothing (0.46 against 0.42), and was dropped.
+
+In the same runs, a site that returned from a battery outage ramped toward a mean that did not yet include it, and then needed a minute to reverse. It now waits for that mean. Forced ramps at the clearing point, tried first, did not fix those runs by themselves. They are kept because they stop a site that spare power moves outward. With all changes, none of 1,500 runs broke a rule, and the largest error was 0.39 tolerances.
