@@ -51,7 +51,7 @@ The figures are missed deadlines in a scratch model with the real controller, ep
 | **Plus 60 s instead of 24 s between the two end distances** | 1 | 1 | 2 | 62 | 581 | 79 |
 | The same with 240 s | 1 | 1 | 2 | 53 | 627 | 99 |
 
-The last two rows also have the forced ramps of switching-offers.md. A coordinate search over up to 24 constants lowered its objective by a further 10% at most, and the optimum was flat. In `scenario simulate`, 1,000 default scenarios with 2 to 20 sites went from 11 failures to none, and the campaign from 13 misses to 8.
+The last two rows also have the forced ramps of switching-offers.md. A coordinate search over up to 24 constants lowered its objective by a further 10% at most, and the optimum was flat. In `scenario simulate`, 1,000 default scenarios with 2 to 20 sites went from 11 failures to none, and the campaign from 13 misses to 8. Of seeds 10,000 to 19,999, which were not used for tuning, the 1,080 with a narrow start and the largest commands went from 18 misses to 9.
 
 What did not help:
 
