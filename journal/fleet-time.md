@@ -32,10 +32,10 @@ campaign seeds booked energy to the wrong intervals or stalled settlement.
 | Before | 0 to 9,999 | 9 |
 | Saved clock, vote and ranks (`e763127`) | 0 to 9,999, at `3589de0` and at `7992699` | None, and 1265 |
 | The same, with every kill turned into a reboot, so that only the vote helps | 0 to 3,999 | 1 (745) |
+| With the confirmation of a new initiator's time | 10,000 to 15,999, and the nine seeds | None |
 
 In 745, 12 of 21 sites and two gateways jump by 300 s while all sites are down, and the fleet is
-partitioned. No rule can tell that from a longer outage. The seed also fails in builds whose random
-draws reboot every site of one component.
+partitioned. No rule can tell that from a longer outage. The ordinary campaign has failed on it in one build.
 
 With 300 real sites, the median memory per site was 1.197 MiB before and 1.243 MiB after, together with
 the other changes of that hour. An announcement has the same length as before while the time is known.
