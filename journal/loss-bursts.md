@@ -37,6 +37,31 @@ benchmark cases `bursts` and `crashes`, and of 8 partitions during a reversal.
 - Faster probing has no clear gain. It costs 4 to 7% more traffic under bursts, and adds load when a
   partition has just failed thousands of links. It was dropped.
 
+## Meshes that split every second
+
+About 0.3% of the campaign's seeds have a sparse mesh and so many bursts that it is partitioned anew 50
+times or more in 110 s. Power must still touch the tolerance every 10 s. The table counts the failures
+among the 312 such seeds below 100,000.
+
+| Option | Seeds that break `power_tolerance` |
+|---|---|
+| `5d3c618` | 20 |
+| The debounce, with that day's changes to the controller | 14 |
+| **The same, and interrupted results apply at once** | 9 |
+| The same with probing every 70 ms | 6 |
+| The same with a debounce of 1.5 s, without that probing | 14 |
+
+Sites ramp between two results if the second counts no fewer sites. That is wrong if one site was
+exchanged for another, or if a counted site had restarted or idled as an island: the ramp then starts from a
+result that no longer sums to the command, and the error lasts 2 s longer. The gateway lane had 16 spare
+bits, which now count the sites that use the announced result, at no cost in traffic. With one crash a
+second at 4,000 sites, the p99 of the recoveries fell from 4.55 to 3.52 s. The dispatch error under
+`bursts` fell from a p99 of 286 to 79 kW. That figure varies tenfold between builds, since a few
+omissions decide it.
+
+The remaining seeds would need epochs that wait for a flapping bridge for over 2 s. That would slow every
+real failure's detection by as much, and was not built.
+
 ## Price
 
 A crash of up to 16 sites is covered up to 1.15 s later, which is about when their inverters revert. With one

@@ -120,6 +120,11 @@ impl Controller {
         self.blender.handle_outcome(now, outcome);
     }
 
+    /// Makes the next result apply at once, because the earlier ones no longer sum to the target.
+    pub fn discard_outcomes(&mut self) {
+        self.blender.clear_ramps();
+    }
+
     /// Takes a result that does not count this site, and whose offer is [`Offer::EMPTY`]. If the next
     /// result counts the site again, it ramps up from zero while the other sites ramp down.
     pub fn handle_exclusion(&mut self, now: Instant, outcome: EpochOutcome) {

@@ -66,6 +66,10 @@ impl Command {
         self.adopted.as_ref().map(|(adopted, _)| &adopted.result)
     }
 
+    pub fn is_using_result(&self, id: EpochId) -> bool {
+        (self.adopted.as_ref()).is_some_and(|(adopted, _)| adopted.id == id)
+    }
+
     pub fn is_new_result(&self, id: EpochId) -> bool {
         self.newest_result_id
             .is_none_or(|newest| newest.rank != id.rank || newest.sequence < id.sequence)
@@ -106,6 +110,9 @@ impl Command {
                 announced_at: adopted.announced_at,
                 epoch_period: adopted.period,
             };
+            if adopted.result.is_interrupted {
+                controller.discard_outcomes();
+            }
             controller.handle_outcome(now, outcome);
         }
         self.newest_result_id = Some(adopted.id);

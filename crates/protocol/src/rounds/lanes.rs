@@ -1,13 +1,14 @@
 //! The push-sum lanes of a dispatch epoch, their masks, and their conversion to fleet totals.
 
-use nexbridge_dispatch::{
-    FleetTotals, LANE_COUNT, LaneUnit, Offer, SITE_COUNT_LANE, UNBALANCED_COUNT_LANE,
-};
+use super::open_epochs::OpenEpoch;
+use crate::wire::frame::EpochResult;
+use nexbridge_dispatch::{FleetTotals, LANE_COUNT, Offer, SITE_COUNT_LANE, UNBALANCED_COUNT_LANE};
 use nexbridge_push_sum::{Epoch, LaneWidth, MaskSettings, Mass, Message, Settings};
 use nexbridge_types::manifest::Finish;
 use nexbridge_types::{GatewaySet, NodeId};
 
-/// Gateway `g<i>` contributes 2^`i`.
+/// Gateway `g<i>` contributes 2^`i`. With gather, the upper 16 bits count the sites that use the
+/// announced result, modulo 2^16.
 pub const GATEWAY_LANE: usize = LANE_COUNT;
 /// Every input is zero, so anything else in the total shows missing or unmixed mass.
 pub const CHECK_LANE: usize = LANE_COUNT + 1;
@@ -82,6 +83,7 @@ pub(crate) fn build_input(
     id: NodeId,
     offer: &Offer,
     is_initiator: bool,
+    is_using_result: bool,
 ) -> Mass<EPOCH_LANE_COUNT> {
     let mut lanes = [0; EPOCH_LANE_COUNT];
     lanes[..LANE_COUNT].copy_from_slice(&offer.lanes.map(i64::from));
@@ -90,17 +92,23 @@ pub(crate) fn build_input(
         lanes = lanes.map(|lane| lane << DIFFUSE_FRACTION_BITS);
         lanes[UNBALANCED_COUNT_LANE] <<= DIFFUSE_COUNT_BITS;
         lanes[WEIGHT_LANE] = if is_initiator { DIFFUSE_WEIGHT } else { 0 };
+    } else if is_using_result && !id.is_gateway() {
+        lanes[GATEWAY_LANE] += 1 << u16::BITS;
     }
     Mass(lanes)
 }
 
 pub(crate) struct CheckLaneFailure;
 
-/// Returns the totals once this node can compute them: with gather only the initiator ever can.
-pub(crate) fn read_totals(
-    epoch: &DispatchEpoch,
-    unit: LaneUnit,
-) -> Option<Result<(GatewaySet, FleetTotals), CheckLaneFailure>> {
+/// Returns the result once this node can compute it: with gather only the initiator ever can.
+pub(crate) fn read_result(open_epoch: &OpenEpoch) -> Option<Result<EpochResult, CheckLaneFailure>> {
+    let OpenEpoch {
+        id,
+        finish,
+        engine: epoch,
+        announcement,
+        ..
+    } = open_epoch;
     let (lanes, is_valid) = match epoch.get_total() {
         Some(Mass(lanes)) => (lanes, lanes[CHECK_LANE] == 0),
         None => {
@@ -117,10 +125,19 @@ pub(crate) fn read_totals(
     };
     let totals = FleetTotals {
         lanes: std::array::from_fn(|lane| lanes[lane] as i32),
-        unit,
+        unit: announcement.unit,
     };
+    let user_count = (lanes[GATEWAY_LANE] >> u16::BITS) as u16;
+    let is_interrupted = *finish == Finish::Gather
+        && (announcement.result)
+            .is_some_and(|result| result.totals.get_site_count() as u16 != user_count);
     Some(if is_valid {
-        Ok((GatewaySet(lanes[GATEWAY_LANE] as u16), totals))
+        Ok(EpochResult {
+            sequence: id.sequence,
+            gateways: GatewaySet(lanes[GATEWAY_LANE] as u16),
+            totals,
+            is_interrupted,
+        })
     } else {
         Err(CheckLaneFailure)
     })

@@ -263,19 +263,15 @@ impl Rounds {
         let started_at = announcement.estimate_start(context.now);
         let is_time_supplied = !is_initiator
             && (self.clock).join_epoch(started_at, &mut announcement.time, context.rng);
+        let mut is_using_result = false;
         if let Some(result) = announcement.result {
-            self.adopt_result(
-                context,
-                EpochId {
-                    rank: id.rank,
-                    sequence: result.sequence,
-                },
-                result,
-                (
-                    started_at,
-                    Duration::from_millis(announcement.period_ms.into()),
-                ),
-            );
+            let result_id = EpochId {
+                sequence: result.sequence,
+                ..id
+            };
+            let period = Duration::from_millis(announcement.period_ms.into());
+            self.adopt_result(context, result_id, result, (started_at, period));
+            is_using_result = context.command.is_using_result(result_id);
         }
         context
             .command
@@ -283,7 +279,7 @@ impl Rounds {
         let offer = context
             .command
             .build_offer(context.now, announcement.unit, context.parameters);
-        let input = lanes::build_input(finish, self.id, &offer, is_initiator);
+        let input = lanes::build_input(finish, self.id, &offer, is_initiator, is_using_result);
         let engine = DispatchEpoch::new(
             lanes::build_settings(finish, self.masking),
             input,
@@ -372,7 +368,7 @@ impl Rounds {
                 .iterate_attached()
                 .filter(|epoch| !epoch.is_collected)
                 .find_map(|epoch| {
-                    let outcome = lanes::read_totals(&epoch.engine, epoch.announcement.unit)?;
+                    let outcome = lanes::read_result(epoch)?;
                     epoch.is_collected = true;
                     let time = (epoch.started_at, epoch.announcement.time);
                     Some((epoch.id, epoch.finish, time, outcome))
@@ -380,23 +376,18 @@ impl Rounds {
             let Some((id, finish, (started_at, time), outcome)) = finished else {
                 return;
             };
-            let Ok((gateways, totals)) = outcome else {
+            let Ok(result) = outcome else {
                 context.counters.check_lane_failures += 1;
                 continue;
             };
             if self.election.is_initiator() {
                 self.clock.finish_epoch(
                     (started_at, &time),
-                    totals.get_site_count(),
+                    result.totals.get_site_count(),
                     id.sequence >= CLOCK_SETTING_SEQUENCE,
                     context.parameters,
                 );
             }
-            let result = EpochResult {
-                sequence: id.sequence,
-                gateways,
-                totals,
-            };
             match finish {
                 Finish::Diffuse => self.adopt_result(
                     context,
@@ -437,7 +428,7 @@ impl Rounds {
         self.own_result = Some(result);
         self.debounce
             .expect_epoch(started_at + get_period(context.parameters));
-        if own_membership != Some(membership) {
+        if result.is_interrupted || own_membership != Some(membership) {
             self.election.hasten_start(context.now);
         }
     }

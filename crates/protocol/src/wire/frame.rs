@@ -16,6 +16,7 @@ const SETPOINT_TAG: u8 = 0x04;
 const SETPOINT_ACKNOWLEDGEMENT_TAG: u8 = 0x05;
 const MESSAGE_TAG: u8 = 0x06;
 const RESULT_FLAG: u8 = 0x01;
+const INTERRUPTED_FLAG: u8 = 0x80;
 const TIME_LENGTH: usize = 6;
 
 /// Upper bound of the length of any frame other than a service message.
@@ -38,6 +39,8 @@ pub struct EpochResult {
     pub sequence: u32,
     pub gateways: GatewaySet,
     pub totals: FleetTotals,
+    /// Whether a site of the result that this epoch announced had left or was not using it.
+    pub is_interrupted: bool,
 }
 
 /// What a node needs in order to join an epoch.
@@ -216,18 +219,18 @@ impl Announcement {
         output.put_u16_le(self.linked_gateways.0);
         output.put_u16_le(self.age_ms);
         output.put_u16_le(self.period_ms);
-        let result_flag = if self.result.is_some() {
-            RESULT_FLAG
-        } else {
-            0
+        let result_flags = match self.result {
+            Some(result) if result.is_interrupted => RESULT_FLAG | INTERRUPTED_FLAG,
+            Some(_) => RESULT_FLAG,
+            None => 0,
         };
         match &self.time {
             AnnouncedTime::Known(time, rank) => {
-                output.put_u8((*rank as u8) << 1 | result_flag);
+                output.put_u8((*rank as u8) << 1 | result_flags);
                 output.put_uint_le(time.0, TIME_LENGTH);
             }
             AnnouncedTime::Unknown(ballots) => {
-                output.put_u8(result_flag);
+                output.put_u8(result_flags);
                 output.put_u8(ballots.as_slice().len() as u8);
                 for ballot in ballots.as_slice() {
                     output.put_u64_le(ballot.0);
@@ -249,7 +252,7 @@ impl Announcement {
         let linked_gateways = GatewaySet(input.try_get_u16_le()?);
         let (age_ms, period_ms) = (input.try_get_u16_le()?, input.try_get_u16_le()?);
         let flags = input.try_get_u8()?;
-        let time = decode_time(flags >> 1, input)?;
+        let time = decode_time((flags & !INTERRUPTED_FLAG) >> 1, input)?;
         let result = match flags & RESULT_FLAG {
             0 => None,
             _ => {
@@ -266,6 +269,7 @@ impl Announcement {
                     sequence,
                     gateways,
                     totals,
+                    is_interrupted: flags & INTERRUPTED_FLAG != 0,
                 })
             }
         };

@@ -1,6 +1,7 @@
 //! Elections and membership.
 
 use crate::network::{Network, build_ring_manifest};
+use nexbridge_protocol::EpochTapEvent;
 use nexbridge_types::manifest::Finish;
 use nexbridge_types::{NodeId, ServiceOutput};
 
@@ -66,6 +67,26 @@ fn both_sides_of_a_lasting_split_confirm_it_after_the_debounce_time() {
     network.run_for(2.3);
     network.assert_power([2, 3], 0);
     network.assert_power([0, 1, 4, 5], 600_000);
+}
+
+#[test]
+fn restart_between_two_epochs_interrupts_one_result() {
+    let mut network = Network::start(build_ring_manifest(6, 1));
+    let (sender, results) = std::sync::mpsc::channel();
+    network.hosts[0].node.set_epoch_tap(Box::new(move |event| {
+        if let EpochTapEvent::Adopted { result, .. } = event {
+            let site_count = result.totals.get_site_count();
+            sender.send((site_count, result.is_interrupted)).unwrap();
+        }
+    }));
+    while results.try_recv() != Ok((6, false)) {
+        network.run_for(0.005);
+    }
+    network.run_for(0.2);
+    network.hosts[3] = network.start_host(3);
+    network.run_for(3.0);
+    let results = Vec::from_iter(results.try_iter());
+    assert_eq!(results[..3], [(6, false), (6, true), (6, false)]);
 }
 
 #[test]
