@@ -187,11 +187,39 @@ def draw_device_faults(
     return faults
 
 
+def draw_restore_faults(
+    rng: random.Random, neighbors: Mesh, end_s: float
+) -> list[Fault]:
+    """Draws repeated disk losses of sites that are not adjacent, while others crash during signing."""
+    restored_ids: set[int] = set()
+    for site_id in rng.sample(sorted(neighbors), len(neighbors)):
+        if not neighbors[site_id] & restored_ids:
+            restored_ids.add(site_id)
+    faults = []
+    for actions, site_ids, count in (
+        (DISK_ACTIONS, sorted(restored_ids), 10),
+        (("kill", "pause", "partition"), sorted(neighbors), 8),
+    ):
+        for _ in range(count):
+            start_s, restart_s = draw_period(rng, end_s)
+            selected = rng.sample(site_ids, math.ceil(0.04 * len(neighbors)))
+            faults.append(
+                Fault(
+                    start_s,
+                    rng.choice(actions),
+                    frozenset(map(str, selected)),
+                    restart_s,
+                )
+            )
+    return faults
+
+
 # The last parameter is the time by which every temporary fault ends.
 FAULT_PROFILES: dict[str, Callable[[random.Random, Mesh, float], list[Fault]]] = {
     "all-faults": partial(draw_faults, actions=[*STOP_ACTIONS, "partition", "loss"]),
     "process-faults": partial(draw_faults, actions=[*STOP_ACTIONS]),
     "disk-faults": draw_group_disk_faults,
+    "restores": draw_restore_faults,
     "outage": draw_outage_faults,
     "device-faults": draw_device_faults,
     "balance": lambda *_: [],
