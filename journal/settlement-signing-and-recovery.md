@@ -22,6 +22,12 @@ when announcements may precede the commit. It also showed where the guarantee en
 disk is lost before the first end has stored the pending amount again, an unsaved signature can be
 contradicted.
 
+The model missed one deadlock, which the independent check found in 2 of 440 seeds. An old disk ended with
+a record that had both signatures but no confirmation, and the peer had since saved the next record too.
+The peer sent only what followed that head, which did not extend the *saved* chain, so the link never
+settled again. The model's ends announced all of their records, unlike the product's. Its liveness check now
+sends only those after the peer's head, and fails without the fix: a successor confirms its predecessor.
+
 ## One mechanism for recovery and backups
 
 The first design put a sealed statement inside each signed record. Instead, a link carries one

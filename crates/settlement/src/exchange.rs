@@ -236,6 +236,18 @@ impl Chain {
         self.append_saved_record(party, &signed).then_some(signed)
     }
 
+    /// Returns the record that is now saved, if `signed` follows it. An old disk can end with an
+    /// unconfirmed record that the peer's head has long passed.
+    pub fn confirm_predecessor(
+        &mut self,
+        party: &Party,
+        signed: &SignedRecord,
+    ) -> Option<SignedRecord> {
+        let head = build_head(&self.unconfirmed?.record);
+        let is_confirmed = head.hash == signed.record.previous_hash && party.has_signed(signed);
+        self.handle_peer_head(party, Some(head).filter(|_| is_confirmed))
+    }
+
     /// Signs the unconfirmed record again if this end has changed its key, because the peer accepts
     /// only the current one. Returns whether `self` changed.
     pub fn renew_signature(&mut self, party: &Party) -> bool {

@@ -107,6 +107,7 @@ impl Exchange {
         let party = self.build_party(index);
         let mut memory = end.memory.clone();
         for signed in &announcement.records {
+            (memory.saved).extend(memory.chain.confirm_predecessor(&party, signed));
             if memory.chain.handle_peer_record(&party, signed) {
                 memory.saved.push(*signed);
             } else if let Some(head) = announcement.head {
@@ -155,7 +156,10 @@ impl Exchange {
             {
                 break;
             }
-            let announcement = self.build_announcement(&mut ends[index], index);
+            let mut announcement = self.build_announcement(&mut ends[index], index);
+            // A link sends only the records that follow the peer's head, even if that head is pending.
+            let known = (ends[1 - index].memory.chain.get_head()).map(|head| head.interval);
+            (announcement.records).retain(|signed| Some(signed.record.interval) > known);
             self.receive_announcement(&mut ends[1 - index], 1 - index, &announcement);
         }
         let saved = &ends[0].memory.saved;

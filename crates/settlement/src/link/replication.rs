@@ -286,6 +286,10 @@ impl Link {
         };
         let party = self.build_party(context);
         saved.saved_at_ms = saved.saved_at_ms.or(context.get_fleet_ms());
+        let chain = context.book.get_chain(self.peer);
+        if let Some(signed) = chain.confirm_predecessor(&party, &saved.signed) {
+            context.save_record(&SavedRecord { signed, ..saved });
+        }
         let (chain, signed) = (context.book.get_chain(self.peer), &saved.signed);
         let peer_head = self.peer_state.as_ref().and_then(|state| state.head);
         if chain.handle_peer_record(&party, signed) {
