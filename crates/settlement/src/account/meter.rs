@@ -28,6 +28,8 @@ struct Register {
     accepted: Sample,
     /// The first and the latest of a run of consistent values that contradict `accepted`.
     suspect_run: Option<(Sample, Sample)>,
+    /// The first sample after `accepted` that read zero.
+    first_zero: Option<Sample>,
     /// Whether a second value has confirmed `first`.
     is_confirmed: bool,
     total_wh: i64,
@@ -39,6 +41,7 @@ impl Register {
             first: sample,
             accepted: sample,
             suspect_run: None,
+            first_zero: None,
             is_confirmed: false,
             total_wh: 0,
         }
@@ -50,6 +53,9 @@ impl Register {
             to_wh: sample.value_wh,
             elapsed: sample.time - self.accepted.time,
             estimate: (sample.integral - self.accepted.integral).to_estimate(),
+            estimate_since_zero: (self.first_zero)
+                .filter(|zero| zero.reading_index < sample.reading_index)
+                .map(|zero| (sample.integral - zero.integral).to_estimate()),
             has_other_fallen: false,
         })
     }
@@ -95,8 +101,10 @@ impl Register {
                 1 => sample.value_wh - self.accepted.value_wh,
                 _ => self.compute_increase_wh(sample, limits),
             };
-            (self.accepted, self.suspect_run) = (sample, None);
-            return;
+            return self.accept_sample(sample);
+        }
+        if sample.value_wh == 0 {
+            self.first_zero.get_or_insert(sample);
         }
         // A zero starts no run, because it may hide any value.
         let start = match self.suspect_run {
@@ -116,7 +124,25 @@ impl Register {
             return;
         }
         self.total_wh += sample.value_wh - start.value_wh;
-        (self.accepted, self.suspect_run, self.is_confirmed) = (sample, None, true);
+        self.is_confirmed = true;
+        self.accept_sample(sample);
+    }
+
+    fn accept_sample(&mut self, sample: Sample) {
+        (self.accepted, self.suspect_run, self.first_zero) = (sample, None, None);
+    }
+}
+
+/// The energy up to a register's first `sample`, which follows a blank reading by `elapsed`. It is the
+/// register's value if that can be a count from zero, and otherwise the estimate.
+fn compute_initial_wh(sample: Sample, elapsed: Duration, limits: Plausibility) -> i64 {
+    let estimate = sample.integral.to_estimate();
+    let range_wh = estimate.get_range_wh();
+    let has_counted_from_zero = range_wh.contains(&sample.value_wh)
+        || (limits.ignore_resolution()).is_plausible(*range_wh.end(), sample.value_wh, elapsed);
+    match has_counted_from_zero {
+        true => sample.value_wh,
+        false => estimate.energy_wh.into(),
     }
 }
 
@@ -138,6 +164,9 @@ pub(super) struct Meter {
     reading_count: u64,
     /// `None` until a reading in which a register is not zero.
     registers: Option<[Register; 2]>,
+    /// The net energy from the first reading to the first one that is not blank, or to the last
+    /// reading while `registers` is `None`.
+    initial_wh: i64,
 }
 
 impl Meter {
@@ -147,11 +176,13 @@ impl Meter {
             reading_count: 0,
             power: PowerIntegrator::new(now, 0),
             registers: None,
+            initial_wh: 0,
         }
     }
 
     pub fn handle_reading(&mut self, now: Instant, reading: &BatteryReading, limits: Plausibility) {
         self.limits = limits;
+        let elapsed = now - self.power.last_time;
         (self.power).handle_power(now, limits.filter_power_w(reading.power.0));
         let values = [reading.discharged_energy, reading.charged_energy];
         let is_blank = values.iter().all(|value| value.0 <= 0);
@@ -164,6 +195,11 @@ impl Meter {
         });
         self.reading_count += 1;
         let Some(registers) = &mut self.registers else {
+            let [discharged_wh, charged_wh] = samples.map(|sample| match is_blank {
+                true => sample.integral.to_estimate().energy_wh.into(),
+                false => compute_initial_wh(sample, elapsed, limits),
+            });
+            self.initial_wh = discharged_wh - charged_wh;
             self.registers = (!is_blank).then(|| samples.map(Register::new));
             return;
         };
@@ -183,9 +219,12 @@ impl Meter {
     /// Discards the energy so far.
     pub fn reset_total(&mut self) {
         let discarded = std::mem::take(&mut self.power.integrals);
-        self.power.first_time = self.power.last_time;
+        (self.power.first_time, self.initial_wh) = (self.power.last_time, 0);
         for (register, discarded) in self.registers.iter_mut().flatten().zip(discarded) {
             register.accepted.integral = register.accepted.integral - discarded;
+            if let Some(zero) = &mut register.first_zero {
+                zero.integral = zero.integral - discarded;
+            }
             (register.first, register.total_wh) = (register.accepted, 0);
         }
     }
@@ -197,11 +236,18 @@ impl Meter {
         })
     }
 
-    /// The energy up to the last reading. What no register value covers yet is estimated.
+    /// The energy from the first to the last reading. What no register value covers is estimated.
     pub fn get_provisional_wh(&self) -> i64 {
         let estimates = self.get_ends().map(|[_, last]| last.estimates);
         let [discharged, charged] = estimates.unwrap_or_default();
-        self.get_registered_wh() + i64::from(discharged.energy_wh) - i64::from(charged.energy_wh)
+        let estimate_wh = i64::from(discharged.energy_wh) - i64::from(charged.energy_wh);
+        self.initial_wh + self.get_registered_wh() + estimate_wh
+    }
+
+    /// Makes an earlier result of [`Self::get_provisional_wh`] relative to the first values of
+    /// [`Self::get_ends`], because the gap to the previous segment covers the energy before those.
+    pub fn rebase_provisional_wh(&self, provisional_wh: i64) -> i64 {
+        (self.registers.as_ref()).map_or(0, |_| provisional_wh - self.initial_wh)
     }
 
     /// The first and the last usable values.

@@ -8,6 +8,8 @@ mod meter;
 mod plausibility;
 mod segment;
 mod share;
+#[cfg(test)]
+mod tests;
 
 pub use segment::{Checkpoint, Totals};
 
@@ -241,7 +243,7 @@ impl Account {
     pub fn get_totals(&self, now: Instant, interval: Interval) -> Option<Totals> {
         let own = self.build_own_segment(now, Duration::ZERO)?;
         let closed = self.closed.iter().rfind(|(index, _)| *index <= interval);
-        let own_totals = closed.map(|(_, totals)| *totals).unwrap_or_default();
+        let own_totals = self.rebase_totals(closed.map(|(_, totals)| *totals).unwrap_or_default());
         let Some(base) = self.build_base(&own) else {
             return closed.map(|_| own_totals);
         };
@@ -314,6 +316,15 @@ impl Account {
         }
     }
 
+    /// Makes the totals of a closed interval relative to the first sample of this process's segment.
+    fn rebase_totals(&self, totals: Totals) -> Totals {
+        let meter = self.meter.as_ref();
+        Totals {
+            metered_wh: meter.map_or(0, |meter| meter.rebase_provisional_wh(totals.metered_wh)),
+            ..totals
+        }
+    }
+
     fn build_own_segment(&self, now: Instant, lead_time: Duration) -> Option<Segment> {
         let clock = self.clock?;
         let meter = self.meter.as_ref();
@@ -349,7 +360,9 @@ impl Account {
                 metered_wh: meter.map_or(0, Meter::get_registered_wh),
                 ..self.get_own_totals(now, lead_time)
             },
-            boundary: (self.closed.back().copied()).filter(|_| self.has_observed_boundary(clock)),
+            boundary: (self.closed.back())
+                .filter(|_| self.has_observed_boundary(clock))
+                .map(|(interval, totals)| (*interval, self.rebase_totals(*totals))),
         })
     }
 

@@ -16,14 +16,22 @@ pub(super) struct RegisterSpan {
     pub to_wh: i64,
     pub elapsed: Duration,
     pub estimate: Estimate,
+    /// The part of `estimate` after the register first read zero, if it did so within the span.
+    pub estimate_since_zero: Option<Estimate>,
     /// Whether the meter's other register fell to half its value or less, which indicates a reset.
     pub has_other_fallen: bool,
 }
 
 impl RegisterSpan {
-    /// What the register has counted since a reset, or the estimate if that is clearly more.
+    /// What the register has counted since a reset, or the estimate if that is clearly more. A count
+    /// that has started at a zero reading is exact, so only the energy before that reading is estimated.
     fn estimate_reset_increase_wh(&self) -> i64 {
         let estimate_wh = i64::from(self.estimate.energy_wh);
+        if let Some(since_zero) = self.estimate_since_zero
+            && since_zero.get_range_wh().contains(&self.to_wh)
+        {
+            return estimate_wh - i64::from(since_zero.energy_wh) + self.to_wh;
+        }
         match estimate_wh - self.to_wh > ROUNDING_WH {
             true => estimate_wh,
             false => self.to_wh,

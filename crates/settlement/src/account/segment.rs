@@ -57,9 +57,14 @@ fn compute_gap_wh(
 ) -> i64 {
     let unobserved_ms = to.time_ms.saturating_sub(from.time_ms);
     let active_time = Duration::from_millis(unobserved_ms.min(forecast.duration_ms.into()));
-    // If the register of the opposite direction has counted, the power has reversed at an unknown time.
+    let observed = [0, 1].map(|index| from.estimates[index].add_estimate(to.estimates[index]));
+    // If the register of the opposite direction has counted more than the power readings explain, the
+    // power has reversed at an unknown time.
     let opposite = usize::from(forecast.power_w > 0);
-    let has_reversed = ![0, from.registers[opposite]].contains(&to.registers[opposite]);
+    let explained_wh = 0..=*observed[opposite].get_range_wh().end();
+    let has_reversed = ![0, from.registers[opposite]]
+        .iter()
+        .any(|start_wh| explained_wh.contains(&(to.registers[opposite] - start_wh)));
     let power_w = if has_reversed { 0 } else { forecast.power_w };
     let unobserved = extrapolate_power(power_w.into(), active_time);
     let elapsed_ms = unobserved_ms + u64::from(from.distance_ms) + u64::from(to.distance_ms);
@@ -69,8 +74,8 @@ fn compute_gap_wh(
             from_wh: from.registers[index],
             to_wh: to.registers[index],
             elapsed: Duration::from_millis(elapsed_ms),
-            estimate: (from.estimates[index].add_estimate(to.estimates[index]))
-                .add_estimate(unobserved[index].to_estimate()),
+            estimate: observed[index].add_estimate(unobserved[index].to_estimate()),
+            estimate_since_zero: (to.distance_ms > 0).then_some(to.estimates[index]),
             has_other_fallen: other_from_wh > 0 && other_to_wh <= other_from_wh / 2,
         })
     });
