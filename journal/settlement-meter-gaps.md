@@ -35,3 +35,16 @@ draws, so the measure is the whole campaign: no seed of 10,000 failed `metered_e
 
 A synchronized checkpoint may be the last to survive for 1 s or for 5 s, and the site cannot tell
 which. Its forecast takes the middle, which in one of 1,500 runs with many more resets booked 0.8 kWh too much.
+
+## Registers at zero
+
+The [independent check](independent-check.md) found three errors of 10 to 140 Wh that the campaign's
+tolerance accepts. The figures are cumulative errors on its scenarios.
+
+| Cause | Fix | Before | After |
+|---|---|---|---|
+| A new meter's first count was part of the gap to the previous segment, so a late statement booked it in an earlier interval (43052) | The energy before the first nonzero reading has its own time | 39 Wh, depending on the statement's time | 0 Wh |
+| After a reset at zero power, the estimate replaced a smaller exact count (46022) | Only the energy before the first zero reading is estimated | 38 Wh | 0 Wh |
+| After a reset during an outage, a count in the other direction after the restart discarded the forecast, and a count in the same direction was merged with it (43038, 43023) | The same, and only a count that the power readings do not explain is a reversal | 75 and 70 Wh | 5 and 12 Wh |
+
+The rest is the unknown time at which the site stopped.
