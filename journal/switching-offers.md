@@ -87,3 +87,5 @@ The second is in use. With 20 of 200 sites draining at once, both exceed the tol
 The jitter's weight was chosen on small fleets at zero with up to 50 ms of jitter and one outage. The p99 of the peak error was 0.46 tolerances without it and 0.30 with a weight of 6, in 1,500 runs, but slower ramps doubled the missed balance deadlines from 3 to 6. A weight of 5 is in use. Keeping the initiator's timer lateness from accumulating gained nothing (0.46 against 0.42), and was dropped.
 
 In the same runs, a site that returned from a battery outage ramped toward a mean that did not yet include it, and then needed a minute to reverse. It now waits for that mean. Forced ramps at the clearing point, tried first, did not fix those runs by themselves. They are kept because they stop a site that spare power moves outward. With all changes, none of 1,500 runs broke a rule, and the largest error was 0.39 tolerances.
+
+Seed 9483 still fails. After three pauses of 0.37 s, two sites estimate the epochs' starts up to 65 ms early, and the error stays just above the floor. Limiting the growth of the link delay's estimate to 6% per sample shortened the excursion from 18 to 12 s and changed no verdict in 1,000 seeds, so it was dropped.
