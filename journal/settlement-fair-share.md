@@ -73,6 +73,30 @@ tolerance. Without a change there were 7.
 | Share each interval's discrepancy by that interval's service | Exact, but each interval stays open until all its sites report together, and a large fleet never clears that backlog. Not built |
 | Weigh service by the faults that a site has witnessed | Helps only while the weights are minutes old, and would distort who bears a retired site's balance. Not built |
 
+## Discrepancy while a site never returns
+
+The [independent check](independent-check.md) found survivors of a fleet-wide kill that carry more than the
+absent site could owe. The first guess was that shares accrue while everything is dead. They do not.
+
+- The reported power follows a step by about 0.9 s: the settling time plus the age of a reading. That
+  cancels over a pulse, but the first target after a restart is reported at once, and a kill
+  ends the reports early. In 42025, a pulse of 2.5 s at 35 MW accrued 39 kWh for 26 kWh metered.
+- The batteries run for up to 2 s after the kill, and a power loss drops the newest checkpoints.
+
+The accrual now adds 0.9 s of each reported step, except the first after a start. The figures are from 48
+scenarios of 60 sites with an outage and a site that never returns.
+
+| | Before | After |
+|---|---|---|
+| Scenarios beyond the absent sites' own exposure | 7 | 4 |
+| Scenarios that fail the independent `fair_share` | 2 | 0 |
+| Median of the survivors' net carried balance, the absent sites' part included | 15.7 kWh | 13.3 kWh |
+| That balance in 42025 and 42012 | -14.1 and -49.2 kWh | -5.2 and -32.9 kWh |
+
+It is smaller in most scenarios and larger in some, where the two causes used to cancel. The second cause is
+energy that really moved while nobody was connected. The survivors see only its sum with the absent site's
+position, so it stays carried until that site is back or retired, and the manual now states its size.
+
 ## Surviving a crash
 
 The accrual is volatile. A checkpoint goes to an unsynchronized file and to one neighbor every 1 to

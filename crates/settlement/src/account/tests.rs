@@ -99,3 +99,43 @@ fn reset_during_an_outage_keeps_the_forecast_whichever_register_counts_first() {
         assert_eq!(get_metered_wh(&account), expected_wh);
     }
 }
+
+/// Returns the accrued share of a site with a tenth of the capacity, after one report per second.
+/// The metering delay is 1 s, and a fleet power of 3.6 MW accrues 100 Wh a second.
+fn measure_share_wh(reports: &[(i64, bool)]) -> i64 {
+    let mut share = Share::default();
+    for (&(power_w, holds_command), second) in reports.iter().zip(1..) {
+        let report = RoundReport {
+            holds_command,
+            is_in_service: true,
+            metered_power: Power(power_w),
+            metering_delay: Duration::from_secs(1),
+            in_service_capacity: Energy(10_000_000),
+            ..RoundReport::default()
+        };
+        share.handle_report(convert_to_instant(second), &report, Energy(1_000_000));
+    }
+    let end = convert_to_instant(reports.len() as u64);
+    share.get_totals(end, Duration::ZERO).0
+}
+
+#[test]
+fn share_covers_the_metering_delay_of_a_step() {
+    // The step is reported at 3.5 s on average, so the fleet has delivered from 2.5 to 5 s.
+    let reports = [0, 0, 0, 3_600_000, 3_600_000].map(|power_w| (power_w, true));
+    assert_eq!(measure_share_wh(&reports), 250);
+}
+
+#[test]
+fn share_after_a_start_excludes_the_metering_delay_of_the_next_step() {
+    // The first target is reported without a delay, so the fleet has delivered from 1.5 to 3.5 s.
+    let reports = [0, 3_600_000, 3_600_000, 3_600_000, 0, 0].map(|power_w| (power_w, true));
+    assert_eq!(measure_share_wh(&reports), 200);
+}
+
+#[test]
+fn joining_and_leaving_the_command_have_no_metering_delay() {
+    let (island, connected) = ((0, false), (3_600_000, true));
+    let reports = [island, island, connected, connected, connected, island];
+    assert_eq!(measure_share_wh(&reports), 300);
+}
