@@ -258,13 +258,21 @@ impl Chain {
     }
 
     /// Saves a record that the peer holds durably, if it is authentic and extends the chain.
-    pub fn handle_peer_record(&mut self, party: &Party, signed: &SignedRecord) -> bool {
+    ///
+    /// Until `is_caught_up`, a pending record may come from an old disk and be long saved.
+    pub fn handle_peer_record(
+        &mut self,
+        party: &Party,
+        signed: &SignedRecord,
+        is_caught_up: bool,
+    ) -> bool {
         let record = &signed.record;
         // A restored record may carry a former key of the peer, which this site no longer knows.
         // Its own signature suffices to show that it accepted the amount.
         let is_authentic = || {
             if self.get_pending_record() == Some(*record) {
                 record.is_signed_by(&party.peer_key, party.split_signatures(signed).1)
+                    || (!is_caught_up && party.has_signed(signed))
             } else {
                 party.has_signed(signed)
             }

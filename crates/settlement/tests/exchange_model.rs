@@ -108,7 +108,7 @@ impl Exchange {
         let mut memory = end.memory.clone();
         for signed in &announcement.records {
             (memory.saved).extend(memory.chain.confirm_predecessor(&party, signed));
-            if memory.chain.handle_peer_record(&party, signed) {
+            if (memory.chain).handle_peer_record(&party, signed, end.is_caught_up) {
                 memory.saved.push(*signed);
             } else if let Some(head) = announcement.head {
                 // No fork arises while one disk survives.

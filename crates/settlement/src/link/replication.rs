@@ -292,7 +292,7 @@ impl Link {
         }
         let (chain, signed) = (context.book.get_chain(self.peer), &saved.signed);
         let peer_head = self.peer_state.as_ref().and_then(|state| state.head);
-        if chain.handle_peer_record(&party, signed) {
+        if chain.handle_peer_record(&party, signed, self.is_caught_up()) {
             context.save_record(&saved);
         } else if let Some(own) =
             peer_head.and_then(|head| chain.replace_head(&party, signed, head))
