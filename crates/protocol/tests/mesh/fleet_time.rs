@@ -21,7 +21,7 @@ fn assert_error(network: &mut Network, seconds: u32, indexes: Range<usize>, expe
         for index in indexes.clone() {
             let error_ms = get_error_ms(network, index);
             assert!(
-                error_ms.map_or(step > 0, |error_ms| (error_ms - expected_ms).abs() < 100),
+                error_ms.map_or(step > 0, |error_ms| (error_ms - expected_ms).abs() < 50),
                 "host {index} has an error of {error_ms:?} ms, expected {expected_ms} ms"
             );
         }

@@ -92,6 +92,10 @@ fn restart_between_two_epochs_interrupts_one_result() {
 #[test]
 fn another_gateway_takes_over_without_a_dip_or_a_clock_step() {
     let mut network = Network::start(build_ring_manifest(6, 3));
+    // Each wall clock is off by a different number of minutes.
+    for (index, machine) in network.machines.iter_mut().enumerate() {
+        machine.wall_offset_ms = 60_000 * (index as i64 + 1);
+    }
     network.submit_setpoint(6, network.build_setpoint(1, 600_000, 60_000));
     network.run_for(1.0);
     let (initiator, clock_offset) = (get_initiator(&network, 0), get_clock_offset(&network));
