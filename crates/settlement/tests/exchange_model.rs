@@ -64,6 +64,8 @@ enum Action {
     Commit(usize),
     Announce(usize),
     BackUp(usize),
+    /// A clearing finds the peer unreachable, although its messages may still arrive.
+    DiscardFlows(usize),
     /// The flag says whether the flows are lost. Otherwise they are in the ledger or a restored statement.
     Crash(usize, Restart, bool),
 }
@@ -187,6 +189,9 @@ impl Model for Exchange {
             if end.memory == end.disk || self.is_commit_skipped {
                 actions.push(Action::Announce(index));
             }
+            if !end.has_lost_flows {
+                actions.push(Action::DiscardFlows(index));
+            }
             if state.crash_count < self.max_crash_count {
                 actions.push(Action::BackUp(index));
                 for restart in [Restart::Intact, Restart::Empty, Restart::Old] {
@@ -220,6 +225,7 @@ impl Model for Exchange {
                     inbox.push(announcement);
                 }
             }
+            Action::DiscardFlows(index) => next.ends[index].has_lost_flows = true,
             Action::BackUp(index) => {
                 // One backup at a time keeps the state space small. Either end may have it.
                 next.ends[index].backup = next.ends[index].disk.clone();
@@ -281,10 +287,11 @@ impl Model for Exchange {
                 state.ends.iter().any(|end| !end.inbox.is_empty()) || model.can_finish(state)
             }),
             Property::sometimes("a flow is saved despite a crash", |_, state: &State| {
-                state
-                    .ends
-                    .iter()
-                    .any(|end| end.has_lost_flows && end.disk.saved.is_empty())
+                state.crash_count > 0
+                    && state
+                        .ends
+                        .iter()
+                        .any(|end| end.has_lost_flows && end.disk.saved.is_empty())
                     && state
                         .ever_saved
                         .iter()
