@@ -7,14 +7,15 @@ mod debounce;
 mod election;
 pub mod lanes;
 mod open_epochs;
+mod results;
 
 pub use open_epochs::OpenEpochs;
 
 use crate::Counters;
-use crate::command::{AdoptedResult, Command};
+use crate::command::Command;
 use crate::fleet_clock::{ClockReading, FleetClock, SavedClock};
 use crate::wire::frame::{Announcement, EpochFrame, EpochId, EpochResult};
-use debounce::{Debounce, Membership};
+use debounce::Debounce;
 use election::{Admission, Election};
 use lanes::{DispatchEpoch, Masking};
 use nexbridge_dispatch::{LaneUnit, Offer};
@@ -30,9 +31,6 @@ const BOOT_MARGIN: Duration = Duration::from_millis(50);
 /// that, an overloaded fleet starts epochs faster than it finishes them and never recovers.
 const TARGET_UNFINISHED_EPOCH_COUNT: u32 = 3;
 const MAX_STRETCHED_PERIOD: Duration = Duration::from_secs(3);
-/// An initiator holds a vote on the fleet time only after this many epochs of its own, by when any
-/// competing initiator has yielded.
-const CLOCK_SETTING_SEQUENCE: u32 = 3;
 
 /// The parts of a node that rounds read and change.
 pub struct Context<'a> {
@@ -301,135 +299,5 @@ impl Rounds {
             is_collected: false,
             is_time_supplied,
         });
-    }
-
-    fn adopt_result(
-        &mut self,
-        context: &mut Context,
-        id: EpochId,
-        result: EpochResult,
-        (announced_at, period): (Instant, Duration),
-    ) {
-        if !context.command.is_new_result(id) {
-            return;
-        }
-        match self
-            .epochs
-            .find_mut(id)
-            .filter(|epoch| epoch.engine.is_counted())
-        {
-            Some(epoch) => {
-                context.counters.results_adopted += 1;
-                if let Some(tap) = &mut self.tap {
-                    tap(EpochTapEvent::Adopted { id, result });
-                }
-                let adopted = AdoptedResult {
-                    id,
-                    result,
-                    offer: epoch.offer,
-                    started_at: epoch.started_at,
-                    announced_at,
-                    period,
-                    initiator: epoch.announcement.initiator,
-                    parent: epoch
-                        .engine
-                        .get_parent()
-                        .filter(|_| !epoch.is_detached)
-                        .map(|index| context.peers[index]),
-                };
-                context.command.adopt_result(
-                    context.now,
-                    adopted,
-                    self.clock.report_time(context.now),
-                    context.parameters,
-                );
-                self.epochs.close_before(id);
-            }
-            None => context.command.handle_foreign_result(
-                context.now,
-                (id, result),
-                (announced_at, period),
-                context.parameters,
-            ),
-        }
-        // With diffuse, neighbors may still need this node's last message of the epoch itself.
-        self.epochs.retain(|epoch| {
-            epoch.id.rank != id.rank
-                || epoch.id.sequence > id.sequence
-                || (epoch.id == id && epoch.finish == Finish::Diffuse)
-        });
-    }
-
-    /// Reads the totals of the epochs that have just finished at this node.
-    fn collect_results(&mut self, context: &mut Context) {
-        loop {
-            let finished = self
-                .epochs
-                .iterate_attached()
-                .filter(|epoch| !epoch.is_collected)
-                .find_map(|epoch| {
-                    let outcome = lanes::read_result(epoch)?;
-                    epoch.is_collected = true;
-                    let time = (epoch.started_at, epoch.announcement.time);
-                    Some((epoch.id, epoch.finish, time, outcome))
-                });
-            let Some((id, finish, (started_at, time), outcome)) = finished else {
-                return;
-            };
-            let Ok(result) = outcome else {
-                context.counters.check_lane_failures += 1;
-                continue;
-            };
-            if self.election.is_initiator() {
-                self.clock.finish_epoch(
-                    (started_at, &time),
-                    result.totals.get_site_count(),
-                    id.sequence >= CLOCK_SETTING_SEQUENCE,
-                    context.parameters,
-                );
-            }
-            match finish {
-                Finish::Diffuse => self.adopt_result(
-                    context,
-                    id,
-                    result,
-                    (context.now, get_period(context.parameters)),
-                ),
-                Finish::Gather => self.queue_own_result(context, (id, started_at), result),
-            }
-        }
-    }
-
-    fn queue_own_result(
-        &mut self,
-        context: &Context,
-        (id, started_at): (EpochId, Instant),
-        result: EpochResult,
-    ) {
-        let is_current =
-            self.election.is_initiator() && self.election.get_current_rank() == Some(id.rank);
-        if !is_current
-            || self
-                .own_result
-                .is_some_and(|older| older.sequence > id.sequence)
-        {
-            return;
-        }
-        let membership = Membership::from(&result);
-        let own_membership = self.own_result.as_ref().map(Membership::from);
-        let previous = own_membership.or(context.command.get_result().map(Membership::from));
-        if let Some(time) = self
-            .debounce
-            .find_confirmation_time(started_at, membership, previous)
-        {
-            self.election.hasten_start(time);
-            return;
-        }
-        self.own_result = Some(result);
-        self.debounce
-            .expect_epoch(started_at + get_period(context.parameters));
-        if result.is_interrupted || own_membership != Some(membership) {
-            self.election.hasten_start(context.now);
-        }
     }
 }

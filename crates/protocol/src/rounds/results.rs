@@ -1,0 +1,145 @@
+//! The path of a result: from the initiator's finished epoch to its adoption at every node.
+
+use super::debounce::Membership;
+use super::{Context, EpochTapEvent, Rounds, get_period, lanes};
+use crate::command::AdoptedResult;
+use crate::wire::frame::{EpochId, EpochResult};
+use nexbridge_types::Instant;
+use nexbridge_types::manifest::Finish;
+use std::time::Duration;
+
+/// An initiator holds a vote on the fleet time only after this many epochs of its own, by when any
+/// competing initiator has yielded.
+const CLOCK_SETTING_SEQUENCE: u32 = 3;
+
+impl Rounds {
+    pub(super) fn adopt_result(
+        &mut self,
+        context: &mut Context,
+        id: EpochId,
+        result: EpochResult,
+        (announced_at, period): (Instant, Duration),
+    ) {
+        if !context.command.is_new_result(id) {
+            return;
+        }
+        match self
+            .epochs
+            .find_mut(id)
+            .filter(|epoch| epoch.engine.is_counted())
+        {
+            Some(epoch) => {
+                context.counters.results_adopted += 1;
+                if let Some(tap) = &mut self.tap {
+                    tap(EpochTapEvent::Adopted { id, result });
+                }
+                let adopted = AdoptedResult {
+                    id,
+                    result,
+                    offer: epoch.offer,
+                    started_at: epoch.started_at,
+                    announced_at,
+                    period,
+                    initiator: epoch.announcement.initiator,
+                    parent: epoch
+                        .engine
+                        .get_parent()
+                        .filter(|_| !epoch.is_detached)
+                        .map(|index| context.peers[index]),
+                };
+                context.command.adopt_result(
+                    context.now,
+                    adopted,
+                    self.clock.report_time(context.now),
+                    context.parameters,
+                );
+                self.epochs.close_before(id);
+            }
+            None => context.command.handle_foreign_result(
+                context.now,
+                (id, result),
+                (announced_at, period),
+                context.parameters,
+            ),
+        }
+        // With diffuse, neighbors may still need this node's last message of the epoch itself.
+        self.epochs.retain(|epoch| {
+            epoch.id.rank != id.rank
+                || epoch.id.sequence > id.sequence
+                || (epoch.id == id && epoch.finish == Finish::Diffuse)
+        });
+    }
+
+    /// Reads the totals of the epochs that have just finished at this node.
+    pub(super) fn collect_results(&mut self, context: &mut Context) {
+        loop {
+            let finished = self
+                .epochs
+                .iterate_attached()
+                .filter(|epoch| !epoch.is_collected)
+                .find_map(|epoch| {
+                    let outcome = lanes::read_result(epoch)?;
+                    epoch.is_collected = true;
+                    let time = (epoch.started_at, epoch.announcement.time);
+                    Some((epoch.id, epoch.finish, time, outcome))
+                });
+            let Some((id, finish, (started_at, time), outcome)) = finished else {
+                return;
+            };
+            let Ok(result) = outcome else {
+                context.counters.check_lane_failures += 1;
+                continue;
+            };
+            if self.election.is_initiator() {
+                self.clock.finish_epoch(
+                    (started_at, &time),
+                    result.totals.get_site_count(),
+                    id.sequence >= CLOCK_SETTING_SEQUENCE,
+                    context.parameters,
+                );
+            }
+            match finish {
+                Finish::Diffuse => self.adopt_result(
+                    context,
+                    id,
+                    result,
+                    (context.now, get_period(context.parameters)),
+                ),
+                Finish::Gather => self.queue_own_result(context, (id, started_at), result),
+            }
+        }
+    }
+
+    fn queue_own_result(
+        &mut self,
+        context: &Context,
+        (id, started_at): (EpochId, Instant),
+        result: EpochResult,
+    ) {
+        let is_current =
+            self.election.is_initiator() && self.election.get_current_rank() == Some(id.rank);
+        if !is_current
+            || self
+                .own_result
+                .is_some_and(|older| older.sequence > id.sequence)
+        {
+            return;
+        }
+        let membership = Membership::from(&result);
+        let own_membership = self.own_result.as_ref().map(Membership::from);
+        let previous = own_membership.or(context.command.get_result().map(Membership::from));
+        if let Some(time) = self
+            .debounce
+            .find_confirmation_time(started_at, membership, previous)
+        {
+            self.election.hasten_start(time);
+            return;
+        }
+        self.own_result = Some(result);
+        self.debounce
+            .expect_epoch(started_at + get_period(context.parameters));
+        if result.is_interrupted || own_membership != Some(membership) {
+            self.election.hasten_start(context.now);
+        }
+    }
+}
