@@ -63,3 +63,19 @@ The first guess for the last class was that sites disagree on the time of an int
 circulate 100 times the net power. Allowing 0.1 s of the circulating power left 33 of the 57 seeds
 failing. Comparing statements with the battery models then showed that the connected sites' metered
 energy was right to 7 Wh, while the shares were off by 400 to 1,500 Wh. That allowance was removed again.
+
+## From 52 failing seeds to 15
+
+[checker-reviews.md](checker-reviews.md) has the changes to the rules that these counts include. Each
+row is seeds 0 to 9,999, and a seed counts once per column.
+
+| Commit | New since the previous row | Failing | `balance_time` | Other P1 and P2 | P3 and P4 |
+|---|---|---|---|---|---|
+| `5d3c618` | | 52 | 13 | 13 | 27 |
+| `3589de0` | Saved fleet time, meter bridging, corrections across gateways, the debounce | 40 | 13 | 16 | 11 |
+| `eaa9e9c` | The narrower offset, new inner knots, battery health | 18 | 8 | 6 | 4 |
+| `cf9a649` | Interrupted results, ramp timing, the share's metering delay | 15 | 8 | 5 | 2 |
+
+The debounce removed the false exclusions, but delays every small takeover, and several seeds with a
+battery fault then ended just past 10 s. They passed again once results that relieve a shortfall stopped
+ramping.
