@@ -93,7 +93,11 @@ scenarios of 60 sites with an outage and a site that never returns.
 | Median of the survivors' net carried balance, the absent sites' part included | 15.7 kWh | 13.3 kWh |
 | That balance in 42025 and 42012 | -14.1 and -49.2 kWh | -5.2 and -32.9 kWh |
 
-It is smaller in most scenarios and larger in some, where the two causes used to cancel. The second cause is
+That version scaled the step of the *fleet's* power by the site's new part of the capacity. When a partition
+left 2 of 60 sites with the command, each accrued -6.5 kWh instead of -0.36, which only the independent check
+noticed. The step is now that of the site's own share. The table predates that fix.
+
+The balance is smaller in most scenarios and larger in some, where the two causes used to cancel. The second cause is
 energy that really moved while nobody was connected. The survivors see only its sum with the absent site's
 position, so it stays carried until that site is back or retired, and the manual now states its size.
 

@@ -17,9 +17,8 @@ struct Sample {
     received_at: Instant,
     age: Duration,
     rates: Lanes,
-    /// The reported power, if the site accrues a share and the next report is subject to the metering
-    /// delay.
-    delayed_power_w: Option<i128>,
+    /// Whether the site accrues a share and the next report is subject to the metering delay.
+    is_next_delayed: bool,
 }
 
 #[derive(Default)]
@@ -38,28 +37,25 @@ impl Share {
         let capacity_wh = i128::from(capacity.0);
         let total_capacity_wh = i128::from(report.in_service_capacity.0);
         let is_accruing = report.holds_command && report.is_in_service && total_capacity_wh > 0;
-        let compute_share_w = |power_w: i128| match is_accruing {
-            true => power_w * capacity_wh / total_capacity_wh,
-            false => 0,
+        let rates = if is_accruing {
+            let power_w = i128::from(report.metered_power.0);
+            [power_w * capacity_wh / total_capacity_wh, capacity_wh]
+        } else {
+            [0; 2]
         };
-        let power_w = i128::from(report.metered_power.0);
-        let rates = [
-            compute_share_w(power_w),
-            capacity_wh * i128::from(is_accruing),
-        ];
-        let (mut age, mut delayed_power_w) = (report.age, None);
+        let (mut age, mut is_next_delayed) = (report.age, false);
         match self.sample {
             Some(previous) if now - previous.received_at <= MAX_REPORT_GAP => {
                 let previous_age = previous.age + (now - previous.received_at);
                 age = age.min(previous_age);
                 let mean_rates = [0, 1].map(|lane| (previous.rates[lane] + rates[lane]) / 2);
                 self.integrals = add_product(self.integrals, mean_rates, previous_age - age);
-                // The fleet has had the new power for `metering_delay` before it was reported.
-                let step_w =
-                    (previous.delayed_power_w).map_or(0, |previous_w| power_w - previous_w);
-                let step_rates = [compute_share_w(step_w), 0];
-                self.integrals = add_product(self.integrals, step_rates, report.metering_delay);
-                delayed_power_w = is_accruing.then_some(power_w);
+                if previous.is_next_delayed && is_accruing {
+                    // The site has had the new share for `metering_delay` before it was reported.
+                    let step_rates = [rates[0] - previous.rates[0], 0];
+                    self.integrals = add_product(self.integrals, step_rates, report.metering_delay);
+                }
+                is_next_delayed = is_accruing;
             }
             _ => self.handle_expiry(now),
         }
@@ -67,7 +63,7 @@ impl Share {
             received_at: now,
             age,
             rates,
-            delayed_power_w,
+            is_next_delayed,
         });
     }
 

@@ -100,19 +100,23 @@ fn reset_during_an_outage_keeps_the_forecast_whichever_register_counts_first() {
     }
 }
 
+fn build_report(power_w: i64, holds_command: bool) -> RoundReport {
+    RoundReport {
+        holds_command,
+        is_in_service: true,
+        metered_power: Power(power_w),
+        metering_delay: Duration::from_secs(1),
+        in_service_capacity: Energy(10_000_000),
+        ..RoundReport::default()
+    }
+}
+
 /// Returns the accrued share of a site with a tenth of the capacity, after one report per second.
 /// The metering delay is 1 s, and a fleet power of 3.6 MW accrues 100 Wh a second.
 fn measure_share_wh(reports: &[(i64, bool)]) -> i64 {
     let mut share = Share::default();
     for (&(power_w, holds_command), second) in reports.iter().zip(1..) {
-        let report = RoundReport {
-            holds_command,
-            is_in_service: true,
-            metered_power: Power(power_w),
-            metering_delay: Duration::from_secs(1),
-            in_service_capacity: Energy(10_000_000),
-            ..RoundReport::default()
-        };
+        let report = build_report(power_w, holds_command);
         share.handle_report(convert_to_instant(second), &report, Energy(1_000_000));
     }
     let end = convert_to_instant(reports.len() as u64);
@@ -138,4 +142,21 @@ fn joining_and_leaving_the_command_have_no_metering_delay() {
     let (island, connected) = ((0, false), (3_600_000, true));
     let reports = [island, island, connected, connected, connected, island];
     assert_eq!(measure_share_wh(&reports), 300);
+}
+
+#[test]
+fn loss_of_other_sites_is_no_step_in_the_share() {
+    // Nine tenths of the capacity leave with their power, so the site accrues 100 Wh a second throughout.
+    let mut share = Share::default();
+    for (site_count, second) in [10, 10, 10, 1, 1].into_iter().zip(1..) {
+        let report = RoundReport {
+            in_service_capacity: Energy(site_count * 1_000_000),
+            ..build_report(site_count * 360_000, true)
+        };
+        share.handle_report(convert_to_instant(second), &report, Energy(1_000_000));
+    }
+    assert_eq!(
+        share.get_totals(convert_to_instant(5), Duration::ZERO).0,
+        400
+    );
 }
