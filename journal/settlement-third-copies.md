@@ -38,6 +38,17 @@ holders behind a partition. The price remains for longer outages: an absent site
 neighbors' links. We concluded that no rule can avoid that and stay safe, because the absent site may hold
 the only copy. That is true only of rules for the restart alone.
 
+## A record that one end has saved and the other holds as pending
+
+The independent check wiped a site 0.45 s after it had saved a record, and its counterparty 43 s later.
+The counterparty had never learned of the save, so it made no third copy. Its next statement then
+invalidated the flow at the restore, and the link signed zero.
+
+| Option | Assessment |
+|---|---|
+| Give the holder a copy of the pending record | Not built. It would have to be restored as pending, and the holder's series has one entry per interval |
+| **List the pending intervals in each statement** | Costs 4 bytes without a fault. The restored flow stays valid, and signing it again yields the same bytes |
+
 ## Other faults that the campaign found
 
 | Seeds | Cause | Fix |

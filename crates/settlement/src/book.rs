@@ -17,7 +17,7 @@ use std::time::Duration;
 const COMMIT_SPACING: Duration = Duration::from_millis(300);
 /// Queued entries beyond which no statement is written.
 const MAX_QUEUED_ENTRY_COUNT: usize = 256;
-/// A sealed statement keeps only this many flows, so that it fits in a message.
+/// A sealed statement keeps only this many flows and pending intervals, so that it fits in a message.
 pub(crate) const MAX_BACKUP_FLOW_COUNT: usize = 16;
 
 /// What a ledger belongs to. A site refuses a ledger with a different identity.
@@ -120,6 +120,15 @@ impl Summary {
         let pending = chain.and_then(Chain::get_pending_record);
         self.flows.sum_valid_wh(peer, recorded)
             + pending.map_or(0, |record| record.get_receivable_wh(self.identity.site))
+    }
+
+    /// Per current neighbor, the interval of its pending record, unless that is zero.
+    pub(crate) fn list_pending_intervals(&self) -> Vec<(SiteId, Interval)> {
+        let find_interval = |peer: &SiteId| {
+            let record = self.chains.get(peer)?.get_pending_record()?;
+            (record.energy_wh != 0).then_some((*peer, record.interval))
+        };
+        self.links.keys().filter_map(find_interval).collect()
     }
 
     /// The newest interval that is saved on every current link.
@@ -347,7 +356,7 @@ impl Book {
     }
 
     /// A restored flow is valid only in the newest statement, because a later clearing may have
-    /// discarded it.
+    /// discarded it, unless that statement lists it as pending.
     fn add_flows(&mut self, statement: &Statement, is_restored: bool) {
         let interval = statement.interval;
         let is_valid = !is_restored || Some(interval) > self.summary.last_statement;
@@ -370,6 +379,11 @@ impl Book {
                 };
                 self.summary.flows.insert_flow(peer, interval, flow);
                 self.mark_changed();
+            }
+        }
+        if is_restored && is_valid {
+            for &(peer, interval) in &statement.pending_intervals {
+                self.summary.flows.validate_flow(peer, interval);
             }
         }
     }

@@ -61,6 +61,12 @@ impl UnsavedFlows {
         })
     }
 
+    pub(crate) fn validate_flow(&mut self, peer: SiteId, interval: Interval) {
+        if let Some(flow) = (self.0.get_mut(&peer)).and_then(|flows| flows.get_mut(&interval)) {
+            flow.is_valid = true;
+        }
+    }
+
     pub(crate) fn remove_flows(&mut self, peer: SiteId, last_interval: Interval) {
         if let Some(flows) = self.0.get_mut(&peer) {
             flows.retain(|interval, _| *interval > last_interval);

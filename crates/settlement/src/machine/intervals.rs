@@ -302,6 +302,7 @@ impl Ledger {
             correction_wh: decision.correction_wh,
             outcome: decision.outcome,
             flows_wh: decision.flows_wh,
+            pending_intervals: self.book.summary.list_pending_intervals(),
             checkpoint: (account.build_checkpoint(now)).expect("a closed interval implies a clock"),
         };
         self.book.write_own_statement(&statement);

@@ -307,3 +307,21 @@ fn ends_without_history_wait_for_their_statements() {
     assert!(list_statements(&fleet, 0)[3].metered_wh != 0);
     assert_recovered(fleet, history);
 }
+
+#[test]
+fn record_survives_a_second_disk_loss_while_it_is_pending_there() {
+    let (mut fleet, mut history) = (build_fleet(4), History::default());
+    fleet.run_until(20_000);
+    while get_saved_interval(&fleet) < Some(1) {
+        fleet.run_for(10);
+    }
+    // Site 0 loses its disk before site 1 learns of the save, so neither end makes a third copy.
+    history.observe_ledgers(&fleet);
+    replace_disk(&mut fleet, 0, MemoryDisk::default());
+    fleet.run_until(48_000);
+    let summary = fleet.sites[1].disk.read_view().unwrap().summary;
+    let pending = summary.chains[&0].get_pending_record().unwrap();
+    assert!(pending.interval == 1 && pending.energy_wh != 0);
+    restart_ends(&mut fleet, &mut history, Default::default());
+    assert_recovered(fleet, history);
+}
