@@ -69,7 +69,7 @@ product, so no campaign seed fails because of it.
 |---|---|---|
 | `1f7362f` | A derate's onset lies 0.81 s earlier | The power nears a limit exponentially, so a snapshot shows the contact late. There is still one onset per site and direction, and its deadline is earlier too. An unrelated excursion that begins up to 1.81 s before the contact is excused, instead of 1 s |
 | `4404c58` | A contact with the limit while the site is stopped is no onset | No process can observe it. A limit that a restart forgets earns no second onset |
-| `a7c557e` | `fair_share` expects the sites to share the energy that moves while none is connected | Records sum to zero, so the old rule contradicted `carried_balance`. The part is a range until a clearing with every site, and exact from then on. `islands_idle` still limits that energy, and seeds such as 1147 and 1612 still fail |
+| `a7c557e` | `fair_share` expects the sites to share the energy that moves while none is connected | Records sum to zero, so the old rule contradicted `carried_balance`. The part is a range until a clearing with every site, and exact from then on. `islands_idle` still limits that energy, and three of 10,000 seeds still failed the rule right after the change |
 | `6c6e9aa` | The runner renews a setpoint that no gateway has | The real client renews in any case. The runner cannot see a setpoint that only sites have, so only the simulator tests that they return it to a gateway |
 | `e763127` | A simulated power loss reboots the machine, and `clock_skew` reaches sites | Both make the faults harder. A saved clock is durable at once in the simulator, but after one `fsync` in the product |
 | `f89c50e` | The small audit lasts 240 s instead of 60 | The failed assertion counted the estimator's samples and was no bound. All assertions are unchanged, and the observer has more traffic |
