@@ -82,6 +82,13 @@ product, so no campaign seed fails because of it.
 | `aaa66e1` | The independent checks allow for full disks and meter faults, and check shares while a site stays down | The earlier workloads had none of these faults, and their limits are unchanged. A full disk can store no record. The meter comparison is cumulative, so it resumes after the fault |
 | `b7952e7`, `fbab569` | The injector synchronizes a rollback's files | A power loss dropped the injector's own copy. `site restore` synchronizes too |
 
+### A gap in `fair_share`
+
+The rule passed on a run in which a partition left 2 of 60 sites with the command, and each accrued -6.5 kWh
+instead of -0.36. Only the independent check failed. The allowance for a membership change is 5 s of the
+whole fleet's power, divided by the capacity that remains, so it is very wide after a large loss. That part
+of the rule is older than these changes and has not been tightened.
+
 ### Mutants
 
 All 23 mutants are detected, and two needed a change. The pattern of `records_survive_disk_loss` had come to
