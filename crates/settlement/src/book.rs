@@ -122,11 +122,13 @@ impl Summary {
             + pending.map_or(0, |record| record.get_receivable_wh(self.identity.site))
     }
 
-    /// Per current neighbor, the interval of its pending record, unless that is zero.
+    /// Per current neighbor, the interval of its pending record. A zero record has `Interval::MAX`,
+    /// so that the size of a sealed statement does not depend on an amount.
     pub(crate) fn list_pending_intervals(&self) -> Vec<(SiteId, Interval)> {
         let find_interval = |peer: &SiteId| {
             let record = self.chains.get(peer)?.get_pending_record()?;
-            (record.energy_wh != 0).then_some((*peer, record.interval))
+            let interval = (record.energy_wh != 0).then_some(record.interval);
+            Some((*peer, interval.unwrap_or(Interval::MAX)))
         };
         self.links.keys().filter_map(find_interval).collect()
     }

@@ -384,3 +384,20 @@ fn statement_that_is_restored_during_its_clearing_is_booked_once() {
         assert_settled(&fleet, last, 3.0 * SECOND_OF_SHARE_WH);
     }
 }
+
+#[test]
+fn traffic_with_a_pending_record_does_not_depend_on_energy() {
+    let record_lengths = |load| {
+        // The only link of a site carries its exact position, which is zero without load.
+        let mut fleet = Fleet::new(3, &[(0, 1), (1, 2)], 7);
+        fleet.load = load;
+        fleet.run_until(20_000);
+        while fleet.sites[0].disk.get_saved_interval() < Some(1) {
+            fleet.run_for(10);
+        }
+        fleet.kill_site(0);
+        fleet.run_until(48_000);
+        fleet.message_lengths
+    };
+    assert!(record_lengths(0.0) == record_lengths(1.0));
+}
