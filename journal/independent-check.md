@@ -1,18 +1,20 @@
 # Independent check of the promises
 
-This is a model's check. The model wrote none of the product, read the user documentation and not the
-project's checkers, and wrote its own workloads, clients and checks in `tests/independent`. The one
-exception is `check/throughput.rs`, which it reviewed after its own checks were finished. No person has
-reviewed any of it. [docs/promises.md](../docs/promises.md) lists the promises and the current results.
+This is the check of two models, in two rounds. Neither wrote any of the product. The first read the user
+documentation and not the project's checkers, and wrote its own workloads, clients and checks in
+`tests/independent`. The one exception is `check/throughput.rs`, which it reviewed after its own checks were
+finished. The second read no product code either, extended those checks, and repeated them during and after
+the last fixes. No person has reviewed any of it. [docs/promises.md](../docs/promises.md) lists the promises
+and the current results.
 
 ## Method
 
 Ground truth is the battery models' traces, Modbus reads of their meters, HTTP reads of every gateway,
 and `ledger export`. Signatures and hash chains are verified in Python. On the operator's path, up to 16
 ledgers per machine are also read throughout the run, so that a record seen as saved before a wipe must
-be there afterward. The meshes are random with degrees up to 8; a few sites have fewer than 4 neighbors. `test_checks.py` plants at least one defect for each of the 20 checks.
+be there afterward. The meshes are random with degrees up to 8; a few sites have fewer than 4 neighbors. `test_checks.py` plants at least one defect for each of the 23 checks.
 
-## Runs
+## Runs of the first round
 
 The 32-core machine ran other jobs, so its times are no benchmark. "Error" is the network emulator's p99
 timing error, and "load" the one-minute load average at the start. Recovery is the longest in the run.
@@ -54,19 +56,92 @@ have a battery sample every 10 s and no final interval without faults. Power, li
 metered energy passed. `status` failed: it named 2 unreachable sites in one row and 14 in two rows without a
 listed fault, and it disagreed during the partition whose time is unknown.
 
+## Runs of the second round
+
+| Path | Seed, sites, length | Commit | Conditions | Recovery | Broken checks |
+|---|---|---|---|---|---|
+| Operator's path | 9121, 200, 240 s | `7992699` | Load 62 | 5.1 s | None |
+| Operator's path, 10 machines | 9711, 1,000, 450 s | `7992699` | Status and limit counts lost by a mistake in the setup | 4.9 s | `durability`, through a defect of the injector |
+| Operator's path, 10 machines | 9712, 1,000, 420 s | `aaa66e1` | | 5.1 s | None |
+| Operator's path, `outage` | 9122, 100, 210 s | `aaa66e1` | Load 67 | 3.3 s | None |
+| `scenario run`, as for finding 4 | 9003, 150, 240 s | `b7952e7` | Load 38, error 169 ms | 4.8 s | None |
+| `scenario run` | 9411, 4,000, 150 s | `cf9a649` | Load 26, error 1.9 ms | 4.0 s | None |
+| Operator's path | 9412, 4,000, 120 s | `cf9a649` | Load 1,357, from the preceding run | 4.6 s | None |
+| Operator's path, `outage` | 9123, 100, 180 s | `cf9a649` | Load 38 | 3.0 s | None |
+| Operator's path, 10 machines | 9713, 1,000, 450 s | `cf9a649` | | 5.6 s | One false alarm of `metered_energy` |
+| `scenario run` | 9413, 4,000, 150 s | `e15cdc7` | Load 20, error 3.2 ms | 3.9 s | None; the project's `metered_energy` once |
+| Operator's path, `balance` | 9124, 400, 150 s | `e15cdc7` | Load 1,048, from the preceding run | | None |
+| Operator's path, 10 machines | 9714, 1,000, 450 s | `e15cdc7` | | 4.6 s | None |
+
+The 10 machines had 3 cores each, and otherwise the first round's setup. Each one logged a heartbeat every 0.1 s
+and probed the others every 0.05 s, so the checks use the times at which a fault took effect. After a power loss,
+every ledger was copied before its site restarted. `durability` then requires each record that was seen as saved
+anywhere to be on both ends' disks with both signatures: 184,900 cases in seed 9713 and 185,952 in 9714.
+These were the machine faults of 9713, and of 9714 within 1 s. Seeds 9711 and 9712 had the same kinds, with two
+losses of all machines.
+
+| Seconds | Fault, besides kills, pauses, wipes and rollbacks of processes |
+|---|---|
+| From 20 and 22 | The wall clocks of two machines step by +200 and -47 s |
+| 32.7 to 40.4, 393.8 to 402.2 | One machine loses power |
+| 61.7 to 87.8 | A partition of five machines from five. It took effect within 0.13 s |
+| 95.0 to 135.4 | One machine's disk is full |
+| 151.7 to 161, 274.7 to 340, 365.7 to 374 | All ten lose power, 1.7, 4.7 and 5.7 s after an interval's end |
+| 184.7 to 211.8 | Three machines receive from the other seven, and cannot send to them |
+| 237.6 to 251.7 | One machine is paused |
+
+The false alarm is that of seed 23026 again: a site moved 69 Wh between two samples of 18 and 0 kW, and booked
+14 Wh of it before the boundary. The later boundaries agree. In seed 9413 the project's rule failed similarly: 3 Wh of
+a pulse of 0.25 s, which ended 0.9 s before a boundary, were booked after it.
+
+Simulated seeds have 60 sites and 240 s unless stated. The numbers in brackets are findings.
+
+| Commit | Profile and seeds | Seeds with a broken check |
+|---|---|---|
+| `7992699` | `all-faults` 40000 to 40149 | None |
+| | `disk-faults` 41000 to 41079 | 41039 (10) |
+| | `outage` 42000 to 42079 | 13 (11) |
+| | `device-faults` 43000 to 43079 | 43052 (12); 43023 and 43038 through a defect of the check |
+| `aaa66e1` | `disk-faults` 44000 to 44079 | 44043 (3) |
+| | `all-faults` 45000 to 45079, 80 sites | None |
+| | `device-faults` 46000 to 46059 | 46016, 46022 (12) |
+| | `balance` 47000 to 47011, 100 sites, 1,020 s, half with a partition | None |
+| `b7952e7` | `disk-faults` 48000 to 48139, 50000 to 50139 | 48073, 50127 (13); 48128 (14); 48104, 48132 (3); 50118 (5) |
+| | `outage` 49000 to 49039 | 3 (11) |
+| `197998f` | `all-faults` 51000 to 51069; 54000 to 54059, 12 sites | None |
+| | `device-faults` 52000 to 52049 | 52008, 52019 (12) |
+| | `restores` 53000 to 53149; 54100 to 54199, 20 sites | 54101 (12), 54132 (5) |
+| `e42f7ed` | `outage` 55000 to 55079 | 8 (11) |
+| `cf9a649` | `all-faults` 60000 to 60099 | None |
+| | `disk-faults` 61000 to 61099 | 61015 (14), 61071 (3) |
+| | `outage` 62000 to 62049 | 8 (11) |
+| | `device-faults` 63000 to 63049 | 63004 (15) |
+| | `restores` 64000 to 64049; `balance` 65000 to 65009, 100 sites, 1,020 s | None |
+| `e15cdc7` | The same 360 seeds | 60059 (3); 7 of `outage` (11) |
+| | 40 new seeds each from 70000, 71000, 72000, 73000 and 74000, of the five fault profiles in that order | 71001 (3); 4 of `outage` (11) |
+
+Of the 560 seeds on `e15cdc7`, the project's own rules fail in 13 others: `fair_share` in 11, first at interval 0 or 1
+and by up to 671 Wh there, and `metered_energy` in 2, by 6 and 11 Wh at one boundary. Their final totals pass here.
+
 ## Findings
 
 | | Finding | Reproduction | State |
 |---|---|---|---|
 | 1 | P4: with a link's two holders down, wiping both ends lost records that had been saved 36 and 66 s earlier. The link then signed those intervals again with 0 Wh | Seed 20055, 60 sites, with only `20,kill,166 28,100` and `100,wipe,0 165,2` | Fixed by `0bab0ba`; passes on `243aedf` |
-| 2 | P1: the taper before empty or full holds back more than 1.8 points. A saturated fleet was over 1% short for up to 17 s | Seed 22047, 60 sites | Known miss |
-| 3 | P3: after both ends restart near a boundary, a save is up to 10.5 s past the 30 s | Seeds 21075, 21136 and 21145, 80 sites | Partly fixed: 20059, 21036 and 21139 are in time on `243aedf`. On it, 21198 is 0.1 s late |
-| 4 | P1: on an overloaded machine four sites stopped without an injected fault, and the fleet was 1.3 MW off for 5.9 s | Not reproducible at will | Known miss |
-| 5 | P3: after two neighbors are wiped together, a site states zero for past intervals and books their energy later | Seed 22034, 60 sites; 21147, 80 sites | Fixed by `bc999b9`; both seeds and 22076 pass on `243aedf` |
-| 6 | P4: within 0.35 s of a start from an old disk, the statement claimed to be complete without 6 or 7 saved records | 2 of 39,660 complete statements on 10 machines | Open |
+| 2 | P1: the taper before empty or full holds back more than 1.8 points. A saturated fleet was over 1% short for up to 17 s | Seed 22047, 60 sites | Fixed by `8478c18` for batteries of up to 1.08C; 22047 and 23138 pass |
+| 3 | P3: after both ends restart near a boundary, a save is up to 10.5 s past the 30 s | Seeds 21136 and 21145, 80 sites; 23179; `disk-faults` 44043 and 71001 | **Open**, and reduced to 6.0 s. The links wait while half of their witnesses are absent or wiped. 21075 and 21198 pass |
+| 4 | P1: on an overloaded machine four sites stopped without an injected fault, and the fleet was 1.3 MW off for 5.9 s | Not reproducible at will | Not seen again, but the repeat had less than a third of the timing error |
+| 5 | P3: after two neighbors are wiped together, a site states zero for past intervals and books their energy later | Seed 22034, 60 sites; 21147, 80 sites | Fixed by `bc999b9` for those seeds. **Open** if no reachable neighbor has the newest statement: `restores` 54132, 20 sites, books 101 Wh in the wrong interval. The totals stay right |
+| 6 | P4: within 0.35 s of a start from an old disk, the statement claimed to be complete without 6 or 7 saved records | 2 of 39,660 complete statements on 10 machines | Fixed by `8b73d2e`: none of 186,604 in four such runs |
 | 7 | The project's `no_circulation` failed two runs without circulation | Seeds 30000 and 30022 | Rule replaced |
-| 8 | `fleet up` prints `http://` for a gateway with TLS | | Open |
-| 9 | P3: after a fleet-wide outage, one site that stays down keeps 308 of 2,688 due copies unsaved. The settlement documentation states this limit since the fix of finding 1; the check confirms it | Seed 20055, 60 sites, with only a kill of all sites from 40 to 105 s, and of site 165 from 40 s on | Open on `243aedf` |
+| 8 | `fleet up` prints `http://` for a gateway with TLS | | Fixed by `0367698` |
+| 9 | P3: after a fleet-wide outage, one site that stays down keeps 308 of 2,688 due copies unsaved | Seed 20055, 60 sites, with only a kill of all sites from 40 to 105 s, and of site 165 from 40 s on | Fixed by `d02856a` |
+| 10 | P4: records that were up to 130 s old were signed again with 0 Wh after both ends were wiped, although a holder with copies was only down for 3 s more. Wiped witnesses had counted as present | `disk-faults` 41039 | Fixed by `2d410d6` |
+| 11 | P3: after a fleet-wide outage with a site that never returns, the others carry a net of up to 53 kWh for good, which can be ten times the bound on that site's debt. It is discrepancy that no correction separates from the site's position | `outage` 42025, 62034 | **Open** in 11 of 90 seeds, and now documented. The check keeps the three parts as its bound |
+| 12 | P4: the first energy of a register at zero was booked in the wrong interval, or as an estimate that was 18 Wh too large | `device-faults` 43052, 46022 | Fixed by `bd71a46`. **Open**: in 52019, a site is 98 Wh off for good after a reset 9 s before it first charges |
+| 13 | P3 and P4: after a rollback of one end to a copy whose last record was pending, that record stayed pending and the link never settled again | `disk-faults` 48073, 50127 | Fixed by `9050199` |
+| 14 | P4: one end saves a record and is wiped 0.4 s later. The other has it only as pending, so it makes no third copy. When it is wiped 43 s later, the link signs that interval again with 0 Wh | `disk-faults` 61015; 48128, which also loses a holder | Fixed by `e15cdc7` for 61015. **Open** for 48128, with three lost disks |
+| 15 | P3: a partition leaves 2 of 60 sites with the command at 51 MW, and their shares end 6 kWh off each. A regression of `e42f7ed`, which was to reduce finding 11 | `device-faults` 63004 | Fixed by `3872bf1` |
 
 Two observations break no promise. When the first setpoint of a fleet was zero, the start of balancing moved
 the power by 30 tolerances 3 s later, so that setpoint's response time was 3.8 s. And when both disks of a link
@@ -86,18 +161,23 @@ Each followed a failure, so each is listed.
 | `fair_share` gives sites that stay 5 s per membership change, scaled by the capacity that changes | The promise states no precision, and the documentation allows 5 s. Seed 20170 was off by about 1 s of power |
 | `save_time` infers a save from the next one on that chain | A kill hid the event from the simulator's trace (seed 21198) |
 | The injector keeps a process dead if it is killed during a pause | The supervisor had restarted such sites, which `idle_islands` then reported on 10 machines |
+| The allowance for a meter reset takes a stopped site's peak power from before the stop | It had used the 8 s before the reset, in which that power is zero (seeds 43023 and 43038). This was before the allowance was first committed |
+| The injector synchronizes the files of a rollback | A later power loss dropped them, which was an unlisted wipe. All 105 violations of `durability` in seed 9711 were on those 11 sites |
 
 ## Not checked
 
 - The estimators of P5, and the contents of datagrams.
 - Consensus mass, and drift over 86,400 rounds, which only the simulator can see.
-- Several machines on any commit after `2d2f4f2`, so not with the fixes of findings 1 and 5.
-- Balance at 4,000 sites, and on real processes from a wide start. The independent central dispatcher is
-  a water-filling simulation, so its deadline can be later than the promised one.
+- Balance at 4,000 sites, and on real processes from a wide start. With the current balancing law, circulation
+  was checked only in the simulator. The independent central dispatcher is a water-filling simulation, so its deadline can be later
+  than the promised one.
 - The fair share of single intervals. Only each site's final total is checked.
-- The exposure to a site that never returns.
-- Battery and meter faults, clock skew, one-way partitions, full disks, manifest changes under faults,
-  IEC 104 and the dashboard.
-- Wipes of arbitrary groups. The workload wipes sites that are three hops apart, plus one adjacent pair.
+- Retiring a site that never returns, a change of key, and other manifest changes under faults.
+- Inverter and charge sensor faults, IEC 104 and the dashboard.
+- Meter faults and wipes of large groups on real processes. They ran only in the simulator.
+- Wipes that leave no copy: the groups spare one neighbor of each site, and one end or holder of each link.
+- A real reboot. The machines' power loss dropped unsynchronized writes and kept the boot clock, so the vote
+  on fleet time ran only in the simulator.
+- The operator's path at 4,000 sites on `e15cdc7`. It ran on `cf9a649`, before the fixes of findings 14 and 15.
 - Save times on the operator's path, except for the watched ledgers. The others only have to be saved by
   the end.
