@@ -72,12 +72,14 @@ listed fault, and it disagreed during the partition whose time is unknown.
 | `scenario run` | 9413, 4,000, 150 s | `e15cdc7` | Load 20, error 3.2 ms | 3.9 s | None; the project's `metered_energy` once |
 | Operator's path, `balance` | 9124, 400, 150 s | `e15cdc7` | Load 1,048, from the preceding run | | None |
 | Operator's path, 10 machines | 9714, 1,000, 450 s | `e15cdc7` | | 4.6 s | None |
+| Operator's path | 9414, 4,000, 120 s | `8acbcdb` | Load 31 before the fleet started | 4.8 s | None |
+| Operator's path, 10 machines | 9715, 1,000, 450 s | `8acbcdb` | | 5.9 s | None |
 
 The 10 machines had 3 cores each, and otherwise the first round's setup. Each one logged a heartbeat every 0.1 s
 and probed the others every 0.05 s, so the checks use the times at which a fault took effect. After a power loss,
 every ledger was copied before its site restarted. `durability` then requires each record that was seen as saved
-anywhere to be on both ends' disks with both signatures: 184,900 cases in seed 9713 and 185,952 in 9714.
-These were the machine faults of 9713, and of 9714 within 1 s. Seeds 9711 and 9712 had the same kinds, with two
+anywhere to be on both ends' disks with both signatures: over 183,000 cases in each of seeds 9713 to 9715.
+These were the machine faults of 9713, and of 9714 and 9715 within 1 s. Seeds 9711 and 9712 had the same kinds, with two
 losses of all machines.
 
 | Seconds | Fault, besides kills, pauses, wipes and rollbacks of processes |
@@ -119,8 +121,9 @@ Simulated seeds have 60 sites and 240 s unless stated. The numbers in brackets a
 | | `restores` 64000 to 64049; `balance` 65000 to 65009, 100 sites, 1,020 s | None |
 | `e15cdc7` | The same 360 seeds | 60059 (3); 7 of `outage` (11) |
 | | 40 new seeds each from 70000, 71000, 72000, 73000 and 74000, of the five fault profiles in that order | 71001 (3); 4 of `outage` (11) |
+| `8acbcdb` | The same 560 seeds | The same 13 |
 
-Of the 560 seeds on `e15cdc7`, the project's own rules fail in 13 others: `fair_share` in 11, first at interval 0 or 1
+Of the 560 seeds on either commit, the project's own rules fail in 13 others: `fair_share` in 11, first at interval 0 or 1
 and by up to 671 Wh there, and `metered_energy` in 2, by 6 and 11 Wh at one boundary. Their final totals pass here.
 
 ## Findings
@@ -132,7 +135,7 @@ and by up to 671 Wh there, and `metered_energy` in 2, by 6 and 11 Wh at one boun
 | 3 | P3: after both ends restart near a boundary, a save is up to 10.5 s past the 30 s | Seeds 21136 and 21145, 80 sites; 23179; `disk-faults` 44043 and 71001 | **Open**, and reduced to 6.0 s. The links wait while half of their witnesses are absent or wiped. 21075 and 21198 pass |
 | 4 | P1: on an overloaded machine four sites stopped without an injected fault, and the fleet was 1.3 MW off for 5.9 s | Not reproducible at will | Not seen again, but the repeat had less than a third of the timing error |
 | 5 | P3: after two neighbors are wiped together, a site states zero for past intervals and books their energy later | Seed 22034, 60 sites; 21147, 80 sites | Fixed by `bc999b9` for those seeds. **Open** if no reachable neighbor has the newest statement: `restores` 54132, 20 sites, books 101 Wh in the wrong interval. The totals stay right |
-| 6 | P4: within 0.35 s of a start from an old disk, the statement claimed to be complete without 6 or 7 saved records | 2 of 39,660 complete statements on 10 machines | Fixed by `8b73d2e`: none of 186,604 in four such runs |
+| 6 | P4: within 0.35 s of a start from an old disk, the statement claimed to be complete without 6 or 7 saved records | 2 of 39,660 complete statements on 10 machines | Fixed by `8b73d2e`: none of 232,779 in five such runs |
 | 7 | The project's `no_circulation` failed two runs without circulation | Seeds 30000 and 30022 | Rule replaced |
 | 8 | `fleet up` prints `http://` for a gateway with TLS | | Fixed by `0367698` |
 | 9 | P3: after a fleet-wide outage, one site that stays down keeps 308 of 2,688 due copies unsaved | Seed 20055, 60 sites, with only a kill of all sites from 40 to 105 s, and of site 165 from 40 s on | Fixed by `d02856a` |
@@ -178,6 +181,5 @@ Each followed a failure, so each is listed.
 - Wipes that leave no copy: the groups spare one neighbor of each site, and one end or holder of each link.
 - A real reboot. The machines' power loss dropped unsynchronized writes and kept the boot clock, so the vote
   on fleet time ran only in the simulator.
-- The operator's path at 4,000 sites on `e15cdc7`. It ran on `cf9a649`, before the fixes of findings 14 and 15.
 - Save times on the operator's path, except for the watched ledgers. The others only have to be saved by
   the end.
