@@ -33,3 +33,15 @@ Not built:
   tick to every hop of a setpoint and of an epoch. A second socket for setpoints would spare the first.
   The target was met without it.
 - **`recvmmsg`** saves one system call per wake-up, since most wake-ups find one datagram.
+
+## Later growth in traffic
+
+Two exact-capacity lanes and larger settlement checkpoints raised the median site's traffic. These are
+three alternating runs per commit of `scripts/benchmark results capacity` at 4,000 sites.
+
+| Commit | Traffic sent, median of the sites |
+|---|---|
+| `5d3c618` | 4.40 to 4.43 kB/s |
+| `7992699` | 4.71 to 4.77 kB/s |
+
+The p99 response time was unchanged at 0.38 to 0.41 s.

@@ -40,7 +40,7 @@ was not pursued. A shorter revert timer would, but SunSpec counts it in whole se
 need two or three writes a second and stop batteries whenever a host stalls.
 
 A 50/50 partition during a reversal misses the 3 s target: the median of 14 is 2.37 s and the slowest
-3.16 s. It was not profiled. By design, the epochs in flight never finish, the next one starts up to
+3.16 s (`e25de69`; 2.29 and 4.13 s at `cf9a649`). It was not profiled. By design, the epochs in flight never finish, the next one starts up to
 750 ms later and waits about 400 ms for the link timeouts, and another one carries its result. The
 half that is left is also a deeper mesh, so each of those waves takes longer. A shorter period is the
 obvious remedy, at the cost in [cpu-per-site.md](cpu-per-site.md); it was not measured for this case.
