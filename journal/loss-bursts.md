@@ -67,3 +67,9 @@ real failure's detection by as much, and was not built.
 A crash of up to 16 sites is covered up to 1.15 s later, which is about when their inverters revert. With one
 crash a second the p99 of the recoveries is 0.4 s longer. Status counts a lost site that much later, and its
 figures are older meanwhile.
+
+On 4,000 real processes, the median recovery from a 50/50 partition stayed at 2.3 s, but the slowest of 14
+rose from 3.16 to 4.13 s, and with two thirds cut off from 2.95 to 4.24 s. Each is one run, with other changes
+between them, and the simulator shows at most 2.5 s. One guess is that a site in a small fragment restarts its
+debounce when it follows another such site's term. Ignoring terms without a result changed nothing in the
+simulator, so it was not kept, and the cause is unknown.
