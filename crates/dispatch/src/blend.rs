@@ -3,12 +3,11 @@
 //! Every result clears to the target power, and so does every weighted mean of results. Sites that
 //! ramp the weights together therefore cause an error only in proportion to their timing differences.
 //! They take the timing from the instant at which the initiator sent the result, which all sites know
-//! to within a few milliseconds.
+//! to about a millisecond.
 //! A ramp needs frequent writes, so a large fleet switches in one step at that agreed instant, and a
 //! result that announces no slew demand is applied on arrival.
 
 use crate::offer::{FleetTotals, Offer};
-use crate::phase::PhaseFilter;
 use nexbridge_types::manifest::DEFAULT_EPOCH_PERIOD_MS;
 use nexbridge_types::{Instant, Power};
 use std::collections::VecDeque;
@@ -38,9 +37,6 @@ const NOMINAL_RESULT_AGE: Duration = Duration::from_millis(1700);
 const GAIN_PERIOD: Duration = Duration::from_millis(500);
 const GAIN_TIME_S: f64 = 0.28;
 const TIMING_DEVIATION_S: f64 = 0.025;
-/// A site times its ramps from the earliest copy of an announcement, so jitter leaves a bias that no
-/// average removes. The mean jitter enters the timing deviation with this factor.
-const JITTER_WEIGHT: f64 = 5.0;
 /// Below this size, fewer hops and fewer terms in the error allow more slew.
 const SMALL_FLEET_SITE_COUNT: f64 = 200.0;
 const SIZE_GAIN_EXPONENT: f64 = 0.4;
@@ -86,7 +82,6 @@ pub(crate) struct Blender {
     /// Oldest first. The first ramp has ended.
     ramps: VecDeque<Ramp>,
     arrived_at: Instant,
-    phase: PhaseFilter,
     /// The mean time by which results missed the start of their ramps.
     mean_lateness_s: f64,
 }
@@ -101,12 +96,7 @@ impl Blender {
         // After the loss of sites or a merge of components, the previous result no longer clears.
         let is_continuation = (self.ramps.back())
             .is_some_and(|ramp| outcome.totals.is_continuation_of(&ramp.outcome.totals));
-        if !(self.ramps.back())
-            .is_some_and(|ramp| outcome.totals.has_same_sites(&ramp.outcome.totals))
-        {
-            self.reset_phase();
-        }
-        let due_at = self.phase.filter_time(outcome.announced_at, period) + RAMP_DELAY;
+        let due_at = outcome.announced_at + RAMP_DELAY;
         let lateness = if is_continuation {
             (now - due_at).max(gap.saturating_sub(period * 3 / 2))
         } else {
@@ -133,10 +123,6 @@ impl Blender {
             start,
             end,
         });
-    }
-
-    pub(crate) fn reset_phase(&mut self) {
-        self.phase.reset();
     }
 
     pub(crate) fn clear_ramps(&mut self) {
@@ -228,8 +214,7 @@ impl Blender {
         let write_deviation_s = get_write_interval(&outcome.totals).as_secs_f64() / 4.0;
         let deviation_s = (slowdown * TIMING_DEVIATION_S)
             .hypot(write_deviation_s)
-            .hypot(self.mean_lateness_s)
-            .hypot(JITTER_WEIGHT * self.phase.get_jitter_s());
+            .hypot(self.mean_lateness_s);
         let size_gain = (SMALL_FLEET_SITE_COUNT / f64::from(outcome.totals.get_site_count()))
             .powf(SIZE_GAIN_EXPONENT)
             .clamp(1.0, MAX_SIZE_GAIN);
@@ -240,52 +225,4 @@ impl Blender {
 
 fn get_write_interval(totals: &FleetTotals) -> Duration {
     MIN_WRITE_INTERVAL.max(WRITE_INTERVAL_PER_SITE * totals.get_site_count())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::offer::*;
-
-    const PERIOD: Duration = Duration::from_millis(750);
-
-    fn announce_result(blender: &mut Blender, announced_at: Instant, capacity_wh: i32) {
-        let mut lanes = [0; LANE_COUNT];
-        lanes[SITE_COUNT_LANE] = 10;
-        lanes[REACHABLE_CAPACITY_LANE] = capacity_wh;
-        lanes[SLEW_DEMAND_LANE] = SLEW_DEMAND_SCALE as i32;
-        let unit = LaneUnit { exponent: 0 };
-        let outcome = EpochOutcome {
-            totals: FleetTotals { lanes, unit },
-            offer: Offer::EMPTY,
-            age: PERIOD,
-            announced_at,
-            epoch_period: PERIOD,
-        };
-        blender.handle_outcome(announced_at, outcome);
-    }
-
-    fn create_blender(jitter_us: u64) -> Blender {
-        let mut blender = Blender::default();
-        for epoch in 1..=40 {
-            let announced_at = Instant(750_000 * epoch + jitter_us * (epoch % 2));
-            announce_result(&mut blender, announced_at, 1000);
-        }
-        blender
-    }
-
-    #[test]
-    fn ramps_follow_a_shifted_schedule_at_once_when_one_site_replaces_another() {
-        let mut blender = create_blender(0);
-        let announced_at = Instant(750_000 * 41 + 60_000);
-        announce_result(&mut blender, announced_at, 1001);
-        let start = blender.ramps.back().unwrap().start;
-        assert_eq!(start, announced_at + RAMP_DELAY);
-    }
-
-    #[test]
-    fn jitter_lowers_the_slew_budget() {
-        let [precise, jittery] = [0, 16_000].map(|us| create_blender(us).compute_budget_gain());
-        assert!(jittery < 0.6 * precise, "{jittery} against {precise}");
-    }
 }

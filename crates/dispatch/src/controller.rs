@@ -109,12 +109,6 @@ impl Controller {
         self.is_fleet_active = true;
     }
 
-    /// Must precede a result whose initiator or gateways differ from those of the previous one, because
-    /// the epochs then start on a new schedule.
-    pub fn handle_schedule_change(&mut self) {
-        self.blender.reset_phase();
-    }
-
     /// Takes a result that counts this site, for [`Self::compute_assignment`].
     pub fn handle_outcome(&mut self, now: Instant, outcome: EpochOutcome) {
         self.blender.handle_outcome(now, outcome);

@@ -16,7 +16,6 @@ mod knots;
 mod limits;
 mod meter;
 mod offer;
-mod phase;
 mod slew;
 mod tracker;
 

@@ -227,13 +227,6 @@ impl FleetTotals {
             && self.lanes[IN_SERVICE_CAPACITY_LANE] >= previous.lanes[IN_SERVICE_CAPACITY_LANE]
     }
 
-    /// Whether both totals count the same sites, as far as sums can show.
-    pub(crate) fn has_same_sites(&self, other: &Self) -> bool {
-        [SITE_COUNT_LANE, REACHABLE_CAPACITY_LANE]
-            .into_iter()
-            .all(|lane| self.lanes[lane] == other.lanes[lane])
-    }
-
     /// Returns at least 1 Wh.
     pub(crate) fn get_in_service_capacity(&self) -> f64 {
         (self.unit.decode(self.lanes[IN_SERVICE_CAPACITY_LANE])).max(1) as f64

@@ -70,7 +70,7 @@ impl Runtime {
         let mut node =
             Node::new(CLOCK_ORIGIN, manifest, &secret, seed).map_err(io::Error::other)?;
         let host_clock = HostClock::start(
-            CLOCK_ORIGIN + started_at.elapsed(),
+            read_clock(started_at),
             &mut node,
             &data_directory,
             clock_offset_path,
@@ -122,13 +122,13 @@ impl Runtime {
             let timeout = if self.socket.is_readable {
                 Duration::ZERO
             } else {
-                self.compute_deadline() - self.read_clock()
+                self.compute_deadline() - read_clock(self.started_at)
             };
             match self.poll.poll(&mut events, Some(timeout)) {
                 Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
                 _ => {}
             }
-            let now = self.read_clock();
+            let now = read_clock(self.started_at);
             self.host_clock.update_node(now, &mut self.node);
             let mut is_woken = false;
             for event in &events {
@@ -178,9 +178,12 @@ impl Runtime {
     }
 
     /// Touches only what the wake-up concerns, because the caches are cold after every sleep.
-    fn run_pass(&mut self, now: Instant, is_woken: bool) {
+    fn run_pass(&mut self, mut now: Instant, is_woken: bool) {
         if self.socket.is_readable {
-            self.socket.receive_datagrams(now, &mut self.node);
+            let started_at = self.started_at;
+            self.socket
+                .receive_datagrams(|| read_clock(started_at), &mut self.node);
+            now = read_clock(started_at);
         }
         while is_woken && let Ok(job) = self.jobs.try_recv() {
             job(&mut self.node, now);
@@ -224,8 +227,8 @@ impl Runtime {
             .chain(battery_timeout)
             .fold(self.node.poll_timeout(), Instant::min)
     }
+}
 
-    fn read_clock(&self) -> Instant {
-        CLOCK_ORIGIN + self.started_at.elapsed()
-    }
+fn read_clock(started_at: std::time::Instant) -> Instant {
+    CLOCK_ORIGIN + started_at.elapsed()
 }

@@ -38,11 +38,15 @@ impl MeshSocket {
         })
     }
 
-    pub fn receive_datagrams(&mut self, now: Instant, node: &mut Node) {
+    /// Calls `read_clock` after each read, because a time before a datagram's arrival would bias the
+    /// estimate of the sender's clock.
+    pub fn receive_datagrams(&mut self, read_clock: impl Fn() -> Instant, node: &mut Node) {
         // One spare byte makes an oversized datagram fail as such instead of being truncated.
         let mut buffer = [0; MAX_DATAGRAM_LENGTH + 1];
         for _ in 0..MAX_READ_COUNT {
-            match self.socket.recv_from(&mut buffer) {
+            let outcome = self.socket.recv_from(&mut buffer);
+            let now = read_clock();
+            match outcome {
                 Ok((length, source)) => {
                     if let Err(error @ DatagramError::Incompatible { .. }) =
                         node.handle_datagram(now, source, &buffer[..length])

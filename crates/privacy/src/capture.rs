@@ -137,7 +137,7 @@ fn describe_epoch_frame(frame: &EpochFrame) -> Value {
         json!({
             "initiator": announcement.initiator.to_string(),
             "lane_exponent": announcement.unit.exponent,
-            "age_ms": announcement.age_ms,
+            "age_ms": announcement.age.as_millis(),
             "fleet_time_ms": announcement.time.get_time().map(|time| time.0),
             "result": announcement.result.map(|result| json!({
                 "sequence": result.sequence,

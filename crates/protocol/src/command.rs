@@ -98,11 +98,6 @@ impl Command {
                 .build_report(self.get_target(now, gateways, parameters))
         }));
         if let Some(controller) = &mut self.controller {
-            if (self.adopted.as_ref()).is_none_or(|(previous, _)| {
-                (previous.id.rank, previous.result.gateways) != (adopted.id.rank, gateways)
-            }) {
-                controller.handle_schedule_change();
-            }
             let outcome = EpochOutcome {
                 totals: adopted.result.totals,
                 offer: adopted.offer,

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use std::ops::{Add, AddAssign, Sub};
 use std::time::Duration;
 
-/// Microseconds on a monotonic clock with an arbitrary origin. Never sent or stored.
+/// Microseconds on a monotonic clock with an arbitrary origin. Never stored, and only its low bits are sent.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Instant(pub u64);
 

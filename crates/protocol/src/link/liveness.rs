@@ -115,24 +115,23 @@ impl Liveness {
         }
     }
 
-    pub fn handle_acknowledgement(&mut self, now: Instant, acknowledgement: Acknowledgement) {
-        let Some(newest) = self.next_counter.checked_sub(1) else {
-            return;
-        };
+    /// Returns the round trip of the acknowledged datagram, if it is known.
+    pub fn handle_acknowledgement(
+        &mut self,
+        now: Instant,
+        acknowledgement: Acknowledgement,
+    ) -> Option<Duration> {
+        let newest = self.next_counter.checked_sub(1)?;
         let lag = u64::from((newest as u16).wrapping_sub(acknowledgement.counter));
-        let Some(counter) = newest.checked_sub(lag) else {
-            return;
-        };
-        if let Some(delay) = acknowledgement
-            .get_exact_delay()
-            .filter(|_| lag < SEND_HISTORY_LENGTH && self.is_up)
-        {
-            let elapsed = now - self.send_times[(counter % SEND_HISTORY_LENGTH) as usize];
+        let counter = newest.checked_sub(lag)?;
+        let elapsed = now - self.send_times[(counter % SEND_HISTORY_LENGTH) as usize];
+        let round_trip = (acknowledgement.get_exact_delay())
+            .filter(|_| lag < SEND_HISTORY_LENGTH)
+            .map(|delay| elapsed.saturating_sub(delay));
+        if let Some(round_trip) = round_trip.filter(|_| self.is_up) {
             // The smoothing gains are those of RFC 6298.
             // The cap keeps one stall of either process from inflating the timeouts for long.
-            let sample = elapsed
-                .saturating_sub(delay)
-                .min(self.get_reply_timeout() * 2);
+            let sample = round_trip.min(self.get_reply_timeout() * 2);
             self.round_trip_deviation =
                 (self.round_trip_deviation * 3 + self.round_trip.abs_diff(sample)) / 4;
             self.round_trip = (self.round_trip * 7 + sample) / 8;
@@ -145,6 +144,7 @@ impl Liveness {
         {
             (self.is_up, self.is_request_due, self.retry_at) = (true, false, None);
         }
+        round_trip
     }
 
     /// Returns whether the timer has expired, in which case a request is due.

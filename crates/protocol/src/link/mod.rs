@@ -2,6 +2,7 @@
 
 mod handshake;
 mod liveness;
+mod peer_clock;
 mod replay;
 
 pub use handshake::Identity;
@@ -9,11 +10,12 @@ pub use liveness::Liveness;
 
 use crate::wire::DatagramError;
 use crate::wire::datagram::{
-    Acknowledgement, COUNTER_LENGTH, HEADER_LENGTH, Header, Kind, LinkHeader,
+    Acknowledgement, COUNTER_LENGTH, HEADER_LENGTH, Header, Kind, LinkHeader, Timestamp,
 };
 use bytes::{Buf, BufMut};
 use handshake::{HandshakeDatagram, Handshaker, Initiation, Session};
 use nexbridge_types::{Instant, Member};
+use peer_clock::PeerClock;
 use rand::Rng;
 use replay::ReplayWindow;
 use std::net::SocketAddr;
@@ -36,6 +38,7 @@ struct PendingSession {
 pub struct Link {
     pub peer: Member,
     pub liveness: Liveness,
+    peer_clock: PeerClock,
     /// The source of the newest authenticated datagram, initially the manifest's address.
     address: Option<SocketAddr>,
     handshaker: Handshaker,
@@ -60,6 +63,7 @@ impl Link {
     pub fn new(now: Instant, identity: &Identity, peer: Member) -> Self {
         Self {
             liveness: Liveness::new(),
+            peer_clock: PeerClock::default(),
             address: peer.address,
             handshaker: Handshaker::new(identity, peer.keys.link),
             initiation: None,
@@ -82,6 +86,12 @@ impl Link {
     /// Returns true once after each first session with a new process of the peer.
     pub fn take_peer_restart(&mut self) -> bool {
         std::mem::take(&mut self.has_peer_restarted)
+    }
+
+    /// Returns the time that a datagram which arrives `now` has spent in the network and in queues.
+    pub fn estimate_transit(&self, now: Instant, sent_at: Timestamp) -> Duration {
+        (self.peer_clock.estimate_transit(now, sent_at))
+            .unwrap_or(self.liveness.get_round_trip() / 2)
     }
 
     /// Returns the plaintext of a data datagram, which starts with its link header.
@@ -188,9 +198,10 @@ impl Link {
         if self.window.get_highest() == Some(counter) {
             (self.address, self.highest_received_at) = (Some(source), now);
         }
-        if let Some(acknowledgement) = header.acknowledgement {
-            self.liveness.handle_acknowledgement(now, acknowledgement);
-        }
+        let round_trip = (header.acknowledgement)
+            .and_then(|acknowledgement| self.liveness.handle_acknowledgement(now, acknowledgement));
+        self.peer_clock
+            .handle_datagram(now, header.sent_at, round_trip);
         // A down link answers at once, because every datagram that it sends is a request.
         self.is_reply_due |= header.is_request || !self.liveness.is_up();
         if self.liveness.is_up() {
@@ -212,6 +223,7 @@ impl Link {
                 .take_if(|pending| pending.session.peer_incarnation != incarnation);
             self.window = ReplayWindow::default();
             self.liveness.reset();
+            self.peer_clock = PeerClock::default();
             self.has_peer_restarted = true;
         }
         self.initiation = None;
@@ -287,6 +299,7 @@ impl Link {
             delay_ms,
         });
         LinkHeader {
+            sent_at: now.into(),
             is_request,
             acknowledgement,
         }

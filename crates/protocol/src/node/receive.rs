@@ -59,9 +59,21 @@ impl Node {
         if let Some(tap) = &mut self.tap {
             tap(now, header.sender, Direction::Received, plaintext);
         }
-        let is_request = LinkHeader::decode(&mut plaintext)?.is_request;
+        let LinkHeader {
+            sent_at,
+            is_request,
+            ..
+        } = LinkHeader::decode(&mut plaintext)?;
         while !plaintext.is_empty() && self.up_links[link_index] {
-            self.handle_frame(now, link_index, Frame::decode(&mut plaintext)?, is_request);
+            let mut frame = Frame::decode(&mut plaintext)?;
+            if let Frame::Epoch(frame) = &mut frame
+                && let Some(announcement) = &mut frame.announcement
+            {
+                announcement.age += self.neighbors[link_index]
+                    .link
+                    .estimate_transit(now, sent_at);
+            }
+            self.handle_frame(now, link_index, frame, is_request);
         }
         Ok(())
     }

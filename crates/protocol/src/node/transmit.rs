@@ -85,7 +85,7 @@ impl Node {
             frame.encode(output);
         }
         while output.len() >= MAX_CONTROL_FRAME_LENGTH
-            && let Some(frame) = self.rounds.epochs.poll_frame(arrival, link_index)
+            && let Some(frame) = self.rounds.epochs.poll_frame(now, link_index)
         {
             Frame::Epoch(frame).encode(output);
         }

@@ -133,7 +133,7 @@ impl Rounds {
             initiator: self.id,
             linked_gateways: live_peers.chain([self.id]).collect(),
             unit: LaneUnit::from_parameters(context.parameters),
-            age_ms: 0,
+            age: Duration::ZERO,
             period_ms: u16::try_from(period.as_millis()).unwrap_or(u16::MAX),
             time: self.clock.start_epoch(context.now, context.rng),
             result: self.own_result,
@@ -223,8 +223,7 @@ impl Rounds {
             Duration::from_millis(announcement.period_ms.into()),
         );
         // An earlier process of this node may be counted in an epoch that started before this one did.
-        let predates_boot =
-            Duration::from_millis(announcement.age_ms.into()) + BOOT_MARGIN > now - self.booted_at;
+        let predates_boot = announcement.age + BOOT_MARGIN > now - self.booted_at;
         match self.election.admit_epoch(now, frame.id, predates_boot) {
             Admission::Ignore => {}
             Admission::Join => {

@@ -105,8 +105,8 @@ impl OpenEpochs {
         }
     }
 
-    /// Returns the next frame for a link. `arrival` is the time at which the peer is expected to receive it.
-    pub fn poll_frame(&mut self, arrival: Instant, link_index: usize) -> Option<EpochFrame> {
+    /// Returns the next frame for a link.
+    pub fn poll_frame(&mut self, now: Instant, link_index: usize) -> Option<EpochFrame> {
         if let Some(position) = self
             .unsent_declines
             .iter()
@@ -125,8 +125,7 @@ impl OpenEpochs {
             let is_announced = (message.is_offer() && !epoch.engine.has_peer_joined(link_index))
                 || (epoch.is_time_supplied && matches!(message, Message::Transfer { .. }));
             let announcement = is_announced.then(|| Announcement {
-                age_ms: u16::try_from((arrival - epoch.started_at).as_micros().div_ceil(500) / 2)
-                    .unwrap_or(u16::MAX),
+                age: now - epoch.started_at,
                 ..epoch.announcement
             });
             Some(EpochFrame {

@@ -2,11 +2,12 @@
 
 use super::{DatagramError, MAX_DATAGRAM_LENGTH, WIRE_VERSION};
 use bytes::{Buf, BufMut};
-use nexbridge_types::NodeId;
+use nexbridge_types::{Instant, NodeId};
 use std::time::Duration;
 
 pub const HEADER_LENGTH: usize = 5;
-pub const COUNTER_LENGTH: usize = 6;
+/// Lasts 34 years at 1,000 datagrams a second on one link.
+pub const COUNTER_LENGTH: usize = 5;
 pub const TAG_LENGTH: usize = 16;
 pub const MAX_PLAINTEXT_LENGTH: usize =
     MAX_DATAGRAM_LENGTH - HEADER_LENGTH - COUNTER_LENGTH - TAG_LENGTH;
@@ -60,36 +61,51 @@ impl Acknowledgement {
     }
 }
 
+/// The low bits of the sender's monotonic clock, in ticks. It wraps after 8 s.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Timestamp(pub u16);
+
+impl Timestamp {
+    pub const BITS: u32 = 14;
+    pub const TICK_US: u64 = 500;
+}
+
+impl From<Instant> for Timestamp {
+    fn from(instant: Instant) -> Self {
+        Self((instant.0 / Self::TICK_US % (1 << Self::BITS)) as u16)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LinkHeader {
+    pub sent_at: Timestamp,
     /// Asks for an immediate reply that answers every frame of this datagram.
     pub is_request: bool,
     pub acknowledgement: Option<Acknowledgement>,
 }
 
 impl LinkHeader {
-    pub const LENGTH: usize = 4;
+    pub const LENGTH: usize = 5;
 
     pub fn encode(self, output: &mut impl BufMut) {
         let acknowledgement = self.acknowledgement.unwrap_or(Acknowledgement {
             counter: 0,
             delay_ms: 0,
         });
-        output.put_u8(u8::from(self.is_request) | u8::from(self.acknowledgement.is_some()) << 1);
+        let flags = u16::from(self.is_request) | u16::from(self.acknowledgement.is_some()) << 1;
+        output.put_u16_le(self.sent_at.0 << 2 | flags);
         output.put_u16_le(acknowledgement.counter);
         output.put_u8(acknowledgement.delay_ms);
     }
 
     pub fn decode(input: &mut &[u8]) -> Result<Self, DatagramError> {
-        let flags = input.try_get_u8()?;
+        let flags = input.try_get_u16_le()?;
         let acknowledgement = Acknowledgement {
             counter: input.try_get_u16_le()?,
             delay_ms: input.try_get_u8()?,
         };
-        if flags > 3 {
-            return Err(DatagramError::Malformed);
-        }
         Ok(Self {
+            sent_at: Timestamp(flags >> 2),
             is_request: flags & 1 != 0,
             acknowledgement: (flags & 2 != 0).then_some(acknowledgement),
         })

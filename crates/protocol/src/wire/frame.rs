@@ -8,6 +8,7 @@ use nexbridge_dispatch::{FleetTotals, LANE_COUNT, LaneUnit};
 use nexbridge_types::manifest::Finish;
 use nexbridge_types::service::MAX_MESSAGE_LENGTH;
 use nexbridge_types::{Channel, FleetTime, GatewaySet, Instant, NodeId, Setpoint, Signed};
+use std::time::Duration;
 
 const EPOCH_TAG: u8 = 0x00;
 const ANNOUNCEMENT_FLAG: u8 = 0x01;
@@ -50,8 +51,8 @@ pub struct Announcement {
     /// The initiator and its neighbors over working links, as far as they are gateways.
     pub linked_gateways: GatewaySet,
     pub unit: LaneUnit,
-    /// Estimated time from the start of the epoch to the arrival of this frame.
-    pub age_ms: u16,
+    /// Time since the start of the epoch. The sender rounds it to 1 ms, and the receiver adds the transit time.
+    pub age: Duration,
     /// The longest time until the initiator's next epoch.
     pub period_ms: u16,
     pub time: AnnouncedTime,
@@ -210,14 +211,14 @@ impl<'a> Frame<'a> {
 impl Announcement {
     /// Returns the start of the epoch, for an announcement that arrives `now`.
     pub(crate) fn estimate_start(&self, now: Instant) -> Instant {
-        Instant(now.0.saturating_sub(u64::from(self.age_ms) * 1_000))
+        Instant(now.0.saturating_sub(self.age.as_micros() as u64))
     }
 
     fn encode(&self, output: &mut impl BufMut) {
         output.put_u32_le(self.initiator.0);
         output.put_u8(self.unit.exponent);
         output.put_u16_le(self.linked_gateways.0);
-        output.put_u16_le(self.age_ms);
+        output.put_u16_le(u16::try_from((self.age.as_micros() + 500) / 1000).unwrap_or(u16::MAX));
         output.put_u16_le(self.period_ms);
         let result_flags = match self.result {
             Some(result) if result.is_interrupted => RESULT_FLAG | INTERRUPTED_FLAG,
@@ -277,7 +278,7 @@ impl Announcement {
             initiator,
             linked_gateways,
             unit,
-            age_ms,
+            age: Duration::from_millis(age_ms.into()),
             period_ms,
             time,
             result,
