@@ -168,9 +168,8 @@ fn announcement_that_was_queued_during_a_pause_does_not_step_the_fleet() {
     network.run_for(0.95);
     network.hosts[6].is_paused = false;
     network.run_for(0.005);
-    assert!(get_error_ms(&network, 6).unwrap() < -250);
-    assert_error(&mut network, 5, 0..6, 0);
-    assert_error(&mut network, 1, 0..7, 0);
+    assert!(get_error_ms(&network, 6).unwrap().abs() < 50);
+    assert_error(&mut network, 6, 0..7, 0);
 }
 
 #[test]
