@@ -159,6 +159,7 @@ fn describe_epoch_frame(frame: &EpochFrame) -> Value {
 fn describe_message<const N: usize>(message: &Message<N>, max_lane_count: usize) -> Value {
     match message {
         Message::Cancel => json!({ "type": "cancel" }),
+        Message::Decline => json!({ "type": "decline" }),
         Message::GatherAcknowledgement => json!({ "type": "gather_acknowledgement" }),
         Message::Transfer {
             stage,

@@ -124,9 +124,10 @@ impl<const N: usize> Epoch<N> {
             Message::GatherAcknowledgement => {
                 self.is_gather_acknowledged |= is_from_parent && self.is_gathered
             }
-            // A peer that has committed cancels only after it has discarded the epoch.
+            Message::Decline if link.sent_stage >= COMMIT_STAGE => {}
+            // No correct peer cancels after its commit.
             Message::Cancel if link.received_stage >= COMMIT_STAGE => {}
-            Message::Cancel => self.cancel_link(link_index),
+            Message::Cancel | Message::Decline => self.cancel_link(link_index),
         }
         self.advance(rng);
     }

@@ -24,6 +24,9 @@ pub enum Message<const N: usize> {
     GatherAcknowledgement,
     /// The sender does not count the link in this epoch.
     Cancel,
+    /// The sender has no state for the epoch and does not join it. It may have had one before a
+    /// restart, so this cancels the link only if the recipient has not committed to it.
+    Decline,
 }
 
 impl<const N: usize> Message<N> {
@@ -44,6 +47,7 @@ const CANCEL_TAG: u8 = 0;
 const ACKNOWLEDGEMENT_TAG: u8 = 1;
 const TRANSFER_TAG: u8 = 2;
 const TRANSFER_TO_PARENT_TAG: u8 = 3;
+const DECLINE_TAG: u8 = 4;
 
 impl<const N: usize> Message<N> {
     /// Appends a tag byte and, for a transfer, the stage and the first `lane_count` lanes. The
@@ -51,6 +55,7 @@ impl<const N: usize> Message<N> {
     pub fn encode(&self, width: LaneWidth, lane_count: usize, output: &mut impl BufMut) {
         match self {
             Self::Cancel => output.put_u8(CANCEL_TAG),
+            Self::Decline => output.put_u8(DECLINE_TAG),
             Self::GatherAcknowledgement => output.put_u8(ACKNOWLEDGEMENT_TAG),
             Self::Transfer {
                 stage,
@@ -77,6 +82,7 @@ impl<const N: usize> Message<N> {
     pub fn decode(width: LaneWidth, lane_count: usize, input: &mut impl Buf) -> Option<Self> {
         match input.try_get_u8().ok()? {
             CANCEL_TAG => Some(Self::Cancel),
+            DECLINE_TAG => Some(Self::Decline),
             ACKNOWLEDGEMENT_TAG => Some(Self::GatherAcknowledgement),
             tag @ (TRANSFER_TAG | TRANSFER_TO_PARENT_TAG) => {
                 let stage = input.try_get_u8().ok()?;

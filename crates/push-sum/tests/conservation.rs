@@ -15,6 +15,7 @@ struct Mesh {
     epochs: Vec<Option<Epoch<2>>>,
     /// Sender, recipient and encoded message.
     in_flight: Vec<(usize, usize, Vec<u8>)>,
+    restarted_node: Option<usize>,
     rng: ChaCha8Rng,
 }
 
@@ -40,6 +41,7 @@ impl Mesh {
             neighbors,
             epochs: vec![None; node_count],
             in_flight: Vec::new(),
+            restarted_node: None,
             rng,
         };
         mesh.join_epoch(0);
@@ -71,6 +73,11 @@ impl Mesh {
                 .as_mut()
                 .and_then(|epoch| epoch.poll_message(link_index))
             {
+                let message = if self.restarted_node == Some(node) {
+                    Message::Decline
+                } else {
+                    message
+                };
                 let mut bytes = Vec::new();
                 message.encode(self.settings.lane_width, 2, &mut bytes);
                 self.in_flight.push((node, *peer, bytes));
@@ -184,6 +191,26 @@ proptest! {
             prop_assert_eq!((sum_masses(transfers) + kept).wrap(lane_width), mesh.inputs[node]);
         }
     }
+}
+
+#[test]
+fn decline_from_a_restarted_node_loses_no_mass() {
+    let mut finished_count = 0;
+    for seed in 0..2000 {
+        let mut mesh = Mesh::new(seed, 4, build_settings(LaneWidth::Bits32, 2, true));
+        for _ in 0..seed % 60 {
+            mesh.run_step(0.0);
+        }
+        // Node 3 restarts. Its datagrams in flight are lost, and it declines the epoch on every link.
+        mesh.in_flight.retain(|(sender, ..)| *sender != 3);
+        mesh.restarted_node = Some(3);
+        (0..1000).find(|_| !mesh.run_step(0.0));
+        if let Some(total) = mesh.epochs[0].as_ref().unwrap().get_total() {
+            assert_eq!(total.0[1], 0, "seed {seed}: masks remain in the total");
+            finished_count += 1;
+        }
+    }
+    assert!(finished_count > 200, "finished_count is {finished_count}");
 }
 
 #[test]

@@ -94,6 +94,10 @@ impl Link {
             .unwrap_or(self.liveness.get_round_trip() / 2)
     }
 
+    pub fn compute_max_transit(&self, now: Instant, sent_at: Timestamp) -> Duration {
+        self.peer_clock.compute_max_transit(now, sent_at)
+    }
+
     /// Returns the plaintext of a data datagram, which starts with its link header.
     pub fn handle_datagram<'a>(
         &mut self,

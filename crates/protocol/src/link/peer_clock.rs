@@ -69,6 +69,14 @@ impl PeerClock {
         Some(Duration::from_micros(transit_us.max(0) as u64))
     }
 
+    /// Returns an upper bound of that time, which holds for any delays that the timestamp can represent.
+    pub fn compute_max_transit(&self, now: Instant, sent_at: Timestamp) -> Duration {
+        let transit_us = self.outbound.map_or(WRAP_US / 2, |outbound| {
+            self.compute_difference_us(now, sent_at) + outbound.difference_us
+        });
+        Duration::from_micros(transit_us.max(0) as u64)
+    }
+
     /// Returns `now` minus `sent_at`, unwrapped to the value nearest to the current bounds.
     fn compute_difference_us(&self, now: Instant, sent_at: Timestamp) -> i64 {
         let reference_us = (self.inbound.map(|bound| bound.difference_us))
@@ -103,6 +111,7 @@ mod tests {
             let timestamp = Timestamp::from(Instant(get_peer_time_us(sent_at.0)));
             clock.handle_datagram(sent_at + inbound, timestamp, Some(outbound + inbound));
             if index >= 4 * start_s {
+                assert!(clock.compute_max_transit(sent_at + inbound, timestamp) >= inbound);
                 let transit = clock.estimate_transit(sent_at + inbound, timestamp);
                 max_error_us = max_error_us.max(transit.unwrap().abs_diff(inbound).as_micros());
             }

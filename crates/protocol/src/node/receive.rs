@@ -69,9 +69,9 @@ impl Node {
             if let Frame::Epoch(frame) = &mut frame
                 && let Some(announcement) = &mut frame.announcement
             {
-                announcement.age += self.neighbors[link_index]
-                    .link
-                    .estimate_transit(now, sent_at);
+                let link = &self.neighbors[link_index].link;
+                announcement.age += link.estimate_transit(now, sent_at);
+                announcement.max_age += link.compute_max_transit(now, sent_at);
             }
             self.handle_frame(now, link_index, frame, is_request);
         }

@@ -18,7 +18,8 @@ const MIN_STALE_MARGIN: Duration = Duration::from_millis(150);
 const GATEWAY_TAKEOVER_DELAY: f64 = 0.2;
 const SITE_TAKEOVER_DELAY: Range<f64> = 1.3..2.6;
 const TERM_HISTORY_LENGTH: usize = 32;
-const DECLINE_HISTORY_LENGTH: usize = 64;
+/// Exceeds the drift between two clocks during the longest age that an announcement can state.
+const CLOCK_DRIFT_MARGIN: Duration = Duration::from_millis(20);
 const LOTTERY_BITS: u32 = 28;
 const GATEWAY_CLASS: u32 = 0;
 const ISOLATED_CLASS: u32 = 15;
@@ -26,7 +27,7 @@ const ISOLATED_CLASS: u32 = 15;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Admission {
     Join,
-    /// This node has not joined the epoch and never will, so its peers must not wait for it.
+    /// The peer need not wait for this node.
     Decline,
     Ignore,
 }
@@ -37,14 +38,16 @@ struct Term {
     newest_sequence: u32,
     /// Bit `i` is set if `newest_sequence - i` was joined.
     joined: u64,
+    joined_at: Instant,
 }
 
 pub struct Election {
     id: NodeId,
     /// Most recently joined first.
     terms: VecDeque<Term>,
-    /// Most recent first. A decline is final, because the peer cancels the link when it arrives.
-    declined: VecDeque<EpochId>,
+    /// An epoch that started before this time may count this node without being in `terms`: an earlier
+    /// process has joined it, or its term was evicted.
+    history_start: Instant,
     is_initiator: bool,
     /// From when a worse-ranked initiator is accepted.
     stale_at: Instant,
@@ -58,7 +61,7 @@ impl Election {
         Self {
             id,
             terms: VecDeque::new(),
-            declined: VecDeque::new(),
+            history_start: now,
             is_initiator: false,
             stale_at: now,
             earliest_start_at: now,
@@ -79,10 +82,7 @@ impl Election {
     }
 
     /// Decides on an epoch that is not open at this node.
-    pub fn admit_epoch(&mut self, now: Instant, id: EpochId, predates_boot: bool) -> Admission {
-        if self.declined.contains(&id) {
-            return Admission::Decline;
-        }
+    pub fn admit_epoch(&self, now: Instant, id: EpochId, earliest_start: Instant) -> Admission {
         if let Some(term) = self.terms.iter().find(|term| term.rank == id.rank)
             && let Some(age) = term.newest_sequence.checked_sub(id.sequence)
         {
@@ -99,9 +99,7 @@ impl Election {
         let is_stale = !self.is_initiator && now >= self.stale_at;
         if !is_stale && self.get_current_rank().is_some_and(|rank| rank < id.rank) {
             Admission::Ignore
-        } else if predates_boot {
-            self.declined.truncate(DECLINE_HISTORY_LENGTH - 1);
-            self.declined.push_front(id);
+        } else if earliest_start < self.history_start + CLOCK_DRIFT_MARGIN {
             Admission::Decline
         } else {
             Admission::Join
@@ -118,7 +116,7 @@ impl Election {
         reply_timeout: Duration,
         rng: &mut impl Rng,
     ) {
-        self.record_epoch(id);
+        self.record_epoch(now, id);
         let margin = (reply_timeout * 2).max(MIN_STALE_MARGIN);
         (self.is_initiator, self.stale_at) = (false, now + period + margin);
         self.start_at = match self.id.get_gateway_index() {
@@ -163,7 +161,7 @@ impl Election {
                 sequence: 0,
             },
         };
-        self.record_epoch(id);
+        self.record_epoch(now, id);
         self.earliest_start_at = now + period / 4;
         (self.is_initiator, self.start_at) = (true, now + period);
         Some(id)
@@ -180,17 +178,20 @@ impl Election {
             (false, now, now + period + MIN_STALE_MARGIN);
     }
 
-    fn record_epoch(&mut self, id: EpochId) {
+    fn record_epoch(&mut self, now: Instant, id: EpochId) {
         let index = self.terms.iter().position(|term| term.rank == id.rank);
         let earlier = index.and_then(|index| self.terms.remove(index));
         let joined = earlier
             .and_then(|term| term.joined.checked_shl(id.sequence - term.newest_sequence))
             .unwrap_or(0);
-        self.terms.truncate(TERM_HISTORY_LENGTH - 1);
+        if let Some(evicted) = self.terms.remove(TERM_HISTORY_LENGTH - 1) {
+            self.history_start = evicted.joined_at;
+        }
         self.terms.push_front(Term {
             rank: id.rank,
             newest_sequence: id.sequence,
             joined: joined | 1,
+            joined_at: now,
         });
     }
 }

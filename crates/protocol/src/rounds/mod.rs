@@ -25,8 +25,6 @@ use open_epochs::OpenEpoch;
 use rand_chacha::ChaCha12Rng;
 use std::time::Duration;
 
-/// Exceeds the error of an epoch's announced age.
-const BOOT_MARGIN: Duration = Duration::from_millis(50);
 /// The initiator stretches its period so that about this many epochs are unfinished at most. Without
 /// that, an overloaded fleet starts epochs faster than it finishes them and never recovers.
 const TARGET_UNFINISHED_EPOCH_COUNT: u32 = 3;
@@ -66,7 +64,6 @@ pub struct Rounds {
     pub epochs: OpenEpochs,
     pub masking: Masking,
     id: NodeId,
-    booted_at: Instant,
     election: Election,
     pub clock: FleetClock,
     /// The newest result of this node's own term, which its next epoch announces.
@@ -85,7 +82,6 @@ impl Rounds {
             masking: Masking::default(),
             tap: None,
             id,
-            booted_at: now,
             election: Election::new(now, id, get_period(parameters)),
             clock: FleetClock::default(),
             own_result: None,
@@ -134,6 +130,7 @@ impl Rounds {
             linked_gateways: live_peers.chain([self.id]).collect(),
             unit: LaneUnit::from_parameters(context.parameters),
             age: Duration::ZERO,
+            max_age: Duration::ZERO,
             period_ms: u16::try_from(period.as_millis()).unwrap_or(u16::MAX),
             time: self.clock.start_epoch(context.now, context.rng),
             result: self.own_result,
@@ -222,9 +219,8 @@ impl Rounds {
             context.now,
             Duration::from_millis(announcement.period_ms.into()),
         );
-        // An earlier process of this node may be counted in an epoch that started before this one did.
-        let predates_boot = announcement.age + BOOT_MARGIN > now - self.booted_at;
-        match self.election.admit_epoch(now, frame.id, predates_boot) {
+        let earliest_start = announcement.compute_earliest_start(now);
+        match self.election.admit_epoch(now, frame.id, earliest_start) {
             Admission::Ignore => {}
             Admission::Join => {
                 if let Some(rank) = self
@@ -292,6 +288,7 @@ impl Rounds {
             finish,
             announcement,
             started_at,
+            earliest_started_at: announcement.compute_earliest_start(context.now),
             offer,
             engine,
             is_detached: false,

@@ -18,6 +18,7 @@ pub struct OpenEpoch {
     pub finish: Finish,
     pub announcement: Announcement,
     pub started_at: Instant,
+    pub earliest_started_at: Instant,
     pub offer: Offer,
     pub engine: DispatchEpoch,
     /// Set when the node's links have changed, after which the engine's link indexes are void.
@@ -117,7 +118,7 @@ impl OpenEpochs {
                 id,
                 finish,
                 announcement: None,
-                message: Message::Cancel,
+                message: Message::Decline,
             });
         }
         self.iterate_attached().find_map(|epoch| {
@@ -126,6 +127,7 @@ impl OpenEpochs {
                 || (epoch.is_time_supplied && matches!(message, Message::Transfer { .. }));
             let announcement = is_announced.then(|| Announcement {
                 age: now - epoch.started_at,
+                max_age: now - epoch.earliest_started_at,
                 ..epoch.announcement
             });
             Some(EpochFrame {

@@ -53,6 +53,8 @@ pub struct Announcement {
     pub unit: LaneUnit,
     /// Time since the start of the epoch. The sender rounds it to 1 ms, and the receiver adds the transit time.
     pub age: Duration,
+    /// An upper bound of the true age, whatever the delays of each hop and direction.
+    pub max_age: Duration,
     /// The longest time until the initiator's next epoch.
     pub period_ms: u16,
     pub time: AnnouncedTime,
@@ -214,11 +216,18 @@ impl Announcement {
         Instant(now.0.saturating_sub(self.age.as_micros() as u64))
     }
 
+    /// Returns a lower bound of that start.
+    pub(crate) fn compute_earliest_start(&self, now: Instant) -> Instant {
+        Instant(now.0.saturating_sub(self.max_age.as_micros() as u64))
+    }
+
     fn encode(&self, output: &mut impl BufMut) {
         output.put_u32_le(self.initiator.0);
         output.put_u8(self.unit.exponent);
         output.put_u16_le(self.linked_gateways.0);
         output.put_u16_le(u16::try_from((self.age.as_micros() + 500) / 1000).unwrap_or(u16::MAX));
+        output
+            .put_u16_le(u16::try_from(self.max_age.as_micros().div_ceil(1000)).unwrap_or(u16::MAX));
         output.put_u16_le(self.period_ms);
         let result_flags = match self.result {
             Some(result) if result.is_interrupted => RESULT_FLAG | INTERRUPTED_FLAG,
@@ -251,7 +260,8 @@ impl Announcement {
     fn decode(input: &mut &[u8]) -> Result<Self, DatagramError> {
         let (initiator, unit) = (NodeId(input.try_get_u32_le()?), decode_unit(input)?);
         let linked_gateways = GatewaySet(input.try_get_u16_le()?);
-        let (age_ms, period_ms) = (input.try_get_u16_le()?, input.try_get_u16_le()?);
+        let (age_ms, max_age_ms) = (input.try_get_u16_le()?, input.try_get_u16_le()?);
+        let period_ms = input.try_get_u16_le()?;
         let flags = input.try_get_u8()?;
         let time = decode_time((flags & !INTERRUPTED_FLAG) >> 1, input)?;
         let result = match flags & RESULT_FLAG {
@@ -279,6 +289,7 @@ impl Announcement {
             linked_gateways,
             unit,
             age: Duration::from_millis(age_ms.into()),
+            max_age: Duration::from_millis(max_age_ms.into()),
             period_ms,
             time,
             result,

@@ -1,7 +1,7 @@
 //! Elections and membership.
 
 use crate::network::{Network, build_ring_manifest};
-use nexbridge_protocol::EpochTapEvent;
+use nexbridge_protocol::{EpochTap, EpochTapEvent};
 use nexbridge_types::manifest::Finish;
 use nexbridge_types::{NodeId, ServiceOutput};
 
@@ -87,6 +87,45 @@ fn restart_between_two_epochs_interrupts_one_result() {
     network.run_for(3.0);
     let results = Vec::from_iter(results.try_iter());
     assert_eq!(results[..3], [(6, false), (6, true), (6, false)]);
+}
+
+#[test]
+fn restarted_site_does_not_rejoin_an_epoch_whose_announcement_was_queued() {
+    let mut network = Network::start(build_ring_manifest(6, 1));
+    let (sender, counted_ids) = std::sync::mpsc::channel();
+    let build_tap = || -> EpochTap {
+        let sender = sender.clone();
+        Box::new(move |event| {
+            if let EpochTapEvent::Counted { id, .. } = event {
+                sender.send(id).unwrap();
+            }
+        })
+    };
+    let count_started = |network: &Network| network.hosts[6].node.get_counters().epochs_initiated;
+    let started_count = count_started(&network);
+    while count_started(&network) == started_count {
+        network.run_for(0.005);
+    }
+    // The epoch reaches site 3 through sites 5 and 4, and again through sites 1 and 2 after its restart.
+    network.hosts[1].is_paused = true;
+    network.blocked = vec![(3, 2)];
+    network.hosts[3].node.set_epoch_tap(build_tap());
+    let first_id = loop {
+        network.run_for(0.005);
+        if let Ok(id) = counted_ids.try_recv() {
+            break id;
+        }
+    };
+    network.blocked.clear();
+    network.hosts[3] = network.start_host(3);
+    network.hosts[3].node.set_epoch_tap(build_tap());
+    network.run_for(0.2);
+    network.hosts[1].is_paused = false;
+    network.run_for(1.0);
+    assert_eq!(
+        counted_ids.try_recv().unwrap().sequence,
+        first_id.sequence + 1
+    );
 }
 
 #[test]
