@@ -113,6 +113,10 @@ impl Offer {
         }
     }
 
+    pub fn get_metered_power(&self, unit: LaneUnit) -> Power {
+        Power(unit.decode(self.lanes[METERED_POWER_LANE]))
+    }
+
     pub fn is_in_service(&self) -> bool {
         self.lanes[IN_SERVICE_CAPACITY_LANE] > 0
     }

@@ -91,6 +91,7 @@ impl Command {
             gateways,
             holds_command: self.flood.has_quorum(now, gateways, parameters),
             is_in_service: adopted.offer.is_in_service(),
+            own_metered_power: adopted.offer.get_metered_power(adopted.result.totals.unit),
             commanded_power: self.flood.get_commanded_power(now),
             ..adopted
                 .result

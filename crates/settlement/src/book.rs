@@ -71,6 +71,8 @@ pub struct Summary {
     /// The sums over all statements.
     pub totals: Totals,
     pub correction_wh: i64,
+    /// The site's own discrepancy as of the newest statement that has a correction.
+    pub corrected_discrepancy_wh: i64,
     /// From the newest statement or recovery, or the meter's baseline before either.
     pub checkpoint: Option<Checkpoint>,
     /// Includes former neighbors.
@@ -93,6 +95,7 @@ impl Summary {
             last_statement: None,
             totals: Totals::default(),
             correction_wh: 0,
+            corrected_discrepancy_wh: 0,
             checkpoint: None,
             chains: BTreeMap::new(),
             links: BTreeMap::new(),
@@ -394,6 +397,9 @@ impl Book {
         let (summary, interval) = (&mut self.summary, statement.interval);
         summary.totals += statement.totals;
         summary.correction_wh += statement.correction_wh;
+        if statement.outcome.is_corrected && Some(interval) > summary.last_statement {
+            summary.corrected_discrepancy_wh = summary.totals.get_own_discrepancy_wh();
+        }
         summary.first_statement = Some(summary.first_statement.unwrap_or(interval).min(interval));
         summary.last_statement = summary.last_statement.max(Some(interval));
         let bytes = encode(statement);

@@ -37,6 +37,8 @@ pub struct RoundReport {
     /// What the component aims to deliver: zero, or the setpoint clamped to the limits below.
     pub expected_power: Power,
     pub metered_power: Power,
+    /// This site's term of the sum `metered_power`. It is private to the site.
+    pub own_metered_power: Power,
     /// The mean time by which `metered_power` follows a change of the target, in addition to `age`.
     /// It does not apply to a site's first target after a time without a result.
     pub metering_delay: Duration,

@@ -6,6 +6,7 @@
 mod estimate;
 mod meter;
 mod plausibility;
+mod position;
 mod segment;
 mod share;
 #[cfg(test)]
@@ -19,6 +20,7 @@ use estimate::REVERT_TIME;
 use meter::Meter;
 use nexbridge_types::{BatteryReading, FleetParameters, Instant, Nameplate, RoundReport};
 use plausibility::Plausibility;
+use position::ReportedPosition;
 use segment::{Forecast, MeterSample, Segment};
 use share::Share;
 use std::collections::VecDeque;
@@ -101,6 +103,7 @@ pub(crate) struct Account {
     /// checkpoint has another.
     zero_reading_at: Option<Instant>,
     share: Share,
+    position: ReportedPosition,
     base: Option<Segment>,
     open_interval: Option<Interval>,
     boundary: Option<Boundary>,
@@ -119,6 +122,7 @@ impl Account {
             meter: None,
             zero_reading_at: None,
             share: Share::default(),
+            position: ReportedPosition::default(),
             base: None,
             open_interval: None,
             boundary: None,
@@ -161,11 +165,13 @@ impl Account {
         }
         self.advance_time(now);
         (self.share).handle_report(now, report, self.nameplate.capacity);
+        (self.position).handle_report(now, report, self.nameplate.capacity);
     }
 
     pub fn handle_expiry(&mut self, now: Instant) {
         self.advance_time(now);
         self.share.handle_expiry(now);
+        self.position.handle_expiry(now);
     }
 
     pub fn handle_checkpoint(&mut self, checkpoint: &Checkpoint) {
@@ -184,6 +190,7 @@ impl Account {
         if now_ms < self.schedule.origin_ms && !has_history {
             (self.started_at, self.base) = (now, None);
             self.share.reset_total(now);
+            self.position.reset_total(now);
             if let Some(meter) = &mut self.meter {
                 meter.reset_total();
                 self.zero_reading_at.take_if(|_| meter.get_ends().is_some());
@@ -313,6 +320,7 @@ impl Account {
             metered_wh: self.meter.as_ref().map_or(0, Meter::get_provisional_wh),
             accrued_share_wh,
             service_kwh_s,
+            reported_position_wh: self.position.get_total_wh(time, lead_time),
         }
     }
 

@@ -29,6 +29,17 @@ pub struct Totals {
     pub accrued_share_wh: i64,
     /// Capacity times time in service.
     pub service_kwh_s: i64,
+    /// The position according to the rounds alone. Its sum over the fleet is zero, except for the
+    /// rounds that a site misses or loses in a crash.
+    pub reported_position_wh: i64,
+}
+
+impl Totals {
+    /// The site's term of the fleet's discrepancy: the part of its metered energy minus its accrued
+    /// share that the rounds do not attribute to its position.
+    pub(crate) fn get_own_discrepancy_wh(&self) -> i64 {
+        self.metered_wh - self.accrued_share_wh - self.reported_position_wh
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -14,6 +14,8 @@ use std::time::Duration;
 const FLEET_SUM_TIMEOUT: Duration = Duration::from_secs(5);
 /// The battery of a site that has left has stopped after this time.
 const SETTLING_TIME: Duration = Duration::from_secs(4);
+/// Twice the time of a site's rated power by which its reported position can differ from its true one.
+const POSITION_ERROR_TIME_S: i128 = 2;
 
 /// The sites that dispatch has counted in every round from `since` on.
 #[derive(Clone, Copy)]
@@ -121,7 +123,7 @@ impl Corrector {
             (fleet.filter(|fleet| is_whole_fleet(fleet, parameters)))
                 .and_then(|fleet| compute_group_part_wh(&totals, &fleet))
         } else {
-            self.compute_provisional_wh(epoch)
+            self.compute_provisional_wh(epoch, parameters)
         };
         Some(Resolution::new(totals, discrepancy_wh))
     }
@@ -131,26 +133,52 @@ impl Corrector {
     }
 
     /// While the same sites hold the command, the others' positions are constant. Any change in the
-    /// sum is then new discrepancy.
-    fn compute_provisional_wh(&mut self, epoch: &GatheredEpoch) -> Option<i64> {
-        let (Membership { identity, since }, totals) = (self.membership?, &epoch.totals);
-        let (site_count, _, holds_command) = identity;
-        if !holds_command
-            || i64::from(site_count) != totals.site_count
-            || since + SETTLING_TIME > epoch.interval_end
-        {
+    /// sum is then new discrepancy. Across a change in membership, the sites' own terms estimate it.
+    fn compute_provisional_wh(
+        &mut self,
+        epoch: &GatheredEpoch,
+        parameters: &FleetParameters,
+    ) -> Option<i64> {
+        let totals = &epoch.totals;
+        let membership = self.membership.filter(|membership| {
+            let (site_count, _, holds_command) = membership.identity;
+            holds_command && i64::from(site_count) == totals.site_count
+        });
+        // Any other minority keeps its terms for a later clearing, because too few sites would share them.
+        if membership.is_none() && totals.site_count <= i64::from(parameters.site_count / 2) {
             return None;
         }
+        let estimate_wh = self.estimate_discrepancy_wh(totals, parameters);
+        let Some(Membership { since, .. }) =
+            membership.filter(|membership| membership.since + SETTLING_TIME <= epoch.interval_end)
+        else {
+            return estimate_wh;
+        };
         let identity = (since, totals.readiness);
-        match self.anchor.filter(|anchor| anchor.identity == identity) {
-            Some(anchor) => totals.discrepancy_wh.checked_sub(anchor.unshared_wh),
-            None => {
-                self.anchor = Some(Anchor {
-                    identity,
-                    unshared_wh: totals.discrepancy_wh.checked_sub(totals.correction_wh)?,
-                });
-                None
-            }
+        if let Some(anchor) = self.anchor.filter(|anchor| anchor.identity == identity) {
+            return totals.discrepancy_wh.checked_sub(anchor.unshared_wh);
         }
+        let shared_wh = estimate_wh.unwrap_or(totals.correction_wh);
+        self.anchor = Some(Anchor {
+            identity,
+            unshared_wh: totals.discrepancy_wh.checked_sub(shared_wh)?,
+        });
+        estimate_wh
+    }
+
+    /// The booked corrections plus the sites' new terms. `None` if the sampling errors in the absent
+    /// sites' terms could cancel most of those, so that no correction is the better estimate.
+    fn estimate_discrepancy_wh(&self, totals: &Lanes, parameters: &FleetParameters) -> Option<i64> {
+        let compute_absent_rating_w = |present: i64, total: i64| {
+            let absent = i128::from(total) - i128::from(present);
+            i128::from(parameters.total_rating.0) * absent / i128::from(total.max(1))
+        };
+        let by_count_w = compute_absent_rating_w(totals.site_count, parameters.site_count.into());
+        let by_capacity_w = self.membership.map_or(0, |membership| {
+            compute_absent_rating_w(membership.identity.1.0, parameters.total_capacity.0)
+        });
+        let threshold_wh = by_count_w.max(by_capacity_w) * POSITION_ERROR_TIME_S / 3600;
+        (totals.correction_wh.checked_add(totals.new_discrepancy_wh))
+            .filter(|_| i128::from(totals.new_discrepancy_wh).abs() > threshold_wh)
     }
 }

@@ -99,6 +99,7 @@ impl FleetSum {
             credit_wh: 0,
             debit_wh: 0,
             correction_wh: 0,
+            new_discrepancy_wh: 0,
             ..input
         };
         let peers = self.up_peers.iter().map(|peer| (*peer, true)).collect();

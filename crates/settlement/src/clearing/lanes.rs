@@ -10,7 +10,7 @@ use nexbridge_push_sum::{LaneWidth, MaskSettings, Mass, Settings};
 use nexbridge_types::FleetParameters;
 use nexbridge_types::manifest::MAX_LINK_COUNT;
 
-pub const LANE_COUNT: usize = 9;
+pub const LANE_COUNT: usize = 10;
 /// Fractional bits of the terms of a flow, which is rounded once.
 const FRACTION_BITS: u32 = 16;
 /// The bound of a mask, in units of the energy that an average site can move in one interval.
@@ -30,6 +30,7 @@ const MAX_FLOW_WH: u64 = 1_000_000_000_000;
 /// Half a watt-hour per link, and for each of the correction and the carried balance.
 const MAX_ROUNDING_WH: u64 = MAX_LINK_COUNT as u64 / 2 + 1;
 
+/// The flooded totals omit the lanes that only the initiator reads.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Lanes {
     /// The balance if it is positive.
@@ -46,8 +47,13 @@ pub struct Lanes {
     pub readiness: i64,
     /// Opposite at the two ends of each link of the manifest, so the total is zero if no site of the
     /// epoch has a neighbor outside it.
+    #[borsh(skip)]
     pub cut_checksum: i64,
+    /// The site's own discrepancy since its last correction.
+    #[borsh(skip)]
+    pub new_discrepancy_wh: i64,
     /// Zero. A nonzero total shows that mass is missing.
+    #[borsh(skip)]
     pub check: i64,
 }
 
@@ -62,6 +68,7 @@ impl From<Lanes> for Mass<LANE_COUNT> {
             lanes.site_count,
             lanes.readiness,
             lanes.cut_checksum,
+            lanes.new_discrepancy_wh,
             lanes.check,
         ])
     }
@@ -78,7 +85,8 @@ impl From<Mass<LANE_COUNT>> for Lanes {
             site_count: lanes[5],
             readiness: lanes[6],
             cut_checksum: lanes[7],
-            check: lanes[8],
+            new_discrepancy_wh: lanes[8],
+            check: lanes[9],
         }
     }
 }
@@ -124,6 +132,7 @@ pub fn build_epoch_settings(
         site_count: 0,
         readiness: 0,
         cut_checksum: 0,
+        new_discrepancy_wh: i64::MAX,
         check: i64::MAX,
     };
     let node_scale = Lanes {

@@ -287,6 +287,8 @@ impl Ledger {
                 correction_wh: summary.correction_wh,
                 service_kwh_s: totals.service_kwh_s,
                 discrepancy_wh: uncorrected_wh - former_wh,
+                new_discrepancy_wh: totals.get_own_discrepancy_wh()
+                    - summary.corrected_discrepancy_wh,
                 readiness: revision as i64 + 1,
                 ..input
             };

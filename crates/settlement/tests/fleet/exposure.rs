@@ -1,6 +1,7 @@
 //! What a site that never returns leaves unsettled.
 
-use crate::harness::INTERVAL_MS;
+use crate::checks::list_statements;
+use crate::harness::{Fleet, INTERVAL_MS};
 use crate::{SECOND_OF_SHARE_WH, build_fleet, replace_disk};
 use nexbridge_settlement::MemoryDisk;
 
@@ -38,4 +39,35 @@ fn exposure_to_a_site_that_never_returns_is_bounded_and_reported() {
         exposed_count += usize::from(first_exposure_wh != Some(0));
     }
     assert!(exposed_count >= 3, "{exposed_count} kills left a flow");
+}
+
+#[test]
+fn energy_that_moves_during_a_fleet_wide_outage_is_not_carried() {
+    let get_position_wh = |fleet: &Fleet| {
+        let site = &fleet.sites[ABSENT_SITE];
+        site.registers_wh[0] - site.registers_wh[1] - site.ideal_share_wh
+    };
+    for unreported_wh in [500.0, 5_000.0] {
+        let mut fleet = build_fleet(18);
+        fleet.run_until(2 * INTERVAL_MS);
+        let cleared_wh = get_position_wh(&fleet);
+        fleet.run_for(9_000);
+        let expected_wh = cleared_wh - get_position_wh(&fleet);
+        (0..8).for_each(|index| fleet.kill_site(index));
+        // The batteries keep their power until their revert timers expire.
+        (fleet.sites.iter_mut()).for_each(|site| site.registers_wh[0] += unreported_wh);
+        fleet.run_until(4 * INTERVAL_MS + 3_000);
+        let survivors = (0..8).filter(|index| *index != ABSENT_SITE);
+        survivors.clone().for_each(|index| fleet.start_site(index));
+        fleet.run_until(7 * INTERVAL_MS + 9_000);
+        let carried_wh: i64 =
+            (survivors.map(|index| list_statements(&fleet, index)[6].carried_wh)).sum();
+        // A discrepancy of up to 2 s of the absent site's rating of 1C is not estimated.
+        let capacity_wh: i64 = fleet.sites.iter().map(|site| site.capacity_wh).sum();
+        let site_capacity_wh = fleet.sites[ABSENT_SITE].capacity_wh.max(capacity_wh / 8);
+        assert!(
+            (carried_wh as f64 - expected_wh).abs() <= 2.0 * site_capacity_wh as f64 / 3600.0,
+            "{carried_wh} Wh carried, expected {expected_wh} Wh"
+        );
+    }
 }
