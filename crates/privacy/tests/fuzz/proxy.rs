@@ -3,12 +3,12 @@
 
 use curve25519_dalek::MontgomeryPoint;
 use nexbridge_protocol::MAX_DATAGRAM_LENGTH;
+use nexbridge_protocol::wire::datagram::{COUNTER_LENGTH, HEADER_LENGTH};
 use nexbridge_types::SecretKey;
 use snow::resolvers::{DefaultResolver, FallbackResolver, RingResolver};
 use snow::{Builder, HandshakeState, StatelessTransportState};
 
-const HEADER_LENGTH: usize = 5;
-const DATA_HEADER_LENGTH: usize = HEADER_LENGTH + 6;
+const DATA_HEADER_LENGTH: usize = HEADER_LENGTH + COUNTER_LENGTH;
 const MAC_LENGTH: usize = 16;
 
 /// The initiating end's datagram, the one that was forwarded, and the two states.
