@@ -118,6 +118,10 @@ impl Blender {
         } else {
             (due_at, due_at + period * RAMP_EPOCH_COUNT)
         };
+        if !is_continuation {
+            // The rest of an open ramp would be added to this result, even beyond the site's limits.
+            self.ramps.clear();
+        }
         self.ramps.push_back(Ramp {
             outcome,
             start,

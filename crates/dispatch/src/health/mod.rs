@@ -1,0 +1,327 @@
+//! What a battery really delivers, learned from its metered power against the written power.
+//!
+//! A derated battery, and one that ignores its setpoint, both behave like a battery that is clipped
+//! to a range. The site offers that range. While it is assigned an end of the range, it writes slightly
+//! more: a faulty battery does not react, so the probe costs no error until the battery has recovered.
+//! A limit that is found in one direction is presumed in the other, where the probe can lift it without
+//! an error, whereas finding it later would leave the fleet short for several seconds. Once the
+//! battery exceeds a limit that it has obeyed, the fault has ended, and both limits are lifted.
+//!
+//! A reading that deviates is repeated at once, and counts if it has not moved. That would misjudge a
+//! meter that updates slowly, so a limit that is refuted at once suspends the shortcut.
+
+mod backoff;
+mod gain;
+mod idle;
+
+use crate::history::History;
+use crate::limits::{PowerRange, get_rating};
+use backoff::Backoff;
+use gain::{Comparison, GainCorrector};
+use idle::IdleTester;
+use nexbridge_types::{Instant, Nameplate};
+use std::time::Duration;
+
+/// An inverter with a lag of 50 ms is within the margin of any written power after this time.
+const SETTLING_TIME: Duration = Duration::from_millis(400);
+/// An observation counts after this time if the metered power has not moved.
+const MIN_CONFIRMATION_TIME: Duration = Duration::from_millis(150);
+/// Otherwise it counts after this time, which covers a slower inverter or meter.
+const MAX_CONFIRMATION_TIME: Duration = Duration::from_millis(1_100);
+/// A limit that the battery exceeds this soon after it was learned was a misjudgment.
+const REFUTATION_TIME: Duration = Duration::from_millis(2_500);
+/// The time between polls while the battery deviates or is being tested.
+const FAST_POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// A site whose battery has operated for less than the first time when the fleet is active has returned
+/// to it. It knows no limits, and polls fast for the second time, during which it ramps up.
+const MAX_RETURN_DELAY: Duration = Duration::from_secs(3);
+const RETURN_DURATION: Duration = Duration::from_secs(12);
+/// Metered power may differ from the requested power by this share of the rating.
+const RATING_MARGIN: f64 = 0.001;
+/// A probe exceeds the range by this share of the rating, and by at least two steps of the power register.
+const PROBE_SHARE: f64 = 0.0005;
+/// A battery that is stuck at one power is probed in each direction for this time in turn.
+const PROBE_TURN_TIME: Duration = Duration::from_millis(2_250);
+
+#[derive(Clone, Copy, PartialEq)]
+enum Observation {
+    AsExpected,
+    BelowWritten,
+    AboveWritten,
+    BelowRange,
+    AboveRange,
+}
+
+/// What supports one end of the range.
+#[derive(Clone, Copy, PartialEq)]
+enum Evidence {
+    /// The limit at the other end.
+    Presumed,
+    /// A reading that may have been taken while the power was still moving.
+    Learned,
+    /// A reading during a probe.
+    Probed,
+}
+
+pub(crate) struct HealthMonitor {
+    margin: f64,
+    probe: f64,
+    /// A step of a 16-bit power register with a decimal scale factor.
+    resolution: f64,
+    /// The charge rating divided by the discharge rating, or 1 if either is zero.
+    charge_ratio: f64,
+    range: PowerRange,
+    lowest_evidence: Evidence,
+    highest_evidence: Evidence,
+    learned_at: Option<Instant>,
+    /// The requested powers, before the gain.
+    writes: History<f64>,
+    gain_corrector: GainCorrector,
+    idle_tester: IdleTester,
+    /// Active while a reading that has not moved is no confirmation.
+    slow_meter: Backoff,
+    /// The newest observation, and the time of the first reading in a row that showed it.
+    observation: Option<(Observation, Instant)>,
+    /// The metered power within that row, and since when it has not moved.
+    steady_power: (f64, Instant),
+    /// The time of the first reading since the battery last failed to operate.
+    operating_since: Option<Instant>,
+    returned_at: Option<Instant>,
+    read_at: Instant,
+}
+
+impl HealthMonitor {
+    pub(crate) fn new(nameplate: &Nameplate) -> Self {
+        let (charge, discharge) = (
+            nameplate.max_charge.0 as f64,
+            nameplate.max_discharge.0 as f64,
+        );
+        let rating = get_rating(nameplate);
+        let resolution = 10_f64.powf((rating / f64::from(i16::MAX)).log10().ceil().max(0.0));
+        Self {
+            margin: rating * RATING_MARGIN,
+            probe: (rating * PROBE_SHARE).max(2.0 * resolution),
+            resolution,
+            charge_ratio: if charge.min(discharge) > 0.0 {
+                charge / discharge
+            } else {
+                1.0
+            },
+            range: PowerRange::UNBOUNDED,
+            lowest_evidence: Evidence::Presumed,
+            highest_evidence: Evidence::Presumed,
+            learned_at: None,
+            writes: History::new(SETTLING_TIME),
+            gain_corrector: GainCorrector::new(),
+            idle_tester: IdleTester::new(rating),
+            slow_meter: Backoff::default(),
+            observation: None,
+            steady_power: (0.0, Instant::default()),
+            operating_since: None,
+            returned_at: None,
+            read_at: Instant::default(),
+        }
+    }
+
+    pub(crate) fn get_range(&self) -> PowerRange {
+        self.range
+    }
+
+    /// Whether the battery follows its setpoint in neither direction.
+    pub(crate) fn is_stuck(&self) -> bool {
+        self.range.highest - self.range.lowest <= self.margin
+    }
+
+    /// Returns the factor by which a write must exceed the requested power.
+    pub(crate) fn get_gain(&self) -> f64 {
+        self.gain_corrector.get_gain()
+    }
+
+    /// Returns when the battery is to be polled, if the usual interval is too long.
+    pub(crate) fn get_next_poll_time(&self) -> Option<Instant> {
+        let is_deviating =
+            (self.observation).is_some_and(|(kind, _)| kind != Observation::AsExpected);
+        let is_returning =
+            (self.returned_at).is_some_and(|time| self.read_at - time < RETURN_DURATION);
+        let is_testing = self.gain_corrector.is_in_trial() || self.idle_tester.is_pulsing();
+        (is_deviating || is_returning || is_testing).then(|| self.read_at + FAST_POLL_INTERVAL)
+    }
+
+    /// Must precede each write while the fleet has a setpoint.
+    pub(crate) fn detect_return(&mut self, now: Instant) {
+        if self.returned_at.is_none()
+            && (self.operating_since).is_some_and(|time| now - time < MAX_RETURN_DELAY)
+        {
+            self.returned_at = Some(now);
+            self.idle_tester.start_probe(now);
+        }
+    }
+
+    /// Returns the power to request for `assigned`: within `limits`, and with a probe if one is due.
+    /// `offer_unit` is the power by which an offer may round an end of the range.
+    pub(crate) fn prepare_write(
+        &mut self,
+        now: Instant,
+        assigned: f64,
+        limits: PowerRange,
+        offer_unit: f64,
+    ) -> f64 {
+        let is_at_highest = assigned >= self.range.highest - offer_unit;
+        let is_at_lowest = assigned <= self.range.lowest + offer_unit;
+        let is_upward_turn = (now.0 / PROBE_TURN_TIME.as_micros() as u64).is_multiple_of(2);
+        let power = limits.clamp(if is_at_highest && (is_upward_turn || !is_at_lowest) {
+            self.range.highest + self.probe
+        } else if is_at_lowest {
+            self.range.lowest - self.probe
+        } else {
+            (self.idle_tester).adjust_write(now, assigned, self.probe, limits)
+        });
+        self.writes.push_value(now, power);
+        power
+    }
+
+    /// Discards the write history, after an interval in which the writes may not have had an effect.
+    pub(crate) fn clear_writes(&mut self) {
+        self.writes.clear();
+        self.gain_corrector.cancel_trial();
+        self.idle_tester.stop_test();
+        (self.observation, self.operating_since, self.returned_at) = (None, None, None);
+    }
+
+    pub(crate) fn handle_metered_power(&mut self, now: Instant, metered: f64) {
+        self.read_at = now;
+        self.operating_since.get_or_insert(now);
+        let Some(writes) = self.writes.list_values(now).map(PowerRange::from_points) else {
+            return;
+        };
+        let expected = self.range.clamp_range(writes).clamp(metered);
+        let is_in_deadband =
+            (self.idle_tester).handle_reading(now, metered, expected, self.resolution);
+        let observation = match is_in_deadband {
+            true if self.range.clamp(metered) == metered => Observation::AsExpected,
+            _ => self.classify_power(metered, expected),
+        };
+        let is_confirmed = self.confirm_observation(now, observation, metered);
+        let reading = Comparison {
+            time: now,
+            metered,
+            expected,
+            write_spread: writes.highest - writes.lowest,
+        };
+        let response_time = match self.slow_meter.is_active(now) {
+            true => SETTLING_TIME + MAX_CONFIRMATION_TIME,
+            false => SETTLING_TIME,
+        };
+        let is_gain_error =
+            (self.gain_corrector).handle_reading(reading, is_confirmed, self.margin, response_time);
+        if is_confirmed && !is_gain_error {
+            self.update_range(now, observation, metered, writes);
+        }
+    }
+
+    /// Returns whether enough readings in a row have shown `observation`. One may be a glitch.
+    fn confirm_observation(&mut self, now: Instant, observation: Observation, metered: f64) -> bool {
+        self.observation.take_if(|(kind, _)| *kind != observation);
+        if self.observation.is_none() || (metered - self.steady_power.0).abs() > self.margin / 3.0 {
+            self.steady_power = (metered, now);
+        }
+        let (_, observed_at) = *self.observation.get_or_insert((observation, now));
+        now - observed_at >= MAX_CONFIRMATION_TIME
+            || now - self.steady_power.1 >= MIN_CONFIRMATION_TIME && !self.slow_meter.is_active(now)
+    }
+
+    fn update_range(
+        &mut self,
+        now: Instant,
+        observation: Observation,
+        metered: f64,
+        writes: PowerRange,
+    ) {
+        // A battery that ignores its setpoint leaves a learned range too, when it reverts to 0 W.
+        let is_refuted = (self.learned_at).is_some_and(|time| now - time < REFUTATION_TIME)
+            && self.compare_with_range(metered) != Observation::AsExpected
+            && metered != 0.0;
+        let range = &mut self.range;
+        match observation {
+            // The margin can hide an error of a limit that exceeds a small fleet's tolerance.
+            Observation::AsExpected => {
+                if writes.lowest > range.highest && self.highest_evidence != Evidence::Probed {
+                    self.set_highest(metered, Evidence::Probed);
+                } else if writes.highest < range.lowest && self.lowest_evidence != Evidence::Probed
+                {
+                    self.set_lowest(metered, Evidence::Probed);
+                }
+            }
+            Observation::BelowRange if self.lowest_evidence == Evidence::Presumed => {
+                range.lowest = f64::NEG_INFINITY
+            }
+            Observation::AboveRange if self.highest_evidence == Evidence::Presumed => {
+                range.highest = f64::INFINITY
+            }
+            _ if is_refuted => {
+                (self.range, self.learned_at) = (PowerRange::UNBOUNDED, None);
+                self.slow_meter.start(now);
+            }
+            Observation::BelowRange | Observation::AboveRange => *range = PowerRange::UNBOUNDED,
+            Observation::BelowWritten => {
+                self.set_highest(metered, Evidence::Learned);
+                self.learned_at = Some(now);
+            }
+            Observation::AboveWritten => {
+                self.set_lowest(metered, Evidence::Learned);
+                self.learned_at = Some(now);
+            }
+        }
+        if observation != Observation::AsExpected {
+            self.observation = None;
+            self.idle_tester.stop_test();
+        }
+        if self.is_stuck() {
+            self.range = PowerRange::from_point(self.range.clamp(metered));
+        }
+    }
+
+    fn set_highest(&mut self, power: f64, evidence: Evidence) {
+        let presumed = -power * self.charge_ratio;
+        if evidence == Evidence::Learned && power >= 0.0 && presumed > self.range.lowest {
+            (self.range.lowest, self.lowest_evidence) = (presumed, Evidence::Presumed);
+        }
+        self.range.lowest = self.range.lowest.min(power);
+        (self.range.highest, self.highest_evidence) = (power, evidence);
+    }
+
+    fn set_lowest(&mut self, power: f64, evidence: Evidence) {
+        let presumed = -power / self.charge_ratio;
+        if evidence == Evidence::Learned && power <= 0.0 && presumed < self.range.highest {
+            (self.range.highest, self.highest_evidence) = (presumed, Evidence::Presumed);
+        }
+        self.range.highest = self.range.highest.max(power);
+        (self.range.lowest, self.lowest_evidence) = (power, evidence);
+    }
+
+    /// `expected` is the power nearest to `metered` that the recent writes explain.
+    fn classify_power(&self, metered: f64, expected: f64) -> Observation {
+        if metered < expected - self.margin {
+            Observation::BelowWritten
+        } else if metered > expected + self.margin {
+            Observation::AboveWritten
+        } else {
+            self.compare_with_range(metered)
+        }
+    }
+
+    fn compare_with_range(&self, metered: f64) -> Observation {
+        // The reading of a constant power can alternate between two steps of the register.
+        let threshold = (self.probe / 2.0).max(1.5 * self.resolution);
+        if metered > self.range.highest + threshold {
+            Observation::AboveRange
+        } else if metered < self.range.lowest - threshold {
+            Observation::BelowRange
+        } else {
+            Observation::AsExpected
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;
