@@ -204,6 +204,19 @@ fn regular_writes_poll_once_a_second_without_a_timeout() {
 }
 
 #[test]
+fn requested_poll_starts_early_and_only_once() {
+    for mut fixture in [Fixture::connect(), Fixture::connect_without_pipelining()] {
+        let time = fixture.now + Duration::from_millis(200);
+        fixture.driver.request_poll(time);
+        assert_eq!(fixture.driver.poll_timeout(), Some(time));
+        fixture.fire_timeout();
+        assert!(fixture.wait_for_reading().is_some());
+        let expected = time + Duration::from_millis(1_250);
+        assert_eq!(fixture.driver.poll_timeout(), Some(expected));
+    }
+}
+
+#[test]
 fn only_the_newest_queued_setpoint_is_written_and_never_renewed() {
     let mut fixture = Fixture::connect();
     fixture.now += Duration::from_secs(1);

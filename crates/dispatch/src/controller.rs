@@ -39,6 +39,7 @@ pub struct Controller {
     meter: MeterAligner,
     /// The curve of the previous offer.
     curve: Curve,
+    unit: LaneUnit,
     offered_at: Instant,
     balancing_since: Instant,
     /// False until the first setpoint. An idle fleet delivers nothing, so its curves need no slew limit.
@@ -65,6 +66,7 @@ impl Controller {
             blender: Blender::default(),
             meter: MeterAligner::new(),
             curve: [0.0; KNOT_COUNT],
+            unit: LaneUnit { exponent: 0 },
             offered_at: Instant::default(),
             balancing_since: Instant::default(),
             is_fleet_active: false,
@@ -137,17 +139,23 @@ impl Controller {
         self.blender.get_next_write_time(now)
     }
 
+    /// Returns when the battery is to be polled, if that is sooner than usual. Call it after each reading.
+    pub fn get_next_poll_time(&self) -> Option<Instant> {
+        self.health.get_next_poll_time()
+    }
+
     /// Takes one poll of the battery, about once a second. `None` means that it does not answer.
     pub fn handle_reading(&mut self, now: Instant, reading: Option<BatteryReading>) {
         let Some(reading) = reading.filter(|reading| reading.charge.get_percent().is_finite())
         else {
-            return;
+            return self.health.clear_writes();
         };
-        if reading.is_operating && self.get_level_percent(now).is_some() {
+        if !reading.is_operating || self.get_level_percent(now).is_none() {
+            self.health.clear_writes();
+        }
+        if reading.is_operating {
             self.health
                 .handle_metered_power(now, reading.power.0 as f64);
-        } else {
-            self.health.clear_writes();
         }
         match &mut self.charge_filter {
             Some(filter) => filter.handle_reading(now, reading, &self.nameplate),
@@ -164,8 +172,12 @@ impl Controller {
             self.active_at = now;
         }
         let limits = self.compute_write_limits(now);
-        let requested = self.health.prepare_write(now, power.0 as f64, limits);
-        self.meter.handle_write(now, requested);
+        if self.is_fleet_active {
+            self.health.detect_return(now);
+        }
+        let (assigned, offer_unit) = (power.0 as f64, self.unit.decode(1) as f64);
+        let requested = self.health.prepare_write(now, assigned, limits, offer_unit);
+        self.meter.handle_write(now, limits.clamp(assigned));
         Power(limits.clamp(requested * self.health.get_gain()) as i64)
     }
 
@@ -220,7 +232,7 @@ impl Controller {
         if self.curve != [0.0; KNOT_COUNT] {
             self.active_at = now;
         }
-        self.offered_at = now;
+        (self.offered_at, self.unit) = (now, unit);
         let mut offer = Offer { lanes };
         let was_urgent = std::mem::replace(&mut self.is_urgent, is_urgent);
         self.switch_request_count += i32::from(is_urgent && !was_urgent);

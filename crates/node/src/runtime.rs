@@ -192,6 +192,9 @@ impl Runtime {
             battery.handle_timeout(now);
             while let Some(reading) = battery.poll_reading() {
                 self.node.handle_battery_reading(now, reading);
+                if let Some(time) = self.node.get_battery_poll_time() {
+                    battery.request_poll(time);
+                }
             }
         }
         if now >= self.node.poll_timeout() {

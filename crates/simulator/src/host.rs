@@ -290,7 +290,11 @@ impl Host {
             Role::Site(_) => (MAX_POLL_INTERVAL, MAX_POLL_INTERVAL),
             Role::Gateway(..) => (GATEWAY_POLL_INTERVAL, GATEWAY_POLL_INTERVAL),
         };
-        if local_now >= process.polled_at + min_poll_interval {
+        let get_poll_time = |process: &Process, interval| {
+            let requested_time = process.node.get_battery_poll_time().unwrap_or(NEVER);
+            requested_time.min(process.polled_at + interval)
+        };
+        if local_now >= get_poll_time(process, min_poll_interval) {
             process.polled_at = local_now;
             let clocks = self.clock.read(now, world.time_base);
             if let Some(saved) = process.node.handle_clock_reading(local_now, clocks) {
@@ -302,6 +306,10 @@ impl Host {
                     .advance_model(index, now)
                     .get_reading(self.charge_offset);
                 process.node.handle_battery_reading(local_now, reading);
+                // The reading is the response to a request, and starts a pass of its own.
+                if let Some(power) = process.node.poll_power(local_now) {
+                    environment.batteries.set_power(index, now, power);
+                }
             } else if let Role::Gateway(gateway, _) = &mut process.role {
                 gateway.view.synchronize_node(
                     local_now,
@@ -367,7 +375,7 @@ impl Host {
         }
         let deadline = (process.node.poll_timeout())
             .min(service_deadline)
-            .min(process.polled_at + max_poll_interval);
+            .min(get_poll_time(process, max_poll_interval));
         self.wake_at = process.clock.compute_wake_time(now, deadline);
     }
 }

@@ -77,6 +77,13 @@ impl BatteryDriver {
         self.update_session(now, |session| session.set_power(now, power));
     }
 
+    /// Starts the next poll at `time` at the latest. It does nothing without a connection.
+    pub fn request_poll(&mut self, time: Instant) {
+        if let Some(session) = &mut self.session {
+            session.request_poll(time);
+        }
+    }
+
     pub fn handle_ready(&mut self, now: Instant) {
         self.update_session(now, |session| session.advance(now));
     }

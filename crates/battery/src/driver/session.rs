@@ -52,6 +52,8 @@ pub(super) struct Session {
     request_time: Instant,
     /// Start of the latest poll, or `None` if one is due at once.
     poll_time: Option<Instant>,
+    /// When the owner needs the next poll, if that is sooner than usual.
+    requested_poll_time: Option<Instant>,
     /// The newest setpoint that has not been sent, and the time at which it was set.
     pending_setpoint: Option<(Power, Instant)>,
 
@@ -85,6 +87,7 @@ impl Session {
             device: None,
             request_time: now,
             poll_time: None,
+            requested_poll_time: None,
             pending_setpoint: None,
 
             was_last_request_write: false,
@@ -116,11 +119,19 @@ impl Session {
 
     pub fn get_deadline(&self) -> Instant {
         if self.connection.is_idle() {
-            self.poll_time
-                .map_or(Instant(0), |time| time + MAX_POLL_INTERVAL)
+            self.get_poll_deadline()
         } else {
             self.request_time + REQUEST_TIMEOUT
         }
+    }
+
+    pub fn request_poll(&mut self, time: Instant) {
+        self.requested_poll_time = Some(time);
+    }
+
+    fn get_poll_deadline(&self) -> Instant {
+        let deadline = (self.poll_time).map_or(Instant(0), |time| time + MAX_POLL_INTERVAL);
+        deadline.min(self.requested_poll_time.unwrap_or(deadline))
     }
 
     pub fn update_registration(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
@@ -158,7 +169,7 @@ impl Session {
 
     fn queue_requests(&mut self, now: Instant, device: DeviceMap) {
         let poll_age = self.poll_time.map_or(Duration::MAX, |time| now - time);
-        let is_read_required = self.storage.is_some() || poll_age >= MAX_POLL_INTERVAL;
+        let is_read_required = self.storage.is_some() || now >= self.get_poll_deadline();
         let is_read_allowed = is_read_required || poll_age >= MIN_POLL_INTERVAL;
         let is_pipelined = self.pipelining == Pipelining::Enabled;
         // Without pipelining, writes and required reads alternate, so that neither starves.
@@ -184,7 +195,7 @@ impl Session {
     /// Queues the next read of a poll, or both reads if pipelining is enabled.
     fn queue_reads(&mut self, now: Instant, device: DeviceMap) {
         if self.storage.is_none() {
-            self.poll_time = Some(now);
+            (self.poll_time, self.requested_poll_time) = (Some(now), None);
             self.connection
                 .queue_request(device.storage.build_read_request(), Operation::ReadStorage);
         }

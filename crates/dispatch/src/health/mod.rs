@@ -220,7 +220,12 @@ impl HealthMonitor {
     }
 
     /// Returns whether enough readings in a row have shown `observation`. One may be a glitch.
-    fn confirm_observation(&mut self, now: Instant, observation: Observation, metered: f64) -> bool {
+    fn confirm_observation(
+        &mut self,
+        now: Instant,
+        observation: Observation,
+        metered: f64,
+    ) -> bool {
         self.observation.take_if(|(kind, _)| *kind != observation);
         if self.observation.is_none() || (metered - self.steady_power.0).abs() > self.margin / 3.0 {
             self.steady_power = (metered, now);

@@ -202,6 +202,11 @@ impl Node {
             .push_back((None, ServiceEvent::Battery(reading)));
     }
 
+    /// Returns when the battery is to be polled, if that is sooner than usual.
+    pub fn get_battery_poll_time(&self) -> Option<Instant> {
+        self.command.controller.as_ref()?.get_next_poll_time()
+    }
+
     /// May be called early.
     pub fn handle_timeout(&mut self, now: Instant) {
         self.detect_pause(now);

@@ -139,15 +139,12 @@ impl Fleet {
         };
         for index in 0..self.sites.len() {
             for (now, event) in self.draw_events(index, setpoint).into_iter().flatten() {
-                self.write_ramp(index, now);
+                self.run_timers(index, now);
                 let site = &mut self.sites[index];
                 match event {
                     Event::Wave => site.handle_wave(now, result, &mut sum, self.timing),
                     _ if !site.is_running => {}
-                    Event::Poll => {
-                        let reading = self.bank.advance_model(index, now).get_reading(site.offset);
-                        site.controller.handle_reading(now, reading);
-                    }
+                    Event::Poll => self.poll_battery(index, now),
                     Event::Setpoint(power) => {
                         site.target = Some(power);
                         site.controller.handle_setpoint(now);
@@ -155,16 +152,32 @@ impl Fleet {
                 }
                 self.write_power(index, now);
             }
-            self.write_ramp(index, self.now + EPOCH_PERIOD);
+            self.run_timers(index, self.now + EPOCH_PERIOD);
         }
         self.open_totals.push_back(sum);
         self.now += EPOCH_PERIOD;
     }
 
-    fn write_ramp(&mut self, index: usize, end: Instant) {
-        while let Some(time) = self.sites[index].next_write_at.take_if(|time| *time < end) {
+    /// Makes the writes and polls that the site's controller requests before `end`.
+    fn run_timers(&mut self, index: usize, end: Instant) {
+        while self.sites[index].is_running {
+            let site = &self.sites[index];
+            let poll_at = site.controller.get_next_poll_time();
+            let times = site.next_write_at.into_iter().chain(poll_at);
+            let Some(time) = times.min().filter(|time| *time < end) else {
+                return;
+            };
+            if poll_at == Some(time) {
+                self.poll_battery(index, time);
+            }
             self.write_power(index, time);
         }
+    }
+
+    fn poll_battery(&mut self, index: usize, now: Instant) {
+        let site = &mut self.sites[index];
+        let reading = self.bank.advance_model(index, now).get_reading(site.offset);
+        site.controller.handle_reading(now, reading);
     }
 
     fn write_power(&mut self, index: usize, now: Instant) {

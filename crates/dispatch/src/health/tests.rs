@@ -1,0 +1,222 @@
+
+use super::*;
+use nexbridge_types::{Energy, Power};
+
+const RATING: f64 = 1e6;
+
+/// Assigns each of `powers` for 1 s to an inverter that maps written to metered power with
+/// `respond`, and returns the monitor with the last metered power.
+fn run_inverter(powers: &[f64], mut respond: impl FnMut(f64) -> f64) -> (HealthMonitor, f64) {
+    let mut monitor = HealthMonitor::new(&Nameplate {
+        capacity: Energy(1_000_000),
+        max_charge: Power(RATING as i64 / 2),
+        max_discharge: Power(RATING as i64),
+    });
+    let (mut now, mut metered) = (Instant(0), 0.0);
+    for power in powers {
+        let assigned = monitor.get_range().clamp(*power);
+        let requested = monitor.prepare_write(now, assigned, PowerRange::UNBOUNDED, 1.0);
+        metered = respond(requested * monitor.get_gain());
+        now += Duration::from_secs(1);
+        monitor.handle_metered_power(now, metered);
+    }
+    (monitor, metered)
+}
+
+#[test]
+fn gain_error_is_corrected_and_is_no_limit() {
+    for gain in [0.985, 1.015] {
+        let powers = [1e4, 1e5, 1e5, 1e5, 8e5, -4e5, -4e5];
+        let (monitor, metered) = run_inverter(&powers, |power| gain * power);
+        assert!((metered + 4e5).abs() < 1.0, "{metered} W at gain {gain}");
+        let PowerRange { lowest, highest } = monitor.get_range();
+        assert!(lowest.is_infinite() && highest.is_infinite());
+    }
+}
+
+#[test]
+fn tail_of_a_brief_derate_changes_no_gain() {
+    let mut factors = [1.0, 0.5, 0.99, 1.0].into_iter();
+    let respond = |power: f64| power.min(RATING) * factors.next().unwrap();
+    assert_eq!(run_inverter(&[RATING; 4], respond).0.get_gain(), 1.0);
+}
+
+#[test]
+fn trial_that_a_recovery_interrupts_is_undone() {
+    // The battery is stuck at 505 kW for two readings, which starts a trial.
+    let mut stuck_powers = [5.05e5; 2].into_iter();
+    let respond = |power| stuck_powers.next().unwrap_or(power);
+    let (monitor, metered) = run_inverter(&[5e5, 5e5, 4e5, 3e5], respond);
+    assert_eq!((metered, monitor.get_gain()), (3e5, 1.0));
+}
+
+#[test]
+fn ramp_into_a_limit_needs_no_trial() {
+    let (monitor, _) = run_inverter(&[5.02e5, 5.06e5], |power| power.min(5e5));
+    assert_eq!(monitor.get_range().highest, 5e5);
+}
+
+#[test]
+fn limit_from_a_moving_reading_is_corrected_by_the_probe() {
+    let mut readings = [3e5, 600.0].into_iter();
+    let (monitor, _) = run_inverter(&[5e5; 9], |_| readings.next().unwrap_or(0.0));
+    let PowerRange { lowest, highest } = monitor.get_range();
+    assert_eq!((lowest, highest), (0.0, 0.0));
+}
+
+#[test]
+fn recovery_in_one_direction_lifts_both_limits() {
+    let mut limits = [1e5; 3].into_iter();
+    let respond = |power: f64| power.min(limits.next().unwrap_or(RATING));
+    let PowerRange { lowest, highest } = run_inverter(&[8e5; 5], respond).0.get_range();
+    assert!(lowest.is_infinite() && highest.is_infinite());
+}
+
+#[test]
+fn limit_within_the_gain_error_is_learned_and_presumed_in_the_other_direction() {
+    let (monitor, _) = run_inverter(&[5.05e5; 3], |power| power.min(5e5));
+    let PowerRange { lowest, highest } = monitor.get_range();
+    assert_eq!((lowest, highest, monitor.get_gain()), (-2.5e5, 5e5, 1.0));
+}
+
+#[test]
+fn probe_lifts_a_presumed_limit_that_does_not_exist() {
+    let powers = [8e5, 8e5, -4e5, -4e5, -4e5];
+    let (monitor, metered) = run_inverter(&powers, |power| power.min(1e5));
+    assert_eq!((metered, monitor.get_range().highest), (-4e5, 1e5));
+}
+
+/// An inverter with a lag of 50 ms, whose site writes every 50 ms and polls as the driver does.
+struct Bench {
+    monitor: HealthMonitor,
+    now: Instant,
+    written: f64,
+    power: f64,
+    register: f64,
+    register_period_ms: u64,
+    polled_at: Instant,
+    poll_count: u32,
+    limited_step_count: u32,
+}
+
+impl Bench {
+    fn new(rating: f64) -> Self {
+        Self {
+            monitor: HealthMonitor::new(&Nameplate {
+                capacity: Energy(1_000_000),
+                max_charge: Power(rating as i64),
+                max_discharge: Power(rating as i64),
+            }),
+            now: Instant(100_000_000),
+            written: 0.0,
+            power: 0.0,
+            register: 0.0,
+            register_period_ms: 50,
+            polled_at: Instant(0),
+            poll_count: 0,
+            limited_step_count: 0,
+        }
+    }
+
+    /// `respond` maps the written power to the one that the inverter approaches.
+    fn assign_power(&mut self, assigned: f64, duration_ms: u64, respond: impl Fn(f64) -> f64) {
+        for _ in 0..duration_ms / 50 {
+            let (monitor, now) = (&mut self.monitor, self.now);
+            if (now.0 / 1_000).is_multiple_of(self.register_period_ms) {
+                self.register = (self.power / monitor.resolution).round() * monitor.resolution;
+            }
+            let usual_time = self.polled_at + Duration::from_millis(750);
+            if now >= monitor.get_next_poll_time().unwrap_or(usual_time) {
+                monitor.handle_metered_power(now, self.register);
+                (self.polled_at, self.poll_count) = (now, self.poll_count + 1);
+            }
+            let assigned = monitor.get_range().clamp(assigned);
+            self.written = monitor.prepare_write(now, assigned, PowerRange::UNBOUNDED, 1.0);
+            let target = respond(self.written * monitor.get_gain());
+            self.power = target + (self.power - target) * (-1.0_f64).exp();
+            self.limited_step_count += u32::from(monitor.get_range().highest.is_finite());
+            self.now += Duration::from_millis(50);
+        }
+    }
+
+    fn return_to_active_fleet(&mut self, respond: impl Fn(f64) -> f64) {
+        self.assign_power(0.0, 50, respond);
+        self.monitor.detect_return(self.now);
+    }
+}
+
+#[test]
+fn derate_is_learned_within_1400_ms_at_any_phase_of_the_polls() {
+    for phase_ms in (0..750).step_by(50) {
+        let mut bench = Bench::new(RATING);
+        bench.assign_power(1e5, 3_000 + phase_ms, |power| power.min(5e5));
+        bench.assign_power(8e5, 1_400, |power| power.min(5e5));
+        let highest = bench.monitor.get_range().highest;
+        assert!(
+            (highest - 5e5).abs() <= 200.0,
+            "{highest} W at {phase_ms} ms"
+        );
+    }
+}
+
+#[test]
+fn healthy_battery_gets_no_extra_polls() {
+    let mut bench = Bench::new(RATING);
+    for power in [1e6, -1e6, 0.0, 150.0, -3e5].repeat(15) {
+        bench.assign_power(power, 2_000, |power| power);
+    }
+    assert_eq!((bench.poll_count, bench.limited_step_count), (200, 0));
+}
+
+#[test]
+fn limit_between_two_steps_of_the_register_is_kept() {
+    let mut bench = Bench::new(3_623e3);
+    for limit in [1_811_499.0, 1_811_501.0] {
+        bench.assign_power(3e6, 5_000, |power| power.min(limit));
+        assert_eq!(bench.monitor.get_range().highest, 1_811e3);
+    }
+    assert_eq!(bench.limited_step_count, 181);
+}
+
+#[test]
+fn returning_site_finds_an_ignored_setpoint_without_an_assignment() {
+    let mut bench = Bench::new(RATING);
+    bench.return_to_active_fleet(|_| 0.0);
+    bench.assign_power(0.0, 1_500, |_| 0.0);
+    assert!(bench.monitor.is_stuck());
+
+    let mut bench = Bench::new(RATING);
+    bench.return_to_active_fleet(|power| power);
+    for _ in 0..20 {
+        bench.assign_power(0.0, 50, |power| power);
+        assert!(bench.written <= RATING * PROBE_SHARE);
+    }
+    assert_eq!((bench.written, bench.limited_step_count), (0.0, 0));
+}
+
+#[test]
+fn small_assignment_tells_an_ignored_setpoint_from_a_deadband() {
+    for (deadband, is_stuck) in [(f64::INFINITY, true), (5e3, false)] {
+        let mut bench = Bench::new(RATING);
+        let respond = |power: f64| if power.abs() < deadband { 0.0 } else { power };
+        bench.assign_power(300.0, 2_000, respond);
+        assert_eq!(bench.monitor.is_stuck(), is_stuck);
+        bench.assign_power(3e3, 60_000, respond);
+        assert_eq!(bench.limited_step_count > 0, is_stuck);
+    }
+}
+
+#[test]
+fn meter_that_updates_once_a_second_is_soon_no_longer_misjudged() {
+    let mut bench = Bench::new(RATING);
+    bench.register_period_ms = 1_000;
+    let mut count_limited_steps = |setpoint_count| {
+        bench.limited_step_count = 0;
+        for power in [2e5, 6e5, -4e5].into_iter().cycle().take(setpoint_count) {
+            bench.assign_power(power, 10_050, |power| power);
+        }
+        bench.limited_step_count
+    };
+    assert!(count_limited_steps(90) > 0);
+    assert_eq!(count_limited_steps(90), 0);
+}
