@@ -83,9 +83,11 @@ impl Command {
         parameters: &FleetParameters,
     ) {
         let (age, gateways) = (now - adopted.started_at, adopted.result.gateways);
+        self.usual_age = age.min(self.usual_age.saturating_add(MAX_AGE_GROWTH));
         self.unsent_event = Some(ServiceEvent::Round(RoundReport {
             fleet_time,
             age,
+            usual_age: self.usual_age,
             initiator: Some(adopted.initiator),
             parent: adopted.parent,
             gateways,
@@ -112,7 +114,6 @@ impl Command {
             controller.handle_outcome(now, outcome);
         }
         self.newest_result_id = Some(adopted.id);
-        self.usual_age = age.min(self.usual_age.saturating_add(MAX_AGE_GROWTH));
         self.adopted = Some((
             adopted,
             now + (BASE_RESULT_LIFETIME + self.usual_age * 2).min(MAX_RESULT_LIFETIME),

@@ -23,6 +23,9 @@ pub struct RoundReport {
     pub fleet_time: Option<FleetTime>,
     /// Time since the epoch started, which is the age of the totals.
     pub age: Duration,
+    /// `age`, except that it grows only slowly, so that the late result of a stalled epoch does not
+    /// extend its own lifetime.
+    pub usual_age: Duration,
     /// The node that starts the component's epochs. It changes only after a fault.
     pub initiator: Option<NodeId>,
     /// The next hop toward `initiator` in this epoch. `None` at the initiator.

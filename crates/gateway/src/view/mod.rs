@@ -24,16 +24,12 @@ use nexbridge_types::{
 use roster::Roster;
 use std::time::Duration;
 
-/// Figures are stale at an age of this many epoch periods plus twice the usual latency of a result.
+/// Figures are stale at an age of this many epoch periods plus twice the usual age of a result.
 const FRESH_PERIOD_COUNT: u32 = 4;
-/// The latency that counts toward freshness grows by at most this per result, so that the late result
-/// of a stalled epoch does not extend its own freshness.
-const MAX_LATENCY_GROWTH: Duration = Duration::from_millis(500);
 
 struct Round {
     report: RoundReport,
     received_at: Instant,
-    usual_latency: Duration,
     /// When a result first counted sites that its predecessor did not. They had no mean level until then.
     grown_at: Instant,
     /// Whether the node has stopped using the result.
@@ -109,9 +105,6 @@ impl FleetView {
     pub fn handle_event(&mut self, now: Instant, event: &ServiceEvent) {
         match (event, &mut self.round) {
             (&ServiceEvent::Round(report), round) => {
-                let max_latency = (round.as_ref()).map_or(Duration::MAX, |previous| {
-                    previous.usual_latency + MAX_LATENCY_GROWTH
-                });
                 let grown_at = (round.as_ref())
                     .filter(|previous| {
                         previous.report.in_service_capacity >= report.in_service_capacity
@@ -120,7 +113,6 @@ impl FleetView {
                 *round = Some(Round {
                     grown_at,
                     report,
-                    usual_latency: report.age.min(max_latency),
                     received_at: now,
                     is_expired: false,
                 })
@@ -235,7 +227,7 @@ impl FleetView {
         (self.round.as_ref())
             .filter(|round| {
                 !round.is_expired
-                    && round.get_age(now) < period * FRESH_PERIOD_COUNT + round.usual_latency * 2
+                    && round.get_age(now) < period * FRESH_PERIOD_COUNT + round.report.usual_age * 2
             })
             .map(|round| &round.report)
     }

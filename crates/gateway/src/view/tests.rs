@@ -11,6 +11,7 @@ fn build_view(site_count: u32, now: Instant) -> FleetView {
     let capacity = Energy(SITE_CAPACITY_WH * i64::from(site_count));
     let report = RoundReport {
         age: Duration::from_millis(400),
+        usual_age: Duration::from_millis(400),
         holds_command: true,
         metered_power: Power(4_000_000_000),
         site_count,
@@ -57,17 +58,17 @@ fn unreachable_capacity_does_not_depend_on_the_census() {
 fn a_late_result_is_stale_unless_the_mesh_is_consistently_slow() {
     let now = Instant(0);
     let mut view = build_view(4_000, now);
-    let report = RoundReport {
-        age: Duration::from_secs(9),
-        ..view.round.as_ref().unwrap().report
-    };
-    let freshness = [(); 7].map(|()| {
+    // The limit is 4 periods of 0.5 s plus twice the usual age.
+    for (usual_age_ms, is_fresh) in [(900, false), (3_400, false), (3_900, true)] {
+        let report = RoundReport {
+            age: Duration::from_secs(9),
+            usual_age: Duration::from_millis(usual_age_ms),
+            ..view.round.as_ref().unwrap().report
+        };
         view.handle_event(now, &ServiceEvent::Round(report));
-        assert_eq!(view.build_status(now).age_s, Some(9.0));
-        view.build_status(now).is_fresh
-    });
-    // The limit is 4 periods of 0.5 s, plus twice a latency that grows from 0.4 s by 0.5 s per result.
-    assert_eq!(freshness, [false, false, false, false, false, false, true]);
+        let status = view.build_status(now);
+        assert_eq!((status.age_s, status.is_fresh), (Some(9.0), is_fresh));
+    }
 }
 
 #[test]
