@@ -2,7 +2,7 @@
 
 use crate::audit::{Audit, HostAudit};
 use crate::capture::{CaptureKind, Recorder};
-use crate::clock::{HostClock, NEVER};
+use crate::clock::{HostClock, NEVER, TimeBase};
 use crate::disk::Disk;
 use crate::event_log::EventLog;
 use crate::mailbox::Envelope;
@@ -150,7 +150,7 @@ impl Host {
     /// `None` unless the host is a running gateway that accepts the setpoint.
     pub fn submit_setpoint(
         &mut self,
-        now: Instant,
+        (now, time_base): (Instant, TimeBase),
         setpoint: &Signed<Setpoint>,
     ) -> Option<Acknowledgement> {
         if let Some(Process {
@@ -161,9 +161,8 @@ impl Host {
         }) = self.process.as_mut().filter(|_| !self.is_paused)
         {
             let local_now = clock.read(now);
-            let reply = gateway
-                .view
-                .submit_setpoint(local_now, node, local_now, setpoint.clone());
+            let times = (local_now, self.clock.read(now, time_base).wall_time);
+            let reply = (gateway.view).submit_setpoint(local_now, node, times, setpoint.clone());
             log::trace!(
                 "{} answers sequence {}: {reply:?}",
                 self.id,

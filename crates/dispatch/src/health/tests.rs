@@ -1,4 +1,3 @@
-
 use super::*;
 use nexbridge_types::{Energy, Power};
 

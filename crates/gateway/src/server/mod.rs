@@ -80,6 +80,7 @@ pub fn run_gateway(options: GatewayOptions) -> Result<()> {
     let (storage_requests, storage_queue) = mpsc::sync_channel(STORAGE_QUEUE_LENGTH);
     let state = Arc::new(GatewayState {
         started_at,
+        clock_offset_path: options.clock_offset_path,
         view: Mutex::new(view),
         power_samples: Mutex::default(),
         counters: Mutex::default(),
@@ -108,11 +109,8 @@ pub fn run_gateway(options: GatewayOptions) -> Result<()> {
         "gateway {id} serves its API and dashboard at {}",
         listener.url
     );
-    monitor::synchronize_node(&state, options.clock_offset_path.as_deref());
-    http_runtime.spawn(monitor::monitor_fleet(
-        state.clone(),
-        options.clock_offset_path,
-    ));
+    monitor::synchronize_node(&state);
+    http_runtime.spawn(monitor::monitor_fleet(state.clone()));
     http_runtime.spawn(listener.serve(state.clone()));
     std::thread::scope(|scope| {
         scope.spawn(|| state.process_storage_requests(storage_queue));

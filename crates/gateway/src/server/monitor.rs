@@ -2,8 +2,6 @@
 
 use super::state::{GatewayState, Notification};
 use crate::api::PowerSample;
-use nexbridge_node::read_wall_clock;
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::MissedTickBehavior;
@@ -13,8 +11,8 @@ const PERIOD: Duration = Duration::from_millis(500);
 const MAX_POWER_SAMPLE_COUNT: usize = 600;
 
 /// Copies the node's state and the wall clock into the view.
-pub(super) fn synchronize_node(state: &Arc<GatewayState>, clock_offset_path: Option<&Path>) {
-    let wall_clock = (read_wall_clock(clock_offset_path), state.read_clock());
+pub(super) fn synchronize_node(state: &Arc<GatewayState>) {
+    let wall_clock = (state.read_wall_clock(), state.read_clock());
     let job_state = state.clone();
     // If the node's queue is full, the next period repeats the job.
     let _ = state.node.submit(move |node, now| {
@@ -25,12 +23,12 @@ pub(super) fn synchronize_node(state: &Arc<GatewayState>, clock_offset_path: Opt
     });
 }
 
-pub(super) async fn monitor_fleet(state: Arc<GatewayState>, clock_offset_path: Option<PathBuf>) {
+pub(super) async fn monitor_fleet(state: Arc<GatewayState>) {
     let mut ticks = tokio::time::interval(PERIOD);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
     loop {
         ticks.tick().await;
-        synchronize_node(&state, clock_offset_path.as_deref());
+        synchronize_node(&state);
         let events = state.lock_view().detect_events(state.read_clock());
         let status = state.build_status();
         let mut power_samples = state.lock_power_samples();

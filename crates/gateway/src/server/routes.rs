@@ -156,10 +156,11 @@ async fn forward_setpoint(
     let job_state = state.clone();
     // A job that cannot be queued drops `sender`, which fails `receiver`.
     let _ = state.node.submit(move |node, now| {
+        let wall_time = job_state.read_wall_clock();
         drop(sender.send(job_state.lock_view().submit_setpoint(
             job_state.read_clock(),
             node,
-            now,
+            (now, wall_time),
             signed,
         )))
     });

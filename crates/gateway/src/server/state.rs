@@ -8,8 +8,9 @@ use crate::view::FleetView;
 use nexbridge_fleet::update::ManifestStore;
 use nexbridge_node::RuntimeHandle;
 use nexbridge_protocol::Counters;
-use nexbridge_types::{Channel, Instant, Service, ServiceEvent, ServiceOutput};
+use nexbridge_types::{Channel, FleetTime, Instant, Service, ServiceEvent, ServiceOutput};
 use std::collections::VecDeque;
+use std::path::PathBuf;
 use std::sync::mpsc::{Receiver, SyncSender};
 use std::sync::{Arc, Mutex, MutexGuard};
 use tokio::sync::broadcast;
@@ -31,6 +32,7 @@ pub(super) enum StorageRequest {
 pub(super) struct GatewayState {
     /// The origin of the view's clock.
     pub started_at: std::time::Instant,
+    pub clock_offset_path: Option<PathBuf>,
     pub view: Mutex<FleetView>,
     pub power_samples: Mutex<VecDeque<PowerSample>>,
     pub counters: Mutex<Counters>,
@@ -61,6 +63,10 @@ impl GatewayState {
 
     pub fn read_clock(&self) -> Instant {
         Instant(0) + self.started_at.elapsed()
+    }
+
+    pub fn read_wall_clock(&self) -> FleetTime {
+        nexbridge_node::read_wall_clock(self.clock_offset_path.as_deref())
     }
 
     pub fn build_status(&self) -> Status {

@@ -172,15 +172,16 @@ impl FleetView {
     }
 
     /// Gives an operator's setpoint to the node, unless it is stale or exceeds the rate limit.
+    /// `wall_time` is the wall clock at `now`: an earlier reading may predate a correction of the clock.
     pub fn submit_setpoint(
         &mut self,
         now: Instant,
         node: &mut Node,
-        node_now: Instant,
+        (node_now, wall_time): (Instant, FleetTime),
         signed: Signed<Setpoint>,
     ) -> Result<Acknowledgement, Refusal> {
         let setpoint = signed.value.clone();
-        self.read_node(now, node, node_now);
+        self.synchronize_node(now, node, node_now, (wall_time, now));
         let time = self.get_fleet_time(now);
         // The mesh often delivers another gateway's copy before the operator's own request arrives.
         if self

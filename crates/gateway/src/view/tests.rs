@@ -1,5 +1,5 @@
 use super::*;
-use crate::test_fleet::{SITE_CAPACITY_WH, build_manifest, build_setpoint};
+use crate::test_fleet::{OPERATOR_SECRET, SITE_CAPACITY_WH, build_manifest, build_setpoint};
 use nexbridge_types::{Energy, Power};
 
 /// A fleet of 4,000 sites whose round counts `site_count`.
@@ -69,6 +69,19 @@ fn a_late_result_is_stale_unless_the_mesh_is_consistently_slow() {
         let status = view.build_status(now);
         assert_eq!((status.age_s, status.is_fresh), (Some(9.0), is_fresh));
     }
+}
+
+#[test]
+fn replay_is_refused_as_soon_as_a_slow_wall_clock_is_corrected() {
+    let manifest = build_manifest(0)
+        .build_node_manifest(NodeId::from_gateway_index(0))
+        .unwrap();
+    let (started_at, now) = (Instant(0), Instant(25_000));
+    let mut node = Node::new(started_at, manifest.clone(), &OPERATOR_SECRET, [0; 32]).unwrap();
+    let mut view = FleetView::new(started_at, FleetTime(99_000), &manifest, None, Vec::new());
+    let replay = Signed::new(build_setpoint(1, 100_000), &OPERATOR_SECRET);
+    let reply = view.submit_setpoint(now, &mut node, (now, FleetTime(102_025)), replay);
+    assert_eq!(reply.unwrap_err().code, RefusalCode::StaleTime);
 }
 
 #[test]

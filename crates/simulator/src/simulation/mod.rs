@@ -304,7 +304,7 @@ impl<'a> Simulation<'a> {
     }
 
     fn apply_action(&mut self, action: Action) {
-        let now = self.now;
+        let (now, time_base) = (self.now, self.world.time_base);
         match action {
             Action::ChangeNode(id, change) => self.update_host(id, |host, batteries| {
                 host.apply_change(now, change, batteries)
@@ -326,7 +326,9 @@ impl<'a> Simulation<'a> {
                 for id in (0..self.scenario.settings.gateway_count).map(NodeId::from_gateway_index)
                 {
                     is_delivered |= self
-                        .update_host(id, |host, _| host.submit_setpoint(now, &setpoint))
+                        .update_host(id, |host, _| {
+                            host.submit_setpoint((now, time_base), &setpoint)
+                        })
                         .is_some_and(|acknowledgement| acknowledgement.holds_command);
                 }
                 self.operator.is_acknowledged = is_delivered;
@@ -341,13 +343,13 @@ impl<'a> Simulation<'a> {
     }
 
     fn replay_setpoint(&mut self, id: NodeId, setpoint: &Signed<Setpoint>) {
-        let now = self.now;
+        let (now, time_base) = (self.now, self.world.time_base);
         let clock_offset_s = self.update_host(id, |host, _| {
             // A gateway also acknowledges the setpoint that it holds, which must extend no lifetime.
             let is_unknown = !host.holds_setpoint(now, setpoint)
                 && (host.fetch_status(now))
                     .is_some_and(|status| status.highest_sequence < setpoint.value.sequence);
-            let is_accepted = host.submit_setpoint(now, setpoint).is_some();
+            let is_accepted = host.submit_setpoint((now, time_base), setpoint).is_some();
             (is_unknown && is_accepted).then_some(host.clock.wall_offset_s)
         });
         if let Some(offset_s) = clock_offset_s.filter(|offset_s| *offset_s < 0.0) {
