@@ -192,9 +192,27 @@ pub struct Status {
 }
 
 impl Status {
-    /// Among several gateways' statuses, the one with the greatest key describes the fleet best.
-    pub fn get_preference_key(&self) -> (bool, bool, Option<u32>) {
-        (self.holds_command, self.is_fresh, self.reachable_site_count)
+    /// Returns the index and the status of the gateway that describes the fleet best. Unless that gateway
+    /// holds the command, it may have missed the newest setpoint, which then comes from another one.
+    pub fn select_best(statuses: &[Self]) -> Option<(usize, Self)> {
+        let (index, best) = statuses.iter().enumerate().max_by_key(|(_, status)| {
+            let site_count = status.reachable_site_count;
+            (status.holds_command, status.is_fresh, site_count)
+        })?;
+        let get_sequence = |status: &Self| Some(status.setpoint.as_ref()?.sequence);
+        let newest = (statuses.iter())
+            .filter(|status| !best.holds_command && get_sequence(status) > get_sequence(best))
+            .max_by_key(|status| get_sequence(status))
+            .unwrap_or(best);
+        let status = Self {
+            setpoint: newest.setpoint.clone(),
+            highest_sequence: best.highest_sequence.max(newest.highest_sequence),
+            commanded_w: newest.commanded_w,
+            shortfall_w: (best.delivered_w)
+                .map(|power_w| newest.commanded_w.saturating_sub(power_w)),
+            ..best.clone()
+        };
+        Some((index, status))
     }
 }
 

@@ -72,11 +72,9 @@ impl Operator {
 
 /// The row of the gateway that the operator's client prefers. Without any status, its figures are null.
 pub fn build_status_row(time_s: f64, statuses: &[Status]) -> StatusRow {
-    let best = statuses
-        .iter()
-        .max_by_key(|status| status.get_preference_key());
+    let best = Status::select_best(statuses).map(|(_, status)| convert_status(&status));
     StatusRow {
         time_s,
-        ..best.map(convert_status).unwrap_or_default()
+        ..best.unwrap_or_default()
     }
 }

@@ -181,7 +181,7 @@ impl GatewayClient {
     }
 
     /// Returns the index and status of the first gateway that answers and holds the command. If
-    /// none does, it returns the fresh status with the most reachable sites, or else a stale one.
+    /// none does, it returns the choice of [`Status::select_best`].
     pub fn fetch_best_status(&self) -> Result<(usize, Status), ClientError> {
         self.runtime.block_on(async {
             // Spawned requests outlive this call, which keeps their connections in the pool.
@@ -200,8 +200,9 @@ impl GatewayClient {
                     Err(error) => failures.push(format!("{} ({error})", self.get_url(index))),
                 }
             }
-            (statuses.into_iter())
-                .max_by_key(|(_, status)| status.get_preference_key())
+            let (indexes, statuses): (Vec<_>, Vec<_>) = statuses.into_iter().unzip();
+            Status::select_best(&statuses)
+                .map(|(position, status)| (indexes[position], status))
                 .ok_or_else(|| ClientError::NoGateway(failures.join(", ")))
         })
     }

@@ -38,6 +38,34 @@ fn shortfall_is_the_unclamped_command_minus_metered_power() {
 }
 
 #[test]
+fn best_status_without_the_command_shows_the_newest_setpoint_of_any_gateway() {
+    let now = Instant(0);
+    let mut statuses =
+        [(0, 2, 9_000), (4_000, 1, 1_000)].map(|(site_count, sequence, power_mw)| {
+            let mut view = build_view(site_count, now);
+            let setpoint = Setpoint {
+                power: Power(power_mw * 1_000_000),
+                ..build_setpoint(sequence, 0)
+            };
+            view.setpoint = Some((setpoint, now + Duration::from_secs(1)));
+            Status {
+                holds_command: false,
+                ..view.build_status(now)
+            }
+        });
+    let (index, best) = Status::select_best(&statuses).unwrap();
+    assert_eq!(
+        (index, best.commanded_w, best.shortfall_w),
+        (1, 9_000_000_000, Some(5_000_000_000))
+    );
+    statuses[1].holds_command = true;
+    assert_eq!(
+        Status::select_best(&statuses),
+        Some((1, statuses[1].clone()))
+    );
+}
+
+#[test]
 fn unreachable_capacity_does_not_depend_on_the_census() {
     let now = Instant(0);
     let mut view = build_view(3_999, now);
