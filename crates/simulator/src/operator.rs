@@ -1,7 +1,7 @@
 //! The operator's client, which signs the scenario's setpoints and polls the status.
 
 use crate::clock::NEVER;
-use nexbridge_gateway::api::Status;
+use nexbridge_gateway::api::{Acknowledgement, Status};
 use nexbridge_runner::{SETPOINT_LIFETIME, convert_status};
 use nexbridge_scenario::traces::StatusRow;
 use nexbridge_types::{FleetParameters, FleetTime, Instant, Power, SecretKey, Setpoint, Signed};
@@ -21,8 +21,8 @@ pub struct Operator {
     pub history: Vec<Signed<Setpoint>>,
     /// When `nexbridge setpoint` would renew the newest setpoint.
     pub renew_at: Instant,
-    /// Whether a gateway that holds the command has acknowledged the newest setpoint.
-    pub is_acknowledged: bool,
+    /// The gateways' answers to the newest setpoint.
+    pub acknowledgements: Vec<Acknowledgement>,
 }
 
 impl Operator {
@@ -31,7 +31,7 @@ impl Operator {
             secret,
             history: Vec::new(),
             renew_at: NEVER,
-            is_acknowledged: false,
+            acknowledgements: Vec::new(),
         }
     }
 

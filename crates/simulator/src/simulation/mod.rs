@@ -268,7 +268,8 @@ impl<'a> Simulation<'a> {
             self.iterate_hosts()
                 .any(|host| host.holds_setpoint(self.now, newest))
         };
-        if needs_renewal(self.operator.is_acknowledged, is_held) {
+        let gateway_count = self.scenario.settings.gateway_count as usize;
+        if needs_renewal(&self.operator.acknowledgements, gateway_count, is_held) {
             self.apply_action(Action::SubmitSetpoint(newest.value.power));
         }
     }
@@ -322,16 +323,14 @@ impl<'a> Simulation<'a> {
                     &statuses,
                     power,
                 );
-                let mut is_delivered = false;
-                for id in (0..self.scenario.settings.gateway_count).map(NodeId::from_gateway_index)
-                {
-                    is_delivered |= self
-                        .update_host(id, |host, _| {
+                self.operator.acknowledgements = (0..self.scenario.settings.gateway_count)
+                    .map(NodeId::from_gateway_index)
+                    .filter_map(|id| {
+                        self.update_host(id, |host, _| {
                             host.submit_setpoint((now, time_base), &setpoint)
                         })
-                        .is_some_and(|acknowledgement| acknowledgement.holds_command);
-                }
-                self.operator.is_acknowledged = is_delivered;
+                    })
+                    .collect();
                 self.operator.renew_at = now + RENEWAL_INTERVAL;
             }
             Action::ReplaySetpoints(id) => {
