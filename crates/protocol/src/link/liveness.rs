@@ -40,6 +40,9 @@ pub struct Liveness {
     is_timer_restarted: bool,
     round_trip: Duration,
     round_trip_deviation: Duration,
+    /// Only a datagram that was sent at this time or later gives the next round-trip sample.
+    sampled_at: Instant,
+    previous_sample: Duration,
 }
 
 impl Liveness {
@@ -54,6 +57,8 @@ impl Liveness {
             is_timer_restarted: false,
             round_trip: INITIAL_ROUND_TRIP,
             round_trip_deviation: INITIAL_ROUND_TRIP / 4,
+            sampled_at: Instant::default(),
+            previous_sample: Duration::MAX,
         }
     }
 
@@ -124,17 +129,12 @@ impl Liveness {
         let newest = self.next_counter.checked_sub(1)?;
         let lag = u64::from((newest as u16).wrapping_sub(acknowledgement.counter));
         let counter = newest.checked_sub(lag)?;
-        let elapsed = now - self.send_times[(counter % SEND_HISTORY_LENGTH) as usize];
+        let sent_at = self.send_times[(counter % SEND_HISTORY_LENGTH) as usize];
         let round_trip = (acknowledgement.get_exact_delay())
             .filter(|_| lag < SEND_HISTORY_LENGTH)
-            .map(|delay| elapsed.saturating_sub(delay));
-        if let Some(round_trip) = round_trip.filter(|_| self.is_up) {
-            // The smoothing gains are those of RFC 6298.
-            // The cap keeps one stall of either process from inflating the timeouts for long.
-            let sample = round_trip.min(self.get_reply_timeout() * 2);
-            self.round_trip_deviation =
-                (self.round_trip_deviation * 3 + self.round_trip.abs_diff(sample)) / 4;
-            self.round_trip = (self.round_trip * 7 + sample) / 8;
+            .map(|delay| (now - sent_at).saturating_sub(delay));
+        if let Some(round_trip) = round_trip.filter(|_| self.is_up && sent_at >= self.sampled_at) {
+            self.record_round_trip(now, round_trip);
         }
         if self
             .request
@@ -160,6 +160,18 @@ impl Liveness {
                 || now - request.sent_at < MIN_LINK_TIMEOUT;
         }
         true
+    }
+
+    /// A stall of either process delays every datagram in flight, but yields only one sample, and
+    /// a sample counts beyond the reply timeout only as far as the previous one was that long too.
+    fn record_round_trip(&mut self, now: Instant, round_trip: Duration) {
+        let timeout = self.get_reply_timeout();
+        let sample = round_trip.min(self.previous_sample.clamp(timeout, timeout * 2));
+        (self.sampled_at, self.previous_sample) = (now, round_trip);
+        // The smoothing gains are those of RFC 6298.
+        self.round_trip_deviation =
+            (self.round_trip_deviation * 3 + self.round_trip.abs_diff(sample)) / 4;
+        self.round_trip = (self.round_trip * 7 + sample) / 8;
     }
 
     fn get_retry_interval(&self) -> Duration {

@@ -21,6 +21,22 @@ fn capture_datagrams(
 }
 
 #[test]
+fn stalls_of_a_process_do_not_delay_the_detection_of_a_later_partition() {
+    let mut network = Network::start(build_ring_manifest(6, 1));
+    network.submit_setpoint(6, network.build_setpoint(1, 600_000, 60_000));
+    for _ in 0..4 {
+        network.hosts[3].is_paused = true;
+        network.run_for(0.3);
+        network.hosts[3].is_paused = false;
+        network.run_for(0.25);
+    }
+    network.partition(&[3]);
+    network.run_for(2.3);
+    network.assert_power([3], 0);
+    network.assert_power([0, 1, 2, 4, 5], 600_000);
+}
+
+#[test]
 fn piggybacked_message_arrives_twice_and_causes_no_datagram() {
     let run_network = |payload: Option<Vec<u8>>| {
         let mut network = Network::start(build_ring_manifest(4, 1));
