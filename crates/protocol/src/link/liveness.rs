@@ -89,6 +89,11 @@ impl Liveness {
         (self.is_up, self.request, self.is_request_due) = (false, None, true);
     }
 
+    /// Tests the link with a request, unless one is outstanding.
+    pub fn request_reply(&mut self) {
+        self.is_request_due |= self.request.is_none();
+    }
+
     /// Returns the counter for a datagram that is sent now, and whether it is a request.
     pub fn record_send(&mut self, now: Instant) -> (u64, bool) {
         let counter = self.next_counter;

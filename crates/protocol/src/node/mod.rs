@@ -226,6 +226,13 @@ impl Node {
                 }
             }
         }
+        // If a partition keeps the epoch away, the links then time out during the election, not after it.
+        if self.rounds.poll_overdue_epoch(now) {
+            for neighbor in &mut self.neighbors {
+                neighbor.link.liveness.request_reply();
+            }
+            self.mark_all_links_pending();
+        }
         self.run_rounds(now, Rounds::handle_timeout);
         self.command.handle_timeout(now);
         self.collect_round_event();
@@ -314,10 +321,12 @@ impl Node {
                 .neighbors
                 .iter()
                 .map(|neighbor| &neighbor.link.liveness);
-            livenesses
-                .filter(|liveness| liveness.is_up())
-                .map(Liveness::get_reply_timeout)
-                .max()
+            let up_links = livenesses.filter(|liveness| liveness.is_up());
+            let mut timeouts = Vec::from_iter(up_links.map(Liveness::get_reply_timeout));
+            timeouts.sort_unstable();
+            timeouts
+                .get(timeouts.len() / 2)
+                .copied()
                 .unwrap_or_default()
         };
         let mut context = Context {

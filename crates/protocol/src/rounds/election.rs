@@ -17,6 +17,8 @@ const MIN_STALE_MARGIN: Duration = Duration::from_millis(150);
 /// starting a term before they hear of another.
 const GATEWAY_TAKEOVER_DELAY: f64 = 0.2;
 const SITE_TAKEOVER_DELAY: Range<f64> = 1.3..2.6;
+/// Limits how far a change of membership can hasten the next epoch.
+const MAX_EPOCHS_PER_PERIOD: u32 = 8;
 const TERM_HISTORY_LENGTH: usize = 32;
 /// Exceeds the drift between two clocks during the longest age that an announcement can state.
 const CLOCK_DRIFT_MARGIN: Duration = Duration::from_millis(20);
@@ -51,6 +53,8 @@ pub struct Election {
     is_initiator: bool,
     /// From when a worse-ranked initiator is accepted.
     stale_at: Instant,
+    /// Whether `poll_overdue_epoch` has yet to report `stale_at`.
+    is_awaiting_epoch: bool,
     earliest_start_at: Instant,
     /// When this node starts its next epoch, unless another initiator's arrives first.
     start_at: Instant,
@@ -64,6 +68,7 @@ impl Election {
             history_start: now,
             is_initiator: false,
             stale_at: now,
+            is_awaiting_epoch: false,
             earliest_start_at: now,
             start_at: now + period * 2,
         }
@@ -78,7 +83,15 @@ impl Election {
     }
 
     pub fn poll_timeout(&self) -> Instant {
-        self.start_at
+        if self.is_awaiting_epoch {
+            self.start_at.min(self.stale_at)
+        } else {
+            self.start_at
+        }
+    }
+
+    pub fn poll_overdue_epoch(&mut self, now: Instant) -> bool {
+        now >= self.stale_at && std::mem::take(&mut self.is_awaiting_epoch)
     }
 
     /// Decides on an epoch that is not open at this node.
@@ -119,6 +132,7 @@ impl Election {
         self.record_epoch(now, id);
         let margin = (reply_timeout * 2).max(MIN_STALE_MARGIN);
         (self.is_initiator, self.stale_at) = (false, now + period + margin);
+        self.is_awaiting_epoch = true;
         self.start_at = match self.id.get_gateway_index() {
             Some(_) if id.rank.0 >> LOTTERY_BITS != GATEWAY_CLASS => now,
             Some(index) => {
@@ -162,7 +176,8 @@ impl Election {
             },
         };
         self.record_epoch(now, id);
-        self.earliest_start_at = now + period / 4;
+        self.earliest_start_at = now + period / MAX_EPOCHS_PER_PERIOD;
+        self.is_awaiting_epoch = false;
         (self.is_initiator, self.start_at) = (true, now + period);
         Some(id)
     }

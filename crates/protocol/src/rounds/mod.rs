@@ -37,7 +37,7 @@ pub struct Context<'a> {
     /// Per link: the neighbor, and whether the link is up.
     pub peers: &'a [NodeId],
     pub up_links: &'a [bool],
-    /// Returns the longest reply timeout among the links that are up.
+    /// Returns the median reply timeout of the links that are up.
     pub get_reply_timeout: &'a dyn Fn() -> Duration,
     pub command: &'a mut Command,
     pub counters: &'a mut Counters,
@@ -91,6 +91,11 @@ impl Rounds {
 
     pub fn poll_timeout(&self) -> Instant {
         self.election.poll_timeout()
+    }
+
+    /// Returns true once when the initiator's next epoch has become overdue.
+    pub fn poll_overdue_epoch(&mut self, now: Instant) -> bool {
+        self.election.poll_overdue_epoch(now)
     }
 
     pub fn handle_clock_reading(
@@ -237,7 +242,10 @@ impl Rounds {
                     (context.get_reply_timeout)(),
                     context.rng,
                 );
-                self.debounce.expect_epoch(now + period);
+                // A term without a result, such as one that a split has just caused, confirms no membership.
+                if announcement.result.is_some() {
+                    self.debounce.expect_epoch(now + period);
+                }
                 context.counters.epochs_joined += 1;
                 self.open_epoch(context, frame.id, frame.finish, announcement);
             }
