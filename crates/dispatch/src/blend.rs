@@ -25,8 +25,6 @@ const WRITE_INTERVAL_PER_SITE: Duration = Duration::from_micros(100);
 const MIN_WRITE_INTERVAL: Duration = Duration::from_millis(50);
 /// Weight of one result in the mean lateness.
 const LATENESS_WEIGHT: f64 = 0.05;
-/// After this many epochs without a result, the site may have been idle and does not ramp.
-const MAX_MISSED_EPOCH_COUNT: u32 = 6;
 /// A shortfall that falls by less than 1 part in this of the target is not worth a step.
 const MIN_RELIEF_DIVISOR: i64 = 1_000;
 const MAX_RESULT_COUNT: usize = 8;
@@ -90,12 +88,7 @@ impl Blender {
     pub(crate) fn handle_outcome(&mut self, now: Instant, outcome: EpochOutcome) {
         let period = outcome.epoch_period;
         let gap = now - std::mem::replace(&mut self.arrived_at, now);
-        if gap > period * MAX_MISSED_EPOCH_COUNT {
-            self.ramps.clear();
-        }
-        // After the loss of sites or a merge of components, the previous result no longer clears.
-        let is_continuation = (self.ramps.back())
-            .is_some_and(|ramp| outcome.totals.is_continuation_of(&ramp.outcome.totals));
+        let is_continuation = !self.ramps.is_empty();
         let due_at = outcome.announced_at + RAMP_DELAY;
         let lateness = if is_continuation {
             (now - due_at).max(gap.saturating_sub(period * 3 / 2))
@@ -118,10 +111,6 @@ impl Blender {
         } else {
             (due_at, due_at + period * RAMP_EPOCH_COUNT)
         };
-        if !is_continuation {
-            // The rest of an open ramp would be added to this result, even beyond the site's limits.
-            self.ramps.clear();
-        }
         self.ramps.push_back(Ramp {
             outcome,
             start,

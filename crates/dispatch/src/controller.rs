@@ -24,8 +24,6 @@ const INNER_SUSTAIN_TIME_S: f64 = 40.0;
 const WRITE_SUSTAIN_TIME_S: f64 = 2.5;
 /// After this time without power in its offers or assignments, a draining site is drained.
 const DRAIN_SETTLING_TIME: Duration = Duration::from_secs(3);
-/// Keeps the effect of the switch requests on the mean charge negligible. A request that wraps is lost.
-const SWITCH_REQUEST_MODULUS: i32 = 32;
 
 pub struct Controller {
     nameplate: Nameplate,
@@ -48,9 +46,7 @@ pub struct Controller {
     drain_started_at: Option<Instant>,
     /// The last time at which an offer or an assignment had power.
     active_at: Instant,
-    /// Whether a limit withheld a significant part of the assignment at the previous offer.
-    is_urgent: bool,
-    switch_request_count: i32,
+    is_delivering: bool,
 }
 
 impl Controller {
@@ -73,8 +69,7 @@ impl Controller {
             is_drain_requested: false,
             drain_started_at: None,
             active_at: Instant::default(),
-            is_urgent: false,
-            switch_request_count: 0,
+            is_delivering: true,
         }
     }
 
@@ -206,13 +201,9 @@ impl Controller {
         ) = unit.encode_capacity(capacity);
         self.meter.handle_target(now, totals.map(|_| target));
         lanes[METERED_POWER_LANE] = unit.encode(self.compute_reported_power(now, totals, target));
-        let mut is_urgent = false;
+        let gain = self.blender.compute_budget_gain();
+        let budget = totals.map(|totals| SlewBudget::new(totals, target, gain));
         if let Some(level) = self.get_level_percent(now) {
-            let gain = self.blender.compute_budget_gain();
-            let budget = totals.map(|totals| SlewBudget::new(totals, target, gain));
-            is_urgent = (budget.as_ref()).is_some_and(|budget| {
-                budget.is_significant(self.compute_withheld_power(now, target))
-            });
             let input = self.build_balance_input(now, level, totals, budget.as_ref());
             self.update_curve(now, level, &input, budget.as_ref());
             lanes[SLEW_DEMAND_LANE] =
@@ -233,12 +224,20 @@ impl Controller {
             self.active_at = now;
         }
         (self.offered_at, self.unit) = (now, unit);
-        let mut offer = Offer { lanes };
-        let was_urgent = std::mem::replace(&mut self.is_urgent, is_urgent);
-        self.switch_request_count += i32::from(is_urgent && !was_urgent);
-        self.switch_request_count %= SWITCH_REQUEST_MODULUS;
-        offer.encode_switch_requests(self.switch_request_count, unit);
+        let offer = Offer { lanes };
+        let withheld = self.compute_withheld_power(now, target);
+        // Many sites may leave service at once, each with an insignificant power.
+        let is_leaving_service = self.blender.is_in_service() && !offer.is_in_service();
+        self.is_delivering = withheld == 0.0
+            || !(is_leaving_service
+                || budget.is_some_and(|budget| budget.is_significant(withheld)));
         offer
+    }
+
+    /// Whether the site delivered its assignment at the latest offer. If not, the fleet is short until
+    /// the result of that offer applies, so [`Self::discard_outcomes`] must precede it at every site.
+    pub fn is_delivering(&self) -> bool {
+        self.is_delivering
     }
 
     /// Returns the part of the site's assignment that a known limit keeps it from delivering.

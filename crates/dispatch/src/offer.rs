@@ -103,16 +103,6 @@ impl Offer {
         lanes: [0; LANE_COUNT],
     };
 
-    /// Moves `count` units of the capacity in service to its remainder lane, which leaves the capacity
-    /// exact. When a site raises `count`, the result is no continuation of the previous one, so every site
-    /// applies it at once.
-    pub(crate) fn encode_switch_requests(&mut self, count: i32, unit: LaneUnit) {
-        if self.lanes[IN_SERVICE_CAPACITY_LANE] > count {
-            self.lanes[IN_SERVICE_CAPACITY_LANE] -= count;
-            self.lanes[IN_SERVICE_REMAINDER_LANE] += count * unit.get_size() as i32;
-        }
-    }
-
     pub fn get_metered_power(&self, unit: LaneUnit) -> Power {
         Power(unit.decode(self.lanes[METERED_POWER_LANE]))
     }
@@ -221,14 +211,6 @@ impl FleetTotals {
     /// Whether the offers predate the first setpoint. In a mixed epoch, the sites still agree on it.
     pub(crate) fn is_idle(&self) -> bool {
         self.lanes[SLEW_DEMAND_LANE] < 0
-    }
-
-    /// Whether these totals count the sites of `previous` and few others, as far as sums can show.
-    pub(crate) fn is_continuation_of(&self, previous: &Self) -> bool {
-        let previous_count = previous.get_site_count();
-        (previous_count..=previous_count + previous_count.div_ceil(4))
-            .contains(&self.get_site_count())
-            && self.lanes[IN_SERVICE_CAPACITY_LANE] >= previous.lanes[IN_SERVICE_CAPACITY_LANE]
     }
 
     /// Returns at least 1 Wh.

@@ -63,11 +63,18 @@ impl Command {
 
     /// The result in use.
     pub fn get_result(&self) -> Option<&EpochResult> {
-        self.adopted.as_ref().map(|(adopted, _)| &adopted.result)
+        self.get_adopted_result().map(|adopted| &adopted.result)
     }
 
-    pub fn is_using_result(&self, id: EpochId) -> bool {
-        (self.adopted.as_ref()).is_some_and(|(adopted, _)| adopted.id == id)
+    pub fn get_adopted_result(&self) -> Option<&AdoptedResult> {
+        self.adopted.as_ref().map(|(adopted, _)| adopted)
+    }
+
+    /// Returns the id of the result in use, if this node is a site that delivered its assignment at its
+    /// latest offer.
+    pub fn get_delivered_result_id(&self) -> Option<EpochId> {
+        let is_delivering = self.controller.as_ref()?.is_delivering();
+        is_delivering.then_some(self.get_adopted_result()?.id)
     }
 
     pub fn is_new_result(&self, id: EpochId) -> bool {
@@ -170,6 +177,9 @@ impl Command {
 
     pub fn drop_result(&mut self, now: Instant) {
         if self.adopted.take().is_some() {
+            self.controller
+                .iter_mut()
+                .for_each(Controller::discard_outcomes);
             self.unsent_event = Some(ServiceEvent::RoundExpired);
             self.request_write(now);
         }

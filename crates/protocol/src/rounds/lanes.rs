@@ -1,14 +1,14 @@
 //! The push-sum lanes of a dispatch epoch, their masks, and their conversion to fleet totals.
 
 use super::open_epochs::OpenEpoch;
-use crate::wire::frame::EpochResult;
+use crate::wire::frame::{EpochId, EpochResult};
 use nexbridge_dispatch::{FleetTotals, LANE_COUNT, Offer, SITE_COUNT_LANE, UNBALANCED_COUNT_LANE};
 use nexbridge_push_sum::{Epoch, LaneWidth, MaskSettings, Mass, Message, Settings};
 use nexbridge_types::manifest::Finish;
 use nexbridge_types::{GatewaySet, NodeId};
 
-/// Gateway `g<i>` contributes 2^`i`. With gather, the upper 16 bits count the sites that use the
-/// announced result, modulo 2^16.
+/// Gateway `g<i>` contributes 2^`i`. With gather, each site adds the tag of the result that it delivers
+/// to the upper 16 bits.
 pub const GATEWAY_LANE: usize = LANE_COUNT;
 /// Every input is zero, so anything else in the total shows missing or unmixed mass.
 pub const CHECK_LANE: usize = LANE_COUNT + 1;
@@ -83,7 +83,7 @@ pub(crate) fn build_input(
     id: NodeId,
     offer: &Offer,
     is_initiator: bool,
-    is_using_result: bool,
+    delivered_result_id: Option<EpochId>,
 ) -> Mass<EPOCH_LANE_COUNT> {
     let mut lanes = [0; EPOCH_LANE_COUNT];
     lanes[..LANE_COUNT].copy_from_slice(&offer.lanes.map(i64::from));
@@ -92,10 +92,31 @@ pub(crate) fn build_input(
         lanes = lanes.map(|lane| lane << DIFFUSE_FRACTION_BITS);
         lanes[UNBALANCED_COUNT_LANE] <<= DIFFUSE_COUNT_BITS;
         lanes[WEIGHT_LANE] = if is_initiator { DIFFUSE_WEIGHT } else { 0 };
-    } else if is_using_result && !id.is_gateway() {
-        lanes[GATEWAY_LANE] += 1 << u16::BITS;
+    } else if let Some(result_id) = delivered_result_id {
+        lanes[GATEWAY_LANE] += i64::from(compute_tag(result_id)) << u16::BITS;
     }
     Mass(lanes)
+}
+
+/// Tags are odd, so that the sum modulo 2^16 shows any number of missing sites below 2^16.
+fn compute_tag(id: EpochId) -> u16 {
+    (id.rank.0.wrapping_add(id.sequence) << 1 | 1) as u16
+}
+
+/// Whether a ramp to this epoch's result keeps the fleet's power: every site of the initiator's previous
+/// result still delivers it, and any other site is idle and knows that result from the announcement.
+fn is_continuous(epoch: &OpenEpoch, site_count: u32, tag_sum: u16) -> bool {
+    epoch.previous_result.is_some_and(|(id, previous_count)| {
+        let has_same_count = site_count == previous_count;
+        match epoch.finish {
+            Finish::Gather => {
+                tag_sum == compute_tag(id).wrapping_mul(previous_count as u16)
+                    && (has_same_count || epoch.announcement.result.is_some())
+            }
+            // The estimated sums are too coarse for tags.
+            Finish::Diffuse => has_same_count,
+        }
+    })
 }
 
 pub(crate) struct CheckLaneFailure;
@@ -104,7 +125,6 @@ pub(crate) struct CheckLaneFailure;
 pub(crate) fn read_result(open_epoch: &OpenEpoch) -> Option<Result<EpochResult, CheckLaneFailure>> {
     let OpenEpoch {
         id,
-        finish,
         engine: epoch,
         announcement,
         ..
@@ -127,10 +147,8 @@ pub(crate) fn read_result(open_epoch: &OpenEpoch) -> Option<Result<EpochResult, 
         lanes: std::array::from_fn(|lane| lanes[lane] as i32),
         unit: announcement.unit,
     };
-    let user_count = (lanes[GATEWAY_LANE] >> u16::BITS) as u16;
-    let is_interrupted = *finish == Finish::Gather
-        && (announcement.result)
-            .is_some_and(|result| result.totals.get_site_count() as u16 != user_count);
+    let tag_sum = (lanes[GATEWAY_LANE] >> u16::BITS) as u16;
+    let is_interrupted = !is_continuous(open_epoch, totals.get_site_count(), tag_sum);
     Some(if is_valid {
         Ok(EpochResult {
             sequence: id.sequence,

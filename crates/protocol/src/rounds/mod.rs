@@ -264,7 +264,6 @@ impl Rounds {
         let started_at = announcement.estimate_start(context.now);
         let is_time_supplied = !is_initiator
             && (self.clock).join_epoch(started_at, &mut announcement.time, context.rng);
-        let mut is_using_result = false;
         if let Some(result) = announcement.result {
             let result_id = EpochId {
                 sequence: result.sequence,
@@ -272,7 +271,6 @@ impl Rounds {
             };
             let period = Duration::from_millis(announcement.period_ms.into());
             self.adopt_result(context, result_id, result, (started_at, period));
-            is_using_result = context.command.is_using_result(result_id);
         }
         context
             .command
@@ -280,7 +278,8 @@ impl Rounds {
         let offer = context
             .command
             .build_offer(context.now, announcement.unit, context.parameters);
-        let input = lanes::build_input(finish, self.id, &offer, is_initiator, is_using_result);
+        let delivered_id = context.command.get_delivered_result_id();
+        let input = lanes::build_input(finish, self.id, &offer, is_initiator, delivered_id);
         let engine = DispatchEpoch::new(
             lanes::build_settings(finish, self.masking),
             input,
@@ -298,6 +297,8 @@ impl Rounds {
             started_at,
             earliest_started_at: announcement.compute_earliest_start(context.now),
             offer,
+            previous_result: (context.command.get_adopted_result())
+                .map(|adopted| (adopted.id, adopted.result.totals.get_site_count())),
             engine,
             is_detached: false,
             is_collected: false,

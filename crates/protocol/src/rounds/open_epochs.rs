@@ -20,6 +20,8 @@ pub struct OpenEpoch {
     pub started_at: Instant,
     pub earliest_started_at: Instant,
     pub offer: Offer,
+    /// The id and the site count of the result that this node used when it joined.
+    pub previous_result: Option<(EpochId, u32)>,
     pub engine: DispatchEpoch,
     /// Set when the node's links have changed, after which the engine's link indexes are void.
     pub is_detached: bool,

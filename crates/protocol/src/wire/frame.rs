@@ -40,7 +40,7 @@ pub struct EpochResult {
     pub sequence: u32,
     pub gateways: GatewaySet,
     pub totals: FleetTotals,
-    /// Whether a site of the result that this epoch announced had left or was not using it.
+    /// Whether the sites' powers no longer summed to the previous result, so that this one applies at once.
     pub is_interrupted: bool,
 }
 

@@ -18,6 +18,7 @@ fn get_clock_offset(network: &Network) -> i64 {
     network.hosts[4].node.get_fleet_time(network.now).unwrap().0 as i64
         - network.now.0 as i64 / 1000
 }
+use std::sync::mpsc::Receiver;
 
 #[test]
 fn one_way_links_exclude_only_the_site_behind_them() {
@@ -69,9 +70,9 @@ fn both_sides_of_a_lasting_split_confirm_it_after_the_debounce_time() {
     network.assert_power([0, 1, 4, 5], 600_000);
 }
 
-#[test]
-fn restart_between_two_epochs_interrupts_one_result() {
-    let mut network = Network::start(build_ring_manifest(6, 1));
+/// Runs `network` until 0.2 s after site 0 has adopted an uninterrupted result of `site_count` sites.
+/// Returns the site count and the `is_interrupted` flag of each later result.
+fn observe_results(network: &mut Network, site_count: u32) -> Receiver<(u32, bool)> {
     let (sender, results) = std::sync::mpsc::channel();
     network.hosts[0].node.set_epoch_tap(Box::new(move |event| {
         if let EpochTapEvent::Adopted { result, .. } = event {
@@ -79,10 +80,34 @@ fn restart_between_two_epochs_interrupts_one_result() {
             sender.send((site_count, result.is_interrupted)).unwrap();
         }
     }));
-    while results.try_recv() != Ok((6, false)) {
+    while results.try_recv() != Ok((site_count, false)) {
         network.run_for(0.005);
     }
     network.run_for(0.2);
+    results
+}
+
+#[test]
+fn first_result_of_a_new_initiator_is_interrupted_only_if_a_site_has_restarted() {
+    for has_restart in [false, true] {
+        let mut network = Network::start(build_ring_manifest(6, 3));
+        let results = observe_results(&mut network, 6);
+        let initiator = (6..9)
+            .max_by_key(|index| network.hosts[*index].node.get_counters().epochs_initiated)
+            .unwrap();
+        network.hosts[initiator].is_paused = true;
+        if has_restart {
+            network.hosts[3] = network.start_host(3);
+        }
+        network.run_for(4.0);
+        assert_eq!(results.try_recv(), Ok((6, has_restart)));
+    }
+}
+
+#[test]
+fn restart_between_two_epochs_interrupts_one_result() {
+    let mut network = Network::start(build_ring_manifest(6, 1));
+    let results = observe_results(&mut network, 6);
     network.hosts[3] = network.start_host(3);
     network.run_for(3.0);
     let results = Vec::from_iter(results.try_iter());

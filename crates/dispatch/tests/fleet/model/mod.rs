@@ -66,13 +66,19 @@ enum Event {
     Setpoint(Power),
 }
 
+#[derive(Clone, Copy)]
+struct EpochResult {
+    totals: FleetTotals,
+    is_interrupted: bool,
+}
+
 pub struct Fleet {
     pub timing: MeshTiming,
     pub measurement: Measurement,
     pub totals: FleetTotals,
     sites: Vec<Site>,
     bank: BatteryBank,
-    open_totals: VecDeque<FleetTotals>,
+    open_results: VecDeque<EpochResult>,
     now: Instant,
     rng: ChaCha8Rng,
 }
@@ -105,7 +111,7 @@ impl Fleet {
             },
             sites: sites.collect(),
             bank: BatteryBank::new(models),
-            open_totals: VecDeque::new(),
+            open_results: VecDeque::new(),
             now: Instant(0),
             rng,
         };
@@ -130,9 +136,9 @@ impl Fleet {
     }
 
     fn run_epoch(&mut self, setpoint: Option<Power>) {
-        let is_due = self.open_totals.len() >= self.timing.delay_epoch_count;
-        let result = is_due.then(|| self.open_totals.pop_front()).flatten();
-        self.totals = result.unwrap_or(self.totals);
+        let is_due = self.open_results.len() >= self.timing.delay_epoch_count;
+        let result = is_due.then(|| self.open_results.pop_front()).flatten();
+        self.totals = result.map_or(self.totals, |result| result.totals);
         let mut sum = FleetTotals {
             lanes: [0; LANE_COUNT],
             ..self.totals
@@ -154,7 +160,13 @@ impl Fleet {
             }
             self.run_timers(index, self.now + EPOCH_PERIOD);
         }
-        self.open_totals.push_back(sum);
+        let delivering_sites = (self.sites.iter()).filter(|site| {
+            site.is_running && site.adopted.is_some() && site.controller.is_delivering()
+        });
+        self.open_results.push_back(EpochResult {
+            totals: sum,
+            is_interrupted: delivering_sites.count() as u32 != self.totals.get_site_count(),
+        });
         self.now += EPOCH_PERIOD;
     }
 
@@ -265,11 +277,15 @@ impl Site {
     fn handle_wave(
         &mut self,
         now: Instant,
-        result: Option<FleetTotals>,
+        result: Option<EpochResult>,
         sum: &mut FleetTotals,
         timing: MeshTiming,
     ) {
-        if let Some(totals) = result {
+        if let Some(EpochResult {
+            totals,
+            is_interrupted,
+        }) = result
+        {
             let offer = self
                 .open_offers
                 .pop_front()
@@ -287,6 +303,9 @@ impl Site {
                     announced_at,
                     epoch_period: EPOCH_PERIOD,
                 };
+                if is_interrupted {
+                    self.controller.discard_outcomes();
+                }
                 match offer {
                     Some(_) => self.controller.handle_outcome(now, outcome),
                     None => self.controller.handle_exclusion(now, outcome),
