@@ -16,9 +16,6 @@ use std::time::Duration;
 /// An inverter with a lag of 50 ms is within 0.01% of a step after this time. What a slower one has
 /// not delivered by then counts as a deviation.
 const SETTLING_TIME: Duration = Duration::from_millis(500);
-/// The mean time from a step in the fleet's power to the start of an epoch that reports it:
-/// `SETTLING_TIME` and half a poll interval, less the inverter's lag and the epoch's announcement.
-pub(crate) const METERING_DELAY: Duration = Duration::from_millis(900);
 
 pub(crate) struct MeterAligner {
     writes: History<f64>,

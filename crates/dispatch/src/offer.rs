@@ -148,7 +148,6 @@ impl FleetTotals {
         RoundReport {
             expected_power: self.clamp_power(target),
             metered_power: Power(decode_lane(METERED_POWER_LANE)),
-            metering_delay: crate::meter::METERING_DELAY,
             available_charge: -lowest,
             available_discharge: highest,
             site_count: self.get_site_count(),

@@ -44,6 +44,9 @@ pub struct Command {
     /// Set by a battery reading, which may change the power that the controller allows.
     is_review_due: bool,
     unsent_event: Option<ServiceEvent>,
+    /// The target of the newest assignment, and of the newest [`ServiceEvent::Target`].
+    followed_target: Power,
+    announced_target: Power,
 }
 
 impl Command {
@@ -58,6 +61,8 @@ impl Command {
             written_power: Power::ZERO,
             is_review_due: false,
             unsent_event: None,
+            followed_target: Power::ZERO,
+            announced_target: Power::ZERO,
         }
     }
 
@@ -241,7 +246,11 @@ impl Command {
     }
 
     pub fn poll_event(&mut self) -> Option<ServiceEvent> {
-        self.unsent_event.take()
+        self.unsent_event.take().or_else(|| {
+            let target = self.followed_target;
+            let previous = std::mem::replace(&mut self.announced_target, target);
+            (previous != target).then_some(ServiceEvent::Target(target))
+        })
     }
 
     pub fn poll_power(&mut self, now: Instant, parameters: &FleetParameters) -> Option<Power> {
@@ -253,6 +262,7 @@ impl Command {
             .filter(|_| self.flood.has_setpoint())
             .map(|(adopted, _)| self.get_target(now, adopted.result.gateways, parameters));
         let controller = self.controller.as_mut()?;
+        self.followed_target = target.unwrap_or_default();
         let power = target.map_or(Power::ZERO, |target| {
             controller.compute_assignment(now, target)
         });

@@ -42,9 +42,6 @@ pub struct RoundReport {
     pub metered_power: Power,
     /// This site's term of the sum `metered_power`. It is private to the site.
     pub own_metered_power: Power,
-    /// The mean time by which `metered_power` follows a change of the target, in addition to `age`.
-    /// It does not apply to a site's first target after a time without a result.
-    pub metering_delay: Duration,
     /// A magnitude.
     pub available_charge: Power,
     pub available_discharge: Power,
@@ -79,6 +76,9 @@ pub enum ServiceEvent {
     Round(RoundReport),
     /// The node has no usable result, so its battery idles.
     RoundExpired,
+    /// The component's power that this site dispatches for has changed. It is not clamped to the
+    /// component's limits.
+    Target(Power),
     /// About once a second at a site. `None` if the battery does not answer.
     Battery(Option<BatteryReading>),
     ManifestChanged(Box<NodeManifest>),

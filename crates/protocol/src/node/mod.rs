@@ -248,7 +248,9 @@ impl Node {
     /// Returns a power to write to the battery: on every change, and often enough for its revert timer.
     pub fn poll_power(&mut self, now: Instant) -> Option<Power> {
         self.detect_pause(now);
-        self.command.poll_power(now, &self.manifest.parameters)
+        let power = self.command.poll_power(now, &self.manifest.parameters);
+        self.collect_round_event();
+        power
     }
 
     /// After a pause, every link must prove itself again. Queued datagrams cannot, so their frames are discarded.

@@ -18,7 +18,7 @@ use crate::Interval;
 use borsh::{BorshDeserialize, BorshSerialize};
 use estimate::REVERT_TIME;
 use meter::Meter;
-use nexbridge_types::{BatteryReading, FleetParameters, Instant, Nameplate, RoundReport};
+use nexbridge_types::{BatteryReading, FleetParameters, Instant, Nameplate, Power, RoundReport};
 use plausibility::Plausibility;
 use position::ReportedPosition;
 use segment::{Forecast, MeterSample, Segment};
@@ -132,6 +132,7 @@ impl Account {
 
     pub fn handle_reading(&mut self, now: Instant, reading: &BatteryReading) {
         self.advance_time(now);
+        self.share.advance_time(now);
         let limits = self.get_limits();
         let meter = self.meter.get_or_insert_with(|| Meter::new(now, limits));
         let (previous_time, previous_wh) = (meter.power.last_time, meter.get_provisional_wh());
@@ -166,6 +167,11 @@ impl Account {
         self.advance_time(now);
         (self.share).handle_report(now, report, self.nameplate.capacity);
         (self.position).handle_report(now, report, self.nameplate.capacity);
+    }
+
+    pub fn handle_target(&mut self, now: Instant, target: Power) {
+        self.advance_time(now);
+        self.share.handle_target(now, target);
     }
 
     pub fn handle_expiry(&mut self, now: Instant) {

@@ -1,91 +1,147 @@
 //! Integrates a site's capacity share of the connected sites' metered power over its time in service.
+//!
+//! The rounds report a step in that power 0.5 to 3 s late, but the site knows when its target has
+//! changed. It therefore integrates its share of the target exactly, and takes from the reports only
+//! the deviation that no recent target explains.
 
-use nexbridge_types::{Energy, Instant, RoundReport};
+use nexbridge_types::{Energy, Instant, Power, RoundReport};
+use std::collections::VecDeque;
 use std::time::Duration;
 
-/// How long a report stands without a successor: the inverter's revert timeout.
+/// How long the share accrues after the last event, as in a pause: the inverter's revert timeout.
 const MAX_HOLD_TIME: Duration = Duration::from_secs(2);
-/// Reports further apart than this, as after a pause, are not interpolated.
-const MAX_REPORT_GAP: Duration = Duration::from_secs(4);
+/// How much older than its epoch a reported target can be: the settling time, the longest poll
+/// interval and the setpoint's flood.
+const MAX_METERING_DELAY: Duration = Duration::from_secs(2);
+/// Bounds the history at any rate of setpoints.
+const MAX_TARGET_COUNT: usize = 64;
 
-/// A share in watts and a capacity in watt-hours, or their integrals over microseconds.
-type Lanes = [i128; 2];
-
+/// The adopted result, if it gives the site a share.
 #[derive(Clone, Copy)]
-struct Sample {
-    /// The report's totals were measured `age` before `received_at`.
-    received_at: Instant,
-    age: Duration,
-    rates: Lanes,
-    /// Whether the site accrues a share and the next report is subject to the metering delay.
-    is_next_delayed: bool,
+struct Round {
+    report: RoundReport,
+    measured_at: Instant,
+    capacity_wh: i128,
+    target_share_w: i128,
+    deviation_share_w: i128,
+}
+
+impl Round {
+    fn compute_share_w(&self, fleet_power: Power) -> i128 {
+        i128::from(fleet_power.0) * self.capacity_wh / i128::from(self.report.in_service_capacity.0)
+    }
 }
 
 #[derive(Default)]
 pub(super) struct Share {
-    /// The integrals up to the measurement time of `sample`.
-    integrals: Lanes,
-    sample: Option<Sample>,
-}
-
-fn add_product(sums: Lanes, rates: Lanes, duration: Duration) -> Lanes {
-    [0, 1].map(|lane| sums[lane] + rates[lane] * duration.as_micros() as i128)
+    /// The share in W·µs and the service in Wh·µs, up to `updated_at`.
+    integrals: [i128; 2],
+    updated_at: Instant,
+    round: Option<Round>,
+    /// Earlier shares of the target in watts, each with the time at which it ended. Oldest first.
+    former_targets: VecDeque<(Instant, i128)>,
 }
 
 impl Share {
-    pub fn handle_report(&mut self, now: Instant, report: &RoundReport, capacity: Energy) {
-        let capacity_wh = i128::from(capacity.0);
-        let total_capacity_wh = i128::from(report.in_service_capacity.0);
-        let is_accruing = report.holds_command && report.is_in_service && total_capacity_wh > 0;
-        let rates = if is_accruing {
-            let power_w = i128::from(report.metered_power.0);
-            [power_w * capacity_wh / total_capacity_wh, capacity_wh]
-        } else {
-            [0; 2]
-        };
-        let (mut age, mut is_next_delayed) = (report.age, false);
-        match self.sample {
-            Some(previous) if now - previous.received_at <= MAX_REPORT_GAP => {
-                let previous_age = previous.age + (now - previous.received_at);
-                age = age.min(previous_age);
-                let mean_rates = [0, 1].map(|lane| (previous.rates[lane] + rates[lane]) / 2);
-                self.integrals = add_product(self.integrals, mean_rates, previous_age - age);
-                if previous.is_next_delayed && is_accruing {
-                    // The site has had the new share for `metering_delay` before it was reported.
-                    let step_rates = [rates[0] - previous.rates[0], 0];
-                    self.integrals = add_product(self.integrals, step_rates, report.metering_delay);
-                }
-                is_next_delayed = is_accruing;
-            }
-            _ => self.handle_expiry(now),
+    /// More than `MAX_HOLD_TIME` between two calls is a pause, which ends the round.
+    pub fn advance_time(&mut self, now: Instant) {
+        self.integrals = self.extrapolate_integrals(now, Duration::ZERO);
+        if now - std::mem::replace(&mut self.updated_at, now) > MAX_HOLD_TIME {
+            self.round = None;
         }
-        self.sample = Some(Sample {
-            received_at: now,
-            age,
-            rates,
-            is_next_delayed,
+    }
+
+    pub fn handle_target(&mut self, now: Instant, target: Power) {
+        self.advance_time(now);
+        let round = self.round.map(|round| {
+            let report = &round.report;
+            let target = (target.max(-report.available_charge)).min(report.available_discharge);
+            Round {
+                target_share_w: round.compute_share_w(target),
+                ..round
+            }
         });
+        self.replace_round(now, round);
+    }
+
+    pub fn handle_report(&mut self, now: Instant, report: &RoundReport, capacity: Energy) {
+        if !report.holds_command || !report.is_in_service || report.in_service_capacity.0 <= 0 {
+            return self.handle_expiry(now);
+        }
+        self.advance_time(now);
+        let mut round = Round {
+            report: *report,
+            measured_at: Instant(now.0.saturating_sub(report.age.as_micros() as u64)),
+            capacity_wh: capacity.0.into(),
+            target_share_w: 0,
+            deviation_share_w: 0,
+        };
+        round.target_share_w = round.compute_share_w(report.expected_power);
+        round.deviation_share_w = self.compute_deviation_share_w(&round);
+        if let Some(previous) = self.round {
+            // The deviation has changed halfway between the measurements. Sites that have left since
+            // were still accruing then, so they keep their part of it.
+            let capacities_wh = [&previous.report, report].map(|r| r.in_service_capacity.0);
+            let deviation_share_w = round.deviation_share_w * i128::from(capacities_wh[1])
+                / i128::from(capacities_wh[0].max(capacities_wh[1]));
+            let duration = ((now - previous.measured_at) + report.age) / 2;
+            self.integrals[0] +=
+                (deviation_share_w - previous.deviation_share_w) * duration.as_micros() as i128;
+        }
+        self.replace_round(now, Some(round));
     }
 
     pub fn handle_expiry(&mut self, now: Instant) {
-        if let Some(sample) = self.sample.take() {
-            let hold_time = (now - sample.received_at).min(MAX_HOLD_TIME);
-            self.integrals = add_product(self.integrals, sample.rates, hold_time);
+        self.advance_time(now);
+        self.replace_round(now, None);
+    }
+
+    /// The distance of the metered share from the range of the targets that `round` may have metered.
+    fn compute_deviation_share_w(&self, round: &Round) -> i128 {
+        let recent_targets_w = (self.former_targets.iter())
+            .filter(|(ended_at, _)| *ended_at + MAX_METERING_DELAY > round.measured_at)
+            .map(|(_, share_w)| *share_w)
+            .chain([self.get_target_share_w()]);
+        let (min_w, max_w) = recent_targets_w.fold(
+            (round.target_share_w, round.target_share_w),
+            |(min_w, max_w), share_w| (min_w.min(share_w), max_w.max(share_w)),
+        );
+        let metered_w = round.compute_share_w(round.report.metered_power);
+        metered_w - metered_w.clamp(min_w, max_w)
+    }
+
+    fn get_target_share_w(&self) -> i128 {
+        self.round.map_or(0, |round| round.target_share_w)
+    }
+
+    fn replace_round(&mut self, now: Instant, round: Option<Round>) {
+        let former_w = self.get_target_share_w();
+        self.round = round;
+        if self.get_target_share_w() != former_w {
+            if self.former_targets.len() == MAX_TARGET_COUNT {
+                self.former_targets.pop_front();
+            }
+            self.former_targets.push_back((now, former_w));
         }
     }
 
     /// Discards what has accrued before `now`.
     pub fn reset_total(&mut self, now: Instant) {
-        let accrued = self.extrapolate_integrals(now, Duration::ZERO);
-        self.integrals = [0, 1].map(|lane| self.integrals[lane] - accrued[lane]);
+        (self.integrals, self.updated_at) = ([0; 2], now);
     }
 
-    fn extrapolate_integrals(&self, time: Instant, lead_time: Duration) -> Lanes {
-        self.sample.map_or(self.integrals, |sample| {
-            let hold_time = (time - sample.received_at).min(MAX_HOLD_TIME);
-            let duration = (sample.age + hold_time).saturating_sub(sample.received_at - time);
-            add_product(self.integrals, sample.rates, duration + lead_time)
-        })
+    fn extrapolate_integrals(&self, time: Instant, lead_time: Duration) -> [i128; 2] {
+        let Some(round) = &self.round else {
+            return self.integrals;
+        };
+        let [forward_us, backward_us] = [time - self.updated_at, self.updated_at - time]
+            .map(|duration| duration.min(MAX_HOLD_TIME).as_micros() as i128);
+        let duration_us = forward_us - backward_us + lead_time.as_micros() as i128;
+        let share_w = round.target_share_w + round.deviation_share_w;
+        [
+            self.integrals[0] + share_w * duration_us,
+            self.integrals[1] + round.capacity_wh * duration_us,
+        ]
     }
 
     /// The accrued share in Wh and the service in kWh·s at `time`, plus `lead_time` at the current
@@ -96,3 +152,6 @@ impl Share {
         (share_wh as i64, (service / 1_000_000_000) as i64)
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -143,6 +143,7 @@ impl Settlement {
                 site.account.handle_expiry(now);
                 site.corrector.handle_expiry();
             }
+            ServiceEvent::Target(target) => site.account.handle_target(now, target),
             ServiceEvent::Battery(Some(ref reading)) => site.handle_reading(now, reading),
             ServiceEvent::Battery(None) => {}
             ServiceEvent::ManifestChanged(ref manifest) => {
