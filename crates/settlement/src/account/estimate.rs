@@ -11,6 +11,8 @@ use std::time::Duration;
 pub(super) const REVERT_TIME: Duration = Duration::from_millis(1_750);
 /// The mean time from a reading until the site stops, if it stops before the next one.
 const MEAN_READING_AGE: Duration = Duration::from_millis(500);
+/// Twice the revert timeout, so a battery that runs at both ends cannot have been idle for half of it.
+const MAX_CONTINUOUS_GAP: Duration = Duration::from_secs(4);
 /// The rounding of a register at both ends of a difference.
 pub(super) const ROUNDING_WH: i64 = 2;
 /// The accepted difference between a meter's power and its registers.
@@ -76,8 +78,29 @@ pub(super) fn extrapolate_power(power_w: i64, duration: Duration) -> [Integral; 
     })
 }
 
+/// The energy between two readings of different processes. Only if they are close does a power in the
+/// same direction at both show that the battery has kept at least half of it.
+pub(super) fn interpolate_power(powers_w: [i64; 2], duration: Duration) -> [Estimate; 2] {
+    let [from_w, to_w] = powers_w.map(split_power);
+    let half_hours = convert_to_hours(duration) / 2.0;
+    [0, 1].map(|index| {
+        let energy_wh = (from_w[index] + to_w[index]) * half_hours;
+        let min_wh = match duration <= MAX_CONTINUOUS_GAP {
+            true => from_w[index].min(to_w[index]) * half_hours,
+            false => 0.0,
+        };
+        let error_wh = energy_wh - min_wh;
+        Integral {
+            energy_wh,
+            error_wh,
+        }
+        .to_estimate()
+    })
+}
+
 pub(super) struct PowerIntegrator {
     pub first_time: Instant,
+    pub first_power_w: i64,
     pub last_time: Instant,
     pub last_power_w: i64,
     /// Of the discharging and of the charging power.
@@ -88,6 +111,7 @@ impl PowerIntegrator {
     pub fn new(now: Instant, power_w: i64) -> Self {
         Self {
             first_time: now,
+            first_power_w: power_w,
             last_time: now,
             last_power_w: power_w,
             integrals: Default::default(),
@@ -95,6 +119,9 @@ impl PowerIntegrator {
     }
 
     pub fn handle_power(&mut self, now: Instant, power_w: i64) {
+        if now == self.first_time {
+            self.first_power_w = power_w;
+        }
         let elapsed = now - self.last_time;
         let increments = if elapsed > READING_TIMEOUT {
             // The site was paused or the battery did not answer, so the revert timer expired.

@@ -32,6 +32,8 @@ struct Register {
     first_zero: Option<Sample>,
     /// Whether a second value has confirmed `first`.
     is_confirmed: bool,
+    /// When `accepted` last took a higher value.
+    raised_at: Option<Instant>,
     total_wh: i64,
 }
 
@@ -43,6 +45,7 @@ impl Register {
             suspect_run: None,
             first_zero: None,
             is_confirmed: false,
+            raised_at: (sample.value_wh > 0).then_some(sample.time),
             total_wh: 0,
         }
     }
@@ -106,6 +109,12 @@ impl Register {
         if sample.value_wh == 0 {
             self.first_zero.get_or_insert(sample);
         }
+        // Blank readings interrupt the count after a reset without ending it.
+        let is_counting_from_reset = (self.suspect_run)
+            .is_some_and(|(start, latest)| latest.value_wh > 0 && self.may_follow_reset(start));
+        if sample.is_blank && is_counting_from_reset {
+            return;
+        }
         // A zero starts no run, because it may hide any value.
         let start = match self.suspect_run {
             Some((start, latest)) if latest.value_wh != 0 && follows(latest) => start,
@@ -129,6 +138,9 @@ impl Register {
     }
 
     fn accept_sample(&mut self, sample: Sample) {
+        if sample.value_wh > self.accepted.value_wh {
+            self.raised_at = Some(sample.time);
+        }
         (self.accepted, self.suspect_run, self.first_zero) = (sample, None, None);
     }
 }
@@ -148,8 +160,9 @@ fn compute_initial_wh(sample: Sample, elapsed: Duration, limits: Plausibility) -
 
 /// The registers at one end of a process's readings.
 pub(super) struct MeterEnd {
-    /// The time of the first or the last reading.
+    /// The time and the power of the first or the last reading.
     pub reading_time: Instant,
+    pub power_w: i64,
     /// The time from that reading to the register value that is furthest from it.
     pub distance: Duration,
     pub registers: Registers,
@@ -216,10 +229,26 @@ impl Meter {
         (self.registers.iter().flatten()).any(|register| register.suspect_run.is_some())
     }
 
+    /// Whether any reading has had a register that is not zero.
+    pub fn has_registers(&self) -> bool {
+        self.registers.is_some()
+    }
+
+    /// If the last reading has raised the register of its power's direction, the time that this power
+    /// needs to count that register's value from zero.
+    pub fn compute_register_age(&self) -> Option<Duration> {
+        let power_w = self.power.last_power_w;
+        let register = &self.registers.as_ref()?[usize::from(power_w < 0)];
+        let age_s = register.accepted.value_wh as f64 * 3600.0 / power_w.abs() as f64;
+        (register.raised_at == Some(self.power.last_time))
+            .then(|| Duration::try_from_secs_f64(age_s).ok())?
+    }
+
     /// Discards the energy so far.
     pub fn reset_total(&mut self) {
         let discarded = std::mem::take(&mut self.power.integrals);
         (self.power.first_time, self.initial_wh) = (self.power.last_time, 0);
+        self.power.first_power_w = self.power.last_power_w;
         for (register, discarded) in self.registers.iter_mut().flatten().zip(discarded) {
             register.accepted.integral = register.accepted.integral - discarded;
             if let Some(zero) = &mut register.first_zero {
@@ -238,10 +267,15 @@ impl Meter {
 
     /// The energy from the first to the last reading. What no register value covers is estimated.
     pub fn get_provisional_wh(&self) -> i64 {
-        let estimates = self.get_ends().map(|[_, last]| last.estimates);
-        let [discharged, charged] = estimates.unwrap_or_default();
-        let estimate_wh = i64::from(discharged.energy_wh) - i64::from(charged.energy_wh);
-        self.initial_wh + self.get_registered_wh() + estimate_wh
+        let registers = self.registers.iter().flatten().zip(self.power.integrals);
+        let totals_wh = registers.map(|(register, integral)| {
+            let (latest, total_wh) = register.get_latest(self.limits);
+            total_wh + i64::from((integral - latest.integral).to_estimate().energy_wh)
+        });
+        let signed_wh = totals_wh
+            .zip([1, -1])
+            .map(|(total_wh, sign)| sign * total_wh);
+        self.initial_wh + signed_wh.sum::<i64>()
     }
 
     /// Makes an earlier result of [`Self::get_provisional_wh`] relative to the first values of
@@ -260,12 +294,14 @@ impl Meter {
         Some([
             MeterEnd {
                 reading_time: power.first_time,
+                power_w: power.first_power_w,
                 distance: first[0].time.max(first[1].time) - power.first_time,
                 registers: first.map(|sample| sample.value_wh),
                 estimates: first.map(|sample| sample.integral.to_estimate()),
             },
             MeterEnd {
                 reading_time: power.last_time,
+                power_w: power.last_power_w,
                 distance: power.last_time - last[0].time.min(last[1].time),
                 registers: last.map(|sample| sample.value_wh),
                 estimates: [0, 1]

@@ -4,84 +4,38 @@
 //! checkpoints of earlier processes. A better checkpoint may replace the base at any time.
 
 mod estimate;
+mod gap;
 mod meter;
 mod plausibility;
 mod position;
+mod schedule;
 mod segment;
 mod share;
 #[cfg(test)]
 mod tests;
+mod undated;
 
+pub use schedule::Schedule;
 pub use segment::{Checkpoint, Totals};
 
 use crate::Interval;
-use borsh::{BorshDeserialize, BorshSerialize};
 use estimate::REVERT_TIME;
+use gap::MeterSample;
 use meter::Meter;
-use nexbridge_types::{BatteryReading, FleetParameters, Instant, Nameplate, Power, RoundReport};
+use nexbridge_types::{BatteryReading, Instant, Nameplate, Power, RoundReport};
 use plausibility::Plausibility;
 use position::ReportedPosition;
-use segment::{Forecast, MeterSample, Segment};
+use schedule::Clock;
+use segment::Segment;
 use share::Share;
 use std::collections::VecDeque;
 use std::time::Duration;
+use undated::UndatedTotals;
 
 /// How long the end of an interval waits for the next meter reading.
 const READING_TIMEOUT: Duration = Duration::from_millis(2_500);
 /// Closed intervals kept while no statement can be written. Beyond that, the oldest are combined.
 const MAX_CLOSED_COUNT: usize = 300;
-
-/// Maps fleet time to intervals.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Schedule {
-    pub origin_ms: u64,
-    pub interval_ms: u64,
-}
-
-impl Schedule {
-    pub fn new(parameters: &FleetParameters) -> Self {
-        Self {
-            origin_ms: parameters.settlement_origin.0,
-            interval_ms: u64::from(parameters.settlement_interval_s.max(1)) * 1000,
-        }
-    }
-
-    /// Times before the origin belong to interval 0.
-    pub fn get_interval(self, time_ms: u64) -> Interval {
-        let index = time_ms.saturating_sub(self.origin_ms) / self.interval_ms;
-        index.try_into().unwrap_or(Interval::MAX - 1)
-    }
-
-    pub fn get_start_ms(self, interval: Interval) -> u64 {
-        self.origin_ms + u64::from(interval) * self.interval_ms
-    }
-
-    pub fn get_end_ms(self, interval: Interval) -> u64 {
-        self.get_start_ms(interval) + self.interval_ms
-    }
-
-    /// A crash misplaces at most half a period of the site's share. A shorter period costs traffic.
-    pub fn get_checkpoint_period(self) -> Duration {
-        Duration::from_millis((self.interval_ms / 60).clamp(1_000, 5_000))
-    }
-}
-
-/// Fleet time, extrapolated from the latest round.
-#[derive(Clone, Copy)]
-pub(crate) struct Clock {
-    offset_ms: i128,
-}
-
-impl Clock {
-    pub fn to_fleet_ms(self, time: Instant) -> u64 {
-        (i128::from(time.0 / 1000) + self.offset_ms).max(0) as u64
-    }
-
-    /// Saturates at the origin of the monotonic clock.
-    pub fn to_instant(self, fleet_ms: u64) -> Instant {
-        Instant(((i128::from(fleet_ms) - self.offset_ms) * 1000).clamp(0, i64::MAX.into()) as u64)
-    }
-}
 
 /// The end of an interval that awaits its meter reading.
 struct Boundary {
@@ -105,6 +59,7 @@ pub(crate) struct Account {
     share: Share,
     position: ReportedPosition,
     base: Option<Segment>,
+    undated: UndatedTotals,
     open_interval: Option<Interval>,
     boundary: Option<Boundary>,
     /// This process's totals at the ends of intervals, oldest first.
@@ -124,6 +79,7 @@ impl Account {
             share: Share::default(),
             position: ReportedPosition::default(),
             base: None,
+            undated: UndatedTotals::default(),
             open_interval: None,
             boundary: None,
             closed: VecDeque::new(),
@@ -135,13 +91,14 @@ impl Account {
         self.share.advance_time(now);
         let limits = self.get_limits();
         let meter = self.meter.get_or_insert_with(|| Meter::new(now, limits));
-        let (previous_time, previous_wh) = (meter.power.last_time, meter.get_provisional_wh());
+        let previous_time = meter.power.last_time;
+        let pending = (self.boundary.take()).map(|boundary| (boundary, meter.get_provisional_wh()));
         meter.handle_reading(now, reading, limits);
-        let increase_wh = meter.get_provisional_wh() - previous_wh;
-        if meter.get_ends().is_none() {
+        if !meter.has_registers() {
             self.zero_reading_at = Some(now);
         }
-        if let Some(mut boundary) = self.boundary.take() {
+        if let Some((mut boundary, previous_wh)) = pending {
+            let increase_wh = meter.get_provisional_wh() - previous_wh;
             let gap = now - previous_time;
             // Across a longer gap the site was paused, and its battery stopped early in the gap.
             let share_before_boundary = if gap > READING_TIMEOUT || gap.is_zero() {
@@ -153,6 +110,15 @@ impl Account {
             boundary.totals.metered_wh = previous_wh + part_wh;
             self.close_interval(&boundary);
         }
+        if self.clock.is_none() {
+            let totals = self.get_own_totals(now, Duration::ZERO);
+            self.undated.push_totals(now, totals);
+        }
+    }
+
+    /// See [`Meter::compute_register_age`].
+    pub fn compute_register_age(&self) -> Option<Duration> {
+        self.meter.as_ref()?.compute_register_age()
     }
 
     pub fn has_suspect_reading(&self) -> bool {
@@ -161,8 +127,11 @@ impl Account {
 
     pub fn handle_report(&mut self, now: Instant, report: &RoundReport) {
         if let Some(fleet_time) = report.fleet_time {
-            let offset_ms = i128::from(fleet_time.0) - i128::from(now.0 / 1000);
-            self.clock = Some(Clock { offset_ms });
+            let clock = *self.clock.insert(Clock::new(now, fleet_time));
+            for (interval, totals) in self.undated.take_boundaries(clock, self.schedule) {
+                self.push_closed(interval, totals);
+                self.open_interval = Some(interval + 1);
+            }
         }
         self.advance_time(now);
         (self.share).handle_report(now, report, self.nameplate.capacity);
@@ -183,8 +152,7 @@ impl Account {
     pub fn handle_checkpoint(&mut self, checkpoint: &Checkpoint) {
         if checkpoint.process_id != self.process_id {
             let (segment, limits) = (checkpoint.segment, self.get_limits());
-            let merged = (self.base)
-                .map(|base| base.merge_segment(segment, self.schedule.origin_ms, limits));
+            let merged = (self.base).map(|base| base.merge_segment(segment, self.schedule, limits));
             self.base = merged.or(Some(segment));
         }
     }
@@ -199,7 +167,7 @@ impl Account {
             self.position.reset_total(now);
             if let Some(meter) = &mut self.meter {
                 meter.reset_total();
-                self.zero_reading_at.take_if(|_| meter.get_ends().is_some());
+                self.zero_reading_at.take_if(|_| meter.has_registers());
             }
         }
         if let Some(boundary) = self.boundary.take_if(|boundary| now >= boundary.timeout) {
@@ -262,7 +230,10 @@ impl Account {
         };
         match base.boundary {
             Some((index, totals)) if interval <= index => (interval == index).then_some(totals),
-            _ => Some(base.extend_totals(&own, self.get_limits()) + own_totals),
+            _ => {
+                let end_ms = self.schedule.get_end_ms(interval);
+                Some(base.extend_totals(&own, end_ms, self.get_limits()) + own_totals)
+            }
         }
     }
 
@@ -278,9 +249,9 @@ impl Account {
         let own = self.build_own_segment(now, self.schedule.get_checkpoint_period() / 2)?;
         Some(Checkpoint {
             process_id: self.process_id,
-            segment: self
-                .build_base(&own)
-                .map_or(own, |base| base.append_segment(&own, self.get_limits())),
+            segment: self.build_base(&own).map_or(own, |base| {
+                base.append_segment(&own, self.schedule, self.get_limits())
+            }),
         })
     }
 
@@ -311,7 +282,7 @@ impl Account {
         };
         Some(Segment {
             samples: Some([sample; 2]),
-            forecast: Forecast::default(),
+            forecast_ms: 0,
             ..self.base.unwrap_or(empty)
         })
     }
@@ -345,12 +316,13 @@ impl Account {
         let samples = meter.and_then(Meter::get_ends).map(|ends| {
             ends.map(|end| MeterSample {
                 time_ms: clock.to_fleet_ms(end.reading_time),
+                power_w: end.power_w.try_into().unwrap_or(0),
                 registers: end.registers,
                 distance_ms: end.distance.as_millis().try_into().unwrap_or(u32::MAX),
                 estimates: end.estimates,
             })
         });
-        let forecast = meter.map_or_else(Forecast::default, |meter| {
+        let forecast_ms = meter.map_or(0, |meter| {
             let age = now - meter.power.last_time;
             // A battery that does not answer receives no writes either.
             let duration = REVERT_TIME
@@ -359,17 +331,14 @@ impl Account {
                 } else {
                     age + lead_time
                 };
-            Forecast {
-                power_w: meter.power.last_power_w.try_into().unwrap_or(0),
-                duration_ms: duration.as_millis() as u16,
-            }
+            duration.as_millis() as u16
         });
         Some(Segment {
             start_ms: clock.to_fleet_ms(self.started_at),
             end_ms: clock.to_fleet_ms(now),
             observed_ms: (now - self.started_at).as_millis() as u64,
             samples,
-            forecast,
+            forecast_ms,
             totals: Totals {
                 metered_wh: meter.map_or(0, Meter::get_registered_wh),
                 ..self.get_own_totals(now, lead_time)
@@ -377,6 +346,7 @@ impl Account {
             boundary: (self.closed.back())
                 .filter(|_| self.has_observed_boundary(clock))
                 .map(|(interval, totals)| (*interval, self.rebase_totals(*totals))),
+            outage: None,
         })
     }
 
@@ -387,15 +357,19 @@ impl Account {
     }
 
     fn close_interval(&mut self, boundary: &Boundary) {
-        if self.closed.len() >= MAX_CLOSED_COUNT {
-            self.closed.remove(1);
-        }
         let has_ended_before_start = boundary.time <= self.started_at;
         let totals = if has_ended_before_start {
             Totals::default()
         } else {
             boundary.totals
         };
-        self.closed.push_back((boundary.interval, totals));
+        self.push_closed(boundary.interval, totals);
+    }
+
+    fn push_closed(&mut self, interval: Interval, totals: Totals) {
+        if self.closed.len() >= MAX_CLOSED_COUNT {
+            self.closed.remove(1);
+        }
+        self.closed.push_back((interval, totals));
     }
 }

@@ -58,28 +58,41 @@ impl RegisterSpan {
 /// The largest increase of a register that the battery can have caused.
 #[derive(Clone, Copy)]
 pub(super) struct Plausibility {
-    max_power_w: i64,
+    rated_power_w: i64,
     resolution_wh: i64,
 }
 
 impl Plausibility {
     pub fn new(nameplate: &Nameplate) -> Self {
         Self {
-            max_power_w: nameplate.max_charge.max(nameplate.max_discharge).0 * 3 / 2,
+            rated_power_w: nameplate.max_charge.max(nameplate.max_discharge).0,
             resolution_wh: (nameplate.capacity.0 / 100).clamp(1_000, MAX_RESOLUTION_WH),
         }
     }
 
+    fn get_max_power_w(self) -> i64 {
+        self.rated_power_w * 3 / 2
+    }
+
+    /// Whether `power_w` is at most 1% of the rating, like an inverter's standby consumption.
+    pub fn is_idle_power(self, power_w: i64) -> bool {
+        power_w.abs() <= self.rated_power_w / 100
+    }
+
+    pub fn compute_rated_wh(self, duration: Duration) -> i64 {
+        self.rated_power_w * duration.as_millis() as i64 / 3_600_000
+    }
+
     /// Zero for a power that the battery cannot have.
     pub fn filter_power_w(self, power_w: i64) -> i64 {
-        match power_w.saturating_abs() <= self.max_power_w {
+        match power_w.saturating_abs() <= self.get_max_power_w() {
             true => power_w,
             false => 0,
         }
     }
 
     pub fn is_plausible(self, from_wh: i64, to_wh: i64, elapsed: Duration) -> bool {
-        let limit_wh = i128::from(self.max_power_w) * elapsed.as_millis() as i128 / 3_600_000;
+        let limit_wh = i128::from(self.get_max_power_w()) * elapsed.as_millis() as i128 / 3_600_000;
         let increase_wh = i128::from(to_wh) - i128::from(from_wh);
         (0..=limit_wh + i128::from(self.resolution_wh)).contains(&increase_wh)
     }

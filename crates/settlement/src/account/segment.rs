@@ -1,13 +1,18 @@
 //! Cumulative totals over a span of fleet time, and how spans from different processes combine.
 
-use super::estimate::{Estimate, extrapolate_power};
-use super::meter::Registers;
-use super::plausibility::{Plausibility, RegisterSpan};
+use super::Schedule;
+use super::gap::{Gap, MeterSample};
+use super::plausibility::Plausibility;
 use crate::Interval;
 use crate::codec::{deserialize_padded, serialize_padded};
 use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::{Add, AddAssign, Sub};
 use std::time::Duration;
+
+/// How long after a restart a checkpoint of the previous process can still add its share.
+const OUTAGE_LIFETIME_MS: u64 = 3_600_000;
+/// How far two checkpoints of one process can disagree on the offset of fleet time.
+const MAX_CLOCK_JITTER_MS: u64 = 100;
 
 #[derive(
     Clone,
@@ -42,55 +47,27 @@ impl Totals {
     }
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) struct MeterSample {
-    /// The time of the segment's first or last reading.
-    pub time_ms: u64,
-    /// The trusted values that are nearest to that reading, and at most `distance_ms` from it.
-    pub registers: Registers,
-    pub distance_ms: u32,
-    /// Per register, the energy between its value and that reading.
-    pub estimates: [Estimate; 2],
+impl Totals {
+    pub(super) fn scale(self, factor: f64) -> Self {
+        let scale_value = |value: i64| (value as f64 * factor).round() as i64;
+        Self {
+            metered_wh: scale_value(self.metered_wh),
+            accrued_share_wh: scale_value(self.accrued_share_wh),
+            reported_position_wh: scale_value(self.reported_position_wh),
+            service_kwh_s: scale_value(self.service_kwh_s),
+        }
+    }
 }
 
-/// What the battery is expected to do after a segment's last reading, if the process stops.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) struct Forecast {
-    pub power_w: i32,
-    pub duration_ms: u16,
-}
-
-/// The net energy between the samples of two processes.
-fn compute_gap_wh(
-    (from, forecast): (MeterSample, Forecast),
-    to: MeterSample,
-    limits: Plausibility,
-) -> i64 {
-    let unobserved_ms = to.time_ms.saturating_sub(from.time_ms);
-    let active_time = Duration::from_millis(unobserved_ms.min(forecast.duration_ms.into()));
-    let observed = [0, 1].map(|index| from.estimates[index].add_estimate(to.estimates[index]));
-    // If the register of the opposite direction has counted more than the power readings explain, the
-    // power has reversed at an unknown time.
-    let opposite = usize::from(forecast.power_w > 0);
-    let explained_wh = 0..=*observed[opposite].get_range_wh().end();
-    let has_reversed = ![0, from.registers[opposite]]
-        .iter()
-        .any(|start_wh| explained_wh.contains(&(to.registers[opposite] - start_wh)));
-    let power_w = if has_reversed { 0 } else { forecast.power_w };
-    let unobserved = extrapolate_power(power_w.into(), active_time);
-    let elapsed_ms = unobserved_ms + u64::from(from.distance_ms) + u64::from(to.distance_ms);
-    let [discharged_wh, charged_wh] = [0, 1].map(|index| {
-        let (other_from_wh, other_to_wh) = (from.registers[1 - index], to.registers[1 - index]);
-        limits.get_increase_wh(RegisterSpan {
-            from_wh: from.registers[index],
-            to_wh: to.registers[index],
-            elapsed: Duration::from_millis(elapsed_ms),
-            estimate: observed[index].add_estimate(unobserved[index].to_estimate()),
-            estimate_since_zero: (to.distance_ms > 0).then_some(to.estimates[index]),
-            has_other_fallen: other_from_wh > 0 && other_to_wh <= other_from_wh / 2,
-        })
-    });
-    discharged_wh - charged_wh
+/// A span inside a segment that no known checkpoint covers. After a restart from an old disk, a
+/// neighbor that was unreachable may hold one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Outage {
+    start_ms: u64,
+    end_ms: u64,
+    /// The segment's values at `start_ms`.
+    observed_ms: u64,
+    totals: Totals,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -105,7 +82,8 @@ pub(super) struct Segment {
         deserialize_with = "deserialize_padded"
     )]
     pub samples: Option<[MeterSample; 2]>,
-    pub forecast: Forecast,
+    /// How long the battery is expected to keep the power of the last sample, if the process stops.
+    pub forecast_ms: u16,
     pub totals: Totals,
     /// The newest interval that was closed within the span, and the totals at its end.
     #[borsh(
@@ -113,21 +91,59 @@ pub(super) struct Segment {
         deserialize_with = "deserialize_padded"
     )]
     pub boundary: Option<(Interval, Totals)>,
+    /// The longest recent one.
+    pub outage: Option<Outage>,
 }
 
 impl Segment {
-    /// The totals at the start of `later`, which include the energy metered between the segments.
-    pub fn extend_totals(&self, later: &Self, limits: Plausibility) -> Totals {
+    fn find_gap(&self, later: &Self, limits: Plausibility) -> Option<Gap> {
+        Some(Gap {
+            from: self.samples?[1],
+            forecast_ms: self.forecast_ms,
+            to: later.samples?[0],
+            limits,
+        })
+    }
+
+    /// The totals at `time_ms` or at the start of `later`, whichever is earlier. They include the
+    /// energy metered between the segments.
+    pub fn extend_totals(&self, later: &Self, time_ms: u64, limits: Plausibility) -> Totals {
         let mut totals = self.totals;
-        if let (Some([_, from]), Some([to, _])) = (self.samples, later.samples) {
-            totals.metered_wh += compute_gap_wh((from, self.forecast), to, limits);
+        if let Some(gap) = self.find_gap(later, limits) {
+            totals.metered_wh += gap.compute_net_wh() - gap.estimate_later_wh(time_ms);
         }
         totals
     }
 
-    pub fn append_segment(&self, later: &Self, limits: Plausibility) -> Self {
-        let offset = self.extend_totals(later, limits);
+    /// The first interval that ends in the gap before `later`, and the totals at its end.
+    fn find_gap_boundary(
+        &self,
+        later: &Self,
+        schedule: Schedule,
+        limits: Plausibility,
+    ) -> Option<(Interval, Totals)> {
+        let Gap { from, to, .. } = self.find_gap(later, limits)?;
+        let interval = schedule.get_interval(from.time_ms);
+        let end_ms = schedule.get_end_ms(interval);
+        let is_open = self.boundary.is_none_or(|(closed, _)| closed < interval);
+        (is_open && end_ms < to.time_ms && to.distance_ms == 0)
+            .then(|| (interval, self.extend_totals(later, end_ms, limits)))
+    }
+
+    pub fn append_segment(&self, later: &Self, schedule: Schedule, limits: Plausibility) -> Self {
+        let offset = self.extend_totals(later, u64::MAX, limits);
         let boundary = (later.boundary).map(|(interval, totals)| (interval, offset + totals));
+        let new_outage = Outage {
+            start_ms: self.end_ms,
+            end_ms: later.start_ms,
+            observed_ms: self.observed_ms,
+            totals: self.totals,
+        };
+        let later_outage = later.outage.map(|outage| Outage {
+            observed_ms: self.observed_ms + outage.observed_ms,
+            totals: offset + outage.totals,
+            ..outage
+        });
         Self {
             start_ms: self.start_ms,
             end_ms: later.end_ms,
@@ -136,24 +152,90 @@ impl Segment {
                 (Some([first, _]), Some([_, last])) => Some([first, last]),
                 (earlier, later) => earlier.or(later),
             },
-            forecast: later.samples.map_or(self.forecast, |_| later.forecast),
+            forecast_ms: later
+                .samples
+                .map_or(self.forecast_ms, |_| later.forecast_ms),
             totals: offset + later.totals,
-            boundary: boundary.or(self.boundary),
+            boundary: boundary
+                .or_else(|| self.find_gap_boundary(later, schedule, limits))
+                .or(self.boundary),
+            outage: [self.outage, Some(new_outage), later_outage]
+                .into_iter()
+                .flatten()
+                .filter(|outage| outage.start_ms < outage.end_ms)
+                .filter(|outage| later.end_ms < outage.end_ms + OUTAGE_LIFETIME_MS)
+                .max_by_key(|outage| outage.end_ms - outage.start_ms),
         }
     }
 
-    /// Joins disjoint segments. Of two that overlap, keeps the one that has observed more.
-    pub fn merge_segment(self, other: Self, origin_ms: u64, limits: Plausibility) -> Self {
+    /// Joins disjoint segments, or adds one that ends in the other's outage. Of two that overlap
+    /// otherwise, keeps the one that has observed more.
+    pub fn merge_segment(self, other: Self, schedule: Schedule, limits: Plausibility) -> Self {
         // A segment that starts by the origin is a baseline of its own, and has no predecessor.
-        let precedes = |a: &Self, b: &Self| a.end_ms.max(origin_ms) < b.start_ms;
-        let get_coverage = |segment: &Self| (segment.observed_ms, segment.end_ms);
+        let precedes = |a: &Self, b: &Self| a.end_ms.max(schedule.origin_ms) < b.start_ms;
         if precedes(&self, &other) {
-            self.append_segment(&other, limits)
+            self.append_segment(&other, schedule, limits)
         } else if precedes(&other, &self) {
-            other.append_segment(&self, limits)
+            other.append_segment(&self, schedule, limits)
         } else {
-            std::cmp::max_by_key(self, other, get_coverage)
+            let mut pair = [self, other];
+            pair.sort_by_key(|segment| segment.end_ms);
+            let [older, newer] = pair;
+            (newer.fill_outage(&older, schedule)).unwrap_or_else(|| {
+                match older.observed_ms > newer.observed_ms {
+                    true => older,
+                    false => newer.inherit_forecast(&older).inherit_outage(&older),
+                }
+            })
         }
+    }
+
+    /// Adds the share that `older` has accrued in the outage. The registers have covered its energy.
+    fn fill_outage(mut self, older: &Self, schedule: Schedule) -> Option<Self> {
+        let outage = self.outage.filter(|outage| {
+            older.start_ms <= outage.start_ms.max(schedule.origin_ms)
+                && (outage.start_ms..=outage.end_ms).contains(&older.end_ms)
+                && older.observed_ms > outage.observed_ms
+        })?;
+        let increase = Totals {
+            metered_wh: 0,
+            ..older.totals - outage.totals
+        };
+        self.totals += increase;
+        self.observed_ms += older.observed_ms - outage.observed_ms;
+        self.boundary = (self.boundary)
+            .filter(|(interval, _)| schedule.get_end_ms(*interval) >= older.end_ms)
+            .map(|(interval, totals)| (interval, totals + increase))
+            .or(older.boundary);
+        self.outage = Some(Outage {
+            start_ms: older.end_ms,
+            observed_ms: older.observed_ms,
+            totals: older.totals,
+            ..outage
+        });
+        Some(self)
+    }
+
+    /// Restores what [`Checkpoint::remove_outage`] has removed, if the segment merely continues `older`.
+    fn inherit_outage(mut self, older: &Self) -> Self {
+        let observed_ms = older.observed_ms + (self.end_ms - older.end_ms);
+        if self.observed_ms.abs_diff(observed_ms) <= MAX_CLOCK_JITTER_MS {
+            self.outage = self.outage.or(older.outage);
+        }
+        self
+    }
+
+    /// A synchronized checkpoint expects the stop halfway to the next one. A newer copy from a neighbor
+    /// excludes the start of that span, but not its end.
+    fn inherit_forecast(mut self, older: &Self) -> Self {
+        if let (Some([_, older_sample]), Some([_, sample])) = (older.samples, self.samples) {
+            let stop_ms = older_sample.time_ms
+                + u64::from(older.forecast_ms)
+                + (self.end_ms - older.end_ms) / 2;
+            let forecast_ms = stop_ms.saturating_sub(sample.time_ms).try_into();
+            self.forecast_ms = self.forecast_ms.max(forecast_ms.unwrap_or(0));
+        }
+        self
     }
 }
 
@@ -168,8 +250,14 @@ pub struct Checkpoint {
 impl Checkpoint {
     /// Lengthens the forecast of a checkpoint that may be the newest to survive for `duration` longer.
     pub(crate) fn extend_forecast(mut self, duration: Duration) -> Self {
-        let duration_ms = &mut self.segment.forecast.duration_ms;
+        let duration_ms = &mut self.segment.forecast_ms;
         *duration_ms = duration_ms.saturating_add(duration.as_millis() as u16 / 2);
+        self
+    }
+
+    /// The form for a neighbor or a statement, which must fit in a message.
+    pub(crate) fn remove_outage(mut self) -> Self {
+        self.segment.outage = None;
         self
     }
 
@@ -180,60 +268,5 @@ impl Checkpoint {
             None => self.segment.samples.is_some(),
             registers => self.segment.end_ms < origin_ms && get_registers(self) != registers,
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use nexbridge_types::{Energy, Nameplate, Power};
-
-    /// A site stops at 720 kW, or 200 Wh a second, and restarts after a minute.
-    fn measure_gap_wh(from: Registers, to: Registers) -> i64 {
-        let limits = Plausibility::new(&Nameplate {
-            capacity: Energy(1_000_000),
-            max_charge: Power(720_000),
-            max_discharge: Power(720_000),
-        });
-        let forecast = Forecast {
-            power_w: 720_000,
-            duration_ms: 3_000,
-        };
-        let [from, to] = [(0, from), (60_000, to)].map(|(time_ms, registers)| MeterSample {
-            time_ms,
-            registers,
-            ..MeterSample::default()
-        });
-        compute_gap_wh((from, forecast), to, limits)
-    }
-
-    #[test]
-    fn registers_that_continue_override_the_forecast() {
-        for increase_wh in [0, 50, 700, 9_000] {
-            let to = [70_000 + increase_wh, 5_000];
-            assert_eq!(measure_gap_wh([70_000, 5_000], to), increase_wh);
-        }
-    }
-
-    #[test]
-    fn rollover_during_an_outage_is_exact() {
-        assert_eq!(measure_gap_wh([65_000, 5_000], [177, 5_000]), 713);
-    }
-
-    #[test]
-    fn reset_during_an_outage_books_the_forecast_or_the_larger_count() {
-        assert_eq!(measure_gap_wh([65_000, 5_000], [0, 0]), 600);
-        assert_eq!(measure_gap_wh([65_000, 5_000], [177, 0]), 600);
-        assert_eq!(measure_gap_wh([65_000, 5_000], [900, 0]), 900);
-    }
-
-    #[test]
-    fn reset_of_a_young_register_shows_in_the_other_register() {
-        assert_eq!(measure_gap_wh([100, 5_000], [300, 0]), 600);
-    }
-
-    #[test]
-    fn forecast_is_dropped_if_the_power_has_reversed() {
-        assert_eq!(measure_gap_wh([65_000, 5_000], [0, 300]), -300);
     }
 }

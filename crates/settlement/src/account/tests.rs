@@ -1,6 +1,6 @@
 use super::meter::Registers;
 use super::*;
-use nexbridge_types::{Energy, FleetTime, OffsetCharge, Power};
+use nexbridge_types::{Energy, FleetTime, OffsetCharge};
 
 /// 200 Wh a second.
 const RATED_POWER_W: i64 = 720_000;
@@ -9,8 +9,8 @@ fn convert_to_instant(second: u64) -> Instant {
     Instant(second * 1_000_000)
 }
 
-/// Starts an account with 30 s intervals. Fleet time equals the monotonic time.
-fn start_account(second: u64) -> Account {
+/// An account with 30 s intervals that does not know the fleet time.
+fn build_account(second: u64) -> Account {
     let schedule = Schedule {
         origin_ms: 0,
         interval_ms: 30_000,
@@ -20,12 +20,27 @@ fn start_account(second: u64) -> Account {
         max_charge: Power(RATED_POWER_W),
         max_discharge: Power(RATED_POWER_W),
     };
-    let mut account = Account::new(convert_to_instant(second), schedule, nameplate, second);
+    Account::new(convert_to_instant(second), schedule, nameplate, second)
+}
+
+/// Fleet time equals the monotonic time. The site has a tenth of the capacity, and accrues 100 Wh a
+/// second while it `holds_command`.
+fn feed_report(account: &mut Account, second: u64, holds_command: bool) {
     let report = RoundReport {
         fleet_time: Some(FleetTime(second * 1_000)),
+        holds_command,
+        is_in_service: true,
+        expected_power: Power(3_600_000),
+        metered_power: Power(3_600_000),
+        in_service_capacity: Energy(10_000_000),
         ..RoundReport::default()
     };
     account.handle_report(convert_to_instant(second), &report);
+}
+
+fn start_account(second: u64) -> Account {
+    let mut account = build_account(second);
+    feed_report(&mut account, second, false);
     account
 }
 
@@ -97,5 +112,89 @@ fn reset_during_an_outage_keeps_the_forecast_whichever_register_counts_first() {
         feed_readings(&mut account, 36..62, 0, registers);
         let expected_wh = [outage_end_wh, outage_end_wh + sign * 170];
         assert_eq!(get_metered_wh(&account), expected_wh);
+    }
+}
+
+/// Feeds one reading per second at the rated power. The register has counted since time 0.
+fn feed_discharge(account: &mut Account, seconds: impl IntoIterator<Item = u64>) {
+    for second in seconds {
+        let registers = [50_000 + 200 * second as i64, 70_000];
+        feed_readings(account, [second], RATED_POWER_W, registers);
+    }
+}
+
+fn build_checkpoint(account: &Account, second: u64) -> Checkpoint {
+    (account.build_checkpoint(convert_to_instant(second))).unwrap()
+}
+
+#[test]
+fn intervals_that_end_before_the_time_is_known_get_their_own_energy() {
+    let mut account = build_account(1);
+    feed_discharge(&mut account, (1..70).step_by(2));
+    feed_report(&mut account, 70, false);
+    assert_eq!(get_metered_wh(&account), [200 * 29, 200 * 59]);
+    assert_eq!(account.get_closed_interval(), Some(1));
+}
+
+#[test]
+fn energy_after_a_boundary_that_no_checkpoint_has_stays_in_the_next_interval() {
+    let mut first = start_account(1);
+    feed_discharge(&mut first, 1..=28);
+    let mut checkpoint = build_checkpoint(&first, 28);
+    // The site restarts twice.
+    for second in [33, 34] {
+        let mut account = start_account(second);
+        account.handle_checkpoint(&checkpoint);
+        feed_discharge(&mut account, [second]);
+        let totals = account.get_totals(convert_to_instant(second), 0).unwrap();
+        assert_eq!(totals.metered_wh, 200 * 29, "restart at {second} s");
+        checkpoint = build_checkpoint(&account, second);
+    }
+}
+
+#[test]
+fn late_checkpoint_from_a_neighbor_restores_the_share_that_an_old_disk_lacks() {
+    let mut first = start_account(1);
+    let checkpoints = Vec::from_iter((1..=10).map(|second| {
+        feed_report(&mut first, second, true);
+        feed_discharge(&mut first, [second]);
+        build_checkpoint(&first, second)
+    }));
+    // The second process has the old disk and runs in an island, for longer than the first.
+    let mut second = start_account(12);
+    second.handle_checkpoint(&checkpoints[1]);
+    feed_discharge(&mut second, 12..=39);
+    let mut third = start_account(42);
+    third.handle_checkpoint(&build_checkpoint(&second, 39));
+    third.handle_checkpoint(&build_checkpoint(&second, 40).remove_outage());
+    for index in [5, 9, 7, 9] {
+        third.handle_checkpoint(&checkpoints[index]);
+    }
+    feed_discharge(&mut third, 42..=61);
+    for (interval, metered_wh) in [(0, 200 * 29), (1, 200 * 59)] {
+        let totals = third.get_totals(convert_to_instant(61), interval).unwrap();
+        // A checkpoint's share runs 0.5 s ahead.
+        assert_eq!(
+            (totals.metered_wh, totals.accrued_share_wh),
+            (metered_wh, 950)
+        );
+    }
+}
+
+#[test]
+fn forecast_after_a_power_loss_ends_halfway_between_the_newest_copy_and_the_next_synchronization() {
+    let mut stopped = start_account(1);
+    feed_discharge(&mut stopped, 1..=10);
+    let synchronized = build_checkpoint(&stopped, 10).extend_forecast(Duration::from_secs(4));
+    feed_discharge(&mut stopped, [11]);
+    let copy = build_checkpoint(&stopped, 11);
+    for checkpoints in [[synchronized, copy], [copy, synchronized]] {
+        let mut account = start_account(25);
+        for checkpoint in &checkpoints {
+            account.handle_checkpoint(checkpoint);
+        }
+        // The meter was reset. The site has stopped at 13 s on average, and its battery at 14.75 s.
+        feed_readings(&mut account, 25..62, 0, [100, 0]);
+        assert_eq!(get_metered_wh(&account), [2_750; 2]);
     }
 }

@@ -10,21 +10,44 @@ use std::time::Duration;
 
 /// Bounds the share that a site loses if it and its neighbors lose power together.
 const CHECKPOINT_SYNC_PERIOD: Duration = Duration::from_secs(5);
+/// A register that has counted less than this time of its power can pass its value again between a
+/// reset and the battery's stop, which takes at most a poll interval and the revert timeout.
+const YOUNG_REGISTER_AGE: Duration = Duration::from_secs(4);
+/// The battery's longest poll interval.
+const MAX_READING_INTERVAL: Duration = Duration::from_millis(1_250);
 
 impl Site {
     /// A suspect value may be a reset, after which only this process knows what the register had
-    /// counted since the last synchronized checkpoint. No neighbor gets this checkpoint, because its
-    /// time would show the time of a reading.
+    /// counted since the last synchronized checkpoint. The reset of a young register shows only
+    /// against its newest value. No neighbor gets these checkpoints, because their times would show
+    /// the times of readings.
     pub(super) fn handle_reading(&mut self, now: Instant, reading: &BatteryReading) {
         let was_suspect = self.account.has_suspect_reading();
         self.account.handle_reading(now, reading);
-        if self.account.has_suspect_reading()
-            && !was_suspect
+        let age = self.account.compute_register_age().unwrap_or(Duration::MAX);
+        let is_newly_suspect = self.account.has_suspect_reading() && !was_suspect;
+        if (is_newly_suspect || age < YOUNG_REGISTER_AGE + MAX_READING_INTERVAL)
             && self.ledger.is_some()
             && let Some(checkpoint) = self.account.build_checkpoint(now)
         {
-            self.queue_checkpoint(checkpoint, true);
+            let lifetime = match age < YOUNG_REGISTER_AGE {
+                true => Duration::ZERO,
+                false => self.compute_next_sync_time() - now,
+            };
+            self.queue_checkpoint(checkpoint, Some(lifetime));
         }
+    }
+
+    fn count_checkpoints_per_sync(&self) -> usize {
+        let period = self.account.schedule.get_checkpoint_period();
+        (CHECKPOINT_SYNC_PERIOD.as_millis() / period.as_millis()).max(1) as usize
+    }
+
+    fn compute_next_sync_time(&self) -> Instant {
+        let count_per_sync = self.count_checkpoints_per_sync();
+        let unsynchronized_count = count_per_sync - 1 - self.checkpoint_count % count_per_sync;
+        let period = self.account.schedule.get_checkpoint_period();
+        self.checkpoint_at + period * unsynchronized_count as u32
     }
 
     /// Sends each checkpoint to the store and to one neighbor in turn. It has a timeout of its
@@ -45,24 +68,25 @@ impl Site {
             *stored = Some(checkpoint);
             ledger.book.mark_changed();
         }
-        let count_per_sync = (CHECKPOINT_SYNC_PERIOD.as_millis() / period.as_millis()) as usize;
         let holders =
             (ledger.links.iter()).filter(|link| link.is_restored && self.presence.is_up(link.peer));
         let index = self.checkpoint_count % holders.clone().count().max(1);
         if let Some(link) = holders.into_iter().nth(index) {
-            let sealed = environment.keys.seal_value(&checkpoint, environment.rng);
+            let sealed =
+                (environment.keys).seal_value(&checkpoint.remove_outage(), environment.rng);
             let message = Message::Checkpoint(sealed);
             (self.messages).push_back(build_output(link.peer, &message, Transmission::Immediate));
         }
-        let is_synchronized = self.checkpoint_count.is_multiple_of(count_per_sync.max(1));
-        self.queue_checkpoint(checkpoint, is_synchronized);
+        let is_synchronized =
+            (self.checkpoint_count).is_multiple_of(self.count_checkpoints_per_sync());
+        let lifetime = is_synchronized.then(|| self.compute_next_sync_time() - now);
+        self.queue_checkpoint(checkpoint, lifetime);
     }
 
-    fn queue_checkpoint(&mut self, mut own: Checkpoint, is_synchronized: bool) {
-        if is_synchronized {
-            let period = self.account.schedule.get_checkpoint_period();
-            own = own.extend_forecast(CHECKPOINT_SYNC_PERIOD.saturating_sub(period));
-        }
+    /// A checkpoint with a `lifetime`, which is the time until the next such one, is synchronized.
+    fn queue_checkpoint(&mut self, own: Checkpoint, lifetime: Option<Duration>) {
+        let period = self.account.schedule.get_checkpoint_period();
+        let own = own.extend_forecast(lifetime.unwrap_or_default().saturating_sub(period));
         let held = (self
             .ledger
             .iter()
@@ -72,7 +96,8 @@ impl Site {
         let replaced = self.unstored_checkpoint.take();
         self.unstored_checkpoint = Some(CheckpointWrite {
             checkpoints: Checkpoints { own, held },
-            is_synchronized: is_synchronized || replaced.is_some_and(|write| write.is_synchronized),
+            is_synchronized: lifetime.is_some()
+                || replaced.is_some_and(|write| write.is_synchronized),
         });
     }
 }

@@ -305,7 +305,9 @@ impl Ledger {
             outcome: decision.outcome,
             flows_wh: decision.flows_wh,
             pending_intervals: self.book.summary.list_pending_intervals(),
-            checkpoint: (account.build_checkpoint(now)).expect("a closed interval implies a clock"),
+            checkpoint: (account.build_checkpoint(now))
+                .expect("a closed interval implies a clock")
+                .remove_outage(),
         };
         self.book.write_own_statement(&statement);
         account.discard_totals_before(interval);

@@ -176,3 +176,30 @@ fn replaced_meter_books_no_jump() {
         assert_eq!(measure_total_wh(values), 20_000);
     }
 }
+
+#[test]
+fn blank_readings_soon_after_a_reset_keep_its_count() {
+    // The old value is within the error of the estimate for the blank readings.
+    let mut meter = Meter::new(Instant(0), build_limits());
+    for second in 0..=100 {
+        let value_wh = match second {
+            0..2 => 100 + 200 * second,
+            2..4 | 90.. => 200 * (second - 1) - 100,
+            _ => 0,
+        };
+        let reading = build_reading(720_000, [value_wh, 0]);
+        meter.handle_reading(Instant(second as u64 * 1_000_000), &reading, build_limits());
+    }
+    assert_eq!(meter.get_registered_wh(), 20_000);
+}
+
+#[test]
+fn register_has_an_age_only_while_it_counts() {
+    let mut meter = Meter::new(Instant(0), build_limits());
+    let ages_s = [(0, 0), (1, 200), (2, 400), (3, 400)].map(|(second, charged_wh)| {
+        let reading = build_reading(-720_000, [9_000, charged_wh]);
+        meter.handle_reading(Instant(second * 1_000_000), &reading, build_limits());
+        meter.compute_register_age().map(|age| age.as_secs())
+    });
+    assert_eq!(ages_s, [None, Some(1), Some(2), None]);
+}
