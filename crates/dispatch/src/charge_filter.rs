@@ -16,6 +16,9 @@ const JUMP_TIMEOUT: Duration = Duration::from_secs(30);
 const ZERO_START_JUMP_TIMEOUT: Duration = Duration::from_secs(2);
 /// A jump to this level or below is a sensor that reads 0%, however long it lasts.
 const MAX_ZERO_READING_PERCENT: f64 = MAX_CHARGE_OFFSET_PERCENT;
+/// A site that reads 0% for this long in an idle fleet is taken to be empty. A fleet that restarts after
+/// a fault gets its setpoint sooner.
+const IDLE_ZERO_TIME: Duration = Duration::from_secs(5);
 /// The estimate is unreliable once the battery has moved this far without a usable reading, or the
 /// level has changed by the second distance without a change of the reading.
 const MAX_UNCONFIRMED_TRAVEL_PERCENT: f64 = 20.0;
@@ -35,6 +38,7 @@ pub(crate) struct ChargeFilter {
     /// Net change since the accepted reading last changed.
     unconfirmed_change_percent: f64,
     has_seen_step: bool,
+    is_zero_trusted: bool,
     previous: BatteryReading,
     previous_at: Instant,
 }
@@ -50,6 +54,7 @@ impl ChargeFilter {
             unconfirmed_travel_percent: 0.0,
             unconfirmed_change_percent: 0.0,
             has_seen_step: false,
+            is_zero_trusted: false,
             previous: reading,
             previous_at: now,
         }
@@ -69,6 +74,20 @@ impl ChargeFilter {
         self.has_seen_step
     }
 
+    /// Whether the level rests only on readings of 0%, which a faulty sensor gives too.
+    pub(crate) fn is_suspect(&self) -> bool {
+        self.has_only_read_zero() && !self.is_zero_trusted
+    }
+
+    /// Must follow each reading while the fleet has had no setpoint.
+    pub(crate) fn handle_idle_fleet(&mut self) {
+        self.is_zero_trusted |= self.accepted_at - self.started_at >= IDLE_ZERO_TIME;
+    }
+
+    fn has_only_read_zero(&self) -> bool {
+        !self.has_seen_step && self.accepted_percent <= MAX_ZERO_READING_PERCENT
+    }
+
     pub(crate) fn handle_reading(
         &mut self,
         now: Instant,
@@ -83,9 +102,7 @@ impl ChargeFilter {
         let percent = reading.charge.get_percent();
         let is_jump = (percent - self.level_percent).abs() > MAX_INNOVATION_PERCENT;
         // The first reading may itself be the glitch, so a young estimate is trusted only briefly.
-        let has_only_read_zero =
-            !self.has_seen_step && self.accepted_percent <= MAX_ZERO_READING_PERCENT;
-        let jump_timeout = if has_only_read_zero {
+        let jump_timeout = if self.has_only_read_zero() {
             ZERO_START_JUMP_TIMEOUT
         } else {
             JUMP_TIMEOUT

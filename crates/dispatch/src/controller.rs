@@ -24,6 +24,8 @@ const INNER_SUSTAIN_TIME_S: f64 = 40.0;
 const WRITE_SUSTAIN_TIME_S: f64 = 2.5;
 /// After this time without power in its offers or assignments, a draining site is drained.
 const DRAIN_SETTLING_TIME: Duration = Duration::from_secs(3);
+/// A site whose reading of 0% is suspect charges with this share of its limit, which moves a true reading.
+const SENSOR_TEST_SHARE: f64 = 0.05;
 
 pub struct Controller {
     nameplate: Nameplate,
@@ -153,7 +155,12 @@ impl Controller {
                 .handle_metered_power(now, reading.power.0 as f64);
         }
         match &mut self.charge_filter {
-            Some(filter) => filter.handle_reading(now, reading, &self.nameplate),
+            Some(filter) => {
+                filter.handle_reading(now, reading, &self.nameplate);
+                if !self.is_fleet_active {
+                    filter.handle_idle_fleet();
+                }
+            }
             None => self.charge_filter = Some(ChargeFilter::new(now, reading)),
         }
         self.reading = Some((now, reading));
@@ -204,12 +211,19 @@ impl Controller {
         let gain = self.blender.compute_budget_gain();
         let budget = totals.map(|totals| SlewBudget::new(totals, target, gain));
         if let Some(level) = self.get_level_percent(now) {
-            let input = self.build_balance_input(now, level, totals, budget.as_ref());
+            let mut input = self.build_balance_input(now, level, totals, budget.as_ref());
+            // A false 0% would pull the mean away from every other site, so the site claims the mean.
+            let is_suspect = self.is_level_suspect();
+            let claimed_level = match is_suspect {
+                true => level - std::mem::take(&mut input.distance),
+                false => level,
+            };
             self.update_curve(now, level, &input, budget.as_ref());
             lanes[SLEW_DEMAND_LANE] =
                 (self.tracker.get_demand().powi(2) * SLEW_DEMAND_SCALE).round() as i32;
-            if !self.has_left() && !self.health.is_stuck() {
-                write_balance_lanes(&mut lanes, unit, level, &input);
+            if !self.has_left() && !self.health.is_stuck() && (totals.is_some() || !is_suspect) {
+                write_balance_lanes(&mut lanes, unit, claimed_level, &input);
+                lanes[UNBALANCED_COUNT_LANE] |= i32::from(is_suspect);
             }
         } else {
             (self.curve, self.tracker) = ([0.0; KNOT_COUNT], CurveTracker::default());
@@ -294,6 +308,10 @@ impl Controller {
             .then(|| filter.get_level_percent())
     }
 
+    fn is_level_suspect(&self) -> bool {
+        (self.charge_filter.as_ref()).is_some_and(ChargeFilter::is_suspect)
+    }
+
     fn compute_offer_range(&self, level: f64, duration_s: f64) -> PowerRange {
         let limits = self
             .owner_limits
@@ -347,7 +365,9 @@ impl Controller {
             [range.clamp(0.0); KNOT_COUNT]
         } else {
             self.balancer.handle_power(input, self.curve[CENTER_KNOT]);
-            build_curve(input, self.balancer.compute_bias(input), range)
+            let curve = build_curve(input, self.balancer.compute_bias(input), range);
+            let test_power = f64::from(self.is_level_suspect()) * SENSOR_TEST_SHARE * range.lowest;
+            curve.map(|power| range.clamp(power + test_power))
         };
         match budget {
             // Without totals the site knows neither the mean nor the budget, and keeps its curve.

@@ -1,5 +1,5 @@
 use crate::*;
-use nexbridge_battery::Misbehavior;
+use nexbridge_battery::{Misbehavior, TrueCharge};
 
 const SITE_COUNT: usize = 50;
 const FAULTY_COUNT: usize = 10;
@@ -117,6 +117,32 @@ fn site_that_started_with_a_zero_reading_offers_its_power_soon_after_the_sensor_
     fleet.run_setpoint(Power(1_000_000_000));
     let recovery_s = fleet.measurement.get_response_time_s(1.0);
     assert!(recovery_s < 8.0, "recovery in {recovery_s} s");
+}
+
+#[test]
+fn sites_that_restart_with_a_zero_reading_do_not_unbalance_the_fleet() {
+    let mut fleet = create_balanced_fleet(&generate_level_sites(SITE_COUNT, 50.0));
+    set_fault(&mut fleet, Misbehavior::ZeroCharge, true);
+    (0..FAULTY_COUNT).for_each(|index| fleet.restart_site(index));
+    let get_levels = |fleet: &mut Fleet| -> [f64; SITE_COUNT] {
+        std::array::from_fn(|index| fleet.get_battery(index).get_charge().expose_percent())
+    };
+    let initial_levels = get_levels(&mut fleet);
+    hold_command(&mut fleet, Power::ZERO, 60);
+    for (level, initial) in get_levels(&mut fleet).into_iter().zip(initial_levels) {
+        assert!((level - initial).abs() < 0.1, "{level}% after {initial}%");
+    }
+}
+
+#[test]
+fn empty_site_that_restarts_returns_to_charging_at_full_power() {
+    let mut sites = generate_level_sites(SITE_COUNT, 50.0);
+    sites[0].battery.initial_charge = TrueCharge::from_percent(0.0);
+    let mut fleet = create_fleet(&sites);
+    fleet.restart_site(0);
+    hold_command(&mut fleet, Power::ZERO, 90);
+    let expected = -sites[0].battery.nameplate.max_charge;
+    assert_eq!(fleet.get_battery(0).get_power(), expected);
 }
 
 #[test]
