@@ -39,7 +39,6 @@ pub struct Controller {
     meter: MeterAligner,
     /// The curve of the previous offer.
     curve: Curve,
-    unit: LaneUnit,
     offered_at: Instant,
     balancing_since: Instant,
     /// False until the first setpoint. An idle fleet delivers nothing, so its curves need no slew limit.
@@ -64,7 +63,6 @@ impl Controller {
             blender: Blender::default(),
             meter: MeterAligner::new(),
             curve: [0.0; KNOT_COUNT],
-            unit: LaneUnit { exponent: 0 },
             offered_at: Instant::default(),
             balancing_since: Instant::default(),
             is_fleet_active: false,
@@ -177,8 +175,8 @@ impl Controller {
         if self.is_fleet_active {
             self.health.detect_return(now);
         }
-        let (assigned, offer_unit) = (power.0 as f64, self.unit.decode(1) as f64);
-        let requested = self.health.prepare_write(now, assigned, limits, offer_unit);
+        let assigned = power.0 as f64;
+        let requested = self.health.prepare_write(now, assigned, limits);
         self.meter.handle_write(now, limits.clamp(assigned));
         Power(limits.clamp(requested * self.health.get_gain()) as i64)
     }
@@ -211,6 +209,9 @@ impl Controller {
         let gain = self.blender.compute_budget_gain();
         let budget = totals.map(|totals| SlewBudget::new(totals, target, gain));
         if let Some(level) = self.get_level_percent(now) {
+            if let Some(budget) = &budget {
+                (self.health).set_fleet_scale(budget.get_tolerance(), unit.decode(1) as f64);
+            }
             let mut input = self.build_balance_input(now, level, totals, budget.as_ref());
             // A false 0% would pull the mean away from every other site, so the site claims the mean.
             let is_suspect = self.is_level_suspect();
@@ -237,7 +238,7 @@ impl Controller {
         if self.curve != [0.0; KNOT_COUNT] {
             self.active_at = now;
         }
-        (self.offered_at, self.unit) = (now, unit);
+        self.offered_at = now;
         let offer = Offer { lanes };
         let withheld = self.compute_withheld_power(now, target);
         // Many sites may leave service at once, each with an insignificant power.

@@ -28,7 +28,8 @@ const SETTLING_TIME: Duration = Duration::from_millis(400);
 const MIN_CONFIRMATION_TIME: Duration = Duration::from_millis(150);
 /// Otherwise it counts after this time, which covers a slower inverter or meter.
 const MAX_CONFIRMATION_TIME: Duration = Duration::from_millis(1_100);
-/// A limit that the battery exceeds this soon after it was learned was a misjudgment.
+/// A reading that exceeds a limit by more than its probe, this soon after it was learned, shows a write
+/// from before: the limit was a misjudgment.
 const REFUTATION_TIME: Duration = Duration::from_millis(2_500);
 /// The time between polls while the battery deviates or is being tested.
 const FAST_POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -38,8 +39,11 @@ const MAX_RETURN_DELAY: Duration = Duration::from_secs(3);
 const RETURN_DURATION: Duration = Duration::from_secs(12);
 /// Metered power may differ from the requested power by this share of the rating.
 const RATING_MARGIN: f64 = 0.001;
-/// A probe exceeds the range by this share of the rating, and by at least two steps of the power register.
+/// A full probe exceeds the range by this share of the rating, and by at least two steps of the power register.
 const PROBE_SHARE: f64 = 0.0005;
+/// A limit can outlast its fault for any time, and its probe is then an error. Several sites may probe
+/// together, so each uses at most this share of the tolerance, or one step of the power register.
+const MAX_TOLERANCE_SHARE: f64 = 0.125;
 /// A battery that is stuck at one power is probed in each direction for this time in turn.
 const PROBE_TURN_TIME: Duration = Duration::from_millis(2_250);
 
@@ -71,6 +75,11 @@ pub(crate) struct HealthMonitor {
     /// The charge rating divided by the discharge rating, or 1 if either is zero.
     charge_ratio: f64,
     range: PowerRange,
+    /// `range`, plus the probes that the battery has followed although they were too small to lift it.
+    shown_range: PowerRange,
+    tolerance: f64,
+    /// The power by which an offer may round an end of the range.
+    offer_unit: f64,
     lowest_evidence: Evidence,
     highest_evidence: Evidence,
     learned_at: Option<Instant>,
@@ -108,6 +117,9 @@ impl HealthMonitor {
                 1.0
             },
             range: PowerRange::UNBOUNDED,
+            shown_range: PowerRange::UNBOUNDED,
+            tolerance: f64::INFINITY,
+            offer_unit: 1.0,
             lowest_evidence: Evidence::Presumed,
             highest_evidence: Evidence::Presumed,
             learned_at: None,
@@ -124,7 +136,11 @@ impl HealthMonitor {
     }
 
     pub(crate) fn get_range(&self) -> PowerRange {
-        self.range
+        self.shown_range
+    }
+
+    pub(crate) fn set_fleet_scale(&mut self, tolerance: f64, offer_unit: f64) {
+        (self.tolerance, self.offer_unit) = (tolerance, offer_unit);
     }
 
     /// Whether the battery follows its setpoint in neither direction.
@@ -158,21 +174,22 @@ impl HealthMonitor {
     }
 
     /// Returns the power to request for `assigned`: within `limits`, and with a probe if one is due.
-    /// `offer_unit` is the power by which an offer may round an end of the range.
-    pub(crate) fn prepare_write(
-        &mut self,
-        now: Instant,
-        assigned: f64,
-        limits: PowerRange,
-        offer_unit: f64,
-    ) -> f64 {
-        let is_at_highest = assigned >= self.range.highest - offer_unit;
-        let is_at_lowest = assigned <= self.range.lowest + offer_unit;
+    pub(crate) fn prepare_write(&mut self, now: Instant, assigned: f64, limits: PowerRange) -> f64 {
+        let PowerRange { lowest, highest } = self.shown_range;
+        let is_at_highest = assigned >= highest - self.offer_unit;
+        let is_at_lowest = assigned <= lowest + self.offer_unit;
+        // A stuck battery is probed all the time, so its probe shows only when the fault ends.
+        let probe = match self.is_stuck() {
+            true => self.probe,
+            false => (self.tolerance * MAX_TOLERANCE_SHARE)
+                .max(self.resolution)
+                .min(self.probe),
+        };
         let is_upward_turn = (now.0 / PROBE_TURN_TIME.as_micros() as u64).is_multiple_of(2);
         let power = limits.clamp(if is_at_highest && (is_upward_turn || !is_at_lowest) {
-            self.range.highest + self.probe
+            highest + probe
         } else if is_at_lowest {
-            self.range.lowest - self.probe
+            lowest - probe
         } else {
             (self.idle_tester).adjust_write(now, assigned, self.probe, limits)
         });
@@ -194,7 +211,7 @@ impl HealthMonitor {
         let Some(writes) = self.writes.list_values(now).map(PowerRange::from_points) else {
             return;
         };
-        let expected = self.range.clamp_range(writes).clamp(metered);
+        let expected = self.shown_range.clamp_range(writes).clamp(metered);
         let is_in_deadband =
             (self.idle_tester).handle_reading(now, metered, expected, self.resolution);
         let observation = match is_in_deadband {
@@ -215,7 +232,10 @@ impl HealthMonitor {
         let is_gain_error =
             (self.gain_corrector).handle_reading(reading, is_confirmed, self.margin, response_time);
         if is_confirmed && !is_gain_error {
-            self.update_range(now, observation, metered, writes);
+            match observation {
+                Observation::AsExpected => self.refine_range(metered, writes),
+                _ => self.update_range(now, observation, metered),
+            }
         }
     }
 
@@ -235,39 +255,53 @@ impl HealthMonitor {
             || now - self.steady_power.1 >= MIN_CONFIRMATION_TIME && !self.slow_meter.is_active(now)
     }
 
-    fn update_range(
-        &mut self,
-        now: Instant,
-        observation: Observation,
-        metered: f64,
-        writes: PowerRange,
-    ) {
+    /// Takes a reading within the margin, which can still exceed a small fleet's tolerance.
+    fn refine_range(&mut self, metered: f64, writes: PowerRange) {
+        let (shown, step) = (self.shown_range, self.resolution / 2.0);
+        if writes.lowest > shown.highest {
+            if metered > shown.highest + step {
+                self.shown_range.highest = metered;
+            } else if self.highest_evidence != Evidence::Probed {
+                self.set_highest(metered, Evidence::Probed);
+                self.publish_range(metered);
+            }
+        } else if writes.highest < shown.lowest {
+            if metered < shown.lowest - step {
+                self.shown_range.lowest = metered;
+            } else if self.lowest_evidence != Evidence::Probed {
+                self.set_lowest(metered, Evidence::Probed);
+                self.publish_range(metered);
+            }
+        }
+    }
+
+    /// Must follow a change of `range`.
+    fn publish_range(&mut self, metered: f64) {
+        if self.is_stuck() {
+            self.range = PowerRange::from_point(self.range.clamp(metered));
+        }
+        self.shown_range = self.range;
+    }
+
+    fn update_range(&mut self, now: Instant, observation: Observation, metered: f64) {
         // A battery that ignores its setpoint leaves a learned range too, when it reverts to 0 W.
         let is_refuted = (self.learned_at).is_some_and(|time| now - time < REFUTATION_TIME)
             && self.compare_with_range(metered) != Observation::AsExpected
             && metered != 0.0;
         let range = &mut self.range;
         match observation {
-            // The margin can hide an error of a limit that exceeds a small fleet's tolerance.
-            Observation::AsExpected => {
-                if writes.lowest > range.highest && self.highest_evidence != Evidence::Probed {
-                    self.set_highest(metered, Evidence::Probed);
-                } else if writes.highest < range.lowest && self.lowest_evidence != Evidence::Probed
-                {
-                    self.set_lowest(metered, Evidence::Probed);
-                }
-            }
+            Observation::AsExpected => {}
             Observation::BelowRange if self.lowest_evidence == Evidence::Presumed => {
                 range.lowest = f64::NEG_INFINITY
             }
             Observation::AboveRange if self.highest_evidence == Evidence::Presumed => {
                 range.highest = f64::INFINITY
             }
+            Observation::BelowRange | Observation::AboveRange => *range = PowerRange::UNBOUNDED,
             _ if is_refuted => {
                 (self.range, self.learned_at) = (PowerRange::UNBOUNDED, None);
                 self.slow_meter.start(now);
             }
-            Observation::BelowRange | Observation::AboveRange => *range = PowerRange::UNBOUNDED,
             Observation::BelowWritten => {
                 self.set_highest(metered, Evidence::Learned);
                 self.learned_at = Some(now);
@@ -277,13 +311,9 @@ impl HealthMonitor {
                 self.learned_at = Some(now);
             }
         }
-        if observation != Observation::AsExpected {
-            self.observation = None;
-            self.idle_tester.stop_test();
-        }
-        if self.is_stuck() {
-            self.range = PowerRange::from_point(self.range.clamp(metered));
-        }
+        self.observation = None;
+        self.idle_tester.stop_test();
+        self.publish_range(metered);
     }
 
     fn set_highest(&mut self, power: f64, evidence: Evidence) {

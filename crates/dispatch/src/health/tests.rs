@@ -14,7 +14,7 @@ fn run_inverter(powers: &[f64], mut respond: impl FnMut(f64) -> f64) -> (HealthM
     let (mut now, mut metered) = (Instant(0), 0.0);
     for power in powers {
         let assigned = monitor.get_range().clamp(*power);
-        let requested = monitor.prepare_write(now, assigned, PowerRange::UNBOUNDED, 1.0);
+        let requested = monitor.prepare_write(now, assigned, PowerRange::UNBOUNDED);
         metered = respond(requested * monitor.get_gain());
         now += Duration::from_secs(1);
         monitor.handle_metered_power(now, metered);
@@ -130,7 +130,7 @@ impl Bench {
                 (self.polled_at, self.poll_count) = (now, self.poll_count + 1);
             }
             let assigned = monitor.get_range().clamp(assigned);
-            self.written = monitor.prepare_write(now, assigned, PowerRange::UNBOUNDED, 1.0);
+            self.written = monitor.prepare_write(now, assigned, PowerRange::UNBOUNDED);
             let target = respond(self.written * monitor.get_gain());
             self.power = target + (self.power - target) * (-1.0_f64).exp();
             self.limited_step_count += u32::from(monitor.get_range().highest.is_finite());
@@ -172,7 +172,7 @@ fn limit_between_two_steps_of_the_register_is_kept() {
     let mut bench = Bench::new(3_623e3);
     for limit in [1_811_499.0, 1_811_501.0] {
         bench.assign_power(3e6, 5_000, |power| power.min(limit));
-        assert_eq!(bench.monitor.get_range().highest, 1_811e3);
+        assert!((bench.monitor.get_range().highest - limit).abs() < 500.0);
     }
     assert_eq!(bench.limited_step_count, 181);
 }
@@ -218,4 +218,17 @@ fn meter_that_updates_once_a_second_is_soon_no_longer_misjudged() {
     };
     assert!(count_limited_steps(90) > 0);
     assert_eq!(count_limited_steps(90), 0);
+}
+
+#[test]
+fn probe_of_a_limit_that_has_ended_stays_within_a_small_tolerance() {
+    let mut bench = Bench::new(RATING);
+    bench.monitor.set_fleet_scale(800.0, 1.0);
+    bench.assign_power(8e5, 5_000, |power| power.min(5e5));
+    for _ in 0..100 {
+        bench.assign_power(8e5, 50, |power| power);
+        let excess = bench.written - bench.monitor.get_range().clamp(8e5);
+        assert!(excess <= 100.0, "the probe is {excess} W");
+    }
+    assert_eq!(bench.written, 8e5);
 }
