@@ -1,6 +1,6 @@
 //! P1: summed power, islands and limits.
 
-use super::timing::{Excursion, get_expected_w};
+use super::timing::{Excursion, find_derate_onsets, get_expected_w};
 use super::topology::STOPPED;
 use super::{DISPATCH_DEADLINE_S, Rule, Run};
 use crate::FaultAction;
@@ -43,12 +43,14 @@ pub(super) fn check_tolerance(run: &Run, excursions: &[Excursion]) -> Rule {
     rule
 }
 
-/// From 10 s after a fault event, each island and the set of stopped sites have zero net power.
+/// From 10 s after a fault event, each island and the set of stopped sites have zero net power. The
+/// onset of a derate is such an event for the island of its site.
 pub(super) fn check_islands(run: &Run) -> Rule {
     let mut rule = Rule::new(
         "islands_idle",
         "no site was disconnected for 10 s without another fault event",
     );
+    let onsets = find_derate_onsets(run);
     for segment in &run.topology.segments {
         let labels = segment.expand_labels();
         // A stuck inverter delivers power that its site did not command.
@@ -68,6 +70,12 @@ pub(super) fn check_islands(run: &Run) -> Rule {
                 }
             }
             let time_s = snapshot.time_s;
+            for (onset_s, site_index) in &onsets {
+                let is_recent = (0.0..DISPATCH_DEADLINE_S).contains(&(time_s - onset_s));
+                if is_recent && labels[*site_index] != STOPPED {
+                    sums_w.remove(&labels[*site_index]);
+                }
+            }
             let expected_w = run
                 .expected
                 .clamp_command(time_s, run.get_command_w(time_s))

@@ -39,8 +39,8 @@ pub(super) fn get_expected_w(run: &Run, sample: &PowerRow) -> f64 {
 
 /// A derate cannot be observed until the battery first reaches the derated limit while its site runs, so
 /// it counts as a fault from then, once per site and direction. Each time is the earliest that the
-/// snapshots allow.
-fn find_derate_onsets(run: &Run) -> Vec<f64> {
+/// snapshots allow, and comes with the site's index.
+pub(super) fn find_derate_onsets(run: &Run) -> Vec<(f64, usize)> {
     let mut onsets = Vec::new();
     let faults = run.traces.faults.iter();
     for fault in faults.filter(|fault| fault.action == FaultAction::BatteryDerate) {
@@ -61,7 +61,7 @@ fn find_derate_onsets(run: &Run) -> Vec<f64> {
                                 != STOPPED
                     })
                     .and_then(|position| snapshots[..position].last());
-                onsets.extend(earlier.map(|snapshot| snapshot.time_s - LIMIT_SETTLING_S));
+                onsets.extend(earlier.map(|snapshot| (snapshot.time_s - LIMIT_SETTLING_S, index)));
             }
         }
     }
@@ -72,7 +72,11 @@ pub(super) fn find_excursions(run: &Run) -> Vec<Excursion> {
     let change_times = run.changes.iter().map(|change| change.time_s);
     let mut cause_times: Vec<_> = change_times
         .chain(run.fault_times.iter().copied())
-        .chain(find_derate_onsets(run))
+        .chain(
+            find_derate_onsets(run)
+                .into_iter()
+                .map(|(time_s, _)| time_s),
+        )
         .chain([0.0])
         .collect();
     cause_times.sort_by(f64::total_cmp);

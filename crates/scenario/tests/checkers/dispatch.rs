@@ -261,6 +261,36 @@ fn island_with_net_power_fails() {
 }
 
 #[test]
+fn island_has_10_seconds_from_the_onset_of_a_derate_of_its_own() {
+    let partition = build_fault(FaultAction::Partition, 0..4, 2.0, 50.0);
+    let fleet = build_balanced_fleet(&[(0.0, 500)], &[partition]);
+    for (derated_index, error_time_s, expected) in [
+        (1, 20, Verdict::Pass),
+        (1, 28, Verdict::Pass),
+        (1, 18, Verdict::Fail),
+        (1, 29, Verdict::Fail),
+        (5, 21, Verdict::Fail),
+    ] {
+        let mut traces = fleet.simulate();
+        traces.faults.push(Fault {
+            value: Some(90.0),
+            ..build_fault(
+                FaultAction::BatteryDerate,
+                derated_index..derated_index + 1,
+                2.0,
+                50.0,
+            )
+        });
+        let derated_index = derated_index as usize;
+        let rating = fleet.scenario.sites[derated_index].nameplate.max_discharge;
+        traces.batteries[20 * SITE_COUNT + derated_index].power_w = 0.9 * rating.0 as f64;
+        traces.batteries[error_time_s * SITE_COUNT].power_w = 20e3;
+        let report = check_promises(&fleet.scenario, &traces);
+        assert_verdict(&report, "islands_idle", expected);
+    }
+}
+
+#[test]
 fn battery_beyond_a_limit_fails() {
     let fleet = IdealFleet::new();
     let limit_w = fleet.scenario.sites[0].nameplate.max_charge.0 as f64;
