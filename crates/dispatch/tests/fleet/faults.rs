@@ -141,7 +141,8 @@ fn empty_site_that_restarts_returns_to_charging_at_full_power() {
     let mut fleet = create_fleet(&sites);
     fleet.restart_site(0);
     hold_command(&mut fleet, Power::ZERO, 90);
-    let expected = -sites[0].battery.nameplate.max_charge;
+    // The model's offers count in units of 64 W.
+    let expected = Power(-sites[0].battery.nameplate.max_charge.0 / 64 * 64);
     assert_eq!(fleet.get_battery(0).get_power(), expected);
 }
 
