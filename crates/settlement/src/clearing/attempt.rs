@@ -15,6 +15,9 @@ const MAX_BACKOFF_FACTOR: u32 = 3;
 const JOIN_TIMEOUT: Duration = Duration::from_secs(4);
 /// How long a site that has lost its parent waits for the totals to arrive on another link.
 const TOTALS_TIMEOUT: Duration = Duration::from_secs(2);
+/// From a link's last message until a site that waits for it asks whether the peer is still in the
+/// attempt. A peer that has left sends nothing on a link that its new attempt cannot use.
+const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// The stage of the transfer that moves a site's whole mass to its parent.
 const GATHER_STAGE: u8 = 3;
 
@@ -33,6 +36,7 @@ pub struct AttemptId {
 
 pub(super) struct AttemptLink {
     pub peer: SiteId,
+    sent_at: Instant,
     retransmit_at: Option<Instant>,
     retransmission_count: u32,
     pub failed_at: Option<Instant>,
@@ -78,6 +82,7 @@ impl Attempt {
         let usable_links: Vec<_> = peers.iter().map(|(_, is_usable)| *is_usable).collect();
         let links = peers.into_iter().map(|(peer, _)| AttemptLink {
             peer,
+            sent_at: now,
             retransmit_at: None,
             retransmission_count: 0,
             failed_at: None,
@@ -108,6 +113,21 @@ impl Attempt {
         self.epoch.handle_link_failure(index, rng);
         if self.is_link_counted(index) {
             self.links[index].failed_at.get_or_insert(deadline);
+        }
+    }
+
+    /// Also ends the backoff, because the link's failure explains the missing replies.
+    pub fn handle_link_recovery(&mut self, index: usize) {
+        let link = &mut self.links[index];
+        (link.failed_at, link.retransmission_count) = (None, 0);
+    }
+
+    /// Whether a route, a child's mass or the totals are still to arrive on the link.
+    fn is_waiting_for_peer(&self, index: usize) -> bool {
+        match (self.is_gathered, self.epoch.is_counted()) {
+            (true, _) => self.epoch.get_parent() == Some(index),
+            (false, true) => self.epoch.is_child(index) && self.epoch.get_total().is_none(),
+            (false, false) => self.is_link_counted(index),
         }
     }
 
@@ -156,32 +176,39 @@ impl Attempt {
                 }
             }
         }
-        for (index, link) in self.links.iter_mut().enumerate() {
-            let is_awaiting_reply = self.epoch.is_awaiting_reply(index);
-            let is_overdue = link.retransmit_at.take_if(|time| now >= *time).is_some();
-            if is_overdue && is_awaiting_reply {
-                self.epoch.repeat_message(index);
-            }
+        for index in 0..self.links.len() {
+            let timeout = if self.epoch.is_awaiting_reply(index) {
+                Some(RETRANSMISSION_TIMEOUT)
+            } else {
+                self.is_waiting_for_peer(index).then_some(PROBE_INTERVAL)
+            };
+            let link = &mut self.links[index];
+            // The timeout grows, so that an overloaded mesh is not loaded further.
+            let get_deadline = |link: &AttemptLink| {
+                let factor = link.retransmission_count.clamp(1, MAX_BACKOFF_FACTOR);
+                timeout.map(|timeout| link.sent_at + timeout * factor)
+            };
+            let needs_reply = get_deadline(link).is_some_and(|time| now >= time)
+                && self.epoch.get_unsent_links() & 1 << index == 0;
             if is_blocked(link.peer) {
+                link.retransmit_at = None;
                 continue;
+            }
+            if needs_reply {
+                self.epoch.repeat_message(index);
             }
             if let Some(message) = self.epoch.poll_message(index) {
                 self.is_gathered |=
                     matches!(message, Message::Transfer { stage, .. } if stage == GATHER_STAGE);
-                let needs_reply = is_overdue && is_awaiting_reply;
                 messages.push((link.peer, encode_message(self.id, needs_reply, &message)));
-                // The timeout grows, so that an overloaded mesh is not loaded further.
+                link.sent_at = now;
                 link.retransmission_count = if needs_reply {
                     link.retransmission_count + 1
                 } else {
                     0
                 };
-                let factor = link.retransmission_count.clamp(1, MAX_BACKOFF_FACTOR);
-                link.retransmit_at = Some(now + RETRANSMISSION_TIMEOUT * factor);
             }
-            if !is_awaiting_reply {
-                link.retransmit_at = None;
-            }
+            link.retransmit_at = get_deadline(link);
         }
     }
 }

@@ -45,7 +45,8 @@ pub fn format_message(payload: &[u8]) -> Option<String> {
 pub(crate) enum Role {
     /// Any site, in case no other has started.
     Fallback,
-    /// The link to its parent in the dispatch tree lacks a write quorum, so no offer may reach it.
+    /// No offer will come from its parent in the dispatch tree, because their link lacks a write
+    /// quorum or the parent has finished the interval.
     SubtreeRoot,
     /// No site is its parent in the dispatch tree. Every component of sites contains such a site.
     DispatchRoot,
@@ -229,7 +230,7 @@ impl Clearing {
         if let Some(attempt) = &mut self.attempt
             && let Some(index) = attempt.find_link_index(peer)
         {
-            attempt.links[index].failed_at = None;
+            attempt.handle_link_recovery(index);
         }
     }
 

@@ -200,6 +200,7 @@ impl Link {
             && interval.checked_sub(next) < Some(MAX_UNSAVED_FLOW_COUNT)
             && Some(interval) > saved
             && !self.lacks_write_quorum()
+            && !self.has_peer_finished(book, interval)
     }
 
     /// Whether the link has caught up, but too few of its witnesses are reachable for a flow.

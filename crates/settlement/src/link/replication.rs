@@ -5,7 +5,7 @@
 
 use super::{Context, Link};
 
-use crate::book::MAX_BACKUP_FLOW_COUNT;
+use crate::book::{Book, MAX_BACKUP_FLOW_COUNT};
 use crate::store::{Entry, Read, Series};
 use crate::wire::{
     Batch, KeyringTransfer, LinkState, Stream, to_subject_site, to_substitute_subject,
@@ -149,6 +149,12 @@ impl Link {
     /// Whether the peer is a substitute, so that a record on any link may change what to announce.
     pub fn depends_on_other_chains(&self) -> bool {
         !self.blocked_subjects.is_empty() || !self.substituted_peers.is_empty()
+    }
+
+    /// Whether this site holds the peer's statement for `interval`, so that the peer joins no attempt.
+    pub fn has_peer_finished(&self, book: &Book, interval: Interval) -> bool {
+        (book.find_backups(self.peer, self.peer_key))
+            .is_some_and(|held| held.heads.get(&self.peer) >= Some(&interval))
     }
 
     pub(super) fn list_held_heads(&self, context: &Context) -> Vec<(SiteId, Interval)> {

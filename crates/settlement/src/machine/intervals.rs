@@ -87,9 +87,15 @@ impl Ledger {
         let timed_out_ms = clock.to_fleet_ms(now).saturating_sub(CLEARING_TIMEOUT_MS);
         let first_running = schedule.get_interval(timed_out_ms).min(closed + 1);
         self.carry_intervals_before(now, account, first_running);
-        let role = match dispatch_parent.map(|parent| self.find_link(parent)) {
+        let role = match dispatch_parent
+            .map(|parent| self.links.iter().find(|link| link.peer == parent))
+        {
             None => Role::DispatchRoot,
-            Some(Some(link)) if link.lacks_write_quorum() => Role::SubtreeRoot,
+            Some(Some(link))
+                if link.lacks_write_quorum() || link.has_peer_finished(&self.book, closed) =>
+            {
+                Role::SubtreeRoot
+            }
             Some(_) => Role::Fallback,
         };
         let role = if self.clearing.was_initiator {
