@@ -66,13 +66,14 @@ pub fn build_manifest(
         site_count: 0,
         total_capacity: Energy::ZERO,
         total_rating: Power::ZERO,
+        site_diameter: 0,
         settlement_origin: settings.settlement_origin,
         settlement_interval_s: settings.settlement_interval_s,
         tariff_micros_per_kwh: settings.tariff_micros_per_kwh,
         finish: settings.finish,
         epoch_period_ms: settings.epoch_period_ms,
     };
-    update_totals(&mut parameters, &members);
+    update_totals(&mut parameters, &members, &links);
     let manifest = Manifest {
         parameters,
         members,

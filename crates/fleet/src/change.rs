@@ -88,7 +88,7 @@ impl Change {
                 operator_keys.retain(|other| other != key);
             }
         }
-        update_totals(&mut new.parameters, &new.members);
+        update_totals(&mut new.parameters, &new.members, &new.links);
         validate_manifest(&new).context("the change would make the manifest invalid")?;
         Ok(new)
     }

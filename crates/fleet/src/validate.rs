@@ -1,7 +1,8 @@
 //! Structural rules of manifests.
 
+use crate::topology::{estimate_diameter, graph::Graph};
 use anyhow::{Context, Result, ensure};
-use nexbridge_scenario::MAX_SITE_COUNT;
+use nexbridge_scenario::{Link, MAX_SITE_COUNT};
 use nexbridge_types::manifest::MAX_LINK_COUNT;
 use nexbridge_types::node_id::MAX_GATEWAY_COUNT;
 use nexbridge_types::{Energy, FleetParameters, Manifest, Member, NodeId, NodeManifest, Power};
@@ -13,8 +14,8 @@ pub const MAX_OPERATOR_KEY_COUNT: usize = 32;
 const MAX_NAMEPLATE_VALUE: i64 = 1_000_000_000_000;
 const EPOCH_PERIOD_RANGE_MS: RangeInclusive<u32> = 50..=10_000;
 
-/// Sets the fields of `parameters` that summarize `members`.
-pub(crate) fn update_totals(parameters: &mut FleetParameters, members: &[Member]) {
+/// Sets the fields of `parameters` that summarize `members` and `links`.
+pub(crate) fn update_totals(parameters: &mut FleetParameters, members: &[Member], links: &[Link]) {
     let nameplates = || members.iter().map(|member| member.nameplate);
     parameters.gateways = members.iter().map(|member| member.id).collect();
     parameters.site_count = members
@@ -28,18 +29,14 @@ pub(crate) fn update_totals(parameters: &mut FleetParameters, members: &[Member]
     );
     let ratings = nameplates().map(|nameplate| nameplate.max_charge.max(nameplate.max_discharge).0);
     parameters.total_rating = Power(ratings.fold(0, i64::saturating_add));
+    // Validation rejects a link whose end is no member.
+    let graph = Graph::new(members.iter().map(|member| member.id), links);
+    parameters.site_diameter = graph.map_or(0, |graph| estimate_diameter(&graph));
 }
 
 pub fn validate_manifest(manifest: &Manifest) -> Result<()> {
     validate_members(&manifest.members)?;
     validate_parameters(&manifest.parameters)?;
-    let mut expected = manifest.parameters.clone();
-    update_totals(&mut expected, &manifest.members);
-    ensure!(
-        expected == manifest.parameters,
-        "the fleet totals do not match the members"
-    );
-
     let mut owners = HashMap::with_capacity(manifest.members.len());
     for member in &manifest.members {
         if let Some(other) = owners.insert(member.keys.signing, member.id) {
@@ -72,6 +69,12 @@ pub fn validate_manifest(manifest: &Manifest) -> Result<()> {
         }
         ensure!(is_reachable, "neither end of link {a}-{b} has an address");
     }
+    let mut expected = manifest.parameters.clone();
+    update_totals(&mut expected, &manifest.members, &manifest.links);
+    ensure!(
+        expected == manifest.parameters,
+        "the fleet totals do not match the members and links"
+    );
     Ok(())
 }
 

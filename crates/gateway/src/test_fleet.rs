@@ -27,6 +27,7 @@ pub fn build_manifest(site_count: u32) -> Manifest {
             site_count,
             total_capacity: Energy(SITE_CAPACITY_WH * i64::from(site_count)),
             total_rating: Power(1_000_000 * i64::from(site_count)),
+            site_diameter: 0,
             settlement_origin: FleetTime(0),
             settlement_interval_s: 60,
             tariff_micros_per_kwh: 0,

@@ -34,6 +34,9 @@ pub struct FleetParameters {
     pub total_capacity: Energy,
     /// Sum over sites of the larger of the two power limits.
     pub total_rating: Power,
+    /// The longest shortest path between two sites without gateway links, in hops. It is an estimate,
+    /// from half the true value up to it.
+    pub site_diameter: u32,
     /// Start of settlement interval 0. No energy is settled before it.
     pub settlement_origin: FleetTime,
     pub settlement_interval_s: u32,

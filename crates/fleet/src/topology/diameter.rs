@@ -1,7 +1,8 @@
 //! The diameter, by breadth-first searches from 64 sources at a time, one per bit of a word.
 
-use super::graph::Graph;
+use super::graph::{Graph, UNREACHABLE};
 use rayon::prelude::*;
+use std::cmp::Reverse;
 
 /// An exact diameter takes quadratic time, so larger meshes are searched from a sample of sites.
 const MAX_EXACT_SITE_COUNT: usize = 50_000;
@@ -31,6 +32,23 @@ pub(super) fn compute_diameter(graph: &Graph) -> Diameter {
         hop_count: hop_count.unwrap_or(0),
         is_exact,
     }
+}
+
+/// At least half of the largest component diameter and at most all of it, from two searches per
+/// component. The second starts at the farthest vertex of the first.
+pub(crate) fn estimate_diameter(graph: &Graph) -> u32 {
+    let mut sources = Vec::from_iter(0..graph.ids.len());
+    let mut distances = Vec::new();
+    for _ in 0..2 {
+        distances = vec![UNREACHABLE; graph.ids.len()];
+        for &source in &sources {
+            if distances[source] == UNREACHABLE {
+                graph.add_source(&mut distances, source);
+            }
+        }
+        sources.sort_by_key(|&vertex| Reverse(distances[vertex]));
+    }
+    distances.into_iter().max().unwrap_or(0)
 }
 
 /// Contiguous adjacency lists, which fit the cache where `Graph` does not.

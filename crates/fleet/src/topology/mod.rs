@@ -6,6 +6,7 @@ pub(crate) mod graph;
 mod placement;
 
 pub use diameter::Diameter;
+pub(crate) use diameter::estimate_diameter;
 pub use placement::assign_hosts;
 
 use anyhow::Result;

@@ -62,6 +62,12 @@ fn report_matches_naive_algorithms() {
             finite_distances.max(),
             "seed {seed}"
         );
+        let estimate = estimate_diameter(&Graph::new(ids.clone(), &links).unwrap());
+        let exact = report.diameter.hop_count;
+        assert!(
+            (exact.div_ceil(2)..=exact).contains(&estimate),
+            "seed {seed}"
+        );
     }
 }
 

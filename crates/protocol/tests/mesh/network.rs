@@ -119,6 +119,7 @@ pub fn build_ring_manifest(site_count: u32, gateway_count: u8) -> Manifest {
         site_count,
         total_capacity: Energy(nameplate.capacity.0 * i64::from(site_count)),
         total_rating: Power(SITE_RATING.0 * i64::from(site_count)),
+        site_diameter: 0,
         settlement_origin: FleetTime(0),
         settlement_interval_s: 300,
         tariff_micros_per_kwh: 0,

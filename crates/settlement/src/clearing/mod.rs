@@ -7,6 +7,8 @@ mod attempt;
 mod correction;
 mod fleet_sum;
 mod lanes;
+#[cfg(test)]
+mod tests;
 
 pub use attempt::AttemptId;
 pub(crate) use correction::{Corrector, GatheredEpoch};
@@ -15,13 +17,23 @@ pub use lanes::{LANE_COUNT, Lanes, Masks, build_epoch_settings};
 pub(crate) use lanes::{Resolution, compute_cut_checksum};
 
 use crate::wire::{ClearingBody, ClearingMessage, Message};
-use crate::{Interval, Outcome, SiteId};
+use crate::{Interval, Outcome, Schedule, SiteId};
 use attempt::{Attempt, EpochMessage, RETRANSMISSION_TIMEOUT, decode_message, encode_message};
 use lanes::Allocation;
 use nexbridge_push_sum::Settings;
 use nexbridge_types::{FleetParameters, Instant};
 use rand::Rng;
 use std::time::Duration;
+
+/// Zero records that follow this timeout are still saved within 30 s.
+const MIN_CLEARING_TIMEOUT_MS: u64 = 24_000;
+/// An attempt crosses the mesh three times. This allows round trips of about 100 ms, with loss.
+const CLEARING_TIMEOUT_MS_PER_HOP: u64 = 200;
+
+/// From an interval's end until a site without totals carries its whole balance.
+pub(crate) fn get_clearing_timeout_ms(parameters: &FleetParameters) -> u64 {
+    (u64::from(parameters.site_diameter) * CLEARING_TIMEOUT_MS_PER_HOP).max(MIN_CLEARING_TIMEOUT_MS)
+}
 
 /// Returns the push-sum message in a payload of the settlement channel, for a link's key holder.
 pub fn decode_epoch_message(payload: &[u8]) -> Option<(AttemptId, EpochMessage)> {
@@ -56,12 +68,15 @@ pub(crate) enum Role {
 impl Role {
     /// The time from the interval's end to the start. Every site has read its meter after 1.25 s. An
     /// earlier start would wait for readings, and show a wiretap their times.
-    pub fn get_start_delay(self) -> Duration {
+    pub fn get_start_delay(self, parameters: &FleetParameters) -> Duration {
+        // On a long mesh the first offer arrives later. The delay stays within the interval.
+        let crossing_ms = (get_clearing_timeout_ms(parameters) / 3)
+            .min(Schedule::new(parameters).interval_ms * 2 / 3);
         Duration::from_millis(match self {
             Self::PreviousInitiator => 1_400,
             Self::DispatchRoot => 1_900,
             Self::SubtreeRoot => 2_600,
-            Self::Fallback => 8_000,
+            Self::Fallback => crossing_ms.max(MIN_CLEARING_TIMEOUT_MS / 3),
         })
     }
 }

@@ -5,7 +5,7 @@ use super::{Environment, Ledger};
 use crate::account::Account;
 use crate::clearing::{
     AttemptId, Contribution, Corrector, Decision, GatheredEpoch, Lanes, Role, build_epoch_settings,
-    compute_cut_checksum,
+    compute_cut_checksum, get_clearing_timeout_ms,
 };
 use crate::pacing::{MAX_PIGGYBACK_TIME, PIGGYBACK_DEADLINE_MS};
 use crate::wire::ClearingMessage;
@@ -13,9 +13,6 @@ use crate::{Interval, Outcome, SiteId, Statement, Totals};
 use nexbridge_types::Instant;
 use std::time::Duration;
 
-/// From an interval's end until a site without totals carries its whole balance. The zero records
-/// are then still saved within 30 s.
-const CLEARING_TIMEOUT_MS: u64 = 24_000;
 /// How long a started site waits for its other neighbors once one has restored its history.
 const RESUME_TIMEOUT: Duration = Duration::from_secs(2);
 /// After an outage, statements are written for at most this many past intervals.
@@ -84,7 +81,8 @@ impl Ledger {
         }
         let (clock, schedule) = (account.clock?, account.schedule);
         let closed = account.get_closed_interval()?;
-        let timed_out_ms = clock.to_fleet_ms(now).saturating_sub(CLEARING_TIMEOUT_MS);
+        let timeout_ms = get_clearing_timeout_ms(&environment.manifest.parameters);
+        let timed_out_ms = clock.to_fleet_ms(now).saturating_sub(timeout_ms);
         let first_running = schedule.get_interval(timed_out_ms).min(closed + 1);
         self.carry_intervals_before(now, account, first_running);
         let role = match dispatch_parent
@@ -103,7 +101,8 @@ impl Ledger {
         } else {
             role
         };
-        let start_at = clock.to_instant(schedule.get_end_ms(closed)) + role.get_start_delay();
+        let start_at = clock.to_instant(schedule.get_end_ms(closed))
+            + role.get_start_delay(&environment.manifest.parameters);
         let site = self.book.summary.identity.site;
         let is_idle = |ledger: &Self, account: &Account| {
             ledger.clearing.get_attempt_id().is_none()
@@ -129,7 +128,7 @@ impl Ledger {
             self.write_statement(now, account, finished.build_decision(parameters));
         }
         let next = self.get_next_statement(account)?;
-        let timeout = clock.to_instant(schedule.get_end_ms(next) + CLEARING_TIMEOUT_MS);
+        let timeout = clock.to_instant(schedule.get_end_ms(next) + timeout_ms);
         let timeout = if is_idle(self, account) {
             timeout.min(start_at)
         } else {

@@ -58,6 +58,8 @@ pub struct Fleet {
     pub sites: Vec<Site>,
     pub rng: ChaCha8Rng,
     pub loss_probability: f64,
+    /// Added to every message's delay of 20 to 30 ms. A multiple of 10 ms.
+    pub extra_delay_ms: u64,
     /// Scales every battery's power.
     pub load: f64,
     /// Every message's length, in the order sent.
@@ -147,6 +149,7 @@ impl Fleet {
                 site_count: site_count as u32,
                 total_capacity: Energy(total_capacity_wh),
                 total_rating: Power(total_capacity_wh),
+                site_diameter: 0,
                 settlement_origin: FleetTime(ORIGIN_MS),
                 settlement_interval_s: (INTERVAL_MS / 1000) as u32,
                 tariff_micros_per_kwh: 120_000,
@@ -164,6 +167,7 @@ impl Fleet {
             sites,
             rng,
             loss_probability: 0.02,
+            extra_delay_ms: 0,
             load: 0.0,
             message_lengths: Vec::new(),
             datagram_count: 0,
@@ -214,6 +218,11 @@ impl Fleet {
             let peers = manifest.neighbors.iter().map(|peer| peer.id.0 as usize);
             site.links = peers.map(|peer| (peer, LinkEnd::default())).collect();
         }
+    }
+
+    pub fn set_site_diameter(&mut self, hop_count: u32) {
+        self.manifest.parameters.site_diameter = hop_count;
+        self.publish_manifest();
     }
 
     pub fn retire_site(&mut self, index: usize) {
@@ -454,7 +463,11 @@ impl Fleet {
                 destination: (peer, incarnation),
                 payload,
             };
-            (self.in_flight.entry(self.now_ms + delay_ms).or_default()).push(datagram);
+            (self
+                .in_flight
+                .entry(self.now_ms + delay_ms + self.extra_delay_ms)
+                .or_default())
+            .push(datagram);
         }
     }
 }

@@ -1,6 +1,7 @@
 //! Fleets of settlement state machines under faults.
 
 mod checks;
+mod clearing_time;
 mod corrections;
 mod exposure;
 mod forks;
