@@ -6,6 +6,7 @@ use nexbridge_ledger::{TraceRows, read_trace_rows};
 use nexbridge_scenario::traces::RecordState;
 use nexbridge_types::NodeId;
 use rayon::prelude::*;
+use std::collections::{HashMap, HashSet};
 
 /// P3 allows this long after the end of an interval or a reconnection.
 const SETTLEMENT_TIMEOUT_S: f64 = 30.0;
@@ -40,11 +41,33 @@ impl Execution<'_> {
         Ok(all_rows)
     }
 
-    /// Returns when every running site has a statement for `last_interval` and no pending record up
-    /// to it, or at `deadline_s`.
+    /// Counts each site's links at whose ends no fault lasts until the end of the run.
+    fn count_working_links(&self) -> HashMap<NodeId, usize> {
+        let faulty_ids: HashSet<_> = (self.scenario.faults.iter())
+            .filter(|fault| fault.get_end_s() >= self.scenario.settings.duration_s)
+            .flat_map(|fault| &fault.nodes)
+            .collect();
+        let mut link_counts = HashMap::new();
+        for ends in self.scenario.links.iter().map(|&(a, b)| [a, b]) {
+            if !ends
+                .iter()
+                .any(|id| id.is_gateway() || faulty_ids.contains(id))
+            {
+                ends.into_iter()
+                    .for_each(|id| *link_counts.entry(id).or_default() += 1);
+            }
+        }
+        link_counts
+    }
+
+    /// Returns when every running site has a statement for `last_interval`, a record of it for each
+    /// working link and no pending record up to it, or at `deadline_s`.
     fn wait_for_settlement(&mut self, last_interval: u64, deadline_s: f64) -> Result<()> {
-        let is_settled = |rows: &TraceRows| {
+        let link_counts = self.count_working_links();
+        let is_settled = |id: NodeId, rows: &TraceRows| {
+            let last_records = (rows.records.iter()).filter(|row| row.interval == last_interval);
             (rows.statements.iter()).any(|row| row.interval >= last_interval)
+                && last_records.count() >= link_counts.get(&id).copied().unwrap_or(0)
                 && (rows.records.iter())
                     .all(|row| row.interval > last_interval || row.state == RecordState::Saved)
         };
@@ -57,7 +80,7 @@ impl Execution<'_> {
             // A ledger that cannot be read now is reported by the final read.
             while let Some(&id) = unsettled_ids.last()
                 && read_trace_rows(&self.host.fleet.get_data_path(id))
-                    .is_ok_and(|rows| is_settled(&rows))
+                    .is_ok_and(|rows| is_settled(id, &rows))
             {
                 unsettled_ids.pop();
             }
