@@ -172,19 +172,23 @@ pub(crate) fn verify_authority<T: Signable>(signed: &Signed<T>, key: &SignerKey)
 
 /// Creates or replaces a world-readable file atomically and durably.
 pub fn replace_file(path: &Path, content: &[u8]) -> Result<()> {
-    let write = || -> std::io::Result<()> {
-        let directory = get_parent_directory(path);
-        let mut file = (tempfile::Builder::new().permissions(Permissions::from_mode(0o644)))
-            .tempfile_in(directory)?;
-        file.write_all(content)?;
-        file.as_file().sync_all()?;
-        file.persist(path)?;
-        File::open(directory)?.sync_all()
-    };
-    write().with_context(|| format!("cannot write {}", path.display()))
+    replace_file_with_mode(path, content, 0o644)
+        .with_context(|| format!("cannot write {}", path.display()))
 }
 
-pub(crate) fn get_parent_directory(path: &Path) -> &Path {
+/// Like [`replace_file`], with the permission bits `mode`.
+pub fn replace_file_with_mode(path: &Path, content: &[u8], mode: u32) -> std::io::Result<()> {
+    let directory = get_parent_directory(path);
+    let mut file = (tempfile::Builder::new().permissions(Permissions::from_mode(mode)))
+        .tempfile_in(directory)?;
+    file.write_all(content)?;
+    file.as_file().sync_all()?;
+    file.persist(path)?;
+    File::open(directory)?.sync_all()
+}
+
+/// The current directory for a bare file name.
+pub fn get_parent_directory(path: &Path) -> &Path {
     (path
         .parent()
         .filter(|parent| !parent.as_os_str().is_empty()))

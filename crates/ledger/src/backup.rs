@@ -3,6 +3,7 @@
 use crate::database::{LEDGER_FILE_NAME, LedgerReader};
 use crate::error::{ErrorKind, LedgerError};
 use crate::worker::lock_checkpoint_file;
+use nexbridge_fleet::files::get_parent_directory;
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
@@ -14,12 +15,12 @@ pub fn back_up_ledger(source: &Path, destination_file: &Path) -> Result<(), Ledg
         if destination_file.try_exists()? {
             return Err(ErrorKind::AlreadyExists);
         }
-        let temporary = tempfile::NamedTempFile::new_in(get_parent(destination_file))?;
+        let temporary = tempfile::NamedTempFile::new_in(get_parent_directory(destination_file))?;
         reader.connection.execute_batch("COMMIT")?;
         (reader.connection).execute("VACUUM INTO ?", [temporary.path().to_string_lossy()])?;
         temporary.as_file().sync_all()?;
         (temporary.persist_noclobber(destination_file)).map_err(io::Error::from)?;
-        Ok(File::open(get_parent(destination_file))?.sync_all()?)
+        Ok(File::open(get_parent_directory(destination_file))?.sync_all()?)
     };
     write_copy().map_err(|kind: ErrorKind| kind.with_path(destination_file))
 }
@@ -57,11 +58,4 @@ pub(crate) fn rename_ledger(directory: &Path, label: &str) -> io::Result<PathBuf
         }
     }
     Ok(directory.join(name))
-}
-
-fn get_parent(path: &Path) -> &Path {
-    (path
-        .parent()
-        .filter(|parent| !parent.as_os_str().is_empty()))
-    .unwrap_or(Path::new("."))
 }

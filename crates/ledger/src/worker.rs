@@ -4,10 +4,11 @@ use crate::backup::rename_ledger;
 use crate::database::{LEDGER_FILE_NAME, LedgerWriter, open_private_file};
 use crate::error::ErrorKind;
 use crate::liveness::lock_live_ledger;
+use nexbridge_fleet::files::replace_file_with_mode;
 use nexbridge_settlement::store::{CheckpointWrite, Checkpoints, StoreRequest, StoreResponse};
 use nexbridge_settlement::{Identity, Keyring, decode_checked, encode_checked};
 use std::fs::{self, File, TryLockError};
-use std::io::{self, Write};
+use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -154,15 +155,6 @@ impl Worker {
         }
     }
 
-    /// Only its owner can read a temporary file.
-    fn write_keyring(&self, keyring: &Keyring) -> io::Result<()> {
-        let mut file = tempfile::NamedTempFile::new_in(&self.directory)?;
-        file.write_all(&encode_checked(keyring))?;
-        file.as_file().sync_all()?;
-        file.persist(self.directory.join(KEYRING_FILE_NAME))?;
-        File::open(&self.directory)?.sync_all()
-    }
-
     fn execute_request(
         &self,
         files: &mut Files,
@@ -173,7 +165,8 @@ impl Worker {
             empty => empty.insert(LedgerWriter::open(&self.directory)?.0),
         };
         if let Some(keyring) = &request.keyring {
-            self.write_keyring(keyring)?;
+            let path = self.directory.join(KEYRING_FILE_NAME);
+            replace_file_with_mode(&path, &encode_checked(keyring), 0o600)?;
         }
         if let Some(commit) = &request.commit {
             writer.write_commit(commit)?;
