@@ -258,9 +258,13 @@ impl Command {
         if !std::mem::take(&mut self.is_review_due) && !is_write_due {
             return None;
         }
+        // An unstable component idles instead of balancing at zero net power.
         let target = (self.adopted.as_ref())
             .filter(|_| self.flood.has_setpoint())
-            .map(|(adopted, _)| self.get_target(now, adopted.result.gateways, parameters));
+            .and_then(|(AdoptedResult { result, .. }, _)| {
+                let target = self.get_target(now, result.gateways, parameters);
+                (target != Power::ZERO || !result.is_unstable).then_some(target)
+            });
         let controller = self.controller.as_mut()?;
         self.followed_target = target.unwrap_or_default();
         let power = target.map_or(Power::ZERO, |target| {

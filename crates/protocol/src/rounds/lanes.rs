@@ -155,6 +155,7 @@ pub(crate) fn read_result(open_epoch: &OpenEpoch) -> Option<Result<EpochResult, 
             gateways: GatewaySet(lanes[GATEWAY_LANE] as u16),
             totals,
             is_interrupted,
+            is_unstable: false,
         })
     } else {
         Err(CheckLaneFailure)

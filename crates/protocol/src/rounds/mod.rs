@@ -8,6 +8,7 @@ mod election;
 pub mod lanes;
 mod open_epochs;
 mod results;
+mod stability;
 
 pub use open_epochs::OpenEpochs;
 
@@ -23,6 +24,7 @@ use nexbridge_types::manifest::Finish;
 use nexbridge_types::{FleetParameters, Instant, NodeId};
 use open_epochs::OpenEpoch;
 use rand_chacha::ChaCha12Rng;
+use stability::Stability;
 use std::time::Duration;
 
 /// The initiator stretches its period so that about this many epochs are unfinished at most. Without
@@ -69,6 +71,7 @@ pub struct Rounds {
     /// The newest result of this node's own term, which its next epoch announces.
     own_result: Option<EpochResult>,
     debounce: Debounce,
+    stability: Stability,
 }
 
 fn get_period(parameters: &FleetParameters) -> Duration {
@@ -86,6 +89,7 @@ impl Rounds {
             clock: FleetClock::default(),
             own_result: None,
             debounce: Debounce::default(),
+            stability: Stability::default(),
         }
     }
 

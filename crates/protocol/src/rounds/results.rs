@@ -23,6 +23,10 @@ impl Rounds {
         if !context.command.is_new_result(id) {
             return;
         }
+        if !self.election.is_initiator() {
+            self.stability
+                .record_site_count(context.now, result.totals.get_site_count());
+        }
         match self
             .epochs
             .find_mut(id)
@@ -128,6 +132,8 @@ impl Rounds {
         let membership = Membership::from(&result);
         let own_membership = self.own_result.as_ref().map(Membership::from);
         let previous = own_membership.or(context.command.get_result().map(Membership::from));
+        self.stability
+            .record_site_count(context.now, result.totals.get_site_count());
         if let Some(time) = self
             .debounce
             .find_confirmation_time(started_at, membership, previous)
@@ -135,7 +141,10 @@ impl Rounds {
             self.election.hasten_start(time);
             return;
         }
-        self.own_result = Some(result);
+        self.own_result = Some(EpochResult {
+            is_unstable: self.stability.is_unstable(context.now),
+            ..result
+        });
         self.debounce
             .expect_epoch(started_at + get_period(context.parameters));
         if result.is_interrupted || own_membership != Some(membership) {

@@ -17,6 +17,7 @@ const SETPOINT_TAG: u8 = 0x04;
 const SETPOINT_ACKNOWLEDGEMENT_TAG: u8 = 0x05;
 const MESSAGE_TAG: u8 = 0x06;
 const RESULT_FLAG: u8 = 0x01;
+const UNSTABLE_FLAG: u8 = 0x40;
 const INTERRUPTED_FLAG: u8 = 0x80;
 const TIME_LENGTH: usize = 6;
 
@@ -42,6 +43,8 @@ pub struct EpochResult {
     pub totals: FleetTotals,
     /// Whether the sites' powers no longer summed to the previous result, so that this one applies at once.
     pub is_interrupted: bool,
+    /// Whether the initiator has seen the membership change repeatedly in the last seconds.
+    pub is_unstable: bool,
 }
 
 /// What a node needs in order to join an epoch.
@@ -229,11 +232,11 @@ impl Announcement {
         output
             .put_u16_le(u16::try_from(self.max_age.as_micros().div_ceil(1000)).unwrap_or(u16::MAX));
         output.put_u16_le(self.period_ms);
-        let result_flags = match self.result {
-            Some(result) if result.is_interrupted => RESULT_FLAG | INTERRUPTED_FLAG,
-            Some(_) => RESULT_FLAG,
-            None => 0,
-        };
+        let result_flags = self.result.map_or(0, |result| {
+            RESULT_FLAG
+                | (u8::from(result.is_interrupted) * INTERRUPTED_FLAG)
+                | (u8::from(result.is_unstable) * UNSTABLE_FLAG)
+        });
         match &self.time {
             AnnouncedTime::Known(time, rank) => {
                 output.put_u8((*rank as u8) << 1 | result_flags);
@@ -263,7 +266,7 @@ impl Announcement {
         let (age_ms, max_age_ms) = (input.try_get_u16_le()?, input.try_get_u16_le()?);
         let period_ms = input.try_get_u16_le()?;
         let flags = input.try_get_u8()?;
-        let time = decode_time((flags & !INTERRUPTED_FLAG) >> 1, input)?;
+        let time = decode_time((flags & !(INTERRUPTED_FLAG | UNSTABLE_FLAG)) >> 1, input)?;
         let result = match flags & RESULT_FLAG {
             0 => None,
             _ => {
@@ -281,6 +284,7 @@ impl Announcement {
                     gateways,
                     totals,
                     is_interrupted: flags & INTERRUPTED_FLAG != 0,
+                    is_unstable: flags & UNSTABLE_FLAG != 0,
                 })
             }
         };

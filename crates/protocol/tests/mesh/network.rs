@@ -61,6 +61,8 @@ pub struct Machine {
     pub boot_id: u64,
     pub saved_clock: Option<SavedClock>,
     pub save_count: usize,
+    /// The battery's charge level above 50%, in points.
+    pub charge_excess: f64,
 }
 
 /// Hosts are indexed with the sites first and the gateways after them.
@@ -249,7 +251,7 @@ impl Network {
         }
         if now.0 % 1_000_000 == 0 {
             let reading = BatteryReading {
-                charge: OffsetCharge::from_percent(50.0),
+                charge: OffsetCharge::from_percent(50.0 + self.machines[index].charge_excess),
                 power: host.power,
                 discharged_energy: Energy::ZERO,
                 charged_energy: Energy::ZERO,

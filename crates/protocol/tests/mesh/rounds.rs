@@ -154,6 +154,33 @@ fn restarted_site_does_not_rejoin_an_epoch_whose_announcement_was_queued() {
 }
 
 #[test]
+fn island_balances_after_one_split_but_idles_while_it_keeps_splitting() {
+    let mut network = Network::start(build_ring_manifest(6, 1));
+    for (index, machine) in network.machines.iter_mut().enumerate() {
+        machine.charge_excess = if index < 3 { 10.0 } else { -10.0 };
+    }
+    network.submit_setpoint(6, network.build_setpoint(1, 0, 600_000));
+    network.run_for(1.0);
+    network.partition(&[6]);
+    network.run_for(30.0);
+    let is_balancing = |network: &Network| network.hosts[0].power.0 > 100_000;
+    let stable_cuts = network.blocked.clone();
+    for cycle in 0..4 {
+        network.partition(&[4]);
+        for _ in 0..250 {
+            network.run_for(0.01);
+            assert!(cycle > 0 || is_balancing(&network));
+        }
+        network.blocked.clone_from(&stable_cuts);
+        network.run_for(1.2);
+    }
+    assert!(network.hosts.iter().all(|host| host.power.0 == 0));
+    network.run_for(4.0);
+    assert!(is_balancing(&network));
+    network.assert_power(0..6, 0);
+}
+
+#[test]
 fn another_gateway_takes_over_without_a_dip_or_a_clock_step() {
     let mut network = Network::start(build_ring_manifest(6, 3));
     // Each wall clock is off by a different number of minutes.
