@@ -4,8 +4,8 @@
 //! ramp the weights together therefore cause an error only in proportion to their timing differences.
 //! They take the timing from the instant at which the initiator sent the result, which all sites know
 //! to about a millisecond.
-//! A ramp needs frequent writes, so a large fleet switches in one step at that agreed instant, and a
-//! result that announces no slew demand is applied on arrival.
+//! A ramp needs frequent writes, so a large fleet, or one that announces little slew demand, switches in
+//! one step at that agreed instant.
 
 use crate::offer::{FleetTotals, Offer};
 use nexbridge_types::manifest::DEFAULT_EPOCH_PERIOD_MS;
@@ -101,15 +101,15 @@ impl Blender {
         {
             self.ramps.pop_front();
         }
-        // Idle offers announce no demand, but they change, and the last ones are in use after the first setpoint.
-        let is_steady =
-            !outcome.totals.is_idle() && outcome.totals.get_slew_demand() <= MIN_RAMP_DEMAND;
-        let (start, end) = if !is_continuation || is_steady {
+        // The result between these two may have been lost, and its changes are part of this switch.
+        let is_changing = has_changing_offers(&outcome.totals)
+            || (self.ramps.back()).is_some_and(|ramp| has_changing_offers(&ramp.outcome.totals));
+        let (start, end) = if !is_continuation {
             (now, now)
-        } else if outcome.totals.get_site_count() > MAX_RAMP_SITE_COUNT {
-            (due_at, due_at + Duration::from_micros(1))
-        } else {
+        } else if is_changing && outcome.totals.get_site_count() <= MAX_RAMP_SITE_COUNT {
             (due_at, due_at + period * RAMP_EPOCH_COUNT)
+        } else {
+            (due_at, due_at + Duration::from_micros(1))
         };
         self.ramps.push_back(Ramp {
             outcome,
@@ -216,6 +216,62 @@ impl Blender {
     }
 }
 
+/// Idle offers announce no demand, but they change, and the last ones are in use after the first setpoint.
+fn has_changing_offers(totals: &FleetTotals) -> bool {
+    totals.is_idle() || totals.get_slew_demand() > MIN_RAMP_DEMAND
+}
+
 fn get_write_interval(totals: &FleetTotals) -> Duration {
     MIN_WRITE_INTERVAL.max(WRITE_INTERVAL_PER_SITE * totals.get_site_count())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::offer::*;
+
+    const PERIOD: Duration = Duration::from_millis(750);
+
+    /// Takes results that arrive 20 ms after their announcements, each with a fleet demand in tolerance
+    /// floors. The site's power is 0 W in all but the last, where it is 3,000 W. Returns its power at each
+    /// of `times_ms` after the last announcement.
+    fn sample_last_switch<const N: usize>(demands: &[f64], times_ms: [u64; N]) -> [i64; N] {
+        let (mut blender, mut announced_at) = (Blender::default(), Instant(0));
+        for (index, demand) in demands.iter().enumerate() {
+            announced_at += PERIOD;
+            let (mut lanes, mut offer) = ([0; LANE_COUNT], Offer::EMPTY);
+            lanes[SITE_COUNT_LANE] = 10;
+            lanes[SLEW_DEMAND_LANE] = (demand * demand * SLEW_DEMAND_SCALE) as i32;
+            if index == demands.len() - 1 {
+                offer.lanes[..KNOT_COUNT].fill(3000);
+            }
+            let unit = LaneUnit { exponent: 0 };
+            let outcome = EpochOutcome {
+                totals: FleetTotals { lanes, unit },
+                offer,
+                age: PERIOD,
+                announced_at,
+                epoch_period: PERIOD,
+            };
+            blender.handle_outcome(announced_at + Duration::from_millis(20), outcome);
+        }
+        times_ms.map(|ms| {
+            blender
+                .compute_power(announced_at + Duration::from_millis(ms), Power::ZERO)
+                .0
+        })
+    }
+
+    #[test]
+    fn only_a_first_result_applies_on_arrival_and_only_steady_results_in_one_step() {
+        for (demands, expected) in [
+            (&[1.0][..], [3000, 3000, 3000, 3000]),
+            (&[0.0, 0.0], [0, 3000, 3000, 3000]),
+            (&[0.0, 1.0], [0, 0, 1500, 3000]),
+            (&[1.0, 0.0], [0, 0, 1500, 3000]),
+        ] {
+            let powers = sample_last_switch(demands, [449, 451, 1200, 1950]);
+            assert_eq!(powers, expected, "demands {demands:?}");
+        }
+    }
 }

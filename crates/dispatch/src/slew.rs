@@ -5,7 +5,7 @@
 //! proportional to the root of their summed squares. The sites share a budget for that root.
 
 use crate::blend::MIN_RAMP_DEMAND;
-use crate::offer::{ClearingPoint, Curve, FleetTotals, KNOT_COUNT, SLEW_DEMAND_SCALE};
+use crate::offer::{ClearingPoint, Curve, FleetTotals, KNOT_COUNT};
 use nexbridge_types::Power;
 
 /// The tolerance of the fleet's power, as a share of that power and of the fleet's rating.
@@ -19,10 +19,6 @@ const SHARED_BUDGET: f64 = 0.48;
 const MAX_SITE_CHANGE: f64 = 0.4;
 /// The same for a site that exceeds its share of the budget to meet the balance deadline.
 const MAX_FORCED_CHANGE: f64 = 0.8;
-/// A change above this many tolerance floors is rounded up to one unit of the demand lane, because
-/// hundreds of them add up. In a fleet above the site count, the rounding would use up the shared budget.
-const MIN_VISIBLE_CHANGE: f64 = 0.001;
-const MAX_ROUNDING_SITE_COUNT: f64 = 10_000.0;
 /// A site uses a demand only once it has announced it in this many offers, so that the totals count it.
 const ANNOUNCEMENT_COUNT: usize = 4;
 
@@ -105,7 +101,7 @@ impl SlewBudget {
 pub(crate) struct SlewLimiter {
     /// The demands of the latest offers in tolerance floors, newest first.
     demands: [f64; ANNOUNCEMENT_COUNT],
-    /// The least demand to announce, so that the totals show that the latest change needs a common switch.
+    /// The least demand to announce, so that the totals show that the latest change needs a ramp.
     min_announced_demand: f64,
 }
 
@@ -144,14 +140,11 @@ impl SlewLimiter {
             (shared.min(MAX_SITE_CHANGE) * budget.gain).max(fixed * budget.gain.min(1.0));
         let min_change = budget.clearing_point.interpolate(&min_changes);
         let change = lag.min(min_change.max(allowance * budget.tolerance));
-        self.min_announced_demand = match change / budget.tolerance_floor {
-            floors if floors > 2.0 * MIN_RAMP_DEMAND => 1.5 * MIN_RAMP_DEMAND,
-            floors
-                if floors > MIN_VISIBLE_CHANGE && budget.site_count <= MAX_ROUNDING_SITE_COUNT =>
-            {
-                SLEW_DEMAND_SCALE.sqrt().recip()
-            }
-            _ => 0.0,
+        let needs_ramp = change / budget.tolerance_floor > 2.0 * MIN_RAMP_DEMAND;
+        self.min_announced_demand = if needs_ramp {
+            1.5 * MIN_RAMP_DEMAND
+        } else {
+            0.0
         };
         for knot in 0..KNOT_COUNT {
             let max_change = min_changes[knot].max(allowance * budget.get_knot_tolerance(knot));
@@ -164,29 +157,6 @@ impl SlewLimiter {
         }
         for knot in lower_knot + 1..KNOT_COUNT {
             curve[knot] = curve[knot].max(curve[knot - 1]);
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::offer::{LANE_COUNT, LaneUnit, SITE_COUNT_LANE};
-
-    #[test]
-    fn small_change_in_a_large_fleet_is_announced_as_one_lane_unit() {
-        let mut lanes = [0; LANE_COUNT];
-        (lanes[KNOT_COUNT - 1], lanes[SITE_COUNT_LANE]) = (350_000_000, 4000);
-        let unit = LaneUnit { exponent: 4 };
-        // The tolerance floor is 560 kW.
-        let budget = SlewBudget::new(&FleetTotals { lanes, unit }, Power::ZERO, 1.0);
-        for (change, expected) in [(100.0, 0.0), (1500.0, 1.0)] {
-            let (mut limiter, zero) = (SlewLimiter::default(), [0.0; KNOT_COUNT]);
-            limiter.advance_curve(&mut zero.clone(), &[change; KNOT_COUNT], 1e4, zero, &budget);
-            assert_eq!(
-                (limiter.get_demand().powi(2) * SLEW_DEMAND_SCALE).round(),
-                expected
-            );
         }
     }
 }

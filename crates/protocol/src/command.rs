@@ -41,7 +41,7 @@ pub struct Command {
     usual_age: Duration,
     write_at: Instant,
     written_power: Power,
-    /// Set by a battery reading, which may change the power that the controller allows.
+    /// Set by a battery reading or a result, either of which may change the power or the next write time.
     is_review_due: bool,
     unsent_event: Option<ServiceEvent>,
     /// The target of the newest assignment, and of the newest [`ServiceEvent::Target`].
@@ -130,7 +130,7 @@ impl Command {
             adopted,
             now + (BASE_RESULT_LIFETIME + self.usual_age * 2).min(MAX_RESULT_LIFETIME),
         ));
-        self.request_write(now);
+        self.is_review_due = true;
     }
 
     /// Handles a result that does not count this node. If it supersedes the adopted one, other sites
@@ -273,6 +273,7 @@ impl Command {
         let power = controller.handle_assignment(now, power);
         let ramp_write_at = target.and(controller.get_next_write_time(now));
         if std::mem::replace(&mut self.written_power, power) == power && !is_write_due {
+            self.write_at = ramp_write_at.into_iter().fold(self.write_at, Instant::min);
             return None;
         }
         self.write_at = [self.flood.get_next_expiry(now), ramp_write_at]
