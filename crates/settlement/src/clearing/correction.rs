@@ -15,7 +15,8 @@ const FLEET_SUM_TIMEOUT: Duration = Duration::from_secs(5);
 /// The battery of a site that has left has stopped after this time.
 const SETTLING_TIME: Duration = Duration::from_secs(4);
 /// Twice the time of a site's rated power by which its reported position can differ from its true one.
-const POSITION_ERROR_TIME_S: i128 = 2;
+/// The rounds report the start of balancing 2 s late.
+const POSITION_ERROR_TIME_S: i128 = 4;
 
 /// The sites that dispatch has counted in every round from `since` on.
 #[derive(Clone, Copy)]
@@ -65,6 +66,15 @@ fn compute_group_part_wh(group: &Lanes, fleet: &Lanes) -> Option<i64> {
     let divisor = i128::from(fleet.service_kwh_s);
     let part_wh = (product + product.signum() * divisor / 2).checked_div(divisor)?;
     part_wh.try_into().ok()
+}
+
+/// The booked corrections plus the sites' new terms. `None` if the sampling errors in the absent
+/// sites' terms could cancel most of those, so that no correction is the better estimate.
+fn estimate_discrepancy_wh(totals: &Lanes, parameters: &FleetParameters) -> Option<i64> {
+    let absent_rating_w = i128::from(parameters.total_rating.0) - i128::from(totals.rating_w);
+    let threshold_wh = absent_rating_w * POSITION_ERROR_TIME_S / 3600;
+    (totals.correction_wh.checked_add(totals.new_discrepancy_wh))
+        .filter(|_| i128::from(totals.new_discrepancy_wh).abs() > threshold_wh)
 }
 
 impl Corrector {
@@ -148,7 +158,7 @@ impl Corrector {
         if membership.is_none() && totals.site_count <= i64::from(parameters.site_count / 2) {
             return None;
         }
-        let estimate_wh = self.estimate_discrepancy_wh(totals, parameters);
+        let estimate_wh = estimate_discrepancy_wh(totals, parameters);
         let Some(Membership { since, .. }) =
             membership.filter(|membership| membership.since + SETTLING_TIME <= epoch.interval_end)
         else {
@@ -164,21 +174,5 @@ impl Corrector {
             unshared_wh: totals.discrepancy_wh.checked_sub(shared_wh)?,
         });
         estimate_wh
-    }
-
-    /// The booked corrections plus the sites' new terms. `None` if the sampling errors in the absent
-    /// sites' terms could cancel most of those, so that no correction is the better estimate.
-    fn estimate_discrepancy_wh(&self, totals: &Lanes, parameters: &FleetParameters) -> Option<i64> {
-        let compute_absent_rating_w = |present: i64, total: i64| {
-            let absent = i128::from(total) - i128::from(present);
-            i128::from(parameters.total_rating.0) * absent / i128::from(total.max(1))
-        };
-        let by_count_w = compute_absent_rating_w(totals.site_count, parameters.site_count.into());
-        let by_capacity_w = self.membership.map_or(0, |membership| {
-            compute_absent_rating_w(membership.identity.1.0, parameters.total_capacity.0)
-        });
-        let threshold_wh = by_count_w.max(by_capacity_w) * POSITION_ERROR_TIME_S / 3600;
-        (totals.correction_wh.checked_add(totals.new_discrepancy_wh))
-            .filter(|_| i128::from(totals.new_discrepancy_wh).abs() > threshold_wh)
     }
 }

@@ -100,6 +100,7 @@ impl FleetSum {
             debit_wh: 0,
             correction_wh: 0,
             new_discrepancy_wh: 0,
+            rating_w: 0,
             ..input
         };
         let peers = self.up_peers.iter().map(|peer| (*peer, true)).collect();

@@ -10,7 +10,7 @@ use nexbridge_push_sum::{LaneWidth, MaskSettings, Mass, Settings};
 use nexbridge_types::FleetParameters;
 use nexbridge_types::manifest::MAX_LINK_COUNT;
 
-pub const LANE_COUNT: usize = 10;
+pub const LANE_COUNT: usize = 11;
 /// Fractional bits of the terms of a flow, which is rounded once.
 const FRACTION_BITS: u32 = 16;
 /// The bound of a mask, in units of the energy that an average site can move in one interval.
@@ -52,6 +52,9 @@ pub struct Lanes {
     /// The site's own discrepancy since its last correction.
     #[borsh(skip)]
     pub new_discrepancy_wh: i64,
+    /// The larger of the site's two power limits.
+    #[borsh(skip)]
+    pub rating_w: i64,
     /// Zero. A nonzero total shows that mass is missing.
     #[borsh(skip)]
     pub check: i64,
@@ -69,6 +72,7 @@ impl From<Lanes> for Mass<LANE_COUNT> {
             lanes.readiness,
             lanes.cut_checksum,
             lanes.new_discrepancy_wh,
+            lanes.rating_w,
             lanes.check,
         ])
     }
@@ -86,7 +90,8 @@ impl From<Mass<LANE_COUNT>> for Lanes {
             readiness: lanes[6],
             cut_checksum: lanes[7],
             new_discrepancy_wh: lanes[8],
-            check: lanes[9],
+            rating_w: lanes[9],
+            check: lanes[10],
         }
     }
 }
@@ -133,6 +138,7 @@ pub fn build_epoch_settings(
         readiness: 0,
         cut_checksum: 0,
         new_discrepancy_wh: i64::MAX,
+        rating_w: i64::MAX,
         check: i64::MAX,
     };
     let node_scale = Lanes {

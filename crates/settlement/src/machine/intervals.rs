@@ -10,7 +10,7 @@ use crate::clearing::{
 use crate::pacing::{MAX_PIGGYBACK_TIME, PIGGYBACK_DEADLINE_MS};
 use crate::wire::ClearingMessage;
 use crate::{Interval, Outcome, SiteId, Statement, Totals};
-use nexbridge_types::Instant;
+use nexbridge_types::{Instant, NodeManifest};
 use std::time::Duration;
 
 /// How long a started site waits for its other neighbors once one has restored its history.
@@ -213,7 +213,7 @@ impl Ledger {
         let settings = build_epoch_settings(parameters, environment.masks, sources.len());
         let is_initiator = source == self.book.summary.identity.site;
         let contribution =
-            self.build_contribution(presence, id.interval, totals, parameters.revision);
+            self.build_contribution(presence, id.interval, totals, environment.manifest);
         self.participation = Some(Participation {
             interval: id.interval,
             totals,
@@ -254,7 +254,7 @@ impl Ledger {
         presence: &Presence,
         interval: Interval,
         totals: Totals,
-        revision: u64,
+        manifest: &NodeManifest,
     ) -> Contribution {
         for link in &mut self.links {
             if !presence.is_reachable(link.peer) {
@@ -266,8 +266,10 @@ impl Ledger {
             let is_usable = presence.is_reachable(link.peer) && link.can_record(book, interval);
             (link.peer, is_usable)
         });
+        let nameplate = manifest.member.nameplate;
         let mut input = Lanes {
             site_count: 1,
+            rating_w: nameplate.max_charge.max(nameplate.max_discharge).0,
             cut_checksum: compute_cut_checksum(
                 summary.identity.site,
                 self.links.iter().map(|link| link.peer),
@@ -294,7 +296,7 @@ impl Ledger {
                 discrepancy_wh: uncorrected_wh - former_wh,
                 new_discrepancy_wh: totals.get_own_discrepancy_wh()
                     - summary.corrected_discrepancy_wh,
-                readiness: revision as i64 + 1,
+                readiness: manifest.parameters.revision as i64 + 1,
                 ..input
             };
         }

@@ -47,7 +47,7 @@ fn energy_that_moves_during_a_fleet_wide_outage_is_not_carried() {
         let site = &fleet.sites[ABSENT_SITE];
         site.registers_wh[0] - site.registers_wh[1] - site.ideal_share_wh
     };
-    for unreported_wh in [500.0, 5_000.0] {
+    for unreported_wh in [2_000.0, 20_000.0] {
         let mut fleet = build_fleet(18);
         fleet.run_until(2 * INTERVAL_MS);
         let cleared_wh = get_position_wh(&fleet);
@@ -62,11 +62,10 @@ fn energy_that_moves_during_a_fleet_wide_outage_is_not_carried() {
         fleet.run_until(7 * INTERVAL_MS + 9_000);
         let carried_wh: i64 =
             (survivors.map(|index| list_statements(&fleet, index)[6].carried_wh)).sum();
-        // A discrepancy of up to 2 s of the absent site's rating of 1C is not estimated.
-        let capacity_wh: i64 = fleet.sites.iter().map(|site| site.capacity_wh).sum();
-        let site_capacity_wh = fleet.sites[ABSENT_SITE].capacity_wh.max(capacity_wh / 8);
+        // A discrepancy of up to 4 s of the absent site's rating of 1C is not estimated.
+        let site_capacity_wh = fleet.sites[ABSENT_SITE].capacity_wh;
         assert!(
-            (carried_wh as f64 - expected_wh).abs() <= 2.0 * site_capacity_wh as f64 / 3600.0,
+            (carried_wh as f64 - expected_wh).abs() <= 4.0 * site_capacity_wh as f64 / 3600.0,
             "{carried_wh} Wh carried, expected {expected_wh} Wh"
         );
     }
