@@ -59,7 +59,45 @@ What did not help:
 - A higher balancing power at the center: 960 against 959 misses of 2,500 at 2 MW.
 - Protecting every slow site, as before: 21 against 4 misses of 2,500 at 0.3 MW. It is better for uniform starts under large commands, with 276 against 366.
 
-All 8 remaining seeds have commands above 60% of the rating for about half or more of their last 60 s. Without offsets, 2399, 3418, 6510 and 8902 pass, and 3109, 4828, 5817 and 8397 still fail. The central dispatcher knows which commands follow. Whether a law without that knowledge could pass those seeds is open.
+All 8 remaining seeds have commands above 60% of the rating for about half or more of their last 60 s. Without offsets, 2399, 3418, 6510 and 8902 pass, and 3109, 4828, 5817 and 8397 still fail. The central dispatcher knows which commands follow.
+
+## How few misses are possible
+
+At `d59022d`, 97 of the campaign's first 110,000 seeds miss the deadline, and 95 of those have commands above 60% of the rating. The question was whether a better law could reach zero.
+
+The model has the campaign's fleets, commands and outages, but no network: a site that is cut off is idle. It uses the checker's central dispatcher. Of seeds 10,000 to 509,999, the 4,890 with large commands, a narrow start and 60 s of stable membership can miss at all. An *ideal* law has no delay, no slew limit and a continuous curve. Each second it gives every site a priority, and a common threshold divides the command.
+
+| Law | Sees | Misses per 10,000 seeds |
+|---|---|---|
+| The product's controller | Offset levels | 12.3 (8.8 in the simulator) |
+| The same, with 25 constants of the knots fitted, and a term for recent progress | Offset levels | 10.8 |
+| Ideal, ordered by distance | Offset levels | 16.1 |
+| Ideal, 10 fitted constants: size, rating and progress since the start | Offset levels | 7.8 |
+| Ideal, plus a fitted network with 8 inputs and 8 hidden units | Offset levels | **5.8** |
+| Ideal, ordered by distance | True levels | 1.9 |
+| Ideal, with the constants or the network fitted | True levels | **1.2** |
+
+The networks and the 25 constants were fitted by an evolution strategy on other seeds. The 10 constants were fitted on the scored seeds, which flatters them.
+
+- The offset causes about four fifths of the best law's misses. With it, distance is nearly useless: the fitted laws give every site beyond 1 point the same priority, and prefer the small, the slow and those that have moved least.
+- Without the offset, two different laws stop at the same count. The rest presumably needs the commands that the central dispatcher knows in advance, or is due to the losses that its bound neglects.
+- A search is no proof of a minimum. But at 5.8 expected misses, 10,000 seeds pass by luck in 0.3% of the tries, and at 1.2 in 30%.
+- The fitted knots gained 12% here, and missed 4 of 1,500 deadlines at the reference's commands instead of none. They were dropped.
+
+Ordering by the true level would remove most misses. It was not built, because an offer is exposed whenever its site leaves, joins or has one link, and would then give the exact level. Being 0.1 points late under a saturating command harms an owner less than that.
+
+## Outward moves
+
+Five of the 110,000 seeds left the band again under small commands. In three, the second knot or a late brake moved a site outward to speed up the others, although its offset hid that it was at the edge. The other two restarted with a sensor at 0%.
+
+| Option | Model: sites that move 0.15 points outward beyond the safe distance, at small commands | Model: misses of 2,400 large-command seeds / of 1,000 uniform starts at 2 MW |
+|---|---|---|
+| Before | 21 | 305 / 120 |
+| Outward power of at most the site's share of the command | 6 | 317 / 153 |
+| At most twice that share, at the knots of both signs | 7 | 305 / 132 |
+| **The same, without the cap of 85% on opposing sites** | 8 | 302 / 127 |
+
+A site that moves outward now also brakes for 0.1 instead of 0.5 points beyond its safe distance. In the simulator, both changes together took 110,000 seeds from 6 to 2 failures of `stay_in_band`, from 97 to 92 of `balance_time` and from 19 to 17 of `power_tolerance`. One part of 4,400 seeds did not finish in each of the two runs.
 
 ## The offset conflicts with the deadline
 

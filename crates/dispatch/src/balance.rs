@@ -33,6 +33,10 @@ const RAMP_DELAY_SHARE: f64 = 0.04;
 /// A site exceeds its slew limit only for a distance of this many points beyond the safe one, at which
 /// it is likely to be outside the band.
 const FORCING_MARGIN_PERCENT: f64 = 0.5;
+/// A site that moves outward stops this many points beyond the safe distance, or at the second distance
+/// if that is further.
+const STOP_MARGIN_PERCENT: f64 = 0.1;
+const MIN_STOP_DISTANCE_PERCENT: f64 = 0.85;
 /// A site that is already beyond that distance stops within this many points.
 const MIN_STOPPING_DISTANCE_PERCENT: f64 = 0.15;
 /// Speed and deceleration of a site that is in no danger of missing the deadline.
@@ -46,6 +50,8 @@ pub(crate) struct BalanceInput {
     pub(crate) capacity: f64,
     pub(crate) mean_capacity: f64,
     pub(crate) distance: f64,
+    /// The speed at which the fleet's current target moves the mean, in either direction.
+    pub(crate) mean_speed: f64,
     /// The powers that the inner knots may have.
     pub(crate) range: PowerRange,
     pub(crate) site_count: u32,
@@ -74,7 +80,7 @@ impl BalanceInput {
     /// Returns the distance within which the site stops even at a risk to the tolerance. A tiny fleet has
     /// a short safe distance and little tolerance, so its sites stop further out.
     pub(crate) fn compute_max_stop_distance(&self) -> f64 {
-        (self.compute_safe_distance() + FORCING_MARGIN_PERCENT).max(INNER_BAND_PERCENT)
+        (self.compute_safe_distance() + STOP_MARGIN_PERCENT).max(MIN_STOP_DISTANCE_PERCENT)
     }
 
     /// Returns a lower bound of the time that the site needs to reach the band.

@@ -336,6 +336,7 @@ impl Controller {
             capacity: self.nameplate.capacity.0.max(1) as f64,
             mean_capacity: totals.map_or(1.0, FleetTotals::get_mean_capacity),
             distance: mean.map_or(0.0, |mean| level - mean),
+            mean_speed: budget.map_or(0.0, SlewBudget::get_mean_speed),
             range: self.compute_offer_range(level, INNER_SUSTAIN_TIME_S),
             site_count: totals.map_or(1, FleetTotals::get_site_count),
             mean_time_to_band_s: totals.map_or(0.0, FleetTotals::get_mean_time_to_band_s),

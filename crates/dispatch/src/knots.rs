@@ -21,9 +21,9 @@ const SPARE_TIME_S: f64 = 24.0;
 const RISKY_SPARE_TIME_S: f64 = 60.0;
 /// The same toward the mean at the second knot, where a site all but stops balancing.
 const SLOW_APPROACH_TIME_S: f64 = 240.0;
-/// Beyond the center, a site balances with at most this share of its limit. Its offset may overstate
-/// its need, and that of a site that seems nearer to the mean may hide one.
-const MAX_OPPOSING_SHARE: f64 = 0.85;
+/// Beyond its safe distance a site may be at the edge of the band, so it moves outward only to serve the
+/// command: with at most this multiple of its capacity share.
+const MAX_OUTWARD_SHARE: f64 = 2.0;
 /// The end distances of the two inner knots fall by this many points per unit of the logarithm of the
 /// mean capacity over the site's own, because the same energy moves a small site further.
 const SIZE_WEIGHTS_PERCENT: [f64; 2] = [0.25, 0.5];
@@ -85,18 +85,23 @@ fn compute_spare_powers(input: &BalanceInput, sign: f64) -> [f64; 2] {
     let second_speed = if second_room < 0.0 {
         second_room / SLOW_APPROACH_TIME_S
     } else {
-        let safe_room = first_room.clamp(0.0, second_room);
-        safe_room / SPARE_TIME_S + (second_room - safe_room) / RISKY_SPARE_TIME_S
+        let inner_room = first_room.clamp(0.0, second_room);
+        inner_room / SPARE_TIME_S + (second_room - inner_room) / RISKY_SPARE_TIME_S
     };
+    let compute_braking_speed = |room: f64| (2.0 * deceleration * room.max(0.0)).sqrt();
+    let safe_room = (input.distance * sign + input.compute_safe_distance()).max(0.0);
+    let max_speed = (safe_room / SPARE_TIME_S).min(compute_braking_speed(safe_room))
+        + MAX_OUTWARD_SHARE * input.mean_speed;
     [
         (first_room, first_room / SPARE_TIME_S),
         (second_room, second_speed),
     ]
     .map(|(room, speed)| {
-        let speed = (speed / slowdown).min((2.0 * deceleration * room.max(0.0)).sqrt());
+        let speed = (speed / slowdown)
+            .min(compute_braking_speed(room))
+            .min(max_speed);
         (speed * input.capacity * SECONDS_PER_POINT_AT_1C)
-            .max(-MAX_OPPOSING_SHARE * input.range.get_limit(-sign))
-            .min(input.range.get_limit(sign))
+            .clamp(-input.range.get_limit(-sign), input.range.get_limit(sign))
     })
 }
 
@@ -111,4 +116,36 @@ fn compute_protection(input: &BalanceInput) -> f64 {
 
 fn interpolate(from: f64, to: f64, weight: f64) -> f64 {
     from + weight * (to - from)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn site_beyond_its_safe_distance_moves_outward_only_to_serve_the_command() {
+        let range = PowerRange::from_points([-2e6, 2e6].into_iter());
+        for (command_c_rate, expected) in [(0.0, 0.0), (0.01, -40_000.0)] {
+            // With an offset of -0.75 points, this site is at the edge of the band.
+            let input = BalanceInput {
+                capacity: 2e6,
+                mean_capacity: 2e6,
+                distance: 1.25,
+                mean_speed: command_c_rate / SECONDS_PER_POINT_AT_1C,
+                range,
+                site_count: 6,
+                mean_time_to_band_s: 60.0,
+                unbalanced_share: 1.0,
+                is_level_precise: true,
+                elapsed_s: 10.0,
+                slew_rate: 1e5,
+                braking_rate: 1e5,
+            };
+            let lowest_inner_power = build_curve(&input, 1e6, range)[1];
+            assert!(
+                (lowest_inner_power - expected).abs() < 1.0,
+                "{lowest_inner_power} W, expected {expected} W"
+            );
+        }
+    }
 }

@@ -56,6 +56,11 @@ impl SlewBudget {
         }
     }
 
+    /// Returns the magnitude of the mean level's speed, in points per second.
+    pub(crate) fn get_mean_speed(&self) -> f64 {
+        self.c_rate.abs() / crate::SECONDS_PER_POINT_AT_1C
+    }
+
     /// Returns the part of a site's cleared power that moves its level relative to the mean.
     pub(crate) fn compute_relative_power(&self, curve: &Curve, capacity: f64) -> f64 {
         self.clearing_point.interpolate(curve) - self.c_rate * capacity

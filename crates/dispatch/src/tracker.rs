@@ -194,6 +194,7 @@ mod tests {
             capacity: 2e6,
             mean_capacity: 2e6,
             distance: 2.5,
+            mean_speed: 0.0,
             range: PowerRange::from_points([-RATING_W, RATING_W].into_iter()),
             site_count: 3,
             mean_time_to_band_s: 60.0,
