@@ -207,7 +207,7 @@ fn regular_writes_poll_once_a_second_without_a_timeout() {
 fn requested_poll_starts_early_and_only_once() {
     for mut fixture in [Fixture::connect(), Fixture::connect_without_pipelining()] {
         let time = fixture.now + Duration::from_millis(200);
-        fixture.driver.request_poll(time);
+        fixture.driver.request_poll(Some(time));
         assert_eq!(fixture.driver.poll_timeout(), Some(time));
         fixture.fire_timeout();
         assert!(fixture.wait_for_reading().is_some());

@@ -1,5 +1,7 @@
 //! One site's offers, from its battery's readings, its owner's settings and the fleet's totals.
 
+mod report;
+
 use crate::balance::{BalanceInput, Balancer, INNER_BAND_PERCENT};
 use crate::blend::{Blender, EpochOutcome};
 use crate::charge_filter::ChargeFilter;
@@ -40,6 +42,8 @@ pub struct Controller {
     /// The curve of the previous offer.
     curve: Curve,
     offered_at: Instant,
+    /// The totals and the target of the previous offer, while its result is in use.
+    reported_for: Option<(FleetTotals, Power)>,
     balancing_since: Instant,
     /// False until the first setpoint. An idle fleet delivers nothing, so its curves need no slew limit.
     is_fleet_active: bool,
@@ -64,6 +68,7 @@ impl Controller {
             meter: MeterAligner::new(),
             curve: [0.0; KNOT_COUNT],
             offered_at: Instant::default(),
+            reported_for: None,
             balancing_since: Instant::default(),
             is_fleet_active: false,
             is_drain_requested: false,
@@ -113,13 +118,14 @@ impl Controller {
 
     /// Makes the next result apply at once, because the earlier ones no longer sum to the target.
     pub fn discard_outcomes(&mut self) {
+        self.reported_for = None;
         self.blender.clear_ramps();
     }
 
     /// Takes a result that does not count this site, and whose offer is [`Offer::EMPTY`]. If the next
     /// result counts the site again, it ramps up from zero while the other sites ramp down.
     pub fn handle_exclusion(&mut self, now: Instant, outcome: EpochOutcome) {
-        self.blender.clear_ramps();
+        self.discard_outcomes();
         self.blender.handle_outcome(now, outcome);
     }
 
@@ -134,15 +140,20 @@ impl Controller {
         self.blender.get_next_write_time(now)
     }
 
-    /// Returns when the battery is to be polled, if that is sooner than usual. Call it after each reading.
+    /// Returns when the battery is to be polled, if that is sooner than usual. A reading or a result changes it.
     pub fn get_next_poll_time(&self) -> Option<Instant> {
-        self.health.get_next_poll_time()
+        let times = [
+            self.health.get_next_poll_time(),
+            self.meter.get_next_poll_time(),
+        ];
+        times.into_iter().flatten().min()
     }
 
     /// Takes one poll of the battery, about once a second. `None` means that it does not answer.
     pub fn handle_reading(&mut self, now: Instant, reading: Option<BatteryReading>) {
         let Some(reading) = reading.filter(|reading| reading.charge.get_percent().is_finite())
         else {
+            self.meter.cancel_poll();
             return self.health.clear_writes();
         };
         if !reading.is_operating || self.get_level_percent(now).is_none() {
@@ -204,8 +215,7 @@ impl Controller {
             lanes[REACHABLE_CAPACITY_LANE],
             lanes[REACHABLE_REMAINDER_LANE],
         ) = unit.encode_capacity(capacity);
-        self.meter.handle_target(now, totals.map(|_| target));
-        lanes[METERED_POWER_LANE] = unit.encode(self.compute_reported_power(now, totals, target));
+        lanes[METERED_POWER_LANE] = unit.encode(self.report_power(now, totals, target));
         let gain = self.blender.compute_budget_gain();
         let budget = totals.map(|totals| SlewBudget::new(totals, target, gain));
         if let Some(level) = self.get_level_percent(now) {
@@ -250,7 +260,7 @@ impl Controller {
     }
 
     /// Whether the site delivered its assignment at the latest offer. If not, the fleet is short until
-    /// the result of that offer applies, so [`Self::discard_outcomes`] must precede it at every site.
+    /// the result of that offer applies, so [`Self::handle_interruption`] must precede it at every site.
     pub fn is_delivering(&self) -> bool {
         self.is_delivering
     }
@@ -267,33 +277,6 @@ impl Controller {
                 self.owner_limits
                     .compute_power_range(&self.nameplate, level, WRITE_SUSTAIN_TIME_S)
             })
-    }
-
-    /// Returns the value of `METERED_POWER_LANE` in W, as the `meter` module describes it.
-    fn compute_reported_power(
-        &self,
-        now: Instant,
-        totals: Option<&FleetTotals>,
-        target: Power,
-    ) -> f64 {
-        let Some(reading) = self.get_fresh_reading(now) else {
-            return 0.0;
-        };
-        if !reading.is_operating {
-            return reading.power.0 as f64;
-        }
-        let compute_power = |target| {
-            self.blender.compute_aligned_power(now, target)
-                - self.compute_withheld_power(now, target)
-        };
-        let target = self.meter.get_metered_target().unwrap_or(target);
-        let expected = match totals.filter(|_| self.is_fleet_active) {
-            None => self.health.get_range().clamp(0.0),
-            // The balancing flows sum to zero, so all sites must start to report them in the same epoch.
-            Some(totals) if totals.is_idle() => compute_power(target) - compute_power(Power::ZERO),
-            Some(_) => compute_power(target),
-        };
-        expected + self.meter.get_deviation()
     }
 
     fn get_fresh_reading(&self, now: Instant) -> Option<BatteryReading> {

@@ -7,6 +7,9 @@
 //! reported only once it is metered. What a known limit of the site or the fleet withholds is
 //! subtracted as of the offer, whose time all sites share too. At constant power, the report equals
 //! the reading.
+//!
+//! The step that ends a shortfall may take another battery to a limit that is not yet known. The sites
+//! therefore report it one offer later, after a poll.
 
 use crate::history::History;
 use crate::limits::PowerRange;
@@ -16,12 +19,16 @@ use std::time::Duration;
 /// An inverter with a lag of 50 ms is within 0.01% of a step after this time. What a slower one has
 /// not delivered by then counts as a deviation.
 const SETTLING_TIME: Duration = Duration::from_millis(500);
+/// Covers the time from a result to its write.
+const WRITE_MARGIN: Duration = Duration::from_millis(20);
 
 pub(crate) struct MeterAligner {
     writes: History<f64>,
     targets: History<Power>,
     deviation: f64,
     metered_target: Option<Power>,
+    held_report: Option<f64>,
+    poll_at: Option<Instant>,
 }
 
 impl MeterAligner {
@@ -31,6 +38,8 @@ impl MeterAligner {
             targets: History::new(SETTLING_TIME),
             deviation: 0.0,
             metered_target: None,
+            held_report: None,
+            poll_at: None,
         }
     }
 
@@ -40,9 +49,27 @@ impl MeterAligner {
             Some(target) => self.targets.push_value(now, target),
             None => {
                 self.targets.clear();
-                self.metered_target = None;
+                (self.metered_target, self.held_report) = (None, None);
             }
         }
+    }
+
+    /// Takes the report from just before a step of the assignment, for the next offer.
+    pub(crate) fn hold_report(&mut self, now: Instant, power: f64) {
+        self.held_report = Some(power);
+        self.poll_at = Some(now + SETTLING_TIME + WRITE_MARGIN);
+    }
+
+    pub(crate) fn take_held_report(&mut self) -> Option<f64> {
+        self.held_report.take()
+    }
+
+    pub(crate) fn get_next_poll_time(&self) -> Option<Instant> {
+        self.poll_at
+    }
+
+    pub(crate) fn cancel_poll(&mut self) {
+        self.poll_at = None;
     }
 
     pub(crate) fn handle_write(&mut self, now: Instant, power: f64) {
@@ -51,6 +78,7 @@ impl MeterAligner {
 
     /// `range` holds the powers that the battery is known to deliver.
     pub(crate) fn handle_reading(&mut self, now: Instant, metered: f64, range: PowerRange) {
+        self.poll_at.take_if(|time| *time <= now);
         let targets = self.targets.list_values(now);
         // During a step, the writes explain any power between the old and the new one, even that of a
         // stuck battery. The previous deviation then stands, as far as the reading allows.

@@ -192,9 +192,6 @@ impl Runtime {
             battery.handle_timeout(now);
             while let Some(reading) = battery.poll_reading() {
                 self.node.handle_battery_reading(now, reading);
-                if let Some(time) = self.node.get_battery_poll_time() {
-                    battery.request_poll(time);
-                }
             }
         }
         if now >= self.node.poll_timeout() {
@@ -202,10 +199,11 @@ impl Runtime {
         }
         // A setpoint is forwarded and applied before any service runs.
         self.socket.send_datagrams(now, &mut self.node);
-        if let Some(battery) = &mut self.battery
-            && let Some(power) = self.node.poll_power(now)
-        {
-            battery.set_power(now, power);
+        if let Some(battery) = &mut self.battery {
+            if let Some(power) = self.node.poll_power(now) {
+                battery.set_power(now, power);
+            }
+            battery.request_poll(self.node.get_battery_poll_time());
         }
         if is_woken
             || self.node.has_service_events()

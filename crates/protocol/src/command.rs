@@ -121,7 +121,7 @@ impl Command {
                 epoch_period: adopted.period,
             };
             if adopted.result.is_interrupted {
-                controller.discard_outcomes();
+                controller.handle_interruption(now, &outcome.totals);
             }
             controller.handle_outcome(now, outcome);
         }

@@ -77,8 +77,9 @@ impl BatteryDriver {
         self.update_session(now, |session| session.set_power(now, power));
     }
 
-    /// Starts the next poll at `time` at the latest. It does nothing without a connection.
-    pub fn request_poll(&mut self, time: Instant) {
+    /// Starts a poll at `time`, unless one has started since. It replaces the previous request, and
+    /// does nothing without a connection.
+    pub fn request_poll(&mut self, time: Option<Instant>) {
         if let Some(session) = &mut self.session {
             session.request_poll(time);
         }

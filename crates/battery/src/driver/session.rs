@@ -125,13 +125,15 @@ impl Session {
         }
     }
 
-    pub fn request_poll(&mut self, time: Instant) {
-        self.requested_poll_time = Some(time);
+    pub fn request_poll(&mut self, time: Option<Instant>) {
+        self.requested_poll_time = time;
     }
 
     fn get_poll_deadline(&self) -> Instant {
         let deadline = (self.poll_time).map_or(Instant(0), |time| time + MAX_POLL_INTERVAL);
-        deadline.min(self.requested_poll_time.unwrap_or(deadline))
+        (self.requested_poll_time)
+            .filter(|time| Some(*time) > self.poll_time)
+            .map_or(deadline, |time| time.min(deadline))
     }
 
     pub fn update_registration(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
@@ -195,7 +197,7 @@ impl Session {
     /// Queues the next read of a poll, or both reads if pipelining is enabled.
     fn queue_reads(&mut self, now: Instant, device: DeviceMap) {
         if self.storage.is_none() {
-            (self.poll_time, self.requested_poll_time) = (Some(now), None);
+            self.poll_time = Some(now);
             self.connection
                 .queue_request(device.storage.build_read_request(), Operation::ReadStorage);
         }

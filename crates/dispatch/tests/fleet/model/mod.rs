@@ -304,7 +304,7 @@ impl Site {
                     epoch_period: EPOCH_PERIOD,
                 };
                 if is_interrupted {
-                    self.controller.discard_outcomes();
+                    self.controller.handle_interruption(now, &totals);
                 }
                 match offer {
                     Some(_) => self.controller.handle_outcome(now, outcome),
