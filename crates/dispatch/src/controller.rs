@@ -12,6 +12,7 @@ use crate::meter::MeterAligner;
 use crate::offer::*;
 use crate::slew::SlewBudget;
 use crate::tracker::{CurveTracker, Goal};
+use nexbridge_types::battery::LearnedLimits;
 use nexbridge_types::{BatteryReading, Instant, Nameplate, Power};
 use std::time::Duration;
 
@@ -82,6 +83,15 @@ impl Controller {
     pub fn set_nameplate(&mut self, nameplate: Nameplate) {
         self.nameplate = nameplate;
         self.health = HealthMonitor::new(&nameplate);
+    }
+
+    /// Returns what the next process is to pass to [`Self::restore_limits`].
+    pub fn get_learned_limits(&self) -> LearnedLimits {
+        self.health.get_learned_limits()
+    }
+
+    pub fn restore_limits(&mut self, limits: LearnedLimits) {
+        self.health.restore_limits(limits);
     }
 
     /// Replaces the owner's limits. They bind the next write, so a limit below the current power

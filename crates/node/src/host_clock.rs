@@ -1,12 +1,11 @@
 //! Reads the machine's clocks for a node, and keeps the node's saved clock in its data directory.
 
+use crate::state_file::StateFile;
 use nexbridge_protocol::{ClockReading, Node, SavedClock};
 use nexbridge_types::{FleetTime, Instant};
 use rustix::time::{ClockId, clock_gettime};
 use std::fs;
-use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
-use std::thread::JoinHandle;
 use std::time::{Duration, SystemTime};
 
 const FILE_NAME: &str = "clock.json";
@@ -25,12 +24,10 @@ pub fn read_wall_clock(offset_path: Option<&Path>) -> FleetTime {
 }
 
 pub(crate) struct HostClock {
-    path: PathBuf,
+    file: StateFile,
     offset_path: Option<PathBuf>,
     boot_id: u64,
     next_reading_at: Instant,
-    /// A slow disk must not delay the event loop.
-    writer: Option<JoinHandle<()>>,
 }
 
 impl HostClock {
@@ -42,17 +39,14 @@ impl HostClock {
         offset_path: Option<PathBuf>,
     ) -> std::io::Result<Self> {
         let mut clock = Self {
-            path: data_directory.join(FILE_NAME),
+            file: StateFile::new(data_directory.join(FILE_NAME)),
             offset_path,
             // With a random id, every start counts as a boot.
             boot_id: read_boot_id().map_or_else(getrandom::u64, Ok)?,
             next_reading_at: now,
-            writer: None,
         };
-        match fs::read(&clock.path).and_then(|content| Ok(serde_json::from_slice(&content)?)) {
-            Ok(saved) => node.restore_clock(saved),
-            Err(error) if error.kind() == ErrorKind::NotFound => {}
-            Err(error) => log::warn!("ignoring {}: {error}", clock.path.display()),
+        if let Some(saved) = clock.file.read_value() {
+            node.restore_clock(saved);
         }
         clock.update_node(now, node);
         Ok(clock)
@@ -60,10 +54,10 @@ impl HostClock {
 
     /// Needs no timer, because a node wakes at least once per epoch.
     pub fn update_node(&mut self, now: Instant, node: &mut Node) {
-        if now < self.next_reading_at || self.writer.as_ref().is_some_and(|w| !w.is_finished()) {
+        if now < self.next_reading_at || !self.file.poll_ready() {
             return;
         }
-        (self.next_reading_at, self.writer) = (now + READING_PERIOD, None);
+        self.next_reading_at = now + READING_PERIOD;
         let uptime = Duration::try_from(clock_gettime(ClockId::Boottime)).unwrap_or_default();
         let reading = ClockReading {
             wall_time: read_wall_clock(self.offset_path.as_deref()),
@@ -71,10 +65,8 @@ impl HostClock {
             uptime_ms: uptime.as_millis() as u64,
         };
         if let Some(saved) = node.handle_clock_reading(now, reading) {
-            let path = self.path.clone();
-            self.writer = (std::thread::Builder::new().spawn(move || save_clock(&path, &saved)))
-                .inspect_err(|error| log::warn!("cannot start a thread for {FILE_NAME}: {error}"))
-                .ok();
+            report_clock_error(&saved);
+            self.file.write_value(&saved);
         }
     }
 }
@@ -85,13 +77,9 @@ fn read_boot_id() -> Option<u64> {
     u64::from_str_radix(digits.get(..12)?, 16).ok()
 }
 
-fn save_clock(path: &Path, saved: &SavedClock) {
+fn report_clock_error(saved: &SavedClock) {
     let error_ms = saved.reading.wall_time.0 as i64 - saved.fleet_time.0 as i64;
     if error_ms.unsigned_abs() > MAX_SILENT_ERROR_MS {
         log::warn!("the wall clock differs from fleet time by {error_ms:+} ms");
-    }
-    let content = serde_json::to_vec(saved).expect("a saved clock holds only integers");
-    if let Err(error) = nexbridge_fleet::replace_file(path, &content) {
-        log::warn!("{error:#}");
     }
 }

@@ -2,8 +2,10 @@
 
 mod handle;
 mod host_clock;
+mod limit_store;
 mod runtime;
 mod socket;
+mod state_file;
 
 pub use handle::{QueueError, RuntimeHandle};
 pub use host_clock::read_wall_clock;

@@ -3,6 +3,7 @@
 use crate::RuntimeHandle;
 use crate::handle::Job;
 use crate::host_clock::HostClock;
+use crate::limit_store::LimitStore;
 use crate::socket::MeshSocket;
 use mio::{Events, Interest, Poll, Token, Waker};
 use nexbridge_battery::BatteryDriver;
@@ -38,6 +39,7 @@ pub struct RuntimeOptions {
 pub struct Runtime {
     node: Node,
     host_clock: HostClock,
+    limit_store: LimitStore,
     poll: Poll,
     socket: MeshSocket,
     battery: Option<BatteryDriver>,
@@ -75,6 +77,8 @@ impl Runtime {
             &data_directory,
             clock_offset_path,
         )?;
+        let limit_store = LimitStore::open(&data_directory);
+        limit_store.restore_node(&mut node);
         let poll = Poll::new()?;
         let socket = MeshSocket::bind(listen, poll.registry(), SOCKET_TOKEN)?;
         if let Some(battery) = &mut battery {
@@ -87,6 +91,7 @@ impl Runtime {
         Ok(Self {
             node,
             host_clock,
+            limit_store,
             poll,
             socket,
             battery,
@@ -192,6 +197,7 @@ impl Runtime {
             battery.handle_timeout(now);
             while let Some(reading) = battery.poll_reading() {
                 self.node.handle_battery_reading(now, reading);
+                self.limit_store.save_limits(self.node.get_learned_limits());
             }
         }
         if now >= self.node.poll_timeout() {

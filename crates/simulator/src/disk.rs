@@ -6,6 +6,7 @@ use nexbridge_scenario::DiskState;
 use nexbridge_scenario::traces::SaveRow;
 use nexbridge_settlement::MemoryDisk;
 use nexbridge_settlement::view::TraceRows;
+use nexbridge_types::battery::LearnedLimits;
 use std::collections::VecDeque;
 
 #[derive(Default)]
@@ -14,6 +15,7 @@ pub struct DataDirectory {
     /// A gateway's protection against replayed setpoints.
     pub watermark: Option<Watermark>,
     pub clock: Option<SavedClock>,
+    pub limits: LearnedLimits,
 }
 
 #[derive(Default)]
@@ -33,6 +35,7 @@ impl Disk {
             ledger: self.directory.ledger.copy_contents(),
             watermark: self.directory.watermark,
             clock: self.directory.clock,
+            limits: self.directory.limits,
         });
     }
 

@@ -305,6 +305,7 @@ impl Host {
                     .advance_model(index, now)
                     .get_reading(self.charge_offset);
                 process.node.handle_battery_reading(local_now, reading);
+                self.disk.directory.limits = process.node.get_learned_limits();
                 // The reading is the response to a request, and starts a pass of its own.
                 if let Some(power) = process.node.poll_power(local_now) {
                     environment.batteries.set_power(index, now, power);

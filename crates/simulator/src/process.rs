@@ -48,6 +48,7 @@ impl Process {
         if let Some(saved) = directory.clock {
             node.restore_clock(saved);
         }
+        node.restore_limits(directory.limits);
         let (role, membership) = match manifest.member.id.get_gateway_index() {
             Some(index) => {
                 let view = FleetView::new(

@@ -15,6 +15,13 @@ pub struct Nameplate {
     pub max_discharge: Power,
 }
 
+/// The magnitudes to which a site has found its battery derated. They outlast the site's process.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LearnedLimits {
+    pub max_charge_w: Option<Power>,
+    pub max_discharge_w: Option<Power>,
+}
+
 /// The charge level plus the site's secret offset. It cannot be serialized or printed.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 pub struct OffsetCharge(f64);

@@ -3,21 +3,25 @@
 use nexbridge_types::Instant;
 use std::time::Duration;
 
-/// A fault that ends at the wrong moment looks like a misjudgment, so the first suspension is short.
-const MIN_DURATION: Duration = Duration::from_secs(8);
 const MAX_DURATION: Duration = Duration::from_secs(86_400);
 const GROWTH_FACTOR: u32 = 8;
 
-#[derive(Default)]
 pub(super) struct Backoff {
-    duration: Duration,
+    next_duration: Duration,
     ends_at: Instant,
 }
 
 impl Backoff {
+    pub(super) fn new(first_duration: Duration) -> Self {
+        Self {
+            next_duration: first_duration,
+            ends_at: Instant::default(),
+        }
+    }
+
     pub(super) fn start(&mut self, now: Instant) {
-        self.duration = (self.duration * GROWTH_FACTOR).clamp(MIN_DURATION, MAX_DURATION);
-        self.ends_at = now + self.duration;
+        self.ends_at = now + self.next_duration;
+        self.next_duration = (self.next_duration * GROWTH_FACTOR).min(MAX_DURATION);
     }
 
     pub(super) fn is_active(&self, now: Instant) -> bool {

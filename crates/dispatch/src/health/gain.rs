@@ -27,6 +27,15 @@ impl Comparison {
     }
 }
 
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum GainVerdict {
+    NoGainError,
+    /// A gain error may explain the reading.
+    Undecided,
+    /// The battery has followed a correction.
+    Corrected,
+}
+
 pub(super) struct GainCorrector {
     gain: f64,
     /// The previous reading, if a gain error may explain its deviation. During a trial, the reading
@@ -58,40 +67,45 @@ impl GainCorrector {
         self.gain = self.gain_before_trial.take().unwrap_or(self.gain);
     }
 
-    /// Returns whether a gain error may explain `reading`, and starts a trial if it also explained the
-    /// previous one and `is_confirmed`. A correction must show at the meter within `response_time`.
+    /// Starts a trial if a gain error explains both `reading` and the previous one, and
+    /// `is_confirmed`. A correction must show at the meter within `response_time`.
     pub(super) fn handle_reading(
         &mut self,
         reading: Comparison,
         is_confirmed: bool,
         margin: f64,
         response_time: Duration,
-    ) -> bool {
+    ) -> GainVerdict {
         let is_waiting = |start: Comparison| reading.time - start.time < response_time;
         if self.is_in_trial() && self.previous.is_some_and(is_waiting) {
-            return true;
+            return GainVerdict::Undecided;
         }
         let (previous, deviation) = (self.previous.take(), reading.get_deviation());
         let get_change = |previous: Comparison| (reading.metered - previous.metered).abs();
         if let (Some(gain), Some(previous)) = (self.gain_before_trial.take(), previous) {
-            if deviation + reading.write_spread > previous.get_deviation() / 2.0 {
-                self.gain = gain;
+            let threshold = previous.get_deviation() / 2.0;
+            if deviation + reading.write_spread <= threshold {
+                return GainVerdict::Corrected;
             }
-            return get_change(previous) >= previous.get_deviation() / 2.0;
+            self.gain = gain;
+            return match get_change(previous) < threshold {
+                true => GainVerdict::NoGainError,
+                false => GainVerdict::Undecided,
+            };
         }
         let gain = self.gain * reading.expected / reading.metered;
         // The writes have moved on, and the battery has not.
         let is_clipped = previous.is_some_and(|previous| {
             get_change(previous) < margin / 2.0 && deviation > previous.get_deviation() + margin
         });
-        let is_gain_error =
-            deviation > margin && (gain - 1.0).abs() <= MAX_GAIN_ERROR && !is_clipped;
-        if is_gain_error {
-            self.previous = Some(reading);
-            if is_confirmed && previous.is_some_and(|other| get_change(other) < deviation / 2.0) {
-                self.gain_before_trial = Some(std::mem::replace(&mut self.gain, gain));
-            }
+        let is_gain_error = deviation > margin && (gain - 1.0).abs() <= MAX_GAIN_ERROR;
+        if !is_gain_error || is_clipped {
+            return GainVerdict::NoGainError;
         }
-        is_gain_error
+        self.previous = Some(reading);
+        if is_confirmed && previous.is_some_and(|other| get_change(other) < deviation / 2.0) {
+            self.gain_before_trial = Some(std::mem::replace(&mut self.gain, gain));
+        }
+        GainVerdict::Undecided
     }
 }

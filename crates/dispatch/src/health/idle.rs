@@ -14,6 +14,8 @@ use std::time::Duration;
 const PULSE_SHARE: f64 = 0.02;
 /// A test ends after this time, also if the site's limits have kept it from a result.
 const MAX_TEST_DURATION: Duration = Duration::from_secs(4);
+/// A fault that ends during the pulse looks like a deadband, so the first suspension is short.
+const MIN_DEADBAND_TIME: Duration = Duration::from_secs(8);
 
 pub(super) struct IdleTester {
     pulse: f64,
@@ -30,7 +32,7 @@ impl IdleTester {
             pulse: rating * PULSE_SHARE,
             ends_at: Instant::default(),
             is_pulsing: false,
-            deadband: Backoff::default(),
+            deadband: Backoff::new(MIN_DEADBAND_TIME),
         }
     }
 

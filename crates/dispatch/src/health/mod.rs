@@ -3,9 +3,6 @@
 //! A derated battery, and one that ignores its setpoint, both behave like a battery that is clipped
 //! to a range. The site offers that range. While it is assigned an end of the range, it writes slightly
 //! more: a faulty battery does not react, so the probe costs no error until the battery has recovered.
-//! A limit that is found in one direction is presumed in the other, where the probe can lift it without
-//! an error, whereas finding it later would leave the fleet short for several seconds. Once the
-//! battery exceeds a limit that it has obeyed, the fault has ended, and both limits are lifted.
 //!
 //! A reading that deviates is repeated at once, and counts if it has not moved. That would misjudge a
 //! meter that updates slowly, so a limit that is refuted at once suspends the shortcut.
@@ -13,13 +10,16 @@
 mod backoff;
 mod gain;
 mod idle;
+mod range;
 
 use crate::history::History;
 use crate::limits::{PowerRange, get_rating};
 use backoff::Backoff;
-use gain::{Comparison, GainCorrector};
+use gain::{Comparison, GainCorrector, GainVerdict};
 use idle::IdleTester;
+use nexbridge_types::battery::LearnedLimits;
 use nexbridge_types::{Instant, Nameplate};
+use range::{End, LimitEstimator};
 use std::time::Duration;
 
 /// An inverter with a lag of 50 ms is within the margin of any written power after this time.
@@ -28,9 +28,10 @@ const SETTLING_TIME: Duration = Duration::from_millis(400);
 const MIN_CONFIRMATION_TIME: Duration = Duration::from_millis(150);
 /// Otherwise it counts after this time, which covers a slower inverter or meter.
 const MAX_CONFIRMATION_TIME: Duration = Duration::from_millis(1_100);
-/// A reading that exceeds a limit by more than its probe, this soon after it was learned, shows a write
-/// from before: the limit was a misjudgment.
+/// A limit that the battery exceeds this soon after it was learned may have been a misjudgment.
 const REFUTATION_TIME: Duration = Duration::from_millis(2_500);
+/// A brief derate looks the same, so the first one suspends the shortcut only for this time.
+const MIN_SLOW_METER_TIME: Duration = Duration::from_secs(1);
 /// The time between polls while the battery deviates or is being tested.
 const FAST_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A site whose battery has operated for less than the first time when the fleet is active has returned
@@ -56,32 +57,15 @@ enum Observation {
     AboveRange,
 }
 
-/// What supports one end of the range.
-#[derive(Clone, Copy, PartialEq)]
-enum Evidence {
-    /// The limit at the other end.
-    Presumed,
-    /// A reading that may have been taken while the power was still moving.
-    Learned,
-    /// A reading during a probe.
-    Probed,
-}
-
 pub(crate) struct HealthMonitor {
     margin: f64,
     probe: f64,
     /// A step of a 16-bit power register with a decimal scale factor.
     resolution: f64,
-    /// The charge rating divided by the discharge rating, or 1 if either is zero.
-    charge_ratio: f64,
-    range: PowerRange,
-    /// `range`, plus the probes that the battery has followed although they were too small to lift it.
-    shown_range: PowerRange,
+    limits: LimitEstimator,
     tolerance: f64,
     /// The power by which an offer may round an end of the range.
     offer_unit: f64,
-    lowest_evidence: Evidence,
-    highest_evidence: Evidence,
     learned_at: Option<Instant>,
     /// The requested powers, before the gain.
     writes: History<f64>,
@@ -96,47 +80,46 @@ pub(crate) struct HealthMonitor {
     /// The time of the first reading since the battery last failed to operate.
     operating_since: Option<Instant>,
     returned_at: Option<Instant>,
+    /// The newest reading and its time.
+    metered: f64,
     read_at: Instant,
 }
 
 impl HealthMonitor {
     pub(crate) fn new(nameplate: &Nameplate) -> Self {
-        let (charge, discharge) = (
-            nameplate.max_charge.0 as f64,
-            nameplate.max_discharge.0 as f64,
-        );
         let rating = get_rating(nameplate);
         let resolution = 10_f64.powf((rating / f64::from(i16::MAX)).log10().ceil().max(0.0));
         Self {
             margin: rating * RATING_MARGIN,
             probe: (rating * PROBE_SHARE).max(2.0 * resolution),
             resolution,
-            charge_ratio: if charge.min(discharge) > 0.0 {
-                charge / discharge
-            } else {
-                1.0
-            },
-            range: PowerRange::UNBOUNDED,
-            shown_range: PowerRange::UNBOUNDED,
+            limits: LimitEstimator::new(nameplate, rating * RATING_MARGIN),
             tolerance: f64::INFINITY,
             offer_unit: 1.0,
-            lowest_evidence: Evidence::Presumed,
-            highest_evidence: Evidence::Presumed,
             learned_at: None,
             writes: History::new(SETTLING_TIME),
             gain_corrector: GainCorrector::new(),
             idle_tester: IdleTester::new(rating),
-            slow_meter: Backoff::default(),
+            slow_meter: Backoff::new(MIN_SLOW_METER_TIME),
             observation: None,
             steady_power: (0.0, Instant::default()),
             operating_since: None,
             returned_at: None,
+            metered: 0.0,
             read_at: Instant::default(),
         }
     }
 
     pub(crate) fn get_range(&self) -> PowerRange {
-        self.shown_range
+        self.limits.get_shown_range()
+    }
+
+    pub(crate) fn get_learned_limits(&self) -> LearnedLimits {
+        self.limits.get_saved_limits()
+    }
+
+    pub(crate) fn restore_limits(&mut self, limits: LearnedLimits) {
+        self.limits.restore_limits(limits);
     }
 
     pub(crate) fn set_fleet_scale(&mut self, tolerance: f64, offer_unit: f64) {
@@ -145,7 +128,7 @@ impl HealthMonitor {
 
     /// Whether the battery follows its setpoint in neither direction.
     pub(crate) fn is_stuck(&self) -> bool {
-        self.range.highest - self.range.lowest <= self.margin
+        self.limits.is_stuck()
     }
 
     /// Returns the factor by which a write must exceed the requested power.
@@ -175,7 +158,7 @@ impl HealthMonitor {
 
     /// Returns the power to request for `assigned`: within `limits`, and with a probe if one is due.
     pub(crate) fn prepare_write(&mut self, now: Instant, assigned: f64, limits: PowerRange) -> f64 {
-        let PowerRange { lowest, highest } = self.shown_range;
+        let PowerRange { lowest, highest } = self.limits.get_shown_range();
         let is_at_highest = assigned >= highest - self.offer_unit;
         let is_at_lowest = assigned <= lowest + self.offer_unit;
         // A stuck battery is probed all the time, so its probe shows only when the fault ends.
@@ -206,16 +189,21 @@ impl HealthMonitor {
     }
 
     pub(crate) fn handle_metered_power(&mut self, now: Instant, metered: f64) {
-        self.read_at = now;
+        let change = (metered - self.metered).abs();
+        (self.metered, self.read_at) = (metered, now);
         self.operating_since.get_or_insert(now);
         let Some(writes) = self.writes.list_values(now).map(PowerRange::from_points) else {
             return;
         };
-        let expected = self.shown_range.clamp_range(writes).clamp(metered);
+        let expected = self
+            .limits
+            .get_shown_range()
+            .clamp_range(writes)
+            .clamp(metered);
         let is_in_deadband =
             (self.idle_tester).handle_reading(now, metered, expected, self.resolution);
         let observation = match is_in_deadband {
-            true if self.range.clamp(metered) == metered => Observation::AsExpected,
+            true if self.get_range().clamp(metered) == metered => Observation::AsExpected,
             _ => self.classify_power(metered, expected),
         };
         let is_confirmed = self.confirm_observation(now, observation, metered);
@@ -225,16 +213,22 @@ impl HealthMonitor {
             expected,
             write_spread: writes.highest - writes.lowest,
         };
-        let response_time = match self.slow_meter.is_active(now) {
+        // A limit may stem from a trial that ended too soon for a slow meter.
+        let is_limited = self.limits.is_limited();
+        let response_time = match is_limited || self.slow_meter.is_active(now) {
             true => SETTLING_TIME + MAX_CONFIRMATION_TIME,
             false => SETTLING_TIME,
         };
-        let is_gain_error =
+        let verdict =
             (self.gain_corrector).handle_reading(reading, is_confirmed, self.margin, response_time);
-        if is_confirmed && !is_gain_error {
-            match observation {
-                Observation::AsExpected => self.refine_range(metered, writes),
-                _ => self.update_range(now, observation, metered),
+        if verdict == GainVerdict::Corrected && is_limited {
+            self.limits.restore_limits(LearnedLimits::default());
+            self.slow_meter.start(now);
+        } else if verdict == GainVerdict::NoGainError && is_confirmed {
+            self.update_limits(now, observation, metered);
+            // The tail of a step can be within the margin, and still beyond the reach of a probe.
+            if observation == Observation::AsExpected && change <= self.resolution {
+                self.limits.refine_limit(metered, writes, self.resolution);
             }
         }
     }
@@ -255,83 +249,32 @@ impl HealthMonitor {
             || now - self.steady_power.1 >= MIN_CONFIRMATION_TIME && !self.slow_meter.is_active(now)
     }
 
-    /// Takes a reading within the margin, which can still exceed a small fleet's tolerance.
-    fn refine_range(&mut self, metered: f64, writes: PowerRange) {
-        let (shown, step) = (self.shown_range, self.resolution / 2.0);
-        if writes.lowest > shown.highest {
-            if metered > shown.highest + step {
-                self.shown_range.highest = metered;
-            } else if self.highest_evidence != Evidence::Probed {
-                self.set_highest(metered, Evidence::Probed);
-                self.publish_range(metered);
-            }
-        } else if writes.highest < shown.lowest {
-            if metered < shown.lowest - step {
-                self.shown_range.lowest = metered;
-            } else if self.lowest_evidence != Evidence::Probed {
-                self.set_lowest(metered, Evidence::Probed);
-                self.publish_range(metered);
-            }
-        }
-    }
-
-    /// Must follow a change of `range`.
-    fn publish_range(&mut self, metered: f64) {
-        if self.is_stuck() {
-            self.range = PowerRange::from_point(self.range.clamp(metered));
-        }
-        self.shown_range = self.range;
-    }
-
-    fn update_range(&mut self, now: Instant, observation: Observation, metered: f64) {
+    fn update_limits(&mut self, now: Instant, observation: Observation, metered: f64) {
+        let is_recent = (self.learned_at).is_some_and(|time| now - time < REFUTATION_TIME);
         // A battery that ignores its setpoint leaves a learned range too, when it reverts to 0 W.
-        let is_refuted = (self.learned_at).is_some_and(|time| now - time < REFUTATION_TIME)
+        let is_refuted = is_recent
             && self.compare_with_range(metered) != Observation::AsExpected
             && metered != 0.0;
-        let range = &mut self.range;
         match observation {
-            Observation::AsExpected => {}
-            Observation::BelowRange if self.lowest_evidence == Evidence::Presumed => {
-                range.lowest = f64::NEG_INFINITY
-            }
-            Observation::AboveRange if self.highest_evidence == Evidence::Presumed => {
-                range.highest = f64::INFINITY
-            }
-            Observation::BelowRange | Observation::AboveRange => *range = PowerRange::UNBOUNDED,
-            _ if is_refuted => {
-                (self.range, self.learned_at) = (PowerRange::UNBOUNDED, None);
-                self.slow_meter.start(now);
-            }
-            Observation::BelowWritten => {
-                self.set_highest(metered, Evidence::Learned);
+            Observation::AsExpected => return,
+            Observation::BelowRange => self.limits.lift_limit(End::Lowest),
+            Observation::AboveRange => self.limits.lift_limit(End::Highest),
+            _ if is_refuted => self.limits.end_fault(),
+            Observation::BelowWritten | Observation::AboveWritten => {
+                let end = match observation {
+                    Observation::BelowWritten => End::Highest,
+                    _ => End::Lowest,
+                };
+                self.limits.learn_limit(end, metered, !is_recent);
                 self.learned_at = Some(now);
             }
-            Observation::AboveWritten => {
-                self.set_lowest(metered, Evidence::Learned);
-                self.learned_at = Some(now);
-            }
+        }
+        if is_refuted {
+            self.slow_meter.start(now);
+            self.learned_at = None;
         }
         self.observation = None;
         self.idle_tester.stop_test();
-        self.publish_range(metered);
-    }
-
-    fn set_highest(&mut self, power: f64, evidence: Evidence) {
-        let presumed = -power * self.charge_ratio;
-        if evidence == Evidence::Learned && power >= 0.0 && presumed > self.range.lowest {
-            (self.range.lowest, self.lowest_evidence) = (presumed, Evidence::Presumed);
-        }
-        self.range.lowest = self.range.lowest.min(power);
-        (self.range.highest, self.highest_evidence) = (power, evidence);
-    }
-
-    fn set_lowest(&mut self, power: f64, evidence: Evidence) {
-        let presumed = -power / self.charge_ratio;
-        if evidence == Evidence::Learned && power <= 0.0 && presumed < self.range.highest {
-            (self.range.highest, self.highest_evidence) = (presumed, Evidence::Presumed);
-        }
-        self.range.highest = self.range.highest.max(power);
-        (self.range.lowest, self.lowest_evidence) = (power, evidence);
     }
 
     /// `expected` is the power nearest to `metered` that the recent writes explain.
@@ -348,9 +291,10 @@ impl HealthMonitor {
     fn compare_with_range(&self, metered: f64) -> Observation {
         // The reading of a constant power can alternate between two steps of the register.
         let threshold = (self.probe / 2.0).max(1.5 * self.resolution);
-        if metered > self.range.highest + threshold {
+        let range = self.limits.get_learned_range();
+        if metered > range.highest + threshold {
             Observation::AboveRange
-        } else if metered < self.range.lowest - threshold {
+        } else if metered < range.lowest - threshold {
             Observation::BelowRange
         } else {
             Observation::AsExpected

@@ -206,18 +206,30 @@ fn small_assignment_tells_an_ignored_setpoint_from_a_deadband() {
 }
 
 #[test]
-fn meter_that_updates_once_a_second_is_soon_no_longer_misjudged() {
-    let mut bench = Bench::new(RATING);
-    bench.register_period_ms = 1_000;
-    let mut count_limited_steps = |setpoint_count| {
-        bench.limited_step_count = 0;
-        for power in [2e5, 6e5, -4e5].into_iter().cycle().take(setpoint_count) {
-            bench.assign_power(power, 10_050, |power| power);
+fn slow_meter_is_soon_no_longer_misjudged() {
+    let steps = [2e5, 6e5, -4e5].map(|power| (power, 10_050));
+    let ramps: Vec<_> = (-300_i32..300)
+        .map(|index| (1e3 * f64::from(index.abs()) - 1e5, 50))
+        .collect();
+    for register_period_ms in [250, 500, 1_000] {
+        for (assignments, gain) in [(&steps[..], 1.0), (&steps, 0.99), (&ramps, 1.0)] {
+            let mut bench = Bench::new(RATING);
+            bench.register_period_ms = register_period_ms;
+            let mut count_limited_steps = |period_count| {
+                bench.limited_step_count = 0;
+                for (power, duration_ms) in assignments.repeat(period_count) {
+                    bench.assign_power(power, duration_ms, |power| gain * power);
+                }
+                bench.limited_step_count
+            };
+            count_limited_steps(40);
+            assert_eq!(
+                count_limited_steps(40),
+                0,
+                "{register_period_ms} ms at gain {gain}"
+            );
         }
-        bench.limited_step_count
-    };
-    assert!(count_limited_steps(90) > 0);
-    assert_eq!(count_limited_steps(90), 0);
+    }
 }
 
 #[test]
@@ -231,4 +243,33 @@ fn probe_of_a_limit_that_has_ended_stays_within_a_small_tolerance() {
         assert!(excess <= 100.0, "the probe is {excess} W");
     }
     assert_eq!(bench.written, 8e5);
+}
+
+#[test]
+fn tail_of_a_step_into_a_presumed_limit_does_not_lift_it() {
+    for phase_ms in (0..750).step_by(50) {
+        let mut bench = Bench::new(RATING);
+        let respond = |power: f64| power.clamp(-5e5, 5e5);
+        bench.assign_power(8e5, 3_000 + phase_ms, respond);
+        bench.assign_power(-8e5, 5_000, respond);
+        let PowerRange { lowest, highest } = bench.monitor.get_range();
+        assert_eq!((lowest, highest), (-5e5, 5e5), "at {phase_ms} ms");
+    }
+}
+
+#[test]
+fn derate_is_remembered_through_another_fault_and_a_restart() {
+    let mut bench = Bench::new(RATING);
+    bench.assign_power(8e5, 5_000, |power| power.min(5e5));
+    bench.assign_power(1e5, 5_000, |_| 0.0);
+    assert!(bench.monitor.is_stuck());
+    let mut restarted = Bench::new(RATING);
+    (restarted.monitor).restore_limits(bench.monitor.get_learned_limits());
+    for bench in [&mut bench, &mut restarted] {
+        bench.assign_power(1e5, 5_000, |power| power);
+        let PowerRange { lowest, highest } = bench.monitor.get_range();
+        assert_eq!((lowest, highest), (-5e5, 5e5));
+        bench.assign_power(8e5, 3_000, |power| power);
+        assert_eq!(bench.monitor.get_learned_limits(), LearnedLimits::default());
+    }
 }

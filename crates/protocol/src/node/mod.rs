@@ -12,6 +12,7 @@ use crate::link::{Identity, Link, Liveness};
 use crate::rounds::{Context, Rounds};
 use crate::{ClockReading, Counters, EpochTap, Masking, SavedClock, SetpointError, SetpointStatus};
 use nexbridge_dispatch::Controller;
+use nexbridge_types::battery::LearnedLimits;
 use nexbridge_types::{
     BatteryReading, Channel, FleetTime, Instant, Member, NodeId, NodeManifest, Power, SecretKey,
     ServiceEvent, Setpoint, Signed,
@@ -200,6 +201,19 @@ impl Node {
         self.command.handle_reading(now, reading);
         self.events
             .push_back((None, ServiceEvent::Battery(reading)));
+    }
+
+    /// Returns what is to be stored for [`Self::restore_limits`]. A battery reading may change it.
+    pub fn get_learned_limits(&self) -> LearnedLimits {
+        (self.command.controller.as_ref())
+            .map_or_else(Default::default, Controller::get_learned_limits)
+    }
+
+    /// Takes what an earlier process stored, before the first battery reading.
+    pub fn restore_limits(&mut self, limits: LearnedLimits) {
+        if let Some(controller) = &mut self.command.controller {
+            controller.restore_limits(limits);
+        }
     }
 
     /// Returns when the battery is to be polled, if that is sooner than usual.
