@@ -21,6 +21,9 @@ const MAX_TARGET_COUNT: usize = 64;
 struct Round {
     report: RoundReport,
     measured_at: Instant,
+    adopted_at: Instant,
+    /// When the site adopted the first result with these sites.
+    members_since: Instant,
     capacity_wh: i128,
     target_share_w: i128,
     deviation_share_w: i128,
@@ -69,24 +72,39 @@ impl Share {
             return self.handle_expiry(now);
         }
         self.advance_time(now);
+        let same_members = (self.round)
+            .filter(|previous| previous.report.reachable_capacity == report.reachable_capacity);
         let mut round = Round {
             report: *report,
+            members_since: same_members.map_or(now, |previous| previous.members_since),
             measured_at: Instant(now.0.saturating_sub(report.age.as_micros() as u64)),
+            adopted_at: now,
             capacity_wh: capacity.0.into(),
             target_share_w: 0,
             deviation_share_w: 0,
         };
         round.target_share_w = round.compute_share_w(report.expected_power);
-        round.deviation_share_w = self.compute_deviation_share_w(&round);
+        let deviation_share_w = self.compute_deviation_share_w(&round);
+        // Before that, the sites were exchanging power with others that the round does not count.
+        if round.measured_at > round.members_since {
+            round.deviation_share_w = deviation_share_w;
+        }
         if let Some(previous) = self.round {
-            // The deviation has changed halfway between the measurements. Sites that have left since
-            // were still accruing then, so they keep their part of it.
-            let capacities_wh = [&previous.report, report].map(|r| r.in_service_capacity.0);
-            let deviation_share_w = round.deviation_share_w * i128::from(capacities_wh[1])
-                / i128::from(capacities_wh[0].max(capacities_wh[1]));
+            // Sites that have left since `previous` were still accruing, so they keep their part.
+            let [former_wh, current_wh] =
+                [&previous.report, report].map(|report| i128::from(report.in_service_capacity.0));
+            let scale_share = |share_w| share_w * current_wh / former_wh.max(current_wh);
+            // The deviation has changed halfway between the measurements.
             let duration = ((now - previous.measured_at) + report.age) / 2;
-            self.integrals[0] +=
-                (deviation_share_w - previous.deviation_share_w) * duration.as_micros() as i128;
+            self.integrals[0] += (scale_share(round.deviation_share_w)
+                - previous.deviation_share_w)
+                * duration.as_micros() as i128;
+            if same_members.is_none() {
+                // Batteries of stopped sites have reverted during a stall, but those of cut-off sites
+                // have not. The site cannot tell which applies, and takes the mean.
+                let stall = (now - previous.adopted_at).saturating_sub(MAX_HOLD_TIME);
+                self.integrals[0] += scale_share(deviation_share_w) * stall.as_micros() as i128 / 2;
+            }
         }
         self.replace_round(now, Some(round));
     }

@@ -5,9 +5,11 @@ use super::{Schedule, Totals};
 use crate::Interval;
 use nexbridge_types::Instant;
 use std::collections::VecDeque;
+use std::time::Duration;
 
 /// Covers the 4 minutes that a vote on the time can take. Older energy is booked to a later interval.
 const MAX_READING_COUNT: usize = 400;
+const MIN_READING_INTERVAL: Duration = Duration::from_millis(700);
 
 #[derive(Default)]
 pub(super) struct UndatedTotals {
@@ -16,6 +18,9 @@ pub(super) struct UndatedTotals {
 
 impl UndatedTotals {
     pub fn push_totals(&mut self, now: Instant, totals: Totals) {
+        if (self.readings.back()).is_some_and(|(time, _)| now - *time < MIN_READING_INTERVAL) {
+            return;
+        }
         if self.readings.len() == MAX_READING_COUNT {
             self.readings.pop_front();
         }

@@ -12,6 +12,7 @@ fn build_report(expected_w: i64, metered_w: i64, site_count: i64) -> RoundReport
         metered_power: Power(metered_w),
         available_charge: Power(FLEET_POWER_W),
         available_discharge: Power(FLEET_POWER_W),
+        reachable_capacity: Energy(site_count * 1_000_000),
         in_service_capacity: Energy(site_count * 1_000_000),
         ..RoundReport::default()
     }
@@ -101,10 +102,17 @@ fn remaining_site_takes_over_the_command_only_from_the_new_result() {
 }
 
 #[test]
-fn balancing_flow_to_departed_sites_is_interpolated_over_the_former_capacity() {
-    // The site was discharging at 1.8 MW into the others. Its tenth of that for 1 s is 50 Wh.
-    let mut share = Share::default();
-    feed_reports(&mut share, 1..=3, build_report(0, 0, 10));
-    feed_reports(&mut share, [5], build_report(0, 1_800_000, 1));
-    assert_eq!(get_share_wh(&share, 5), 50);
+fn balancing_flow_to_departed_sites_accrues_only_in_a_stall() {
+    // The site was discharging at 1.8 MW into the others. Its tenth of that is 50 Wh a second, and
+    // half of the stall beyond 2 s counts.
+    for (result_s, expected_wh) in [(4, 0), (5, 0), (9, 100)] {
+        let mut share = Share::default();
+        feed_reports(&mut share, 1..=3, build_report(0, 0, 10));
+        for second in 4..result_s {
+            share.advance_time(convert_to_instant(second * 1_000));
+        }
+        feed_reports(&mut share, [result_s], build_report(0, 1_800_000, 1));
+        feed_reports(&mut share, [result_s + 1], build_report(0, 0, 1));
+        assert_eq!(get_share_wh(&share, result_s + 1), expected_wh);
+    }
 }
