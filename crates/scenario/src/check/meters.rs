@@ -104,15 +104,9 @@ impl<'a> Meters<'a> {
         bounds.sum()
     }
 
-    /// The energy that sites which leave in the interval move without the mesh knowing of it.
-    pub fn bound_unreported_wh(&self, start_s: f64, end_s: f64) -> f64 {
-        let outages = self.run.topology.outages.iter().enumerate();
-        let starts = outages
-            .flat_map(|(index, outages)| outages.iter().map(move |outage| (index, outage.start)));
-        starts
-            .filter(|(_, time_s)| (start_s..end_s).contains(time_s))
-            .map(|(index, time_s)| self.bound_energy_wh(index, time_s, time_s + UNREPORTED_S))
-            .sum()
+    /// The energy that a site which leaves at `time_s` moves without the mesh knowing of it.
+    pub fn bound_unreported_wh(&self, site_index: usize, time_s: f64) -> f64 {
+        self.bound_energy_wh(site_index, time_s, time_s + UNREPORTED_S)
     }
 
     /// A reset destroys what the registers have counted since the site's last valid reading.

@@ -8,6 +8,7 @@ mod meters;
 mod reference;
 mod report;
 mod run;
+mod shares;
 mod statements;
 mod status;
 mod throughput;

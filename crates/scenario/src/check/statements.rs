@@ -3,17 +3,16 @@
 //! The comparisons are cumulative, because corrections go into later intervals.
 
 use super::ledger::{SAVE_DEADLINE_S, orient_record};
-use super::meters::{BOUNDARY_ERROR_S, METER_ROUNDING_WH, Meters};
+use super::meters::{BOUNDARY_ERROR_S, Meters};
+use super::shares::{
+    ExpectedShare, accrue_fair_shares, bound_boundary_share, bound_unreported_share,
+};
 use super::unassigned::UnassignedEnergy;
 use super::{DISPATCH_DEADLINE_S, Figures, Rule, Run};
 use crate::traces::StatementRow;
 use petgraph::unionfind::UnionFind;
 use std::collections::BTreeMap;
 
-/// The mesh's view of the time at which a site left or joined may be off by this much.
-const MEMBERSHIP_ERROR_S: f64 = 5.0;
-/// Accepted error of the fair share, relative to the share of the fleet's absolute energy.
-const FAIR_SHARE_ERROR: f64 = 0.01;
 const MAX_CARRIED_FRACTION: f64 = 0.001;
 
 #[derive(Clone, Default)]
@@ -27,9 +26,6 @@ struct Account {
     /// Sums of the statements up to the current interval.
     metered_wh: f64,
     fair_share_wh: f64,
-    /// The true fair share up to the current interval, and the accepted error.
-    expected_share_wh: f64,
-    share_tolerance_wh: f64,
 }
 
 /// Returns the rules of P3, and the rule of P4 on the energy of restarted sites.
@@ -64,13 +60,14 @@ pub(super) fn check_statements(run: &Run, figures: &mut Figures) -> (Vec<Rule>, 
 
     let meters = Meters::new(run);
     let mut unassigned = UnassignedEnergy::new(run);
-    let (mut moved_wh, mut unreported_wh) = (0.0, 0.0);
+    let mut shares = vec![ExpectedShare::default(); accounts.len()];
+    let (mut moved_wh, mut unreported_share) = (0.0, 0.0);
     for interval in (0..).take_while(|interval| run.get_interval_end_s(*interval) <= run.duration_s)
     {
         let end_s = run.get_interval_end_s(interval);
         let start_s = end_s - f64::from(run.scenario.settings.settlement_interval_s);
         let is_due = end_s + SAVE_DEADLINE_S <= run.duration_s;
-        accrue_fair_shares(run, start_s, end_s, &mut accounts);
+        accrue_fair_shares(run, start_s, end_s, &mut shares);
         // The first clearing that every site takes part in corrects the shares.
         let is_complete = (0..accounts.len()).all(|index| {
             (run.topology).is_connected_throughout(
@@ -80,15 +77,12 @@ pub(super) fn check_statements(run: &Run, figures: &mut Figures) -> (Vec<Rule>, 
             )
         });
         unassigned.add_interval(run, start_s, end_s, is_complete);
-        unreported_wh = match is_complete {
+        let [from_s, to_s] = [start_s, end_s].map(|time_s| time_s + BOUNDARY_ERROR_S);
+        unreported_share = match is_complete {
             true => 0.0,
-            false => {
-                unreported_wh
-                    + meters
-                        .bound_unreported_wh(start_s + BOUNDARY_ERROR_S, end_s + BOUNDARY_ERROR_S)
-            }
+            false => unreported_share + bound_unreported_share(run, &meters, from_s, to_s),
         };
-        let boundary_share = bound_boundary_share(run, &meters, end_s, unreported_wh);
+        let boundary_share = bound_boundary_share(run, &meters, end_s) + unreported_share;
         for pair in run.get_snapshots(start_s, end_s).windows(2) {
             let rows = pair[0].rows.iter().zip(pair[1].rows.iter());
             moved_wh += rows
@@ -124,13 +118,13 @@ pub(super) fn check_statements(run: &Run, figures: &mut Figures) -> (Vec<Rule>, 
             let Account {
                 metered_wh,
                 fair_share_wh,
-                expected_share_wh,
                 ..
             } = *account;
-            let expected_share_wh = expected_share_wh
-                + unassigned.find_nearest_part_wh(index, fair_share_wh - expected_share_wh);
+            let share = shares[index];
+            let expected_share_wh = share.energy_wh
+                + unassigned.find_nearest_part_wh(index, fair_share_wh - share.energy_wh);
             let tolerance_wh =
-                account.share_tolerance_wh + boundary_share * site.nameplate.capacity.0 as f64;
+                share.tolerance_wh + boundary_share * site.nameplate.capacity.0 as f64;
             fair_share.expect((fair_share_wh - expected_share_wh).abs() <= tolerance_wh, || {
                 format!("site {id} states a fair share of {fair_share_wh} Wh up to interval {interval}, expected {expected_share_wh:.0} Wh within {tolerance_wh:.0} Wh")
             });
@@ -248,94 +242,4 @@ fn check_identities(run: &Run, accounts: &[Account], rule: &mut Rule) {
             rule.expect(false, || format!("site {} has records of {energy_wh} Wh but no statement for interval {interval}", site.id));
         }
     }
-}
-
-/// The highest absolute fleet power in the interval, in watts.
-fn find_peak_power_w(run: &Run, start_s: f64, end_s: f64) -> f64 {
-    run.get_power(start_s, end_s)
-        .iter()
-        .map(|sample| sample.total_power_w.abs())
-        .fold(0.0, f64::max)
-}
-
-fn sum_capacity_wh(run: &Run, selection: impl IntoIterator<Item = bool>) -> f64 {
-    let sites = run
-        .scenario
-        .sites
-        .iter()
-        .zip(selection)
-        .filter(|(_, is_selected)| *is_selected);
-    sites
-        .map(|(site, _)| site.nameplate.capacity.0 as f64)
-        .sum()
-}
-
-/// Splits the fleet's energy in the interval among the connected sites in proportion to capacity.
-fn accrue_fair_shares(run: &Run, start_s: f64, end_s: f64, accounts: &mut [Account]) {
-    accounts
-        .iter_mut()
-        .for_each(|account| account.share_tolerance_wh += METER_ROUNDING_WH);
-    for segment in run.topology.get_segments(start_s, end_s.next_down()) {
-        let (from_s, to_s) = (segment.start_s.max(start_s), segment.end_s.min(end_s));
-        let connected = segment.expand_connected();
-        let previous = if segment.start_s < start_s {
-            segment
-        } else {
-            run.topology.get_segment(from_s.next_down())
-        };
-        let was_connected = previous.expand_connected();
-        let mut has_changed: Vec<_> = connected
-            .iter()
-            .zip(&was_connected)
-            .map(|(now, before)| now != before)
-            .collect();
-        // A site whose battery has a fault may count as out of service.
-        let mut is_faulty = vec![false; connected.len()];
-        for (index, _) in &segment.battery_faults {
-            (is_faulty[*index], has_changed[*index]) = (true, true);
-        }
-        let capacity_wh = sum_capacity_wh(run, connected.iter().copied());
-        let divisor_wh = if capacity_wh > 0.0 {
-            capacity_wh
-        } else {
-            sum_capacity_wh(run, was_connected).max(1.0)
-        };
-        let changed_fraction = sum_capacity_wh(run, has_changed.iter().copied()) / divisor_wh;
-        let faulty_wh = sum_capacity_wh(run, is_faulty.iter().copied());
-        let energy_share = run.integrate_power_wh(from_s, to_s) / divisor_wh;
-        let gross_share =
-            find_peak_power_w(run, from_s, to_s) * (to_s - from_s) / 3600.0 / divisor_wh;
-        let transition_share = find_peak_power_w(
-            run,
-            from_s - MEMBERSHIP_ERROR_S,
-            from_s + MEMBERSHIP_ERROR_S,
-        ) * MEMBERSHIP_ERROR_S
-            / 3600.0
-            / divisor_wh;
-        for (index, (account, site)) in accounts.iter_mut().zip(&run.scenario.sites).enumerate() {
-            let site_wh = site.nameplate.capacity.0 as f64;
-            if connected[index] {
-                let faulty_fraction = if is_faulty[index] {
-                    1.0
-                } else {
-                    faulty_wh / (divisor_wh - faulty_wh).max(1.0)
-                };
-                account.expected_share_wh += site_wh * energy_share;
-                account.share_tolerance_wh += site_wh
-                    * (gross_share * (FAIR_SHARE_ERROR + faulty_fraction)
-                        + transition_share * changed_fraction);
-            }
-            if has_changed[index] {
-                account.share_tolerance_wh += site_wh * transition_share;
-            }
-        }
-    }
-}
-
-/// The error of the fleet's metered energy at an interval boundary, per watt-hour of connected capacity.
-fn bound_boundary_share(run: &Run, meters: &Meters, time_s: f64, unreported_wh: f64) -> f64 {
-    let capacity_wh = sum_capacity_wh(run, run.topology.get_segment(time_s).expand_connected());
-    let peak_w = find_peak_power_w(run, time_s - BOUNDARY_ERROR_S, time_s + BOUNDARY_ERROR_S);
-    (peak_w * BOUNDARY_ERROR_S / 3600.0 + meters.bound_unmetered_wh(time_s) + unreported_wh)
-        / capacity_wh.max(1.0)
 }

@@ -136,6 +136,19 @@ fn fair_share_follows_capacity_and_time_in_service() {
 }
 
 #[test]
+fn large_loss_of_sites_excuses_only_seconds_of_the_remaining_sites_power() {
+    let mut fleet = IdealFleet::with_fault(build_fault(FaultAction::Kill, 0..10, 12.0, 200.0));
+    fleet.set_commands(&[(0.0, 8_000)]);
+    fleet.gain = 0.1;
+    // The two remaining sites each book 3 s of the whole command.
+    assert_detected(&fleet, "fair_share", |traces| {
+        for row in &mut traces.statements[10..SITE_COUNT] {
+            row.fair_share_wh += 3 * 8_000 * 1_000 / 3_600;
+        }
+    });
+}
+
+#[test]
 fn carried_balances_are_small_when_every_site_is_connected() {
     assert_detected(&IdealFleet::new(), "carried_balance", |traces| {
         let moved_wh: i64 = traces.statements[..SITE_COUNT]
