@@ -20,6 +20,7 @@ mod clearing;
 mod codec;
 pub mod exchange;
 mod flows;
+mod gateway;
 mod keyring;
 mod keys;
 mod link;
@@ -35,10 +36,10 @@ mod wire;
 pub use account::{Checkpoint, Schedule, Totals};
 pub use book::{Identity, LinkStatus, Summary};
 pub use clearing::{
-    AttemptId, FleetSum, LANE_COUNT, Lanes, Masks, build_epoch_settings, decode_epoch_message,
-    format_message,
+    AttemptId, LANE_COUNT, Lanes, Masks, build_epoch_settings, decode_epoch_message, format_message,
 };
 pub use codec::{decode, decode_checked, encode, encode_checked};
+pub use gateway::GatewaySettlement;
 pub use keyring::Keyring;
 pub use keys::SiteKeys;
 pub use machine::Settlement;

@@ -11,10 +11,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Message {
     Sync(Box<Sync>),
-    /// A sealed [`crate::Checkpoint`], which the recipient holds for the sender.
+    /// A sealed [`crate::Checkpoint`], which the recipient holds for the sender. A gateway sends it
+    /// back after the site's restart.
     Checkpoint(Vec<u8>),
     Clearing(ClearingMessage),
-    /// The only message that gateways take part in.
     FleetSum(ClearingMessage),
 }
 

@@ -8,7 +8,7 @@ use crate::world::World;
 use nexbridge_gateway::membership::MembershipService;
 use nexbridge_gateway::view::FleetView;
 use nexbridge_protocol::{Masking, Node};
-use nexbridge_settlement::{FleetSum, Masks, MemoryService};
+use nexbridge_settlement::{GatewaySettlement, Masks, MemoryService};
 use nexbridge_types::{FleetTime, Instant, NodeManifest, SecretKey, Service};
 use rand::Rng;
 use std::time::Duration;
@@ -18,7 +18,7 @@ const COMMIT_LATENCY_MS: std::ops::RangeInclusive<u64> = 2..=140;
 
 pub enum Role {
     Site(Box<MemoryService>),
-    Gateway(Box<Gateway>, Box<FleetSum>),
+    Gateway(Box<Gateway>, Box<GatewaySettlement>),
 }
 
 pub struct Process {
@@ -60,7 +60,10 @@ impl Process {
                 );
                 let (gateway, handler) = Gateway::new(view, world.manifest.clone());
                 (
-                    Role::Gateway(Box::new(gateway), Box::new(FleetSum::new(rng.random()))),
+                    Role::Gateway(
+                        Box::new(gateway),
+                        Box::new(GatewaySettlement::new(rng.random())),
+                    ),
                     MembershipService::with_collector(index, manifest.parameters.clone(), handler),
                 )
             }
@@ -100,8 +103,8 @@ impl Process {
         }
         let services: &mut [&mut dyn Service] = match &mut self.role {
             Role::Site(settlement) => &mut [&mut self.membership, &mut **settlement, log],
-            Role::Gateway(gateway, fleet_sum) => {
-                &mut [&mut self.membership, &mut **gateway, &mut **fleet_sum, log]
+            Role::Gateway(gateway, settlement) => {
+                &mut [&mut self.membership, &mut **gateway, &mut **settlement, log]
             }
         };
         let service_count = services.len() - usize::from(!log::log_enabled!(log::Level::Trace));

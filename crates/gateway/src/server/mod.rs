@@ -19,7 +19,7 @@ use anyhow::{Context, Result};
 use listener::Listener;
 use nexbridge_fleet::update::{ManifestService, ManifestStore};
 use nexbridge_node::{Runtime, RuntimeOptions, read_wall_clock};
-use nexbridge_settlement::FleetSum;
+use nexbridge_settlement::GatewaySettlement;
 use nexbridge_types::{Instant, Manifest, NodeId, SecretKey};
 use state::{GatewayState, RoundObserver, StorageRequest};
 use std::net::SocketAddr;
@@ -94,7 +94,7 @@ pub fn run_gateway(options: GatewayOptions) -> Result<()> {
     let (handle, census_state) = (runtime.get_handle(), state.clone());
     let handle_census = Box::new(move |result| census_state.handle_census(result));
     runtime.add_service(Box::new(RoundObserver(state.clone())));
-    runtime.add_service(Box::new(FleetSum::new(rand::random())));
+    runtime.add_service(Box::new(GatewaySettlement::new(rand::random())));
     runtime.add_service(Box::new(ManifestService::new(manifests, move || {
         handle.wake()
     })));

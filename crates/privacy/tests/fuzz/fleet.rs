@@ -6,7 +6,7 @@ use nexbridge_fleet::update::{ManifestService, ManifestStore};
 use nexbridge_fleet::{FleetSettings, FleetSpecification};
 use nexbridge_gateway::membership::MembershipService;
 use nexbridge_protocol::{ClockReading, MAX_DATAGRAM_LENGTH, Node};
-use nexbridge_settlement::{FleetSum, MemoryDisk, MemoryService};
+use nexbridge_settlement::{GatewaySettlement, MemoryDisk, MemoryService};
 use nexbridge_types::*;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -106,7 +106,7 @@ impl Fleet {
             let parameters = manifest.parameters.clone();
             let membership = MembershipService::with_collector(0, parameters, Box::new(drop));
             services.push(Box::new(membership));
-            services.push(Box::new(FleetSum::new(rng.random())));
+            services.push(Box::new(GatewaySettlement::new(rng.random())));
         }
         Host {
             node: Node::new(self.now, manifest.clone(), secret, rng.random()).unwrap(),

@@ -19,7 +19,7 @@ const STATE_LIFETIME: Duration = Duration::from_secs(10);
 /// How long an attempt waits for a link that it has committed to.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// One node's part in the sum. A gateway runs it as a [`Service`], and contributes zero.
+/// One node's part in the sum. As a [`Service`], which is a gateway's part, it contributes zero.
 pub struct FleetSum {
     rng: ChaCha20Rng,
     up_peers: BTreeSet<SiteId>,

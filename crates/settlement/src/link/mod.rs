@@ -26,7 +26,7 @@ use transport::Transport;
 const MAX_BACKLOG: Interval = 64;
 /// How long two restarted ends wait for their other neighbors if a chain is [`ChainAge::Recent`].
 const HOLDER_TIMEOUT: Duration = Duration::from_secs(5);
-const MAX_CHECKPOINT_LENGTH: usize = 256;
+pub(crate) const MAX_CHECKPOINT_LENGTH: usize = 256;
 
 /// The state that all links of a site share.
 pub(crate) struct Context<'a> {
@@ -53,11 +53,8 @@ impl Context<'_> {
         self.book.get_saved_interval(peer)
     }
 
-    /// Stores the result, because no neighbor will send the checkpoint again after a restart.
     fn restore_checkpoint(&mut self, checkpoint: &Checkpoint) {
-        self.account.handle_checkpoint(checkpoint);
-        self.book.summary.checkpoint = self.account.build_best_checkpoint(self.now);
-        self.book.mark_changed();
+        (self.book).restore_checkpoint(self.now, self.account, checkpoint);
     }
 
     fn save_record(&mut self, saved: &SavedRecord) {

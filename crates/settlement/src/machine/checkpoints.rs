@@ -2,6 +2,8 @@
 
 use super::{Environment, Site, build_output};
 use crate::Checkpoint;
+use crate::account::Account;
+use crate::book::Book;
 use crate::link::Transmission;
 use crate::store::{CheckpointWrite, Checkpoints};
 use crate::wire::Message;
@@ -15,6 +17,20 @@ const CHECKPOINT_SYNC_PERIOD: Duration = Duration::from_secs(5);
 const YOUNG_REGISTER_AGE: Duration = Duration::from_secs(4);
 /// The battery's longest poll interval.
 const MAX_READING_INTERVAL: Duration = Duration::from_millis(1_250);
+
+impl Book {
+    /// Stores the result, because no neighbor will send the checkpoint again after a restart.
+    pub(crate) fn restore_checkpoint(
+        &mut self,
+        now: Instant,
+        account: &mut Account,
+        checkpoint: &Checkpoint,
+    ) {
+        account.handle_checkpoint(checkpoint);
+        self.summary.checkpoint = account.build_best_checkpoint(now);
+        self.mark_changed();
+    }
+}
 
 impl Site {
     /// A suspect value may be a reset, after which only this process knows what the register had
@@ -50,8 +66,9 @@ impl Site {
         self.checkpoint_at + period * unsynchronized_count as u32
     }
 
-    /// Sends each checkpoint to the store and to one neighbor in turn. It has a timeout of its
-    /// own, because the times of readings follow the battery's power and must not show on a link.
+    /// Sends each checkpoint to the store and to one neighbor in turn, which is a gateway only if no
+    /// site is available. It has a timeout of its own, because the times of readings follow the
+    /// battery's power and must not show on a link.
     pub(super) fn emit_checkpoint(&mut self, environment: &mut Environment) {
         let now = environment.now;
         let Some(ledger) = self.ledger.as_mut().filter(|_| now >= self.checkpoint_at) else {
@@ -68,14 +85,17 @@ impl Site {
             *stored = Some(checkpoint);
             ledger.book.mark_changed();
         }
-        let holders =
+        let links =
             (ledger.links.iter()).filter(|link| link.is_restored && self.presence.is_up(link.peer));
-        let index = self.checkpoint_count % holders.clone().count().max(1);
-        if let Some(link) = holders.into_iter().nth(index) {
+        let mut holders = Vec::from_iter(links.map(|link| link.peer));
+        if holders.is_empty() {
+            holders.extend(self.presence.list_up_gateways());
+        }
+        if let Some(&holder) = holders.get(self.checkpoint_count % holders.len().max(1)) {
             let sealed =
                 (environment.keys).seal_value(&checkpoint.remove_outage(), environment.rng);
             let message = Message::Checkpoint(sealed);
-            (self.messages).push_back(build_output(link.peer, &message, Transmission::Immediate));
+            (self.messages).push_back(build_output(holder, &message, Transmission::Immediate));
         }
         let is_synchronized =
             (self.checkpoint_count).is_multiple_of(self.count_checkpoints_per_sync());

@@ -287,6 +287,15 @@ impl Site {
                     link.handle_sync(context, *sync);
                 });
             }
+            Message::Checkpoint(sealed) if NodeId(peer).is_gateway() => {
+                if let Some(checkpoint) = environment.keys.open_value(&sealed) {
+                    (ledger.book).restore_checkpoint(
+                        environment.now,
+                        &mut self.account,
+                        &checkpoint,
+                    );
+                }
+            }
             Message::Checkpoint(sealed) => {
                 if let Some(link) = ledger.links.iter().find(|link| link.peer == peer) {
                     link.handle_checkpoint(&mut ledger.book, sealed);

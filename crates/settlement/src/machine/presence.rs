@@ -1,7 +1,7 @@
 //! Which neighbors are reachable, with a grace period that outlasts a burst of loss.
 
 use crate::SiteId;
-use nexbridge_types::Instant;
+use nexbridge_types::{Instant, NodeId};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -26,6 +26,11 @@ impl Presence {
 
     pub fn is_up(&self, peer: SiteId) -> bool {
         self.timeouts.get(&peer) == Some(&None)
+    }
+
+    pub fn list_up_gateways(&self) -> impl Iterator<Item = SiteId> {
+        (self.timeouts.keys().copied())
+            .filter(|peer| NodeId(*peer).is_gateway() && self.is_up(*peer))
     }
 
     pub fn is_reachable(&self, peer: SiteId) -> bool {
