@@ -231,7 +231,7 @@ impl Segment {
         if let (Some([_, older_sample]), Some([_, sample])) = (older.samples, self.samples) {
             let stop_ms = older_sample.time_ms
                 + u64::from(older.forecast_ms)
-                + (self.end_ms - older.end_ms) / 2;
+                + sample.time_ms.saturating_sub(older_sample.time_ms) / 2;
             let forecast_ms = stop_ms.saturating_sub(sample.time_ms).try_into();
             self.forecast_ms = self.forecast_ms.max(forecast_ms.unwrap_or(0));
         }

@@ -198,3 +198,18 @@ fn forecast_after_a_power_loss_ends_halfway_between_the_newest_copy_and_the_next
         assert_eq!(get_metered_wh(&account), [2_750; 2]);
     }
 }
+
+#[test]
+fn forecast_does_not_grow_while_a_later_process_has_no_reading() {
+    let mut first = start_account(1);
+    feed_discharge(&mut first, 1..=10);
+    let mut second = start_account(12);
+    second.handle_checkpoint(&build_checkpoint(&first, 10));
+    let mut third = start_account(28);
+    for time_s in [13, 27] {
+        third.handle_checkpoint(&build_checkpoint(&second, time_s));
+    }
+    // The meter was reset, so the forecast of 2.25 s counts.
+    feed_readings(&mut third, 28..62, 0, [100, 0]);
+    assert_eq!(get_metered_wh(&third), [1_800 + 450; 2]);
+}
