@@ -8,6 +8,8 @@ use std::time::Duration;
 
 /// How long a rate stands without a successor: one or two rounds may be lost.
 const MAX_HOLD_TIME: Duration = Duration::from_secs(2);
+/// How long a site follows a result if the next one has other sites: the lifetime of a result.
+const MAX_STALL_TIME: Duration = Duration::from_secs(6);
 
 #[derive(Clone, Copy)]
 struct Sample {
@@ -15,6 +17,7 @@ struct Sample {
     received_at: Instant,
     age: Duration,
     rate_w: i128,
+    reachable_capacity: Energy,
 }
 
 #[derive(Default)]
@@ -41,6 +44,12 @@ impl ReportedPosition {
     pub fn handle_report(&mut self, now: Instant, report: &RoundReport, capacity: Energy) {
         let (rate_w, mut age) = (compute_rate_w(report, capacity), report.age);
         match self.sample {
+            // The site has followed the previous result until now, however long the rounds have stalled.
+            Some(previous) if previous.reachable_capacity != report.reachable_capacity => {
+                let duration = (now - previous.received_at).min(MAX_STALL_TIME) + previous.age;
+                self.integral += previous.rate_w * duration.as_micros() as i128;
+                age = Duration::ZERO;
+            }
             Some(previous) if now - previous.received_at <= 2 * MAX_HOLD_TIME => {
                 let previous_age = previous.age + (now - previous.received_at);
                 age = age.min(previous_age);
@@ -53,6 +62,7 @@ impl ReportedPosition {
             received_at: now,
             age,
             rate_w,
+            reachable_capacity: report.reachable_capacity,
         });
     }
 
