@@ -67,6 +67,10 @@ pub(crate) struct HealthMonitor {
     /// The power by which an offer may round an end of the range.
     offer_unit: f64,
     learned_at: Option<Instant>,
+    /// Whether the newest limit may be the power at which a battery began to ignore its setpoint.
+    may_be_frozen: bool,
+    /// The newest metered power that the writes explained.
+    explained_power: f64,
     /// The requested powers, before the gain.
     writes: History<f64>,
     gain_corrector: GainCorrector,
@@ -97,6 +101,8 @@ impl HealthMonitor {
             tolerance: f64::INFINITY,
             offer_unit: 1.0,
             learned_at: None,
+            may_be_frozen: false,
+            explained_power: 0.0,
             writes: History::new(SETTLING_TIME),
             gain_corrector: GainCorrector::new(),
             idle_tester: IdleTester::new(rating),
@@ -206,6 +212,9 @@ impl HealthMonitor {
             true if self.get_range().clamp(metered) == metered => Observation::AsExpected,
             _ => self.classify_power(metered, expected),
         };
+        if observation == Observation::AsExpected {
+            self.explained_power = metered;
+        }
         let is_confirmed = self.confirm_observation(now, observation, metered);
         let reading = Comparison {
             time: now,
@@ -265,7 +274,8 @@ impl HealthMonitor {
                     Observation::BelowWritten => End::Highest,
                     _ => End::Lowest,
                 };
-                self.limits.learn_limit(end, metered, !is_recent);
+                (self.limits).learn_limit(end, metered, !(is_recent && self.may_be_frozen));
+                self.may_be_frozen = metered.abs() > self.explained_power.abs() - self.margin;
                 self.learned_at = Some(now);
             }
         }

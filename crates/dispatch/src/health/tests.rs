@@ -273,3 +273,16 @@ fn derate_is_remembered_through_another_fault_and_a_restart() {
         assert_eq!(bench.monitor.get_learned_limits(), LearnedLimits::default());
     }
 }
+
+#[test]
+fn only_a_derate_outlasts_an_ignored_setpoint() {
+    for (held_power, expected_limit) in [(5e5, 5e5), (7e5, f64::INFINITY)] {
+        let mut bench = Bench::new(RATING);
+        bench.assign_power(7e5, 3_000, |power| power);
+        bench.assign_power(8e5, 2_000, |_| held_power);
+        assert_eq!(bench.monitor.get_range().highest, held_power);
+        bench.assign_power(8e5, 6_000, |_| 0.0);
+        bench.assign_power(1e5, 3_000, |power| power);
+        assert_eq!(bench.monitor.get_range().highest, expected_limit);
+    }
+}
