@@ -1,7 +1,10 @@
 //! The battery models' true energy, and how closely a site can know it from its registers.
 
+use super::topology::{STOPPED, Segment};
 use super::{DISPATCH_DEADLINE_S, Run};
-use crate::FaultAction::{BatterySilent, MeterReset, MeterRollover, MeterZero, Pause};
+use crate::FaultAction::{
+    BatterySilent, MeterReset, MeterRollover, MeterZero, Pause, Rollback, Wipe,
+};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -17,7 +20,7 @@ pub(super) const METER_ROUNDING_WH: f64 = 2.0;
 struct MeterFaults {
     /// The registers return no value or a false one.
     register_outages: Vec<Range<f64>>,
-    /// The site is dead or paused, or has a register outage.
+    /// The site is dead or paused, has a register outage, or has readings that only a lost disk held.
     reading_gaps: Vec<Range<f64>>,
     reset_times: Vec<f64>,
 }
@@ -39,6 +42,18 @@ impl MeterFaults {
         }
         reading_s
     }
+}
+
+/// The time since which the site has had neither the command nor any other site in its component.
+fn find_isolation_start_s(run: &Run, site_index: usize, time_s: f64) -> f64 {
+    let is_isolated = |segment: &&Segment| {
+        let labels = segment.expand_labels();
+        let label = labels[site_index];
+        let site_count = labels.iter().filter(|other| **other == label).count();
+        label == STOPPED || (site_count == 1 && Some(label) != segment.holder)
+    };
+    let segments = run.topology.get_segments(0.0, time_s).iter().rev();
+    (segments.take_while(is_isolated).last()).map_or(time_s, |segment| segment.start_s)
 }
 
 pub(super) struct Meters<'a> {
@@ -65,7 +80,10 @@ impl<'a> Meters<'a> {
                 if fault.action == MeterReset {
                     site_faults.reset_times.push(fault.time_s);
                 }
-                if !period.is_empty() {
+                if matches!(fault.action, Wipe | Rollback) {
+                    let start_s = find_isolation_start_s(run, index, fault.time_s);
+                    site_faults.reading_gaps.push(start_s..period.end);
+                } else if !period.is_empty() {
                     site_faults.reading_gaps.push(period.clone());
                 }
             }

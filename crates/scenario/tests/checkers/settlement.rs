@@ -121,6 +121,30 @@ fn meter_reset_excuses_only_the_energy_since_the_last_reading() {
 }
 
 #[test]
+fn reset_excuses_earlier_readings_only_if_an_isolated_site_loses_its_disk() {
+    use FaultAction::{Kill, Partition, Wipe};
+    for (partitioned_ids, action, expected) in [
+        (0..1, Wipe, Verdict::Pass),
+        (0..1, Kill, Verdict::Fail),
+        (0..2, Wipe, Verdict::Fail),
+    ] {
+        let mut fleet = IdealFleet::with_fault(build_fault(Partition, partitioned_ids, 4.0, 12.0));
+        fleet.scenario.faults.extend([
+            build_fault(action, 0..1, 14.0, 2.0),
+            build_fault(FaultAction::MeterReset, 0..1, 15.0, 1.0),
+        ]);
+        let mut traces = fleet.simulate();
+        // 360 kW are 100 Wh per second, and the site idles from 10 s on.
+        for row in traces.batteries.iter_mut().step_by(SITE_COUNT) {
+            row.power_w = if row.time_s < 10.0 { 360e3 } else { 0.0 };
+        }
+        traces.statements[0].metered_wh -= 600;
+        let report = check_promises(&fleet.scenario, &traces);
+        assert_verdict(&report, "metered_energy", expected);
+    }
+}
+
+#[test]
 fn fair_share_follows_capacity_and_time_in_service() {
     let mut fleet = IdealFleet::with_fault(build_fault(FaultAction::Kill, 0..1, 2.0, 60.0));
     fleet.scenario.settings.duration_s = 120.0;
