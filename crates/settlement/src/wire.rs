@@ -16,6 +16,10 @@ pub(crate) enum Message {
     Checkpoint(Vec<u8>),
     Clearing(ClearingMessage),
     FleetSum(ClearingMessage),
+    /// A site's sealed checkpoint, from the gateway that has received it to another gateway.
+    RelayedCheckpoint(SiteId, Vec<u8>),
+    /// The same on its way back, after the first gateway's restart.
+    ReturnedCheckpoint(SiteId, Vec<u8>),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

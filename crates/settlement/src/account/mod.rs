@@ -150,11 +150,20 @@ impl Account {
     }
 
     pub fn handle_checkpoint(&mut self, checkpoint: &Checkpoint) {
-        if checkpoint.process_id != self.process_id {
-            let (segment, limits) = (checkpoint.segment, self.get_limits());
-            let merged = (self.base).map(|base| base.merge_segment(segment, self.schedule, limits));
-            self.base = merged.or(Some(segment));
+        self.base = self.merge_checkpoint(checkpoint);
+    }
+
+    pub fn is_improved_by(&self, checkpoint: &Checkpoint) -> bool {
+        self.merge_checkpoint(checkpoint) != self.base
+    }
+
+    fn merge_checkpoint(&self, checkpoint: &Checkpoint) -> Option<Segment> {
+        if checkpoint.process_id == self.process_id {
+            return self.base;
         }
+        let (segment, limits) = (checkpoint.segment, self.get_limits());
+        let merged = (self.base).map(|base| base.merge_segment(segment, self.schedule, limits));
+        merged.or(Some(segment))
     }
 
     pub fn advance_time(&mut self, now: Instant) {

@@ -288,7 +288,10 @@ impl Site {
                 });
             }
             Message::Checkpoint(sealed) if NodeId(peer).is_gateway() => {
-                if let Some(checkpoint) = environment.keys.open_value(&sealed) {
+                // The gateway sends several copies, and only one that adds something needs a commit.
+                if let Some(checkpoint) = environment.keys.open_value(&sealed)
+                    && self.account.is_improved_by(&checkpoint)
+                {
                     (ledger.book).restore_checkpoint(
                         environment.now,
                         &mut self.account,
@@ -301,6 +304,7 @@ impl Site {
                     link.handle_checkpoint(&mut ledger.book, sealed);
                 }
             }
+            Message::RelayedCheckpoint(..) | Message::ReturnedCheckpoint(..) => {}
             Message::Clearing(message) => {
                 let (account, presence) = (&mut self.account, &self.presence);
                 ledger.handle_clearing_message(environment, account, presence, peer, &message);
