@@ -61,7 +61,7 @@ The last row raised the model's runs that left the band after entering it from 2
 | 8 | 0.13 | 0.47 | 0.06 | 0.26 |
 | 20 | 0.14 | 0.43 | 0.06 | 0.20 |
 
-12 is in use. The rest is probably each site's constant bias.
+12 was used until the links measured their peers' clocks (below). The rest was each site's constant bias.
 
 **Returning sites.** A site that one result omitted kept its older results, so it stepped back to full power while the others ramped down for 1.5 s: 1.2 MW too much in seed 2505, and 7 to 23% in a rolling restart of 6 real processes. It now ramps from the result that omitted it. A first offer at full balancing power then gave 0.97% in that restart, and a ramp over four offers 0.33% (one run each on a loaded machine). An uncapped catch-up ramp of 160 kW/s broke a tolerance of 0.8 kW in seed 1168, hence the cap.
 
@@ -84,8 +84,52 @@ The second is in use. With 20 of 200 sites draining at once, both exceed the tol
 | A balanced fleet of 4,000 | Changes of about 2 kW rounded to a demand of zero, so results took effect on arrival | They round up. The simulated peak fell from 24 to 2.4 kW |
 | 200 sites in the model | The last idle offers changed, and took effect on arrival | Idle results are ramped. The peak fell from 1.12 to 0.08 tolerances |
 
-The jitter's weight was chosen on small fleets at zero with up to 50 ms of jitter and one outage. The p99 of the peak error was 0.46 tolerances without it and 0.30 with a weight of 6, in 1,500 runs, but slower ramps doubled the missed balance deadlines from 3 to 6. A weight of 5 is in use. Keeping the initiator's timer lateness from accumulating gained nothing (0.46 against 0.42), and was dropped.
+The jitter's weight was chosen on small fleets at zero with up to 50 ms of jitter and one outage. The p99 of the peak error was 0.46 tolerances without it and 0.30 with a weight of 6, in 1,500 runs, but slower ramps doubled the missed balance deadlines from 3 to 6. A weight of 5 was used. Keeping the initiator's timer lateness from accumulating gained nothing (0.46 against 0.42), and was dropped.
 
 In the same runs, a site that returned from a battery outage ramped toward a mean that did not yet include it, and then needed a minute to reverse. It now waits for that mean. Forced ramps at the clearing point, tried first, did not fix those runs by themselves. They are kept because they stop a site that spare power moves outward. With all changes, none of 1,500 runs broke a rule, and the largest error was 0.39 tolerances.
 
-Seed 9483 still fails. After three pauses of 0.37 s, two sites estimate the epochs' starts up to 65 ms early, and the error stays just above the floor. Limiting the growth of the link delay's estimate to 6% per sample shortened the excursion from 18 to 12 s and changed no verdict in 1,000 seeds, so it was dropped.
+Seed 9483 still failed. After three pauses of 0.37 s, two sites estimated the epochs' starts up to 65 ms early, and the error stayed just above the floor. Limiting the growth of the link delay's estimate to 6% per sample shortened the excursion from 18 to 12 s and changed no verdict in 1,000 seeds, so it was dropped.
+
+## A shared time base
+
+Of 110,000 campaign seeds, 59 broke `power_tolerance` or `islands_idle`, and 9 of those through ramp timing. A sender added half the smoothed round trip to an announcement's age, and a site took the earliest copy. That is biased by a share of the jitter per hop, and a pause inflates it. Sites that ramp at 100 to 270 kW/s in a fleet with a tolerance of 1 kW need to agree within about 4 ms, so no average or budget could fix it.
+
+| Option | Outcome |
+|---|---|
+| Half the least round trip per hop, and the earliest start over many epochs | Not built. A round trip is the sum of two random delays, so its minimum converges slowly, and an overestimate feeds back around the mesh's cycles |
+| Ramps on fleet time | Not built. Fleet time came from the same biased ages, and can be unknown or step |
+| **Each link bounds its peer's clock from both sides, and keeps the tightest recent bounds** | In use. It needs no common reference, so a new initiator or a merge resets nothing |
+
+The send time takes 14 bits: 6 spare ones, and one byte that the nonce counter gave up. The phase filter, its resets and the jitter's weight in the slew budget were deleted, so sites ramp faster under jitter than before.
+
+Largest error in tolerances, from 1.5 s after a setpoint and 9 s after a fault. Each seed's scenario ran under its own seed and five others:
+
+| Scenario | Averaged arrivals | Link clocks |
+|---|---|---|
+| 5181 | 1.30 | 0.26 |
+| 9483 | 1.68 | 0.26 |
+| 20636 | 1.82 | 0.61 |
+| 45859 | 2.35 | 0.21 |
+| 55369 | 2.60 | 0.28 |
+| 61700 | 1.17 | 0.40 |
+| 63947 | 1.50 | 0.29 |
+| 99836 | 2.52 | 0.54 |
+| 108882 | 2.05 | 0.41 |
+
+The same figure over the 1,235 unbalanced fleets of up to 12 sites among seeds 0 to 3999, without derates and ignored setpoints:
+
+| Option | p50 | p90 | p99 | Largest | Missed balance deadlines |
+|---|---|---|---|---|---|
+| Averaged arrivals | 0.028 | 0.150 | 0.40 | 0.65 | 1 |
+| Link clocks | 0.015 | 0.048 | 0.12 | 0.77 | 1 |
+| Plus the exact flag (below) | 0.015 | 0.046 | 0.12 | 0.24 | 1 |
+
+Wrong guess: seed 82199 looked like a timing error and did not improve. Two sites probed learned limits at once.
+
+## Ramp or step
+
+Five rules made a result skip its ramp: a site count that fell or grew by a quarter, a capacity in service that fell (which sites also used to request a step), a gap of six epochs, a count of the sites that used the announced result, and relief of a saturated fleet. The guesses failed both ways. In scenario 63594, loss bursts stalled the epochs for 4.4 s, and the sites stepped on arrival although a ramp was exact (6.7 tolerances, 0.10 now). A new initiator announces no result, so the count was never checked for its first one.
+
+Each site now adds a tag of the result that it delivers, in the 16 bits that held the count. That one comparison covers lost sites, restarts, merges, new initiators and battery limits. Only the relief rule remains beside it, because it depends on the setpoint at the time of the write. With 300 simulated sites, recovery from kills (2.22 s) and partitions (2.31 s) was unchanged, and from mixed battery faults fell from 4.74 to 4.51 s.
+
+Results without slew demand still applied on arrival. With 5% loss in bursts and a tenth of the campaign's commands, one of 1,500 small fleets lost the result before such a one and stepped by about 100 kW over 18 ms (1.15 tolerances). Every continuing result now takes effect at the agreed instant, and ramps if either it or its predecessor announces a demand (0.02 tolerances in that run). The rounding of small demands became unnecessary. The simulated balanced fleet of 4,000 has a p99 error of 0.8 kW instead of 1.4 kW, and a peak of 2.6 instead of 2.7 kW.
