@@ -2,11 +2,11 @@
 
 use nexbridge_protocol::Direction;
 use nexbridge_scenario::{
-    Fault, FaultAction, GeneratorOptions, Scenario, SetpointPattern, Settings, Verdict,
-    check_promises, generate_scenario,
+    Fault, FaultAction, GeneratorOptions, Scenario, SetpointPattern, SetpointRow, Settings,
+    Verdict, check_promises, generate_scenario,
 };
 use nexbridge_simulator::{CaptureKind, Outcome, Simulation, SimulationOptions};
-use nexbridge_types::NodeId;
+use nexbridge_types::{NodeId, Power};
 use std::time::Duration;
 
 fn build_scenario(site_count: usize, duration_s: f64, faults: Vec<Fault>) -> Scenario {
@@ -112,6 +112,41 @@ fn each_process_fault_removes_the_site_and_then_returns_it() {
             "{action}"
         );
     }
+}
+
+#[test]
+fn restarted_site_remembers_its_derate_unless_its_disk_is_lost() {
+    for (action, is_remembered) in [(FaultAction::Kill, true), (FaultAction::Wipe, false)] {
+        let derate = Fault {
+            value: Some(2.0),
+            ..build_fault(2.0, FaultAction::BatteryDerate, &[NodeId(4)], 60.0)
+        };
+        let restart = build_fault(10.0, action, &[NodeId(4)], 10.0);
+        let scenario = build_scenario(10, 40.0, vec![derate, restart]);
+        let traces = simulate(&scenario, SimulationOptions::default()).traces;
+        let mut samples = traces.power.iter().filter(|sample| sample.time_s >= 20.0);
+        let is_within_tolerance = samples.all(|sample| (sample.total_power_w - 2e6).abs() <= 2e4);
+        assert_eq!(is_within_tolerance, is_remembered, "{action}");
+    }
+}
+
+#[test]
+fn operator_renews_a_setpoint_that_only_a_cut_off_gateway_acknowledged() {
+    let [first, second, third] = [0, 1, 2].map(NodeId::from_gateway_index);
+    let faults = vec![
+        build_fault(9.7, FaultAction::Kill, &[first, second], 0.6),
+        build_fault(9.8, FaultAction::Partition, &[third], 30.0),
+    ];
+    let mut scenario = build_scenario(10, 19.0, faults);
+    scenario.setpoints = [(0.0, 2_000_000), (10.0, 1_000_000)]
+        .map(|(time_s, power_w)| SetpointRow {
+            time_s,
+            power: Power(power_w),
+        })
+        .into();
+    let traces = simulate(&scenario, SimulationOptions::default()).traces;
+    let power_w = traces.power.last().unwrap().total_power_w;
+    assert!((power_w - 1e6).abs() <= 1e4, "{power_w} W");
 }
 
 #[test]
