@@ -16,9 +16,6 @@ const JUMP_TIMEOUT: Duration = Duration::from_secs(30);
 const ZERO_START_JUMP_TIMEOUT: Duration = Duration::from_secs(2);
 /// A jump to this level or below is a sensor that reads 0%, however long it lasts.
 const MAX_ZERO_READING_PERCENT: f64 = MAX_CHARGE_OFFSET_PERCENT;
-/// A site that reads 0% for this long in an idle fleet is taken to be empty. A fleet that restarts after
-/// a fault gets its setpoint sooner.
-const IDLE_ZERO_TIME: Duration = Duration::from_secs(5);
 /// The estimate is unreliable once the battery has moved this far without a usable reading, or the
 /// level has changed by the second distance without a change of the reading.
 const MAX_UNCONFIRMED_TRAVEL_PERCENT: f64 = 20.0;
@@ -79,9 +76,9 @@ impl ChargeFilter {
         self.has_only_read_zero() && !self.is_zero_trusted
     }
 
-    /// Must follow each reading while the fleet has had no setpoint.
-    pub(crate) fn handle_idle_fleet(&mut self) {
-        self.is_zero_trusted |= self.accepted_at - self.started_at >= IDLE_ZERO_TIME;
+    /// Accepts a reading of 0%, so that a new fleet balances at full power from its first setpoint.
+    pub(crate) fn trust_zero(&mut self) {
+        self.is_zero_trusted = true;
     }
 
     fn has_only_read_zero(&self) -> bool {

@@ -48,6 +48,8 @@ pub struct Controller {
     balancing_since: Instant,
     /// False until the first setpoint. An idle fleet delivers nothing, so its curves need no slew limit.
     is_fleet_active: bool,
+    /// If true, an idle fleet may be one that has lost its setpoint in a blackout.
+    has_restarted: bool,
     is_drain_requested: bool,
     drain_started_at: Option<Instant>,
     /// The last time at which an offer or an assignment had power.
@@ -72,6 +74,7 @@ impl Controller {
             reported_for: None,
             balancing_since: Instant::default(),
             is_fleet_active: false,
+            has_restarted: false,
             is_drain_requested: false,
             drain_started_at: None,
             active_at: Instant::default(),
@@ -92,6 +95,11 @@ impl Controller {
 
     pub fn restore_limits(&mut self, limits: LearnedLimits) {
         self.health.restore_limits(limits);
+    }
+
+    /// Must precede the first result if the site has run before.
+    pub fn handle_restart(&mut self) {
+        self.has_restarted = true;
     }
 
     /// Replaces the owner's limits. They bind the next write, so a limit below the current power
@@ -123,6 +131,12 @@ impl Controller {
 
     /// Takes a result that counts this site, for [`Self::compute_assignment`].
     pub fn handle_outcome(&mut self, now: Instant, outcome: EpochOutcome) {
+        if !self.is_fleet_active && !self.has_restarted {
+            self.health.handle_first_start();
+            self.charge_filter
+                .iter_mut()
+                .for_each(ChargeFilter::trust_zero);
+        }
         self.blender.handle_outcome(now, outcome);
     }
 
@@ -174,12 +188,7 @@ impl Controller {
                 .handle_metered_power(now, reading.power.0 as f64);
         }
         match &mut self.charge_filter {
-            Some(filter) => {
-                filter.handle_reading(now, reading, &self.nameplate);
-                if !self.is_fleet_active {
-                    filter.handle_idle_fleet();
-                }
-            }
+            Some(filter) => filter.handle_reading(now, reading, &self.nameplate),
             None => self.charge_filter = Some(ChargeFilter::new(now, reading)),
         }
         self.reading = Some((now, reading));

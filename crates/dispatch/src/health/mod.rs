@@ -84,6 +84,7 @@ pub(crate) struct HealthMonitor {
     /// The time of the first reading since the battery last failed to operate.
     operating_since: Option<Instant>,
     returned_at: Option<Instant>,
+    is_first_start: bool,
     /// The newest reading and its time.
     metered: f64,
     read_at: Instant,
@@ -111,6 +112,7 @@ impl HealthMonitor {
             steady_power: (0.0, Instant::default()),
             operating_since: None,
             returned_at: None,
+            is_first_start: false,
             metered: 0.0,
             read_at: Instant::default(),
         }
@@ -152,9 +154,15 @@ impl HealthMonitor {
         (is_deviating || is_returning || is_testing).then(|| self.read_at + FAST_POLL_INTERVAL)
     }
 
+    /// Keeps the first setpoint of a new fleet from counting as a return.
+    pub(crate) fn handle_first_start(&mut self) {
+        self.is_first_start = true;
+    }
+
     /// Must precede each write while the fleet has a setpoint.
     pub(crate) fn detect_return(&mut self, now: Instant) {
-        if self.returned_at.is_none()
+        if !self.is_first_start
+            && self.returned_at.is_none()
             && (self.operating_since).is_some_and(|time| now - time < MAX_RETURN_DELAY)
         {
             self.returned_at = Some(now);
@@ -191,6 +199,7 @@ impl HealthMonitor {
         self.writes.clear();
         self.gain_corrector.cancel_trial();
         self.idle_tester.stop_test();
+        self.is_first_start = false;
         (self.observation, self.operating_since, self.returned_at) = (None, None, None);
     }
 

@@ -286,3 +286,15 @@ fn only_a_derate_outlasts_an_ignored_setpoint() {
         assert_eq!(bench.monitor.get_range().highest, expected_limit);
     }
 }
+
+#[test]
+fn first_setpoint_of_a_new_fleet_starts_no_test() {
+    let mut bench = Bench::new(RATING);
+    bench.monitor.handle_first_start();
+    bench.return_to_active_fleet(|power| power);
+    bench.assign_power(0.0, 100, |power| power);
+    assert_eq!(
+        (bench.written, bench.monitor.get_next_poll_time()),
+        (0.0, None)
+    );
+}

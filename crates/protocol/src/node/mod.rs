@@ -184,6 +184,7 @@ impl Node {
     /// Takes what an earlier process stored for [`Self::handle_clock_reading`], before the first call of it.
     pub fn restore_clock(&mut self, saved: SavedClock) {
         self.rounds.clock.restore(saved);
+        (self.command.controller.iter_mut()).for_each(Controller::handle_restart);
     }
 
     /// Call it at the start and then about once a second, and store what it returns.
