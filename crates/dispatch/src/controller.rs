@@ -238,8 +238,11 @@ impl Controller {
         let gain = self.blender.compute_budget_gain();
         let budget = totals.map(|totals| SlewBudget::new(totals, target, gain));
         if let Some(level) = self.get_level_percent(now) {
-            if let Some(budget) = &budget {
-                (self.health).set_fleet_scale(budget.get_tolerance(), unit.decode(1) as f64);
+            if let Some((totals, budget)) = totals.zip(budget.as_ref()) {
+                // In a saturated fleet, a probe that the battery follows only lessens the shortfall.
+                let shortfall = (target - totals.clamp_power(target)).0.abs() as f64;
+                let tolerance = budget.get_tolerance() + shortfall;
+                (self.health).set_fleet_scale(tolerance, unit.decode(1) as f64);
             }
             let mut input = self.build_balance_input(now, level, totals, budget.as_ref());
             // A false 0% would pull the mean away from every other site, so the site claims the mean.

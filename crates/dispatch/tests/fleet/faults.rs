@@ -1,5 +1,6 @@
 use crate::*;
 use nexbridge_battery::{Misbehavior, TrueCharge};
+use nexbridge_types::{Energy, Nameplate};
 
 const SITE_COUNT: usize = 50;
 const FAULTY_COUNT: usize = 10;
@@ -163,4 +164,21 @@ fn balancing_fleet_covers_for_a_derate_and_takes_the_power_back_without_a_ramp()
             "derate {is_active}: recovery in {recovery_s} s"
         );
     }
+}
+
+#[test]
+fn saturated_fleet_lifts_the_limit_of_a_very_large_site_within_10_seconds() {
+    let mut sites = generate_level_sites(5, 50.0);
+    sites[0].battery.nameplate = Nameplate {
+        capacity: Energy(300_000_000),
+        max_charge: Power(300_000_000),
+        max_discharge: Power(300_000_000),
+    };
+    let mut fleet = create_balanced_fleet(&sites);
+    for is_active in [true, false] {
+        fleet.set_misbehavior(0, Misbehavior::Derate { percent: 1.0 }, is_active);
+        fleet.run_setpoint(Power(1_000_000_000));
+    }
+    let power = fleet.get_battery(0).get_power();
+    assert_eq!(power, Power(300_000_000));
 }
