@@ -72,12 +72,17 @@ impl LimitEstimator {
         self.range.highest - self.range.lowest <= self.min_width
     }
 
-    /// A stuck battery is not saved, because a site that returns tests for that.
+    /// Returns the newest range that a derate explains. A battery that is stuck, or that cannot reach
+    /// 0 W, ignores its setpoint instead.
+    fn get_derated_range(&self) -> PowerRange {
+        match !self.is_stuck() && self.range.clamp(0.0) == 0.0 {
+            true => self.range,
+            false => self.outer_range,
+        }
+    }
+
     pub(super) fn get_saved_limits(&self) -> LearnedLimits {
-        let range = match self.is_stuck() {
-            true => self.outer_range,
-            false => self.range,
-        };
+        let range = self.get_derated_range();
         let convert_limit = |power: f64| power.is_finite().then_some(Power(power.abs() as i64));
         LearnedLimits {
             max_charge_w: convert_limit(range.lowest),
@@ -97,8 +102,8 @@ impl LimitEstimator {
 
     /// `is_new_fault` is false if the current limits may stem from the same fault.
     pub(super) fn learn_limit(&mut self, end: End, power: f64, is_new_fault: bool) {
-        if is_new_fault && !self.is_stuck() {
-            self.outer_range = self.range;
+        if is_new_fault {
+            self.outer_range = self.get_derated_range();
         }
         let (range, [lowest_evidence, highest_evidence]) = (&mut self.range, &mut self.evidence);
         match end {

@@ -298,3 +298,16 @@ fn first_setpoint_of_a_new_fleet_starts_no_test() {
         (0.0, None)
     );
 }
+
+#[test]
+fn power_at_which_a_battery_froze_never_returns_as_a_limit() {
+    let mut bench = Bench::new(RATING);
+    bench.assign_power(7e5, 3_000, |power| power);
+    bench.assign_power(4e5, 2_000, |_| 6e5);
+    assert_eq!(bench.monitor.get_range().lowest, 6e5);
+    assert_eq!(bench.monitor.get_learned_limits(), LearnedLimits::default());
+    bench.assign_power(4e5, 6_000, |_| 0.0);
+    bench.assign_power(1e5, 3_000, |power| power);
+    assert_eq!(bench.written, 1e5);
+    assert!(!bench.monitor.limits.is_limited());
+}
