@@ -15,7 +15,7 @@ from check_records import encode_record
 from check_run import CHECKS
 from generate_workload import CANARY_PERCENT
 from recording import Recording, RecordKey
-from scenario_files import Fault, write_rows
+from scenario_files import Fault, find_permanent_stops, write_rows
 
 DURATION_S = 1200
 INTERVAL_S = 300
@@ -331,3 +331,17 @@ def test_metered_energy_allows_only_what_a_reset_hides(
     add_fault(run, action, 280, 310, "0")
     add_to_statement(run, (0, 0), "metered_wh", -error_wh)
     assert (not CHECKS["P4 metered_energy"](run).violations) == is_allowed
+
+
+@pytest.mark.parametrize(
+    ("action", "end_s", "expected_stop_s"),
+    [("kill", 90, 30), ("pause", 80, 30), ("kill", 79, 80), ("partition", 90, 80)],
+)
+def test_permanent_stop_includes_only_uninterrupted_downtime(
+    action: str, end_s: float, expected_stop_s: float
+) -> None:
+    faults = [
+        Fault(30, action, frozenset("01"), end_s),
+        Fault(80, "kill", frozenset("1"), math.inf),
+    ]
+    assert find_permanent_stops(faults) == {1: expected_stop_s}
