@@ -155,7 +155,9 @@ fn accrue_segment(
     let mut peak_w = find_peak_power_w(run, from_s, to_s);
     let mut transition_share = transition_wh / divisor_wh * changed_wh / divisor_wh;
     if let Some(remainder) = Remainder::measure(run, &connected, from_s, to_s) {
-        (energy_wh, peak_w) = (remainder.energy_wh, peak_w.min(remainder.peak_w));
+        // The remaining sites' flow to cut-off ones, which the fleet's power lacks, is no share either.
+        energy_wh = energy_wh.clamp(remainder.energy_wh.min(0.0), remainder.energy_wh.max(0.0));
+        peak_w = peak_w.min(remainder.peak_w);
         transition_share = transition_share.min(remainder.transition_share);
     }
     let gross_share = peak_w * (to_s - from_s) / 3600.0 / divisor_wh;

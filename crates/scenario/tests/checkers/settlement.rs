@@ -173,6 +173,17 @@ fn large_loss_of_sites_excuses_only_seconds_of_the_remaining_sites_power() {
 }
 
 #[test]
+fn balancing_flow_to_sites_that_are_briefly_cut_off_is_no_share() {
+    let mut fleet = IdealFleet::new();
+    fleet.set_commands(&[(0.0, 0)]);
+    let mut traces = fleet.simulate();
+    // The partition ends before any site notices it, so it changes no power and no statement.
+    (traces.faults).push(build_fault(FaultAction::Partition, 0..9, 5.0, 1.0));
+    let report = check_promises(&fleet.scenario, &traces);
+    assert_verdict(&report, "fair_share", Verdict::Pass);
+}
+
+#[test]
 fn carried_balances_are_small_when_every_site_is_connected() {
     assert_detected(&IdealFleet::new(), "carried_balance", |traces| {
         let moved_wh: i64 = traces.statements[..SITE_COUNT]
