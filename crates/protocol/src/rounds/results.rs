@@ -142,7 +142,9 @@ impl Rounds {
             return;
         }
         self.own_result = Some(EpochResult {
-            is_unstable: self.stability.is_unstable(context.now),
+            is_unstable: self
+                .stability
+                .is_unstable(context.now, context.parameters.site_count),
             ..result
         });
         self.debounce

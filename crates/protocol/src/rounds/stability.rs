@@ -7,9 +7,9 @@
 use nexbridge_types::Instant;
 use std::time::Duration;
 
-/// A change of at most 1 site in this many is ignored, so that one failing site cannot keep a large
-/// fleet from balancing.
-const MIN_CHANGE_DIVISOR: u32 = 100;
+/// A larger fleet is always stable. Loss bursts hardly split it, and the step from idling back to
+/// balancing breaks its tolerance, because that step follows the result's wave.
+const MAX_FLEET_SITE_COUNT: u32 = 100;
 /// One fault changes several successive results. Changes within this time count as one.
 const MERGE_TIME: Duration = Duration::from_secs(1);
 /// This many changes within `CHANGE_WINDOW` make a component unstable.
@@ -30,7 +30,7 @@ impl Stability {
     /// Takes the site count of every result that the node sees, withheld ones included.
     pub fn record_site_count(&mut self, now: Instant, site_count: u32) {
         let previous = self.site_count.replace(site_count).unwrap_or(site_count);
-        if previous.abs_diff(site_count) <= site_count / MIN_CHANGE_DIVISOR {
+        if previous == site_count {
             return;
         }
         if self.change_times[0].is_none_or(|newest| now - newest >= MERGE_TIME) {
@@ -42,7 +42,24 @@ impl Stability {
         }
     }
 
-    pub fn is_unstable(&self, now: Instant) -> bool {
-        now < self.unstable_until
+    pub fn is_unstable(&self, now: Instant, fleet_site_count: u32) -> bool {
+        fleet_site_count <= MAX_FLEET_SITE_COUNT && now < self.unstable_until
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn repeated_splits_make_only_a_small_fleet_unstable() {
+        for (fleet_site_count, expected) in [(100, true), (4000, false)] {
+            let (mut stability, mut now) = (Stability::default(), Instant(0));
+            for divisor in [1, 2, 1, 2] {
+                now += Duration::from_secs(4);
+                stability.record_site_count(now, fleet_site_count / divisor);
+            }
+            assert_eq!(stability.is_unstable(now, fleet_site_count), expected);
+        }
     }
 }
