@@ -72,12 +72,11 @@ impl LimitEstimator {
         self.range.highest - self.range.lowest <= self.min_width
     }
 
-    /// Returns the newest range that a derate explains. A battery that is stuck, or that cannot reach
-    /// 0 W, ignores its setpoint instead.
+    /// Returns the newest range that a derate explains. A stuck battery ignores its setpoint instead.
     fn get_derated_range(&self) -> PowerRange {
-        match !self.is_stuck() && self.range.clamp(0.0) == 0.0 {
-            true => self.range,
-            false => self.outer_range,
+        match self.is_stuck() {
+            true => self.outer_range,
+            false => self.range,
         }
     }
 
@@ -139,7 +138,7 @@ impl LimitEstimator {
 
     /// Takes a probe that the battery has followed.
     pub(super) fn lift_limit(&mut self, end: End) {
-        if self.evidence[end as usize] != Evidence::Presumed {
+        if self.evidence[end as usize] != Evidence::Presumed || self.range.clamp(0.0) != 0.0 {
             return self.end_fault();
         }
         match end {
@@ -160,7 +159,8 @@ impl LimitEstimator {
             End::Lowest => (range.lowest, range.highest) = (power, range.highest.max(power)),
             End::Highest => (range.lowest, range.highest) = (range.lowest.min(power), power),
         }
-        if self.is_stuck() {
+        // No derate keeps a battery from 0 W. As a stuck one, it is probed whatever its assignment.
+        if self.is_stuck() || self.range.clamp(0.0) != 0.0 {
             self.range = PowerRange::from_point(power);
         }
         (self.shown_range, self.evidence[end as usize]) = (self.range, evidence);

@@ -311,3 +311,13 @@ fn power_at_which_a_battery_froze_never_returns_as_a_limit() {
     assert_eq!(bench.written, 1e5);
     assert!(!bench.monitor.limits.is_limited());
 }
+
+#[test]
+fn battery_that_froze_briefly_is_released_whatever_its_assignment() {
+    let mut bench = Bench::new(RATING);
+    bench.assign_power(7e5, 3_000, |power| power);
+    bench.assign_power(4e5, 1_500, |_| 7e5);
+    assert!(bench.monitor.is_stuck());
+    bench.assign_power(9e5, 2_000, |power| power);
+    assert!(!bench.monitor.limits.is_limited());
+}
