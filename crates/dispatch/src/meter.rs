@@ -27,6 +27,8 @@ pub(crate) struct MeterAligner {
     targets: History<Power>,
     deviation: f64,
     metered_target: Option<Power>,
+    /// The newest target, and since when the site has followed it.
+    target: Option<(Power, Instant)>,
     held_report: Option<f64>,
     poll_at: Option<Instant>,
 }
@@ -38,6 +40,7 @@ impl MeterAligner {
             targets: History::new(SETTLING_TIME),
             deviation: 0.0,
             metered_target: None,
+            target: None,
             held_report: None,
             poll_at: None,
         }
@@ -45,6 +48,9 @@ impl MeterAligner {
 
     /// Takes the fleet power that the site follows, or `None` while no result counts the site.
     pub(crate) fn handle_target(&mut self, now: Instant, target: Option<Power>) {
+        if target != self.target.map(|(power, _)| power) {
+            self.target = target.map(|power| (power, now));
+        }
         match target {
             Some(target) => self.targets.push_value(now, target),
             None => {
@@ -96,14 +102,36 @@ impl MeterAligner {
         self.deviation
     }
 
-    pub(crate) fn get_metered_target(&self) -> Option<Power> {
-        self.metered_target
+    /// Returns the target that the newest reading has settled on, and the last time up to `now` at which
+    /// the site followed it.
+    pub(crate) fn get_metered_target(&self, now: Instant) -> Option<(Power, Instant)> {
+        let (metered, (newest, changed_at)) = self.metered_target.zip(self.target)?;
+        Some((metered, if metered == newest { now } else { changed_at }))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn superseded_target_is_reported_as_of_its_end() {
+        let mut aligner = MeterAligner::new();
+        let [start, read_at, changed_at, now] =
+            [0, 1, 2, 3].map(|second| Instant(second * 1_000_000));
+        aligner.handle_target(start, Some(Power(5)));
+        aligner.handle_reading(read_at, 0.0, PowerRange::UNBOUNDED);
+        assert_eq!(
+            aligner.get_metered_target(read_at),
+            Some((Power(5), read_at))
+        );
+        aligner.handle_target(changed_at, Some(Power(7)));
+        aligner.handle_target(now, Some(Power(7)));
+        assert_eq!(
+            aligner.get_metered_target(now),
+            Some((Power(5), changed_at))
+        );
+    }
 
     #[test]
     fn reading_during_a_step_keeps_a_stuck_battery_visible() {

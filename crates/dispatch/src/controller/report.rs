@@ -47,12 +47,12 @@ impl Controller {
         if !reading.is_operating {
             return reading.power.0 as f64;
         }
-        let ramp_time = Instant(now.0.saturating_sub(RAMP_LAG.as_micros() as u64));
+        let (target, time) = self.meter.get_metered_target(now).unwrap_or((target, now));
+        let ramp_time = Instant(time.0.saturating_sub(RAMP_LAG.as_micros() as u64));
         let compute_power = |target| {
             self.blender.compute_aligned_power(ramp_time, target)
                 - self.compute_withheld_power(ramp_time, target)
         };
-        let target = self.meter.get_metered_target().unwrap_or(target);
         let expected = match totals.filter(|_| self.is_fleet_active) {
             None => self.health.get_range().clamp(0.0),
             // The balancing flows sum to zero, so all sites must start to report them in the same epoch.
