@@ -33,3 +33,7 @@ A replay succeeds only where no running node holds a newer setpoint and the gate
 sequence. It must also look recent: either the gateway's clock has stepped back, or the setpoint was
 dated up to 5 s ahead and the restart took less than that. It then lasts at most 30 s, or until the
 operator's next setpoint.
+
+Campaign seeds 13286 and 16013 found a wider gap. A restarted gateway judged a replay by a reading of its
+wall clock that was 25 ms old and 3 s behind, although the clock had been corrected since. It now reads the
+clock for each request.

@@ -30,3 +30,22 @@ Causes 3 and 4 are no defects: no system can report finer than its meters, or re
 instant. The checker now allows the registers' rounding where that exceeds the tolerance, and bounds
 the count by the sites that were reachable at any time within the figure's age. A deadband at the
 sites would have passed cause 3 too, but it would hide real deviations of that size.
+
+## What 110,000 seeds found
+
+At `d59022d`, 9 seeds broke `truthful_status`. The last two causes appeared after the others were fixed.
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 24857, 40327 | A stuck site took its deviation against its probe, and added it to its assignment | The deviation is against the assignment |
+| 32956 | Rounding lifted a limit, and status showed the power that the site then offered | See battery-health.md |
+| 79140 | A result that applied at once kept the rest of the earlier ramps | It ends them |
+| 54740 | The step that ended a shortfall took another site to an unknown limit, and status showed the command as delivered for two epochs | The sites report such a step one offer later, after an extra poll |
+| 46248 | No gateway held the command, and the one with the most sites had refused the newest setpoint | The client takes the newest setpoint of any gateway |
+| 45859, 72229 | The sites' ramps differed in timing, which no site can meter | The shared time base removed the error itself |
+| 74995 | An island's first contact with a derate | Passes with the earlier detection |
+| 50466 | The report of a growing shortfall led the meters by about 130 ms, and the next result cut the shortfall off | Ramps are reported as of 150 ms earlier |
+| 29287 | The shortfall under a superseded target kept growing in the report | It is taken as of that target's end |
+
+A step that follows a change of membership, or that adds power to a saturated fleet, is still reported
+before it is metered. Delaying the first kind would make every site poll after every crash.
