@@ -73,5 +73,47 @@ With bursts of loss, a clearing ends late, and the links then still took one ste
 The maximum still misses the target of 10 s. The extra datagrams' effect on the response time of real
 processes was not measured.
 
-The timeout of 24 s stays, although a mesh of diameter 640 never clears within it. A longer one would
-miss the 30 s for saving instead.
+## Late saves after mass faults
+
+On 4,000 processes, the slowest save rose to 23.1 s in the benchmark's `recovery` and to 32.8 s in `bursts`. Simulated
+with seed 1, `bursts` itself took only 13.4 s. With 30 s intervals and four of them, both appeared: 27.0 and 34.4 s.
+
+The first guess for `bursts` was that long bursts restart the fleet's attempt again and again. A log of every attempt
+showed no restart at all. The causes were these:
+
+| Scenario | Cause | Change |
+|---|---|---|
+| `recovery` | 32 record copies around one site were saved after the 24 s timeout. A site that waits for a child's mass or for the totals had no timer, and a peer that enters another attempt sends nothing on a link that has meanwhile lost its write quorum. That was found by reading, and a unit test reproduces it | After 2 s, the waiting site repeats its message with a request for a reply, and gets a cancellation |
+| `bursts` | The 400 sites that returned 2.5 s after the interval's end missed the clearing, and waited for the fallback at 8 s. They then waited through bursts for each neighbor's cancellation, until up to 11.7 s. The next kill came at 12.4 s and held the last links for 20 s | A site starts once it holds its dispatch parent's statement, and omits neighbors whose statements it holds. A link that recovers also ends its backoff |
+
+| `scenario simulate`, 4,000 sites: p50 / p99 / maximum in seconds | Before | After |
+|---|---|---|
+| `recovery`, 132 s with 30 s intervals, seed 1 | 5.5 / 9.8 / 27.0 | 5.6 / 9.8 / 11.2 |
+| `bursts`, 125 s with 30 s intervals, seed 2 | 7.8 / 10.8 / 34.4 | 7.8 / 9.9 / 12.6 |
+| `bursts` as in the benchmark, seed 1; the later build has other changes to dispatch too | 7.6 / 10.6 / 13.4 | 8.0 / 9.6 / 11.9 |
+
+Each is one run, and the changes were not measured apart. The median traffic of the first two rows went from 4.79 to 4.81 and
+from 4.67 to 4.61 kB/s. Cancelling at once when a site leaves an attempt was not built: the peer is usually invited to the
+new attempt over another link milliseconds later, and would restart the fleet's attempt first.
+
+The maximum still misses 10 s. In `recovery` the faults end 7 to 8 s after the interval, and a link then needs a
+handshake and four commits. In `bursts` the clearing ends after about 5 s, because its critical path meets several bursts. A link that
+is unsaved when the next fault cuts it still waits for that fault's end.
+
+The 202 pending copies probably came from the runner. It took a site with a statement and no pending record for settled, which
+also holds before the amounts are agreed. It now waits for a record on every working link.
+
+## Long meshes
+
+A mesh of diameter 640 never cleared within 24 s.
+
+| Option | Outcome |
+|---|---|
+| Record zeros at 24 s, and book the late flows in a later statement | Saves in time, but always carries an interval's positions, and all sites must pick the same statement. Not built |
+| Continue any attempt that is still alive | Loses the timeout that rescues the 30 s on an ordinary mesh under faults. Not built |
+| Continue only a first attempt | After a restart, sites would learn of the end only by probes, one level at a time. Not built |
+| **Scale the timeout with a diameter in the manifest** | Chosen. Nothing changes up to 120 hops |
+
+The diameter comes from two breadth-first searches, because every manifest is validated against it. On the ring of 2,560 sites
+with 30 s intervals, the first four intervals carry 0 Wh and are saved within 53, 55, 59 and 62 s. The time grows because
+each clearing starts when the previous one ends.

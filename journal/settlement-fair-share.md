@@ -99,7 +99,7 @@ noticed. The step is now that of the site's own share. The table predates that f
 
 The balance is smaller in most scenarios and larger in some, where the two causes used to cancel. The second cause is
 energy that really moved while nobody was connected. The survivors see only its sum with the absent site's
-position, so it stays carried until that site is back or retired, and the manual now states its size.
+position, so it stayed carried until [each site estimated its own part](settlement-exposure.md).
 
 ## Surviving a crash
 
