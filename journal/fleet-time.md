@@ -47,6 +47,7 @@ the other changes of that hour. An announcement has the same length as before wh
 | Seed 1265 comes from an inflated round-trip estimate | The gateway's timer was only 0.6 s overdue, so it did not notice the pause and trusted its queue | A time from an announcement is unconfirmed, and every node with a better one returns that with the gather |
 | A returned time is exact | After a pause the estimates are inflated, and a test's fleet moved by 128 ms | The initiator takes the middle of both delay estimates, and the rank only if they are within 100 ms |
 | A second announcement confirms the first | 1265 came back in a later build, with two agreeing announcements in one queue | A node that takes over within 5 s of adopting a time has it confirmed again |
+| Clocks that disagree are far apart, so 4 minutes of waiting are cheap | In campaign seeds 44342 and 85493, about half of the clocks are 3 s off when every node reboots, and no interval closed for the rest of the run | The tolerance of 2 s grows by half of the time waited. The first scenario then passes with 12 of 12 seeds, against 10. In the second the median is the wrong half in 3 of 12, so energy is booked 3 s off |
 
 A gateway used to slew fleet time toward its wall clock however wrong that was, by 17 s a day. It now
 ignores a clock that is more than 5 minutes off.

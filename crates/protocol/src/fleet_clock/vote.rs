@@ -73,13 +73,38 @@ impl Ballots {
         // Of two middle values the earlier is safer: a closed interval can never be opened again.
         let median = *times.get(times.len().checked_sub(1)? / 2)?;
         let is_agreeing = |time: &FleetTime| time.0.abs_diff(median.0) <= AGREEMENT_MS;
+        // Waiting delays settlement and books energy late, so it must not cost much more than the error.
+        let tolerance_ms = AGREEMENT_MS + waited.as_millis() as u64 / 2;
+        let is_supporting = |time: &FleetTime| time.0.abs_diff(median.0) <= tolerance_ms;
         let support = match waited < AGREEMENT_TIMEOUT {
-            true => times.iter().copied().filter(is_agreeing).count(),
+            true => times.iter().copied().filter(is_supporting).count(),
             false => times.len(),
         };
         let is_decided = support * 3 >= times.len() * 2
             && support >= QUORUM.min(node_count / 2 + 1)
             && (is_majority || waited >= MINORITY_DELAY);
         is_decided.then(|| own_time.filter(is_agreeing).unwrap_or(median))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn wait_for_split_clocks_grows_with_their_difference() {
+        for (difference_ms, expected_wait_s) in
+            [(2_000, 0), (3_000, 2), (47_000, 90), (300_000, 240)]
+        {
+            let mut ballots = Ballots::default();
+            for key in 0..8 {
+                ballots.insert(Ballot(key << 48 | (1_000_000 + key % 2 * difference_ms)));
+            }
+            let decision = (0..300).find_map(|wait_s| {
+                let time = ballots.decide_time(None, 8, true, Duration::from_secs(wait_s))?;
+                Some((wait_s, time))
+            });
+            assert_eq!(decision, Some((expected_wait_s, FleetTime(1_000_000))));
+        }
     }
 }
