@@ -43,6 +43,32 @@ fn simulate(scenario: &Scenario, options: SimulationOptions) -> Outcome {
 }
 
 #[test]
+fn ramps_of_a_small_fleet_cancel_at_a_command_of_zero_under_jitter() {
+    for seed in [2, 3] {
+        let options = GeneratorOptions {
+            site_count: 8,
+            seed,
+            settings: Settings {
+                duration_s: 60.0,
+                jitter_ms: 50.0,
+                ..Settings::default()
+            },
+            peak_mw: Some(0.0),
+            ..GeneratorOptions::default()
+        };
+        let scenario = generate_scenario(&options).unwrap();
+        let outcome = simulate(&scenario, SimulationOptions::default());
+        let figures = check_promises(&scenario, &outcome.traces).figures;
+        // The tolerance is about 1.1 kW. Timing from half the round trip gives a median of 0.09 kW.
+        let error_kw = figures.dispatch_error_kw.unwrap().p50;
+        assert!(
+            error_kw < 0.04,
+            "median error of {error_kw} kW with seed {seed}"
+        );
+    }
+}
+
+#[test]
 fn the_outcome_depends_on_the_seed_and_not_on_the_thread_count() {
     let fault = build_fault(1.0, FaultAction::Kill, &[NodeId(3), NodeId(70)], 1.0);
     let scenario = build_scenario(100, 4.0, vec![fault]);
