@@ -7,7 +7,9 @@ use crate::operator::Operator;
 use crate::{Interrupt, RunOptions};
 use anyhow::Result;
 use nexbridge_fleet::{FleetSettings, FleetSpecification};
-use nexbridge_scenario::{Fault, FaultAction, FaultEvent, Scenario, Traces, build_timeline};
+use nexbridge_scenario::{
+    Fault, FaultAction, FaultEvent, Scenario, Traces, build_timeline, compute_snapshot_time_s,
+};
 use nexbridge_types::{FleetTime, Manifest, NodeId};
 use std::path::PathBuf;
 
@@ -16,8 +18,6 @@ const STARTUP_POLL_PERIOD_S: f64 = 0.1;
 /// The work before the first setpoint must end this long before time 0.
 pub const PREPARATION_TIME_S: f64 = 0.2;
 const WARMUP_EPOCH_COUNT: f64 = 4.0;
-/// A rollback's snapshot precedes the end of the settlement interval by this time.
-const SNAPSHOT_LEAD_TIME_S: f64 = 0.5;
 
 enum Step {
     TakeSnapshots { fault_index: usize },
@@ -163,12 +163,6 @@ impl Execution<'_> {
 /// The time between a complete status and time 0, in which the idle fleet builds its offer curves.
 pub fn compute_warmup_time_s(scenario: &Scenario) -> f64 {
     PREPARATION_TIME_S + WARMUP_EPOCH_COUNT * f64::from(scenario.settings.epoch_period_ms) / 1e3
-}
-
-/// Returns the time whose data directory a rollback at `fault_time_s` restores. It is negative for a
-/// fault in the first settlement interval.
-pub fn compute_snapshot_time_s(fault_time_s: f64, interval_s: f64) -> f64 {
-    ((fault_time_s / interval_s).ceil() - 1.0) * interval_s - SNAPSHOT_LEAD_TIME_S
 }
 
 /// Returns the fault events and the snapshots for rollbacks, sorted by time.

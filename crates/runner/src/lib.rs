@@ -20,7 +20,6 @@ mod single_host;
 mod summary;
 
 pub use capacity::choose_site_count;
-pub use execution::compute_snapshot_time_s;
 pub use interrupt::{Interrupt, Interrupted};
 pub use logs::UnexpectedExit;
 pub use multi_host::{HostOptions, merge_parts, run_host_share};

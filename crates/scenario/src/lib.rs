@@ -30,5 +30,5 @@ pub use input::{
 pub use network::{Delivery, NetworkModel};
 pub use scenario::{SETPOINT_REPEAT_PERIOD_S, Scenario};
 pub use settings::Settings;
-pub use timeline::{DiskState, FaultEvent, NodeChange, build_timeline};
+pub use timeline::{DiskState, FaultEvent, NodeChange, build_timeline, compute_snapshot_time_s};
 pub use traces::Traces;

@@ -4,6 +4,15 @@ use crate::{Fault, FaultAction};
 use nexbridge_types::NodeId;
 use rustc_hash::FxHashMap;
 
+/// A rollback's snapshot precedes the end of the settlement interval by this time.
+const SNAPSHOT_LEAD_TIME_S: f64 = 0.5;
+
+/// Returns the time whose data directory a rollback at `fault_time_s` restores. It is negative for a
+/// fault in the first settlement interval.
+pub fn compute_snapshot_time_s(fault_time_s: f64, interval_s: f64) -> f64 {
+    ((fault_time_s / interval_s).ceil() - 1.0) * interval_s - SNAPSHOT_LEAD_TIME_S
+}
+
 /// The data directory with which a node restarts. Of overlapping faults, the greatest applies.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum DiskState {

@@ -1,8 +1,9 @@
 //! What happens between windows: faults, their preparation, and the operator's submissions.
 
 use crate::clock::TimeBase;
-use nexbridge_runner::compute_snapshot_time_s;
-use nexbridge_scenario::{FaultAction, NodeChange, Scenario, build_timeline};
+use nexbridge_scenario::{
+    FaultAction, NodeChange, Scenario, build_timeline, compute_snapshot_time_s,
+};
 use nexbridge_types::{Instant, NodeId, Power};
 use std::collections::VecDeque;
 

@@ -5,6 +5,7 @@ use super::{DISPATCH_DEADLINE_S, Run};
 use crate::FaultAction::{
     BatterySilent, MeterReset, MeterRollover, MeterZero, Pause, Rollback, Wipe,
 };
+use crate::compute_snapshot_time_s;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -44,13 +45,13 @@ impl MeterFaults {
     }
 }
 
-/// The time since which the site has had neither the command nor any other site in its component.
+/// The time since which the site has had no other site and no gateway in its component.
 fn find_isolation_start_s(run: &Run, site_index: usize, time_s: f64) -> f64 {
     let is_isolated = |segment: &&Segment| {
         let labels = segment.expand_labels();
         let label = labels[site_index];
         let site_count = labels.iter().filter(|other| **other == label).count();
-        label == STOPPED || (site_count == 1 && Some(label) != segment.holder)
+        label == STOPPED || (site_count == 1 && !segment.gateway_labels.contains(&label))
     };
     let segments = run.topology.get_segments(0.0, time_s).iter().rev();
     (segments.take_while(is_isolated).last()).map_or(time_s, |segment| segment.start_s)
@@ -81,7 +82,11 @@ impl<'a> Meters<'a> {
                     site_faults.reset_times.push(fault.time_s);
                 }
                 if matches!(fault.action, Wipe | Rollback) {
-                    let start_s = find_isolation_start_s(run, index, fault.time_s);
+                    let mut start_s = find_isolation_start_s(run, index, fault.time_s);
+                    if fault.action == Rollback {
+                        let interval_s = run.scenario.settings.settlement_interval_s.into();
+                        start_s = start_s.max(compute_snapshot_time_s(fault.time_s, interval_s));
+                    }
                     site_faults.reading_gaps.push(start_s..period.end);
                 } else if !period.is_empty() {
                     site_faults.reading_gaps.push(period.clone());

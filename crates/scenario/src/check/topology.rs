@@ -16,6 +16,7 @@ pub(super) struct Segment {
     pub end_s: f64,
     /// The label of the component that contains a majority of the gateways.
     pub holder: Option<Label>,
+    pub gateway_labels: Vec<Label>,
     /// The label and the site count of the largest component that contains a gateway.
     visible_label: Option<Label>,
     pub max_visible_site_count: usize,
@@ -228,6 +229,7 @@ impl<'a> Mesh<'a> {
             start_s,
             end_s,
             holder: running_gateway_labels.clone().find(has_majority),
+            gateway_labels: gateway_labels.to_vec(),
             visible_label,
             max_visible_site_count: visible_label.map_or(0, |label| site_counts[label as usize]),
             battery_faults,

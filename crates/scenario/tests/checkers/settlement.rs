@@ -122,23 +122,32 @@ fn meter_reset_excuses_only_the_energy_since_the_last_reading() {
 
 #[test]
 fn reset_excuses_earlier_readings_only_if_an_isolated_site_loses_its_disk() {
-    use FaultAction::{Kill, Partition, Wipe};
-    for (partitioned_ids, action, expected) in [
-        (0..1, Wipe, Verdict::Pass),
-        (0..1, Kill, Verdict::Fail),
-        (0..2, Wipe, Verdict::Fail),
+    use FaultAction::{Kill, Partition, Rollback, Wipe};
+    let [site, gateway] = [NodeId(0), NodeId::from_gateway_index(0)];
+    // With intervals of 12 s, the rollback restores the disk of 11.5 s, which has every nonzero reading.
+    for (partitioned_ids, action, interval_s, expected) in [
+        (vec![site], Wipe, 12, Verdict::Pass),
+        (vec![site], Rollback, 20, Verdict::Pass),
+        (vec![site], Rollback, 12, Verdict::Fail),
+        (vec![site], Kill, 12, Verdict::Fail),
+        (vec![site, NodeId(1)], Wipe, 12, Verdict::Fail),
+        (vec![site, gateway], Wipe, 12, Verdict::Fail),
     ] {
-        let mut fleet = IdealFleet::with_fault(build_fault(Partition, partitioned_ids, 4.0, 12.0));
+        let mut fleet = IdealFleet::with_fault(build_fault(Partition, 0..0, 4.0, 12.0));
+        fleet.scenario.faults[0].nodes = partitioned_ids;
+        fleet.scenario.settings.settlement_interval_s = interval_s;
         fleet.scenario.faults.extend([
             build_fault(action, 0..1, 14.0, 2.0),
             build_fault(FaultAction::MeterReset, 0..1, 15.0, 1.0),
         ]);
         let mut traces = fleet.simulate();
-        // 360 kW are 100 Wh per second, and the site idles from 10 s on.
+        traces.gateway_links.push((gateway, site));
+        // 360 kW are 100 Wh per second, and the site idles from 7 s on.
         for row in traces.batteries.iter_mut().step_by(SITE_COUNT) {
-            row.power_w = if row.time_s < 10.0 { 360e3 } else { 0.0 };
+            row.power_w = if row.time_s < 7.0 { 360e3 } else { 0.0 };
         }
-        traces.statements[0].metered_wh -= 600;
+        let reset_interval = 15 / interval_s as usize;
+        traces.statements[reset_interval * SITE_COUNT].metered_wh -= 300;
         let report = check_promises(&fleet.scenario, &traces);
         assert_verdict(&report, "metered_energy", expected);
     }
