@@ -1,7 +1,9 @@
 //! Non-interference: a wiretap's view must be the same whatever the charge levels are.
 
 use nexbridge_protocol::Direction;
-use nexbridge_scenario::{FaultPreset, GeneratorOptions, Settings, generate_scenario};
+use nexbridge_scenario::{
+    Fault, FaultAction, FaultPreset, GeneratorOptions, Settings, generate_scenario,
+};
 use nexbridge_simulator::{CaptureKind, Simulation, SimulationOptions};
 use nexbridge_types::NodeId;
 use std::collections::BTreeMap;
@@ -22,8 +24,8 @@ const FAULT_PRESETS: [&[FaultPreset]; 4] = [
     &[FaultPreset::Rollback, FaultPreset::GatewayKill],
 ];
 
-fn capture_traffic(seed: u64, initial_percent: RangeInclusive<f64>) -> Traffic {
-    let scenario = generate_scenario(&GeneratorOptions {
+fn capture_traffic(seed: u64, initial_percent: RangeInclusive<f64>, faults: &[Fault]) -> Traffic {
+    let mut scenario = generate_scenario(&GeneratorOptions {
         site_count: 12,
         seed,
         settings: Settings {
@@ -37,6 +39,7 @@ fn capture_traffic(seed: u64, initial_percent: RangeInclusive<f64>) -> Traffic {
         ..GeneratorOptions::default()
     })
     .unwrap();
+    scenario.faults.extend_from_slice(faults);
     let options = SimulationOptions {
         seed,
         ..SimulationOptions::default()
@@ -60,33 +63,56 @@ fn capture_traffic(seed: u64, initial_percent: RangeInclusive<f64>) -> Traffic {
     traffic
 }
 
-/// Two runs diverge after their first difference, so only that one is judged.
-#[test]
-fn sizes_and_times_do_not_depend_on_charge_levels() {
+/// Compares the traffic at each of `level_ranges` with that at 50%, and returns the number of identical
+/// runs. Two runs diverge after their first difference, so only that one is judged.
+fn assert_same_traffic(seed: u64, level_ranges: &[RangeInclusive<f64>], faults: &[Fault]) -> usize {
     let mut identical_run_count = 0;
-    // With seed 61, a restarted site starts an epoch between two battery readings.
-    for seed in [0, 1, 2, 3, 61] {
-        let expected = capture_traffic(seed, 50.0..=50.0);
-        assert!(expected.values().map(Vec::len).sum::<usize>() > 1000);
-        for initial_percent in [20.0..=80.0, 0.0..=3.0, 97.0..=100.0] {
-            let traffic = capture_traffic(seed, initial_percent.clone());
-            let first_difference = (traffic.iter())
-                .filter_map(|(link, datagrams)| {
-                    let (a, b) = datagrams
-                        .iter()
-                        .zip(&expected[link])
-                        .find(|(a, b)| a != b)?;
-                    Some((a.0.min(b.0), link, a, b))
-                })
-                .min_by(|left, right| left.0.total_cmp(&right.0));
-            match first_difference {
-                None => identical_run_count += 1,
-                Some((_, link, a, b)) => assert!(
-                    a.1 == b.1 && (a.0 - b.0).abs() < TIMER_RESOLUTION_S,
-                    "seed {seed}, levels {initial_percent:?}%, link {link:?}: {a:?}, expected {b:?}"
-                ),
-            }
+    let expected = capture_traffic(seed, 50.0..=50.0, faults);
+    assert!(expected.values().map(Vec::len).sum::<usize>() > 1000);
+    for initial_percent in level_ranges {
+        let traffic = capture_traffic(seed, initial_percent.clone(), faults);
+        let first_difference = (traffic.iter())
+            .filter_map(|(link, datagrams)| {
+                let (a, b) = datagrams
+                    .iter()
+                    .zip(&expected[link])
+                    .find(|(a, b)| a != b)?;
+                Some((a.0.min(b.0), link, a, b))
+            })
+            .min_by(|left, right| left.0.total_cmp(&right.0));
+        match first_difference {
+            None => identical_run_count += 1,
+            Some((_, link, a, b)) => assert!(
+                a.1 == b.1 && (a.0 - b.0).abs() < TIMER_RESOLUTION_S,
+                "seed {seed}, levels {initial_percent:?}%, link {link:?}: {a:?}, expected {b:?}"
+            ),
         }
     }
-    assert!(identical_run_count > 0);
+    identical_run_count
+}
+
+#[test]
+fn sizes_and_times_do_not_depend_on_charge_levels() {
+    let level_ranges = [20.0..=80.0, 0.0..=3.0, 97.0..=100.0];
+    // With seed 61, a restarted site starts an epoch between two battery readings.
+    let counts = [0, 1, 2, 3, 61].map(|seed| assert_same_traffic(seed, &level_ranges, &[]));
+    assert!(counts.iter().sum::<usize>() > 0);
+}
+
+/// The levels decide whether and when the faulty battery's limit binds.
+#[test]
+fn sizes_and_times_do_not_show_that_a_faulty_battery_withholds_power() {
+    for (seed, action, value) in [
+        (0, FaultAction::BatteryDerate, Some(40.0)),
+        (4, FaultAction::BatteryIgnore, None),
+    ] {
+        let fault = Fault {
+            time_s: 12.0,
+            action,
+            nodes: vec![NodeId(3)],
+            duration_s: Some(25.0),
+            value,
+        };
+        assert_eq!(assert_same_traffic(seed, &[20.0..=80.0], &[fault]), 1);
+    }
 }

@@ -31,6 +31,14 @@ pub struct AdoptedResult {
     pub parent: Option<NodeId>,
 }
 
+/// The result that a site follows, as of its latest offer.
+#[derive(Clone, Copy)]
+pub struct ResultUse {
+    pub id: EpochId,
+    /// Whether a limit keeps the site from delivering its assignment. It is private to the site.
+    pub is_withholding: bool,
+}
+
 pub struct Command {
     pub flood: Flood,
     /// `None` at a gateway.
@@ -75,11 +83,12 @@ impl Command {
         self.adopted.as_ref().map(|(adopted, _)| adopted)
     }
 
-    /// Returns the id of the result in use, if this node is a site that delivered its assignment at its
-    /// latest offer.
-    pub fn get_delivered_result_id(&self) -> Option<EpochId> {
-        let is_delivering = self.controller.as_ref()?.is_delivering();
-        is_delivering.then_some(self.get_adopted_result()?.id)
+    /// `None` at a gateway, and at a site without a result.
+    pub fn get_result_use(&self) -> Option<ResultUse> {
+        Some(ResultUse {
+            id: self.get_adopted_result()?.id,
+            is_withholding: !self.controller.as_ref()?.is_delivering(),
+        })
     }
 
     pub fn is_new_result(&self, id: EpochId) -> bool {

@@ -1,13 +1,14 @@
 //! The push-sum lanes of a dispatch epoch, their masks, and their conversion to fleet totals.
 
 use super::open_epochs::OpenEpoch;
+use crate::command::ResultUse;
 use crate::wire::frame::{EpochId, EpochResult};
 use nexbridge_dispatch::{FleetTotals, LANE_COUNT, Offer, SITE_COUNT_LANE, UNBALANCED_COUNT_LANE};
 use nexbridge_push_sum::{Epoch, LaneWidth, MaskSettings, Mass, Message, Settings};
 use nexbridge_types::manifest::Finish;
 use nexbridge_types::{GatewaySet, NodeId};
 
-/// Gateway `g<i>` contributes 2^`i`. With gather, each site adds the tag of the result that it delivers
+/// Gateway `g<i>` contributes 2^`i`. With gather, each site adds the tag of the result that it uses
 /// to the upper 16 bits.
 pub const GATEWAY_LANE: usize = LANE_COUNT;
 /// Every input is zero, so anything else in the total shows missing or unmixed mass.
@@ -15,6 +16,10 @@ pub const CHECK_LANE: usize = LANE_COUNT + 1;
 /// Only `Finish::Diffuse` uses it. The initiator contributes `DIFFUSE_WEIGHT`.
 const WEIGHT_LANE: usize = LANE_COUNT + 2;
 pub const EPOCH_LANE_COUNT: usize = LANE_COUNT + 3;
+
+/// With gather, the bits of `SITE_COUNT_LANE` from this one up count the sites that withhold a part of
+/// their assignment.
+const WITHHOLDING_SHIFT: u32 = 20;
 
 pub type DispatchEpoch = Epoch<EPOCH_LANE_COUNT>;
 pub type EpochMessage = Message<EPOCH_LANE_COUNT>;
@@ -83,7 +88,7 @@ pub(crate) fn build_input(
     id: NodeId,
     offer: &Offer,
     is_initiator: bool,
-    delivered_result_id: Option<EpochId>,
+    result_use: Option<ResultUse>,
 ) -> Mass<EPOCH_LANE_COUNT> {
     let mut lanes = [0; EPOCH_LANE_COUNT];
     lanes[..LANE_COUNT].copy_from_slice(&offer.lanes.map(i64::from));
@@ -92,8 +97,9 @@ pub(crate) fn build_input(
         lanes = lanes.map(|lane| lane << DIFFUSE_FRACTION_BITS);
         lanes[UNBALANCED_COUNT_LANE] <<= DIFFUSE_COUNT_BITS;
         lanes[WEIGHT_LANE] = if is_initiator { DIFFUSE_WEIGHT } else { 0 };
-    } else if let Some(result_id) = delivered_result_id {
-        lanes[GATEWAY_LANE] += i64::from(compute_tag(result_id)) << u16::BITS;
+    } else if let Some(result_use) = result_use {
+        lanes[GATEWAY_LANE] += i64::from(compute_tag(result_use.id)) << u16::BITS;
+        lanes[SITE_COUNT_LANE] += i64::from(result_use.is_withholding) << WITHHOLDING_SHIFT;
     }
     Mass(lanes)
 }
@@ -103,8 +109,8 @@ fn compute_tag(id: EpochId) -> u16 {
     (id.rank.0.wrapping_add(id.sequence) << 1 | 1) as u16
 }
 
-/// Whether a ramp to this epoch's result keeps the fleet's power: every site of the initiator's previous
-/// result still delivers it, and any other site is idle and knows that result from the announcement.
+/// Whether every site of the initiator's previous result still uses it, and any other site is idle and
+/// knows that result from the announcement.
 fn is_continuous(epoch: &OpenEpoch, site_count: u32, tag_sum: u16) -> bool {
     epoch.previous_result.is_some_and(|(id, previous_count)| {
         let has_same_count = site_count == previous_count;
@@ -121,15 +127,24 @@ fn is_continuous(epoch: &OpenEpoch, site_count: u32, tag_sum: u16) -> bool {
 
 pub(crate) struct CheckLaneFailure;
 
+pub(crate) struct FinishedResult {
+    pub result: EpochResult,
+    /// Whether the result is interrupted for a public cause. Only this may affect the time of an epoch:
+    /// whether a site withholds power depends on its assignment, and so on its charge level.
+    pub is_urgent: bool,
+}
+
 /// Returns the result once this node can compute it: with gather only the initiator ever can.
-pub(crate) fn read_result(open_epoch: &OpenEpoch) -> Option<Result<EpochResult, CheckLaneFailure>> {
+pub(crate) fn read_result(
+    open_epoch: &OpenEpoch,
+) -> Option<Result<FinishedResult, CheckLaneFailure>> {
     let OpenEpoch {
         id,
         engine: epoch,
         announcement,
         ..
     } = open_epoch;
-    let (lanes, is_valid) = match epoch.get_total() {
+    let (mut lanes, is_valid) = match epoch.get_total() {
         Some(Mass(lanes)) => (lanes, lanes[CHECK_LANE] == 0),
         None => {
             let Mass(mut lanes) = epoch.get_mixed_mass()?;
@@ -143,20 +158,23 @@ pub(crate) fn read_result(open_epoch: &OpenEpoch) -> Option<Result<EpochResult, 
             )
         }
     };
+    let has_withholding_site = lanes[SITE_COUNT_LANE] as u32 >> WITHHOLDING_SHIFT != 0;
+    lanes[SITE_COUNT_LANE] &= (1 << WITHHOLDING_SHIFT) - 1;
     let totals = FleetTotals {
         lanes: std::array::from_fn(|lane| lanes[lane] as i32),
         unit: announcement.unit,
     };
     let tag_sum = (lanes[GATEWAY_LANE] >> u16::BITS) as u16;
-    let is_interrupted = !is_continuous(open_epoch, totals.get_site_count(), tag_sum);
+    let is_urgent = !is_continuous(open_epoch, totals.get_site_count(), tag_sum);
     Some(if is_valid {
-        Ok(EpochResult {
+        let result = EpochResult {
             sequence: id.sequence,
             gateways: GatewaySet(lanes[GATEWAY_LANE] as u16),
             totals,
-            is_interrupted,
+            is_interrupted: is_urgent || has_withholding_site,
             is_unstable: false,
-        })
+        };
+        Ok(FinishedResult { result, is_urgent })
     } else {
         Err(CheckLaneFailure)
     })

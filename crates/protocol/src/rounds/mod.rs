@@ -282,8 +282,8 @@ impl Rounds {
         let offer = context
             .command
             .build_offer(context.now, announcement.unit, context.parameters);
-        let delivered_id = context.command.get_delivered_result_id();
-        let input = lanes::build_input(finish, self.id, &offer, is_initiator, delivered_id);
+        let result_use = context.command.get_result_use();
+        let input = lanes::build_input(finish, self.id, &offer, is_initiator, result_use);
         let engine = DispatchEpoch::new(
             lanes::build_settings(finish, self.masking),
             input,

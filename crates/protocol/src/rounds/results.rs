@@ -1,6 +1,7 @@
 //! The path of a result: from the initiator's finished epoch to its adoption at every node.
 
 use super::debounce::Membership;
+use super::lanes::FinishedResult;
 use super::{Context, EpochTapEvent, Rounds, get_period, lanes};
 use crate::command::AdoptedResult;
 use crate::wire::frame::{EpochId, EpochResult};
@@ -90,10 +91,11 @@ impl Rounds {
             let Some((id, finish, (started_at, time), outcome)) = finished else {
                 return;
             };
-            let Ok(result) = outcome else {
+            let Ok(finished) = outcome else {
                 context.counters.check_lane_failures += 1;
                 continue;
             };
+            let result = finished.result;
             if self.election.is_initiator() {
                 self.clock.finish_epoch(
                     (started_at, &time),
@@ -109,7 +111,7 @@ impl Rounds {
                     result,
                     (context.now, get_period(context.parameters)),
                 ),
-                Finish::Gather => self.queue_own_result(context, (id, started_at), result),
+                Finish::Gather => self.queue_own_result(context, (id, started_at), finished),
             }
         }
     }
@@ -118,7 +120,7 @@ impl Rounds {
         &mut self,
         context: &Context,
         (id, started_at): (EpochId, Instant),
-        result: EpochResult,
+        FinishedResult { result, is_urgent }: FinishedResult,
     ) {
         let is_current =
             self.election.is_initiator() && self.election.get_current_rank() == Some(id.rank);
@@ -149,7 +151,7 @@ impl Rounds {
         });
         self.debounce
             .expect_epoch(started_at + get_period(context.parameters));
-        if result.is_interrupted || own_membership != Some(membership) {
+        if is_urgent || own_membership != Some(membership) {
             self.election.hasten_start(context.now);
         }
     }
