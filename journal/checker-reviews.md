@@ -2,7 +2,8 @@
 
 A failing fault test or checker may be replaced only by one as strict, and someone who did not write
 the change checks it. These reviews are a model's; no person has reviewed the changes. They cover every
-such change from the tag `baseline` to `6bf76cb`, and a [second review](#second-review) those after `5d3c618`. They ask two questions of each: did the old rule demand
+such change from the tag `baseline` to `6bf76cb`, a [second review](#second-review) those after `5d3c618`, and a
+[third](#third-review) those after `d59022d`. They ask two questions of each: did the old rule demand
 something that is not promised or not possible, and does the new one still catch every real violation?
 
 ## Tightened
@@ -87,7 +88,7 @@ product, so no campaign seed fails because of it.
 The rule passed on a run in which a partition left 2 of 60 sites with the command, and each accrued -6.5 kWh
 instead of -0.36. Only the independent check failed. The allowance for a membership change is 5 s of the
 whole fleet's power, divided by the capacity that remains, so it is very wide after a large loss. That part
-of the rule is older than these changes and has not been tightened.
+of the rule is older than these changes. `9f8b999` has tightened it since.
 
 ### Mutants
 
@@ -95,3 +96,45 @@ All 23 mutants are detected, and two needed a change. The pattern of `records_su
 match another function first, so the script now refuses an ambiguous one. The mutant of `saved_in_time`, an
 inverted comparison of heads, failed that rule in none of 80 seeds, and neither did a clearing timeout of 31 s.
 Its replacement closes every interval 31 s late, which tests the deadline itself.
+
+## Third review
+
+This review is also by a model that wrote none of the reviewed changes.
+
+| Commit | Tightened | Change |
+|---|---|---|
+| `0c3ac25` | `metered_energy` excused what a reset destroys if the site was alone in an island and then lost its disk. That holds only if no copy of its readings can exist. The rule also covered a site that reaches a gateway without the command, and readings from before a rollback's snapshot | `092884f`: the site must reach no site and no gateway, and a rollback excuses only readings after its snapshot |
+
+| Commit | Accepted | Reason |
+|---|---|---|
+| `395fc55` | The scenario's operator renews a setpoint that only a minority of the gateways acknowledged | A gateway that has just been cut off still claims the command, and no message can leave it. The real client renews in any case. A setpoint that a majority took is not renewed, so a failed flood still fails |
+| `41ba2d0` | `islands_idle` counts its 10 s from a derate's onset too | The onsets are those of `power_tolerance`, one per site and direction, and only the site's own island gets them. Its test fails 1 s after the allowance, and for another component's derate |
+| `9f8b999` | `fair_share` is narrower after a loss of more than half of the capacity | It closes the gap that the second review found. Contrary to its message, one allowance can grow: a departing site's 3 s keep the divisor of their own interval when sites return later. That is the capacity that accrued the error |
+| `80c8efb` | After such a loss, the expected energy is the fleet's, limited by that of the remaining sites | `9f8b999` demanded a share of a balancing flow to cut-off sites, which P3 does not promise. No tolerance changed |
+| `cc9314f` | The independent exposure check dates a permanent stop from the start of the site's downtime | A site that has not run since an interval ended cannot settle it. The formula is unchanged |
+| `f9d0cc8` | A gateway must have the right time from a queued announcement | Stricter. The test had asserted an error of over 250 ms |
+| `f2855f9` | The runner waits for a record on every working link before it ends a run | The deadline is unchanged, and `saved_in_time` judges the recorded times |
+| `b464090` | The simulated operator's status is that of `Status::select_best` | The real client calls the same function |
+| `f3b42cf`, `b002e1f` | Simulated sites poll when the controller asks, and keep learned limits | Both follow the runtime, and a wipe or rollback replaces the limits. They are durable at once in the simulator, but after one `fsync` in the product |
+| `e8a4395` | The exposure test plants 2,000 and 20,000 Wh instead of 500 and 5,000, and allows 4 s of the absent site's rating instead of 2 | The test came with the estimate, in `dce8822`, and follows its threshold. It is looser: a discrepancy below 4 s of the absent sites' rating stays carried, which [Settlement](../docs/settlement.md) states |
+| `077c246`, `c5332dc` | Two new dispatch tests allow for a step of the power register and for the offer's unit | Neither value can be finer |
+| `20d377e`, `566686c`, `86660b1`, `1cc22d6` | Unit tests of the metering delay, the view's latency, the phase filter and the rounded slew demand went with their code | New tests cover the share of a step, of an island and after a loss, and the timing of ramps. The growth limit of `usual_age` lost its unit test |
+
+### A gap in the side channel test
+
+The test had no battery faults, and so missed a leak in `d404a9e`. A site that withheld power interrupted the
+result, and an interrupted result started the next epoch at once. Whether a limit binds depends on the site's
+level. The table counts the fleets of 12 sites, out of 8, in which a wiretap's view differs from that at levels of 50%,
+in a size or by more than a timer's 1 ms.
+
+| Fault | Levels | Before `131566e` | After |
+|---|---|---|---|
+| One derate to 40% | 20 to 80% | 5 | 0 |
+| One ignored setpoint | 20 to 80% | 5 | 3 |
+| Every sensor in steps of 1 point | 0 to 3% | 1 | 0 |
+| None, or a trip, silence, reading of 0% or meter reset | both ranges | 0 | 0 |
+
+The epochs were 0.4 to 0.6 s early, and a withheld power now ends that much later. Dropping the early start for
+every interruption would have been simpler, but would have slowed the recovery from restarts too. The remaining
+difference is the census after a site leaves service, which is older and is listed in [Privacy](../docs/privacy.md#limits).
+Seeds 0 to 1,499 of the campaign pass with the fix.
