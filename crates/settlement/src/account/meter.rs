@@ -19,6 +19,8 @@ struct Sample {
     value_wh: i64,
     /// Whether both registers read zero.
     is_blank: bool,
+    /// Whether the other register has fallen to half or less since this one's accepted sample.
+    has_other_fallen: bool,
     /// The power in the register's direction, integrated up to `time`.
     integral: Integral,
 }
@@ -59,7 +61,7 @@ impl Register {
             estimate_since_zero: (self.first_zero)
                 .filter(|zero| zero.reading_index < sample.reading_index)
                 .map(|zero| (sample.integral - zero.integral).to_estimate()),
-            has_other_fallen: false,
+            has_other_fallen: sample.has_other_fallen,
         })
     }
 
@@ -203,6 +205,13 @@ impl Meter {
             reading_index: self.reading_count,
             time: now,
             is_blank,
+            has_other_fallen: self.registers.as_ref().is_some_and(|registers| {
+                let [own, other] = [index, 1 - index].map(|index| registers[index].accepted);
+                !is_blank
+                    && other.reading_index >= own.reading_index
+                    && other.value_wh > 0
+                    && values[1 - index].0 <= other.value_wh / 2
+            }),
             value_wh: values[index].0.max(0),
             integral: self.power.integrals[index],
         });

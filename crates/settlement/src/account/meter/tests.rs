@@ -203,3 +203,20 @@ fn register_has_an_age_only_while_it_counts() {
     });
     assert_eq!(ages_s, [None, Some(1), Some(2), None]);
 }
+
+#[test]
+fn reset_of_a_young_register_at_zero_power_shows_in_the_other_register() {
+    // The step in power explains any increase up to 200 Wh, and so also one of 50 Wh.
+    let readings = [
+        (0, [50, 100]),
+        (0, [50, 100]),
+        (0, [0, 0]),
+        (-720_000, [0, 150]),
+    ];
+    let mut meter = Meter::new(Instant(0), build_limits());
+    for ((power_w, registers), second) in readings.into_iter().zip(0..) {
+        let reading = build_reading(power_w, registers);
+        meter.handle_reading(Instant(second * 1_000_000), &reading, build_limits());
+    }
+    assert_eq!(meter.get_provisional_wh(), -150);
+}
