@@ -101,6 +101,41 @@ The balance is smaller in most scenarios and larger in some, where the two cause
 energy that really moved while nobody was connected. The survivors see only its sum with the absent site's
 position, so it stayed carried until [each site estimated its own part](settlement-exposure.md).
 
+## Accrual from the target
+
+At `d59022d`, 23 of 110,000 campaign seeds failed `fair_share`. Many named site 0 or 1 in interval 0, and the first
+guess was a defect of the initiator. The report merely names the first site of an error that all share. In most of
+them a site was absent, so no correction removed the error of the accrual itself:
+
+- The fixed 0.9 s for the metering delay was right only on average. Loss bursts delay a report by up to 3 s.
+- Reports more than 4 s apart dropped the span, although the site had dispatched throughout.
+- The first report after a change in membership was interpolated over the whole stall.
+
+| Option | Outcome |
+|---|---|
+| A dispatch lane for the energy that no round has reported | Exact, but costs traffic in every round. Not built |
+| Integrate the own share of the target at its exact times, and take only the unexplained deviation from the reports | 7 of the 23 seeds still failed. Chosen |
+| Also ignore the deviation until a round has measured the new membership | Chosen; see below |
+
+A remaining site's first report contains its balancing flow to the departed ones. For 29 departures in 200 seeds, the
+fleet's true energy beyond the command was measured in seconds of that reported deviation. Where the rounds had paused for
+less than 2.3 s (27 events), it lay between -0.9 and 1.2 s and was mostly negative, while the accrual booked more than 1 s. Pauses of
+2.55 and 4.31 s had 1.15 and 3.4 s. In a stall from heavy loss it is zero (94971, 82939), so half of a stall beyond 2 s counts.
+
+The reported position had the same defect, and the provisional correction then shared out a discrepancy that did not
+exist (245, 1028, 94971). It now holds its rate until the membership changes.
+
+Two causes lost whole spans of a site's share:
+
+| Cause | Fix |
+|---|---|
+| After an old disk and a second restart, the site's own checkpoint overlapped a neighbor's and won, hole included (22868) | A segment remembers its longest recent hole, and a late checkpoint fills it. Neighbors' copies omit that record, because it would not fit in the longest link state |
+| A site with gateway links but no running neighbor lost its disk (447, 38249, 101111) | Its gateways hold its checkpoint. The first version fixed only 447, because the other two seeds wipe that gateway too, so the gateways now copy it to each other |
+
+With the tighter rule, 3 of 100,000 seeds failed at `4dd4973`. In 72595 every gateway restarts with the site. Seed 1612 is
+52 Wh off, and 81895 passed after a correction of the rule. Over seeds 0 to 1,199, those with an error above
+half of the tolerance fell from 5 under the old rule to 1 under the new one.
+
 ## Surviving a crash
 
 The accrual is volatile. A checkpoint goes to an unsynchronized file and to one neighbor every 1 to

@@ -48,3 +48,34 @@ tolerance accepts. The figures are cumulative errors on its scenarios.
 | After a reset during an outage, a count in the other direction after the restart discarded the forecast, and a count in the same direction was merged with it (43038, 43023) | The same, and only a count that the power readings do not explain is a reversal | 75 and 70 Wh | 5 and 12 Wh |
 
 The rest is the unknown time at which the site stopped.
+
+## Resets and boundaries around a restart
+
+At `d59022d`, 12 of 110,000 seeds failed `metered_energy`. The two largest errors involved no meter fault.
+
+| Cause | Seeds | Fix |
+|---|---|---|
+| An outage's whole energy went to the first interval that ended in it | 38249, 101111 | It is split by the last power, or by a cubic through both powers if the site ran on |
+| An interval ended before the fleet time was known | 54534 | The process keeps its totals per reading until it has the time |
+| A register that was seconds old passed its checkpoint's value after a reset | 6738, 22255, 29449 | Such a register is synchronized at every reading. Power at the restart also gives a lower bound |
+| The power rose after the synchronized checkpoint | 37916 | The estimate runs to the power at the restart |
+| A neighbor's copy, 1 s newer, replaced the synchronized checkpoint's longer forecast | 22863 | The forecast ends halfway between that copy and the next synchronization |
+| Blank readings discarded the count after an unconfirmed reset | 63234 | They interrupt it only |
+
+The written power was considered as a better forecast and not built. It is newer than the last reading by less than a
+second, and the unknown is the time of the stop, within the 5 s between synchronizations.
+
+A stress variant of the campaign adds a reset near 40% of the kills. Of its 600 seeds, 3 failed before and none after, and those above
+half of the tolerance fell from 17 to 11. It also caught a wrong first version of the forecast's rule, which
+used the checkpoints' times instead of their readings' and booked 1.2 kWh too much.
+
+At `4dd4973`, 8 of 100,000 seeds failed:
+
+| Seeds | Cause |
+|---|---|
+| 44342, 85493 | After a reboot of all machines, their clocks disagree by 3 s and the vote on the time waits |
+| 91579 | Most of them are 3 s ahead, and so is the fleet time |
+| 19065, 80851 | A reset within 0.4 s of a kill or a wipe; 16 and 2 Wh beyond the tolerance |
+| 84673 | A reset and a second crash while the site does not know the time, and so writes no checkpoint |
+| 38249 | Two intervals end while only gateways hold the checkpoint, so the first is booked with the second |
+| 93620 | A young register is reset at zero power and passes its old value in one reading. Fixed since: the other register shows it |
