@@ -133,3 +133,7 @@ Five rules made a result skip its ramp: a site count that fell or grew by a quar
 Each site now adds a tag of the result that it delivers, in the 16 bits that held the count. That one comparison covers lost sites, restarts, merges, new initiators and battery limits. Only the relief rule remains beside it, because it depends on the setpoint at the time of the write. With 300 simulated sites, recovery from kills (2.22 s) and partitions (2.31 s) was unchanged, and from mixed battery faults fell from 4.74 to 4.51 s.
 
 Results without slew demand still applied on arrival. With 5% loss in bursts and a tenth of the campaign's commands, one of 1,500 small fleets lost the result before such a one and stepped by about 100 kW over 18 ms (1.15 tolerances). Every continuing result now takes effect at the agreed instant, and ramps if either it or its predecessor announces a demand (0.02 tolerances in that run). The rounding of small demands became unnecessary. The simulated balanced fleet of 4,000 has a p99 error of 0.8 kW instead of 1.4 kW, and a peak of 2.6 instead of 2.7 kW.
+
+The first version of the flag let a withheld power hasten the next epoch, which a wiretap can time. Withholding sites are now counted apart from the tags, and move no epoch.
+
+**Idling an unstable component** is a step of megawatts on arrival. In seed 67652 it began 11 s after the last fault, because withheld results alone had changed the site count (282 kW against a tolerance of 3.2 kW). A common fade over 4.5 s cut that to 6 kW but kept it above the tolerance for 3 s, and was dropped. Idling now begins only with an interrupted result, which is a step anyway. Its end is still a step, which fails in seed 48955.

@@ -143,10 +143,15 @@ impl Rounds {
             self.election.hasten_start(time);
             return;
         }
+        // The step to idle breaks the tolerance, so it waits for a result that is a step anyway.
+        let may_idle = result.is_interrupted
+            || (self.own_result.as_ref().or(context.command.get_result()))
+                .is_some_and(|previous| previous.is_unstable);
         self.own_result = Some(EpochResult {
-            is_unstable: self
-                .stability
-                .is_unstable(context.now, context.parameters.site_count),
+            is_unstable: may_idle
+                && self
+                    .stability
+                    .is_unstable(context.now, context.parameters.site_count),
             ..result
         });
         self.debounce

@@ -153,8 +153,8 @@ fn restarted_site_does_not_rejoin_an_epoch_whose_announcement_was_queued() {
     );
 }
 
-#[test]
-fn island_balances_after_one_split_but_idles_while_it_keeps_splitting() {
+/// Returns a ring of 6 sites that balance at zero net power, cut off from their gateway.
+fn start_balancing_island() -> Network {
     let mut network = Network::start(build_ring_manifest(6, 1));
     for (index, machine) in network.machines.iter_mut().enumerate() {
         machine.charge_excess = if index < 3 { 10.0 } else { -10.0 };
@@ -163,7 +163,31 @@ fn island_balances_after_one_split_but_idles_while_it_keeps_splitting() {
     network.run_for(1.0);
     network.partition(&[6]);
     network.run_for(30.0);
-    let is_balancing = |network: &Network| network.hosts[0].power.0 > 100_000;
+    network
+}
+
+fn is_balancing(network: &Network) -> bool {
+    network.hosts[0].power.0 > 100_000
+}
+
+#[test]
+fn island_keeps_balancing_through_splits_whose_results_are_withheld() {
+    let mut network = start_balancing_island();
+    let stable_cuts = network.blocked.clone();
+    for step in 0..8 * 260 {
+        match step % 260 {
+            0 => network.partition(&[4]),
+            100 => network.blocked.clone_from(&stable_cuts),
+            _ => {}
+        }
+        network.run_for(0.01);
+        assert!(is_balancing(&network), "idle at step {step}");
+    }
+}
+
+#[test]
+fn island_balances_after_one_split_but_idles_while_it_keeps_splitting() {
+    let mut network = start_balancing_island();
     let stable_cuts = network.blocked.clone();
     for cycle in 0..4 {
         network.partition(&[4]);
