@@ -30,9 +30,10 @@ In a fleet of 6 to 11 sites, that moved provisional shares beyond the tolerance 
 | Never | None of 0 to 1499 | 8, 9.73, 8.0 kWh |
 | Always | 201 and 875, of 0 to 1499 | 0, 0.58, 2.0 kWh |
 | Above 2 s of the absent sites' rating, estimated from their count and capacity | 245, of 0 to 1199 | 0, 0.58, 2.0 kWh |
-| **Above 4 s of their rating, summed in a lane** | Those three pass; no other seed was run | 0, 0.64, 2.1 kWh |
+| **Above 4 s of their rating, summed in a lane** | None of those three | 0, 0.64, 2.1 kWh |
 
-The last row, and the campaign of the third, also have the accrual that follows the target's times.
+The last row, and the campaign of the third, also have the accrual that follows the target's times. At `4dd4973`, with further
+changes to the accrual, 3 of 100,000 campaign seeds fail `fair_share`, against 23 of 110,000 at `d59022d`.
 
 Of 90 further seeds (42012, 42025, 42030 to 42077, 72000 to 72039), 72009 and 72031 failed the check. In both, the site had been
 down since an earlier kill when its permanent one began, and the check's bound started at the later time. The others carry 3.3
