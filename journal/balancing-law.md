@@ -90,7 +90,7 @@ Ordering by the true level would remove most misses. It was not built, because a
 
 Five of the 110,000 seeds left the band again under small commands. In three, the second knot or a late brake moved a site outward to speed up the others, although its offset hid that it was at the edge. The other two restarted with a sensor at 0%.
 
-| Option | Model: sites that move 0.15 points outward beyond the safe distance, at small commands | Model: misses of 2,400 large-command seeds / of 1,000 uniform starts at 2 MW |
+| Option | Model: sites that move 0.15 points outward beyond the safe distance, at small commands | Model: misses of about 2,400 large-command seeds / of 1,000 uniform starts at 2 MW |
 |---|---|---|
 | Before | 21 | 305 / 120 |
 | Outward power of at most the site's share of the command | 6 | 317 / 153 |

@@ -1,7 +1,6 @@
 //! Keeps the running processes equal to `launch.json`, and restarts those that exit.
 
 use super::plan::{HostPlan, Program};
-use crate::files::replace_file;
 use crate::{FleetDirectory, ProcessSet, Signal, raise_file_limit};
 use anyhow::{Context, Result, bail, ensure};
 use signal_hook::consts::{SIGCHLD, SIGHUP, SIGINT, SIGTERM};
@@ -251,13 +250,18 @@ impl Supervisor<'_> {
         }
     }
 
+    /// Replaces the table without synchronizing it: a busy disk would delay the restarts, and no process id
+    /// survives a power loss.
     fn save_process_table(&self) {
         let table: BTreeMap<_, _> = (self.processes.list_keys())
             .map(|name| (name, self.processes.get_process_id(name)))
             .collect();
         let content = serde_json::to_vec_pretty(&table).expect("the keys are strings");
-        if let Err(error) = replace_file(&self.directory.get_process_table_path(), &content) {
-            log::error!("{error:#}");
+        let path = self.directory.get_process_table_path();
+        let new_path = path.with_extension("new");
+        if let Err(error) = fs::write(&new_path, content).and_then(|()| fs::rename(new_path, &path))
+        {
+            log::error!("cannot write {}: {error}", path.display());
         }
     }
 }
