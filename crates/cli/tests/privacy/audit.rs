@@ -53,7 +53,7 @@ fn bad_input_is_refused_with_its_cause() {
     let workspace = TestFleet::create_empty();
     workspace.assert_refused("privacy audit --shard 2/2", "INDEX from 0 to COUNT - 1");
     workspace.assert_refused("privacy audit --sites 3", "--sites");
-    let line = r#"{"index":0,"time_s":0.0,"peer":"1","is_sent":true,"plaintext":"00000000ff"}"#;
+    let line = r#"{"index":0,"time_s":0.0,"peer":"1","is_sent":true,"plaintext":"0000000000ff"}"#;
     fs::write(workspace.get_path("capture"), format!("{line}\njunk\n")).unwrap();
     workspace.assert_refused("privacy audit --merge capture", "capture is not a shard");
     let text = workspace.run_expecting("privacy decode capture", 2);
