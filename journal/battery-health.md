@@ -81,7 +81,7 @@ The same scenarios under other `--seed` values, and new seeds, then showed these
 |---|---|
 | A restart forgot the limit | `battery-limits.json` |
 | The end of a deeper derate, or of an ignored setpoint, lifted an earlier derate too (45314) | The earlier range applies again |
-| Long after a derate, the probes of three sites added up to 3 kW at a tolerance of 1.8 kW | A probe is at most an eighth of the tolerance, or one step of the register. The offer follows it step by step |
+| Long after a derate, the probes of three sites added up to 3 kW at a tolerance of 1.8 kW | A probe is at most an eighth of the tolerance, or 0.6 steps of the register: a whole step of 10 kW still broke a tolerance of 8 kW. The offer follows it step by step |
 | The tail of a 2 MW step was within the margin, refined a limit, and the next reading lifted it (77381) | Only a steady reading refines a limit |
 | A site that restarted with its sensor at 0% moved the mean by many points (20636, 22335, 59251) | It claims the mean and charges at 5% until the reading moves |
 

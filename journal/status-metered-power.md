@@ -49,3 +49,6 @@ At `d59022d`, 9 seeds broke `truthful_status`. The last two causes appeared afte
 
 A step that follows a change of membership, or that adds power to a saturated fleet, is still reported
 before it is metered. Delaying the first kind would make every site poll after every crash.
+
+One known miss remains. A probe that a recovered battery follows just after a new setpoint is added to the
+old target's power. With a 44 MW site, whose register has steps of 10 kW, status was 1.25% off for one epoch.

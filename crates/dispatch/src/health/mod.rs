@@ -43,8 +43,10 @@ const RATING_MARGIN: f64 = 0.001;
 /// A full probe exceeds the range by this share of the rating, and by at least two steps of the power register.
 const PROBE_SHARE: f64 = 0.0005;
 /// A limit can outlast its fault for any time, and its probe is then an error. Several sites may probe
-/// together, so each uses at most this share of the tolerance, or one step of the power register.
+/// together, so each uses at most this share of the tolerance.
 const MAX_TOLERANCE_SHARE: f64 = 0.125;
+/// The least probe in steps of the power register, which rounds it up to one step.
+const MIN_PROBE_STEP_SHARE: f64 = 0.6;
 /// A battery that is stuck at one power is probed in each direction for this time in turn.
 const PROBE_TURN_TIME: Duration = Duration::from_millis(2_250);
 
@@ -179,7 +181,7 @@ impl HealthMonitor {
         let probe = match self.is_stuck() {
             true => self.probe,
             false => (self.tolerance * MAX_TOLERANCE_SHARE)
-                .max(self.resolution)
+                .max(self.resolution * MIN_PROBE_STEP_SHARE)
                 .min(self.probe),
         };
         let is_upward_turn = (now.0 / PROBE_TURN_TIME.as_micros() as u64).is_multiple_of(2);

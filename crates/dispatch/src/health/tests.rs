@@ -235,12 +235,12 @@ fn slow_meter_is_soon_no_longer_misjudged() {
 #[test]
 fn probe_of_a_limit_that_has_ended_stays_within_a_small_tolerance() {
     let mut bench = Bench::new(RATING);
-    bench.monitor.set_fleet_scale(800.0, 1.0);
+    bench.monitor.set_fleet_scale(80.0, 1.0);
     bench.assign_power(8e5, 5_000, |power| power.min(5e5));
     for _ in 0..100 {
         bench.assign_power(8e5, 50, |power| power);
         let excess = bench.written - bench.monitor.get_range().clamp(8e5);
-        assert!(excess <= 100.0, "the probe is {excess} W");
+        assert!(excess <= 60.0, "the probe is {excess} W");
     }
     assert_eq!(bench.written, 8e5);
 }
