@@ -75,3 +75,15 @@ frame that moves one hop per epoch would have lost the race against the three ep
 that has the time adds it to the announcement and sends that with its gather. A finished epoch without
 a time therefore proves that no counted node has one. [fleet-time.md](fleet-time.md) covers a restart of
 the whole fleet.
+
+## Restarts during an epoch
+
+Two of 110,000 campaign seeds broke an invariant.
+
+- **A node was counted twice** (54142). An announcement that waits in a paused node's socket made its epoch look
+  younger than a restarted process. An estimate of the age cannot exclude that, so announcements also carry an upper
+  bound, for 2 bytes. Joining only epochs that provably follow a handshake needs no clock, but was not built: it
+  delays every restart by an epoch and blocks a cold start.
+- **A total lacked mass** (82612), and the check lane discarded it. A restarted node refused an epoch with a cancel,
+  which a committed peer obeyed although the earlier process had moved mass to other nodes. A decline is now its own
+  message, with the effect of a link failure, so it no longer has to be final.

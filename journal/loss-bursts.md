@@ -62,6 +62,28 @@ omissions decide it.
 The remaining seeds would need epochs that wait for a flapping bridge for over 2 s. That would slow every
 real failure's detection by as much, and was not built.
 
+### Idling an island that keeps splitting
+
+About half of the failing seeds had no command during the failure. Their islands balanced with megawatts
+against a tolerance of 2 to 3 kW, and every split left a part of that uncompensated. The table counts
+`power_tolerance` failures of the 11 scenarios that failed in 110,000 seeds, each under 16 other seeds.
+
+| Option | Failures in 176 runs |
+|---|---|
+| No idling | 56 |
+| **Idle at a zero target after three changes of the site count in 10 s, for 1.5 s** | 25 |
+| The same for 2.5 s | 25 |
+| That, with a period of 200 ms while unstable | 25 |
+| That, with a debounce of 2.2 s too | 20 |
+| An earlier trigger that also counted interrupted results, idling 1.5 s, with a debounce of 4.5 s | 28 |
+
+Differences of 5 are noise. 20 of the 25 are two scenarios whose command exceeds the fleet's power, so that every
+cut and every site that rejoins late is an error. Faster probing again had no clear gain.
+
+The first version applied to any fleet. With 4,000 real processes and a partition every 10 s, the step back to
+balancing followed the result's wave and put power up to 9% off, about 4 s after the fault. Only fleets of up
+to 100 sites idle now. Their step is not ramped either.
+
 ## Price
 
 A crash of up to 16 sites is covered up to 1.15 s later, which is about when their inverters revert. With one
@@ -70,6 +92,5 @@ figures are older meanwhile.
 
 On 4,000 real processes, the median recovery from a 50/50 partition stayed at 2.3 s, but the slowest of 14
 rose from 3.16 to 4.13 s, and with two thirds cut off from 2.95 to 4.24 s. Each is one run, with other changes
-between them, and the simulator shows at most 2.5 s. One guess is that a site in a small fragment restarts its
-debounce when it follows another such site's term. Ignoring terms without a result changed nothing in the
-simulator, so it was not kept, and the cause is unknown.
+between them, and the simulator shows at most 2.5 s. The debounce was probably not the cause: see
+[stalls and the reply timeout](overload-and-failure-detection.md#stalls-and-the-reply-timeout).

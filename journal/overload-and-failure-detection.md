@@ -44,3 +44,33 @@ A 50/50 partition during a reversal misses the 3 s target: the median of 14 is 2
 750 ms later and waits about 400 ms for the link timeouts, and another one carries its result. The
 half that is left is also a deeper mesh, so each of those waves takes longer. A shorter period is the
 obvious remedy, at the cost in [cpu-per-site.md](cpu-per-site.md); it was not measured for this case.
+
+## Stalls and the reply timeout
+
+Every datagram that a stall of either process delayed gave a round-trip sample, and each sample could double the
+reply timeout. In campaign seed 51523, short pauses raised it from 25 ms to 1 s on a 4 ms link. A site takes over up
+to 7.2 reply timeouts after an epoch is due, and a link needs about three more to time out.
+
+Simulated recoveries from 40 faults at 500 sites, as p50 and maximum in s. The stalls are three pauses of 250 ms,
+each of a third of the sites, in the 1.5 s before a fault.
+
+| Option | 50/50 | 50/50 after stalls | Two thirds |
+|---|---|---|---|
+| Before | 1.98, 2.39 | 2.78, 6.35 | 1.95, 2.58 |
+| One sample per round trip, and an outlier counts only if it repeats | 1.93, 2.32 | 1.96, 2.39 | 2.03, 2.41 |
+| **Also: links tested when an epoch is overdue, a margin from the median link, hastened epochs after 1/8 period, no debounce restart by a term without a result** | 1.79, 2.28 | 1.81, 2.29 | 1.85, 2.38 |
+
+The four changes of the last row were not measured separately.
+
+On 4,000 real processes, each run had 9 faults during reversals in 100 s, and a settlement every 30 s. The time in
+brackets is how long the virtual CPUs waited for their host. The last column was not run alternately with the others.
+
+| Run | `d59022d` | `d45ff57`, whose [idling](loss-bursts.md) added a late excursion | `0cb27c7` |
+|---|---|---|---|
+| 50/50, seed 1 | 3.96, 6.78 (331 s) | 3.90, 6.06 (281 s) | 3.29, 5.58 (1,212 s) |
+| 50/50, seed 2 | 2.45, 4.24 (2 s) | 3.61, 4.47 (3 s) | 4.34, 6.29 (1,147 s) |
+| Two thirds, seed 3 | 2.78, 4.06 (4 s) | 3.52, 4.08 (4 s) | 2.15, 2.86 (44 s) |
+
+In the second row, the epochs joined with a reply timeout above 200 ms fell from 32,526 (slowest link) to 44 (median
+link) between the first two columns. Both 50/50 runs of `0cb27c7` had a starved host, so they show only that such a host
+misses the target.
