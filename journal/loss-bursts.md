@@ -82,7 +82,9 @@ cut and every site that rejoins late is an error. Faster probing again had no cl
 
 The first version applied to any fleet. With 4,000 real processes and a partition every 10 s, the step back to
 balancing followed the result's wave and put power up to 9% off, about 4 s after the fault. Only fleets of up
-to 100 sites idle now. Their step is not ramped either.
+to 100 sites idle now. Their step is not ramped either, which breaks the tolerance in seed 48955: two false
+omissions start the idling with no fault, and the step back misses by 400 kW for 0.4 s. Not counting withheld
+results left that seed failing and gave 28 failures in the table's runs, so it was not kept.
 
 ## Price
 
