@@ -46,6 +46,14 @@ killed, 6 of 131 simulated checks had no matching census, and the first gave 905
 
 The numbers are from one run each of `scenario simulate` on the `bursts` case with 4,000 sites.
 
+## The start of a census can depend on a level
+
+A battery that ignores its setpoint is found only when its assignment changes, which depends on its level.
+It then leaves service, and a listing followed 2 s later. The side channel test saw that. Such a change now
+counts only at the next multiple of 10 s, so status names a drained or faulty site up to 10 s later; its
+capacity still shows at once. A wiretap still learns the period. Hiding it needs a list of fixed size in every
+summary, which would name the site up to 30 s late, and was not built.
+
 ## What remains
 
 - A link carries one page of 175 ids per round trip, and a node forwards nothing before its whole

@@ -11,6 +11,9 @@ const SUMMARY_PERIOD: Duration = Duration::from_secs(30);
 const STABLE_DURATION: Duration = Duration::from_secs(2);
 /// The longest wait for unchanged totals, and the shortest spacing of summaries.
 const MAX_DELAY: Duration = Duration::from_secs(10);
+/// By itself, a change of the capacity in service counts only at a multiple of this fleet time. The time
+/// at which a faulty battery is found depends on its charge level, and a wiretap sees a census start.
+const SERVICE_SAMPLE_PERIOD_MS: u64 = 10_000;
 /// Sites have this long after the end of an interval to save it before a census counts them.
 const SETTLEMENT_DELAY_MS: u64 = 10_000;
 
@@ -91,13 +94,17 @@ impl Collector {
         } else {
             self.empty_since = None;
         }
-        self.fleet_time = report.fleet_time?;
+        let previous_time = std::mem::replace(&mut self.fleet_time, report.fleet_time?);
         let totals = (
             report.site_count,
             report.reachable_capacity,
             report.in_service_capacity,
         );
-        if totals != self.totals {
+        let is_sampled = (totals.0, totals.1) != (self.totals.0, self.totals.1)
+            || self.outdated_since.is_some()
+            || previous_time.0 / SERVICE_SAMPLE_PERIOD_MS
+                != self.fleet_time.0 / SERVICE_SAMPLE_PERIOD_MS;
+        if is_sampled && totals != self.totals {
             (self.totals, self.totals_changed_at) = (totals, now);
             self.mark_outdated(now);
         }
