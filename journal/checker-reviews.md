@@ -118,6 +118,7 @@ This review is also by a model that wrote none of the reviewed changes.
 | `f3b42cf`, `b002e1f` | Simulated sites poll when the controller asks, and keep learned limits | Both follow the runtime, and a wipe or rollback replaces the limits. They are durable at once in the simulator, but after one `fsync` in the product |
 | `e8a4395` | The exposure test plants 2,000 and 20,000 Wh instead of 500 and 5,000, and allows 4 s of the absent site's rating instead of 2 | The test came with the estimate, in `dce8822`, and follows its threshold. It is looser: a discrepancy below 4 s of the absent sites' rating stays carried, which [Settlement](../docs/settlement.md) states |
 | `077c246`, `c5332dc` | Two new dispatch tests allow for a step of the power register and for the offer's unit | Neither value can be finer |
+| `942b6dc`, `38238e6` | The probe test has a smaller tolerance and limit, and a malformed capture line has the new link header | The first is stricter, and the second changes no assertion |
 | `20d377e`, `566686c`, `86660b1`, `1cc22d6` | Unit tests of the metering delay, the view's latency, the phase filter and the rounded slew demand went with their code | New tests cover the share of a step, of an island and after a loss, and the timing of ramps. The growth limit of `usual_age` lost its unit test |
 
 ### A gap in the side channel test
@@ -136,5 +137,11 @@ in a size or by more than a timer's 1 ms.
 
 The epochs were 0.4 to 0.6 s early, and a withheld power now ends that much later. Dropping the early start for
 every interruption would have been simpler, but would have slowed the recovery from restarts too. The remaining
-difference is the census after a site leaves service, which is older and is listed in [Privacy](../docs/privacy.md#limits).
-Seeds 0 to 1,499 of the campaign pass with the fix.
+difference was the census after a site leaves service, which is older. With `3a2fefd`, which starts that census on a
+grid of 10 s, none of the 8 fleets differs under a derate or an ignored setpoint. The period still shows, as
+[Privacy](../docs/privacy.md#limits) says, so the new test's ignored setpoint passes only while both runs find
+it in the same period. Seeds 0 to 1,499 of the campaign passed with the fix of the epochs.
+
+### Mutants after the third review
+
+All 23 mutants still apply and are detected. One pattern, that of `fair_share`, followed the code in `4dd4973`.
