@@ -156,7 +156,7 @@ impl ChargeFilter {
         nameplate: &Nameplate,
     ) -> f64 {
         let hours = elapsed.as_secs_f64() / 3600.0;
-        let rating = nameplate.max_charge.max(nameplate.max_discharge).0 as f64;
+        let rating = nameplate.get_rating().0 as f64;
         let max_energy = rating * (hours + 1.0 / 3600.0) + 1.0;
         let measure_energy = |register: Energy, previous: Energy, power: f64| {
             let energy = register.0 as f64 - previous.0 as f64;

@@ -139,5 +139,5 @@ impl PowerRange {
 }
 
 pub(crate) fn get_rating(nameplate: &Nameplate) -> f64 {
-    nameplate.max_charge.max(nameplate.max_discharge).0 as f64
+    nameplate.get_rating().0 as f64
 }

@@ -27,7 +27,7 @@ pub(crate) fn update_totals(parameters: &mut FleetParameters, members: &[Member]
             .map(|nameplate| nameplate.capacity.0)
             .fold(0, i64::saturating_add),
     );
-    let ratings = nameplates().map(|nameplate| nameplate.max_charge.max(nameplate.max_discharge).0);
+    let ratings = nameplates().map(|nameplate| nameplate.get_rating().0);
     parameters.total_rating = Power(ratings.fold(0, i64::saturating_add));
     // Validation rejects a link whose end is no member.
     let graph = Graph::new(members.iter().map(|member| member.id), links);

@@ -104,7 +104,7 @@ impl Command {
         parameters: &FleetParameters,
     ) {
         let (age, gateways) = (now - adopted.started_at, adopted.result.gateways);
-        self.usual_age = age.min(self.usual_age.saturating_add(MAX_AGE_GROWTH));
+        self.usual_age = compute_usual_age(self.usual_age, age);
         self.unsent_event = Some(ServiceEvent::Round(RoundReport {
             fleet_time,
             age,
@@ -303,5 +303,23 @@ impl Command {
             .get_commanded_power(now)
             .filter(|_| self.flood.has_quorum(now, gateways, parameters))
             .unwrap_or_default()
+    }
+}
+
+fn compute_usual_age(previous: Duration, age: Duration) -> Duration {
+    age.min(previous.saturating_add(MAX_AGE_GROWTH))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn usual_age_falls_at_once_and_grows_by_half_a_second_per_result() {
+        let mut usual_age = Duration::MAX;
+        for (age_ms, expected_ms) in [(800, 800), (9000, 1300), (9000, 1800), (700, 700)] {
+            usual_age = compute_usual_age(usual_age, Duration::from_millis(age_ms));
+            assert_eq!(usual_age, Duration::from_millis(expected_ms));
+        }
     }
 }

@@ -22,6 +22,13 @@ pub struct LearnedLimits {
     pub max_discharge_w: Option<Power>,
 }
 
+impl Nameplate {
+    /// Returns the larger of the two power limits.
+    pub fn get_rating(&self) -> Power {
+        self.max_charge.max(self.max_discharge)
+    }
+}
+
 /// The charge level plus the site's secret offset. It cannot be serialized or printed.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 pub struct OffsetCharge(f64);

@@ -83,7 +83,7 @@ impl BatteryModel {
             "battery parameters are out of range: {parameters:?}"
         );
         let capacity_wh = nameplate.capacity.0 as f64;
-        let max_power = nameplate.max_charge.max(nameplate.max_discharge);
+        let max_power = nameplate.get_rating();
         Self {
             nameplate,
             power_scale: ScaleFactor::fit(max_power.0, i16::MAX.into()),

@@ -1,5 +1,6 @@
 //! One site or gateway: its state, its timers and its local inputs.
 
+mod manifest;
 mod receive;
 mod services;
 mod transmit;
@@ -14,7 +15,7 @@ use crate::{ClockReading, Counters, EpochTap, Masking, SavedClock, SetpointError
 use nexbridge_dispatch::Controller;
 use nexbridge_types::battery::LearnedLimits;
 use nexbridge_types::{
-    BatteryReading, Channel, FleetTime, Instant, Member, NodeId, NodeManifest, Power, SecretKey,
+    BatteryReading, Channel, FleetTime, Instant, NodeId, NodeManifest, Power, SecretKey,
     ServiceEvent, Setpoint, Signed,
 };
 use rand::{Rng, SeedableRng};
@@ -364,69 +365,6 @@ impl Node {
     fn collect_round_event(&mut self) {
         self.events
             .extend(self.command.poll_event().map(|event| (None, event)));
-    }
-
-    fn apply_manifest(&mut self, now: Instant, manifest: Box<NodeManifest>) {
-        let old = std::mem::replace(&mut self.manifest, (*manifest).clone());
-        if self
-            .command
-            .flood
-            .drop_revoked_setpoint(&manifest.parameters)
-        {
-            self.command.request_write(now);
-            self.neighbors
-                .iter_mut()
-                .for_each(|neighbor| neighbor.flood = PeerFloodState::default());
-        }
-        if let Some(controller) = &mut self.command.controller
-            && old.member.nameplate != manifest.member.nameplate
-        {
-            controller.set_nameplate(manifest.member.nameplate);
-        }
-        if old.neighbors != manifest.neighbors {
-            self.rebuild_links(now);
-        }
-        self.events
-            .push_back((None, ServiceEvent::ManifestChanged(manifest)));
-    }
-
-    /// Matches the links to the manifest, and keeps the sessions of neighbors whose keys are unchanged.
-    fn rebuild_links(&mut self, now: Instant) {
-        let mut old_neighbors = std::mem::take(&mut self.neighbors);
-        let build_neighbor = |member: &Member| {
-            let is_same_peer =
-                |old: &Neighbor| (old.link.peer.id, old.link.peer.keys) == (member.id, member.keys);
-            let mut neighbor = match old_neighbors.iter().position(is_same_peer) {
-                Some(index) => old_neighbors.swap_remove(index),
-                None => Neighbor {
-                    link: Link::new(now, &self.identity, member.clone()),
-                    flood: PeerFloodState::default(),
-                    outbox: VecDeque::new(),
-                    piggyback: None,
-                    is_new_session: true,
-                },
-            };
-            neighbor.link.peer = member.clone();
-            neighbor
-        };
-        self.neighbors = self.manifest.neighbors.iter().map(build_neighbor).collect();
-        for removed in old_neighbors.iter().filter(|old| old.link.liveness.is_up()) {
-            self.events.push_back((
-                None,
-                ServiceEvent::LinkDown {
-                    peer: removed.link.peer.id,
-                },
-            ));
-        }
-        (self.peers, self.up_links) = self
-            .neighbors
-            .iter()
-            .map(|Neighbor { link, .. }| (link.peer.id, link.liveness.is_up()))
-            .unzip();
-        self.link_timeouts = vec![now; self.neighbors.len()];
-        self.pending_links = 0;
-        self.mark_all_links_pending();
-        self.rounds.epochs.detach_all();
     }
 
     fn find_link_index(&self, peer: NodeId) -> Option<usize> {

@@ -159,7 +159,7 @@ impl<'a> Meters<'a> {
         let nearby = self.run.get_snapshots(start_s - 2.0, end_s + 2.0);
         if nearby.len() as f64 + 1e-3 < (end_s - start_s + 4.0).floor() {
             let nameplate = self.run.scenario.sites[site_index].nameplate;
-            return nameplate.max_charge.max(nameplate.max_discharge).0 as f64;
+            return nameplate.get_rating().0 as f64;
         }
         let powers = nearby
             .iter()

@@ -32,7 +32,7 @@ pub(super) fn check_status(run: &Run) -> Rule {
 /// Half a step of the site's power register, which has 16 bits and a decimal scale factor. It exceeds
 /// the site's part of the tolerance floor only for ratings of 3.3 to 5 times a power of ten.
 fn compute_max_rounding_w(site: &Site) -> f64 {
-    let rating = site.nameplate.max_charge.max(site.nameplate.max_discharge);
+    let rating = site.nameplate.get_rating();
     let exponent = (rating.0 as f64 / f64::from(i16::MAX)).log10().ceil();
     10_f64.powf(exponent.max(0.0)) / 2.0
 }

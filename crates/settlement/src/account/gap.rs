@@ -109,7 +109,7 @@ impl Gap {
                 elapsed: self.get_length() + Duration::from_millis(distance_ms),
                 estimate: observed[index].add_estimate(unobserved[index]),
                 estimate_since_zero: (to.distance_ms > 0).then_some(to.estimates[index]),
-                has_other_fallen: other_from_wh > 0 && other_to_wh <= other_from_wh / 2,
+                has_other_fallen: super::has_register_fallen(other_from_wh, other_to_wh),
             })
         })
     }

@@ -209,8 +209,7 @@ impl Meter {
                 let [own, other] = [index, 1 - index].map(|index| registers[index].accepted);
                 !is_blank
                     && other.reading_index >= own.reading_index
-                    && other.value_wh > 0
-                    && values[1 - index].0 <= other.value_wh / 2
+                    && super::has_register_fallen(other.value_wh, values[1 - index].0)
             }),
             value_wh: values[index].0.max(0),
             integral: self.power.integrals[index],

@@ -382,3 +382,12 @@ impl Account {
         self.closed.push_back((interval, totals));
     }
 }
+
+fn round_to_wh(watt_microseconds: i128) -> i64 {
+    (watt_microseconds + 1_800_000_000).div_euclid(3_600_000_000) as i64
+}
+
+/// Whether a register has fallen to half or less, which suggests that the whole meter was reset.
+fn has_register_fallen(from_wh: i64, to_wh: i64) -> bool {
+    from_wh > 0 && to_wh <= from_wh / 2
+}

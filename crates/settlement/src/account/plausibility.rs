@@ -65,7 +65,7 @@ pub(super) struct Plausibility {
 impl Plausibility {
     pub fn new(nameplate: &Nameplate) -> Self {
         Self {
-            rated_power_w: nameplate.max_charge.max(nameplate.max_discharge).0,
+            rated_power_w: nameplate.get_rating().0,
             resolution_wh: (nameplate.capacity.0 / 100).clamp(1_000, MAX_RESOLUTION_WH),
         }
     }

@@ -3,6 +3,7 @@
 //! The rates of a round's sites sum to zero, and every site integrates them alike. An error in the
 //! sampling or an outage therefore shifts the sites' positions, but hardly their sum.
 
+use super::round_to_wh;
 use nexbridge_types::{Energy, Instant, RoundReport};
 use std::time::Duration;
 
@@ -78,8 +79,7 @@ impl ReportedPosition {
 
     /// The position at `time`, plus `lead_time` at the current rate.
     pub fn get_total_wh(&self, time: Instant, lead_time: Duration) -> i64 {
-        let integral = self.extrapolate_integral(time, lead_time);
-        (integral + 1_800_000_000).div_euclid(3_600_000_000) as i64
+        round_to_wh(self.extrapolate_integral(time, lead_time))
     }
 
     fn extrapolate_integral(&self, time: Instant, lead_time: Duration) -> i128 {

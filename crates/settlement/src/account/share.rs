@@ -4,6 +4,7 @@
 //! changed. It therefore integrates its share of the target exactly, and takes from the reports only
 //! the deviation that no recent target explains.
 
+use super::round_to_wh;
 use nexbridge_types::{Energy, Instant, Power, RoundReport};
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -166,8 +167,7 @@ impl Share {
     /// rates.
     pub fn get_totals(&self, time: Instant, lead_time: Duration) -> (i64, i64) {
         let [share, service] = self.extrapolate_integrals(time, lead_time);
-        let share_wh = (share + 1_800_000_000).div_euclid(3_600_000_000);
-        (share_wh as i64, (service / 1_000_000_000) as i64)
+        (round_to_wh(share), (service / 1_000_000_000) as i64)
     }
 }
 

@@ -269,7 +269,7 @@ impl Ledger {
         let nameplate = manifest.member.nameplate;
         let mut input = Lanes {
             site_count: 1,
-            rating_w: nameplate.max_charge.max(nameplate.max_discharge).0,
+            rating_w: nameplate.get_rating().0,
             cut_checksum: compute_cut_checksum(
                 summary.identity.site,
                 self.links.iter().map(|link| link.peer),

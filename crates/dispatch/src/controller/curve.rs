@@ -1,0 +1,136 @@
+//! The curve and the balance lanes of a site's offers.
+
+use super::Controller;
+use crate::balance::{BalanceInput, INNER_BAND_PERCENT};
+use crate::charge_filter::ChargeFilter;
+use crate::knots::build_curve;
+use crate::limits::{PowerRange, get_rating};
+use crate::offer::*;
+use crate::slew::SlewBudget;
+use crate::tracker::Goal;
+use nexbridge_types::Instant;
+
+/// Near a charge limit, the site offers what it can sustain for these times. The inner knots taper
+/// earlier, so that the site hands over its share slowly while the fleet has power to spare. At 1C
+/// the outer taper and twice the largest offset add up to the 1.8 points that privacy may reserve.
+const OUTER_SUSTAIN_TIME_S: f64 = 10.0;
+const INNER_SUSTAIN_TIME_S: f64 = 40.0;
+/// A site whose reading of 0% is suspect charges with this share of its limit, which moves a true reading.
+const SENSOR_TEST_SHARE: f64 = 0.05;
+
+impl Controller {
+    fn compute_offer_range(&self, level: f64, duration_s: f64) -> PowerRange {
+        let limits = self
+            .owner_limits
+            .compute_power_range(&self.nameplate, level, duration_s);
+        self.health.get_range().clamp_range(limits)
+    }
+
+    pub(super) fn build_balance_input(
+        &self,
+        now: Instant,
+        level: f64,
+        totals: Option<&FleetTotals>,
+        budget: Option<&SlewBudget>,
+    ) -> BalanceInput {
+        let period_s = self.blender.get_epoch_period().as_secs_f64();
+        let compute_rate = |rating| {
+            budget.map_or(1.0, |budget| budget.compute_dependable_change(rating)) / period_s
+        };
+        let mean = totals.and_then(FleetTotals::get_mean_charge_percent);
+        BalanceInput {
+            capacity: self.nameplate.capacity.0.max(1) as f64,
+            mean_capacity: totals.map_or(1.0, FleetTotals::get_mean_capacity),
+            distance: mean.map_or(0.0, |mean| level - mean),
+            mean_speed: budget.map_or(0.0, SlewBudget::get_mean_speed),
+            range: self.compute_offer_range(level, INNER_SUSTAIN_TIME_S),
+            site_count: totals.map_or(1, FleetTotals::get_site_count),
+            mean_time_to_band_s: totals.map_or(0.0, FleetTotals::get_mean_time_to_band_s),
+            unbalanced_share: totals.map_or(0.0, FleetTotals::get_unbalanced_share),
+            is_level_precise: self
+                .charge_filter
+                .as_ref()
+                .is_some_and(ChargeFilter::is_precise),
+            elapsed_s: (now - self.balancing_since).as_secs_f64(),
+            slew_rate: compute_rate(0.0),
+            braking_rate: compute_rate(get_rating(&self.nameplate)),
+        }
+    }
+
+    pub(super) fn update_curve(
+        &mut self,
+        now: Instant,
+        level: f64,
+        input: &BalanceInput,
+        budget: Option<&SlewBudget>,
+    ) {
+        let range = self.compute_offer_range(level, OUTER_SUSTAIN_TIME_S);
+        if !self.balancer.is_active() || !self.is_fleet_active || self.curve == [0.0; KNOT_COUNT] {
+            self.balancing_since = now;
+        }
+        let is_leaving = self.drain_started_at.is_some();
+        let desired = if is_leaving {
+            [range.clamp(0.0); KNOT_COUNT]
+        } else {
+            self.balancer.handle_power(input, self.curve[CENTER_KNOT]);
+            let curve = build_curve(input, self.balancer.compute_bias(input), range);
+            let test_power = f64::from(self.is_level_suspect()) * SENSOR_TEST_SHARE * range.lowest;
+            curve.map(|power| range.clamp(power + test_power))
+        };
+        match budget {
+            // Without totals the site knows neither the mean nor the budget, and keeps its curve.
+            None if !is_leaving => {}
+            // A mean that omits the returning sites could start their fast ramp in the wrong direction.
+            _ if !is_leaving && !self.tracker.has_started() && !self.blender.is_in_service() => {}
+            Some(budget) if self.is_fleet_active => {
+                let goal = Goal {
+                    curve: desired,
+                    input,
+                    rating: get_rating(&self.nameplate),
+                    period: self.blender.get_epoch_period(),
+                    has_overshot: self.balancer.has_overshot(),
+                    drain_started_at: self.drain_started_at,
+                };
+                self.tracker
+                    .advance_curve(now, &mut self.curve, &goal, budget)
+            }
+            _ => self.tracker.skip_ramp(&mut self.curve, desired),
+        }
+        // Limits bind at once, and the fleet can call on all of the site's power at once.
+        if !is_leaving {
+            (self.curve[0], self.curve[KNOT_COUNT - 1]) = (range.lowest, range.highest);
+        }
+        let mut previous = range.lowest;
+        for power in &mut self.curve {
+            *power = range.clamp(*power).max(previous);
+            previous = *power;
+        }
+    }
+}
+
+pub(super) fn write_balance_lanes(
+    lanes: &mut [i32; LANE_COUNT],
+    unit: LaneUnit,
+    level: f64,
+    input: &BalanceInput,
+) {
+    // A site that cannot approach the mean would pull it away from all others, so its pull is bounded.
+    let excess = input.distance
+        - input
+            .distance
+            .clamp(-INNER_BAND_PERCENT, INNER_BAND_PERCENT);
+    let level = if input.can_approach_mean() {
+        level
+    } else {
+        level - excess
+    };
+    (
+        lanes[IN_SERVICE_CAPACITY_LANE],
+        lanes[IN_SERVICE_REMAINDER_LANE],
+    ) = unit.encode_capacity(input.capacity);
+    // A rounded level would move the total in steps that identify the site by its capacity. See
+    // `journal/privacy-estimators.md`.
+    lanes[STORED_ENERGY_LANE] = unit.encode(input.capacity * level / 100.0);
+    lanes[UNBALANCED_COUNT_LANE] = i32::from(input.distance.abs() > input.compute_safe_distance());
+    lanes[TIME_TO_BAND_LANE] = (input.compute_max_time_to_band_s() / TIME_UNIT_S).round() as i32;
+}
