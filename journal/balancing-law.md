@@ -84,6 +84,8 @@ The networks and the 25 constants were fitted by an evolution strategy on other 
 - A search is no proof of a minimum. But at 5.8 expected misses, 10,000 seeds pass by luck in 0.3% of the tries, and at 1.2 in 30%.
 - The fitted knots gained 12% here, and missed 4 of 1,500 deadlines at the reference's commands instead of none. They were dropped.
 
+With the product's controller, the model's cruder faults cause more misses than the simulator's. The best law avoids half of the model's, and its count is two thirds of the simulator's.
+
 Ordering by the true level would remove most misses. It was not built, because an offer is exposed whenever its site leaves, joins or has one link, and would then give the exact level. Being 0.1 points late under a saturating command harms an owner less than that.
 
 ## Outward moves
