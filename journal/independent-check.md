@@ -1,10 +1,11 @@
 # Independent check of the promises
 
-This is the check of two models, in two rounds. Neither wrote any of the product. The first read the user
+This is the check of three models, in three rounds. None wrote any of the product. The first read the user
 documentation and not the project's checkers, and wrote its own workloads, clients and checks in
 `tests/independent`. The one exception is `check/throughput.rs`, which it reviewed after its own checks were
 finished. The second read no product code either, extended those checks, and repeated them during and after
-the last fixes. No person has reviewed any of it. [docs/promises.md](../docs/promises.md) lists the promises
+that round's fixes. The third repeated them during and after the next changes. It did not read the project's checkers,
+and read product code only to find the causes of findings 16 and 17. No person has reviewed any of it. [docs/promises.md](../docs/promises.md) lists the promises
 and the current results.
 
 ## Method
@@ -126,25 +127,77 @@ Simulated seeds have 60 sites and 240 s unless stated. The numbers in brackets a
 Of the 560 seeds on either commit, the project's own rules fail in 13 others: `fair_share` in 11, first at interval 0 or 1
 and by up to 671 Wh there, and `metered_energy` in 2, by 6 and 11 Wh at one boundary. Their final totals pass here.
 
+## Runs of the third round
+
+Epochs, ramps, battery health, metering, fair shares, clearing and the exposure had changed since `d59022d`, whose
+product is that of `8acbcdb`.
+
+| Path | Seed, sites, length | Commit | Conditions | Recovery | Broken checks |
+|---|---|---|---|---|---|
+| Operator's path | 9131, 100, 240 s | `4dd4973` | Load 3,848, from 4,000 processes of another job | 31.4 s | `power_tolerance`, `idle_islands`, `status`, `command_holder` (finding 16); `save_time` in 36 of 4,560 cases, not diagnosed |
+| The same scenario again | 9131, 100, 240 s | `4dd4973` | Load 177 | 5.7 s | None |
+| Operator's path, 40 machines | 9721, 4,000, 360 of 450 s | `3a2fefd` | Ended by finding 17. Two mistakes in the setup | | `power_tolerance` and `status` through those mistakes; `metered_energy` (19) |
+| The same scenario again | 9721, 4,000 | `3a2fefd` | Stopped after 234 s, when those mistakes were found | | Not checked |
+| The same scenario again | 9721, 4,000, 450 s | `3a2fefd` | | 4.9 s | `power_tolerance` (18), `metered_energy` (19) |
+| Operator's path, 40 machines, `balance` | 9722, 4,000, 180 s | `3a2fefd` | | | None |
+
+The mistakes were a certificate that named only g0's address, so that the operator reached no gateway while g0 was
+down, and unsynchronized clocks, by which a battery's response preceded its setpoint by 20 ms. The last two runs set
+every clock from the operator's, which corrected up to 70 ms.
+
+Each of the 40 virtual machines had 3 cores and 100 sites, with an MTU of 1,500, 40 ms round trips, 10 ms of jitter and
+2% loss. Their median CPU load was 48% in the first run. Three ran a gateway with TLS. The operator had another machine,
+and the batteries four more; those five were never cut off, and their traffic had no added delay or loss. The traces of
+the battery simulators were summed. Process faults were left out for the nodes of a machine that could not apply them on time.
+
+| Seconds | Fault of the complete run of 9721, besides kills, pauses, wipes and rollbacks of up to 1,002 processes |
+|---|---|
+| From 20 and 22 | The wall clocks of two machines step by +200 and -47 s |
+| 32.0 to 44, 394.3 to 404 | Four machines lose power |
+| 61.9 to 88.1 | A partition of 20 machines from 20. It took effect within 0.3 s |
+| 95.0 to 135.0 | One machine's disk is full |
+| 152.0 to 164, 274.9 to 340, 365.9 to 378 | All 40 lose power, 2.0, 4.9 and 5.9 s after an interval's end |
+| 184.9 to 212.1 | 16 machines receive from the other 24, and cannot send to them |
+| 237.4 to 251.4 | Four machines are paused |
+
+In that run `durability` had 742,207 cases, `save_time` 351,900 and `incomplete_marker` 65,668, and all 4,000 final
+shares passed. In 9722 the fleet entered the band after 35 s, where water-filling needs 31 s, and stayed in it. Its
+14 response times had a median of 0.33 s and a maximum of 0.38 s.
+
+| Commit | Simulated seeds | Seeds with a broken check | Seeds with a broken rule of the project |
+|---|---|---|---|
+| `4dd4973` | 201 of the 560, with all 90 of `outage` | 61071, 71001 (3) | None |
+| `70fa0d6` | 218 of the 560, none of `outage` | None | None |
+| `d59022d` | The 560 of the second round | 60059, 71001 (3); 10 of `outage` (11) | `fair_share` in 11, `metered_energy` in 2 |
+| `3a2fefd` | The same | 61071, 71001 (3); 61057 (3 and 14) | 61057; `metered_energy` in 61090, by 13 Wh where 9 are allowed |
+| `3a2fefd` | Ten earlier failures | 21136, 21145, 44043, 48104, 48132 (3); 52019 (12); 48128 (14). 42012, 42025 and 54132 pass | 21145, 48128 |
+
+These counts use the corrected `exposure`. The uncorrected one also fails in 72031 on `d59022d`, and in 72009 and
+72031 on `4dd4973` and `3a2fefd`. The earlier rounds' counts of finding 11 can include such false alarms.
+
 ## Findings
 
 | | Finding | Reproduction | State |
 |---|---|---|---|
 | 1 | P4: with a link's two holders down, wiping both ends lost records that had been saved 36 and 66 s earlier. The link then signed those intervals again with 0 Wh | Seed 20055, 60 sites, with only `20,kill,166 28,100` and `100,wipe,0 165,2` | Fixed by `0bab0ba`; passes on `243aedf` |
 | 2 | P1: the taper before empty or full holds back more than 1.8 points. A saturated fleet was over 1% short for up to 17 s | Seed 22047, 60 sites | Fixed by `8478c18` for batteries of up to 1.08C; 22047 and 23138 pass |
-| 3 | P3: after both ends restart near a boundary, a save is up to 10.5 s past the 30 s | Seeds 21136 and 21145, 80 sites; 23179; `disk-faults` 44043 and 71001 | **Open**, and reduced to 6.0 s. The links wait while half of their witnesses are absent or wiped. 21075 and 21198 pass |
+| 3 | P3: after both ends restart near a boundary, a save is up to 10.5 s past the 30 s | Seeds 21136 and 21145, 80 sites; 23179; `disk-faults` 44043 and 71001 | **Open**: up to 6.7 s on `3a2fefd`, in 3 of 560 seeds. The links wait while half of their witnesses are absent or wiped. 21075 and 21198 pass |
 | 4 | P1: on an overloaded machine four sites stopped without an injected fault, and the fleet was 1.3 MW off for 5.9 s | Not reproducible at will | Not seen again, but the repeat had less than a third of the timing error |
-| 5 | P3: after two neighbors are wiped together, a site states zero for past intervals and books their energy later | Seed 22034, 60 sites; 21147, 80 sites | Fixed by `bc999b9` for those seeds. **Open** if no reachable neighbor has the newest statement: `restores` 54132, 20 sites, books 101 Wh in the wrong interval. The totals stay right |
+| 5 | P3: after two neighbors are wiped together, a site states zero for past intervals and books their energy later | Seed 22034, 60 sites; 21147, 80 sites | Fixed by `bc999b9` for those seeds. `restores` 54132, 20 sites, booked 101 Wh in the wrong interval because no reachable neighbor had the newest statement. It passes on `3a2fefd` |
 | 6 | P4: within 0.35 s of a start from an old disk, the statement claimed to be complete without 6 or 7 saved records | 2 of 39,660 complete statements on 10 machines | Fixed by `8b73d2e`: none of 232,779 in five such runs |
 | 7 | The project's `no_circulation` failed two runs without circulation | Seeds 30000 and 30022 | Rule replaced |
 | 8 | `fleet up` prints `http://` for a gateway with TLS | | Fixed by `0367698` |
 | 9 | P3: after a fleet-wide outage, one site that stays down keeps 308 of 2,688 due copies unsaved | Seed 20055, 60 sites, with only a kill of all sites from 40 to 105 s, and of site 165 from 40 s on | Fixed by `d02856a` |
 | 10 | P4: records that were up to 130 s old were signed again with 0 Wh after both ends were wiped, although a holder with copies was only down for 3 s more. Wiped witnesses had counted as present | `disk-faults` 41039 | Fixed by `2d410d6` |
-| 11 | P3: after a fleet-wide outage with a site that never returns, the others carry a net of up to 53 kWh for good, which can be ten times the bound on that site's debt. It is discrepancy that no correction separates from the site's position | `outage` 42025, 62034 | **Open** in 11 of 90 seeds, and now documented. The check keeps the three parts as its bound |
+| 11 | P3: after a fleet-wide outage with a site that never returns, the others carry a net of up to 53 kWh for good, which can be ten times the bound on that site's debt. It is discrepancy that no correction separates from the site's position | `outage` 42025, 62034 | Fixed by `dce8822` as far as these seeds show: none of 90 fails on `3a2fefd`, against 10 on `d59022d`. The check keeps the three parts as its bound |
 | 12 | P4: the first energy of a register at zero was booked in the wrong interval, or as an estimate that was 18 Wh too large | `device-faults` 43052, 46022 | Fixed by `bd71a46`. **Open**: in 52019, a site is 98 Wh off for good after a reset 9 s before it first charges |
 | 13 | P3 and P4: after a rollback of one end to a copy whose last record was pending, that record stayed pending and the link never settled again | `disk-faults` 48073, 50127 | Fixed by `9050199` |
-| 14 | P4: one end saves a record and is wiped 0.4 s later. The other has it only as pending, so it makes no third copy. When it is wiped 43 s later, the link signs that interval again with 0 Wh | `disk-faults` 61015; 48128, which also loses a holder | Fixed by `e15cdc7` for 61015. **Open** for 48128, with three lost disks |
+| 14 | P4: one end saves a record and is wiped 0.4 s later. The other has it only as pending, so it makes no third copy. When it is wiped 43 s later, the link signs that interval again with 0 Wh | `disk-faults` 61015; 48128, which also loses a holder | Fixed by `e15cdc7` for 61015. **Open** with three lost disks: 48128, and on `3a2fefd` 61057. There two counterparties of site 122 are killed 0.8 s after its saves, and 31 to 34 s after them all three and the holders of its copies are wiped |
 | 15 | P3: a partition leaves 2 of 60 sites with the command at 51 MW, and their shares end 6 kWh off each. A regression of `e42f7ed`, which was to reduce finding 11 | `device-faults` 63004 | Fixed by `3872bf1` |
+| 16 | P1: on an overloaded host the supervisor of `fleet up` stalled for up to 28 s, so two gateways restarted 40 s late. Each stall followed its write of the process table, which called `fsync` twice; that cause is inferred, not traced | Seed 9131, 100 sites, beside 4,000 other processes | `78bac90` removes the calls. That load has not been repeated |
+| 17 | The battery simulator keeps half-open connections, and accepts 988 per port. With 247 sites per port, it closed new connections after the third power loss of all their machines | Seed 9721 on 40 machines | **Open** on `3a2fefd`. The later runs had 125 batteries per simulator |
+| 18 | P1: 13 s after a setpoint of 18 MW, and 16 s after every machine restarted, the power was out of tolerance for three samples of 10 ms, by 1.1 times the floor of 297 kW. Balancing was moving 14.5 MW per second each way, and the sum dipped at every epoch. Three more excursions, of up to 1.8 tolerances and 40 ms, fell within the 10 s after that setpoint. The likely cause is a skew of a few milliseconds between the sites' writes, which here also crossed a network | Seed 9721 on 40 machines, at 356.3 s. The first run had no such excursion | **Open** |
+| 19 | P4: two sites whose disk filled 5 s after an interval's end, and that were killed 26 s later, were 5.9 and 2.6 kWh off at that boundary. The first stated 0 Wh and booked the energy in the next interval, probably because the interval's end was only in memory. The later boundaries agree | Seed 9721 on 40 machines, sites 7833 and 11735 | **Open**. The check is unchanged |
 
 Two observations break no promise. When the first setpoint of a fleet was zero, the start of balancing moved
 the power by 30 tolerances 3 s later, so that setpoint's response time was 3.8 s. And when both disks of a link
@@ -166,15 +219,17 @@ Each followed a failure, so each is listed.
 | The injector keeps a process dead if it is killed during a pause | The supervisor had restarted such sites, which `idle_islands` then reported on 10 machines |
 | The allowance for a meter reset takes a stopped site's peak power from before the stop | It had used the 8 s before the reset, in which that power is zero (seeds 43023 and 43038). This was before the allowance was first committed |
 | The injector synchronizes the files of a rollback | A later power loss dropped them, which was an unlisted wipe. All 105 violations of `durability` in seed 9711 were on those 11 sites |
+| `exposure` dates a permanent stop from the start of the site's uninterrupted downtime | It took the time of the permanent kill even if the site was already down, and so counted intervals as settled that the site had no time to settle. In 72031 the others carried -12,052 Wh, and the battery models give the absent sites a position of 11,800 Wh. The bound grows in such seeds, and the ban on further flows begins earlier. The third [review](checker-reviews.md) accepts it |
 
 ## Not checked
 
 - The estimators of P5, and the contents of datagrams.
 - Consensus mass, and drift over 86,400 rounds, which only the simulator can see.
-- Balance at 4,000 sites, and on real processes from a wide start. With the current balancing law, circulation
+- Balance on real processes from a wide start. With the current balancing law, circulation
   was checked only in the simulator. The independent central dispatcher is a water-filling simulation, so its deadline can be later
   than the promised one.
 - The fair share of single intervals. Only each site's final total is checked.
+- In the third round, `scenario run`, and on real processes a site that never returns. No commit after `3a2fefd` was run.
 - Retiring a site that never returns, a change of key, and other manifest changes under faults.
 - Inverter and charge sensor faults, IEC 104 and the dashboard.
 - Meter faults and wipes of large groups on real processes. They ran only in the simulator.
