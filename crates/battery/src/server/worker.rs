@@ -5,12 +5,16 @@ use crate::modbus::FrameBuffer;
 use mio::net::{TcpListener, TcpStream};
 use mio::{Events, Interest, Poll, Token, Waker};
 use slab::Slab;
+use socket2::{SockRef, TcpKeepalive};
 use std::io::{self, Write};
 use std::sync::Arc;
+use std::time::Duration;
 
 const STOP_TOKEN: Token = Token(usize::MAX);
 /// Allows for a site, its connection from before a restart, and diagnostic clients.
 const MAX_CONNECTIONS_PER_PORT: usize = 4 * UNITS_PER_PORT;
+/// A machine that loses power closes no connection. Probes after this idle time free their slots.
+const KEEPALIVE_TIME: Duration = Duration::from_secs(5);
 
 struct Client {
     stream: TcpStream,
@@ -90,7 +94,7 @@ impl Worker {
         let (shard_index, listener) = &self.listeners[listener_index];
         let (mut stream, _) = listener.accept()?;
         if self.clients.len() < MAX_CONNECTIONS_PER_PORT * self.listeners.len()
-            && stream.set_nodelay(true).is_ok()
+            && configure_stream(&stream).is_ok()
         {
             let token = Token(self.listeners.len() + self.clients.vacant_key());
             self.poll
@@ -123,4 +127,10 @@ impl Worker {
             }
         }
     }
+}
+
+fn configure_stream(stream: &TcpStream) -> io::Result<()> {
+    stream.set_nodelay(true)?;
+    let keepalive = (TcpKeepalive::new().with_time(KEEPALIVE_TIME)).with_interval(KEEPALIVE_TIME);
+    SockRef::from(stream).set_tcp_keepalive(&keepalive)
 }
