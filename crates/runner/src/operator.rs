@@ -11,9 +11,10 @@ use nexbridge_scenario::Scenario;
 use nexbridge_scenario::traces::{StatusRow, TraceRow, TraceWriter};
 use nexbridge_types::{FleetParameters, SecretKey};
 use serde::{Deserialize, Serialize};
+use socket2::{Domain, Socket, Type};
 use std::fs::File;
 use std::io::Write;
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
 use std::time::Duration;
 
@@ -50,22 +51,23 @@ impl TraceRow for SubmissionRow {
 
 /// One free TCP port on 127.0.0.1 per gateway.
 ///
-/// Each port stays bound on 127.0.0.2, so that neither a concurrent run nor an outgoing connection
-/// is assigned it while its gateway is dead.
-pub struct HttpPorts(Vec<(SocketAddr, TcpListener)>);
+/// A socket that does not listen stays bound to each port, so the kernel assigns it to no other socket
+/// while its gateway is dead. `SO_REUSEADDR` on both lets the gateway bind it.
+pub struct HttpPorts(Vec<(SocketAddr, Socket)>);
 
 impl HttpPorts {
     pub fn reserve(gateway_count: u8) -> Result<Self> {
-        let mut ports = Vec::new();
-        while ports.len() < gateway_count.into() {
-            let reservation = TcpListener::bind((Ipv4Addr::new(127, 0, 0, 2), 0))?;
-            let address = SocketAddr::from((Ipv4Addr::LOCALHOST, reservation.local_addr()?.port()));
-            match TcpListener::bind(address) {
-                Err(error) if error.kind() == std::io::ErrorKind::AddrInUse => {}
-                result => ports.push(result.map(|_| (address, reservation))?),
-            }
-        }
-        Ok(Self(ports))
+        let reserve_port = |_| {
+            let socket = Socket::new(Domain::IPV4, Type::STREAM, None)?;
+            socket.set_reuse_address(true)?;
+            socket.bind(&SocketAddr::from((Ipv4Addr::LOCALHOST, 0)).into())?;
+            let address = socket.local_addr()?.as_socket();
+            Ok((address.expect("the socket is IPv4"), socket))
+        };
+        (0..gateway_count)
+            .map(reserve_port)
+            .collect::<Result<_>>()
+            .map(Self)
     }
 
     pub fn get_address(&self, gateway_index: u8) -> SocketAddr {
@@ -245,5 +247,20 @@ fn describe_status(status: Status) -> String {
             status.site_count
         ),
         _ => format!("{commanded}, no fresh figures"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reserved_port_is_in_use_except_for_its_gateway() {
+        let ports = HttpPorts::reserve(1).unwrap();
+        let address = ports.get_address(0);
+        let other = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        let error = other.bind(&address.into()).unwrap_err();
+        assert_eq!(error.kind(), std::io::ErrorKind::AddrInUse);
+        std::net::TcpListener::bind(address).unwrap();
     }
 }
