@@ -195,7 +195,7 @@ These counts use the corrected `exposure`. The uncorrected one also fails in 720
 | 14 | P4: one end saves a record and is wiped 0.4 s later. The other has it only as pending, so it makes no third copy. When it is wiped 43 s later, the link signs that interval again with 0 Wh | `disk-faults` 61015; 48128, which also loses a holder | Fixed by `e15cdc7` for 61015. **Open** with three lost disks: 48128, and on `3a2fefd` 61057. There two counterparties of site 122 are killed 0.8 s after its saves, and 31 to 34 s after them all three and the holders of its copies are wiped |
 | 15 | P3: a partition leaves 2 of 60 sites with the command at 51 MW, and their shares end 6 kWh off each. A regression of `e42f7ed`, which was to reduce finding 11 | `device-faults` 63004 | Fixed by `3872bf1` |
 | 16 | P1: on an overloaded host the supervisor of `fleet up` stalled for up to 28 s, so two gateways restarted 40 s late. Each stall followed its write of the process table, which called `fsync` twice; that cause is inferred, not traced | Seed 9131, 100 sites, beside 4,000 other processes | `78bac90` removes the calls. That load has not been repeated |
-| 17 | The battery simulator keeps half-open connections, and accepts 988 per port. With 247 sites per port, it closed new connections after the third power loss of all their machines | Seed 9721 on 40 machines | **Open** on `3a2fefd`. The later runs had 125 batteries per simulator |
+| 17 | The battery simulator keeps half-open connections, and accepts 988 per port. With 247 sites per port, it closed new connections after the third power loss of all their machines | Seed 9721 on 40 machines | Open on `3a2fefd`. TCP keepalive was added afterward, and the power losses were not repeated. The later runs had 125 batteries per simulator |
 | 18 | P1: 13 s after a setpoint of 18 MW, and 16 s after every machine restarted, the power was out of tolerance for three samples of 10 ms, by 1.1 times the floor of 297 kW. Balancing was moving 14.5 MW per second each way, and the sum dipped at every epoch. Three more excursions, of up to 1.8 tolerances and 40 ms, fell within the 10 s after that setpoint. The likely cause is a skew of a few milliseconds between the sites' writes, which here also crossed a network | Seed 9721 on 40 machines, at 356.3 s. The first run had no such excursion | **Open** |
 | 19 | P4: two sites whose disk filled 5 s after an interval's end, and that were killed 26 s later, were 5.9 and 2.6 kWh off at that boundary. The first stated 0 Wh and booked the energy in the next interval, probably because the interval's end was only in memory. The later boundaries agree | Seed 9721 on 40 machines, sites 7833 and 11735 | **Open**. The check is unchanged |
 

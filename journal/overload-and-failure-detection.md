@@ -74,3 +74,20 @@ brackets is how long the virtual CPUs waited for their host. The last column was
 In the second row, the epochs joined with a reply timeout above 200 ms fell from 32,526 (slowest link) to 44 (median
 link) between the first two columns. Both 50/50 runs of `0cb27c7` had a starved host, so they show only that such a host
 misses the target.
+
+Three alternating runs of each commit followed, with 6 partitions each and no settlement. The table has the slowest
+recovery of each run, and the vCPU wait in brackets.
+
+| Fault | `d59022d` | `3a2fefd` |
+|---|---|---|
+| 50/50 | 4.08 (559 s), 3.96 (24 s), 4.76 (223 s) | 1.92 (21 s), 2.16 (10 s), 2.10 (12 s) |
+| Two thirds, 2 per run | 2.63, 2.97, 3.95 | 2.28, 2.49, 2.15 |
+| One crash a second | 4.57, 5.22, 4.07 | 4.65, 3.89, 5.17 |
+
+Only the second old 50/50 run had a quiet host. The healthy response time and CPU did not change, and traffic rose by up to 2%.
+
+**A possible price.** On a host of half the speed, with a settlement among 25 reversals, two of seven runs of
+`235e3d5` had a response that was not final within the 2.03 s until the next setpoint. Two runs of `d59022d` had none, with
+maxima of 0.54 and 0.50 s. The traces of the slow runs were not kept, and five further runs did not reproduce it. One
+guess is that the shorter timeouts make an epoch omit sites while the settlement saturates the host. Recovery in
+`bursts` took 7.04 s there, against 3.69 s at `cf9a649` on a fast host; host and code were not separated.

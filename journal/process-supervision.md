@@ -32,3 +32,12 @@ not explain the difference.
 
 The first supervisor also waited for each drain in its main loop, which would have delayed the restart
 of crashed processes. It now keeps a deadline per process.
+
+## Two late findings
+
+- On a host with a load average of 3,848, the supervisor stalled for 7 to 28 s, each time just after it had written
+  its table of process ids with two `fsync` calls. The table needs no durability, so it is now only renamed into
+  position. The cause is inferred, and that load was not repeated.
+- A run reserved each gateway's HTTP port by listening on 127.0.0.2. That does not keep the kernel from assigning
+  the port on 127.0.0.1: with 200 reservations, 96 of 3,000 other sockets got one, and a test failed that way. A
+  socket that is bound to 127.0.0.1 with `SO_REUSEADDR` and does not listen gave 0 of 3,000.
