@@ -7,7 +7,8 @@
 //! | `exchange` | Agrees on and signs one record at a time on one link |
 //! | `link` | Sends the exchange's state reliably, and replicates and restores ledger entries |
 //! | `pacing` | Aligns messages and commits with the dispatch epochs |
-//! | `book`, `flows`, `store` | The durable state, and the requests that a store executes |
+//! | `summary`, `flows`, `book` | The durable state, and the changes to it |
+//! | `store`, `store_queue` | The requests that a store executes, and their batching |
 //! | `machine` | [`Settlement`], which connects the above |
 //! | `view` | Derives statements and balances from a stored ledger |
 //!
@@ -30,11 +31,12 @@ mod pacing;
 mod record;
 mod statement;
 pub mod store;
+mod store_queue;
+mod summary;
 pub mod view;
 mod wire;
 
 pub use account::{Checkpoint, Schedule, Totals};
-pub use book::{Identity, LinkStatus, Summary};
 pub use clearing::{
     AttemptId, LANE_COUNT, Lanes, Masks, build_epoch_settings, decode_epoch_message, format_message,
 };
@@ -46,6 +48,7 @@ pub use machine::Settlement;
 pub use memory::{MemoryDisk, MemoryService};
 pub use record::{FlowRecord, Hash, SavedRecord, SignedRecord};
 pub use statement::{Outcome, Statement};
+pub use summary::{Identity, LinkStatus, Summary};
 
 /// The number of a site, as in `NodeId`.
 pub type SiteId = u32;

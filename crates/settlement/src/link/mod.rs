@@ -5,10 +5,11 @@ mod replication;
 mod transport;
 
 use crate::account::Account;
-use crate::book::{Book, RequestNumber};
+use crate::book::Book;
 use crate::exchange::{Flow, Party};
 use crate::flows::MAX_UNSAVED_FLOW_COUNT;
 use crate::pacing::Pacing;
+use crate::store_queue::RequestNumber;
 use crate::wire::{KeyringTransfer, LinkState, Sync};
 use crate::{Checkpoint, Interval, LinkStatus, SavedRecord, SiteId, SiteKeys};
 use evidence::LinkEvidence;
@@ -166,7 +167,7 @@ impl Link {
         }
         let held = book.get_backups(self.peer, self.peer_key);
         if sealed.len() <= MAX_CHECKPOINT_LENGTH && held.checkpoint.replace(sealed).is_none() {
-            book.mark_changed();
+            book.queue.mark_changed();
         }
     }
 
@@ -235,7 +236,7 @@ impl Link {
         let chain = context.book.get_chain(self.peer);
         let head = chain.get_head();
         if !self.is_caught_up() && chain.renew_signature(&party) {
-            self.required_request = context.book.mark_changed();
+            self.required_request = context.book.queue.mark_changed();
         }
         let is_timed_out = self.holder_timeout.is_none();
         if head == peer_head {
@@ -256,10 +257,10 @@ impl Link {
             let mut chain = context.book.get_chain(self.peer).clone();
             if chain.handle_proposal(&party, &proposal, |index| self.find_flow(context, index)) {
                 if chain.get_recorded_interval() < context.book.summary.last_statement {
-                    context.book.expedite_commit();
+                    context.book.queue.expedite_commit();
                 }
                 *context.book.get_chain(self.peer) = chain;
-                self.required_request = context.book.mark_changed();
+                self.required_request = context.book.queue.mark_changed();
             }
         }
     }
@@ -271,7 +272,7 @@ impl Link {
         if self.is_stale {
             self.fetch_entries(context);
         }
-        if !context.book.is_completed(self.required_request) {
+        if !context.book.queue.is_completed(self.required_request) {
             return None;
         }
         if std::mem::take(&mut self.is_stale) {
@@ -298,8 +299,8 @@ impl Link {
     }
 
     pub fn poll_timeout(&self, book: &Book) -> Option<Instant> {
-        let transport_timeout =
-            (self.transport.poll_timeout()).filter(|_| book.is_completed(self.required_request));
+        let transport_timeout = (self.transport.poll_timeout())
+            .filter(|_| book.queue.is_completed(self.required_request));
         transport_timeout
             .into_iter()
             .chain(self.holder_timeout)

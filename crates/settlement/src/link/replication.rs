@@ -66,7 +66,7 @@ fn build_read(series: Series, known: Option<Interval>, head: Option<Interval>) -
 impl Link {
     pub(super) fn handle_batch(&mut self, context: &mut Context, batch: Batch) {
         if batch.entries.len() > 1 {
-            context.book.expedite_commit();
+            context.book.queue.expedite_commit();
         }
         for entry in batch.entries {
             match batch.stream {
@@ -93,11 +93,12 @@ impl Link {
         let book = &mut *context.book;
         match transfer {
             KeyringTransfer::Restore(held) => {
-                book.is_keyring_changed |= book.keyring.restore_former_keys(context.keys, &held);
+                book.queue.is_keyring_changed |=
+                    book.keyring.restore_former_keys(context.keys, &held);
             }
             KeyringTransfer::Backup(keyring) if keyring.sealed_keys.len() <= MAX_KEYRING_LENGTH => {
                 book.hold_keyring(self.peer, self.peer_key, keyring);
-                self.required_request = book.mark_changed();
+                self.required_request = book.queue.mark_changed();
             }
             KeyringTransfer::Backup(_) => {}
         }
@@ -193,7 +194,7 @@ impl Link {
         (self.fetches).retain(|fetch| needed.iter().any(|(_, read)| *read == fetch.read));
         for (stream, read) in needed {
             if self.fetches.iter().all(|fetch| fetch.read != read) {
-                let request = context.book.queue_read(self.peer, read.clone());
+                let request = context.book.queue.push_read(self.peer, read.clone());
                 let fetch = Fetch {
                     stream,
                     read,
@@ -330,7 +331,7 @@ impl Link {
                 context.book.handle_held_statement(owner, entry.interval);
             }
             let series = Series::Backup { owner, subject };
-            self.required_request = context.book.write_entry(series, entry);
+            self.required_request = context.book.queue.push_entry(series, entry);
         }
     }
 

@@ -28,7 +28,7 @@ impl Book {
     ) {
         account.handle_checkpoint(checkpoint);
         self.summary.checkpoint = account.build_best_checkpoint(now);
-        self.mark_changed();
+        self.queue.mark_changed();
     }
 }
 
@@ -83,7 +83,7 @@ impl Site {
         let (stored, schedule) = (&mut ledger.book.summary.checkpoint, self.account.schedule);
         if checkpoint.has_newer_baseline(stored.as_ref(), schedule.origin_ms) {
             *stored = Some(checkpoint);
-            ledger.book.mark_changed();
+            ledger.book.queue.mark_changed();
         }
         let links =
             (ledger.links.iter()).filter(|link| link.is_restored && self.presence.is_up(link.peer));

@@ -25,7 +25,7 @@ impl Ledger {
         }
         let is_disk_checked = self.disk_checked_at.is_some_and(|time| now >= time);
         if let Some(ended_count) = self.count_ended_intervals(account) {
-            self.book.is_keyring_changed |= self.book.keyring.expire_former_keys(ended_count);
+            self.book.queue.is_keyring_changed |= self.book.keyring.expire_former_keys(ended_count);
         }
         let is_reachable = |link: &Link| link.is_restored && presence.is_reachable(link.peer);
         let reachable_count = self.links.iter().filter(|link| is_reachable(link)).count();

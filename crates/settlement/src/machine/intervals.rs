@@ -134,7 +134,7 @@ impl Ledger {
         } else {
             timeout
         };
-        (next <= closed && !self.book.is_queue_full()).then_some(timeout)
+        (next <= closed && !self.book.queue.is_full()).then_some(timeout)
     }
 
     /// Whether the ledger has no statement although the site may have written several. A neighbor that
@@ -175,7 +175,7 @@ impl Ledger {
             self.clearing.abandon_attempt();
         }
         while let Some(interval) = self.get_next_statement(account).filter(|next| *next < end)
-            && !self.book.is_queue_full()
+            && !self.book.queue.is_full()
         {
             let decision = Decision {
                 interval,
@@ -196,7 +196,7 @@ impl Ledger {
     ) {
         let now = environment.now;
         self.carry_intervals_before(now, account, id.interval);
-        if self.book.is_queue_full()
+        if self.book.queue.is_full()
             || !self.has_attempts_left(id.interval, source)
             || self.get_next_statement(account) != Some(id.interval)
         {

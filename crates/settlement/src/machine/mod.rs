@@ -192,7 +192,7 @@ impl Settlement {
                 if is_stored {
                     // A killed process may have left a commit that is visible but not yet durable.
                     // Another commit synchronizes it before anything from it is announced.
-                    let request = ledger.book.mark_changed();
+                    let request = ledger.book.queue.mark_changed();
                     (ledger.links.iter_mut()).for_each(|link| link.required_request = request);
                 }
                 (site.ledger, site.request) = (Some(ledger), None);
@@ -201,7 +201,9 @@ impl Settlement {
                 let Some(ledger) = &mut site.ledger else {
                     return;
                 };
-                for ((peer, read), entries) in ledger.book.complete_request().iter().zip(results) {
+                for ((peer, read), entries) in
+                    ledger.book.queue.complete_request().iter().zip(results)
+                {
                     ledger.run_on_link(
                         &mut environment,
                         &mut site.account,
@@ -281,7 +283,7 @@ impl Site {
         };
         match message {
             // The peer retransmits, so dropping its message bounds the queue and loses nothing.
-            Message::Sync(_) if ledger.book.is_queue_full() => {}
+            Message::Sync(_) if ledger.book.queue.is_full() => {}
             Message::Sync(sync) => {
                 ledger.run_on_link(environment, &mut self.account, peer, |link, context| {
                     link.handle_sync(context, *sync);
@@ -356,7 +358,7 @@ impl Site {
                 .take()
                 .or_else(|| ledger.book.poll_request(now, commit_delay));
             timeouts.extend([
-                ledger.book.poll_timeout(commit_delay),
+                ledger.book.queue.poll_timeout(commit_delay),
                 ledger.clearing.poll_timeout(),
                 ledger.poll_copy_timeout(now),
             ]);
