@@ -4,6 +4,7 @@
 //! if the metered power does not react. It keeps the correction only if a reading confirms it, because
 //! a ramp or a limit would hide a wrong one.
 
+use crate::limits::PowerRange;
 use nexbridge_types::Instant;
 use std::time::Duration;
 
@@ -19,6 +20,8 @@ pub(super) struct Comparison {
     pub(super) expected: f64,
     /// The width of the recent writes' range.
     pub(super) write_spread: f64,
+    /// The range to which the newest write was clamped, after the gain.
+    pub(super) write_limits: PowerRange,
 }
 
 impl Comparison {
@@ -104,7 +107,11 @@ impl GainCorrector {
         }
         self.previous = Some(reading);
         if is_confirmed && previous.is_some_and(|other| get_change(other) < deviation / 2.0) {
-            self.gain_before_trial = Some(std::mem::replace(&mut self.gain, gain));
+            // No reading can refute the part of a correction that `write_limits` clamps.
+            let max_gain =
+                reading.write_limits.get_limit(reading.expected) / reading.expected.abs();
+            let testable_gain = gain.min(max_gain.max(self.gain));
+            self.gain_before_trial = Some(std::mem::replace(&mut self.gain, testable_gain));
         }
         GainVerdict::Undecided
     }

@@ -75,6 +75,7 @@ pub(crate) struct HealthMonitor {
     explained_power: f64,
     /// The requested powers, before the gain.
     writes: History<f64>,
+    write_limits: PowerRange,
     gain_corrector: GainCorrector,
     idle_tester: IdleTester,
     /// Active while a reading that has not moved is no confirmation.
@@ -107,6 +108,7 @@ impl HealthMonitor {
             may_be_frozen: false,
             explained_power: 0.0,
             writes: History::new(SETTLING_TIME),
+            write_limits: PowerRange::UNBOUNDED,
             gain_corrector: GainCorrector::new(),
             idle_tester: IdleTester::new(rating),
             slow_meter: Backoff::new(MIN_SLOW_METER_TIME),
@@ -193,6 +195,7 @@ impl HealthMonitor {
             (self.idle_tester).adjust_write(now, assigned, self.probe, limits)
         });
         self.writes.push_value(now, power);
+        self.write_limits = limits;
         power
     }
 
@@ -232,6 +235,7 @@ impl HealthMonitor {
             metered,
             expected,
             write_spread: writes.highest - writes.lowest,
+            write_limits: self.write_limits,
         };
         // A limit may stem from a trial that ended too soon for a slow meter.
         let is_limited = self.limits.is_limited();

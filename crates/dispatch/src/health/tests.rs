@@ -11,11 +11,12 @@ fn run_inverter(powers: &[f64], mut respond: impl FnMut(f64) -> f64) -> (HealthM
         max_charge: Power(RATING as i64 / 2),
         max_discharge: Power(RATING as i64),
     });
+    let limits = PowerRange::from_points([-RATING / 2.0, RATING].into_iter());
     let (mut now, mut metered) = (Instant(0), 0.0);
     for power in powers {
         let assigned = monitor.get_range().clamp(*power);
-        let requested = monitor.prepare_write(now, assigned, PowerRange::UNBOUNDED);
-        metered = respond(requested * monitor.get_gain());
+        let requested = monitor.prepare_write(now, assigned, limits);
+        metered = respond(limits.clamp(requested * monitor.get_gain()));
         now += Duration::from_secs(1);
         monitor.handle_metered_power(now, metered);
     }
@@ -46,6 +47,14 @@ fn trial_that_a_recovery_interrupts_is_undone() {
     let mut stuck_powers = [5.05e5; 2].into_iter();
     let respond = |power| stuck_powers.next().unwrap_or(power);
     let (monitor, metered) = run_inverter(&[5e5, 5e5, 4e5, 3e5], respond);
+    assert_eq!((metered, monitor.get_gain()), (3e5, 1.0));
+}
+
+#[test]
+fn recovery_does_not_confirm_a_correction_that_the_rating_clamps() {
+    let mut stuck_powers = [0.995 * RATING; 2].into_iter();
+    let respond = |power| stuck_powers.next().unwrap_or(power);
+    let (monitor, metered) = run_inverter(&[RATING, RATING, RATING, 3e5], respond);
     assert_eq!((metered, monitor.get_gain()), (3e5, 1.0));
 }
 
