@@ -284,6 +284,10 @@ impl Controller {
     /// Returns the part of the site's assignment that a known limit keeps it from delivering.
     fn compute_withheld_power(&self, now: Instant, target: Power) -> f64 {
         let assigned = self.blender.compute_power(now, target).0 as f64;
+        // A battery that does not operate or answer delivers 0 W, even if it was stuck at another power.
+        if self.get_level_percent(now).is_none() {
+            return assigned;
+        }
         assigned - (self.health.get_range()).clamp(self.compute_write_limits(now).clamp(assigned))
     }
 

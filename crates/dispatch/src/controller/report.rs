@@ -73,6 +73,11 @@ mod tests {
 
     const UNIT: LaneUnit = LaneUnit { exponent: 0 };
     const TARGET: Power = Power(1_000_000);
+    const NAMEPLATE: Nameplate = Nameplate {
+        capacity: Energy(1_000_000),
+        max_charge: TARGET,
+        max_discharge: TARGET,
+    };
 
     /// A result in which the site delivers `power_w` of `TARGET`.
     fn build_outcome(now: Instant, power_w: i32) -> EpochOutcome {
@@ -103,12 +108,27 @@ mod tests {
     }
 
     #[test]
+    fn stuck_battery_that_stops_answering_withholds_nothing_of_an_assignment_of_zero() {
+        let mut controller = Controller::new(NAMEPLATE);
+        controller.handle_setpoint(Instant(0));
+        controller.handle_outcome(Instant(0), build_outcome(Instant(0), 100_000));
+        for second in 0..=10 {
+            read_and_write(&mut controller, Instant(second * 1_000_000), 500_000);
+        }
+        assert!(controller.health.is_stuck());
+        let silent_at = Instant(20_000_000);
+        for (assigned_w, expected) in [(500_000, false), (0, true)] {
+            let outcome = build_outcome(silent_at, assigned_w);
+            controller.handle_interruption(silent_at, &outcome.totals);
+            controller.handle_outcome(silent_at, outcome);
+            controller.build_offer(silent_at, UNIT, Some(&outcome.totals), TARGET);
+            assert_eq!(controller.is_delivering(), expected, "{assigned_w} W");
+        }
+    }
+
+    #[test]
     fn step_into_an_unknown_limit_is_never_reported_as_delivered() {
-        let mut controller = Controller::new(Nameplate {
-            capacity: Energy(1_000_000),
-            max_charge: TARGET,
-            max_discharge: TARGET,
-        });
+        let mut controller = Controller::new(NAMEPLATE);
         let (start, step_at) = (Instant(0), Instant(20_000_000));
         controller.handle_setpoint(start);
         let before = build_outcome(start, 100_000);
