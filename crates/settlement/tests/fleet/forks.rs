@@ -70,12 +70,14 @@ fn longer_chain_wins_over_an_outdated_third_copy() {
         let expected = list_link_records(&fleet, 0)[2];
         fleet.run_until(58_000);
         fleet.start_site(HOLDER);
-        fleet.sites[peer].is_paused = true;
+        // A substitute has the second record, and could return it before the holder returns the first.
+        let paused_sites = [peer, 3, 4, 5];
+        (paused_sites.iter()).for_each(|index| fleet.sites[*index].is_paused = true);
         replace_disk(&mut fleet, index, MemoryDisk::new());
         fleet.start_site(index);
         fleet.run_until(64_000);
         assert_ne!(list_link_records(&fleet, index)[2], expected);
-        fleet.sites[peer].is_paused = false;
+        (paused_sites.iter()).for_each(|index| fleet.sites[*index].is_paused = false);
         assert_resolved(fleet, expected);
     }
 }
