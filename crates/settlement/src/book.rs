@@ -11,7 +11,7 @@ use nexbridge_types::Instant;
 use nexbridge_types::keys::SignerKey;
 use std::time::Duration;
 
-/// A sealed statement keeps only this many flows and pending intervals, so that it fits in a message.
+/// A sealed statement keeps only this many flows, so that it fits in a message.
 pub(crate) const MAX_BACKUP_FLOW_COUNT: usize = 16;
 
 pub(crate) struct Book {
@@ -138,35 +138,18 @@ impl Book {
         (self.queue).poll_request(now, commit_delay, &self.summary, &self.keyring)
     }
 
-    /// A restored flow is valid only in the newest statement, because a later clearing may have
-    /// discarded it, unless that statement lists it as pending.
     fn add_flows(&mut self, statement: &Statement, is_restored: bool) {
         let interval = statement.interval;
-        let is_valid = !is_restored || Some(interval) > self.summary.last_statement;
         let is_truncated = is_restored && statement.flows_wh.len() >= MAX_BACKUP_FLOW_COUNT;
-        for peer in Vec::from_iter(self.summary.links.keys().copied()) {
-            if is_restored && is_valid {
-                self.summary.flows.discard_flows(peer);
-            }
+        for &peer in self.summary.links.keys() {
             let flow = statement.flows_wh.iter().find(|(id, _)| *id == peer);
-            let receivable_wh = flow
-                .map(|(_, flow_wh)| *flow_wh)
-                .or(is_truncated.then_some(0));
-            if let Some(receivable_wh) = receivable_wh
-                && Some(interval) > self.get_saved_interval(peer)
-            {
+            if (flow.is_some() || is_truncated) && Some(interval) > self.get_saved_interval(peer) {
                 let flow = UnsavedFlow {
-                    receivable_wh,
-                    is_valid,
+                    receivable_wh: flow.map(|(_, flow_wh)| *flow_wh),
                     is_restored,
                 };
                 self.summary.flows.insert_flow(peer, interval, flow);
                 self.queue.mark_changed();
-            }
-        }
-        if is_restored && is_valid {
-            for &(peer, interval) in &statement.pending_intervals {
-                self.summary.flows.validate_flow(peer, interval);
             }
         }
     }

@@ -1,4 +1,7 @@
 //! The flows that clearings have assigned to a site's links, until their records are saved.
+//!
+//! A flow is never revoked. A record therefore depends only on the two ends' statements for its
+//! interval, and ends that get those back sign a lost record again with the same bytes.
 
 use crate::{Interval, SiteId};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -6,13 +9,13 @@ use std::collections::BTreeMap;
 
 /// A link is assigned a flow only for this many intervals after its last saved record.
 pub(crate) const MAX_UNSAVED_FLOW_COUNT: Interval = 4;
+/// After an outage, a link gets records for at most this many past intervals.
+pub(crate) const MAX_BACKLOG: Interval = u64::BITS;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct UnsavedFlow {
-    /// Positive means that this site is paid.
-    pub receivable_wh: i64,
-    /// False once the amount has returned to the carried balance, so that this end signs only zero.
-    pub is_valid: bool,
+    /// Positive means that this site is paid. `None` if a truncated backup may have omitted the flow.
+    pub receivable_wh: Option<i64>,
     /// The ledger had lost the flow's statement, so it may have lost its record too.
     pub is_restored: bool,
 }
@@ -24,21 +27,21 @@ pub struct UnsavedFlows(BTreeMap<SiteId, BTreeMap<Interval, UnsavedFlow>>);
 impl UnsavedFlows {
     /// What `peer` was to pay this site and has not confirmed, whether it is pending or carried.
     pub fn get_exposure_wh(&self, peer: SiteId) -> i64 {
-        (self.iterate_flows(peer).map(|(_, flow)| flow.receivable_wh)).sum()
+        self.sum_unrecorded_wh(peer, None)
     }
 
-    /// Zero if there is no valid flow.
-    pub(crate) fn get_valid_wh(&self, peer: SiteId, interval: Interval) -> i64 {
-        (self.iterate_flows(peer))
-            .find(|(index, flow)| **index == interval && flow.is_valid)
-            .map_or(0, |(_, flow)| flow.receivable_wh)
+    /// Zero if there is no flow.
+    pub(crate) fn get_receivable_wh(&self, peer: SiteId, interval: Interval) -> i64 {
+        (self.0.get(&peer))
+            .and_then(|flows| flows.get(&interval)?.receivable_wh)
+            .unwrap_or(0)
     }
 
-    /// The sum of the valid flows after the `recorded` interval.
-    pub(crate) fn sum_valid_wh(&self, peer: SiteId, recorded: Option<Interval>) -> i64 {
+    /// The sum of the flows after the `recorded` interval.
+    pub(crate) fn sum_unrecorded_wh(&self, peer: SiteId, recorded: Option<Interval>) -> i64 {
         (self.iterate_flows(peer))
-            .filter(|(interval, flow)| Some(**interval) > recorded && flow.is_valid)
-            .map(|(_, flow)| flow.receivable_wh)
+            .filter(|(interval, _)| Some(**interval) > recorded)
+            .filter_map(|(_, flow)| flow.receivable_wh)
             .sum()
     }
 
@@ -46,24 +49,19 @@ impl UnsavedFlows {
         self.iterate_flows(peer).any(|(_, flow)| flow.is_restored)
     }
 
-    /// Drops the flows whose records must have been saved before this one was assigned.
-    pub(crate) fn insert_flow(&mut self, peer: SiteId, interval: Interval, flow: UnsavedFlow) {
-        let flows = self.0.entry(peer).or_default();
-        flows.retain(|index, _| interval.saturating_sub(*index) < MAX_UNSAVED_FLOW_COUNT);
-        flows.insert(interval, flow);
-    }
-
-    /// Returns whether any flow was valid.
-    pub(crate) fn discard_flows(&mut self, peer: SiteId) -> bool {
-        let flows = self.0.get_mut(&peer).into_iter().flatten();
-        flows.fold(false, |was_valid, (_, flow)| {
-            std::mem::take(&mut flow.is_valid) | was_valid
+    /// Sets bit `interval % MAX_BACKLOG` for each flow. `None` if an amount is unknown.
+    pub(crate) fn build_interval_mask(&self, peer: SiteId) -> Option<u64> {
+        (self.iterate_flows(peer)).try_fold(0, |mask, (interval, flow)| {
+            (flow.receivable_wh).map(|_| mask | 1 << (interval % MAX_BACKLOG))
         })
     }
 
-    pub(crate) fn validate_flow(&mut self, peer: SiteId, interval: Interval) {
-        if let Some(flow) = (self.0.get_mut(&peer)).and_then(|flows| flows.get_mut(&interval)) {
-            flow.is_valid = true;
+    /// A restored flow replaces no other. Drops the flows that are too old to get a record.
+    pub(crate) fn insert_flow(&mut self, peer: SiteId, interval: Interval, flow: UnsavedFlow) {
+        let flows = self.0.entry(peer).or_default();
+        flows.retain(|index, _| interval.saturating_sub(*index) < MAX_BACKLOG);
+        if !(flow.is_restored && flows.contains_key(&interval)) {
+            flows.insert(interval, flow);
         }
     }
 

@@ -32,9 +32,6 @@ pub struct Statement {
     /// Per neighbor, the energy for which the epoch pays this site. Ends that lose a record together
     /// sign the same amount again.
     pub flows_wh: Vec<(SiteId, i64)>,
-    /// Per neighbor, the interval of an earlier flow that has a pending record. The neighbor may have
-    /// saved it, so it stays valid if the site restores this statement.
-    pub pending_intervals: Vec<(SiteId, Interval)>,
     /// The account at the time of writing, from which a restarted site can continue.
     pub checkpoint: Checkpoint,
 }

@@ -103,25 +103,20 @@ impl Summary {
         self.chains.values().map(|chain| chain.saved_wh).sum()
     }
 
-    /// The energy in the pending record and the unrecorded flows with `peer`, positive if this site is
-    /// paid.
-    pub fn get_unsaved_wh(&self, peer: SiteId) -> i64 {
+    /// The energy that a clearing expects the link with `peer` to pay this site: its pending record
+    /// and its unrecorded flows.
+    ///
+    /// While the peer is unreachable, the flows clear over other links instead, and a later clearing
+    /// reverses that. Restored ones do not, because their records were probably saved.
+    pub(crate) fn get_unsaved_wh(&self, peer: SiteId, is_reachable: bool) -> i64 {
         let chain = self.chains.get(&peer);
+        let pending_wh = (chain.and_then(Chain::get_pending_record))
+            .map_or(0, |record| record.get_receivable_wh(self.identity.site));
+        if !is_reachable && !self.flows.has_restored_flow(peer) {
+            return pending_wh;
+        }
         let recorded = chain.and_then(Chain::get_recorded_interval);
-        let pending = chain.and_then(Chain::get_pending_record);
-        self.flows.sum_valid_wh(peer, recorded)
-            + pending.map_or(0, |record| record.get_receivable_wh(self.identity.site))
-    }
-
-    /// Per current neighbor, the interval of its pending record. A zero record has `Interval::MAX`,
-    /// so that the size of a sealed statement does not depend on an amount.
-    pub(crate) fn list_pending_intervals(&self) -> Vec<(SiteId, Interval)> {
-        let find_interval = |peer: &SiteId| {
-            let record = self.chains.get(peer)?.get_pending_record()?;
-            let interval = (record.energy_wh != 0).then_some(record.interval);
-            Some((*peer, interval.unwrap_or(Interval::MAX)))
-        };
-        self.links.keys().filter_map(find_interval).collect()
+        pending_wh + self.flows.sum_unrecorded_wh(peer, recorded)
     }
 
     /// The newest interval that is saved on every current link.

@@ -2,8 +2,8 @@
 //!
 //! A link's witnesses are the other neighbors of its two ends. Each holds its end's statements, and
 //! any may hold a third copy. A link gets a flow only while a write quorum of them is reachable, and
-//! every read quorum overlaps it. If a read quorum returns no statement with an unrecorded flow, any
-//! lost record is therefore zero, and signing it again yields the same bytes.
+//! every read quorum overlaps it. A read quorum therefore returns each flow to at least one end. If both
+//! ends then have flows for the same intervals, signing any lost record again yields the same bytes.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -14,6 +14,8 @@ pub(crate) struct Evidence {
     pub is_caught_up: bool,
     pub chain_age: ChainAge,
     pub gap: Gap,
+    /// The intervals of the unsaved flows, one bit each. `None` once caught up, or if a flow is unknown.
+    pub flow_mask: Option<u64>,
     pub witness_count: u8,
     /// The witnesses that have returned all they hold since the start.
     pub answered_count: u8,
@@ -75,18 +77,18 @@ impl LinkEvidence {
         let has_age = |age| self.0.iter().any(|end| end.chain_age == age);
         let witness_count = self.sum_counts(|end| end.witness_count);
         let has_all_answers = self.sum_counts(|end| end.answered_count) >= witness_count;
-        let has_read_quorum = match self.0[0].gap.max(self.0[1].gap) {
-            Gap::None => {
-                has_all_answers
-                    || self.sum_counts(|end| end.intact_count) + self.get_write_quorum()
-                        > witness_count
-            }
-            Gap::Flow => has_all_answers,
+        let has_read_quorum =
+            self.sum_counts(|end| end.intact_count) + self.get_write_quorum() > witness_count;
+        let [own_mask, peer_mask] = self.0.map(|end| end.flow_mask);
+        let has_equal_flows = own_mask.is_some() && own_mask == peer_mask;
+        let is_reproducible = match self.0[0].gap.max(self.0[1].gap) {
+            Gap::None => has_all_answers || has_read_quorum,
+            Gap::Flow => has_all_answers || (has_read_quorum && has_equal_flows),
             Gap::Record => false,
         };
         self.0.iter().any(|end| end.is_caught_up)
             || has_age(ChainAge::Current)
-            || has_read_quorum
+            || is_reproducible
             || (has_age(ChainAge::Recent) && is_timed_out)
     }
 
@@ -142,6 +144,24 @@ mod tests {
             assert!(evidence.has_write_quorum() && evidence.can_trust_head(false));
             evidence.0[1].gap = Gap::Flow;
             assert!(!evidence.can_trust_head(true));
+        }
+    }
+
+    #[test]
+    fn restored_flows_need_a_read_quorum_and_equal_intervals() {
+        for (present_mask, flow_masks, expected) in [
+            (0b011_011, [Some(0b110), Some(0b110)], true),
+            (0b011_011, [Some(0b110), Some(0b010)], false),
+            (0b011_011, [None, None], false),
+            (0b001_011, [Some(0b110), Some(0b110)], false),
+            (0b111_111, [Some(0b110), Some(0b010)], true),
+        ] {
+            let mut evidence = build_evidence([3, 3], present_mask);
+            for (end, flow_mask) in evidence.0.iter_mut().zip(flow_masks) {
+                (end.gap, end.flow_mask) = (Gap::Flow, flow_mask);
+            }
+            let is_trusted = evidence.can_trust_head(true);
+            assert_eq!(is_trusted, expected, "{present_mask:b} {flow_masks:?}");
         }
     }
 }

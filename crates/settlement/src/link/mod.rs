@@ -7,7 +7,7 @@ mod transport;
 use crate::account::Account;
 use crate::book::Book;
 use crate::exchange::{Flow, Party};
-use crate::flows::MAX_UNSAVED_FLOW_COUNT;
+use crate::flows::{MAX_BACKLOG, MAX_UNSAVED_FLOW_COUNT};
 use crate::pacing::Pacing;
 use crate::store_queue::RequestNumber;
 use crate::wire::{KeyringTransfer, LinkState, Sync};
@@ -23,8 +23,6 @@ use std::time::Duration;
 pub(crate) use transport::Transmission;
 use transport::Transport;
 
-/// After an outage, a link gets zero records for at most this many past intervals.
-const MAX_BACKLOG: Interval = 64;
 /// How long two restarted ends wait for their other neighbors if a chain is [`ChainAge::Recent`].
 const HOLDER_TIMEOUT: Duration = Duration::from_secs(5);
 pub(crate) const MAX_CHECKPOINT_LENGTH: usize = 256;
@@ -208,13 +206,6 @@ impl Link {
         self.is_caught_up() && !self.peer_state.as_ref().is_some_and(has_quorum)
     }
 
-    /// Returns the unrecorded flows to the carried balance. Restored ones stay, because their records
-    /// may have been saved and must be signed again unchanged.
-    pub fn discard_flows(&mut self, book: &mut Book) {
-        let flows = &mut book.summary.flows;
-        self.is_stale |= !flows.has_restored_flow(self.peer) && flows.discard_flows(self.peer);
-    }
-
     /// Takes the steps of the exchange that the peer's latest state allows.
     pub fn advance_exchange(&mut self, context: &mut Context) {
         self.is_stale |= (self.holder_timeout.take_if(|time| context.now >= *time)).is_some();
@@ -330,7 +321,7 @@ impl Link {
         let summary = &context.book.summary;
         (Some(interval) <= summary.last_statement).then_some(Flow {
             interval,
-            receivable_wh: summary.flows.get_valid_wh(self.peer, interval),
+            receivable_wh: summary.flows.get_receivable_wh(self.peer, interval),
             tariff_micros_per_kwh: context.manifest.parameters.tariff_micros_per_kwh,
         })
     }

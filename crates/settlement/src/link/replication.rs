@@ -119,8 +119,6 @@ impl Link {
                 let backup = match read.series {
                     Series::Statements => decode(&entry.bytes).map(|mut statement: Statement| {
                         statement.flows_wh.truncate(MAX_BACKUP_FLOW_COUNT);
-                        (statement.pending_intervals)
-                            .truncate(MAX_BACKUP_FLOW_COUNT - statement.flows_wh.len());
                         Backup::Statement(statement)
                     }),
                     _ => decode(&entry.bytes).map(Backup::Record),

@@ -53,6 +53,7 @@ impl Ledger {
                     .filter(|other| other.peer_disk == DiskState::Intact);
                 evidence.intact_count = intact.count() as u8;
                 evidence.gap = self.find_gap(link.peer);
+                evidence.flow_mask = self.book.summary.flows.build_interval_mask(link.peer);
                 evidence.chain_age = self.find_chain_age(account, link.peer, evidence.gap);
                 let has_holder = answered.into_iter().any(|other| Some(other.peer) == holder);
                 has_checked_copies = match evidence.gap {

@@ -250,17 +250,12 @@ impl Ledger {
     }
 
     fn build_contribution(
-        &mut self,
+        &self,
         presence: &Presence,
         interval: Interval,
         totals: Totals,
         manifest: &NodeManifest,
     ) -> Contribution {
-        for link in &mut self.links {
-            if !presence.is_reachable(link.peer) {
-                link.discard_flows(&mut self.book);
-            }
-        }
         let (book, summary) = (&self.book, &self.book.summary);
         let peers = self.links.iter().map(|link| {
             let is_usable = presence.is_reachable(link.peer) && link.can_record(book, interval);
@@ -281,7 +276,7 @@ impl Ledger {
             let unsaved_wh: i64 = self
                 .links
                 .iter()
-                .map(|link| summary.get_unsaved_wh(link.peer))
+                .map(|link| summary.get_unsaved_wh(link.peer, presence.is_reachable(link.peer)))
                 .sum();
             let balance_wh =
                 uncorrected_wh - summary.correction_wh - summary.get_saved_wh() - unsaved_wh;
@@ -311,7 +306,6 @@ impl Ledger {
             correction_wh: decision.correction_wh,
             outcome: decision.outcome,
             flows_wh: decision.flows_wh,
-            pending_intervals: self.book.summary.list_pending_intervals(),
             checkpoint: (account.build_checkpoint(now))
                 .expect("a closed interval implies a clock")
                 .remove_outage(),

@@ -7,6 +7,7 @@ mod exposure;
 mod forks;
 mod harness;
 mod key_changes;
+mod lost_records;
 mod random_faults;
 mod third_copies;
 

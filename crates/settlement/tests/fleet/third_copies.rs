@@ -8,13 +8,13 @@ use nexbridge_settlement::{Interval, LinkStatus, MemoryDisk};
 use rand::Rng;
 
 const SITE_COUNT: usize = 6;
-const HOLDER: usize = 2;
+pub const HOLDER: usize = 2;
 
-fn build_fleet(seed: u64) -> Fleet {
+pub fn build_fleet(seed: u64) -> Fleet {
     Fleet::new(SITE_COUNT, &build_ring(SITE_COUNT, &[1, 2]), seed)
 }
 
-fn restart_ends(fleet: &mut Fleet, history: &mut History, disks: [MemoryDisk; 2]) {
+pub fn restart_ends(fleet: &mut Fleet, history: &mut History, disks: [MemoryDisk; 2]) {
     history.observe_ledgers(fleet);
     for (index, disk) in disks.into_iter().enumerate() {
         replace_disk(fleet, index, disk);
@@ -22,12 +22,12 @@ fn restart_ends(fleet: &mut Fleet, history: &mut History, disks: [MemoryDisk; 2]
     (0..2).for_each(|index| fleet.start_site(index));
 }
 
-fn get_saved_interval(fleet: &Fleet) -> Option<Interval> {
+pub fn get_saved_interval(fleet: &Fleet) -> Option<Interval> {
     let summary = fleet.sites[0].disk.read_view()?.summary;
     summary.chains.get(&1)?.get_saved_interval()
 }
 
-fn assert_recovered(mut fleet: Fleet, mut history: History) {
+pub fn assert_recovered(mut fleet: Fleet, mut history: History) {
     history.observe_ledgers(&fleet);
     for index in 0..SITE_COUNT {
         if fleet.is_member(index) {
@@ -161,7 +161,7 @@ fn interrupt_fleet(fleet: &mut Fleet, kill_ms: u64, absent_sites: &[usize]) {
     }
 }
 
-fn find_record_wh(fleet: &Fleet, (a, b): (usize, usize), interval: Interval) -> Option<i64> {
+pub fn find_record_wh(fleet: &Fleet, (a, b): (usize, usize), interval: Interval) -> Option<i64> {
     let view = fleet.sites[a].disk.read_view()?;
     let mut records = view.intervals.get(&interval)?.saved.iter();
     let saved = records.find(|saved| saved.signed.record.site_b as usize == b)?;
