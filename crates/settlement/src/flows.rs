@@ -49,6 +49,21 @@ impl UnsavedFlows {
         self.iterate_flows(peer).any(|(_, flow)| flow.is_restored)
     }
 
+    /// The end of the sequence of flows that follows `saved` without a gap, or `saved` if there is none.
+    pub(crate) fn find_last_consecutive_interval(
+        &self,
+        peer: SiteId,
+        saved: Option<Interval>,
+    ) -> Option<Interval> {
+        (self.iterate_flows(peer)).fold(saved, |last, (&interval, _)| {
+            if interval.checked_sub(1) == last {
+                Some(interval)
+            } else {
+                last
+            }
+        })
+    }
+
     /// Sets bit `interval % MAX_BACKLOG` for each flow. `None` if an amount is unknown.
     pub(crate) fn build_interval_mask(&self, peer: SiteId) -> Option<u64> {
         (self.iterate_flows(peer)).try_fold(0, |mask, (interval, flow)| {

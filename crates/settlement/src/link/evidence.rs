@@ -13,6 +13,8 @@ pub(crate) struct Evidence {
     /// The site has been running since the link caught up.
     pub is_caught_up: bool,
     pub chain_age: ChainAge,
+    /// The age that the chain would have with the records of the consecutive flows after its head.
+    pub flow_age: ChainAge,
     pub gap: Gap,
     /// The intervals of the unsaved flows, one bit each. `None` once caught up, or if a flow is unknown.
     pub flow_mask: Option<u64>,
@@ -74,14 +76,18 @@ impl LinkEvidence {
     /// The record that a recent chain may lack was saved less than an interval before the start, so no
     /// copy of it is promised. Absent witnesses delay such a link only until `is_timed_out`.
     pub fn can_trust_head(self, is_timed_out: bool) -> bool {
-        let has_age = |age| self.0.iter().any(|end| end.chain_age == age);
+        let gap = self.0[0].gap.max(self.0[1].gap);
+        let [own_mask, peer_mask] = self.0.map(|end| end.flow_mask);
+        let has_equal_flows = gap != Gap::Record && own_mask.is_some() && own_mask == peer_mask;
+        let has_age = |age| {
+            (self.0.iter())
+                .any(|end| end.chain_age == age || (has_equal_flows && end.flow_age == age))
+        };
         let witness_count = self.sum_counts(|end| end.witness_count);
         let has_all_answers = self.sum_counts(|end| end.answered_count) >= witness_count;
         let has_read_quorum =
             self.sum_counts(|end| end.intact_count) + self.get_write_quorum() > witness_count;
-        let [own_mask, peer_mask] = self.0.map(|end| end.flow_mask);
-        let has_equal_flows = own_mask.is_some() && own_mask == peer_mask;
-        let is_reproducible = match self.0[0].gap.max(self.0[1].gap) {
+        let is_reproducible = match gap {
             Gap::None => has_all_answers || has_read_quorum,
             Gap::Flow => has_all_answers || (has_read_quorum && has_equal_flows),
             Gap::Record => false,

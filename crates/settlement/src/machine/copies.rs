@@ -5,9 +5,9 @@
 
 use super::Ledger;
 use super::presence::Presence;
-use crate::SiteId;
 use crate::account::Account;
 use crate::link::{ChainAge, DiskState, Evidence, Gap, Link};
+use crate::{Interval, SiteId};
 use nexbridge_types::Instant;
 use std::time::Duration;
 
@@ -53,8 +53,12 @@ impl Ledger {
                     .filter(|other| other.peer_disk == DiskState::Intact);
                 evidence.intact_count = intact.count() as u8;
                 evidence.gap = self.find_gap(link.peer);
-                evidence.flow_mask = self.book.summary.flows.build_interval_mask(link.peer);
-                evidence.chain_age = self.find_chain_age(account, link.peer, evidence.gap);
+                let flows = &self.book.summary.flows;
+                let saved = self.book.get_saved_interval(link.peer);
+                let last_flow = flows.find_last_consecutive_interval(link.peer, saved);
+                evidence.flow_mask = flows.build_interval_mask(link.peer);
+                evidence.chain_age = self.find_chain_age(account, saved, evidence.gap);
+                evidence.flow_age = self.find_chain_age(account, last_flow, evidence.gap);
                 let has_holder = answered.into_iter().any(|other| Some(other.peer) == holder);
                 has_checked_copies = match evidence.gap {
                     Gap::None => has_holder || evidence.intact_count > evidence.witness_count / 2,
@@ -80,8 +84,7 @@ impl Ledger {
     }
 
     /// A lost record is for an interval that had ended when the ledger was opened.
-    fn find_chain_age(&self, account: &Account, peer: SiteId, gap: Gap) -> ChainAge {
-        let saved = self.book.get_saved_interval(peer);
+    fn find_chain_age(&self, account: &Account, saved: Option<Interval>, gap: Gap) -> ChainAge {
         match self.count_ended_intervals(account) {
             Some(count) if count.checked_sub(1) <= saved => ChainAge::Current,
             Some(count) if count.checked_sub(2) <= saved && gap != Gap::Record => ChainAge::Recent,

@@ -58,3 +58,17 @@ fn ends_that_restore_the_same_flows_need_only_a_read_quorum() {
     assert_eq!(get_saved_interval(&fleet), Some(4));
     assert_recovered(fleet, history);
 }
+
+#[test]
+fn ends_that_restore_a_flow_for_every_interval_need_no_quorum() {
+    let (mut fleet, mut history) = (build_fleet(3), History::default());
+    fleet.run_until(39_000);
+    let expected = find_record_wh(&fleet, (0, 1), 2);
+    assert!(expected.is_some_and(|energy_wh| energy_wh != 0));
+    // Site 5 is a neighbor of both ends, and the only one that remains.
+    (2..5).for_each(|index| fleet.kill_site(index));
+    restart_ends(&mut fleet, &mut history, Default::default());
+    fleet.run_until(49_000);
+    assert_eq!(find_record_wh(&fleet, (0, 1), 2), expected);
+    history.observe_ledgers(&fleet);
+}
