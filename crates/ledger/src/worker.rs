@@ -178,14 +178,15 @@ impl Worker {
         Ok(StoreResponse::Completed(results.collect::<Result<_, _>>()?))
     }
 
-    /// Overwrites the file in place, which needs no free space. The checksum exposes a torn write.
+    /// Overwrites the file in place, which needs no free space. The checksum exposes a torn write. The
+    /// first write reserves space, because a checkpoint grows while the disk is full.
     fn write_checkpoint(&self, files: &Files, write: &CheckpointWrite) {
-        let bytes = write.checkpoints.to_bytes(self.identity);
+        let mut bytes = write.checkpoints.to_bytes(self.identity);
         let write_bytes = |file: &File| -> io::Result<()> {
-            file.write_all_at(&bytes, 0)?;
-            if file.metadata()?.len() > bytes.len() as u64 {
-                file.set_len(bytes.len() as u64)?;
+            if file.metadata()?.len() < Checkpoints::RESERVED_LENGTH as u64 {
+                bytes.resize(bytes.len().max(Checkpoints::RESERVED_LENGTH), 0);
             }
+            file.write_all_at(&bytes, 0)?;
             if write.is_synchronized {
                 file.sync_data()?;
             }

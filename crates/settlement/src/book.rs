@@ -117,7 +117,7 @@ impl Book {
             return;
         }
         self.first_own_statement.get_or_insert(statement.interval);
-        self.summary.checkpoint = Some(statement.checkpoint);
+        self.summary.checkpoint = Some(statement.checkpoint.clone());
         self.write_statement(statement);
     }
 

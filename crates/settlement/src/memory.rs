@@ -22,6 +22,7 @@ struct Contents {
     synchronized_checkpoints: Option<Checkpoints>,
     keyring: Option<Keyring>,
     is_full: bool,
+    overwrites_in_place: bool,
 }
 
 /// A handle to a simulated data directory. A clone refers to the same one.
@@ -46,6 +47,11 @@ impl MemoryDisk {
 
     pub fn set_full(&self, is_full: bool) {
         self.lock_contents().is_full = is_full;
+    }
+
+    /// Makes checkpoint writes succeed on a full disk, as on a file system without copy-on-write.
+    pub fn allow_overwrites_in_place(&self) {
+        self.lock_contents().overwrites_in_place = true;
     }
 
     /// The newest interval that is durably saved on all of the site's links.
@@ -160,7 +166,7 @@ impl MemoryService {
         }
         if let Some(write) = self.settlement.poll_checkpoint() {
             let mut contents = self.disk.lock_contents();
-            if !contents.is_full {
+            if !contents.is_full || contents.overwrites_in_place {
                 contents.checkpoints = Some(write.checkpoints);
                 if write.is_synchronized {
                     contents.synchronized_checkpoints = contents.checkpoints.clone();

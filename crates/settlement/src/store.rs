@@ -54,7 +54,7 @@ pub struct StoreRequest {
 }
 
 /// The state that changes too often for a commit.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Checkpoints {
     pub own: Checkpoint,
     /// The neighbors' sealed checkpoints, each with its owner.
@@ -62,18 +62,24 @@ pub struct Checkpoints {
 }
 
 impl Checkpoints {
-    /// `own` has a checksum of its own and fits in the first sector, so a torn write loses only `held`.
+    /// The length to reserve on the disk. It covers 8 neighbors and the most boundaries.
+    pub const RESERVED_LENGTH: usize = 16_384;
+
+    /// A compact copy of `own` has a checksum of its own and fits in the first sector, so a torn write
+    /// loses only `held` and the older boundaries.
     pub fn to_bytes(&self, identity: Identity) -> Vec<u8> {
-        let own_bytes = encode_checked(&(identity, self.own));
-        [encode(&own_bytes), encode_checked(&self.held)].concat()
+        let compact_bytes = encode_checked(&(identity, self.own.to_compact(1)));
+        encode(&(compact_bytes, encode_checked(self)))
     }
 
-    /// Returns `None` if `own` is damaged or was written under another `identity`.
+    /// Ignores trailing bytes. Returns `None` if the first sector is damaged or was written under
+    /// another `identity`.
     pub fn from_bytes(mut bytes: &[u8], identity: Identity) -> Option<Self> {
-        let own_bytes = Vec::<u8>::deserialize(&mut bytes).ok()?;
-        let (stored_identity, own): (Identity, _) = decode_checked(&own_bytes)?;
-        let held = decode_checked(bytes).unwrap_or_default();
-        (stored_identity == identity).then_some(Self { own, held })
+        let mut read_section = || Vec::<u8>::deserialize(&mut bytes).ok();
+        let (stored_identity, own): (Identity, _) = decode_checked(&read_section()?)?;
+        let complete = read_section().and_then(|section| decode_checked(&section));
+        let held = Vec::new();
+        (stored_identity == identity).then(|| complete.unwrap_or(Self { own, held }))
     }
 }
 
@@ -115,10 +121,11 @@ mod tests {
         };
         let own = Checkpoint::deserialize(&mut &[0; 256][..]).unwrap();
         let checkpoints = Checkpoints {
-            own,
+            own: own.clone(),
             held: vec![(3, vec![9; 600])],
         };
         let mut bytes = checkpoints.to_bytes(identity);
+        bytes.resize(Checkpoints::RESERVED_LENGTH, 0);
         assert_eq!(Checkpoints::from_bytes(&bytes, identity), Some(checkpoints));
         assert_eq!(
             Checkpoints::from_bytes(
@@ -132,7 +139,7 @@ mod tests {
         );
         bytes[512..].fill(0);
         let expected = Checkpoints {
-            own,
+            own: own.to_compact(1),
             held: Vec::new(),
         };
         assert_eq!(Checkpoints::from_bytes(&bytes, identity), Some(expected));

@@ -3,6 +3,8 @@
 //! The totals are the sum of two parts: what this process has observed, and a base taken from the
 //! checkpoints of earlier processes. A better checkpoint may replace the base at any time.
 
+mod boundaries;
+mod checkpoint;
 mod estimate;
 mod gap;
 mod meter;
@@ -15,12 +17,13 @@ mod share;
 mod tests;
 mod undated;
 
+pub(crate) use boundaries::MAX_SENT_BOUNDARY_COUNT;
+pub use checkpoint::Checkpoint;
 pub use schedule::Schedule;
-pub use segment::{Checkpoint, Totals};
+pub use segment::Totals;
 
 use crate::Interval;
-use estimate::REVERT_TIME;
-use gap::MeterSample;
+use boundaries::MAX_BOUNDARY_COUNT;
 use meter::Meter;
 use nexbridge_types::{BatteryReading, Instant, Nameplate, Power, RoundReport};
 use plausibility::Plausibility;
@@ -34,8 +37,6 @@ use undated::UndatedTotals;
 
 /// How long the end of an interval waits for the next meter reading.
 const READING_TIMEOUT: Duration = Duration::from_millis(2_500);
-/// Closed intervals kept while no statement can be written. Beyond that, the oldest are combined.
-const MAX_CLOSED_COUNT: usize = 300;
 
 /// The end of an interval that awaits its meter reading.
 struct Boundary {
@@ -149,27 +150,11 @@ impl Account {
         self.position.handle_expiry(now);
     }
 
-    pub fn handle_checkpoint(&mut self, checkpoint: &Checkpoint) {
-        self.base = self.merge_checkpoint(checkpoint);
-    }
-
-    pub fn is_improved_by(&self, checkpoint: &Checkpoint) -> bool {
-        self.merge_checkpoint(checkpoint) != self.base
-    }
-
-    fn merge_checkpoint(&self, checkpoint: &Checkpoint) -> Option<Segment> {
-        if checkpoint.process_id == self.process_id {
-            return self.base;
-        }
-        let (segment, limits) = (checkpoint.segment, self.get_limits());
-        let merged = (self.base).map(|base| base.merge_segment(segment, self.schedule, limits));
-        merged.or(Some(segment))
-    }
-
     pub fn advance_time(&mut self, now: Instant) {
         let Some(clock) = self.clock else { return };
         let now_ms = clock.to_fleet_ms(now);
-        let has_history = !self.closed.is_empty() || self.base.is_some_and(|b| b.observed_ms > 0);
+        let has_history = !self.closed.is_empty()
+            || (self.base.as_ref()).is_some_and(|base| base.observed_ms > 0);
         if now_ms < self.schedule.origin_ms && !has_history {
             (self.started_at, self.base) = (now, None);
             self.share.reset_total(now);
@@ -225,7 +210,7 @@ impl Account {
     /// The interval in which the account began.
     pub fn get_first_interval(&self) -> Option<Interval> {
         let own_start_ms = self.clock?.to_fleet_ms(self.started_at);
-        let start_ms = self.base.map_or(own_start_ms, |base| base.start_ms);
+        let start_ms = (self.base.as_ref()).map_or(own_start_ms, |base| base.start_ms);
         Some(self.schedule.get_interval(start_ms))
     }
 
@@ -237,63 +222,23 @@ impl Account {
         let Some(base) = self.build_base(&own) else {
             return closed.map(|_| own_totals);
         };
-        match base.boundary {
-            Some((index, totals)) if interval <= index => (interval == index).then_some(totals),
-            _ => {
-                let end_ms = self.schedule.get_end_ms(interval);
-                Some(base.extend_totals(&own, end_ms, self.get_limits()) + own_totals)
-            }
+        if Some(interval) <= base.boundaries.get_last_interval() {
+            return base.boundaries.get_totals(interval);
         }
+        let end_ms = self.schedule.get_end_ms(interval);
+        Some(base.extend_totals(&own, end_ms, self.get_limits()) + own_totals)
     }
 
-    /// Forgets totals that no interval from `interval` on needs.
-    pub fn discard_totals_before(&mut self, interval: Interval) {
+    /// Forgets the totals that the stored statements up to `stored_interval` make redundant, except
+    /// those that a checkpoint for a neighbor may need.
+    pub fn discard_stored_totals(&mut self, stored_interval: Interval) {
+        let interval = (stored_interval + 1).saturating_sub(MAX_SENT_BOUNDARY_COUNT);
+        if let Some(base) = &mut self.base {
+            base.boundaries.discard_before(interval);
+        }
         while (self.closed.get(1)).is_some_and(|(index, _)| *index <= interval) {
             self.closed.pop_front();
         }
-    }
-
-    /// The share runs half a period ahead, which is the expected time of a crash after this point.
-    pub fn build_checkpoint(&self, now: Instant) -> Option<Checkpoint> {
-        let own = self.build_own_segment(now, self.schedule.get_checkpoint_period() / 2)?;
-        Some(Checkpoint {
-            process_id: self.process_id,
-            segment: self.build_base(&own).map_or(own, |base| {
-                base.append_segment(&own, self.schedule, self.get_limits())
-            }),
-        })
-    }
-
-    /// Like [`Self::build_checkpoint`], but falls back on the base while the time is unknown.
-    pub fn build_best_checkpoint(&self, now: Instant) -> Option<Checkpoint> {
-        let base = self.base.map(|segment| Checkpoint {
-            process_id: !self.process_id,
-            segment,
-        });
-        self.build_checkpoint(now).or(base)
-    }
-
-    fn build_base(&self, own: &Segment) -> Option<Segment> {
-        let has_samples = self.base.is_some_and(|base| base.samples.is_some());
-        let Some(time) = self.zero_reading_at.filter(|_| !has_samples) else {
-            return self.base;
-        };
-        let sample = MeterSample {
-            time_ms: self.clock?.to_fleet_ms(time),
-            ..MeterSample::default()
-        };
-        let empty = Segment {
-            end_ms: own.start_ms,
-            observed_ms: 0,
-            totals: Totals::default(),
-            boundary: None,
-            ..*own
-        };
-        Some(Segment {
-            samples: Some([sample; 2]),
-            forecast_ms: 0,
-            ..self.base.unwrap_or(empty)
-        })
     }
 
     fn get_limits(&self) -> Plausibility {
@@ -310,61 +255,6 @@ impl Account {
         }
     }
 
-    /// Makes the totals of a closed interval relative to the first sample of this process's segment.
-    fn rebase_totals(&self, totals: Totals) -> Totals {
-        let meter = self.meter.as_ref();
-        Totals {
-            metered_wh: meter.map_or(0, |meter| meter.rebase_provisional_wh(totals.metered_wh)),
-            ..totals
-        }
-    }
-
-    fn build_own_segment(&self, now: Instant, lead_time: Duration) -> Option<Segment> {
-        let clock = self.clock?;
-        let meter = self.meter.as_ref();
-        let samples = meter.and_then(Meter::get_ends).map(|ends| {
-            ends.map(|end| MeterSample {
-                time_ms: clock.to_fleet_ms(end.reading_time),
-                power_w: end.power_w.try_into().unwrap_or(0),
-                registers: end.registers,
-                distance_ms: end.distance.as_millis().try_into().unwrap_or(u32::MAX),
-                estimates: end.estimates,
-            })
-        });
-        let forecast_ms = meter.map_or(0, |meter| {
-            let age = now - meter.power.last_time;
-            // A battery that does not answer receives no writes either.
-            let duration = REVERT_TIME
-                + if age > READING_TIMEOUT {
-                    Duration::ZERO
-                } else {
-                    age + lead_time
-                };
-            duration.as_millis() as u16
-        });
-        Some(Segment {
-            start_ms: clock.to_fleet_ms(self.started_at),
-            end_ms: clock.to_fleet_ms(now),
-            observed_ms: (now - self.started_at).as_millis() as u64,
-            samples,
-            forecast_ms,
-            totals: Totals {
-                metered_wh: meter.map_or(0, Meter::get_registered_wh),
-                ..self.get_own_totals(now, lead_time)
-            },
-            boundary: (self.closed.back())
-                .filter(|_| self.has_observed_boundary(clock))
-                .map(|(interval, totals)| (*interval, self.rebase_totals(*totals))),
-            outage: None,
-        })
-    }
-
-    /// False while the only closed interval is the one that ended before this process started.
-    fn has_observed_boundary(&self, clock: Clock) -> bool {
-        let first_interval = (self.schedule).get_interval(clock.to_fleet_ms(self.started_at));
-        (self.closed.back()).is_some_and(|(interval, _)| *interval >= first_interval)
-    }
-
     fn close_interval(&mut self, boundary: &Boundary) {
         let has_ended_before_start = boundary.time <= self.started_at;
         let totals = if has_ended_before_start {
@@ -376,7 +266,7 @@ impl Account {
     }
 
     fn push_closed(&mut self, interval: Interval, totals: Totals) {
-        if self.closed.len() >= MAX_CLOSED_COUNT {
+        if self.closed.len() >= MAX_BOUNDARY_COUNT {
             self.closed.remove(1);
         }
         self.closed.push_back((interval, totals));

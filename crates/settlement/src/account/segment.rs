@@ -1,13 +1,13 @@
 //! Cumulative totals over a span of fleet time, and how spans from different processes combine.
 
 use super::Schedule;
+use super::boundaries::Boundaries;
 use super::gap::{Gap, MeterSample};
 use super::plausibility::Plausibility;
 use crate::Interval;
 use crate::codec::{deserialize_padded, serialize_padded};
 use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::{Add, AddAssign, Sub};
-use std::time::Duration;
 
 /// How long after a restart a checkpoint of the previous process can still add its share.
 const OUTAGE_LIFETIME_MS: u64 = 3_600_000;
@@ -70,7 +70,7 @@ pub(super) struct Outage {
     totals: Totals,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Segment {
     pub start_ms: u64,
     pub end_ms: u64,
@@ -85,12 +85,8 @@ pub(super) struct Segment {
     /// How long the battery is expected to keep the power of the last sample, if the process stops.
     pub forecast_ms: u16,
     pub totals: Totals,
-    /// The newest interval that was closed within the span, and the totals at its end.
-    #[borsh(
-        serialize_with = "serialize_padded",
-        deserialize_with = "deserialize_padded"
-    )]
-    pub boundary: Option<(Interval, Totals)>,
+    /// The newest intervals that were closed within the span.
+    pub boundaries: Boundaries,
     /// The longest recent one.
     pub outage: Option<Outage>,
 }
@@ -125,14 +121,15 @@ impl Segment {
         let Gap { from, to, .. } = self.find_gap(later, limits)?;
         let interval = schedule.get_interval(from.time_ms);
         let end_ms = schedule.get_end_ms(interval);
-        let is_open = self.boundary.is_none_or(|(closed, _)| closed < interval);
+        let is_open = self.boundaries.get_last_interval() < Some(interval);
         (is_open && end_ms < to.time_ms && to.distance_ms == 0)
             .then(|| (interval, self.extend_totals(later, end_ms, limits)))
     }
 
     pub fn append_segment(&self, later: &Self, schedule: Schedule, limits: Plausibility) -> Self {
         let offset = self.extend_totals(later, u64::MAX, limits);
-        let boundary = (later.boundary).map(|(interval, totals)| (interval, offset + totals));
+        let later_boundaries =
+            (later.boundaries.iter()).map(|(interval, totals)| (interval, offset + totals));
         let new_outage = Outage {
             start_ms: self.end_ms,
             end_ms: later.start_ms,
@@ -156,9 +153,10 @@ impl Segment {
                 .samples
                 .map_or(self.forecast_ms, |_| later.forecast_ms),
             totals: offset + later.totals,
-            boundary: boundary
-                .or_else(|| self.find_gap_boundary(later, schedule, limits))
-                .or(self.boundary),
+            boundaries: (self.boundaries.iter())
+                .chain(self.find_gap_boundary(later, schedule, limits))
+                .chain(later_boundaries)
+                .collect(),
             outage: [self.outage, Some(new_outage), later_outage]
                 .into_iter()
                 .flatten()
@@ -181,10 +179,13 @@ impl Segment {
             let mut pair = [self, other];
             pair.sort_by_key(|segment| segment.end_ms);
             let [older, newer] = pair;
-            (newer.fill_outage(&older, schedule)).unwrap_or_else(|| {
+            (newer.clone().fill_outage(&older, schedule)).unwrap_or_else(|| {
                 match older.observed_ms > newer.observed_ms {
                     true => older,
-                    false => newer.inherit_forecast(&older).inherit_outage(&older),
+                    false => newer
+                        .inherit_forecast(&older)
+                        .inherit_outage(&older)
+                        .inherit_boundaries(&older),
                 }
             })
         }
@@ -203,10 +204,13 @@ impl Segment {
         };
         self.totals += increase;
         self.observed_ms += older.observed_ms - outage.observed_ms;
-        self.boundary = (self.boundary)
+        let later_boundaries = (self.boundaries.iter())
             .filter(|(interval, _)| schedule.get_end_ms(*interval) >= older.end_ms)
-            .map(|(interval, totals)| (interval, totals + increase))
-            .or(older.boundary);
+            .map(|(interval, totals)| (interval, totals + increase));
+        self.boundaries = (self.boundaries.iter())
+            .chain(older.boundaries.iter())
+            .chain(later_boundaries)
+            .collect();
         self.outage = Some(Outage {
             start_ms: older.end_ms,
             observed_ms: older.observed_ms,
@@ -216,7 +220,19 @@ impl Segment {
         Some(self)
     }
 
-    /// Restores what [`Checkpoint::remove_outage`] has removed, if the segment merely continues `older`.
+    /// Restores the boundaries that a compact checkpoint omits, if both totals count from one start.
+    fn inherit_boundaries(mut self, older: &Self) -> Self {
+        if self.start_ms.abs_diff(older.start_ms) <= MAX_CLOCK_JITTER_MS {
+            self.boundaries = older
+                .boundaries
+                .iter()
+                .chain(self.boundaries.iter())
+                .collect();
+        }
+        self
+    }
+
+    /// Restores the outage that a compact checkpoint omits, if the segment merely continues `older`.
     fn inherit_outage(mut self, older: &Self) -> Self {
         let observed_ms = older.observed_ms + (self.end_ms - older.end_ms);
         if self.observed_ms.abs_diff(observed_ms) <= MAX_CLOCK_JITTER_MS {
@@ -236,37 +252,5 @@ impl Segment {
             self.forecast_ms = self.forecast_ms.max(forecast_ms.unwrap_or(0));
         }
         self
-    }
-}
-
-/// The whole state of a site's account. It is a cumulative value, so it can be applied repeatedly.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Checkpoint {
-    /// Identifies the process that wrote the checkpoint.
-    pub(super) process_id: u64,
-    pub(super) segment: Segment,
-}
-
-impl Checkpoint {
-    /// Lengthens the forecast of a checkpoint that may be the newest to survive for `duration` longer.
-    pub(crate) fn extend_forecast(mut self, duration: Duration) -> Self {
-        let duration_ms = &mut self.segment.forecast_ms;
-        *duration_ms = duration_ms.saturating_add(duration.as_millis() as u16 / 2);
-        self
-    }
-
-    /// The form for a neighbor or a statement, which must fit in a message.
-    pub(crate) fn remove_outage(mut self) -> Self {
-        self.segment.outage = None;
-        self
-    }
-
-    /// Whether the meter's baseline would be lost if only `stored` survived.
-    pub(crate) fn has_newer_baseline(&self, stored: Option<&Self>, origin_ms: u64) -> bool {
-        let get_registers = |checkpoint: &Self| Some(checkpoint.segment.samples?[1].registers);
-        match stored.and_then(get_registers) {
-            None => self.segment.samples.is_some(),
-            registers => self.segment.end_ms < origin_ms && get_registers(self) != registers,
-        }
     }
 }

@@ -166,7 +166,7 @@ fn late_checkpoint_from_a_neighbor_restores_the_share_that_an_old_disk_lacks() {
     feed_discharge(&mut second, 12..=39);
     let mut third = start_account(42);
     third.handle_checkpoint(&build_checkpoint(&second, 39));
-    third.handle_checkpoint(&build_checkpoint(&second, 40).remove_outage());
+    third.handle_checkpoint(&build_checkpoint(&second, 40).to_compact(1));
     for index in [5, 9, 7, 9] {
         third.handle_checkpoint(&checkpoints[index]);
     }
@@ -188,9 +188,9 @@ fn forecast_after_a_power_loss_ends_halfway_between_the_newest_copy_and_the_next
     let synchronized = build_checkpoint(&stopped, 10).extend_forecast(Duration::from_secs(4));
     feed_discharge(&mut stopped, [11]);
     let copy = build_checkpoint(&stopped, 11);
-    for checkpoints in [[synchronized, copy], [copy, synchronized]] {
+    for checkpoints in [[&synchronized, &copy], [&copy, &synchronized]] {
         let mut account = start_account(25);
-        for checkpoint in &checkpoints {
+        for checkpoint in checkpoints {
             account.handle_checkpoint(checkpoint);
         }
         // The meter was reset. The site has stopped at 13 s on average, and its battery at 14.75 s.

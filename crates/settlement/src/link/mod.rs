@@ -11,13 +11,14 @@ use crate::flows::{MAX_BACKLOG, MAX_UNSAVED_FLOW_COUNT};
 use crate::pacing::Pacing;
 use crate::store_queue::RequestNumber;
 use crate::wire::{KeyringTransfer, LinkState, Sync};
-use crate::{Checkpoint, Interval, LinkStatus, SavedRecord, SiteId, SiteKeys};
+use crate::{Checkpoint, Interval, LinkStatus, SavedRecord, SiteId, SiteKeys, encode};
 use evidence::LinkEvidence;
 pub(crate) use evidence::{ChainAge, DiskState, Evidence, Gap};
 use nexbridge_types::keys::SignerKey;
+use nexbridge_types::service::MAX_MESSAGE_LENGTH;
 use nexbridge_types::{Instant, Member, NodeManifest};
 use rand_chacha::ChaCha20Rng;
-use replication::Fetch;
+use replication::{Fetch, HEADER_LENGTH};
 use std::collections::BTreeMap;
 use std::time::Duration;
 pub(crate) use transport::Transmission;
@@ -25,7 +26,7 @@ use transport::Transport;
 
 /// How long two restarted ends wait for their other neighbors if a chain is [`ChainAge::Recent`].
 const HOLDER_TIMEOUT: Duration = Duration::from_secs(5);
-pub(crate) const MAX_CHECKPOINT_LENGTH: usize = 256;
+pub(crate) const MAX_CHECKPOINT_LENGTH: usize = 512;
 
 /// The state that all links of a site share.
 pub(crate) struct Context<'a> {
@@ -361,9 +362,13 @@ impl Link {
             // A backup that arrived before the keyring would make the peer drop the older ones.
             let keyring = (context.book.keyring).seal_former_keys(context.keys, context.rng);
             state.keyring = state.keyring.or(keyring.map(KeyringTransfer::Backup));
-            return state;
+        } else {
+            self.add_batches(context, &mut state);
         }
-        self.add_batches(context, &mut state);
+        // Only a long keyring leaves no room for the checkpoint, which the statements also contain.
+        if state.checkpoint.is_some() && HEADER_LENGTH + encode(&state).len() > MAX_MESSAGE_LENGTH {
+            state.checkpoint = None;
+        }
         state
     }
 }

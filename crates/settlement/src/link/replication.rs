@@ -20,7 +20,7 @@ const MAX_ENTRY_LENGTH: usize = 550;
 const MAX_KEYRING_LENGTH: usize = 460;
 const MAX_RESTORE_REQUEST_COUNT: usize = 4;
 /// The part of a message that is not the [`LinkState`].
-const HEADER_LENGTH: usize = 27;
+pub(super) const HEADER_LENGTH: usize = 27;
 
 /// The plaintext of a sealed entry.
 #[derive(BorshSerialize, BorshDeserialize)]

@@ -1,12 +1,12 @@
 //! When a site's checkpoints go to its store and to its neighbors.
 
-use super::{Environment, Site, build_output};
-use crate::Checkpoint;
-use crate::account::Account;
+use super::{Environment, Ledger, Site, build_output};
+use crate::account::{Account, MAX_SENT_BOUNDARY_COUNT};
 use crate::book::Book;
 use crate::link::Transmission;
 use crate::store::{CheckpointWrite, Checkpoints};
 use crate::wire::Message;
+use crate::{Checkpoint, Interval};
 use nexbridge_types::{BatteryReading, Instant};
 use std::time::Duration;
 
@@ -29,6 +29,19 @@ impl Book {
         account.handle_checkpoint(checkpoint);
         self.summary.checkpoint = account.build_best_checkpoint(now);
         self.queue.mark_changed();
+    }
+}
+
+impl Ledger {
+    /// The ended intervals whose statements some neighbor lacks. After a loss of this site's disk, that
+    /// neighbor may be the only one to answer.
+    fn count_sent_boundaries(&self, now: Instant, account: &Account) -> Interval {
+        let site = self.book.summary.identity.site;
+        let held_intervals = (self.links.iter()).map(|link| link.find_copied_interval(site));
+        let held_count = (held_intervals.min().flatten()).map_or(0, |last| last.saturating_add(1));
+        let now_ms = account.clock.map_or(0, |clock| clock.to_fleet_ms(now));
+        let ended_count = account.schedule.get_interval(now_ms);
+        (ended_count.saturating_sub(held_count)).clamp(1, MAX_SENT_BOUNDARY_COUNT)
     }
 }
 
@@ -82,7 +95,7 @@ impl Site {
         self.checkpoint_count += 1;
         let (stored, schedule) = (&mut ledger.book.summary.checkpoint, self.account.schedule);
         if checkpoint.has_newer_baseline(stored.as_ref(), schedule.origin_ms) {
-            *stored = Some(checkpoint);
+            *stored = Some(checkpoint.clone());
             ledger.book.queue.mark_changed();
         }
         let links =
@@ -92,8 +105,8 @@ impl Site {
             holders.extend(self.presence.list_up_gateways());
         }
         if let Some(&holder) = holders.get(self.checkpoint_count % holders.len().max(1)) {
-            let sealed =
-                (environment.keys).seal_value(&checkpoint.remove_outage(), environment.rng);
+            let compact = checkpoint.to_compact(ledger.count_sent_boundaries(now, &self.account));
+            let sealed = environment.keys.seal_value(&compact, environment.rng);
             let message = Message::Checkpoint(sealed);
             (self.messages).push_back(build_output(holder, &message, Transmission::Immediate));
         }

@@ -308,10 +308,15 @@ impl Ledger {
             flows_wh: decision.flows_wh,
             checkpoint: (account.build_checkpoint(now))
                 .expect("a closed interval implies a clock")
-                .remove_outage(),
+                .to_compact(1),
         };
         self.book.write_own_statement(&statement);
-        account.discard_totals_before(interval);
+        if let Some((stored_interval, request)) = self.last_written_statement
+            && self.book.queue.is_completed(request)
+        {
+            account.discard_stored_totals(stored_interval);
+        }
+        self.last_written_statement = Some((interval, self.book.queue.mark_changed()));
         let deadline_ms = account.schedule.get_end_ms(interval) + PIGGYBACK_DEADLINE_MS;
         let deadline = (account.clock).map_or(now, |clock| clock.to_instant(deadline_ms));
         for link in &mut self.links {

@@ -11,6 +11,7 @@ use crate::book::Book;
 use crate::clearing::{Clearing, Corrector, Masks};
 use crate::link::{Link, Transmission};
 use crate::store::{CheckpointWrite, StoreRequest, StoreResponse};
+use crate::store_queue::RequestNumber;
 use crate::wire::Message;
 use crate::{Identity, Interval, Schedule, SiteId, SiteKeys, Summary, decode, encode};
 use intervals::Participation;
@@ -69,6 +70,8 @@ struct Ledger {
     /// When the neighbors have had time to reveal a loss of this site's disk.
     disk_checked_at: Option<Instant>,
     participation: Option<Participation>,
+    /// The interval of the newest statement that this process wrote, and the request that stores it.
+    last_written_statement: Option<(Interval, RequestNumber)>,
 }
 
 /// The parts of [`Settlement`] that [`Site`] borrows.
@@ -187,6 +190,7 @@ impl Settlement {
                     is_resumed: false,
                     disk_checked_at: None,
                     participation: None,
+                    last_written_statement: None,
                 };
                 ledger.update_links(&mut environment, 0);
                 if is_stored {

@@ -10,6 +10,7 @@ mod key_changes;
 mod lost_records;
 mod random_faults;
 mod third_copies;
+mod unstored_statements;
 
 use checks::{History, assert_settled, finish_run, list_statements, sum_positions_wh};
 use harness::{Fleet, INTERVAL_MS, build_ring};
