@@ -32,6 +32,8 @@ struct Register {
     suspect_run: Option<(Sample, Sample)>,
     /// The first sample after `accepted` that read zero.
     first_zero: Option<Sample>,
+    /// Whether any sample after `accepted` has seen the other register fall.
+    has_other_fallen: bool,
     /// Whether a second value has confirmed `first`.
     is_confirmed: bool,
     /// When `accepted` last took a higher value.
@@ -46,6 +48,7 @@ impl Register {
             accepted: sample,
             suspect_run: None,
             first_zero: None,
+            has_other_fallen: false,
             is_confirmed: false,
             raised_at: (sample.value_wh > 0).then_some(sample.time),
             total_wh: 0,
@@ -84,7 +87,10 @@ impl Register {
         }
     }
 
-    fn handle_sample(&mut self, sample: Sample, limits: Plausibility) {
+    fn handle_sample(&mut self, mut sample: Sample, limits: Plausibility) {
+        // The other register may confirm its reset long before this one counts again.
+        self.has_other_fallen |= sample.has_other_fallen;
+        sample.has_other_fallen = self.has_other_fallen;
         let is_reachable = |earlier: Sample, limits: Plausibility| {
             limits.is_plausible(
                 earlier.value_wh,
@@ -144,6 +150,7 @@ impl Register {
             self.raised_at = Some(sample.time);
         }
         (self.accepted, self.suspect_run, self.first_zero) = (sample, None, None);
+        self.has_other_fallen = false;
     }
 }
 

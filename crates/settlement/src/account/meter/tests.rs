@@ -220,3 +220,19 @@ fn reset_of_a_young_register_at_zero_power_shows_in_the_other_register() {
     }
     assert_eq!(meter.get_provisional_wh(), -150);
 }
+
+#[test]
+fn reset_of_a_young_register_stays_known_after_the_other_register_confirms_it() {
+    // The discharge register reads zero from the reset on, until one step takes it past 140 Wh.
+    let charging = (1..=20).map(|second| (-36_000, [0, 10 * second]));
+    let readings = [(-36_000, [140, 490]), (-36_000, [140, 500])]
+        .into_iter()
+        .chain(charging)
+        .chain([(720_000, [150, 205]), (720_000, [350, 205])]);
+    let mut meter = Meter::new(Instant(0), build_limits());
+    for ((power_w, registers), second) in readings.zip(0..) {
+        let reading = build_reading(power_w, registers);
+        meter.handle_reading(Instant(second * 1_000_000), &reading, build_limits());
+    }
+    assert_eq!(meter.get_registered_wh(), 350 - 10 - 205);
+}
