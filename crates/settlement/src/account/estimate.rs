@@ -98,6 +98,30 @@ pub(super) fn interpolate_power(powers_w: [i64; 2], duration: Duration) -> [Esti
     })
 }
 
+/// The time between two consecutive readings of one process.
+pub(super) struct ReadingSpan {
+    pub start: Instant,
+    pub start_power_w: i64,
+    /// The first change of the site's target within the span.
+    pub target_changed_at: Option<Instant>,
+    pub end: Instant,
+}
+
+impl ReadingSpan {
+    /// The part of the span's `energy_wh` before `time`. Setpoints tend to arrive just after an
+    /// interval's end, so `start_power_w` holds until the target changes, and the rest is spread evenly.
+    pub fn estimate_earlier_wh(&self, energy_wh: i64, time: Instant) -> i64 {
+        // Across a longer span the site was paused, and its battery stopped early in the span.
+        if self.end - self.start > READING_TIMEOUT || time >= self.end {
+            return energy_wh;
+        }
+        let steady_until = self.target_changed_at.unwrap_or(self.start).min(time);
+        let steady_wh = self.start_power_w as f64 * convert_to_hours(steady_until - self.start);
+        let fraction = (time - steady_until).div_duration_f64(self.end - steady_until);
+        (steady_wh + (energy_wh as f64 - steady_wh) * fraction).round() as i64
+    }
+}
+
 pub(super) struct PowerIntegrator {
     pub first_time: Instant,
     pub first_power_w: i64,

@@ -24,6 +24,7 @@ pub use segment::Totals;
 
 use crate::Interval;
 use boundaries::MAX_BOUNDARY_COUNT;
+use estimate::ReadingSpan;
 use meter::Meter;
 use nexbridge_types::{BatteryReading, Instant, Nameplate, Power, RoundReport};
 use plausibility::Plausibility;
@@ -57,6 +58,8 @@ pub(crate) struct Account {
     /// The last reading before any register was nonzero. It is a new meter's baseline only if no
     /// checkpoint has another.
     zero_reading_at: Option<Instant>,
+    /// The first change of the target since the last reading.
+    target_changed_at: Option<Instant>,
     share: Share,
     position: ReportedPosition,
     base: Option<Segment>,
@@ -77,6 +80,7 @@ impl Account {
             started_at: now,
             meter: None,
             zero_reading_at: None,
+            target_changed_at: None,
             share: Share::default(),
             position: ReportedPosition::default(),
             base: None,
@@ -92,7 +96,12 @@ impl Account {
         self.share.advance_time(now);
         let limits = self.get_limits();
         let meter = self.meter.get_or_insert_with(|| Meter::new(now, limits));
-        let previous_time = meter.power.last_time;
+        let span = ReadingSpan {
+            start: meter.power.last_time,
+            start_power_w: meter.power.last_power_w,
+            target_changed_at: self.target_changed_at.take(),
+            end: now,
+        };
         let pending = (self.boundary.take()).map(|boundary| (boundary, meter.get_provisional_wh()));
         meter.handle_reading(now, reading, limits);
         if !meter.has_registers() {
@@ -100,15 +109,8 @@ impl Account {
         }
         if let Some((mut boundary, previous_wh)) = pending {
             let increase_wh = meter.get_provisional_wh() - previous_wh;
-            let gap = now - previous_time;
-            // Across a longer gap the site was paused, and its battery stopped early in the gap.
-            let share_before_boundary = if gap > READING_TIMEOUT || gap.is_zero() {
-                1.0
-            } else {
-                (boundary.time - previous_time).div_duration_f64(gap)
-            };
-            let part_wh = (increase_wh as f64 * share_before_boundary).round() as i64;
-            boundary.totals.metered_wh = previous_wh + part_wh;
+            boundary.totals.metered_wh =
+                previous_wh + span.estimate_earlier_wh(increase_wh, boundary.time);
             self.close_interval(&boundary);
         }
         if self.clock.is_none() {
@@ -141,6 +143,7 @@ impl Account {
 
     pub fn handle_target(&mut self, now: Instant, target: Power) {
         self.advance_time(now);
+        self.target_changed_at.get_or_insert(now);
         self.share.handle_target(now, target);
     }
 

@@ -128,6 +128,21 @@ fn build_checkpoint(account: &Account, second: u64) -> Checkpoint {
 }
 
 #[test]
+fn step_near_an_interval_end_is_booked_from_the_time_of_the_target() {
+    // The power reverses between the readings at 29 s and 31 s.
+    for (step_ms, expected_wh) in [(29_500, 0), (30_000, 200), (30_500, 200)] {
+        let mut account = start_account(29);
+        feed_readings(&mut account, [29], RATED_POWER_W, [50_000, 70_000]);
+        account.handle_target(Instant(step_ms * 1_000), Power(-3_600_000));
+        let discharged_wh = (step_ms as i64 - 29_000) / 5;
+        let registers = [50_000 + discharged_wh, 70_400 - discharged_wh];
+        feed_readings(&mut account, [31], -RATED_POWER_W, registers);
+        let totals = account.get_totals(convert_to_instant(31), 0).unwrap();
+        assert_eq!(totals.metered_wh, expected_wh, "step at {step_ms} ms");
+    }
+}
+
+#[test]
 fn intervals_that_end_before_the_time_is_known_get_their_own_energy() {
     let mut account = build_account(1);
     feed_discharge(&mut account, (1..70).step_by(2));
