@@ -3,9 +3,9 @@
 use crate::clock::{RunClock, truncate_time};
 use crate::{Interrupt, RunOptions};
 use anyhow::Result;
-use nexbridge_gateway::api::{Acknowledgement, BalancingState, Status};
+use nexbridge_gateway::api::{BalancingState, Status};
 use nexbridge_gateway::client::{
-    ClientOptions, GatewayClient, OperatorClient, RENEWAL_INTERVAL, Submission,
+    ClientOptions, GatewayClient, OperatorClient, RENEWAL_INTERVAL, Receipt, Submission,
 };
 use nexbridge_scenario::Scenario;
 use nexbridge_scenario::traces::{StatusRow, TraceRow, TraceWriter};
@@ -24,18 +24,14 @@ const STATUS_PHASE_S: f64 = 0.9;
 
 /// Whether a scenario's operator renews its newest setpoint, which it decides every
 /// [`RENEWAL_INTERVAL`]. `is_held` tells whether a running process still has the setpoint.
-/// `acknowledgements` from a minority of the gateways do not show that it has reached the connected
+/// Acknowledgements from a minority of the gateways do not show that it has reached the connected
 /// sites, because a gateway that has just been cut off still claims the command.
 ///
 /// `nexbridge setpoint` renews at the same times unconditionally, which would hide a mesh that fails
 /// to spread a setpoint.
-pub fn needs_renewal(
-    acknowledgements: &[Acknowledgement],
-    gateway_count: usize,
-    is_held: impl FnOnce() -> bool,
-) -> bool {
-    let is_delivered = acknowledgements.iter().any(|reply| reply.holds_command);
-    !is_delivered || 2 * acknowledgements.len() <= gateway_count || !is_held()
+pub fn needs_renewal(receipt: &Receipt, is_held: impl FnOnce() -> bool) -> bool {
+    let has_majority = 2 * receipt.iter_acknowledgements().count() > receipt.replies.len();
+    !(receipt.is_delivered() && has_majority && is_held())
 }
 
 #[derive(Serialize, Deserialize)]
@@ -173,13 +169,12 @@ impl Operator {
                 return;
             }
             let receipt = submission.wait_for_replies();
-            let acknowledgements: Vec<_> = receipt.iter_acknowledgements().cloned().collect();
             let is_held = || {
                 let statuses = self.gateways.fetch_all_statuses().into_iter().flatten();
                 (statuses.filter_map(|status| status.setpoint))
                     .any(|setpoint| setpoint.sequence >= receipt.setpoint.sequence)
             };
-            if needs_renewal(&acknowledgements, receipt.replies.len(), is_held) {
+            if needs_renewal(&receipt, is_held) {
                 submission = self.client.renew_setpoint(SETPOINT_LIFETIME);
             }
         }

@@ -1,7 +1,8 @@
 //! The operator's client, which signs the scenario's setpoints and polls the status.
 
 use crate::clock::NEVER;
-use nexbridge_gateway::api::{Acknowledgement, Status};
+use nexbridge_gateway::api::Status;
+use nexbridge_gateway::client::Receipt;
 use nexbridge_runner::{SETPOINT_LIFETIME, convert_status};
 use nexbridge_scenario::traces::StatusRow;
 use nexbridge_types::{FleetParameters, FleetTime, Instant, Power, SecretKey, Setpoint, Signed};
@@ -22,7 +23,7 @@ pub struct Operator {
     /// When `nexbridge setpoint` would renew the newest setpoint.
     pub renew_at: Instant,
     /// The gateways' answers to the newest setpoint.
-    pub acknowledgements: Vec<Acknowledgement>,
+    pub receipt: Option<Receipt>,
 }
 
 impl Operator {
@@ -31,7 +32,7 @@ impl Operator {
             secret,
             history: Vec::new(),
             renew_at: NEVER,
-            acknowledgements: Vec::new(),
+            receipt: None,
         }
     }
 

@@ -16,7 +16,7 @@ use anyhow::Result;
 use nexbridge_battery::{BatteryBank, BatteryModel, TrueCharge};
 use nexbridge_fleet::{FleetSettings, FleetSpecification};
 use nexbridge_gateway::api::Status;
-use nexbridge_gateway::client::RENEWAL_INTERVAL;
+use nexbridge_gateway::client::{RENEWAL_INTERVAL, Receipt};
 use nexbridge_protocol::Masking;
 use nexbridge_runner::needs_renewal;
 use nexbridge_scenario::{NetworkModel, Scenario, Traces};
@@ -268,8 +268,7 @@ impl<'a> Simulation<'a> {
             self.iterate_hosts()
                 .any(|host| host.holds_setpoint(self.now, newest))
         };
-        let gateway_count = self.scenario.settings.gateway_count as usize;
-        if needs_renewal(&self.operator.acknowledgements, gateway_count, is_held) {
+        if (self.operator.receipt.as_ref()).is_some_and(|receipt| needs_renewal(receipt, is_held)) {
             self.apply_action(Action::SubmitSetpoint(newest.value.power));
         }
     }
@@ -323,14 +322,19 @@ impl<'a> Simulation<'a> {
                     &statuses,
                     power,
                 );
-                self.operator.acknowledgements = (0..self.scenario.settings.gateway_count)
+                let replies = (0..self.scenario.settings.gateway_count)
                     .map(NodeId::from_gateway_index)
-                    .filter_map(|id| {
+                    .map(|id| {
                         self.update_host(id, |host, _| {
-                            host.submit_setpoint((now, time_base), &setpoint)
+                            host.submit_setpoint((now, time_base), &setpoint).map(Ok)
                         })
                     })
                     .collect();
+                self.operator.receipt = Some(Receipt {
+                    setpoint: setpoint.value,
+                    replies,
+                    is_renewal: false,
+                });
                 self.operator.renew_at = now + RENEWAL_INTERVAL;
             }
             Action::ReplaySetpoints(id) => {
