@@ -49,6 +49,8 @@ fn sum_connected_wh(run: &Run, segment: &Segment) -> f64 {
 /// What the connected sites' own meters show in a period that follows the loss of more than half of
 /// the capacity. The fleet's power is then mostly that of the lost sites, and nobody's share.
 struct Remainder {
+    /// The part of their energy that the fleet's power shows in the same second. The rest is their
+    /// flow to cut-off sites, which is no share either.
     energy_wh: f64,
     peak_w: f64,
     /// The most that a wrong time of the last change in membership can shift.
@@ -82,6 +84,14 @@ impl Remainder {
                 });
             Some(before_wh + (after_wh - before_wh) * (time_s - before_s) / (after_s - before_s))
         };
+        let inner_times = (snapshots.iter().map(|snapshot| snapshot.time_s))
+            .filter(|time_s| from_s < *time_s && *time_s < to_s);
+        let times = Vec::from_iter([from_s].into_iter().chain(inner_times).chain([to_s]));
+        let steps_wh = times.windows(2).map(|pair| {
+            let own_wh = interpolate_energy_wh(pair[1])? - interpolate_energy_wh(pair[0])?;
+            let fleet_wh = run.integrate_power_wh(pair[0], pair[1]);
+            Some(fleet_wh.clamp(own_wh.min(0.0), own_wh.max(0.0)))
+        });
         // The power per capacity with the former sites and with the remaining ones.
         let (start_s, end_s) = (from_s - MEMBERSHIP_ERROR_S, from_s + MEMBERSHIP_ERROR_S);
         let former_rates =
@@ -93,7 +103,7 @@ impl Remainder {
                 (rate.min(min), rate.max(max))
             });
         Some(Self {
-            energy_wh: interpolate_energy_wh(to_s)? - interpolate_energy_wh(from_s)?,
+            energy_wh: steps_wh.sum::<Option<f64>>()?,
             peak_w: (snapshots.iter().map(|snapshot| sum_power_w(snapshot).abs()))
                 .fold(0.0, f64::max),
             transition_share: (max_rate - min_rate) * MEMBERSHIP_ERROR_S / 3600.0,
@@ -155,8 +165,7 @@ fn accrue_segment(
     let mut peak_w = find_peak_power_w(run, from_s, to_s);
     let mut transition_share = transition_wh / divisor_wh * changed_wh / divisor_wh;
     if let Some(remainder) = Remainder::measure(run, &connected, from_s, to_s) {
-        // The remaining sites' flow to cut-off ones, which the fleet's power lacks, is no share either.
-        energy_wh = energy_wh.clamp(remainder.energy_wh.min(0.0), remainder.energy_wh.max(0.0));
+        energy_wh = remainder.energy_wh;
         peak_w = peak_w.min(remainder.peak_w);
         transition_share = transition_share.min(remainder.transition_share);
     }

@@ -182,6 +182,22 @@ fn large_loss_of_sites_excuses_only_seconds_of_the_remaining_sites_power() {
 }
 
 #[test]
+fn energy_of_lost_sites_does_not_offset_the_remaining_sites_share() {
+    // The lost sites discharge at 8 MW until their revert timers expire, and the others then charge.
+    let mut fleet = IdealFleet::with_fault(build_fault(FaultAction::Kill, 0..10, 2.0, 200.0));
+    fleet.set_commands(&[(0.0, 0), (5.0, -600)]);
+    fleet.gain = 0.1;
+    let mut traces = fleet.simulate();
+    (traces.power[200..400].iter_mut()).for_each(|row| row.total_power_w += 8e6);
+    let report = check_promises(&fleet.scenario, &traces);
+    assert_verdict(&report, "fair_share", Verdict::Pass);
+    // The remaining sites omit their share of interval 0.
+    (traces.statements[10..SITE_COUNT].iter_mut()).for_each(|row| row.fair_share_wh = 0);
+    let report = check_promises(&fleet.scenario, &traces);
+    assert_verdict(&report, "fair_share", Verdict::Fail);
+}
+
+#[test]
 fn balancing_flow_to_sites_that_are_briefly_cut_off_is_no_share() {
     let mut fleet = IdealFleet::new();
     fleet.set_commands(&[(0.0, 0)]);
