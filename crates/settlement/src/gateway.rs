@@ -1,14 +1,16 @@
 //! A gateway's part in settlement: the sum over all groups, and checkpoints of sites that reach no
-//! other site. It cannot open those. It holds them in memory, with a copy at every other gateway.
+//! other site. It cannot open those. It stores them, and sends a copy to every other gateway.
 
 use crate::clearing::FleetSum;
 use crate::link::MAX_CHECKPOINT_LENGTH;
 use crate::wire::Message;
-use crate::{decode, encode};
+use crate::{decode, decode_checked, encode, encode_checked};
+use borsh::{BorshDeserialize, BorshSerialize};
 use nexbridge_types::manifest::MAX_LINK_COUNT;
 use nexbridge_types::node_id::MAX_GATEWAY_COUNT;
 use nexbridge_types::{Channel, Instant, NodeId, Service, ServiceEvent, ServiceOutput};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 /// Nobody acknowledges a checkpoint, so the copies must outlast a burst of loss.
@@ -16,33 +18,60 @@ const RETURN_COUNT: u8 = 6;
 const RETURN_PERIOD: Duration = Duration::from_millis(400);
 const MAX_SLOT_COUNT: usize = MAX_GATEWAY_COUNT as usize * MAX_LINK_COUNT;
 
-#[derive(Default)]
+#[derive(Default, BorshSerialize, BorshDeserialize)]
 struct HeldCheckpoints {
     /// The newest from the sender's current process.
     current: Option<Vec<u8>>,
-    /// The newest from an earlier one.
-    earlier: Option<Vec<u8>>,
+    /// The newest from an earlier one, by the id of the node that has supplied it. The versions of
+    /// different gateways can differ, and only the owner can compare them.
+    earlier: BTreeMap<u32, Vec<u8>>,
     /// The time of the next copy of `earlier` to the sender, and the number of copies left.
+    #[borsh(skip)]
     next_return: Option<(Instant, u8)>,
+}
+
+/// The encoded checkpoints that a [`GatewaySettlement`] currently holds, for a storage thread.
+#[derive(Clone, Default)]
+pub struct CheckpointSnapshot(Arc<Mutex<Vec<u8>>>);
+
+impl CheckpointSnapshot {
+    /// `stored` is the last [`Self::get_bytes`] of the previous process. Invalid bytes are ignored.
+    pub fn new(stored: Vec<u8>) -> Self {
+        Self(Arc::new(Mutex::new(stored)))
+    }
+
+    pub fn get_bytes(&self) -> Vec<u8> {
+        self.lock_bytes().clone()
+    }
+
+    fn lock_bytes(&self) -> MutexGuard<'_, Vec<u8>> {
+        (self.0.lock()).expect("no holder of the snapshot lock panics")
+    }
 }
 
 pub struct GatewaySettlement {
     fleet_sum: FleetSum,
-    /// By sender and owner. They differ if another gateway has sent the checkpoint.
-    held: BTreeMap<(NodeId, NodeId), HeldCheckpoints>,
+    /// By the ids of sender and owner. They differ if another gateway has sent the checkpoint.
+    held: BTreeMap<(u32, u32), HeldCheckpoints>,
+    snapshot: CheckpointSnapshot,
     other_gateways: BTreeSet<NodeId>,
     outputs: VecDeque<ServiceOutput>,
 }
 
 impl GatewaySettlement {
     /// `seed` must be secret, and must differ for every start.
-    pub fn new(seed: [u8; 32]) -> Self {
+    pub fn new(seed: [u8; 32], snapshot: CheckpointSnapshot) -> Self {
         Self {
             fleet_sum: FleetSum::new(seed),
-            held: BTreeMap::new(),
+            held: decode_checked(&snapshot.get_bytes()).unwrap_or_default(),
+            snapshot,
             other_gateways: BTreeSet::new(),
             outputs: VecDeque::new(),
         }
+    }
+
+    pub fn get_snapshot(&self) -> &CheckpointSnapshot {
+        &self.snapshot
     }
 
     fn handle_message(&mut self, now: Instant, peer: NodeId, message: Message) {
@@ -54,25 +83,26 @@ impl GatewaySettlement {
                     payload: payload.clone(),
                 });
                 self.outputs.extend(copies);
-                self.held.entry((peer, peer)).or_default().current = Some(sealed);
+                self.held.entry((peer.0, peer.0)).or_default().current = Some(sealed);
             }
             Message::RelayedCheckpoint(owner, sealed) if is_valid_copy(peer, &sealed) => {
-                if let Some(held) = self.find_slot(peer, NodeId(owner)) {
+                if let Some(held) = self.find_slot(peer.0, owner) {
                     held.current = Some(sealed);
                 }
             }
             Message::ReturnedCheckpoint(owner, sealed) if is_valid_copy(peer, &sealed) => {
-                if let Some(held) = self.find_slot(NodeId(owner), NodeId(owner)) {
-                    held.earlier.get_or_insert(sealed);
-                    held.next_return.get_or_insert((now, RETURN_COUNT));
+                if let Some(held) = self.find_slot(owner, owner) {
+                    held.earlier.insert(peer.0, sealed);
+                    held.next_return.get_or_insert((now, 0)).1 = RETURN_COUNT;
                 }
             }
-            _ => {}
+            _ => return,
         }
+        *self.snapshot.lock_bytes() = encode_checked(&self.held);
     }
 
     /// `None` for a new slot beyond what the gateways' links can need.
-    fn find_slot(&mut self, sender: NodeId, owner: NodeId) -> Option<&mut HeldCheckpoints> {
+    fn find_slot(&mut self, sender: u32, owner: u32) -> Option<&mut HeldCheckpoints> {
         let key = (sender, owner);
         (self.held.len() < MAX_SLOT_COUNT || self.held.contains_key(&key))
             .then(|| self.held.entry(key).or_default())
@@ -80,14 +110,16 @@ impl GatewaySettlement {
 
     fn queue_returns(&mut self, now: Instant) {
         for (&(peer, owner), held) in &mut self.held {
-            if let Some((_, count)) = held.next_return.take_if(|(time, _)| now >= *time)
-                && let Some(sealed) = held.earlier.clone()
-            {
+            let Some((_, count)) = held.next_return.take_if(|(time, _)| now >= *time) else {
+                continue;
+            };
+            for sealed in BTreeSet::from_iter(held.earlier.values().cloned()) {
                 held.next_return = (count > 1).then_some((now + RETURN_PERIOD, count - 1));
                 let payload = encode(&match peer == owner {
                     true => Message::Checkpoint(sealed),
-                    false => Message::ReturnedCheckpoint(owner.0, sealed),
+                    false => Message::ReturnedCheckpoint(owner, sealed),
                 });
+                let peer = NodeId(peer);
                 self.outputs
                     .push_back(ServiceOutput::Send { peer, payload });
             }
@@ -114,8 +146,10 @@ impl Service for GatewaySettlement {
                 self.other_gateways
                     .extend(Some(*peer).filter(|id| id.is_gateway()));
                 let slots = self.held.iter_mut();
-                for (_, held) in slots.filter(|((sender, _), _)| sender == peer) {
-                    held.earlier = held.current.take().or(held.earlier.take());
+                for (_, held) in slots.filter(|((sender, _), _)| *sender == peer.0) {
+                    if let Some(sealed) = held.current.take() {
+                        held.earlier = BTreeMap::from([(peer.0, sealed)]);
+                    }
                     held.next_return = Some((now, RETURN_COUNT));
                 }
             }
@@ -140,68 +174,4 @@ impl Service for GatewaySettlement {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    const SITE: NodeId = NodeId(7);
-
-    fn build_restart(peer: NodeId) -> ServiceEvent {
-        ServiceEvent::LinkUp {
-            peer,
-            is_new_session: true,
-        }
-    }
-
-    fn build_checkpoint(sealed: &[u8]) -> Vec<u8> {
-        encode(&Message::Checkpoint(sealed.to_vec()))
-    }
-
-    fn receive_payloads(gateway: &mut GatewaySettlement, peer: NodeId, payloads: Vec<Vec<u8>>) {
-        for payload in payloads {
-            gateway.handle_event(Instant(0), &ServiceEvent::Message { peer, payload });
-        }
-    }
-
-    /// Everything that the gateway sends until it is idle. It must all be for `recipient`.
-    fn drain_payloads(gateway: &mut GatewaySettlement, recipient: NodeId) -> Vec<Vec<u8>> {
-        let (mut payloads, mut time) = (Vec::new(), Some(Instant(0)));
-        while let Some(now) = time {
-            while let Some(ServiceOutput::Send { peer, payload }) = gateway.poll_output(now) {
-                assert_eq!(peer, recipient);
-                payloads.push(payload);
-            }
-            time = gateway.poll_timeout();
-        }
-        payloads
-    }
-
-    #[test]
-    fn restarted_site_gets_its_last_checkpoint_although_it_sends_new_ones() {
-        let mut gateway = GatewaySettlement::new([0; 32]);
-        let sent: [&[u8]; 3] = [&[1], &[2], &[0; MAX_CHECKPOINT_LENGTH + 1]];
-        receive_payloads(&mut gateway, SITE, sent.map(build_checkpoint).into());
-        for _ in 0..2 {
-            gateway.handle_event(Instant(0), &build_restart(SITE));
-        }
-        receive_payloads(&mut gateway, SITE, vec![build_checkpoint(&[3])]);
-        let expected = vec![build_checkpoint(&[2]); RETURN_COUNT.into()];
-        assert_eq!(drain_payloads(&mut gateway, SITE), expected);
-    }
-
-    #[test]
-    fn checkpoint_survives_the_restart_of_the_site_and_its_gateway() {
-        let [entry_id, other_id] = [0, 1].map(NodeId::from_gateway_index);
-        let [mut entry, mut other, mut restarted] = [[0; 32]; 3].map(GatewaySettlement::new);
-        entry.handle_event(Instant(0), &build_restart(other_id));
-        receive_payloads(&mut entry, SITE, vec![build_checkpoint(&[1])]);
-        receive_payloads(&mut other, entry_id, drain_payloads(&mut entry, other_id));
-        other.handle_event(Instant(0), &build_restart(entry_id));
-        let returned = drain_payloads(&mut other, entry_id);
-        // A site cannot plant a checkpoint for another.
-        receive_payloads(&mut restarted, NodeId(8), returned.clone());
-        assert!(drain_payloads(&mut restarted, SITE).is_empty());
-        receive_payloads(&mut restarted, other_id, returned);
-        let expected = vec![build_checkpoint(&[1]); RETURN_COUNT.into()];
-        assert_eq!(drain_payloads(&mut restarted, SITE), expected);
-    }
-}
+mod tests;

@@ -41,7 +41,7 @@ pub use clearing::{
     AttemptId, LANE_COUNT, Lanes, Masks, build_epoch_settings, decode_epoch_message, format_message,
 };
 pub use codec::{decode, decode_checked, encode, encode_checked};
-pub use gateway::GatewaySettlement;
+pub use gateway::{CheckpointSnapshot, GatewaySettlement};
 pub use keyring::Keyring;
 pub use keys::SiteKeys;
 pub use machine::Settlement;

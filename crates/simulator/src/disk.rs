@@ -14,6 +14,8 @@ pub struct DataDirectory {
     pub ledger: MemoryDisk,
     /// A gateway's protection against replayed setpoints.
     pub watermark: Option<Watermark>,
+    /// What a gateway holds for sites that reach no other site.
+    pub held_checkpoints: Vec<u8>,
     pub clock: Option<SavedClock>,
     pub limits: LearnedLimits,
 }
@@ -34,6 +36,7 @@ impl Disk {
         self.snapshots.push_back(DataDirectory {
             ledger: self.directory.ledger.copy_contents(),
             watermark: self.directory.watermark,
+            held_checkpoints: self.directory.held_checkpoints.clone(),
             clock: self.directory.clock,
             limits: self.directory.limits,
         });

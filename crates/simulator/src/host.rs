@@ -25,7 +25,7 @@ const SOCKET_QUEUE_LENGTH: usize = 256;
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(750);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(1_250);
 
-/// A gateway reads its wall clock and stores its watermark with this period.
+/// A gateway reads its wall clock and stores its state with this period.
 const GATEWAY_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_FIRST_START_DELAY: Duration = Duration::from_secs(1);
 const MAX_RESTART_DELAY: Duration = Duration::from_millis(20);
@@ -310,7 +310,7 @@ impl Host {
                 if let Some(power) = process.node.poll_power(local_now) {
                     environment.batteries.set_power(index, now, power);
                 }
-            } else if let Role::Gateway(gateway, _) = &mut process.role {
+            } else if let Role::Gateway(gateway, settlement) = &mut process.role {
                 gateway.view.synchronize_node(
                     local_now,
                     &process.node,
@@ -318,6 +318,7 @@ impl Host {
                     (clocks.wall_time, local_now),
                 );
                 self.disk.directory.watermark = gateway.view.get_watermark();
+                self.disk.directory.held_checkpoints = settlement.get_snapshot().get_bytes();
             }
         }
         if process.node.has_service_events() {

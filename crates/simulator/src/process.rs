@@ -8,7 +8,7 @@ use crate::world::World;
 use nexbridge_gateway::membership::MembershipService;
 use nexbridge_gateway::view::FleetView;
 use nexbridge_protocol::{Masking, Node};
-use nexbridge_settlement::{GatewaySettlement, Masks, MemoryService};
+use nexbridge_settlement::{CheckpointSnapshot, GatewaySettlement, Masks, MemoryService};
 use nexbridge_types::{FleetTime, Instant, NodeManifest, SecretKey, Service};
 use rand::Rng;
 use std::time::Duration;
@@ -59,10 +59,11 @@ impl Process {
                     Vec::new(),
                 );
                 let (gateway, handler) = Gateway::new(view, world.manifest.clone());
+                let snapshot = CheckpointSnapshot::new(directory.held_checkpoints.clone());
                 (
                     Role::Gateway(
                         Box::new(gateway),
-                        Box::new(GatewaySettlement::new(rng.random())),
+                        Box::new(GatewaySettlement::new(rng.random(), snapshot)),
                     ),
                     MembershipService::with_collector(index, manifest.parameters.clone(), handler),
                 )

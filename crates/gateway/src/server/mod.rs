@@ -19,7 +19,7 @@ use anyhow::{Context, Result};
 use listener::Listener;
 use nexbridge_fleet::update::{ManifestService, ManifestStore};
 use nexbridge_node::{Runtime, RuntimeOptions, read_wall_clock};
-use nexbridge_settlement::GatewaySettlement;
+use nexbridge_settlement::{CheckpointSnapshot, GatewaySettlement};
 use nexbridge_types::{Instant, Manifest, NodeId, SecretKey};
 use state::{GatewayState, RoundObserver, StorageRequest};
 use std::net::SocketAddr;
@@ -86,6 +86,7 @@ pub fn run_gateway(options: GatewayOptions) -> Result<()> {
         counters: Mutex::default(),
         node: runtime.get_handle(),
         manifests: manifests.clone(),
+        checkpoints: CheckpointSnapshot::new(storage.read_checkpoints()),
         storage,
         storage_requests,
         notifications: tokio::sync::broadcast::Sender::new(NOTIFICATION_QUEUE_LENGTH),
@@ -94,7 +95,8 @@ pub fn run_gateway(options: GatewayOptions) -> Result<()> {
     let (handle, census_state) = (runtime.get_handle(), state.clone());
     let handle_census = Box::new(move |result| census_state.handle_census(result));
     runtime.add_service(Box::new(RoundObserver(state.clone())));
-    runtime.add_service(Box::new(GatewaySettlement::new(rand::random())));
+    let settlement = GatewaySettlement::new(rand::random(), state.checkpoints.clone());
+    runtime.add_service(Box::new(settlement));
     runtime.add_service(Box::new(ManifestService::new(manifests, move || {
         handle.wake()
     })));

@@ -8,6 +8,7 @@ use crate::view::FleetView;
 use nexbridge_fleet::update::ManifestStore;
 use nexbridge_node::RuntimeHandle;
 use nexbridge_protocol::Counters;
+use nexbridge_settlement::CheckpointSnapshot;
 use nexbridge_types::{Channel, FleetTime, Instant, Service, ServiceEvent, ServiceOutput};
 use std::collections::VecDeque;
 use std::path::PathBuf;
@@ -24,7 +25,7 @@ pub(super) enum Notification {
 
 pub(super) enum StorageRequest {
     AppendEvent(Event),
-    /// Stores the watermark and the outages if they have changed. Every request implies this.
+    /// Stores the watermark, the outages and the checkpoints if they have changed. Every request implies this.
     SaveState,
     Stop,
 }
@@ -38,6 +39,7 @@ pub(super) struct GatewayState {
     pub counters: Mutex<Counters>,
     pub node: RuntimeHandle,
     pub manifests: ManifestStore,
+    pub checkpoints: CheckpointSnapshot,
     pub storage: Storage,
     pub storage_requests: SyncSender<StorageRequest>,
     pub notifications: broadcast::Sender<Notification>,
@@ -112,6 +114,7 @@ impl GatewayState {
     pub fn process_storage_requests(&self, requests: Receiver<StorageRequest>) {
         let log_error = |error: &anyhow::Error| log::error!("{error:#}");
         let (mut stored_watermark, mut stored_version) = (None, 0);
+        let mut stored_checkpoints = Vec::new();
         for request in requests {
             let view = self.lock_view();
             let (watermark, (outages, version)) = (view.get_watermark(), view.get_outages());
@@ -133,6 +136,14 @@ impl GatewayState {
                     .is_ok()
             }) {
                 stored_version = version;
+            }
+            let checkpoints = self.checkpoints.get_bytes();
+            if checkpoints != stored_checkpoints
+                && (self.storage.write_checkpoints(&checkpoints))
+                    .inspect_err(log_error)
+                    .is_ok()
+            {
+                stored_checkpoints = checkpoints;
             }
             match request {
                 StorageRequest::AppendEvent(event) => {

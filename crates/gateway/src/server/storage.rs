@@ -15,6 +15,7 @@ use std::path::{Path, PathBuf};
 pub const URL_FILE_NAME: &str = "url";
 const WATERMARK_FILE_NAME: &str = "sequence.json";
 const OUTAGE_FILE_NAME: &str = "outages.json";
+const CHECKPOINT_FILE_NAME: &str = "checkpoints.bin";
 /// The current log, then the rotated one.
 const EVENT_FILE_NAMES: [&str; 2] = ["events.jsonl", "events.1.jsonl"];
 /// A setpoint every 2 s fills this in about four days.
@@ -56,6 +57,17 @@ impl Storage {
 
     pub fn write_outages(&self, outages: &[Outage]) -> Result<()> {
         self.write_json(OUTAGE_FILE_NAME, &outages)
+    }
+
+    /// The other gateways hold copies, so an unreadable file does not prevent a start.
+    pub fn read_checkpoints(&self) -> Vec<u8> {
+        let content = self.read_file(CHECKPOINT_FILE_NAME);
+        let content = content.inspect_err(|error| log::warn!("{error:#}"));
+        content.ok().flatten().unwrap_or_default()
+    }
+
+    pub fn write_checkpoints(&self, content: &[u8]) -> Result<()> {
+        self.write_file(CHECKPOINT_FILE_NAME, content)
     }
 
     pub fn append_events(&self, events: &[Event]) -> Result<()> {
@@ -132,10 +144,14 @@ impl Storage {
     }
 
     fn write_json(&self, name: &str, value: &impl Serialize) -> Result<()> {
+        self.write_file(name, &serde_json::to_vec(value)?)
+    }
+
+    fn write_file(&self, name: &str, content: &[u8]) -> Result<()> {
         let path = self.directory.join(name);
         let write = || -> io::Result<()> {
             let mut file = AtomicWriteFile::open(&path)?;
-            file.write_all(&serde_json::to_vec(value)?)?;
+            file.write_all(content)?;
             file.commit()
         };
         write().with_context(|| format!("cannot write {}", path.display()))
@@ -176,6 +192,15 @@ mod tests {
         (0..8).for_each(|time_ms| append_event(&storage, time_ms));
         assert_eq!(read_times(&storage, 100), [3, 4, 5, 6, 7]);
         assert_eq!(read_times(&storage, 3), [5, 6, 7]);
+    }
+
+    #[test]
+    fn checkpoints_are_read_back_after_a_restart() {
+        let directory = tempfile::tempdir().unwrap();
+        let open_storage = || Storage::open(directory.path()).unwrap();
+        assert!(open_storage().read_checkpoints().is_empty());
+        open_storage().write_checkpoints(&[1, 2]).unwrap();
+        assert_eq!(open_storage().read_checkpoints(), [1, 2]);
     }
 
     #[test]

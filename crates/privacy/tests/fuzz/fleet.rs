@@ -106,7 +106,10 @@ impl Fleet {
             let parameters = manifest.parameters.clone();
             let membership = MembershipService::with_collector(0, parameters, Box::new(drop));
             services.push(Box::new(membership));
-            services.push(Box::new(GatewaySettlement::new(rng.random())));
+            services.push(Box::new(GatewaySettlement::new(
+                rng.random(),
+                Default::default(),
+            )));
         }
         Host {
             node: Node::new(self.now, manifest.clone(), secret, rng.random()).unwrap(),
