@@ -22,6 +22,8 @@ pub(crate) struct Book {
     pub restored_statement: Option<Interval>,
     /// The first statement that this process wrote.
     first_own_statement: Option<Interval>,
+    /// The own discrepancy in the statements that this process wrote, until one has a correction.
+    uncorrected_own_wh: Option<i64>,
 }
 
 impl Book {
@@ -35,6 +37,7 @@ impl Book {
             restored_statement: summary.last_statement,
             summary,
             first_own_statement: None,
+            uncorrected_own_wh: Some(0),
         }
     }
 
@@ -119,6 +122,12 @@ impl Book {
         self.first_own_statement.get_or_insert(statement.interval);
         self.summary.checkpoint = Some(statement.checkpoint.clone());
         self.write_statement(statement);
+        if statement.outcome.is_corrected {
+            self.summary.corrected_discrepancy_wh = self.summary.totals.get_own_discrepancy_wh();
+            self.uncorrected_own_wh = None;
+        } else if let Some(sum_wh) = &mut self.uncorrected_own_wh {
+            *sum_wh += statement.totals.get_own_discrepancy_wh();
+        }
     }
 
     /// Statements must arrive in order. One for an interval that is already stored is dropped.
@@ -130,6 +139,13 @@ impl Book {
             self.add_flows(statement, true);
             if (self.first_own_statement).is_none_or(|first| interval < first) {
                 self.write_statement(statement);
+                // The summary already includes this process's statements, which are newer.
+                if statement.outcome.is_corrected
+                    && let Some(newer_wh) = self.uncorrected_own_wh
+                {
+                    self.summary.corrected_discrepancy_wh =
+                        self.summary.totals.get_own_discrepancy_wh() - newer_wh;
+                }
             }
         }
     }
@@ -158,9 +174,6 @@ impl Book {
         let (summary, interval) = (&mut self.summary, statement.interval);
         summary.totals += statement.totals;
         summary.correction_wh += statement.correction_wh;
-        if statement.outcome.is_corrected && Some(interval) > summary.last_statement {
-            summary.corrected_discrepancy_wh = summary.totals.get_own_discrepancy_wh();
-        }
         summary.first_statement = Some(summary.first_statement.unwrap_or(interval).min(interval));
         summary.last_statement = summary.last_statement.max(Some(interval));
         let bytes = encode(statement);
@@ -168,3 +181,6 @@ impl Book {
             .push_entry(Series::Statements, Entry { interval, bytes });
     }
 }
+
+#[cfg(test)]
+mod tests;
