@@ -79,6 +79,9 @@ pub enum ServiceEvent {
     /// The component's power that this site dispatches for has changed. It is not clamped to the
     /// component's limits.
     Target(Power),
+    /// The fleet time according to this node alone, about once a second while it has no result. It may
+    /// come from a wrong wall clock.
+    TimeEstimate(FleetTime),
     /// About once a second at a site. `None` if the battery does not answer.
     Battery(Option<BatteryReading>),
     ManifestChanged(Box<NodeManifest>),

@@ -278,7 +278,7 @@ impl FleetClock {
     }
 
     /// Returns the fleet time that this node's wall clock suggests, unless it is known to be wrong.
-    fn estimate_time(&self, instant: Instant) -> Option<FleetTime> {
+    pub fn estimate_time(&self, instant: Instant) -> Option<FleetTime> {
         let (read_at, reading) = self.reading?;
         let time = match self.saved {
             Some(saved) => saved.estimate_time(&reading)?,

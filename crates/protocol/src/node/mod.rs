@@ -194,7 +194,13 @@ impl Node {
         now: Instant,
         reading: ClockReading,
     ) -> Option<SavedClock> {
-        self.rounds.handle_clock_reading(now, reading)
+        let saved = self.rounds.handle_clock_reading(now, reading);
+        if self.command.get_result().is_none()
+            && let Some(time) = self.rounds.estimate_fleet_time(now)
+        {
+            (self.events).push_back((None, ServiceEvent::TimeEstimate(time)));
+        }
+        saved
     }
 
     /// Takes one poll of the battery. `None` means that it does not answer.

@@ -21,7 +21,7 @@ use election::{Admission, Election};
 use lanes::{DispatchEpoch, Masking};
 use nexbridge_dispatch::{LaneUnit, Offer};
 use nexbridge_types::manifest::Finish;
-use nexbridge_types::{FleetParameters, Instant, NodeId};
+use nexbridge_types::{FleetParameters, FleetTime, Instant, NodeId};
 use open_epochs::OpenEpoch;
 use rand_chacha::ChaCha12Rng;
 use stability::Stability;
@@ -109,6 +109,11 @@ impl Rounds {
     ) -> Option<SavedClock> {
         let is_reference = self.id.is_gateway() && self.election.is_initiator();
         self.clock.handle_reading(now, reading, is_reference)
+    }
+
+    /// The fleet time, or else what the wall clock suggests.
+    pub fn estimate_fleet_time(&self, now: Instant) -> Option<FleetTime> {
+        (self.clock.get_time(now)).or_else(|| self.clock.estimate_time(now))
     }
 
     /// Forgets every open epoch, because the rest of the fleet has moved on.

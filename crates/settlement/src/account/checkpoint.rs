@@ -3,6 +3,7 @@
 use super::estimate::REVERT_TIME;
 use super::gap::MeterSample;
 use super::meter::Meter;
+use super::schedule::Clock;
 use super::segment::Segment;
 use super::{Account, READING_TIMEOUT, Totals};
 use crate::Interval;
@@ -16,6 +17,8 @@ pub struct Checkpoint {
     /// Identifies the process that wrote the checkpoint.
     pub(super) process_id: u64,
     pub(super) segment: Segment,
+    /// See [`Account::undated_base`]. Only the site's own disk holds it.
+    undated_segment: Option<Box<Segment>>,
 }
 
 impl Checkpoint {
@@ -36,6 +39,7 @@ impl Checkpoint {
                 outage: None,
                 ..self.segment
             },
+            undated_segment: None,
         }
     }
 
@@ -52,6 +56,9 @@ impl Checkpoint {
 impl Account {
     pub fn handle_checkpoint(&mut self, checkpoint: &Checkpoint) {
         self.base = self.merge_checkpoint(checkpoint);
+        if let Some(segment) = checkpoint.undated_segment.as_deref() {
+            self.undated_base = Some(segment.clone());
+        }
     }
 
     pub fn is_improved_by(&self, checkpoint: &Checkpoint) -> bool {
@@ -74,13 +81,15 @@ impl Account {
 
     /// The share runs half a period ahead, which is the expected time of a crash after this point.
     pub fn build_checkpoint(&self, now: Instant) -> Option<Checkpoint> {
-        let own = self.build_own_segment(now, self.schedule.get_checkpoint_period() / 2)?;
+        let lead_time = self.schedule.get_checkpoint_period() / 2;
+        let own = self.build_own_segment(self.clock?, now, lead_time);
         Some(Checkpoint {
             process_id: self.process_id,
             segment: match self.build_base(&own) {
                 Some(base) => base.append_segment(&own, self.schedule, self.get_limits()),
                 None => own,
             },
+            undated_segment: None,
         })
     }
 
@@ -90,11 +99,43 @@ impl Account {
             Some(Checkpoint {
                 process_id: !self.process_id,
                 segment: self.base.clone()?,
+                undated_segment: None,
             })
         })
     }
 
+    /// The base and this process's readings, while the time is unknown. After a reset of the meter, no
+    /// later process could otherwise know what the registers had counted or when the battery stopped.
+    pub fn build_undated_checkpoint(&self, now: Instant) -> Option<Checkpoint> {
+        let clock = (self.undated.estimated_clock).filter(|_| self.clock.is_none())?;
+        let mut own = self.build_own_segment(clock, now, Duration::ZERO);
+        own.samples?;
+        own.forecast_ms *= u16::from(self.undated.has_dispatched);
+        own.boundaries = (self
+            .undated
+            .list_boundaries(clock, self.schedule)
+            .into_iter())
+        .map(|(interval, totals)| (interval, self.rebase_totals(totals)))
+        .collect();
+        if let Some(earlier) = self.find_undated_base(&own) {
+            own = earlier.append_segment(&own, self.schedule, self.get_limits());
+        }
+        Some(Checkpoint {
+            undated_segment: Some(Box::new(own)),
+            ..self.build_best_checkpoint(now)?
+        })
+    }
+
+    fn find_undated_base(&self, own: &Segment) -> Option<&Segment> {
+        let (base, undated) = (self.base.as_ref()?, self.undated_base.as_ref()?);
+        (base.precedes(undated, self.schedule) && undated.precedes(own, self.schedule))
+            .then_some(undated)
+    }
+
     pub(super) fn build_base(&self, own: &Segment) -> Option<Segment> {
+        if let Some((base, undated)) = self.base.as_ref().zip(self.find_undated_base(own)) {
+            return Some(base.append_segment(undated, self.schedule, self.get_limits()));
+        }
         let has_samples = (self.base.as_ref()).is_some_and(|base| base.samples.is_some());
         let Some(time) = self.zero_reading_at.filter(|_| !has_samples) else {
             return self.base.clone();
@@ -126,8 +167,12 @@ impl Account {
         }
     }
 
-    pub(super) fn build_own_segment(&self, now: Instant, lead_time: Duration) -> Option<Segment> {
-        let clock = self.clock?;
+    pub(super) fn build_own_segment(
+        &self,
+        clock: Clock,
+        now: Instant,
+        lead_time: Duration,
+    ) -> Segment {
         let meter = self.meter.as_ref();
         let samples = meter.and_then(Meter::get_ends).map(|ends| {
             ends.map(|end| MeterSample {
@@ -150,7 +195,7 @@ impl Account {
             duration.as_millis() as u16
         });
         let start_ms = clock.to_fleet_ms(self.started_at);
-        Some(Segment {
+        Segment {
             start_ms,
             end_ms: clock.to_fleet_ms(now),
             observed_ms: (now - self.started_at).as_millis() as u64,
@@ -165,6 +210,6 @@ impl Account {
                 .map(|(interval, totals)| (*interval, self.rebase_totals(*totals)))
                 .collect(),
             outage: None,
-        })
+        }
     }
 }

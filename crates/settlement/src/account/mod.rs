@@ -26,7 +26,7 @@ use crate::Interval;
 use boundaries::MAX_BOUNDARY_COUNT;
 use estimate::ReadingSpan;
 use meter::Meter;
-use nexbridge_types::{BatteryReading, Instant, Nameplate, Power, RoundReport};
+use nexbridge_types::{BatteryReading, FleetTime, Instant, Nameplate, Power, RoundReport};
 use plausibility::Plausibility;
 use position::ReportedPosition;
 use schedule::Clock;
@@ -63,6 +63,9 @@ pub(crate) struct Account {
     share: Share,
     position: ReportedPosition,
     base: Option<Segment>,
+    /// What processes after `base` have observed without knowing the fleet time. Its times are
+    /// estimates, so it counts only if it fits between `base` and this process's start.
+    undated_base: Option<Segment>,
     undated: UndatedTotals,
     open_interval: Option<Interval>,
     boundary: Option<Boundary>,
@@ -84,6 +87,7 @@ impl Account {
             share: Share::default(),
             position: ReportedPosition::default(),
             base: None,
+            undated_base: None,
             undated: UndatedTotals::default(),
             open_interval: None,
             boundary: None,
@@ -128,10 +132,16 @@ impl Account {
         self.meter.as_ref().is_some_and(Meter::has_suspect_value)
     }
 
+    pub fn handle_time_estimate(&mut self, now: Instant, time: FleetTime) {
+        self.undated.estimated_clock = Some(Clock::new(now, time));
+    }
+
     pub fn handle_report(&mut self, now: Instant, report: &RoundReport) {
+        self.undated.has_dispatched = true;
         if let Some(fleet_time) = report.fleet_time {
             let clock = *self.clock.insert(Clock::new(now, fleet_time));
-            for (interval, totals) in self.undated.take_boundaries(clock, self.schedule) {
+            let undated = std::mem::take(&mut self.undated);
+            for (interval, totals) in undated.list_boundaries(clock, self.schedule) {
                 self.push_closed(interval, totals);
                 self.open_interval = Some(interval + 1);
             }
@@ -219,7 +229,7 @@ impl Account {
 
     /// The cumulative totals at the end of `interval`, or `None` if no checkpoint is that old.
     pub fn get_totals(&self, now: Instant, interval: Interval) -> Option<Totals> {
-        let own = self.build_own_segment(now, Duration::ZERO)?;
+        let own = self.build_own_segment(self.clock?, now, Duration::ZERO);
         let closed = self.closed.iter().rfind(|(index, _)| *index <= interval);
         let own_totals = self.rebase_totals(closed.map(|(_, totals)| *totals).unwrap_or_default());
         let Some(base) = self.build_base(&own) else {

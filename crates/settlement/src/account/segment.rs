@@ -166,14 +166,17 @@ impl Segment {
         }
     }
 
+    /// A segment that starts by the origin is a baseline of its own, and has no predecessor.
+    pub fn precedes(&self, later: &Self, schedule: Schedule) -> bool {
+        self.end_ms.max(schedule.origin_ms) < later.start_ms
+    }
+
     /// Joins disjoint segments, or adds one that ends in the other's outage. Of two that overlap
     /// otherwise, keeps the one that has observed more.
     pub fn merge_segment(self, other: Self, schedule: Schedule, limits: Plausibility) -> Self {
-        // A segment that starts by the origin is a baseline of its own, and has no predecessor.
-        let precedes = |a: &Self, b: &Self| a.end_ms.max(schedule.origin_ms) < b.start_ms;
-        if precedes(&self, &other) {
+        if self.precedes(&other, schedule) {
             self.append_segment(&other, schedule, limits)
-        } else if precedes(&other, &self) {
+        } else if other.precedes(&self, schedule) {
             other.append_segment(&self, schedule, limits)
         } else {
             let mut pair = [self, other];

@@ -228,3 +228,63 @@ fn forecast_does_not_grow_while_a_later_process_has_no_reading() {
     feed_readings(&mut third, 28..62, 0, [100, 0]);
     assert_eq!(get_metered_wh(&third), [1_800 + 450; 2]);
 }
+
+/// The checkpoint of a process that has discharged 1,800 Wh by its last reading at 10 s.
+fn build_stopped_checkpoint() -> Checkpoint {
+    let mut account = start_account(1);
+    feed_discharge(&mut account, 1..=10);
+    build_checkpoint(&account, 10)
+}
+
+/// The checkpoint of a process that reads the meter once and never learns the fleet time.
+fn build_undated_checkpoint(
+    previous: &Checkpoint,
+    (second, clock_error_s): (u64, i64),
+    power_w: i64,
+    registers: Registers,
+) -> Checkpoint {
+    let (mut account, now) = (build_account(second), convert_to_instant(second));
+    account.handle_checkpoint(previous);
+    let estimate_s = second.saturating_add_signed(clock_error_s);
+    account.handle_time_estimate(now, FleetTime(estimate_s * 1_000));
+    feed_readings(&mut account, [second], power_w, registers);
+    account.build_undated_checkpoint(now).unwrap()
+}
+
+fn restart_with_registers(checkpoint: &Checkpoint, registers: Registers) -> Account {
+    let mut account = start_account(25);
+    account.handle_checkpoint(checkpoint);
+    feed_readings(&mut account, 25..62, 0, registers);
+    account
+}
+
+#[test]
+fn reading_without_the_fleet_time_survives_a_reset_and_further_crashes() {
+    // The outage moved 100 Wh, where the forecast has 450 Wh. The meter is reset after 15 s.
+    let mut checkpoint = build_stopped_checkpoint();
+    for (second, registers) in [(12, [52_100, 70_000]), (15, [52_100, 70_000])] {
+        checkpoint = build_undated_checkpoint(&checkpoint, (second, 0), 0, registers);
+    }
+    let account = restart_with_registers(&checkpoint, [0, 30]);
+    assert_eq!(get_metered_wh(&account), [1_900 - 30; 2]);
+}
+
+#[test]
+fn restart_without_the_fleet_time_ends_the_forecast_of_a_reset_meter() {
+    // The restart at 11 s stops the battery. The meter was reset at 10.5 s.
+    let stopped = build_stopped_checkpoint();
+    let checkpoint = build_undated_checkpoint(&stopped, (11, 0), RATED_POWER_W, [100, 0]);
+    let account = restart_with_registers(&checkpoint, [110, 0]);
+    assert_eq!(get_metered_wh(&account), [1_800 + 200 + 10; 2]);
+}
+
+#[test]
+fn reading_whose_estimated_time_is_outside_the_outage_is_ignored() {
+    for clock_error_s in [-8, 300] {
+        let stopped = build_stopped_checkpoint();
+        let checkpoint =
+            build_undated_checkpoint(&stopped, (12, clock_error_s), 0, [52_100, 70_000]);
+        let account = restart_with_registers(&checkpoint, [52_150, 70_000]);
+        assert_eq!(get_metered_wh(&account), [1_950; 2], "{clock_error_s} s");
+    }
+}

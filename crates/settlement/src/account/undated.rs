@@ -13,6 +13,10 @@ const MIN_READING_INTERVAL: Duration = Duration::from_millis(700);
 
 #[derive(Default)]
 pub(super) struct UndatedTotals {
+    /// From this node's own clocks, so it may be wrong.
+    pub estimated_clock: Option<Clock>,
+    /// Until its first round, a process commands zero power.
+    pub has_dispatched: bool,
     readings: VecDeque<(Instant, Totals)>,
 }
 
@@ -27,10 +31,10 @@ impl UndatedTotals {
         self.readings.push_back((now, totals));
     }
 
-    /// Removes the readings, and returns the interpolated totals of the intervals that have ended
-    /// between them. Of several between two readings, it returns the first.
-    pub fn take_boundaries(&mut self, clock: Clock, schedule: Schedule) -> Vec<(Interval, Totals)> {
-        let readings = Vec::from(std::mem::take(&mut self.readings));
+    /// The interpolated totals of the intervals that have ended between the readings. Of several
+    /// between two readings, it returns the first.
+    pub fn list_boundaries(&self, clock: Clock, schedule: Schedule) -> Vec<(Interval, Totals)> {
+        let readings = Vec::from_iter(self.readings.iter().copied());
         let find_boundary = |pair: &[(Instant, Totals)]| {
             let [from_ms, to_ms] = [0, 1].map(|index| clock.to_fleet_ms(pair[index].0));
             let interval = schedule.get_interval(from_ms);

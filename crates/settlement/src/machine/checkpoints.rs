@@ -55,6 +55,9 @@ impl Site {
         self.account.handle_reading(now, reading);
         let age = self.account.compute_register_age().unwrap_or(Duration::MAX);
         let is_newly_suspect = self.account.has_suspect_reading() && !was_suspect;
+        if is_newly_suspect {
+            self.undated_checkpoint_at = now;
+        }
         if (is_newly_suspect || age < YOUNG_REGISTER_AGE + MAX_READING_INTERVAL)
             && self.ledger.is_some()
             && let Some(checkpoint) = self.account.build_checkpoint(now)
@@ -64,6 +67,17 @@ impl Site {
                 false => self.compute_next_sync_time() - now,
             };
             self.queue_checkpoint(checkpoint, Some(lifetime));
+        }
+    }
+
+    /// Needs no timeout, because only a reading changes the checkpoint.
+    pub(super) fn store_undated_checkpoint(&mut self, now: Instant) {
+        if now >= self.undated_checkpoint_at
+            && self.ledger.is_some()
+            && let Some(checkpoint) = self.account.build_undated_checkpoint(now)
+        {
+            self.undated_checkpoint_at = now + CHECKPOINT_SYNC_PERIOD;
+            self.queue_checkpoint(checkpoint, Some(Duration::ZERO));
         }
     }
 

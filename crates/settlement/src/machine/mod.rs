@@ -50,6 +50,7 @@ struct Site {
     dispatch_parent: Option<SiteId>,
     checkpoint_at: Instant,
     checkpoint_count: usize,
+    undated_checkpoint_at: Instant,
     unstored_checkpoint: Option<CheckpointWrite>,
     messages: VecDeque<ServiceOutput>,
     request: Option<StoreRequest>,
@@ -149,6 +150,7 @@ impl Settlement {
             ServiceEvent::Target(target) => site.account.handle_target(now, target),
             ServiceEvent::Battery(Some(ref reading)) => site.handle_reading(now, reading),
             ServiceEvent::Battery(None) => {}
+            ServiceEvent::TimeEstimate(time) => site.account.handle_time_estimate(now, time),
             ServiceEvent::ManifestChanged(ref manifest) => {
                 site.account.nameplate = manifest.member.nameplate;
                 let interval = (site.account.get_closed_interval()).map_or(0, |index| index + 1);
@@ -263,6 +265,7 @@ impl Settlement {
                 dispatch_parent: None,
                 checkpoint_at: now,
                 checkpoint_count: 0,
+                undated_checkpoint_at: now,
                 unstored_checkpoint: None,
                 messages: VecDeque::new(),
                 request: None,
@@ -334,6 +337,7 @@ impl Site {
                 );
             }
         }
+        self.store_undated_checkpoint(now);
         self.emit_checkpoint(environment);
         self.timeout = None;
         let mut timeouts = vec![self.account.poll_timeout(), self.presence.poll_timeout()];
