@@ -2,12 +2,12 @@
 
 use crate::RuntimeHandle;
 use crate::handle::Job;
-use crate::host_clock::HostClock;
+use crate::host_clock::{HostClock, read_wall_clock};
 use crate::limit_store::LimitStore;
 use crate::socket::MeshSocket;
 use mio::{Events, Interest, Poll, Token, Waker};
 use nexbridge_battery::BatteryDriver;
-use nexbridge_protocol::Node;
+use nexbridge_protocol::{EventLog, Node};
 use nexbridge_types::{Instant, NodeManifest, SecretKey, Service};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook_mio::v1_0::Signals;
@@ -69,6 +69,13 @@ impl Runtime {
         let mut seed = [0; 32];
         getrandom::fill(&mut seed)?;
         let started_at = std::time::Instant::now();
+        let mut services: Vec<Box<dyn Service>> = Vec::new();
+        if EventLog::is_enabled() {
+            services.push(Box::new(EventLog {
+                id: manifest.member.id,
+                origin: (CLOCK_ORIGIN, read_wall_clock(None).0 as f64 / 1e3),
+            }));
+        }
         let mut node =
             Node::new(CLOCK_ORIGIN, manifest, &secret, seed).map_err(io::Error::other)?;
         let host_clock = HostClock::start(
@@ -95,7 +102,7 @@ impl Runtime {
             poll,
             socket,
             battery,
-            services: Vec::new(),
+            services,
             service_deadline: Some(CLOCK_ORIGIN),
             signals,
             handle,

@@ -5,6 +5,7 @@
 
 mod command;
 mod counters;
+mod event_log;
 mod fleet_clock;
 mod flood;
 mod link;
@@ -13,6 +14,7 @@ mod rounds;
 pub mod wire;
 
 pub use counters::Counters;
+pub use event_log::EventLog;
 pub use fleet_clock::{AnnouncedTime, Ballot, Ballots, ClockReading, SavedClock, TimeRank};
 pub use flood::{SetpointError, SetpointStatus};
 pub use node::{Direction, KeyMismatchError, LinkStatus, Node, PlaintextTap, Transmit};

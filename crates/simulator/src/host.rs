@@ -4,14 +4,13 @@ use crate::audit::{Audit, HostAudit};
 use crate::capture::{CaptureKind, Recorder};
 use crate::clock::{HostClock, NEVER, TimeBase};
 use crate::disk::Disk;
-use crate::event_log::EventLog;
 use crate::mailbox::Envelope;
 use crate::process::{Process, Role};
 use crate::traffic::Traffic;
 use crate::world::{Window, World, decode_address, encode_address};
 use nexbridge_battery::{BatteryBank, ChargeOffset, Misbehavior};
 use nexbridge_gateway::api::{Acknowledgement, Status};
-use nexbridge_protocol::{Direction, MAX_DATAGRAM_LENGTH};
+use nexbridge_protocol::{Direction, EventLog, MAX_DATAGRAM_LENGTH};
 use nexbridge_scenario::NodeChange;
 use nexbridge_types::manifest::Finish;
 use nexbridge_types::{Instant, NodeId, NodeManifest, SecretKey, Setpoint, Signed};
@@ -332,7 +331,7 @@ impl Host {
             local_now,
             &mut EventLog {
                 id: self.id,
-                time_s,
+                origin: (local_now, time_s),
             },
         );
         while let Some(transmit) = process.node.poll_transmit(local_now, environment.buffer) {

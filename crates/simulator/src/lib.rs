@@ -7,7 +7,6 @@ pub mod campaign;
 mod capture;
 mod clock;
 mod disk;
-mod event_log;
 mod executor;
 mod gateway;
 mod host;

@@ -2,12 +2,11 @@
 
 use crate::clock::{MonotonicClock, NEVER};
 use crate::disk::DataDirectory;
-use crate::event_log::EventLog;
 use crate::gateway::Gateway;
 use crate::world::World;
 use nexbridge_gateway::membership::MembershipService;
 use nexbridge_gateway::view::FleetView;
-use nexbridge_protocol::{Masking, Node};
+use nexbridge_protocol::{EventLog, Masking, Node};
 use nexbridge_settlement::{CheckpointSnapshot, GatewaySettlement, Masks, MemoryService};
 use nexbridge_types::{FleetTime, Instant, NodeManifest, SecretKey, Service};
 use rand::Rng;
@@ -108,7 +107,7 @@ impl Process {
                 &mut [&mut self.membership, &mut **gateway, &mut **settlement, log]
             }
         };
-        let service_count = services.len() - usize::from(!log::log_enabled!(log::Level::Trace));
+        let service_count = services.len() - usize::from(!EventLog::is_enabled());
         let services = &mut services[..service_count];
         self.node.drive_services(now, services);
         self.service_deadline = services

@@ -1,10 +1,17 @@
-//! Logs a node's link and round events at the trace level, for the analysis of a failed seed.
+//! Logs a node's link and round events at the trace level, for the analysis of a failed run.
 
 use nexbridge_types::{Channel, Instant, NodeId, Service, ServiceEvent, ServiceOutput};
 
 pub struct EventLog {
     pub id: NodeId,
-    pub time_s: f64,
+    /// An instant of the node's clock, and the time in seconds that the log shows for it.
+    pub origin: (Instant, f64),
+}
+
+impl EventLog {
+    pub fn is_enabled() -> bool {
+        log::log_enabled!(log::Level::Trace)
+    }
 }
 
 impl Service for EventLog {
@@ -12,8 +19,9 @@ impl Service for EventLog {
         None
     }
 
-    fn handle_event(&mut self, _now: Instant, event: &ServiceEvent) {
-        let Self { id, time_s } = *self;
+    fn handle_event(&mut self, now: Instant, event: &ServiceEvent) {
+        let Self { id, origin } = *self;
+        let time_s = origin.1 + (now - origin.0).as_secs_f64();
         match event {
             ServiceEvent::Round(report) => log::trace!(
                 "{time_s:.3} {id} round initiator={:?} age={:.3} sites={} gateways={:b} commanded_w={:?} expected_w={} metered_w={}",
