@@ -11,6 +11,7 @@ use std::fs::{self, File, Permissions};
 use std::io::{Read, Write};
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::Path;
+use tempfile::NamedTempFile;
 
 /// A file format and its size limit.
 pub(crate) struct Format {
@@ -178,13 +179,24 @@ pub fn replace_file(path: &Path, content: &[u8]) -> Result<()> {
 
 /// Like [`replace_file`], with the permission bits `mode`.
 pub fn replace_file_with_mode(path: &Path, content: &[u8], mode: u32) -> std::io::Result<()> {
-    let directory = get_parent_directory(path);
-    let mut file = (tempfile::Builder::new().permissions(Permissions::from_mode(mode)))
-        .tempfile_in(directory)?;
-    file.write_all(content)?;
+    let file = write_temporary_file(path, content, mode)?;
     file.as_file().sync_all()?;
     file.persist(path)?;
-    File::open(directory)?.sync_all()
+    File::open(get_parent_directory(path))?.sync_all()
+}
+
+/// Like [`replace_file`], but does not wait for the disk, so a power loss may leave any content.
+pub fn replace_volatile_file(path: &Path, content: &[u8]) -> Result<()> {
+    write_temporary_file(path, content, 0o644)
+        .and_then(|file| Ok(file.persist(path).map(drop)?))
+        .with_context(|| format!("cannot write {}", path.display()))
+}
+
+fn write_temporary_file(path: &Path, content: &[u8], mode: u32) -> std::io::Result<NamedTempFile> {
+    let mut file = (tempfile::Builder::new().permissions(Permissions::from_mode(mode)))
+        .tempfile_in(get_parent_directory(path))?;
+    file.write_all(content)?;
+    Ok(file)
 }
 
 /// The current directory for a bare file name.

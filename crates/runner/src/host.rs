@@ -6,9 +6,11 @@ use crate::directory::{RunDirectory, copy_directory, remove_path};
 use crate::logs::open_log;
 use crate::operator::HttpPorts;
 use crate::resources::ResourceMeter;
+use crate::scheduling::set_idle_policy;
 use crate::{RunOptions, UnexpectedExit};
 use anyhow::{Context, Result};
 use nexbridge_battery::{Misbehavior, control};
+use nexbridge_fleet::files::replace_volatile_file;
 use nexbridge_fleet::{
     FleetDirectory, NodeLaunch, ProcessSet, Role, Signal, build_node_command, raise_file_limit,
 };
@@ -273,10 +275,10 @@ impl<'a> Host<'a> {
     }
 
     fn write_clock_offset(&self, id: NodeId, offset_s: f64) -> Result<()> {
-        let path = self.get_clock_offset_path(id);
-        let temporary_path = path.with_extension("new");
-        fs::write(&temporary_path, offset_s.to_string())?;
-        Ok(fs::rename(temporary_path, path)?)
+        replace_volatile_file(
+            &self.get_clock_offset_path(id),
+            offset_s.to_string().as_bytes(),
+        )
     }
 
     fn set_misbehavior(
@@ -307,14 +309,4 @@ impl<'a> Host<'a> {
     fn get_snapshot_path(&self, fault_index: usize, id: NodeId) -> PathBuf {
         (self.directory.get_snapshot_path(fault_index)).join(id.to_string())
     }
-}
-
-/// Needs no privilege. Threads that the process starts later inherit the policy.
-fn set_idle_policy(process_id: u32) -> nix::Result<()> {
-    // SAFETY: `sched_param` holds only integers, and the kernel only reads it during the call.
-    let result = unsafe {
-        let parameters: libc::sched_param = std::mem::zeroed();
-        libc::sched_setscheduler(process_id as i32, libc::SCHED_IDLE, &parameters)
-    };
-    nix::Error::result(result).map(drop)
 }

@@ -16,6 +16,7 @@ mod logs;
 mod multi_host;
 mod operator;
 mod resources;
+pub mod scheduling;
 mod single_host;
 mod summary;
 

@@ -1,6 +1,7 @@
 //! Keeps the running processes equal to `launch.json`, and restarts those that exit.
 
 use super::plan::{HostPlan, Program};
+use crate::files::replace_volatile_file;
 use crate::{FleetDirectory, ProcessSet, Signal, raise_file_limit};
 use anyhow::{Context, Result, bail, ensure};
 use signal_hook::consts::{SIGCHLD, SIGHUP, SIGINT, SIGTERM};
@@ -258,10 +259,8 @@ impl Supervisor<'_> {
             .collect();
         let content = serde_json::to_vec_pretty(&table).expect("the keys are strings");
         let path = self.directory.get_process_table_path();
-        let new_path = path.with_extension("new");
-        if let Err(error) = fs::write(&new_path, content).and_then(|()| fs::rename(new_path, &path))
-        {
-            log::error!("cannot write {}: {error}", path.display());
+        if let Err(error) = replace_volatile_file(&path, &content) {
+            log::error!("{error:#}");
         }
     }
 }
