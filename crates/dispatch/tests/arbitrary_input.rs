@@ -13,10 +13,11 @@ fn generate_lanes_and_exponent() -> impl Strategy<Value = ([i32; LANE_COUNT], u8
 
 fn generate_reading() -> impl Strategy<Value = BatteryReading> {
     let percent = prop_oneof![-0.9..100.9, prop::num::f64::ANY];
-    (percent, any::<[i64; 3]>(), prop::bool::weighted(0.9)).prop_map(
-        |(percent, [power, discharged, charged], is_operating)| BatteryReading {
+    (percent, any::<[i64; 4]>(), prop::bool::weighted(0.9)).prop_map(
+        |(percent, [power, step, discharged, charged], is_operating)| BatteryReading {
             charge: OffsetCharge::from_percent(percent),
             power: Power(power),
+            power_step: Power(step),
             discharged_energy: Energy(discharged),
             charged_energy: Energy(charged),
             is_operating,

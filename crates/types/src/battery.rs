@@ -38,7 +38,7 @@ impl OffsetCharge {
         Self(percent)
     }
 
-    /// From -0.9 to 100.9.
+    /// From 0 to 100, plus or minus [`MAX_CHARGE_OFFSET_PERCENT`].
     pub const fn get_percent(self) -> f64 {
         self.0
     }
@@ -56,6 +56,8 @@ pub struct BatteryReading {
     pub charge: OffsetCharge,
     /// Metered active power.
     pub power: Power,
+    /// The step of the power register or of the setpoint register, whichever is larger.
+    pub power_step: Power,
     /// Cumulative meter register of discharged energy.
     pub discharged_energy: Energy,
     /// Cumulative meter register of charged energy.

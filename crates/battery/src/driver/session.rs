@@ -247,12 +247,17 @@ impl Session {
                 self.storage = Some(response?).filter(|_| latency < REQUEST_TIMEOUT)
             }
             Operation::ReadMeasurement => {
-                if let Some(storage) = self.storage.take() {
+                if let (Some(storage), Some(device)) = (self.storage.take(), self.device) {
                     let result = Measurement::decode(Registers(&response?), Registers(&storage));
-                    self.measurement = Some(result.map(|measurement| Measurement {
-                        is_operating: measurement.is_operating && !self.is_write_rejected,
-                        ..measurement
-                    }));
+                    self.measurement =
+                        Some(
+                            result.map(|measurement| Measurement {
+                                is_operating: measurement.is_operating && !self.is_write_rejected,
+                                power_step: (measurement.power_step)
+                                    .max(device.setpoint_scale.get_power_step()),
+                                ..measurement
+                            }),
+                        );
                 }
             }
         }

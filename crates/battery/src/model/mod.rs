@@ -251,6 +251,7 @@ impl BatteryModel {
                 self.power_scale
                     .quantize(self.dynamics.response.get_power_w()) as i64,
             ),
+            power_step: self.power_scale.get_power_step(),
             discharged_energy: Energy(discharged_wh),
             charged_energy: Energy(charged_wh),
             is_operating: !misbehaviors.is_tripped,

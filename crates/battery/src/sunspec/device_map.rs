@@ -18,7 +18,7 @@ pub(crate) struct DeviceMap {
     pub capacity: ModelRange,
     controls: ModelRange,
     pub storage: ModelRange,
-    setpoint_scale: ScaleFactor,
+    pub setpoint_scale: ScaleFactor,
     /// Values for `WSetPct` and `WSetPctRvrt`, which are inside the written range and unused.
     percent_registers: [u16; 2],
 }
@@ -122,6 +122,9 @@ impl Measurement {
                 decode_integer(inverter, power_register, measurement::W_SF)
                     .ok_or(DeviceError::InvalidPoint("701.W"))?,
             ),
+            power_step: (inverter.get_scale_factor(measurement::W_SF))
+                .ok_or(DeviceError::InvalidPoint("701.W_SF"))?
+                .get_power_step(),
             discharged_energy: decode_meter(measurement::TOT_WH_INJ, "701.TotWhInj")?,
             charged_energy: decode_meter(measurement::TOT_WH_ABS, "701.TotWhAbs")?,
             is_operating: !is_stopped,

@@ -42,6 +42,8 @@ impl FromStr for SetpointSign {
 pub struct Measurement {
     pub charge: TrueCharge,
     pub power: Power,
+    /// The step of `power`.
+    pub power_step: Power,
     pub discharged_energy: Energy,
     pub charged_energy: Energy,
     pub is_operating: bool,
@@ -52,6 +54,7 @@ impl Measurement {
         BatteryReading {
             charge: offset.apply(self.charge),
             power: self.power,
+            power_step: self.power_step,
             discharged_energy: self.discharged_energy,
             charged_energy: self.charged_energy,
             is_operating: self.is_operating,

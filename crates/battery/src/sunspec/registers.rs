@@ -1,6 +1,7 @@
 //! SunSpec data types over 16-bit registers.
 
 use super::points::{UNIMPLEMENTED_SIGNED, UNIMPLEMENTED_UNSIGNED};
+use nexbridge_types::Power;
 use std::ops::Range;
 
 /// A decimal exponent from -10 to 10: a point's value is its register times 10 to this power.
@@ -27,6 +28,11 @@ impl ScaleFactor {
 
     pub fn decode(self, register: f64) -> f64 {
         Self::shift_decimal(register, self.0)
+    }
+
+    /// The step of a register in watts, rounded up to a whole watt.
+    pub fn get_power_step(self) -> Power {
+        Power(self.decode(1.0).ceil() as i64)
     }
 
     /// The register value, not rounded.

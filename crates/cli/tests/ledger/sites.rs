@@ -133,6 +133,7 @@ impl Sites {
         let reading = BatteryReading {
             charge: OffsetCharge::from_percent(50.0),
             power: Power::ZERO,
+            power_step: Power(1),
             discharged_energy: Energy(500_000 + energy_wh),
             charged_energy: Energy(500_000),
             is_operating: true,

@@ -178,8 +178,11 @@ impl Controller {
             self.health.clear_writes();
         }
         if reading.is_operating {
-            self.health
-                .handle_metered_power(now, reading.power.0 as f64);
+            self.health.handle_metered_power(
+                now,
+                reading.power.0 as f64,
+                reading.power_step.0 as f64,
+            );
         }
         match &mut self.charge_filter {
             Some(filter) => filter.handle_reading(now, reading, &self.nameplate),

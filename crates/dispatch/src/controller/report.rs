@@ -98,6 +98,7 @@ mod tests {
         let reading = BatteryReading {
             charge: OffsetCharge::from_percent(50.0),
             power: Power(metered_w),
+            power_step: Power(1),
             discharged_energy: Energy::ZERO,
             charged_energy: Energy::ZERO,
             is_operating: true,

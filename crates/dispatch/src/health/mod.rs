@@ -11,6 +11,7 @@ mod backoff;
 mod gain;
 mod idle;
 mod range;
+mod thresholds;
 
 use crate::history::History;
 use crate::limits::{PowerRange, get_rating};
@@ -21,6 +22,7 @@ use nexbridge_types::battery::LearnedLimits;
 use nexbridge_types::{Instant, Nameplate};
 use range::{End, LimitEstimator};
 use std::time::Duration;
+use thresholds::Thresholds;
 
 /// An inverter with a lag of 50 ms is within the margin of any written power after this time.
 const SETTLING_TIME: Duration = Duration::from_millis(400);
@@ -38,10 +40,6 @@ const FAST_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// to it. It knows no limits, and polls fast for the second time, during which it ramps up.
 const MAX_RETURN_DELAY: Duration = Duration::from_secs(3);
 const RETURN_DURATION: Duration = Duration::from_secs(12);
-/// Metered power may differ from the requested power by this share of the rating.
-const RATING_MARGIN: f64 = 0.001;
-/// A full probe exceeds the range by this share of the rating, and by at least two steps of the power register.
-const PROBE_SHARE: f64 = 0.0005;
 /// A limit can outlast its fault for any time, and its probe is then an error. Several sites may probe
 /// together, so each uses at most this share of the tolerance.
 const MAX_TOLERANCE_SHARE: f64 = 0.125;
@@ -60,10 +58,7 @@ enum Observation {
 }
 
 pub(crate) struct HealthMonitor {
-    margin: f64,
-    probe: f64,
-    /// A step of a 16-bit power register with a decimal scale factor.
-    resolution: f64,
+    thresholds: Thresholds,
     limits: LimitEstimator,
     tolerance: f64,
     /// The power by which an offer may round an end of the range.
@@ -96,12 +91,10 @@ pub(crate) struct HealthMonitor {
 impl HealthMonitor {
     pub(crate) fn new(nameplate: &Nameplate) -> Self {
         let rating = get_rating(nameplate);
-        let resolution = 10_f64.powf((rating / f64::from(i16::MAX)).log10().ceil().max(0.0));
+        let thresholds = Thresholds::new(rating, 1.0);
         Self {
-            margin: rating * RATING_MARGIN,
-            probe: (rating * PROBE_SHARE).max(2.0 * resolution),
-            resolution,
-            limits: LimitEstimator::new(nameplate, rating * RATING_MARGIN),
+            thresholds,
+            limits: LimitEstimator::new(nameplate, thresholds.margin),
             tolerance: f64::INFINITY,
             offer_unit: 1.0,
             learned_at: None,
@@ -181,10 +174,10 @@ impl HealthMonitor {
         let is_at_lowest = assigned <= lowest + self.offer_unit;
         // A stuck battery is probed all the time, so its probe shows only when the fault ends.
         let probe = match self.is_stuck() {
-            true => self.probe,
+            true => self.thresholds.probe,
             false => (self.tolerance * MAX_TOLERANCE_SHARE)
-                .max(self.resolution * MIN_PROBE_STEP_SHARE)
-                .min(self.probe),
+                .max(self.thresholds.resolution * MIN_PROBE_STEP_SHARE)
+                .min(self.thresholds.probe),
         };
         let is_upward_turn = (now.0 / PROBE_TURN_TIME.as_micros() as u64).is_multiple_of(2);
         let power = limits.clamp(if is_at_highest && (is_upward_turn || !is_at_lowest) {
@@ -192,7 +185,7 @@ impl HealthMonitor {
         } else if is_at_lowest {
             lowest - probe
         } else {
-            (self.idle_tester).adjust_write(now, assigned, self.probe, limits)
+            (self.idle_tester).adjust_write(now, assigned, self.thresholds.probe, limits)
         });
         self.writes.push_value(now, power);
         self.write_limits = limits;
@@ -208,7 +201,9 @@ impl HealthMonitor {
         (self.observation, self.operating_since, self.returned_at) = (None, None, None);
     }
 
-    pub(crate) fn handle_metered_power(&mut self, now: Instant, metered: f64) {
+    /// `step` is that of the battery's power registers.
+    pub(crate) fn handle_metered_power(&mut self, now: Instant, metered: f64, step: f64) {
+        self.thresholds.record_power_step(step);
         let change = (metered - self.metered).abs();
         (self.metered, self.read_at) = (metered, now);
         self.operating_since.get_or_insert(now);
@@ -221,7 +216,7 @@ impl HealthMonitor {
             .clamp_range(writes)
             .clamp(metered);
         let is_in_deadband =
-            (self.idle_tester).handle_reading(now, metered, expected, self.resolution);
+            (self.idle_tester).handle_reading(now, metered, expected, self.thresholds.resolution);
         let observation = match is_in_deadband {
             true if self.get_range().clamp(metered) == metered => Observation::AsExpected,
             _ => self.classify_power(metered, expected),
@@ -243,16 +238,21 @@ impl HealthMonitor {
             true => SETTLING_TIME + MAX_CONFIRMATION_TIME,
             false => SETTLING_TIME,
         };
-        let verdict =
-            (self.gain_corrector).handle_reading(reading, is_confirmed, self.margin, response_time);
+        let verdict = (self.gain_corrector).handle_reading(
+            reading,
+            is_confirmed,
+            self.thresholds.margin,
+            response_time,
+        );
         if verdict == GainVerdict::Corrected && is_limited {
             self.limits.restore_limits(LearnedLimits::default());
             self.slow_meter.start(now);
         } else if verdict == GainVerdict::NoGainError && is_confirmed {
             self.update_limits(now, observation, metered);
             // The tail of a step can be within the margin, and still beyond the reach of a probe.
-            if observation == Observation::AsExpected && change <= self.resolution {
-                self.limits.refine_limit(metered, writes, self.resolution);
+            if observation == Observation::AsExpected && change <= self.thresholds.resolution {
+                self.limits
+                    .refine_limit(metered, writes, self.thresholds.resolution);
             }
         }
     }
@@ -265,7 +265,9 @@ impl HealthMonitor {
         metered: f64,
     ) -> bool {
         self.observation.take_if(|(kind, _)| *kind != observation);
-        if self.observation.is_none() || (metered - self.steady_power.0).abs() > self.margin / 3.0 {
+        if self.observation.is_none()
+            || (metered - self.steady_power.0).abs() > self.thresholds.margin / 3.0
+        {
             self.steady_power = (metered, now);
         }
         let (_, observed_at) = *self.observation.get_or_insert((observation, now));
@@ -290,7 +292,8 @@ impl HealthMonitor {
                     _ => End::Lowest,
                 };
                 (self.limits).learn_limit(end, metered, !(is_recent && self.may_be_frozen));
-                self.may_be_frozen = metered.abs() > self.explained_power.abs() - self.margin;
+                self.may_be_frozen =
+                    metered.abs() > self.explained_power.abs() - self.thresholds.margin;
                 self.learned_at = Some(now);
             }
         }
@@ -304,9 +307,9 @@ impl HealthMonitor {
 
     /// `expected` is the power nearest to `metered` that the recent writes explain.
     fn classify_power(&self, metered: f64, expected: f64) -> Observation {
-        if metered < expected - self.margin {
+        if metered < expected - self.thresholds.margin {
             Observation::BelowWritten
-        } else if metered > expected + self.margin {
+        } else if metered > expected + self.thresholds.margin {
             Observation::AboveWritten
         } else {
             self.compare_with_range(metered)
@@ -315,7 +318,7 @@ impl HealthMonitor {
 
     fn compare_with_range(&self, metered: f64) -> Observation {
         // The reading of a constant power can alternate between two steps of the register.
-        let threshold = (self.probe / 2.0).max(1.5 * self.resolution);
+        let threshold = (self.thresholds.probe / 2.0).max(1.5 * self.thresholds.resolution);
         let range = self.limits.get_learned_range();
         if metered > range.highest + threshold {
             Observation::AboveRange

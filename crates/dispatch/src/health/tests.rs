@@ -1,3 +1,4 @@
+use super::thresholds::PROBE_SHARE;
 use super::*;
 use nexbridge_types::{Energy, Power};
 
@@ -18,7 +19,7 @@ fn run_inverter(powers: &[f64], mut respond: impl FnMut(f64) -> f64) -> (HealthM
         let requested = monitor.prepare_write(now, assigned, limits);
         metered = respond(limits.clamp(requested * monitor.get_gain()));
         now += Duration::from_secs(1);
-        monitor.handle_metered_power(now, metered);
+        monitor.handle_metered_power(now, metered, 100.0);
     }
     (monitor, metered)
 }
@@ -101,6 +102,8 @@ struct Bench {
     written: f64,
     power: f64,
     register: f64,
+    /// Of the power register.
+    step: f64,
     register_period_ms: u64,
     polled_at: Instant,
     poll_count: u32,
@@ -119,6 +122,7 @@ impl Bench {
             written: 0.0,
             power: 0.0,
             register: 0.0,
+            step: 10_f64.powf((rating / f64::from(i16::MAX)).log10().ceil()),
             register_period_ms: 50,
             polled_at: Instant(0),
             poll_count: 0,
@@ -131,11 +135,11 @@ impl Bench {
         for _ in 0..duration_ms / 50 {
             let (monitor, now) = (&mut self.monitor, self.now);
             if (now.0 / 1_000).is_multiple_of(self.register_period_ms) {
-                self.register = (self.power / monitor.resolution).round() * monitor.resolution;
+                self.register = (self.power / self.step).round() * self.step;
             }
             let usual_time = self.polled_at + Duration::from_millis(750);
             if now >= monitor.get_next_poll_time().unwrap_or(usual_time) {
-                monitor.handle_metered_power(now, self.register);
+                monitor.handle_metered_power(now, self.register, self.step);
                 (self.polled_at, self.poll_count) = (now, self.poll_count + 1);
             }
             let assigned = monitor.get_range().clamp(assigned);
@@ -174,6 +178,36 @@ fn healthy_battery_gets_no_extra_polls() {
         bench.assign_power(power, 2_000, |power| power);
     }
     assert_eq!((bench.poll_count, bench.limited_step_count), (200, 0));
+}
+
+/// A battery of 250 kW whose registers have a step of 1 kW, where 10 W would fit.
+fn build_coarse_bench() -> (Bench, impl Fn(f64) -> f64 + Copy) {
+    let bench = Bench {
+        step: 1e3,
+        ..Bench::new(250e3)
+    };
+    (bench, |power: f64| (power / 1e3).trunc() * 1e3)
+}
+
+#[test]
+fn rounding_of_coarse_registers_is_no_limit() {
+    let (mut bench, truncate) = build_coarse_bench();
+    for power in [100_900.0, -40_700.0, 900.0, 249_999.0] {
+        bench.assign_power(power, 5_000, truncate);
+    }
+    assert_eq!(
+        (bench.limited_step_count, bench.monitor.get_gain()),
+        (0, 1.0)
+    );
+}
+
+#[test]
+fn probe_finds_the_end_of_a_derate_through_coarse_registers() {
+    let (mut bench, truncate) = build_coarse_bench();
+    bench.assign_power(2e5, 5_000, |power| truncate(power).min(1e5));
+    assert_eq!(bench.monitor.get_range().highest, 1e5);
+    bench.assign_power(2e5, 5_000, truncate);
+    assert_eq!(bench.register, 2e5);
 }
 
 #[test]

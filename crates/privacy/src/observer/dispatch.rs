@@ -197,6 +197,7 @@ mod tests {
         let reading = BatteryReading {
             charge: OffsetCharge::from_percent(25.015_625),
             power: Power(1234),
+            power_step: Power(1),
             discharged_energy: Energy::ZERO,
             charged_energy: Energy::ZERO,
             is_operating: true,

@@ -196,6 +196,7 @@ impl Fleet {
             let reading = BatteryReading {
                 charge: OffsetCharge::from_percent(45.0 + 3.0 * index as f64 + change),
                 power: host.power,
+                power_step: Power(1),
                 discharged_energy: Energy(discharged_wh as i64),
                 charged_energy: Energy(charged_wh as i64),
                 is_operating: true,

@@ -183,6 +183,7 @@ impl Node {
     }
 
     /// Takes what an earlier process stored for [`Self::handle_clock_reading`], before the first call of it.
+    /// A node saves its clock once it has a fleet time, so the saved clock also shows that it has run before.
     pub fn restore_clock(&mut self, saved: SavedClock) {
         self.rounds.clock.restore(saved);
         (self.command.controller.iter_mut()).for_each(Controller::handle_restart);

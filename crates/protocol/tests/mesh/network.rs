@@ -253,6 +253,7 @@ impl Network {
             let reading = BatteryReading {
                 charge: OffsetCharge::from_percent(50.0 + self.machines[index].charge_excess),
                 power: host.power,
+                power_step: Power(1),
                 discharged_energy: Energy::ZERO,
                 charged_energy: Energy::ZERO,
                 is_operating: true,

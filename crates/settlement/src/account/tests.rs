@@ -54,6 +54,7 @@ fn feed_readings(
     let reading = BatteryReading {
         charge: OffsetCharge::from_percent(50.0),
         power: Power(power_w),
+        power_step: Power(1),
         discharged_energy: Energy(discharged_wh),
         charged_energy: Energy(charged_wh),
         is_operating: true,

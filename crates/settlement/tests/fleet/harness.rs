@@ -374,6 +374,7 @@ impl Fleet {
             let reading = BatteryReading {
                 charge: OffsetCharge::from_percent(50.0),
                 power: Power(self.get_power_w(site) as i64),
+                power_step: Power(1),
                 discharged_energy: Energy(site.registers_wh[0] as i64),
                 charged_energy: Energy(site.registers_wh[1] as i64),
                 is_operating: true,
