@@ -147,7 +147,8 @@ impl Account {
             }
         }
         self.advance_time(now);
-        (self.share).handle_report(now, report, self.nameplate.capacity);
+        let idle_share = self.share.handle_report(now, report, &self.nameplate);
+        self.position.subtract_share(idle_share);
         (self.position).handle_report(now, report, self.nameplate.capacity);
     }
 

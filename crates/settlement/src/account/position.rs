@@ -67,6 +67,11 @@ impl ReportedPosition {
         });
     }
 
+    /// Takes a share in watt-microseconds for a time in which the site's battery was idle.
+    pub fn subtract_share(&mut self, share: i128) {
+        self.integral -= share;
+    }
+
     pub fn handle_expiry(&mut self, now: Instant) {
         self.integral = self.extrapolate_integral(now, Duration::ZERO);
         self.sample = None;

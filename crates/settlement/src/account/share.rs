@@ -5,7 +5,7 @@
 //! the deviation that no recent target explains.
 
 use super::round_to_wh;
-use nexbridge_types::{Energy, Instant, Power, RoundReport};
+use nexbridge_types::{Instant, Nameplate, Power, RoundReport};
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -14,6 +14,8 @@ const MAX_HOLD_TIME: Duration = Duration::from_secs(2);
 /// How much older than its epoch a reported target can be: the settling time, the longest poll
 /// interval and the setpoint's flood.
 const MAX_METERING_DELAY: Duration = Duration::from_secs(2);
+/// How long the other sites keep relying on the power of a site that follows no result.
+const MAX_IDLE_TIME: Duration = Duration::from_secs(4);
 /// Bounds the history at any rate of setpoints.
 const MAX_TARGET_COUNT: usize = 64;
 
@@ -42,6 +44,10 @@ pub(super) struct Share {
     integrals: [i128; 2],
     updated_at: Instant,
     round: Option<Round>,
+    /// The process's start, the end of its last pause, or the expiry of its last result.
+    idle_since: Instant,
+    /// Whether the site follows a result that gives it no share, as in an island.
+    has_result_without_share: bool,
     /// Earlier shares of the target in watts, each with the time at which it ended. Oldest first.
     former_targets: VecDeque<(Instant, i128)>,
 }
@@ -51,7 +57,7 @@ impl Share {
     pub fn advance_time(&mut self, now: Instant) {
         self.integrals = self.extrapolate_integrals(now, Duration::ZERO);
         if now - std::mem::replace(&mut self.updated_at, now) > MAX_HOLD_TIME {
-            self.round = None;
+            (self.round, self.idle_since) = (None, now);
         }
     }
 
@@ -68,9 +74,17 @@ impl Share {
         self.replace_round(now, round);
     }
 
-    pub fn handle_report(&mut self, now: Instant, report: &RoundReport, capacity: Energy) {
+    /// Returns the share in W·µs that has accrued retroactively, for a time without a result.
+    pub fn handle_report(
+        &mut self,
+        now: Instant,
+        report: &RoundReport,
+        nameplate: &Nameplate,
+    ) -> i128 {
         if !report.holds_command || !report.is_in_service || report.in_service_capacity.0 <= 0 {
-            return self.handle_expiry(now);
+            self.handle_expiry(now);
+            self.has_result_without_share = true;
+            return 0;
         }
         self.advance_time(now);
         let same_members = (self.round)
@@ -80,7 +94,7 @@ impl Share {
             members_since: same_members.map_or(now, |previous| previous.members_since),
             measured_at: Instant(now.0.saturating_sub(report.age.as_micros() as u64)),
             adopted_at: now,
-            capacity_wh: capacity.0.into(),
+            capacity_wh: nameplate.capacity.0.into(),
             target_share_w: 0,
             deviation_share_w: 0,
         };
@@ -90,6 +104,7 @@ impl Share {
         if round.measured_at > round.members_since {
             round.deviation_share_w = deviation_share_w;
         }
+        let mut idle_share = 0;
         if let Some(previous) = self.round {
             // Sites that have left since `previous` were still accruing, so they keep their part.
             let [former_wh, current_wh] =
@@ -106,12 +121,22 @@ impl Share {
                 let stall = (now - previous.adopted_at).saturating_sub(MAX_HOLD_TIME);
                 self.integrals[0] += scale_share(deviation_share_w) * stall.as_micros() as i128 / 2;
             }
+        } else if !self.has_result_without_share {
+            // If the others were still relying on this site, as after a quick restart, the fleet has
+            // deviated since the site began to idle. That explains at most the site's rating.
+            let limit_w = round.compute_share_w(nameplate.get_rating());
+            let duration = (now - self.idle_since).min(MAX_IDLE_TIME);
+            idle_share = deviation_share_w.clamp(-limit_w, limit_w) * duration.as_micros() as i128;
+            self.integrals[0] += idle_share;
         }
+        self.has_result_without_share = false;
         self.replace_round(now, Some(round));
+        idle_share
     }
 
     pub fn handle_expiry(&mut self, now: Instant) {
         self.advance_time(now);
+        (self.idle_since, self.has_result_without_share) = (now, false);
         self.replace_round(now, None);
     }
 

@@ -1,8 +1,14 @@
 //! The site has 1 MWh. In a fleet of 10 MWh, `FLEET_POWER_W` accrues 100 Wh a second.
 
 use super::*;
+use nexbridge_types::Energy;
 
 const FLEET_POWER_W: i64 = 3_600_000;
+const NAMEPLATE: Nameplate = Nameplate {
+    capacity: Energy(1_000_000),
+    max_charge: Power(720_000),
+    max_discharge: Power(720_000),
+};
 
 fn build_report(expected_w: i64, metered_w: i64, site_count: i64) -> RoundReport {
     RoundReport {
@@ -25,7 +31,7 @@ fn convert_to_instant(time_ms: u64) -> Instant {
 fn feed_reports(share: &mut Share, seconds: impl IntoIterator<Item = u64>, report: RoundReport) {
     for second in seconds {
         let now = convert_to_instant(second * 1_000);
-        share.handle_report(now, &report, Energy(1_000_000));
+        share.handle_report(now, &report, &NAMEPLATE);
     }
 }
 
@@ -115,4 +121,34 @@ fn balancing_flow_to_departed_sites_accrues_only_in_a_stall() {
         feed_reports(&mut share, [result_s + 1], build_report(0, 0, 1));
         assert_eq!(get_share_wh(&share, result_s + 1), expected_wh);
     }
+}
+
+#[test]
+fn restarted_site_accrues_the_deviation_that_its_idle_battery_explains() {
+    // The process starts at 10 s. Its tenth of 360 kW is 10 Wh a second, and that of its rating 20 Wh.
+    for (result_s, metered_w, expected_wh) in [
+        (12, 0, 0),
+        (12, 360_000, 20),
+        (13, -360_000, -30),
+        (12, 3_600_000, 40),
+        (19, 360_000, 40),
+    ] {
+        let mut share = Share::default();
+        (10..result_s).for_each(|second| share.advance_time(convert_to_instant(second * 1_000)));
+        feed_reports(&mut share, [result_s], build_report(0, metered_w, 10));
+        feed_reports(&mut share, [result_s + 1], build_report(0, 0, 10));
+        assert_eq!(get_share_wh(&share, result_s + 1), expected_wh);
+    }
+}
+
+#[test]
+fn site_that_was_balancing_in_an_island_accrues_no_earlier_deviation() {
+    let island = RoundReport {
+        holds_command: false,
+        ..build_report(0, 0, 10)
+    };
+    let mut share = Share::default();
+    feed_reports(&mut share, 1..=3, island);
+    feed_reports(&mut share, [4], build_report(0, 360_000, 9));
+    assert_eq!(get_share_wh(&share, 4), 0);
 }
