@@ -29,6 +29,8 @@ const ISOLATED_CLASS: u32 = 15;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Admission {
     Join,
+    /// A later epoch of the current term has overtaken this one. The node may join it or decline it.
+    Overtaken,
     /// The peer need not wait for this node.
     Decline,
     Ignore,
@@ -96,6 +98,7 @@ impl Election {
 
     /// Decides on an epoch that is not open at this node.
     pub fn admit_epoch(&self, now: Instant, id: EpochId, earliest_start: Instant) -> Admission {
+        let predates_history = earliest_start < self.history_start + CLOCK_DRIFT_MARGIN;
         if let Some(term) = self.terms.iter().find(|term| term.rank == id.rank)
             && let Some(age) = term.newest_sequence.checked_sub(id.sequence)
         {
@@ -103,16 +106,18 @@ impl Election {
                 .joined
                 .checked_shr(age)
                 .is_some_and(|joined| joined & 1 == 0);
-            return if was_skipped {
+            return if !was_skipped {
+                Admission::Ignore
+            } else if predates_history || self.get_current_rank() != Some(id.rank) {
                 Admission::Decline
             } else {
-                Admission::Ignore
+                Admission::Overtaken
             };
         }
         let is_stale = !self.is_initiator && now >= self.stale_at;
         if !is_stale && self.get_current_rank().is_some_and(|rank| rank < id.rank) {
             Admission::Ignore
-        } else if earliest_start < self.history_start + CLOCK_DRIFT_MARGIN {
+        } else if predates_history {
             Admission::Decline
         } else {
             Admission::Join
@@ -140,6 +145,13 @@ impl Election {
             }
             None => self.stale_at + margin.mul_f64(rng.random_range(SITE_TAKEOVER_DELAY)),
         };
+    }
+
+    /// Records that this node has joined an epoch that is [`Admission::Overtaken`].
+    pub fn record_overtaken_epoch(&mut self, now: Instant, id: EpochId) {
+        let term = &mut self.terms[0];
+        term.joined |= 1 << (term.newest_sequence - id.sequence);
+        term.joined_at = now;
     }
 
     /// Returns the id of an epoch that this node must start now.

@@ -234,6 +234,11 @@ impl Rounds {
             Duration::from_millis(announcement.period_ms.into()),
         );
         let earliest_start = announcement.compute_earliest_start(now);
+        let announced_id = (announcement.result).map(|result| EpochId {
+            sequence: result.sequence,
+            ..frame.id
+        });
+        let adopted_id = (context.command.get_adopted_result()).map(|adopted| adopted.id);
         match self.election.admit_epoch(now, frame.id, earliest_start) {
             Admission::Ignore => {}
             Admission::Join => {
@@ -258,7 +263,16 @@ impl Rounds {
                 context.counters.epochs_joined += 1;
                 self.open_epoch(context, frame.id, frame.finish, announcement);
             }
-            Admission::Decline => self.epochs.decline(link_index, frame.id, frame.finish),
+            // A decline omits the site from the result, but a site that uses another result than the
+            // announced one would interrupt it.
+            Admission::Overtaken if announced_id.is_some() && announced_id == adopted_id => {
+                self.election.record_overtaken_epoch(now, frame.id);
+                context.counters.epochs_joined += 1;
+                self.open_epoch(context, frame.id, frame.finish, announcement);
+            }
+            Admission::Overtaken | Admission::Decline => {
+                self.epochs.decline(link_index, frame.id, frame.finish)
+            }
         }
     }
 

@@ -39,11 +39,15 @@ pub struct OpenEpochs {
 }
 
 impl OpenEpochs {
+    /// Keeps the epochs of one term in the order of their sequences.
     pub fn push(&mut self, epoch: OpenEpoch) {
         if self.epochs.len() == MAX_OPEN_EPOCH_COUNT {
             self.epochs.pop_front();
         }
-        self.epochs.push_back(epoch);
+        let successor_index = (self.epochs.iter()).position(|other| {
+            other.id.rank == epoch.id.rank && other.id.sequence > epoch.id.sequence
+        });
+        (self.epochs).insert(successor_index.unwrap_or(self.epochs.len()), epoch);
     }
 
     pub fn find_mut(&mut self, id: EpochId) -> Option<&mut OpenEpoch> {

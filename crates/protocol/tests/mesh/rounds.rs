@@ -205,6 +205,34 @@ fn island_balances_after_one_split_but_idles_while_it_keeps_splitting() {
 }
 
 #[test]
+fn site_joins_an_epoch_that_a_later_one_has_overtaken() {
+    let mut manifest = build_ring_manifest(4, 1);
+    manifest.parameters.epoch_period_ms = 200;
+    let mut network = Network::start(manifest);
+    let (sender, sequences) = std::sync::mpsc::channel();
+    network.hosts[2].node.set_epoch_tap(Box::new(move |event| {
+        if let EpochTapEvent::Counted { id, .. } = event {
+            sender.send(id.sequence).unwrap();
+        }
+    }));
+    // While the link from site 1 is down, an epoch waits at site 3, and the next one takes that link.
+    for phase in 0..20 {
+        network.blocked = vec![(1, 2), (2, 1)];
+        network.run_for(1.5 + 0.015 * f64::from(phase));
+        network.blocked.clear();
+        network.hosts[3].is_paused = true;
+        network.run_for(0.3);
+        network.hosts[3].is_paused = false;
+        network.run_for(1.0);
+    }
+    let sequences = Vec::from_iter(sequences.try_iter());
+    assert!(!sequences.is_sorted(), "no epoch was joined late");
+    let distinct = std::collections::BTreeSet::from_iter(&sequences);
+    assert_eq!(distinct.len(), sequences.len());
+    assert_eq!(network.hosts[4].node.get_counters().check_lane_failures, 0);
+}
+
+#[test]
 fn another_gateway_takes_over_without_a_dip_or_a_clock_step() {
     let mut network = Network::start(build_ring_manifest(6, 3));
     // Each wall clock is off by a different number of minutes.
