@@ -41,6 +41,8 @@ pub(crate) struct CurveTracker {
     limiter: SlewLimiter,
     /// False until the first offer since a restart or a battery outage.
     has_started: bool,
+    /// The site count of the totals at the previous offer.
+    site_count: u32,
     /// Since when the curve has lagged while the site was within the band.
     lagging_since: Option<Instant>,
     /// The rate of the forced ramp in W/s, or zero.
@@ -91,9 +93,14 @@ impl CurveTracker {
                 budget,
             );
         }
-        if !std::mem::replace(&mut self.has_started, true)
-            && input.site_count <= MAX_SMALL_FLEET_SITE_COUNT
-        {
+        // The curve from a smaller component can move a site out of the band around the new mean.
+        let has_merged =
+            std::mem::replace(&mut self.site_count, input.site_count) < input.site_count;
+        let is_leaving_band = power * input.distance < 0.0
+            && input.distance.abs() > input.compute_max_stop_distance();
+        let is_joining =
+            !std::mem::replace(&mut self.has_started, true) || has_merged && is_leaving_band;
+        if is_joining && input.site_count <= MAX_SMALL_FLEET_SITE_COUNT {
             let change = (desired_power - power).abs() / JOIN_OFFER_COUNT;
             // A ramp that would break the tolerance anyway gives way to a step, which ends sooner.
             self.forced_rate = if change <= budget.compute_max_forced_change() {
@@ -189,7 +196,8 @@ mod tests {
     }
 
     /// Returns the change of the center knot in the last of the offers, which have one target each.
-    fn measure_last_change(mut curve: Curve, targets: &[Power]) -> f64 {
+    /// The component had `previous_site_count` sites before them.
+    fn measure_last_change(mut curve: Curve, targets: &[Power], previous_site_count: u32) -> f64 {
         let input = BalanceInput {
             capacity: 2e6,
             mean_capacity: 2e6,
@@ -214,6 +222,7 @@ mod tests {
         };
         let mut tracker = CurveTracker {
             has_started: true,
+            site_count: previous_site_count,
             ..CurveTracker::default()
         };
         let changes = targets.iter().map(|target| {
@@ -233,12 +242,23 @@ mod tests {
             (not_cleared, &[Power::ZERO][..]),
             ([0.0; KNOT_COUNT], &[Power(-5_000_000), Power::ZERO]),
         ] {
-            let change = measure_last_change(curve, targets);
+            let change = measure_last_change(curve, targets, 3);
             assert!(
                 (change - max_change).abs() < 1.0,
                 "{change} W, expected {max_change} W"
             );
         }
-        assert!(measure_last_change([-RATING_W; KNOT_COUNT], &[Power::ZERO]) > 10.0 * max_change);
+        assert!(
+            measure_last_change([-RATING_W; KNOT_COUNT], &[Power::ZERO], 3) > 10.0 * max_change
+        );
+    }
+
+    #[test]
+    fn site_reverses_at_once_if_a_merge_finds_it_moving_out_of_the_band() {
+        let outward = [-RATING_W / 4.0; KNOT_COUNT];
+        for (previous_site_count, expected) in [(2, true), (3, false)] {
+            let change = measure_last_change(outward, &[Power::ZERO], previous_site_count);
+            assert_eq!(outward[CENTER_KNOT] + change > 0.0, expected, "{change} W");
+        }
     }
 }
