@@ -51,6 +51,22 @@ pub struct EpochOutcome {
     pub announced_at: Instant,
     /// Time between the starts of successive epochs.
     pub epoch_period: Duration,
+    /// Whether the component keeps splitting.
+    pub is_unstable: bool,
+}
+
+impl EpochOutcome {
+    /// An unstable component idles instead of balancing at zero net power.
+    fn is_idling(&self, target: Power) -> bool {
+        self.is_unstable && target == Power::ZERO
+    }
+
+    fn compute_site_power(&self, target: Power) -> Power {
+        match self.is_idling(target) {
+            true => Power::ZERO,
+            false => self.totals.compute_site_power(&self.offer, target),
+        }
+    }
 }
 
 struct Ramp {
@@ -123,9 +139,7 @@ impl Blender {
     }
 
     pub(crate) fn compute_power(&self, now: Instant, target: Power) -> Power {
-        self.blend_outcomes(now, target, |outcome| {
-            outcome.totals.compute_site_power(&outcome.offer, target)
-        })
+        self.blend_outcomes(now, target, |outcome| outcome.compute_site_power(target))
     }
 
     /// A result that brings a saturated fleet nearer to `target` applies at once, since a ramp would only
@@ -169,7 +183,7 @@ impl Blender {
         self.ramps.back().map_or(0.0, |Ramp { outcome, .. }| {
             let EpochOutcome { totals, offer, .. } = outcome;
             let lag = fleet_power - totals.clamp_power(target);
-            totals.compute_site_power(offer, target).0 as f64
+            outcome.compute_site_power(target).0 as f64
                 + lag.0 as f64 * totals.compute_range_share(offer)
         })
     }
@@ -186,6 +200,11 @@ impl Blender {
     /// Whether the newest result counts the site's capacity, and so its level in the mean.
     pub(crate) fn is_in_service(&self) -> bool {
         (self.ramps.back()).is_none_or(|ramp| ramp.outcome.offer.is_in_service())
+    }
+
+    /// Whether the newest result assigns 0 W to every site, whatever their offers.
+    pub(crate) fn is_idling(&self, target: Power) -> bool {
+        (self.ramps.back()).is_some_and(|ramp| ramp.outcome.is_idling(target))
     }
 
     pub(crate) fn get_epoch_period(&self) -> Duration {
@@ -252,6 +271,7 @@ mod tests {
                 age: PERIOD,
                 announced_at,
                 epoch_period: PERIOD,
+                is_unstable: false,
             };
             blender.handle_outcome(announced_at + Duration::from_millis(20), outcome);
         }

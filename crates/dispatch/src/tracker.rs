@@ -66,6 +66,12 @@ impl CurveTracker {
         (*curve, self.has_started) = (desired, true);
     }
 
+    /// Sets `curve` to zero and ends any forced ramp. The next change is within the slew limit.
+    pub(crate) fn stop_curve(&mut self, curve: &mut Curve) {
+        *self = Self::default();
+        self.skip_ramp(curve, [0.0; KNOT_COUNT]);
+    }
+
     pub(crate) fn advance_curve(
         &mut self,
         now: Instant,

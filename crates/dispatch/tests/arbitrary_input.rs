@@ -43,7 +43,7 @@ proptest! {
                 now += period;
                 controller.handle_reading(now, Some(reading));
                 let offer = controller.build_offer(now, totals.unit, Some(&totals), Power(target));
-                controller.handle_outcome(now, EpochOutcome { totals, offer, age: period, announced_at: now, epoch_period: period });
+                controller.handle_outcome(now, EpochOutcome { totals, offer, age: period, announced_at: now, epoch_period: period, is_unstable: false });
                 totals.build_report(Power(target));
                 controller.get_next_write_time(now);
                 let assigned = controller.compute_assignment(now, Power(target));

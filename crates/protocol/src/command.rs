@@ -128,6 +128,7 @@ impl Command {
                 age,
                 announced_at: adopted.announced_at,
                 epoch_period: adopted.period,
+                is_unstable: adopted.result.is_unstable,
             };
             if adopted.result.is_interrupted {
                 controller.handle_interruption(now, &outcome.totals);
@@ -166,6 +167,7 @@ impl Command {
                 age: now - announced_at,
                 announced_at,
                 epoch_period,
+                is_unstable: result.is_unstable,
             };
             controller.handle_exclusion(now, outcome);
         }
@@ -267,13 +269,9 @@ impl Command {
         if !std::mem::take(&mut self.is_review_due) && !is_write_due {
             return None;
         }
-        // An unstable component idles instead of balancing at zero net power.
         let target = (self.adopted.as_ref())
             .filter(|_| self.flood.has_setpoint())
-            .and_then(|(AdoptedResult { result, .. }, _)| {
-                let target = self.get_target(now, result.gateways, parameters);
-                (target != Power::ZERO || !result.is_unstable).then_some(target)
-            });
+            .map(|(adopted, _)| self.get_target(now, adopted.result.gateways, parameters));
         let controller = self.controller.as_mut()?;
         self.followed_target = target.unwrap_or_default();
         let power = target.map_or(Power::ZERO, |target| {

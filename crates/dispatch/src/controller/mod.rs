@@ -248,6 +248,10 @@ impl Controller {
                 true => level - std::mem::take(&mut input.distance),
                 false => level,
             };
+            // The offers of an idling component are zero too, so that it resumes under the slew limit.
+            if self.is_fleet_active && input.site_count > 1 && self.blender.is_idling(target) {
+                self.tracker.stop_curve(&mut self.curve);
+            }
             self.update_curve(now, level, &input, budget.as_ref());
             lanes[SLEW_DEMAND_LANE] =
                 (self.tracker.get_demand().powi(2) * SLEW_DEMAND_SCALE).round() as i32;

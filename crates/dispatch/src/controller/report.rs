@@ -91,6 +91,7 @@ mod tests {
             age: Duration::ZERO,
             announced_at: now,
             epoch_period: Duration::from_millis(750),
+            is_unstable: false,
         }
     }
 

@@ -132,6 +132,8 @@ pub(crate) struct FinishedResult {
     /// Whether the result is interrupted for a public cause. Only this may affect the time of an epoch:
     /// whether a site withholds power depends on its assignment, and so on its charge level.
     pub is_urgent: bool,
+    /// Whether the sites knew of an unstable result when they built their offers.
+    pub follows_unstable_result: bool,
 }
 
 /// Returns the result once this node can compute it: with gather only the initiator ever can.
@@ -174,7 +176,11 @@ pub(crate) fn read_result(
             is_interrupted: is_urgent || has_withholding_site,
             is_unstable: false,
         };
-        Ok(FinishedResult { result, is_urgent })
+        Ok(FinishedResult {
+            result,
+            is_urgent,
+            follows_unstable_result: announcement.result.is_some_and(|result| result.is_unstable),
+        })
     } else {
         Err(CheckLaneFailure)
     })

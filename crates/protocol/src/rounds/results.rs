@@ -120,8 +120,11 @@ impl Rounds {
         &mut self,
         context: &Context,
         (id, started_at): (EpochId, Instant),
-        FinishedResult { result, is_urgent }: FinishedResult,
+        finished: FinishedResult,
     ) {
+        let FinishedResult {
+            result, is_urgent, ..
+        } = finished;
         let is_current =
             self.election.is_initiator() && self.election.get_current_rank() == Some(id.rank);
         if !is_current
@@ -144,14 +147,15 @@ impl Rounds {
             return;
         }
         // The step to idle breaks the tolerance, so it waits for a result that is a step anyway.
-        let may_idle = result.is_interrupted
-            || (self.own_result.as_ref().or(context.command.get_result()))
-                .is_some_and(|previous| previous.is_unstable);
+        let was_unstable = (self.own_result.as_ref().or(context.command.get_result()))
+            .is_some_and(|previous| previous.is_unstable);
+        let is_splitting = (self.stability).is_unstable(context.now, context.parameters.site_count);
         self.own_result = Some(EpochResult {
-            is_unstable: may_idle
-                && self
-                    .stability
-                    .is_unstable(context.now, context.parameters.site_count),
+            is_unstable: match was_unstable {
+                // It ends only with offers that the sites built while they idled.
+                true => is_splitting || !finished.follows_unstable_result,
+                false => is_splitting && result.is_interrupted,
+            },
             ..result
         });
         self.debounce

@@ -7,8 +7,8 @@
 use nexbridge_types::Instant;
 use std::time::Duration;
 
-/// A larger fleet is always stable. Loss bursts hardly split it, and the step from idling back to
-/// balancing breaks its tolerance, because that step follows the result's wave.
+/// A larger fleet is always stable. Loss bursts hardly split it, and its step to idle would cause a
+/// larger error than the loss of a few sites.
 const MAX_FLEET_SITE_COUNT: u32 = 100;
 /// One fault changes several successive results. Changes within this time count as one.
 const MERGE_TIME: Duration = Duration::from_secs(1);

@@ -186,7 +186,7 @@ fn island_keeps_balancing_through_splits_whose_results_are_withheld() {
 }
 
 #[test]
-fn island_balances_after_one_split_but_idles_while_it_keeps_splitting() {
+fn island_idles_only_while_it_keeps_splitting_and_resumes_without_a_step() {
     let mut network = start_balancing_island();
     let stable_cuts = network.blocked.clone();
     for cycle in 0..4 {
@@ -199,7 +199,12 @@ fn island_balances_after_one_split_but_idles_while_it_keeps_splitting() {
         network.run_for(1.2);
     }
     assert!(network.hosts.iter().all(|host| host.power.0 == 0));
-    network.run_for(4.0);
+    for _ in 0..2000 {
+        let previous_w = network.hosts[0].power.0;
+        network.run_for(0.01);
+        let change_w = network.hosts[0].power.0 - previous_w;
+        assert!(change_w.abs() < 5000, "site 0 stepped by {change_w} W");
+    }
     assert!(is_balancing(&network));
     network.assert_power(0..6, 0);
 }

@@ -302,6 +302,7 @@ impl Site {
                     age,
                     announced_at,
                     epoch_period: EPOCH_PERIOD,
+                    is_unstable: false,
                 };
                 if is_interrupted {
                     self.controller.handle_interruption(now, &totals);
