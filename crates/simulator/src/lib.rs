@@ -17,6 +17,7 @@ mod schedule;
 mod shard;
 mod simulation;
 mod traffic;
+mod verification;
 mod world;
 
 pub use capture::{Capture, CaptureKind};

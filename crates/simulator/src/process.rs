@@ -3,6 +3,7 @@
 use crate::clock::{MonotonicClock, NEVER};
 use crate::disk::DataDirectory;
 use crate::gateway::Gateway;
+use crate::verification::verify_setpoint_memoized;
 use crate::world::World;
 use nexbridge_gateway::membership::MembershipService;
 use nexbridge_gateway::view::FleetView;
@@ -44,6 +45,7 @@ impl Process {
         let mut node = Node::new(local_now, manifest.clone(), secret, rng.random())
             .expect("the manifest was generated from this secret");
         node.set_masking(world.masking);
+        node.set_setpoint_verifier(verify_setpoint_memoized);
         if let Some(saved) = directory.clock {
             node.restore_clock(saved);
         }

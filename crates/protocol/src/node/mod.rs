@@ -8,7 +8,7 @@ mod transmit;
 pub use transmit::Transmit;
 
 use crate::command::Command;
-use crate::flood::PeerFloodState;
+use crate::flood::{PeerFloodState, SetpointVerifier};
 use crate::link::{Identity, Link, Liveness};
 use crate::rounds::{Context, Rounds};
 use crate::{ClockReading, Counters, EpochTap, Masking, SavedClock, SetpointError, SetpointStatus};
@@ -154,6 +154,11 @@ impl Node {
 
     pub fn set_masking(&mut self, masking: Masking) {
         self.rounds.masking = masking;
+    }
+
+    /// Lets a simulator memoize [`crate::verify_setpoint`] across its nodes.
+    pub fn set_setpoint_verifier(&mut self, verifier: SetpointVerifier) {
+        self.command.flood.verifier = verifier;
     }
 
     pub fn set_plaintext_tap(&mut self, tap: PlaintextTap) {
