@@ -6,6 +6,7 @@
 #[macro_use]
 mod output;
 
+mod allocator;
 mod battery;
 mod demo;
 mod fleet;

@@ -48,6 +48,7 @@ fn parse_seeds(text: &str) -> Result<RangeInclusive<u64>> {
 }
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
+    crate::allocator::enable_huge_pages();
     configure_threads(arguments.threads.map(usize::from))?;
     let has_failure = match (
         &arguments.random_faults,
@@ -91,8 +92,11 @@ fn simulate_directory(arguments: &Arguments, directory: &Path, output: &Path) ->
     }
     let outcome = simulation.finish();
     let elapsed_s = started_at.elapsed().as_secs_f64();
-    outcome.traces.save(output)?;
-    let report = write_report(&scenario, &outcome.traces, output)?;
+    let (saved, report) = rayon::join(
+        || outcome.traces.save(output),
+        || write_report(&scenario, &outcome.traces, output),
+    );
+    let report = saved.and(report)?;
     println!("{report}\n");
     for violation in &outcome.violations {
         println!("Broken invariant {violation}");
