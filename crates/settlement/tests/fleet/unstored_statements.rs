@@ -56,3 +56,13 @@ fn checkpoint_file_restores_60_intervals_that_a_full_disk_did_not_store() {
     fleet.sites[SITE_INDEX].disk.allow_overwrites_in_place();
     assert_intervals_survive_full_disk(fleet, 60, |fleet| fleet.kill_site(SITE_INDEX));
 }
+
+#[test]
+fn intervals_survive_a_restart_while_the_disk_is_still_full() {
+    assert_intervals_survive_full_disk(build_fleet(16), 4, |fleet| {
+        fleet.kill_site(SITE_INDEX);
+        fleet.start_site(SITE_INDEX);
+        fleet.run_for(2 * INTERVAL_MS);
+        fleet.kill_site(SITE_INDEX);
+    });
+}
