@@ -79,3 +79,39 @@ At `4dd4973`, 8 of 100,000 seeds failed:
 | 84673 | A reset and a second crash while the site does not know the time, and so writes no checkpoint |
 | 38249 | Two intervals end while only gateways hold the checkpoint, so the first is booked with the second |
 | 93620 | A young register is reset at zero power and passes its old value in one reading. Fixed since: the other register shows it |
+
+## Interval ends and undated readings
+
+At `3a2fefd`, 8 of 150,000 seeds failed `metered_energy`, and two real sites with a full disk did. The causes are in
+the order of their expected cost to a cooperative. The last column counts failures of the seed's scenario under
+`--seed` 1 to 12, which the original seed is not among.
+
+| Cause | Seeds | How often, and how much | Fix | Before, after |
+|---|---|---|---|---|
+| A checkpoint held one interval's end, so a site that restarted without its last statements stated zero for all earlier ones | 38249, real sites | At every restart with a full or failed disk; whole intervals, booked late | It holds the ends that have no stored statement | 11, 0 |
+| Linear interpolation between two readings booked part of a step before the interval's end that it follows | 71164, 249118 | Whenever setpoints are aligned with intervals; a fraction of a second of the step, reversed in the next interval | The earlier power holds until the target changes | 2 and 1, 0 |
+| A process wrote no checkpoint before its first round. After a further crash and a reset, a forecast replaced its exact readings | 80851, 84673 | Needs a reset within two crashes; seconds of the site's power, for good | It stores readings under the time of its own clocks | 4 and 6, 0 |
+| A register at zero forgot the other register's fall once that one had confirmed the reset | 249101 | Needs a meter that has counted less than one step; 288 Wh | The fall is remembered until the register counts | 0, 0; the original seed passes |
+| Most clocks jump while every machine reboots | 85493, 91579 | See [fleet time](fleet-time.md#clocks-that-jump-during-a-blackout) | None | 2 and 6, the same |
+
+With five real processes, 10 s intervals and one data directory on a tmpfs that was full for 120 s before that site
+was killed, the site stated 0 kWh for 11 intervals and 49.8 kWh for the next. It now states 4.15 kWh for each.
+
+| Stress variant, three sites with faults in each run | Runs | Failures before | After |
+|---|---|---|---|
+| One to four kills in a row with a reset among them, in 40% also isolated | 400 | 184 | 0 |
+| Two to four overlapping kills, pauses, partitions, disk losses and meter faults | 600 | 1 | 1 |
+
+In that one, a trip, a reset and a kill come within 60 ms, and a wipe then destroys the next process's readings.
+The forecast books 691 Wh for a battery that had tripped, where 660 Wh are allowed. No reading of that time survives.
+
+| Option | Why not |
+|---|---|
+| Send statements to the neighbors from memory while the disk is full | It has no limit of 8, but a link sends nothing that is not durable, and the signing exchange relies on that. It does not help a site that reaches only gateways |
+| Always send 8 ends | 252 more bytes in every checkpoint, without any fault |
+| Spread the energy evenly over the intervals that lack an end | It looks right and is not, as soon as the command varies |
+| Poll the battery at the interval's end | Exact, but every site would be busy with Modbus when the aligned setpoint arrives |
+| Treat the estimated time as the fleet time | A clock that is a day ahead would make that checkpoint overlap every later one |
+
+The number of ends in a sent checkpoint follows the clock and the neighbors' announcements, and missing ones are
+padded. The number that is really closed follows the time of a reading, and so the battery's power.
