@@ -4,7 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use std::io;
 
 pub fn encode(value: &impl BorshSerialize) -> Vec<u8> {
-    let mut bytes = Vec::new();
+    let length = borsh::object_length(value).expect("the length fits a usize");
+    let mut bytes = Vec::with_capacity(length);
     (value.serialize(&mut bytes)).expect("encoding into a Vec is infallible");
     bytes
 }

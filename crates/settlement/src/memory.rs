@@ -17,6 +17,8 @@ const FULL_DISK_RETRY_DELAY: Duration = Duration::from_secs(1);
 #[derive(Clone, Default)]
 struct Contents {
     summary: Option<Summary>,
+    /// That of `summary`, which is too large to scan at every query.
+    saved_interval: Option<Interval>,
     entries: BTreeMap<(Series, Interval), Vec<u8>>,
     checkpoints: Option<Checkpoints>,
     synchronized_checkpoints: Option<Checkpoints>,
@@ -56,7 +58,7 @@ impl MemoryDisk {
 
     /// The newest interval that is durably saved on all of the site's links.
     pub fn get_saved_interval(&self) -> Option<Interval> {
-        self.lock_contents().summary.as_ref()?.get_saved_interval()
+        self.lock_contents().saved_interval
     }
 
     /// The whole ledger, or `None` if nothing was committed.
@@ -82,6 +84,7 @@ impl Contents {
     fn execute_request(&mut self, request: StoreRequest) -> StoreResponse {
         self.keyring = request.keyring.or(self.keyring.take());
         if let Some(commit) = request.commit {
+            self.saved_interval = commit.summary.get_saved_interval();
             self.summary = Some(commit.summary);
             for (series, entry) in commit.entries {
                 self.entries.insert((series, entry.interval), entry.bytes);

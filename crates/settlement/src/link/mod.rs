@@ -320,7 +320,7 @@ impl Link {
 
     fn find_flow(&self, context: &Context, interval: Interval) -> Option<Flow> {
         let summary = &context.book.summary;
-        (Some(interval) <= summary.last_statement).then_some(Flow {
+        (Some(interval) <= summary.last_statement).then(|| Flow {
             interval,
             receivable_wh: summary.flows.get_receivable_wh(self.peer, interval),
             tariff_micros_per_kwh: context.manifest.parameters.tariff_micros_per_kwh,

@@ -132,7 +132,8 @@ impl Link {
     }
 
     pub fn set_substituted_peers(&mut self, peers: Vec<SiteId>) {
-        self.is_stale |= self.substituted_peers != peers;
+        // `!=` calls `memcmp`, whose masked AVX-512 load from an empty vector takes a microcode assist.
+        self.is_stale |= self.substituted_peers.iter().ne(&peers);
         self.substituted_peers = peers;
     }
 
