@@ -4,6 +4,7 @@ pub mod battery;
 pub mod keys;
 pub mod manifest;
 pub mod node_id;
+pub mod prefetch;
 pub mod service;
 pub mod setpoint;
 pub mod signed;

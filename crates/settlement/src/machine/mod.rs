@@ -15,6 +15,7 @@ use crate::store_queue::RequestNumber;
 use crate::wire::Message;
 use crate::{Identity, Interval, Schedule, SiteId, SiteKeys, Summary, decode, encode};
 use intervals::Participation;
+use nexbridge_types::prefetch::prefetch;
 use nexbridge_types::{
     Instant, NodeId, NodeManifest, SecretKey, Service, ServiceEvent, ServiceOutput,
 };
@@ -27,6 +28,8 @@ use std::time::Duration;
 /// How much longer than the grace period an attempt waits for a link that it has committed to.
 /// Giving up restarts the attempt across the fleet, so this must outlast consecutive bursts of loss.
 const RECOVERY_TIMEOUT: Duration = Duration::from_millis(1_500);
+/// Enough for a site with 8 links.
+const USUAL_TIMEOUT_COUNT: usize = 24;
 
 /// The caller passes events and store responses to the `handle_*` methods. After each, and at the
 /// time from [`Self::poll_timeout`], it calls the other `poll_*` methods until they return `None`.
@@ -117,6 +120,7 @@ impl Settlement {
             self.manifest.clone_from(manifest);
         }
         let (site, mut environment) = self.split_state(now);
+        site.prefetch_state();
         site.timeout = Some(now);
         site.corrector.fleet_sum.handle_link_event(now, event);
         match *event {
@@ -284,6 +288,14 @@ impl Settlement {
 }
 
 impl Site {
+    /// Starts loading what [`Self::advance_state`] reads after every event.
+    fn prefetch_state(&self) {
+        prefetch(self);
+        if let Some(ledger) = &self.ledger {
+            prefetch(&ledger.links[..]);
+        }
+    }
+
     fn handle_message(&mut self, environment: &mut Environment, peer: SiteId, message: Message) {
         let Some(ledger) = &mut self.ledger else {
             return;
@@ -340,7 +352,8 @@ impl Site {
         self.store_undated_checkpoint(now);
         self.emit_checkpoint(environment);
         self.timeout = None;
-        let mut timeouts = vec![self.account.poll_timeout(), self.presence.poll_timeout()];
+        let mut timeouts = Vec::with_capacity(USUAL_TIMEOUT_COUNT);
+        timeouts.extend([self.account.poll_timeout(), self.presence.poll_timeout()]);
         timeouts.push(Some(self.checkpoint_at).filter(|time| *time > now));
         if let Some(ledger) = &mut self.ledger {
             let (account, presence) = (&mut self.account, &self.presence);
