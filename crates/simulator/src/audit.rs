@@ -5,6 +5,7 @@ use crate::world::World;
 use nexbridge_dispatch::LANE_COUNT;
 use nexbridge_protocol::wire::frame::{EpochId, EpochResult};
 use nexbridge_protocol::{EpochTap, EpochTapEvent, SetpointStatus};
+use nexbridge_types::prefetch::prefetch;
 use nexbridge_types::{GatewaySet, Instant, NodeId};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -140,6 +141,10 @@ impl HostAudit {
         self.check_lane_failure_count = 0;
         let events = self.events.clone();
         Box::new(move |event| lock_events(&events).push(event))
+    }
+
+    pub fn prefetch_events(&self) {
+        prefetch(&*self.events);
     }
 
     pub fn has_new_check_lane_failure(&mut self, failure_count: u64) -> bool {

@@ -8,9 +8,10 @@ use crate::clock::NEVER;
 use crate::shard::Shard;
 use crate::world::{Window, World};
 use nexbridge_types::Instant;
-use std::sync::Mutex;
+use std::ops::Range;
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::{Arc, Mutex};
 
 /// With fewer shards, a window has too little work to divide.
 const MIN_PARALLEL_SHARD_COUNT: usize = 4;
@@ -51,16 +52,38 @@ impl Drop for StopGuard<'_> {
     }
 }
 
+/// Runs `job` on the current thread pool, whose other threads poll for work instead of sleeping. That
+/// saves each call of `run_windows` their wake-up, and keeps them on their cores.
+pub fn run_with_awake_threads<T: Send>(job: impl FnOnce() -> T + Send) -> T {
+    // `liveness` is dropped when `job` returns or panics.
+    let liveness = Arc::new(());
+    let observer = Arc::downgrade(&liveness);
+    rayon::scope(|scope| {
+        let _liveness = liveness;
+        let job_thread_index = rayon::current_thread_index();
+        scope.spawn_broadcast(move |_, context| {
+            while Some(context.index()) != job_thread_index && observer.strong_count() > 0 {
+                if rayon::yield_now() != Some(rayon::Yield::Executed) {
+                    std::thread::yield_now();
+                }
+            }
+        });
+        job()
+    })
+}
+
 /// Runs every event from `start` until before `end`. `window_index` counts the windows of all calls.
+/// Then calls `finish_shard` for each shard, on the thread that has it in its cache.
 pub fn run_windows(
     shards: &mut [Shard],
     world: &World,
     (start, end): (Instant, Instant),
     window_index: &mut u64,
     is_parallel: bool,
+    finish_shard: impl Fn(&mut Shard) + Sync,
 ) {
     if start >= end {
-        return;
+        return shards.iter_mut().for_each(finish_shard);
     }
     let build_slot = |shard| Slot {
         unclaimed_index: AtomicU64::new(*window_index),
@@ -77,25 +100,32 @@ pub fn run_windows(
         },
         next_event_time: AtomicU64::new(NEVER.0),
     };
+    let run_thread = |thread_index: usize, thread_count| {
+        let [first, last] = [thread_index, thread_index + 1]
+            .map(|index| index * executor.slots.len() / thread_count);
+        executor.run_thread(first..last);
+        for slot in &executor.slots[first..last] {
+            finish_shard(&mut slot.shard.lock().expect("no thread has panicked"));
+        }
+    };
     if is_parallel && executor.slots.len() >= MIN_PARALLEL_SHARD_COUNT {
         rayon::broadcast(|context| {
             let thread_count = context.num_threads().min(executor.slots.len());
             if context.index() < thread_count {
-                executor.run_thread(context.index(), thread_count);
+                run_thread(context.index(), thread_count);
             }
         });
     } else {
-        executor.run_thread(0, 1);
+        run_thread(0, 1);
     }
     *window_index = executor.slots[0].unclaimed_index.load(Relaxed);
 }
 
 impl Executor<'_> {
-    fn run_thread(&self, thread_index: usize, thread_count: usize) {
+    fn run_thread(&self, own_slots: Range<usize>) {
         let _guard = StopGuard(&self.progress);
         let slot_count = self.slots.len();
-        let [first, last] =
-            [thread_index, thread_index + 1].map(|index| index * slot_count / thread_count);
+        let (first, last) = (own_slots.start, own_slots.end);
         let mut index = self.progress.window_index.load(Acquire);
         while index != STOPPED {
             // If `window_end` is already that of a later window, every claim below fails.

@@ -4,10 +4,10 @@ use crate::audit::{Audit, HostAudit};
 use crate::capture::{CaptureKind, Recorder};
 use crate::clock::{HostClock, NEVER, TimeBase};
 use crate::disk::Disk;
-use crate::mailbox::Envelope;
+use crate::mailbox::{Envelope, Mailbox};
 use crate::process::{Process, Role};
 use crate::traffic::Traffic;
-use crate::world::{Window, World, decode_address, encode_address};
+use crate::world::{World, decode_address, encode_address};
 use nexbridge_battery::{BatteryBank, ChargeOffset, Misbehavior};
 use nexbridge_gateway::api::{Acknowledgement, Status};
 use nexbridge_protocol::{Direction, EventLog, MAX_DATAGRAM_LENGTH};
@@ -34,12 +34,10 @@ const POWER_LOSS_PROBABILITY: f64 = 0.5;
 /// The parts of its shard that a host reads and changes.
 pub struct Environment<'a> {
     pub world: &'a World,
-    pub window: Window,
+    pub outbox: &'a mut Mailbox,
     pub batteries: &'a mut BatteryBank,
     pub audit: &'a mut Audit,
     pub buffer: &'a mut [u8; MAX_DATAGRAM_LENGTH],
-    /// The earliest arrival of the datagrams that have been posted.
-    pub next_arrival: Instant,
 }
 
 pub struct Host {
@@ -98,6 +96,14 @@ impl Host {
 
     pub fn get_wake_time(&self) -> Instant {
         if self.is_paused { NEVER } else { self.wake_at }
+    }
+
+    /// Starts loading the heap memory that the host's next event is likely to touch.
+    pub fn prefetch_state(&self) {
+        self.audit.prefetch_events();
+        if let Some(process) = &self.process {
+            process.node.prefetch_state();
+        }
     }
 
     pub fn is_running(&self) -> bool {
@@ -359,8 +365,7 @@ impl Host {
                     source_index: self.index,
                     sequence: self.next_sequence,
                 };
-                environment.next_arrival = environment.next_arrival.min(envelope.arrival);
-                world.post_datagram(environment.window, envelope, datagram);
+                environment.outbox.push(envelope, datagram);
             }
         }
         let is_exact = world.manifest.parameters.finish == Finish::Gather;

@@ -1,6 +1,7 @@
 //! Datagrams in flight, stored without one allocation each.
 
 use nexbridge_types::Instant;
+use nexbridge_types::prefetch::{prefetch, prefetch_range};
 
 /// The field order is the order of delivery. It is total, so no thread schedule can change it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -16,7 +17,7 @@ pub struct Envelope {
 pub struct Entry {
     pub envelope: Envelope,
     offset: usize,
-    length: usize,
+    pub length: usize,
 }
 
 #[derive(Default)]
@@ -33,6 +34,35 @@ impl Mailbox {
             length: payload.len(),
         });
         self.payloads.extend_from_slice(payload);
+    }
+
+    /// Starts loading the memory that the next `push` of `payload_length` bytes writes.
+    pub fn prefetch_tail(&self, payload_length: usize) {
+        prefetch_range(self.entries.as_ptr_range().end.cast(), size_of::<Entry>());
+        prefetch_range(self.payloads.as_ptr_range().end, payload_length);
+    }
+
+    pub fn prefetch_contents(&self) {
+        prefetch(&self.entries[..]);
+        prefetch(&self.payloads[..]);
+    }
+
+    /// Moves every datagram of `other` into `self`.
+    pub fn append(&mut self, other: &mut Self) {
+        for entry in &other.entries {
+            self.push(entry.envelope, other.get_payload(entry));
+        }
+        other.clear();
+    }
+
+    /// Moves the datagrams that arrive at `end` or later into `other`.
+    pub fn move_late_datagrams(&mut self, end: Instant, other: &mut Self) {
+        for entry in (self.entries).extract_if(.., |entry| entry.envelope.arrival >= end) {
+            other.push(
+                entry.envelope,
+                &self.payloads[entry.offset..][..entry.length],
+            );
+        }
     }
 
     pub fn sort(&mut self) {

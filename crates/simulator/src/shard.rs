@@ -5,9 +5,10 @@ use crate::clock::NEVER;
 use crate::host::{Environment, Host};
 use crate::mailbox::Mailbox;
 use crate::world::{Window, World};
-use nexbridge_battery::BatteryBank;
+use nexbridge_battery::{BatteryBank, PowerSample};
 use nexbridge_protocol::MAX_DATAGRAM_LENGTH;
 use nexbridge_types::Instant;
+use nexbridge_types::prefetch::prefetch;
 
 #[repr(align(128))]
 pub struct Shard {
@@ -17,7 +18,13 @@ pub struct Shard {
     wake_times: Vec<Instant>,
     pub batteries: BatteryBank,
     pub audit: Audit,
+    pub power_samples: Vec<PowerSample>,
+    /// The hosts that have an event in the current window, in ascending order.
+    active_offsets: Vec<usize>,
     inbox: Mailbox,
+    outbox: Mailbox,
+    /// Datagrams for this shard that arrive after the previous window.
+    postponed: Mailbox,
     buffer: [u8; MAX_DATAGRAM_LENGTH],
 }
 
@@ -29,7 +36,11 @@ impl Shard {
             hosts,
             batteries,
             audit: Audit::default(),
+            power_samples: Vec::new(),
+            active_offsets: Vec::new(),
             inbox: Mailbox::default(),
+            outbox: Mailbox::default(),
+            postponed: Mailbox::default(),
             buffer: [0; _],
         }
     }
@@ -53,24 +64,33 @@ impl Shard {
     pub fn run_window(&mut self, world: &World, window: Window) -> Instant {
         let end = window.end;
         world.collect_datagrams(window, self.index, &mut self.inbox);
+        self.inbox.append(&mut self.postponed);
+        self.inbox.move_late_datagrams(end, &mut self.postponed);
         self.inbox.sort();
+        let first_host_index = (self.index as u32) << world.shard_bits;
+        self.list_active_hosts(first_host_index, end);
         let mut environment = Environment {
             world,
-            window,
+            outbox: &mut self.outbox,
             batteries: &mut self.batteries,
             audit: &mut self.audit,
             buffer: &mut self.buffer,
-            next_arrival: NEVER,
         };
         let mut entries = self.inbox.get_entries().iter().peekable();
-        let mut next_wake_time = NEVER;
-        let host_indexes = (self.index as u32) << world.shard_bits..;
-        for ((host, wake_time), host_index) in self
-            .hosts
-            .iter_mut()
-            .zip(&mut self.wake_times)
-            .zip(host_indexes)
-        {
+        // Every host has cold caches, so its state is loaded while the two hosts before it run.
+        for step in 0..self.active_offsets.len() + 2 {
+            let get_offset = |lag| self.active_offsets.get(step.checked_sub(lag)?).copied();
+            if let Some(offset) = get_offset(0) {
+                prefetch(&self.hosts[offset]);
+            }
+            if let Some(offset) = get_offset(1) {
+                self.hosts[offset].prefetch_state();
+            }
+            let Some(offset) = get_offset(2) else {
+                continue;
+            };
+            let (host, wake_time) = (&mut self.hosts[offset], &mut self.wake_times[offset]);
+            let host_index = first_host_index + offset as u32;
             loop {
                 let entry = entries.next_if(|entry| entry.envelope.destination_index == host_index);
                 let arrival = entry.map_or(NEVER, |entry| entry.envelope.arrival);
@@ -79,18 +99,35 @@ impl Shard {
                     *wake_time = host.get_wake_time();
                 }
                 let Some(entry) = entry else { break };
-                let datagram = self.inbox.get_payload(entry);
-                if arrival < end {
-                    host.handle_datagram(entry.envelope, datagram, &mut environment);
-                    *wake_time = host.get_wake_time();
-                } else {
-                    environment.next_arrival = environment.next_arrival.min(arrival);
-                    world.post_datagram(window, entry.envelope, datagram);
-                }
+                host.handle_datagram(
+                    entry.envelope,
+                    self.inbox.get_payload(entry),
+                    &mut environment,
+                );
+                *wake_time = host.get_wake_time();
             }
-            next_wake_time = next_wake_time.min(*wake_time);
         }
         self.inbox.clear();
-        next_wake_time.min(environment.next_arrival)
+        let arrivals = (self.outbox.get_entries().iter())
+            .chain(self.postponed.get_entries())
+            .map(|entry| entry.envelope.arrival);
+        let next_event_time = arrivals.chain(self.wake_times.iter().copied()).min();
+        world.post_datagrams(window, &mut self.outbox);
+        next_event_time.unwrap_or(NEVER)
+    }
+
+    /// Collects the power samples up to `now` in `power_samples`.
+    pub fn sample_power(&mut self, now: Instant) {
+        self.power_samples = self.batteries.drain_power_samples(now);
+    }
+
+    fn list_active_hosts(&mut self, first_host_index: u32, end: Instant) {
+        let destinations = (self.inbox.get_entries().iter())
+            .map(|entry| (entry.envelope.destination_index - first_host_index) as usize);
+        let due_offsets = (0..self.hosts.len()).filter(|offset| self.wake_times[*offset] < end);
+        self.active_offsets.clear();
+        self.active_offsets.extend(destinations.chain(due_offsets));
+        self.active_offsets.sort_unstable();
+        self.active_offsets.dedup();
     }
 }

@@ -1,9 +1,10 @@
 //! What all hosts share: the manifest, the network's conditions and the datagrams in flight.
 
 use crate::clock::TimeBase;
-use crate::mailbox::{Envelope, Mailbox};
+use crate::mailbox::{Entry, Mailbox};
 use nexbridge_protocol::Masking;
 use nexbridge_scenario::NetworkModel;
+use nexbridge_types::prefetch::prefetch;
 use nexbridge_types::{Instant, Manifest, NodeId};
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
@@ -13,6 +14,8 @@ use std::time::Duration;
 /// The host with index `i` has the address 10.0.0.0 + `i`. No socket is ever opened.
 const FIRST_ADDRESS: u32 = 10 << 24;
 const PORT: u16 = 7470;
+/// Few enough that other threads rarely take a prefetched line back before it is written.
+const POST_BATCH_LENGTH: usize = 16;
 
 pub fn encode_address(host_index: u32) -> SocketAddr {
     (Ipv4Addr::from_bits(FIRST_ADDRESS + host_index), PORT).into()
@@ -29,6 +32,12 @@ pub fn decode_address(address: SocketAddr) -> u32 {
 #[derive(Default)]
 #[repr(align(128))]
 struct SharedMailbox(Mutex<Mailbox>);
+
+impl SharedMailbox {
+    fn lock(&self) -> MutexGuard<'_, Mailbox> {
+        self.0.lock().expect("no holder of the lock panics")
+    }
+}
 
 /// A period of at most the lookahead.
 #[derive(Clone, Copy)]
@@ -84,22 +93,37 @@ impl World {
         (self.cut_links.iter()).any(|(link, until)| *link == (a.min(b), a.max(b)) && now < *until)
     }
 
-    /// Queues a datagram for the next window.
-    pub fn post_datagram(&self, window: Window, envelope: Envelope, payload: &[u8]) {
-        let shard_index = (envelope.destination_index >> self.shard_bits) as usize;
-        self.lock_mailbox(shard_index, window.index + 1)
-            .push(envelope, payload);
+    /// Moves the datagrams of `outbox` to their destinations, for the next window.
+    pub fn post_datagrams(&self, window: Window, outbox: &mut Mailbox) {
+        let get_mailbox = |entry: &Entry| {
+            let shard_index = (entry.envelope.destination_index >> self.shard_bits) as usize;
+            self.get_mailbox(shard_index, window.index + 1)
+        };
+        // Other cores wrote these lines last. With one pass per pointer, a batch's misses overlap.
+        for batch in outbox.get_entries().chunks(POST_BATCH_LENGTH) {
+            for entry in batch {
+                prefetch(&get_mailbox(entry).0);
+            }
+            for entry in batch {
+                get_mailbox(entry).lock().prefetch_tail(entry.length);
+            }
+            for entry in batch {
+                (get_mailbox(entry).lock()).push(entry.envelope, outbox.get_payload(entry));
+            }
+        }
+        outbox.clear();
     }
 
     /// Exchanges the empty `mailbox` for the datagrams that were posted in the previous window.
     pub fn collect_datagrams(&self, window: Window, shard_index: usize, mailbox: &mut Mailbox) {
-        std::mem::swap(&mut *self.lock_mailbox(shard_index, window.index), mailbox);
+        std::mem::swap(
+            &mut *self.get_mailbox(shard_index, window.index).lock(),
+            mailbox,
+        );
+        mailbox.prefetch_contents();
     }
 
-    fn lock_mailbox(&self, shard_index: usize, window_index: u64) -> MutexGuard<'_, Mailbox> {
-        self.mailboxes[shard_index][(window_index % 2) as usize]
-            .0
-            .lock()
-            .expect("no holder of the lock panics")
+    fn get_mailbox(&self, shard_index: usize, window_index: u64) -> &SharedMailbox {
+        &self.mailboxes[shard_index][(window_index % 2) as usize]
     }
 }

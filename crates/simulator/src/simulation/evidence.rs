@@ -2,11 +2,13 @@
 
 use super::{Outcome, Simulation};
 use crate::clock::NEVER;
+use crate::disk::Disk;
 use crate::host::Host;
 use crate::operator::build_status_row;
 use crate::traffic::Traffic;
 use nexbridge_battery::BatteryModel;
 use nexbridge_scenario::traces::{PowerRow, ResourceRow};
+use rayon::prelude::*;
 
 /// P3 allows this long after the end of an interval or a reconnection.
 const SETTLEMENT_TIMEOUT_S: f64 = 30.0;
@@ -17,6 +19,7 @@ impl Simulation<'_> {
         let settings = &self.scenario.settings;
         self.advance_to(settings.duration_s);
         if settings.duration_s.fract() != 0.0 {
+            (self.shards.iter_mut()).for_each(|shard| shard.sample_power(self.now));
             self.record_samples();
         }
         self.record_costs();
@@ -36,6 +39,7 @@ impl Simulation<'_> {
         }
     }
 
+    /// Must follow `Shard::sample_power` on every shard.
     pub(super) fn record_samples(&mut self) {
         let (now, time_base) = (self.now, self.world.time_base);
         let time_s = time_base.to_seconds(now);
@@ -45,10 +49,9 @@ impl Simulation<'_> {
         self.merge_audits();
         self.audit.judge_epochs(now);
         let first_row = self.traces.power.len();
-        for shard in &mut self.shards {
-            let samples = shard.batteries.drain_power_samples(now);
+        for shard in &self.shards {
             for (row_index, sample) in (first_row..)
-                .zip(samples)
+                .zip(&shard.power_samples)
                 .filter(|_| self.options.is_tracing)
             {
                 if row_index == self.traces.power.len() {
@@ -150,8 +153,13 @@ impl Simulation<'_> {
     }
 
     fn record_ledgers(&mut self, interval_count: u64) {
-        for host in self.shards.iter().flat_map(|shard| shard.get_hosts()) {
-            let (rows, traces) = (host.disk.read_trace_rows(), &mut self.traces);
+        let disks = Vec::from_iter(self.iterate_hosts().map(|host| &host.disk));
+        let ledgers: Vec<_> = match self.options.is_parallel {
+            true => disks.into_par_iter().map(Disk::read_trace_rows).collect(),
+            false => disks.into_iter().map(Disk::read_trace_rows).collect(),
+        };
+        let traces = &mut self.traces;
+        for rows in ledgers {
             traces.records.extend(
                 rows.records
                     .into_iter()

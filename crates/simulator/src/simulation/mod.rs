@@ -242,6 +242,11 @@ impl<'a> Simulation<'a> {
                 (self.now, stop_time),
                 &mut self.window_index,
                 self.options.is_parallel,
+                |shard| {
+                    if stop_time == sample_time {
+                        shard.sample_power(sample_time);
+                    }
+                },
             );
             self.now = stop_time;
             if self.now == sample_time {
