@@ -4,11 +4,17 @@
 //! one exceeds the memory target of a site. See `journal/simulator-parallelism.md`.
 
 use libmimalloc_sys::{
-    mi_any_heap_contains, mi_free, mi_malloc_aligned, mi_realloc_aligned, mi_zalloc_aligned,
+    mi_any_heap_contains, mi_free, mi_malloc_aligned, mi_option_purge_delay, mi_option_set,
+    mi_realloc_aligned, mi_zalloc_aligned,
 };
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+const PREFAULT_INTERVAL: Duration = Duration::from_millis(250);
+/// The heap is mapped ahead by a quarter of the resident memory, and at most by this many bytes.
+const MAX_PREFAULT_LENGTH: usize = 256 << 20;
 
 struct Allocator;
 
@@ -19,7 +25,32 @@ static IS_MIMALLOC_ENABLED: AtomicBool = AtomicBool::new(false);
 
 /// Serves all later allocations from mimalloc. Earlier blocks stay with the system allocator.
 pub fn enable_huge_pages() {
+    // SAFETY: Setting an option has no precondition. -1 keeps freed pages mapped.
+    unsafe { mi_option_set(mi_option_purge_delay, -1) };
     IS_MIMALLOC_ENABLED.store(true, Relaxed);
+    std::thread::spawn(|| {
+        loop {
+            std::thread::sleep(PREFAULT_INTERVAL);
+            #[cfg(target_os = "linux")]
+            prefault_heap();
+        }
+    });
+}
+
+/// Maps the pages into which the heap grows next. In a virtual machine the first write to a huge page
+/// can take 30 ms, during which every thread of a simulation would wait for the writer.
+#[cfg(target_os = "linux")]
+fn prefault_heap() {
+    // SAFETY: All zeros is a valid `rusage`. `MADV_POPULATE_WRITE` changes no byte of the range, whoever
+    // owns it by then, and a failure only leaves the pages unmapped.
+    unsafe {
+        let mut usage: libc::rusage = std::mem::zeroed();
+        libc::getrusage(libc::RUSAGE_SELF, &mut usage);
+        let length = (usage.ru_maxrss as usize * 1024 / 4).min(MAX_PREFAULT_LENGTH);
+        let block = mi_malloc_aligned(length, libc::sysconf(libc::_SC_PAGESIZE) as usize);
+        mi_free(block);
+        libc::madvise(block, length, libc::MADV_POPULATE_WRITE);
+    }
 }
 
 fn is_mimalloc_block(block: *mut u8) -> bool {
