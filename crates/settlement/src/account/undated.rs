@@ -38,7 +38,8 @@ impl UndatedTotals {
         let find_boundary = |pair: &[(Instant, Totals)]| {
             let [from_ms, to_ms] = [0, 1].map(|index| clock.to_fleet_ms(pair[index].0));
             let interval = schedule.get_interval(from_ms);
-            let end_ms = Some(schedule.get_end_ms(interval)).filter(|end_ms| *end_ms <= to_ms)?;
+            let end_ms = Some(schedule.get_end_ms(interval))
+                .filter(|end_ms| from_ms < *end_ms && *end_ms <= to_ms)?;
             let part = (end_ms - from_ms) as f64 / (to_ms - from_ms) as f64;
             Some((interval, pair[0].1 + (pair[1].1 - pair[0].1).scale(part)))
         };
