@@ -261,3 +261,26 @@ fn groups_that_only_gateways_join_share_the_discrepancy() {
     assert!(carried_wh.iter().any(|energy_wh| energy_wh.abs() > 20));
     assert!(carried_wh.iter().sum::<i64>().abs() <= 4, "{carried_wh:?}");
 }
+
+#[test]
+fn share_of_a_site_without_neighbors_survives_its_wipe_and_a_restart_of_every_gateway() {
+    let gateways = [0, 1, 2].map(NodeId::from_gateway_index);
+    let faults = vec![
+        build_fault(14.0, FaultAction::Wipe, &[NodeId(6)], 4.0),
+        build_fault(15.0, FaultAction::Kill, &gateways, 1.0),
+    ];
+    let mut scenario = build_scenario(7, 50.0, faults);
+    scenario.links.retain(|(a, b)| ![a.0, b.0].contains(&6));
+    let traces = simulate(&scenario, SimulationOptions::default()).traces;
+    let [share, reference_share] = [6, 0].map(|index| {
+        let site = &scenario.sites[index];
+        let mut rows = traces.statements.iter();
+        let row = rows
+            .find(|row| row.site_id == site.id && row.interval == 0)
+            .unwrap();
+        row.fair_share_wh as f64 / site.nameplate.capacity.0 as f64
+    });
+    // The site was in service for about 16 of the 20 s.
+    let ratio = share / reference_share;
+    assert!((0.7..0.9).contains(&ratio), "{ratio}");
+}
