@@ -4,8 +4,8 @@
 //! ramp the weights together therefore cause an error only in proportion to their timing differences.
 //! They take the timing from the instant at which the initiator sent the result, which all sites know
 //! to about a millisecond.
-//! A ramp needs frequent writes, so a large fleet, or one that announces little slew demand, switches in
-//! one step at that agreed instant.
+//! A ramp needs frequent writes, so a fleet that announces little slew demand switches in one step at
+//! that agreed instant, and a large one in a few steps at most.
 
 use crate::offer::{FleetTotals, Offer};
 use nexbridge_types::manifest::DEFAULT_EPOCH_PERIOD_MS;
@@ -13,10 +13,13 @@ use nexbridge_types::{Instant, Power};
 use std::collections::VecDeque;
 use std::time::Duration;
 
-/// Larger fleets have enough slew budget without ramps.
+/// The slew budget of larger fleets presumes no ramps.
 const MAX_RAMP_SITE_COUNT: u32 = 2000;
 /// A result is ramped in if the fleet's slew demand exceeds this many tolerance floors.
 pub(crate) const MIN_RAMP_DEMAND: f64 = 0.1;
+/// A larger fleet splits its step if the demand exceeds this many tolerance floors. Its sites may then
+/// be exceeding the slew budget to meet the balance deadline.
+const MIN_SPLIT_DEMAND: f64 = 0.5;
 /// A ramp starts this long after the wave that carries the result, so that it has reached every site.
 const RAMP_DELAY: Duration = Duration::from_millis(450);
 const RAMP_EPOCH_COUNT: u32 = 2;
@@ -124,6 +127,11 @@ impl Blender {
             (now, now)
         } else if is_changing && outcome.totals.get_site_count() <= MAX_RAMP_SITE_COUNT {
             (due_at, due_at + period * RAMP_EPOCH_COUNT)
+        } else if outcome.totals.get_slew_demand() > MIN_SPLIT_DEMAND {
+            // The first step is at `due_at`, and the last one precedes the next result's.
+            let interval = get_write_interval(&outcome.totals).min(period);
+            let start = Instant(due_at.0.saturating_sub(interval.as_micros() as u64));
+            (start, start + period)
         } else {
             (due_at, due_at + Duration::from_micros(1))
         };
@@ -254,12 +262,16 @@ mod tests {
     /// Takes results that arrive 20 ms after their announcements, each with a fleet demand in tolerance
     /// floors. The site's power is 0 W in all but the last, where it is 3,000 W. Returns its power at each
     /// of `times_ms` after the last announcement.
-    fn sample_last_switch<const N: usize>(demands: &[f64], times_ms: [u64; N]) -> [i64; N] {
+    fn sample_last_switch<const N: usize>(
+        site_count: i32,
+        demands: &[f64],
+        times_ms: [u64; N],
+    ) -> [i64; N] {
         let (mut blender, mut announced_at) = (Blender::default(), Instant(0));
         for (index, demand) in demands.iter().enumerate() {
             announced_at += PERIOD;
             let (mut lanes, mut offer) = ([0; LANE_COUNT], Offer::EMPTY);
-            lanes[SITE_COUNT_LANE] = 10;
+            lanes[SITE_COUNT_LANE] = site_count;
             lanes[SLEW_DEMAND_LANE] = (demand * demand * SLEW_DEMAND_SCALE) as i32;
             if index == demands.len() - 1 {
                 offer.lanes[..KNOT_COUNT].fill(3000);
@@ -290,8 +302,20 @@ mod tests {
             (&[0.0, 1.0], [0, 0, 1500, 3000]),
             (&[1.0, 0.0], [0, 0, 1500, 3000]),
         ] {
-            let powers = sample_last_switch(demands, [449, 451, 1200, 1950]);
+            let powers = sample_last_switch(10, demands, [449, 451, 1200, 1950]);
             assert_eq!(powers, expected, "demands {demands:?}");
+        }
+    }
+
+    #[test]
+    fn large_fleet_splits_its_step_under_high_demand_as_far_as_its_write_rate_allows() {
+        for (site_count, demand, expected) in [
+            (4000, 0.4, [0, 3000, 3000, 3000]),
+            (4000, 1.0, [0, 1600, 1600, 3000]),
+            (40_000, 1.0, [0, 3000, 3000, 3000]),
+        ] {
+            let powers = sample_last_switch(site_count, &[demand; 2], [449, 451, 799, 801]);
+            assert_eq!(powers, expected, "{site_count} sites, demand {demand}");
         }
     }
 }
