@@ -82,9 +82,37 @@ cut and every site that rejoins late is an error. Faster probing again had no cl
 
 The first version applied to any fleet. With 4,000 real processes and a partition every 10 s, the step back to
 balancing followed the result's wave and put power up to 9% off, about 4 s after the fault. Only fleets of up
-to 100 sites idle now. Their step is not ramped either, which breaks the tolerance in seed 48955: two false
-omissions start the idling with no fault, and the step back misses by 400 kW for 0.4 s. Not counting withheld
+to 100 sites idle now. Their step was not ramped either, which broke the tolerance in seed 48955: two false
+omissions started the idling with no fault, and the step back missed by 400 kW for 0.4 s. Not counting withheld
 results left that seed failing and gave 28 failures in the table's runs, so it was not kept.
+
+### Resuming without a step
+
+Seed 216532 failed the same way. Idling only overrode the written power, while the offers stayed at megawatts.
+An unstable result now clears to zero in the blender, and the sites restart their offers from zero, so
+balancing resumes under the slew budget. Both seeds pass.
+
+Zero offers alone, without the initiator's mark, were not built. They take effect an epoch later, and
+a mesh that keeps splitting finishes few epochs. The limit of 100 sites stays, because the step to idle would
+disturb a large fleet more than the splits do.
+
+### Overtaken epochs
+
+Seed 10918 was first taken for a sparse mesh, but the omitted site had three working links. A withheld result
+hastened an epoch to 94 ms after its predecessor. The new epoch reached the site first, over a link that had just
+come up, so the site declined the older one, and that confirmed its loss. A site now joins an overtaken epoch. It
+still declines if it has adopted another result meanwhile, since its tag would then interrupt a result, which is
+worse than an omission that the debounce usually withholds.
+
+The 1,019 seeds below 20,000 with 5% loss in bursts of 1 s cannot tell these changes from noise:
+
+| Option | Failing seeds | Excursions that begin over 5 s after their cause | Others that end over 7.5 s after it |
+|---|---|---|---|
+| Neither change | 10918 | 16 | 5 |
+| Both, and the faster reversal after a merge | 4372 | 14 | 8 |
+
+Seed 4372 has a saturated command and 153 faults, and accounts for the three new long excursions. Like 41375,
+which still fails, it is partitioned anew about twice a second for the whole excursion.
 
 ## Price
 

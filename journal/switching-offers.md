@@ -136,4 +136,26 @@ Results without slew demand still applied on arrival. With 5% loss in bursts and
 
 The first version of the flag let a withheld power hasten the next epoch, which a wiretap can time. Withholding sites are now counted apart from the tags, and move no epoch.
 
-**Idling an unstable component** is a step of megawatts on arrival. In seed 67652 it began 11 s after the last fault, because withheld results alone had changed the site count (282 kW against a tolerance of 3.2 kW). A common fade over 4.5 s cut that to 6 kW but kept it above the tolerance for 3 s, and was dropped. Idling now begins only with an interrupted result, which is a step anyway. Its end is still a step, which fails in seed 48955.
+**Idling an unstable component** is a step of megawatts on arrival. In seed 67652 it began 11 s after the last fault, because withheld results alone had changed the site count (282 kW against a tolerance of 3.2 kW). A common fade over 4.5 s cut that to 6 kW but kept it above the tolerance for 3 s, and was dropped. Idling now begins only with an interrupted result, which is a step anyway. Its end was a step too, until [the offers idled as well](loss-bursts.md#resuming-without-a-step).
+
+## Catch-up ramps of a large fleet
+
+4,000 real sites were at 1.1 tolerances for 30 ms, 16 s after every machine had restarted. The first guess was that deleting the jitter's weight had removed the budget's slack. That weight only ever applied to fleets of up to 2,000 sites.
+
+The budget was not in force at all. A site that would miss the balance deadline is capped by itself only, and after a restart that is most sites. In `scenario simulate`, 4,000 sites at 45 to 55% and 18 MW were all killed for 3 s. The root of their summed squared changes per epoch was 4,500 kW for the next 12 s, and still 900 kW when balancing grew by about 14 MW/s, as in the real run. The budget is about 0.6 tolerances of 230 kW. Sites that switch with a spread of 25 ms turn 900 kW into a deviation of about 240 kW, and the real run showed dips of 40 to 330 kW.
+
+| Option | Largest error, 3 to 12 s after the restart | 14 to 24 s after it | Default start: balance time, p99 response |
+|---|---|---|---|
+| One step per epoch | 168 kW | 20 kW | 48 s, 0.35 s (an earlier run) |
+| **Two steps, 350 ms apart, above a demand of 0.5 tolerance floors** | 87 kW | 11 kW | 48 s, 0.35 s |
+
+Each is one simulated run, and the change has not been measured on real machines. It costs one more write per site and epoch. The demand was 0.6 to 1.0 during the first 75 s from the default start, and at most 0.13 in a balanced fleet, which therefore still steps once.
+
+Sharing the cap among the sites was not built. The budget gives each of 4,000 sites about 2 kW per epoch, so a site would need 3 minutes to reach 500 kW, and the deadline allows it a delay of 10 s plus 5%.
+
+## Errors from a battery that has ignored its setpoint
+
+| Seed | Cause | Change |
+|---|---|---|
+| 246334 | A battery was stuck at -1.2 MW and then stopped answering. Its learned range excluded 0 W, so the site counted as withholding power, and every result applied on arrival for 30 s | A battery without a reading delivers 0 W |
+| 24084 | A battery was stuck 3 kW short of its rating. The rating clamped the gain trial's write, and the recovery confirmed a correction of 0.13%, which a slow ramp hid for 11 s | A trial goes no further than the write limit |
