@@ -60,7 +60,7 @@ in which every machine reboots, so no boot clock spans it.
 | Seed | What happens | The run that looks the same |
 |---|---|---|
 | 91579 | 16 of 21 clocks jump 3 s ahead | The outage is 3 s longer, and the other 5 clocks jump back |
-| 85493 | Clocks that were 3 s ahead are corrected, and 5 of 8 nodes still subtract their saved offset | The outage is 3 s shorter, and the other 3 clocks jump ahead |
+| 85493 | The clocks of all 5 sites step back by 3 s, while the 3 gateways restart from old disks | The outage is 3 s shorter, and the gateways' clocks jump ahead |
 
 The other run has fewer faulty clocks, so a rule that is right in these seeds is wrong in more likely cases. In
 85493 the outage lasts only 1.6 s, so an exact time of the stop would refute it. But that time is synchronized only every 5 s,
@@ -69,5 +69,5 @@ and a real reboot takes longer than such a step. Nothing was changed.
 | Option | Why not |
 |---|---|
 | The site's checkpoint as a lower bound on its ballot | It reveals only a backward step that exceeds the outage plus the checkpoint's age |
-| Count only clocks whose saved offset is zero, if there are three | 85493 has two, because the third has lost its disk |
+| Count only clocks whose saved offset is zero, if there are three | It should be right in 85493, where the step corrects four clocks. But three clocks could then outvote thousands |
 | Let each node vote with and without its saved offset | If every wall clock is equally far from fleet time, one wiped node breaks the tie for a step |
