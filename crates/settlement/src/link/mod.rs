@@ -170,6 +170,10 @@ impl Link {
         }
     }
 
+    pub fn handle_link_recovery(&mut self, now: Instant) {
+        self.transport.handle_link_recovery(now);
+    }
+
     pub fn is_caught_up(&self) -> bool {
         self.evidence.is_caught_up
     }

@@ -61,6 +61,11 @@ impl Transport {
         }
     }
 
+    /// Repeats an unacknowledged state at once, because the link's failure has probably lost it.
+    pub fn handle_link_recovery(&mut self, now: Instant) {
+        self.transmit_at = self.transmit_at.map(|time| time.min(now));
+    }
+
     /// Returns the peer's state if it is newer than every one before.
     pub fn handle_message(&mut self, now: Instant, message: Sync) -> Option<Delivery> {
         let known = (self.peer_version).filter(|known| known.session == message.version.session);

@@ -131,6 +131,9 @@ impl Settlement {
                 site.presence.handle_link_up(peer.0);
                 if let Some(ledger) = &mut site.ledger {
                     ledger.clearing.handle_link_recovery(peer.0);
+                    if let Some(link) = ledger.find_link(peer.0) {
+                        link.handle_link_recovery(now);
+                    }
                     if is_new_session {
                         (ledger.clearing).handle_link_failure(now, peer.0, environment.rng);
                     }
