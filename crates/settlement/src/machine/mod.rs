@@ -1,5 +1,6 @@
 //! The settlement state machine of one site: events in; messages and store requests out.
 
+mod bursts;
 mod checkpoints;
 mod copies;
 mod intervals;
@@ -14,6 +15,7 @@ use crate::store::{CheckpointWrite, StoreRequest, StoreResponse};
 use crate::store_queue::RequestNumber;
 use crate::wire::Message;
 use crate::{Identity, Interval, Schedule, SiteId, SiteKeys, Summary, decode, encode};
+use bursts::BurstHistory;
 use intervals::Participation;
 use nexbridge_types::prefetch::prefetch;
 use nexbridge_types::{
@@ -23,11 +25,7 @@ use presence::Presence;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use std::collections::VecDeque;
-use std::time::Duration;
 
-/// How much longer than the grace period an attempt waits for a link that it has committed to.
-/// Giving up restarts the attempt across the fleet, so this must outlast consecutive bursts of loss.
-const RECOVERY_TIMEOUT: Duration = Duration::from_millis(1_500);
 /// Enough for a site with 8 links.
 const USUAL_TIMEOUT_COUNT: usize = 24;
 
@@ -46,6 +44,7 @@ pub struct Settlement {
 struct Site {
     account: Account,
     presence: Presence,
+    bursts: BurstHistory,
     corrector: Corrector,
     /// `None` until the store has opened the ledger.
     ledger: Option<Ledger>,
@@ -129,6 +128,7 @@ impl Settlement {
                 is_new_session,
             } => {
                 site.presence.handle_link_up(peer.0);
+                site.bursts.handle_link_up(now, peer.0, is_new_session);
                 if let Some(ledger) = &mut site.ledger {
                     ledger.clearing.handle_link_recovery(peer.0);
                     if let Some(link) = ledger.find_link(peer.0) {
@@ -139,7 +139,10 @@ impl Settlement {
                     }
                 }
             }
-            ServiceEvent::LinkDown { peer } => site.presence.handle_link_down(now, peer.0),
+            ServiceEvent::LinkDown { peer } => {
+                site.presence.handle_link_down(now, peer.0);
+                site.bursts.handle_link_down(now, peer.0);
+            }
             ServiceEvent::Message { peer, ref payload } => {
                 if let Some(message) = decode(payload) {
                     site.handle_message(&mut environment, peer.0, message);
@@ -267,6 +270,7 @@ impl Settlement {
             Site {
                 account: Account::new(now, schedule, nameplate, self.rng.random()),
                 presence: Presence::default(),
+                bursts: BurstHistory::default(),
                 corrector: Corrector::new(self.rng.random()),
                 ledger: None,
                 dispatch_parent: None,
@@ -346,7 +350,7 @@ impl Site {
         while let Some(peer) = self.presence.poll_failure(now) {
             if let Some(ledger) = &mut self.ledger {
                 (ledger.clearing).handle_link_failure(
-                    now + RECOVERY_TIMEOUT,
+                    now + self.bursts.get_recovery_timeout(now),
                     peer,
                     environment.rng,
                 );

@@ -38,3 +38,34 @@ fn long_mesh_clears_after_the_usual_timeout() {
         );
     }
 }
+
+/// Makes site 3 silent for 3.8 s from `delay_ms` after interval 1's end, and returns the number of
+/// sites in that interval's clearing.
+fn count_clearing_sites(delay_ms: u64, has_earlier_burst: bool) -> u32 {
+    let mut fleet = build_fleet(21);
+    fleet.loss_probability = 0.0;
+    for (start_ms, end_ms, is_paused) in [
+        (16_000, 17_500, has_earlier_burst),
+        (20_000 + delay_ms, 23_800 + delay_ms, true),
+    ] {
+        fleet.run_until(start_ms);
+        fleet.sites[3].is_paused = is_paused;
+        fleet.run_until(end_ms);
+        fleet.sites[3].is_paused = false;
+    }
+    fleet.run_until(28_000);
+    let view = fleet.sites[0].disk.read_view().unwrap();
+    let statement = view.intervals[&1].statement.as_ref().unwrap();
+    statement.outcome.site_count
+}
+
+#[test]
+fn clearing_waits_longer_for_a_committed_link_after_a_burst() {
+    let mut avoided_restart_count = 0;
+    for delay_ms in (1_420..1_580).step_by(20) {
+        let site_counts = [false, true].map(|has_burst| count_clearing_sites(delay_ms, has_burst));
+        assert!(site_counts[0] <= site_counts[1], "delay {delay_ms} ms");
+        avoided_restart_count += usize::from(site_counts == [7, 8]);
+    }
+    assert!(avoided_restart_count > 0);
+}
