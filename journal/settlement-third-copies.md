@@ -49,6 +49,8 @@ invalidated the flow at the restore, and the link signed zero.
 | Give the holder a copy of the pending record | Not built. It would have to be restored as pending, and the holder's series has one entry per interval |
 | **List the pending intervals in each statement** | Costs 4 bytes without a fault. The restored flow stays valid, and signing it again yields the same bytes |
 
+`settlement-lost-records.md` replaces that list: a flow is no longer invalidated.
+
 ## Other faults that the campaign found
 
 | Seeds | Cause | Fix |
