@@ -117,3 +117,30 @@ A mesh of diameter 640 never cleared within 24 s.
 The diameter comes from two breadth-first searches, because every manifest is validated against it. On the ring of 2,560 sites
 with 30 s intervals, the first four intervals carry 0 Wh and are saved within 53, 55, 59 and 62 s. The time grows because
 each clearing starts when the previous one ends.
+
+## Restarts under bursts on a slow host
+
+On a slow host, `bursts` took up to 37 s and ended with 535 pending copies. With link delays alone, 4,000 simulated sites take
+11.3 s. Three things lengthen that:
+
+| Cause | Evidence | Change |
+|---|---|---|
+| The case kills 10% of the sites for 20 s, 12.8 s after an interval's end. A link that is unsaved then waits for their return | With round trips of 300 ms and as much jitter, 1,000 simulated sites saved 40 copies after 33 to 37 s, and the others within 16 s | None. Those links save within about 4 s of reconnecting |
+| A committed link that is down for 2.7 s restarts the fleet's attempt | A log of the attempts showed one restart with 1 s bursts, and up to four in one interval with 2 s bursts | The wait grows by twice the longest burst of the last minute |
+| The processes lack CPU time | 480 real sites on two cores that other jobs also used took 13.5 to 32 s for one interval, and ended with 127 pending copies. Not profiled | None |
+
+`scenario simulate`, 30 s intervals, p50 / p99 in seconds per interval. Without `--crash-period`, 10% of 1,000 sites return 2.6 s after each interval's end:
+
+| Scenario | Fixed wait | Longer after a burst |
+|---|---|---|
+| Bursts of 1 s, seed 1 | 6.8 / 8.4, 9.7 / 11.5 | 6.8 / 8.4, 7.4 / 9.0 |
+| Bursts of 2 s, seed 0 | 23.5 / 39.4, 11.6 / 13.8 | 8.6 / 11.0, 8.0 / 10.5 |
+| Bursts of 2 s, seed 1 | 26.1 / 38.4 with only zero records, 7.9 / 10.6 | 8.2 / 10.6, 7.6 / 10.0 |
+| 500 sites, bursts of 1 s and `--crash-period 1`, seeds 0 and 1, each over three intervals | 10.4 / 18.9 and 6.6 / 21.4 | 9.9 / 18.5 and 7.6 / 16.9 |
+| 4,000 sites, bursts of 1 s, no other fault, over five intervals of 15 s | 7.3 / 8.6 | The same |
+
+A longer fixed wait was not built, because it would also delay the restart after every crash without bursts.
+
+Repeating a link's state as soon as the link recovers changed the p99 of four intervals from 8.8, 8.8, 9.3 and 8.8 s to 8.4, 11.5, 9.3
+and 8.3 s; the second had the restart above. Also removing the clearing's backoff gave 8.3, 8.7, 9.0 and 8.4 s, which does not justify the load
+on a slow mesh, so the backoff stays.
