@@ -94,6 +94,7 @@ A healthy fleet pays nothing for the first table. 50 sites made 6,641 polls in 1
 - **A register that updates once a second** looks stuck for two polls 200 ms apart. The first design only suspended the shortcut after a refuted limit. In a unit test, such a meter then got a wrong gain from a short trial, and a limit that fell at every reading. A trial near a limit now waits 1.5 s, and one that succeeds lifts the limits.
 - **The first suspension lasted 8 s,** and a derate of 1 s triggered it, which slowed the next detection (50466). It is 1 s now.
 - **"Started less than 3 s before the first setpoint" seemed to identify a restart.** Real fleets are ready after 2 s, so every site would have polled fast. The saved clock now tells a restart from a first start.
+- **The register's step seemed to follow from the rating,** as the finest scale factor that fits. That is only what the battery model does. In a unit test with 250 kW and a step of 1 kW, a derated battery never showed its recovery, and rounding passed for a gain error of 0.1%. Each reading now carries the device's step.
 
 ### Not built
 

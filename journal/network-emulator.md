@@ -55,4 +55,28 @@ cannot be raised, so the sites' is lowered. nice 19 was not enough. Within one r
 fleet would starve beside any other job and gains nothing.
 
 Pinning lowered the relay's error but not the response time, and status was older (2.4 s against 1.6 s
-typically), so it is not used. It deserves a comparison on an idle machine.
+typically), so it is not used.
+
+## The ledger thread's priority
+
+On slow hosts, a response near a settlement sometimes was not final after 2 s. I suspected the link and election
+timeouts, which had just been shortened. The event log of real sites showed something else: sites dropped their result
+and all their links together, which is how a node reacts to a stall of more than 1 s. The runner set `SCHED_IDLE` after
+spawning a batch, and only for the main thread. 990 of 1,000 ledger threads had started by then, and so preempted the
+dispatch of every site.
+
+Each row has 12 runs of 25 reversals and one settlement, with 1,000 sites on 8 cores, on six machines in rotating order.
+A site needs 0.30 to 0.46% of a core there, more than twice the usual figure, so a settlement saturates the machine.
+
+| Main thread | Ledger thread | Slowest response of a run: median, range (s) | Slowest save of a run (s) |
+|---|---|---|---|
+| `SCHED_IDLE` | nice 5, as before | 0.68, 0.43 to 1.01 | 6.7 to 8.7 |
+| `SCHED_IDLE` | `SCHED_IDLE` (commit `a8207f9`) | 0.48, 0.40 to 0.68 | 6.9 to 26.1 |
+| `SCHED_IDLE`, pinned to one core | The same | 0.86, 0.38 to over 2 | 6.4 to 30.0 |
+| **`SCHED_IDLE`** | **`SCHED_BATCH` at nice 19** | 0.52, 0.40 to 0.62 | 6.7 to 8.4 |
+| nice 14, and a time slice of 0.1 ms for the relays | nice 19 | 1.34, 0.53 to over 2 | 6.7 to 27.8 |
+| nice 0, and `SCHED_FIFO` for the relays, which needs root | nice 5 | 0.45, 0.39 to 0.59 | 7.8 to 29.7 |
+
+The second row was the obvious fix, and was wrong: at 1,250 sites it missed P3's 30 s in two of six runs, and at 1,500 in
+four. A commit sleeps several times, and presumably waits for a core after each sleep. The short time slice did not help
+the relays, whose timing error had a p99 of 0.1 to 1.3 s.

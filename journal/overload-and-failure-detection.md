@@ -86,8 +86,8 @@ recovery of each run, and the vCPU wait in brackets.
 
 Only the second old 50/50 run had a quiet host. The healthy response time and CPU did not change, and traffic rose by up to 2%.
 
-**A possible price.** On a host of half the speed, with a settlement among 25 reversals, two of ten runs of
+**A suspected price.** On a host of half the speed, with a settlement among 25 reversals, two of ten runs of
 `235e3d5` had a response that was not final within the 2.03 s until the next setpoint. Two runs of `d59022d` had none, with
-maxima of 0.54 and 0.50 s. The traces of the slow runs were not kept, and eight further runs did not reproduce it. One
-guess is that the shorter timeouts make an epoch omit sites while the settlement saturates the host. Recovery in
+maxima of 0.54 and 0.50 s. I guessed that the shorter timeouts made an epoch omit sites. The cause was
+[the runner's thread priorities](network-emulator.md#the-ledger-threads-priority), which both commits had. Recovery in
 `bursts` took 7.04 s there, against 3.69 s at `cf9a649` on a fast host; host and code were not separated.

@@ -6,7 +6,7 @@ use crate::directory::{RunDirectory, copy_directory, remove_path};
 use crate::logs::open_log;
 use crate::operator::HttpPorts;
 use crate::resources::ResourceMeter;
-use crate::scheduling::set_idle_policy;
+use crate::scheduling::lower_site_priority;
 use crate::{RunOptions, UnexpectedExit};
 use anyhow::{Context, Result};
 use nexbridge_battery::{Misbehavior, control};
@@ -243,7 +243,8 @@ impl<'a> Host<'a> {
             if self.launches.len() > MAX_UNPRIORITIZED_SITES_PER_CORE * count_cores() {
                 let site_ids = batch.iter().filter(|id| !id.is_gateway());
                 for process_id in site_ids.filter_map(|id| self.processes.get_process_id(id)) {
-                    set_idle_policy(process_id).context("cannot set a site to SCHED_IDLE")?;
+                    lower_site_priority(process_id)
+                        .context("cannot lower the priority of a site")?;
                 }
             }
         }

@@ -1,27 +1,42 @@
 //! Lowers the priority of a site process. See `journal/network-emulator.md`.
 
 use anyhow::Result;
+use nix::Error;
 use std::fs;
 
-/// Applies to every thread, since a ledger thread that kept the default policy would preempt the
-/// dispatch of all sites. Needs no privilege. Threads that start later inherit the policy.
-pub fn set_idle_policy(process_id: u32) -> Result<()> {
-    set_thread_idle_policy(process_id as i32)?;
+const MAX_NICE: i32 = 19;
+
+/// Gives the main thread `SCHED_IDLE`, and the other threads the next higher priority. With their
+/// default one, the ledger threads of all sites starve dispatch during a settlement; with
+/// `SCHED_IDLE`, they save late on a saturated host. Needs no privilege.
+pub fn lower_site_priority(process_id: u32) -> Result<()> {
+    set_policy(process_id, libc::SCHED_IDLE)?;
     for entry in fs::read_dir(format!("/proc/{process_id}/task"))? {
-        match set_thread_idle_policy(entry?.file_name().to_string_lossy().parse()?) {
+        match lower_thread_priority(entry?.file_name().to_string_lossy().parse()?) {
             // The thread has exited since the listing.
-            Err(nix::Error::ESRCH) => {}
+            Err(Error::ESRCH) => {}
             outcome => outcome?,
         }
     }
     Ok(())
 }
 
-fn set_thread_idle_policy(thread_id: i32) -> nix::Result<()> {
+/// A thread that has inherited `SCHED_IDLE` keeps it, because leaving it needs a privilege.
+fn lower_thread_priority(thread_id: u32) -> nix::Result<()> {
+    // SAFETY: The call takes and returns only integers.
+    if Error::result(unsafe { libc::sched_getscheduler(thread_id as i32) })? == libc::SCHED_IDLE {
+        return Ok(());
+    }
+    set_policy(thread_id, libc::SCHED_BATCH)?;
+    // SAFETY: The call takes and returns only integers.
+    Error::result(unsafe { libc::setpriority(libc::PRIO_PROCESS, thread_id, MAX_NICE) }).map(drop)
+}
+
+fn set_policy(thread_id: u32, policy: i32) -> nix::Result<()> {
     // SAFETY: `sched_param` holds only integers, and the kernel only reads it during the call.
     let result = unsafe {
         let parameters: libc::sched_param = std::mem::zeroed();
-        libc::sched_setscheduler(thread_id, libc::SCHED_IDLE, &parameters)
+        libc::sched_setscheduler(thread_id as i32, policy, &parameters)
     };
-    nix::Error::result(result).map(drop)
+    Error::result(result).map(drop)
 }

@@ -1,25 +1,27 @@
 //! This test lowers the priority of its own process, so it shares that with no other test.
 
-use nexbridge_runner::scheduling::set_idle_policy;
+use nexbridge_runner::scheduling::lower_site_priority;
 use std::sync::Barrier;
 
-fn get_thread_policy() -> i32 {
+/// `thread_id` 0 is the calling thread.
+fn get_policy(thread_id: u32) -> i32 {
     // SAFETY: The call takes and returns only integers.
-    unsafe { libc::sched_getscheduler(0) }
+    unsafe { libc::sched_getscheduler(thread_id as i32) }
 }
 
 #[test]
-fn idle_policy_applies_to_a_thread_that_already_runs() {
+fn priority_of_a_thread_that_already_runs_is_lowered_too() {
     let barrier = Barrier::new(2);
-    let policy = std::thread::scope(|scope| {
+    let priority = std::thread::scope(|scope| {
         let thread = scope.spawn(|| {
             barrier.wait();
-            get_thread_policy()
+            (get_policy(0), rustix::process::nice(0).unwrap())
         });
-        let outcome = set_idle_policy(std::process::id());
+        let outcome = lower_site_priority(std::process::id());
         barrier.wait();
         outcome.unwrap();
         thread.join().unwrap()
     });
-    assert_eq!(policy, libc::SCHED_IDLE);
+    assert_eq!(priority, (libc::SCHED_BATCH, 19));
+    assert_eq!(get_policy(std::process::id()), libc::SCHED_IDLE);
 }
