@@ -136,6 +136,39 @@ With the tighter rule, 3 of 100,000 seeds failed at `4dd4973`. In 72595 every ga
 52 Wh off, and 81895 passed after a correction of the rule. Over seeds 0 to 1,199, those with an error above
 half of the tolerance fell from 5 under the old rule to 1 under the new one.
 
+## The last five seeds
+
+At `3a2fefd`, five of 150,000 campaign seeds failed `fair_share`. Errors below are fractions of the checker's tolerance.
+
+| Seeds | Cause | Outcome |
+|---|---|---|
+| 1612 | A site with 84% of the capacity restarts in 0.2 s and idles for 2.2 s, while the others discharge 7 MW into it. Of 4.5 kWh of discrepancy, a paused site bears 49 Wh | The restarted site accrues that deviation |
+| 70525, 208548 | One site alone holds the command. The checker offset its share by what the lost sites had delivered until their revert timers expired | The checker clamps each second, not the whole period. At most 0.50 in 6 runs each |
+| 246414 | A site without a reachable neighbor is wiped, and every gateway restarts before it returns | Gateways store the checkpoints. From 1.39 to at most 0.17 in 9 runs |
+| 72595 | Every site and gateway that holds the command gets an old disk at once, so no copy of about 7 kWh of accrued share remains | Not fixed: 2.0 to 2.5. Sites that were dead bear their part of it |
+
+The first guess for 1612 was that the other sites discard the deviation, because an unrelated site leaves in the same round.
+They do, but their part of it is only 16%. The rest is the restarted site's, which accrued nothing before its first result.
+
+| Option | Worst of 24 runs of 1612 | Seeds 0 to 999: mean final discrepancy, worst error |
+|---|---|---|
+| Before | 1.48 | 817 Wh, 0.37 |
+| After a change in membership, keep the deviation that the departed sites' limits cannot explain | 1.39 | Not measured alone |
+| Accrue the first result's deviation for the time without a share | 0.54 | 811 Wh, 0.44 |
+| Both | 0.54 | No gain over the previous row in the first 300 seeds |
+| **Accrue it only for the time without any result** | 0.54 | 787 Wh, 0.37 |
+
+The 0.44 is seed 110, where an island that was balancing regains the command as a site leaves. Its sites had not idled.
+With the chosen option, seeds 0 to 1,499 all pass, and the worst error is 0.71 (0.72 before). Seed 1147 rose from 0.47 to 0.56.
+A large site that stays down is unaffected: with an outage of 10 s in 1612, the worst of 12 runs is 0.51 either way.
+
+Sharing the discrepancy by who was present was reconsidered and again not built. Cumulative lanes per residue class of the
+interval would be independent of the clearings, but exact only for as many intervals as there are lanes.
+
+A code review suspected two more defects, and both were real. A restarted gateway kept only the first copy of a checkpoint
+that another gateway returned; it now returns each version, because only the site can compare them. Statements that were restored
+after a newer own one added their corrections, but not the discrepancy that those covered, so a provisional correction shared it twice.
+
 ## Surviving a crash
 
 The accrual is volatile. A checkpoint goes to an unsynchronized file and to one neighbor every 1 to
