@@ -152,7 +152,7 @@ impl<'a> Simulation<'a> {
                 )
             })
             .collect();
-        let traces = Traces {
+        let mut traces = Traces {
             setpoints: scenario.build_setpoint_schedule(),
             faults: scenario.faults.clone(),
             gateway_links: (world.manifest.links.iter())
@@ -161,6 +161,16 @@ impl<'a> Simulation<'a> {
                 .collect(),
             ..Traces::default()
         };
+        if options.is_tracing {
+            // A day has gigabytes of these rows, and every thread would wait while they are moved.
+            // If the reservation fails, the rows grow on demand.
+            let duration_s = settings.duration_s as u64;
+            let sample_count = duration_s / options.battery_trace_interval_s
+                + duration_s / u64::from(settings.settlement_interval_s)
+                + 2;
+            let row_count = scenario.sites.len().saturating_mul(sample_count as usize);
+            let _ = traces.batteries.try_reserve_exact(row_count);
+        }
         Ok(Self {
             scenario,
             options,
