@@ -9,9 +9,9 @@ use crate::shard::Shard;
 use crate::world::{Window, World};
 use nexbridge_types::Instant;
 use std::ops::Range;
+use std::sync::Mutex;
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU64, AtomicUsize};
-use std::sync::{Arc, Mutex};
 
 /// With fewer shards, a window has too little work to divide.
 const MIN_PARALLEL_SHARD_COUNT: usize = 4;
@@ -50,26 +50,6 @@ impl Drop for StopGuard<'_> {
     fn drop(&mut self) {
         self.0.window_index.store(STOPPED, Release);
     }
-}
-
-/// Runs `job` on the current thread pool, whose other threads poll for work instead of sleeping. That
-/// saves each call of `run_windows` their wake-up, and keeps them on their cores.
-pub fn run_with_awake_threads<T: Send>(job: impl FnOnce() -> T + Send) -> T {
-    // `liveness` is dropped when `job` returns or panics.
-    let liveness = Arc::new(());
-    let observer = Arc::downgrade(&liveness);
-    rayon::scope(|scope| {
-        let _liveness = liveness;
-        let job_thread_index = rayon::current_thread_index();
-        scope.spawn_broadcast(move |_, context| {
-            while Some(context.index()) != job_thread_index && observer.strong_count() > 0 {
-                if rayon::yield_now() != Some(rayon::Yield::Executed) {
-                    std::thread::yield_now();
-                }
-            }
-        });
-        job()
-    })
 }
 
 /// Runs every event from `start` until before `end`. `window_index` counts the windows of all calls.

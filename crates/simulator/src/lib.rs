@@ -21,6 +21,5 @@ mod verification;
 mod world;
 
 pub use capture::{Capture, CaptureKind};
-pub use executor::run_with_awake_threads;
 pub use simulation::{Outcome, Simulation, SimulationOptions, configure_threads};
 pub use traffic::Traffic;

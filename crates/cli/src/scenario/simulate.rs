@@ -3,9 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use nexbridge_scenario::{Scenario, write_report};
 use nexbridge_simulator::campaign::{generate_random_scenario, run_campaign};
-use nexbridge_simulator::{
-    Simulation, SimulationOptions, configure_threads, run_with_awake_threads,
-};
+use nexbridge_simulator::{Simulation, SimulationOptions, configure_threads};
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -85,15 +83,13 @@ fn simulate_directory(arguments: &Arguments, directory: &Path, output: &Path) ->
     let started_at = Instant::now();
     let mut simulation = Simulation::new(&scenario, options)?;
     let mut progress_at = started_at + PROGRESS_INTERVAL;
-    run_with_awake_threads(|| {
-        for time_s in 0..duration_s as u64 {
-            simulation.advance_to(time_s as f64);
-            if Instant::now() >= progress_at {
-                progress_at = Instant::now() + PROGRESS_INTERVAL;
-                log::info!("simulated {time_s} of {duration_s} s");
-            }
+    for time_s in 0..duration_s as u64 {
+        simulation.advance_to(time_s as f64);
+        if Instant::now() >= progress_at {
+            progress_at = Instant::now() + PROGRESS_INTERVAL;
+            log::info!("simulated {time_s} of {duration_s} s");
         }
-    });
+    }
     let outcome = simulation.finish();
     let elapsed_s = started_at.elapsed().as_secs_f64();
     let (saved, report) = rayon::join(
