@@ -14,24 +14,74 @@ cache, and then takes those that others have not started. Every window ends with
 load on the machine costs more than its share: at a load average of 70 on 32 cores, 8 threads at the
 lowest priority simulated only 1.1 s per second.
 
-## Measured
+## Where the time went
 
-One thread, RegD, on a 32-core AMD EPYC with 32 MiB of shared L3 cache that other jobs also used.
+One thread, RegD, on a 32-core AMD EPYC virtual machine that other jobs also used, a datagram took
+5.1 µs at 100 sites and 9.1 µs at 4,000. No function had more than 5.2%. The setpoint signature was
+about 12%, the link encryption 10% and glibc's allocator 10%. Most of the rest was the first access
+to each part of a host's state. On that machine a dependent load over 256 MiB took 770 to 810 ns with
+4 KiB pages, and 290 to 440 ns with huge pages.
 
-| Sites | Settlement interval | CPU per datagram |
+## Result
+
+4,000 sites, RegD, `--crash-period 20`, 4 threads on 4 cores, the release profile, the builds in turn.
+Figures are CPU seconds, user and system, and include the start-up. Every output file is byte-identical
+to that of `b430bfd`, also with 19 threads and for 200 sites with kills, partitions, pauses, wipes and
+rollbacks.
+
+| Build | 100 s, interval 300 s | 120 s, interval 30 s |
 |---|---|---|
-| 100 | 300 s | 5.1 µs |
-| 4,000 | 30 s | 9.1 µs |
+| `b430bfd` | 143.8, 141.5, 132.7 | 257.1, 238.1, 228.3 |
+| With the memo, inline keys and mimalloc | 107.1, 102.7, 108.7 | |
+| With the other kept options too | 78.8, 76.7, 78.3 | 145.9, 136.1, 135.4 |
 
-The profile is flat: no function has more than 5.2%. Every site verifies every setpoint, which is about
-12%, and the link encryption about 10%. Most of the rest is spread over the first accesses to a host's
-state, since each host wakes with cold caches.
+`RUSTFLAGS="-C target-cpu=native"` then gave 68.1, 66.1 and 67.9 against 78.8, 72.4 and 71.3, with the
+same output. It is not the default, because the binary must run on other processors.
 
-| Option | Result |
-|---|---|
-| Huge pages for the heap (`GLIBC_TUNABLES=glibc.malloc.hugetlb=1`) | No gain: 43.7 against 38.8 CPU seconds, in one pair of simultaneous runs |
-| Verify each setpoint once for all sites | Not built. It gains at most 12%, and needs a way around the signature check in production code |
-| Skip the encryption | Not built, for the same reason |
+With that flag, 630 s took 17.4 s on 20 idle cores, start-up included, and about 15% of the samples were
+at the barrier. Of four runs on 19 threads, three took 17.5 to 18.1 s and one exceeded a limit of 20 s, as
+did a profiled run on 20. A short run gains less there, 6.5 against 8.0 s for 100 s, because the new
+build's system time is higher: 49 against 23 s.
+
+## Options
+
+Separate runs differed by up to 25% under other jobs' load, which hid every prefetch option. Each shard
+therefore drew an option set per window, within one run on 4 threads of a build without LTO. The
+percentages marked * come from that run. "Share" is a part of the profile before the change; those
+options were timed only together.
+
+| Option | Own effect | Kept |
+|---|---|---|
+| Verify each setpoint once per thread, through `Node::set_setpoint_verifier` | Share of about 12% | Yes. A real process still verifies every setpoint |
+| Session keys inside the link instead of in snow's boxes | Share of 3.1% | Yes |
+| mimalloc with huge pages, for simulations only | 28.8 against 31.2 CPU s, and 29.9 without its large-page option (preloaded, 500 sites, one set of simultaneous runs) | Yes. Linking it raised a site's PSS from 1.37 to 1.47 MiB in a run of 60 sites |
+| glibc with `glibc.malloc.hugetlb=1` | No gain: 43.7 against 38.8 CPU s. With `top_pad` of 64 MiB too, 26.5 against 31.2 | No. It needs an environment variable at the start of the process |
+| Map huge pages ahead of the heap, and never unmap | The first write to one took 23 to 34 ms and stalled the window. Share of 2.4 to 6.3% | Yes |
+| Compare the substituted peers without `memcmp` | Share of 3.2%. The vectors are usually empty; a microcode assist for the masked load is the presumed cause | Yes |
+| Allocate settlement's encodings and timeouts once | `realloc` fell from 2.8 to 0.4% | Yes |
+| Prefetch the host two ahead | 2.3%* | Yes |
+| Then the next host's small vectors, and its epochs | 2.7%* and 1.1%* | Yes |
+| Prefetch the sender's link and its epoch states | 4.0%* | Yes |
+| Prefetch all links and epoch states instead | 3.2%*, for more memory traffic | No |
+| Skip those prefetches for timer events | 0.4%* | No |
+| Prefetch settlement's site and links | 3.8%* | Yes |
+| Also its chains and backups | None* | No |
+| Prefetch the mailboxes of a batch of datagrams | 0.5%*; more is expected where cores share no cache | Yes |
+| All kept prefetches of that run | 15%* | |
+| Sample power and read ledgers on all threads, reserve the battery trace, check while saving | Not timed | Yes |
+| Keep the threads awake between samples (`10e47cf`) | Slower in four pairs under other load, by 7 to 19%. No difference on idle cores | No |
+| Smaller shards | Not built. Replaying measured shard times, without outliers, gives 32 threads an efficiency of 71%. Each shard rounds its own power sum, so the traces would change | No |
+| Skip the encryption | Not built. Its kernels are 13% of what remains | No |
+
+A wrong guess: 500 sites on 4 cores looked like a model of 4,000 on 32. Below 2,000 sites the fleet
+ramps between results, so timer events dominate and the profile differs.
+
+## Growth over a day
+
+At 4,000 sites, the first 310 s took 30 s on 3 threads and the next 303 s took 31 s. 20 sites simulate
+14,400 s with 480 intervals in 23 s, and their checks and output take 0.6 s more. By inspection, the
+checkers are linear in the duration, apart from one scan of the fault list per fault event. They run on
+one thread, beside the writer of the traces.
 
 ## Two traps in scale tests
 
