@@ -185,13 +185,15 @@ impl Blender {
 
     /// Returns a power that does not depend on the progress of the ramps, except that its sum over all
     /// sites is that of [`Self::compute_power`]. The two sums differ from `target` beyond the limits.
+    /// It includes the balancing flows of an idling component: those cancel only if all sites report them,
+    /// and during a change of the target some sites report the previous one.
     pub(crate) fn compute_aligned_power(&self, now: Instant, target: Power) -> f64 {
         let fleet_power =
             self.blend_outcomes(now, target, |outcome| outcome.totals.clamp_power(target));
         self.ramps.back().map_or(0.0, |Ramp { outcome, .. }| {
             let EpochOutcome { totals, offer, .. } = outcome;
             let lag = fleet_power - totals.clamp_power(target);
-            outcome.compute_site_power(target).0 as f64
+            totals.compute_site_power(offer, target).0 as f64
                 + lag.0 as f64 * totals.compute_range_share(offer)
         })
     }

@@ -129,6 +129,20 @@ mod tests {
     }
 
     #[test]
+    fn unstable_result_gives_the_same_report_for_the_previous_and_the_new_target() {
+        // The site's curve is flat, so all of its power is a balancing flow that others cancel.
+        let outcome = EpochOutcome {
+            is_unstable: true,
+            ..build_outcome(Instant(0), 100_000)
+        };
+        let mut controller = Controller::new(NAMEPLATE);
+        controller.handle_outcome(Instant(0), outcome);
+        let reports = [Power::ZERO, TARGET]
+            .map(|target| controller.blender.compute_aligned_power(Instant(0), target));
+        assert_eq!(reports, [100_000.0; 2]);
+    }
+
+    #[test]
     fn step_into_an_unknown_limit_is_never_reported_as_delivered() {
         let mut controller = Controller::new(NAMEPLATE);
         let (start, step_at) = (Instant(0), Instant(20_000_000));
