@@ -89,7 +89,7 @@ the order of their expected cost to a cooperative. The last column counts failur
 | Cause | Seeds | How often, and how much | Fix | Before, after |
 |---|---|---|---|---|
 | A checkpoint held one interval's end, so a site that restarted without its last statements stated zero for all earlier ones | 38249, real sites | At every restart with a full or failed disk; whole intervals, booked late | It holds the ends that have no stored statement | 11, 0 |
-| Linear interpolation between two readings booked part of a step before the interval's end that it follows | 71164, 249118 | Whenever setpoints are aligned with intervals; a fraction of a second of the step, reversed in the next interval | The earlier power holds until the target changes | 2 and 1, 0 |
+| Linear interpolation between two readings booked part of a step before the interval's end that it follows | 71164, 249118 | Whenever setpoints are aligned with intervals; a fraction of a second of the step, reversed in the next interval | The earlier power holds until the target changes; [replaced since](#the-step-between-two-readings) | 2 and 1, 0 |
 | A process wrote no checkpoint before its first round. After a further crash and a reset, a forecast replaced its exact readings | 80851, 84673 | Needs a reset within two crashes; seconds of the site's power, for good | It stores readings under the time of its own clocks | 4 and 6, 0 |
 | A register at zero forgot the other register's fall once that one had confirmed the reset | 249101 | Needs a meter that has counted less than one step; 288 Wh | The fall is remembered until the register counts | 0, 0; the original seed passes |
 | Most clocks jump while every machine reboots | 85493, 91579 | See [fleet time](fleet-time.md#clocks-that-jump-during-a-blackout) | None | 2 and 6, the same |
@@ -115,3 +115,26 @@ The forecast books 691 Wh for a battery that had tripped, where 660 Wh are allow
 
 The number of ends in a sent checkpoint follows the clock and the neighbors' announcements, and missing ones are
 padded. The number that is really closed follows the time of a reading, and so the battery's power.
+
+## The step between two readings
+
+At `21ebec7`, 4 of 100,000 seeds failed `metered_energy` that had passed with linear interpolation. Holding the
+earlier power until the target changes was a wrong guess: a site's power also changes under a constant target. In 38962, 52788
+and 80014 it reversed when other sites rejoined, about 1 s before the interval's end. In 12795 a derating ended, and
+a pulse of about 175 Wh fell between two readings. The next setpoint then moved that energy into the next interval.
+
+The two power readings and the registers' increase determine the time of a single step, so the target is not needed.
+Energy that no step between the two powers explains is spread evenly.
+
+The table covers the scenarios of those four seeds, 71164 and 249118, each under its own seed and `--seed` 1 to 20:
+126 runs and 4,662 statements. The error is the cumulative metered energy against the battery model. The bound is
+2 Wh plus 1.5 s of the site's peak power within 2 s of the interval's end.
+
+| Option | Failed runs | Mean error | Errors above half of the bound |
+|---|---|---|---|
+| Linear interpolation (`b430bfd`, which also lacks the other fixes above) | 6 | 19.7 Wh | 16 |
+| The earlier power holds until the target changes (`21ebec7`) | 12 | 2.6 Wh | 23 |
+| **One step, at the time that yields the registers' increase** | 0 | 0.9 Wh | 4 |
+
+The time of a pulse that neither reading sees remains unknown. Integrating the written powers was not built: it needs
+an event per write, and a derated battery does not follow them.

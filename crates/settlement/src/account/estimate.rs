@@ -102,23 +102,33 @@ pub(super) fn interpolate_power(powers_w: [i64; 2], duration: Duration) -> [Esti
 pub(super) struct ReadingSpan {
     pub start: Instant,
     pub start_power_w: i64,
-    /// The first change of the site's target within the span.
-    pub target_changed_at: Option<Instant>,
     pub end: Instant,
+    pub end_power_w: i64,
 }
 
 impl ReadingSpan {
-    /// The part of the span's `energy_wh` before `time`. Setpoints tend to arrive just after an
-    /// interval's end, so `start_power_w` holds until the target changes, and the rest is spread evenly.
+    /// The part of the span's `energy_wh` before `time`. The power is modeled as one step from
+    /// `start_power_w` to `end_power_w`, at the time that yields `energy_wh`. Energy that no such step
+    /// explains is spread evenly.
     pub fn estimate_earlier_wh(&self, energy_wh: i64, time: Instant) -> i64 {
         // Across a longer span the site was paused, and its battery stopped early in the span.
         if self.end - self.start > READING_TIMEOUT || time >= self.end {
             return energy_wh;
         }
-        let steady_until = self.target_changed_at.unwrap_or(self.start).min(time);
-        let steady_wh = self.start_power_w as f64 * convert_to_hours(steady_until - self.start);
-        let fraction = (time - steady_until).div_duration_f64(self.end - steady_until);
-        (steady_wh + (energy_wh as f64 - steady_wh) * fraction).round() as i64
+        let [earlier_hours, span_hours] =
+            [time, self.end].map(|end| convert_to_hours(end - self.start));
+        let later_hours = span_hours - earlier_hours;
+        let step_w = (self.end_power_w - self.start_power_w) as f64;
+        let excess_wh = energy_wh as f64 - self.start_power_w as f64 * span_hours;
+        let hours_after_step = match self.end_power_w == self.start_power_w {
+            true => 0.0,
+            false => (excess_wh / step_w).clamp(0.0, span_hours),
+        };
+        let residual_wh = excess_wh - step_w * hours_after_step;
+        let earlier_wh = self.start_power_w as f64 * earlier_hours
+            + step_w * (hours_after_step - later_hours).max(0.0)
+            + residual_wh * earlier_hours / span_hours;
+        earlier_wh.round() as i64
     }
 }
 

@@ -58,8 +58,6 @@ pub(crate) struct Account {
     /// The last reading before any register was nonzero. It is a new meter's baseline only if no
     /// checkpoint has another.
     zero_reading_at: Option<Instant>,
-    /// The first change of the target since the last reading.
-    target_changed_at: Option<Instant>,
     share: Share,
     position: ReportedPosition,
     base: Option<Segment>,
@@ -83,7 +81,6 @@ impl Account {
             started_at: now,
             meter: None,
             zero_reading_at: None,
-            target_changed_at: None,
             share: Share::default(),
             position: ReportedPosition::default(),
             base: None,
@@ -103,8 +100,8 @@ impl Account {
         let span = ReadingSpan {
             start: meter.power.last_time,
             start_power_w: meter.power.last_power_w,
-            target_changed_at: self.target_changed_at.take(),
             end: now,
+            end_power_w: limits.filter_power_w(reading.power.0),
         };
         let pending = (self.boundary.take()).map(|boundary| (boundary, meter.get_provisional_wh()));
         meter.handle_reading(now, reading, limits);
@@ -154,7 +151,6 @@ impl Account {
 
     pub fn handle_target(&mut self, now: Instant, target: Power) {
         self.advance_time(now);
-        self.target_changed_at.get_or_insert(now);
         self.share.handle_target(now, target);
     }
 

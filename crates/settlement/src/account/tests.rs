@@ -128,18 +128,40 @@ fn build_checkpoint(account: &Account, second: u64) -> Checkpoint {
     (account.build_checkpoint(convert_to_instant(second))).unwrap()
 }
 
+/// The metered energy of interval 0, which ends between readings at 29 s and 31 s. The target changes
+/// at `target_ms`, and the registers increase by `increases_wh`.
+fn compute_boundary_wh(powers_w: [i64; 2], increases_wh: Registers, target_ms: u64) -> i64 {
+    let mut account = start_account(29);
+    feed_readings(&mut account, [29], powers_w[0], [50_000, 70_000]);
+    account.handle_target(Instant(target_ms * 1_000), Power(-3_600_000));
+    let registers = [50_000 + increases_wh[0], 70_000 + increases_wh[1]];
+    feed_readings(&mut account, [31], powers_w[1], registers);
+    let totals = account.get_totals(convert_to_instant(31), 0).unwrap();
+    totals.metered_wh
+}
+
 #[test]
-fn step_near_an_interval_end_is_booked_from_the_time_of_the_target() {
-    // The power reverses between the readings at 29 s and 31 s.
-    for (step_ms, expected_wh) in [(29_500, 0), (30_000, 200), (30_500, 200)] {
-        let mut account = start_account(29);
-        feed_readings(&mut account, [29], RATED_POWER_W, [50_000, 70_000]);
-        account.handle_target(Instant(step_ms * 1_000), Power(-3_600_000));
+fn step_near_an_interval_end_is_booked_from_its_own_time() {
+    for (step_ms, expected_wh) in [(29_000, -200), (29_500, 0), (30_000, 200), (30_500, 200)] {
         let discharged_wh = (step_ms as i64 - 29_000) / 5;
-        let registers = [50_000 + discharged_wh, 70_400 - discharged_wh];
-        feed_readings(&mut account, [31], -RATED_POWER_W, registers);
-        let totals = account.get_totals(convert_to_instant(31), 0).unwrap();
-        assert_eq!(totals.metered_wh, expected_wh, "step at {step_ms} ms");
+        let increases_wh = [discharged_wh, 400 - discharged_wh];
+        // A new round result changes the site's power without a change of the target.
+        for target_ms in [step_ms, 30_010, 31_000] {
+            assert_eq!(
+                compute_boundary_wh([RATED_POWER_W, -RATED_POWER_W], increases_wh, target_ms),
+                expected_wh,
+                "step at {step_ms} ms, target at {target_ms} ms"
+            );
+        }
+    }
+}
+
+#[test]
+fn pulse_between_the_readings_around_an_interval_end_is_spread_evenly() {
+    // 72 kW is 20 Wh a second. The pulse adds 160 Wh to the higher of the two powers.
+    for powers_w in [[72_000, 72_000], [72_000, 36_000], [36_000, 72_000]] {
+        let metered_wh = compute_boundary_wh(powers_w, [200, 0], 30_010);
+        assert_eq!(metered_wh, 100, "between {powers_w:?} W");
     }
 }
 
