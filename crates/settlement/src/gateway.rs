@@ -30,6 +30,15 @@ struct HeldCheckpoints {
     next_return: Option<(Instant, u8)>,
 }
 
+impl HeldCheckpoints {
+    /// Makes `current` the only earlier version, because `sender` or this gateway has restarted.
+    fn rotate_versions(&mut self, sender: u32) {
+        if let Some(sealed) = self.current.take() {
+            self.earlier = BTreeMap::from([(sender, sealed)]);
+        }
+    }
+}
+
 /// The encoded checkpoints that a [`GatewaySettlement`] currently holds, for a storage thread.
 #[derive(Clone, Default)]
 pub struct CheckpointSnapshot(Arc<Mutex<Vec<u8>>>);
@@ -61,9 +70,15 @@ pub struct GatewaySettlement {
 impl GatewaySettlement {
     /// `seed` must be secret, and must differ for every start.
     pub fn new(seed: [u8; 32], snapshot: CheckpointSnapshot) -> Self {
+        let mut held: BTreeMap<(u32, u32), HeldCheckpoints> =
+            decode_checked(&snapshot.get_bytes()).unwrap_or_default();
+        // A stored version may be stale, so it must not replace those that other gateways return.
+        for ((sender, _), slot) in &mut held {
+            slot.rotate_versions(*sender);
+        }
         Self {
             fleet_sum: FleetSum::new(seed),
-            held: decode_checked(&snapshot.get_bytes()).unwrap_or_default(),
+            held,
             snapshot,
             other_gateways: BTreeSet::new(),
             outputs: VecDeque::new(),
@@ -147,9 +162,7 @@ impl Service for GatewaySettlement {
                     .extend(Some(*peer).filter(|id| id.is_gateway()));
                 let slots = self.held.iter_mut();
                 for (_, held) in slots.filter(|((sender, _), _)| *sender == peer.0) {
-                    if let Some(sealed) = held.current.take() {
-                        held.earlier = BTreeMap::from([(peer.0, sealed)]);
-                    }
+                    held.rotate_versions(peer.0);
                     held.next_return = Some((now, RETURN_COUNT));
                 }
             }

@@ -98,3 +98,18 @@ fn stored_checkpoint_survives_the_restart_of_every_gateway() {
         assert_eq!(drain_payloads(&mut restarted, SITE), expected);
     }
 }
+
+#[test]
+fn stored_checkpoint_does_not_replace_a_newer_copy_from_another_gateway() {
+    let mut gateway = start_gateway(Vec::new());
+    receive_payloads(&mut gateway, SITE, vec![build_checkpoint(&[1])]);
+    // The gateway restarts from an old disk, and the site returns after the other gateway's copies.
+    let mut restarted = start_gateway(gateway.get_snapshot().get_bytes());
+    let returned = encode(&Message::ReturnedCheckpoint(SITE.0, vec![2]));
+    let other_id = NodeId::from_gateway_index(1);
+    receive_payloads(&mut restarted, other_id, vec![returned]);
+    drain_payloads(&mut restarted, SITE);
+    restarted.handle_event(Instant(0), &build_restart(SITE));
+    let expected = vec![[[1], [2]].map(|sealed| build_checkpoint(&sealed)); RETURN_COUNT.into()];
+    assert_eq!(drain_payloads(&mut restarted, SITE), expected.concat());
+}
