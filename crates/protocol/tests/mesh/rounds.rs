@@ -199,8 +199,14 @@ fn island_idles_only_while_it_keeps_splitting_and_resumes_without_a_step() {
         network.run_for(1.2);
     }
     assert!(network.hosts.iter().all(|host| host.power.0 == 0));
-    for _ in 0..2000 {
+    for step in 0..2000 {
         let previous_w = network.hosts[0].power.0;
+        // Idling ends within 2 s, and the ramp to 100 kW takes at most 3 s more.
+        assert!(step < 200 || previous_w > 0, "idle at step {step}");
+        assert!(
+            step < 500 || is_balancing(&network),
+            "{previous_w} W at step {step}"
+        );
         network.run_for(0.01);
         let change_w = network.hosts[0].power.0 - previous_w;
         assert!(change_w.abs() < 5000, "site 0 stepped by {change_w} W");
