@@ -112,7 +112,16 @@ The 1,019 seeds below 20,000 with 5% loss in bursts of 1 s cannot tell these cha
 | Both, and the faster reversal after a merge | 4372 | 14 | 8 |
 
 Seed 4372 has a saturated command and 153 faults, and accounts for the three new long excursions. Like 41375,
-which still fails, it is partitioned anew about twice a second for the whole excursion.
+it is partitioned anew about twice a second for the whole excursion.
+
+### Islands whose epochs do not finish
+
+On a later commit, seed 4372 failed elsewhere: ten sites delivered the command for 4 to 5 s after they had lost
+the gateway, because bursts and a crash kept their own epochs from finishing, and the old result lasted 9 s. A
+site's epoch already shows that no gateway is reachable, so it now ends a gateway's result 2.15 s after the next
+gateway epoch was due. Seeds 4372 and 41375 pass with that. Its effect on an overloaded host, where a site can take
+over by mistake, was not measured. Seeds 83264 and 92192 still fail: their commands exceed the fleet's power, so
+every cut is an error.
 
 ## Price
 

@@ -12,6 +12,10 @@ use std::time::Duration;
 /// A result is used for this long plus twice the age at which it arrived, which scales with the mesh.
 const BASE_RESULT_LIFETIME: Duration = Duration::from_secs(6);
 const MAX_RESULT_LIFETIME: Duration = Duration::from_secs(30);
+/// A site that joins another site's epochs uses a gateway's result for at most this time after the next
+/// gateway epoch was due. That is 1 s longer than an island whose epochs finish takes to idle. A mesh
+/// whose results are older than three periods adds the excess.
+const ISLAND_RESULT_TIMEOUT: Duration = Duration::from_millis(2150);
 /// The age that counts toward the lifetime grows by at most this per result, so that one stalled
 /// epoch cannot extend its own authority.
 const MAX_AGE_GROWTH: Duration = Duration::from_millis(500);
@@ -47,6 +51,7 @@ pub struct Command {
     /// The newest result seen, adopted or not.
     newest_result_id: Option<EpochId>,
     usual_age: Duration,
+    gateway_epoch_due_at: Instant,
     write_at: Instant,
     written_power: Power,
     /// Set by a battery reading or a result, either of which may change the power or the next write time.
@@ -65,6 +70,7 @@ impl Command {
             adopted: None,
             newest_result_id: None,
             usual_age: Duration::MAX,
+            gateway_epoch_due_at: now,
             write_at: now,
             written_power: Power::ZERO,
             is_review_due: false,
@@ -188,6 +194,19 @@ impl Command {
             *expires_at = (started_at + BASE_RESULT_LIFETIME)
                 .min(limit)
                 .max(*expires_at);
+        }
+    }
+
+    /// Takes every epoch that the node joins. A site initiates only while it reaches no gateway, so its
+    /// epochs end the use of a gateway's result even if they never finish.
+    pub fn handle_epoch(&mut self, now: Instant, initiator: NodeId, period: Duration) {
+        if initiator.is_gateway() {
+            self.gateway_epoch_due_at = now + period;
+        } else if let Some((adopted, expires_at)) = &mut self.adopted
+            && adopted.initiator.is_gateway()
+        {
+            let margin = ISLAND_RESULT_TIMEOUT + self.usual_age.saturating_sub(period * 3);
+            *expires_at = (*expires_at).min(now.max(self.gateway_epoch_due_at + margin));
         }
     }
 

@@ -287,17 +287,18 @@ impl Rounds {
         let started_at = announcement.estimate_start(context.now);
         let is_time_supplied = !is_initiator
             && (self.clock).join_epoch(started_at, &mut announcement.time, context.rng);
+        let period = Duration::from_millis(announcement.period_ms.into());
         if let Some(result) = announcement.result {
             let result_id = EpochId {
                 sequence: result.sequence,
                 ..id
             };
-            let period = Duration::from_millis(announcement.period_ms.into());
             self.adopt_result(context, result_id, result, (started_at, period));
         }
         context
             .command
             .renew_result(started_at, announcement.linked_gateways, context.parameters);
+        (context.command).handle_epoch(context.now, announcement.initiator, period);
         let offer = context
             .command
             .build_offer(context.now, announcement.unit, context.parameters);

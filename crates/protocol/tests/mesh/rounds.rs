@@ -342,6 +342,25 @@ fn dead_peer_is_detected_although_its_timeout_exceeds_the_epoch_period() {
 }
 
 #[test]
+fn island_stops_delivering_although_crashes_keep_its_epochs_from_finishing() {
+    let mut network = Network::start(build_ring_manifest(6, 1));
+    network.submit_setpoint(6, network.build_setpoint(1, 600_000, 60_000));
+    network.run_for(1.0);
+    network.partition(&[6]);
+    let count_joined = |network: &Network| network.hosts[3].node.get_counters().epochs_joined;
+    let mut joined_count = count_joined(&network);
+    // Site 3 loses its state in the middle of every epoch.
+    for _ in 0..700 {
+        network.run_for(0.005);
+        if count_joined(&network) > joined_count {
+            network.hosts[3] = network.start_host(3);
+            joined_count = 0;
+        }
+    }
+    network.assert_power(0..6, 0);
+}
+
+#[test]
 fn dispatch_continues_while_crashes_keep_epochs_from_finishing() {
     let mut network = Network::start(build_ring_manifest(6, 1));
     network.submit_setpoint(6, network.build_setpoint(1, 600_000, 60_000));
