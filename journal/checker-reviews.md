@@ -2,8 +2,9 @@
 
 A failing fault test or checker may be replaced only by one as strict, and someone who did not write
 the change checks it. These reviews are a model's; no person has reviewed the changes. They cover every
-such change from the tag `baseline` to `6bf76cb`, a [second review](#second-review) those after `5d3c618`, and a
-[third](#third-review) those after `d59022d`. They ask two questions of each: did the old rule demand
+such change from the tag `baseline` to `6bf76cb`, a [second review](#second-review) those after `5d3c618`, a
+[third](#third-review) those after `d59022d`, and a [fourth](#fourth-review) those after `b430bfd`.
+They ask two questions of each: did the old rule demand
 something that is not promised or not possible, and does the new one still catch every real violation?
 
 ## Tightened
@@ -145,3 +146,43 @@ it in the same period. Seeds 0 to 1,499 of the campaign passed with the fix of t
 ### Mutants after the third review
 
 All 23 mutants still apply and are detected. One pattern, that of `fair_share`, followed the code in `4dd4973`.
+
+## Fourth review
+
+It covers `b430bfd` to `6c40805`. No commit changed the campaign's generator, an invariant of the audit or a mutant.
+
+| Commit | Tightened | Reason |
+|---|---|---|
+| `fc75bf4` | An idle island had 4 s to resume balancing, and then had 20 s | The resumption is now a ramp, which passes the test's 100 kW after about 4.7 s, so 4 s cannot hold. But 20 s would have passed an island that stayed idle for 16 s. Since `586f1fb` the idling must end within 2 s, and the ramp must pass 100 kW within 5 s. The bound on a step is new |
+
+| Commit | Accepted | Reason |
+|---|---|---|
+| `3736146` | `fair_share` clamps the remaining sites' energy per second instead of per period | The lost sites' early energy cancelled the remaining sites' later energy, although P3 gives a dead site no share. No tolerance changed, and the new test rejects a share of zero |
+| `19332d3` | A fork test also pauses the substitutes | It forces the fork that the test's precondition asserts. The other assertions are unchanged |
+| `a8207f9`, `af433ef` | In dense runs, the sites' ledger threads run at nice 19 | It changes the conditions of real runs, but no limit or workload. One site's ledger thread preempted the dispatch of other sites, which separate machines cannot do. The 30 s of `saved_in_time` still apply. Figures of dense runs before and after it are not directly comparable |
+| `6a987f0` | Flows are never revoked | Existing tests only export their helpers, and the new ones compare records that are signed again with the originals |
+| `df0d6c9` | The scenario's operator decides on a renewal from the receipt | The condition is logically the same |
+| `34dd79a` | The simulator memoizes the last valid setpoint | The key is the whole signed value. Only the simulator calls `set_setpoint_verifier`, so real nodes verify every setpoint that they accept |
+| `330e26d`, `58e8cfd`, `48043d3`, `21ebec7` | The simulator's speed changes | Arrival times, their order and the sample times are unchanged by reading. The tests for independence of the thread count and of the step size pass unchanged |
+| `a56ad68` | Simulated gateways store their held checkpoints | It follows the product, and a wipe or rollback replaces them. They are durable at the next poll of 0.5 s in the simulator, but after the monitor's next request and an `fsync` in the product |
+| `66e31ef` | A torn checkpoint file must yield the compact checkpoint instead of the whole one | The compact form has the one boundary that the old checkpoint had. It lacks the outage, so after a torn write a late copy from a neighbor can no longer fill that |
+| `63d5366` | The test of a step near an interval's end varies the target's time | Stricter. It keeps its three cases and their values |
+| `faf1608`, `669168a` | The health tests clamp writes to the rating and pass the register's step | Both follow the controller, and no expected value changed |
+
+### A stale checkpoint at a gateway
+
+With `a56ad68`, a gateway loaded its stored checkpoint as the current one. If its disk was old, the site's next session
+replaced the newer copies from the other gateways with it. `2e27c04` keeps all of them, and its test fails without the
+fix. The file holds only values that the site has sealed, and their length depends only on the number of intervals whose
+statements a neighbor lacks.
+
+### Mutants after the fourth review
+
+The patterns of all 23 mutants still match exactly once. Four were built and run at `586f1fb`, and all are detected.
+
+| Mutant | Failing runs of 80, from 0 without it |
+|---|---|
+| `counted_once` | 79 |
+| `restart_counts_energy_once` | 69 |
+| `fair_share` | 36 |
+| `records_survive_disk_loss` | 6 |
