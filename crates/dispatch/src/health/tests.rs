@@ -211,6 +211,17 @@ fn probe_finds_the_end_of_a_derate_through_coarse_registers() {
 }
 
 #[test]
+fn glitch_of_a_scale_factor_causes_no_large_probe_and_does_not_last() {
+    let mut bench = Bench::new(RATING);
+    bench.assign_power(8e5, 5_000, |power| power.min(5e5));
+    for (step, expected_probe) in [(1e10, 500.0), (1e3, 2e3), (100.0, 500.0)] {
+        bench.monitor.handle_metered_power(bench.now, 5e5, step);
+        let written = (bench.monitor).prepare_write(bench.now, 5e5, PowerRange::UNBOUNDED);
+        assert_eq!(written, 5e5 + expected_probe, "step of {step} W");
+    }
+}
+
+#[test]
 fn limit_between_two_steps_of_the_register_is_kept() {
     let mut bench = Bench::new(3_623e3);
     for limit in [1_811_499.0, 1_811_501.0] {

@@ -6,11 +6,13 @@ const RATING_MARGIN: f64 = 0.001;
 pub(super) const PROBE_SHARE: f64 = 0.0005;
 /// The least margin and probe, in register steps. Both the setpoint and the reading are rounded.
 const MIN_STEP_COUNT: f64 = 2.0;
+/// A larger step, as a share of the rating, is taken for a glitch. It would cause a large probe.
+const MAX_STEP_SHARE: f64 = 0.01;
 
 #[derive(Clone, Copy)]
 pub(super) struct Thresholds {
     rating: f64,
-    /// The largest step of the power registers so far. A device may change its scale factors.
+    /// The step of the power registers in the newest reading. A device may change its scale factors.
     pub resolution: f64,
     pub margin: f64,
     pub probe: f64,
@@ -27,6 +29,8 @@ impl Thresholds {
     }
 
     pub fn record_power_step(&mut self, step: f64) {
-        *self = Self::new(self.rating, self.resolution.max(step));
+        if step <= self.rating * MAX_STEP_SHARE {
+            *self = Self::new(self.rating, step.max(1.0));
+        }
     }
 }
