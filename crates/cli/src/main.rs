@@ -6,7 +6,6 @@
 #[macro_use]
 mod output;
 
-mod allocator;
 mod battery;
 mod demo;
 mod fleet;

@@ -48,7 +48,6 @@ fn parse_seeds(text: &str) -> Result<RangeInclusive<u64>> {
 }
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
-    crate::allocator::enable_huge_pages();
     configure_threads(arguments.threads.map(usize::from))?;
     let has_failure = match (
         &arguments.random_faults,
