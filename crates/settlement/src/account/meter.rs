@@ -108,8 +108,9 @@ impl Register {
         if follows(self.accepted) && !has_overtaken {
             self.is_confirmed |= sample.value_wh != 0;
             // The power between two readings is arbitrary, so it cannot refute consecutive values.
+            // A fall of the other register can, because it indicates a reset of both.
             self.total_wh += match sample.reading_index - self.accepted.reading_index {
-                1 => sample.value_wh - self.accepted.value_wh,
+                1 if !sample.has_other_fallen => sample.value_wh - self.accepted.value_wh,
                 _ => self.compute_increase_wh(sample, limits),
             };
             return self.accept_sample(sample);

@@ -237,3 +237,34 @@ fn reset_of_a_young_register_stays_known_after_the_other_register_confirms_it() 
     }
     assert_eq!(meter.get_registered_wh(), 350 - 10 - 205);
 }
+
+#[test]
+fn reset_of_a_young_register_between_consecutive_readings_shows_in_the_other_register() {
+    // The reset follows the second reading, and the register has passed 150 Wh at the third.
+    for (discharged_wh, elapsed_s, count_wh) in [(3_000, 1, 200), (3_000, 3, 600), (40, 2, 400)] {
+        let readings = [
+            (0, [discharged_wh, 0]),
+            (1, [discharged_wh, 150]),
+            (1 + elapsed_s, [0, count_wh]),
+            (2 + elapsed_s, [0, count_wh + 200]),
+        ];
+        let mut meter = Meter::new(Instant(0), build_limits());
+        for (second, registers) in readings {
+            let reading = build_reading(-720_000, registers);
+            meter.handle_reading(Instant(second * 1_000_000), &reading, build_limits());
+        }
+        let expected_wh = -(150 + count_wh + 200);
+        assert_eq!(meter.get_provisional_wh(), expected_wh, "{elapsed_s} s");
+    }
+}
+
+#[test]
+fn glitch_of_one_register_does_not_change_the_count_of_the_other() {
+    let mut meter = Meter::new(Instant(0), build_limits());
+    for (second, charged_wh) in count_from(1_000) {
+        let discharged_wh = if second % 10 == 1 { 0 } else { 3_000 };
+        let reading = build_reading(-700_000, [discharged_wh, charged_wh]);
+        meter.handle_reading(Instant(second as u64 * 1_000_000), &reading, build_limits());
+    }
+    assert_eq!(meter.get_provisional_wh(), -20_000);
+}
