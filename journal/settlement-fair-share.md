@@ -225,3 +225,16 @@ Of the five, two lose a disk while their neighbors restart, one has a wrong flee
 jump below, and one is not diagnosed. The remaining failures on metered energy have a wrong fleet time,
 a reset of a register that is only seconds old, a reset during a lost disk or power, or a jump by a
 multiple of 65,536 Wh on a battery large enough to explain it as a reset.
+
+## Two marginal seeds that remain
+
+Both are errors in the accrual that only the present sites make, and that the correction removes from every site. Each
+scenario also ran under `--seed` 1 to 8.
+
+| Seed | Error, and the bound | Other seeds that fail | Cause |
+|---|---|---|---|
+| 344635 | 187 Wh, 187 Wh | 0 of 8 | A site that charges at 3.7 MW restarts twice. The first deviation lasts 1 s, but the measurements around its start are 2.9 s apart, and the others accrue 2 s of it. A site that was partitioned throughout bears its part of the correction |
+| 315900 | 24 Wh, 22 Wh | 1 of 8 | The rounds stall for 3.1 s and then lack a site with 80% loss, whose battery still charges at 1.8 MW. The mean of the two cases for a stall adds 22 Wh at a site of similar capacity. The missing site has not accrued that, but gets the correction |
+
+No round measures the fleet's power during a stall. Another weight for the two cases, or another time for the step, would
+move the error to the opposite case, and was not tried.

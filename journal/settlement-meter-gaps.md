@@ -138,3 +138,13 @@ The table covers the scenarios of those four seeds, 71164 and 249118, each under
 
 The time of a pulse that neither reading sees remains unknown. Integrating the written powers was not built: it needs
 an event per write, and a derated battery does not follow them.
+
+## A reset between consecutive readings
+
+Seed 313524 lost 662 Wh. The meter was reset at 639 Wh of charge, the battery then did not answer, and the next reading,
+3.2 s later, had 671 Wh. Consecutive values that continue were booked as their difference, 32 Wh, although the discharge
+register had fallen from 2,932 Wh to zero. That fall was evidence of a reset only across suspect readings and outages.
+It now counts between consecutive readings too, and the seed passes, as do seeds 0 to 599.
+
+The cost is a register that glitches or rolls over while the other one holds less than one reading's energy. That
+reading's increase is then booked as after a reset.
