@@ -1,14 +1,13 @@
 //! Noise KK handshakes. Each message ends in a MAC under the static-static secret, so that junk
 //! costs one hash instead of a Diffie-Hellman operation.
 
-use super::cipher::Cipher;
 use crate::wire::DatagramError;
 use crate::wire::datagram::{HEADER_LENGTH, Header, Kind, TAG_LENGTH};
 use curve25519_dalek::MontgomeryPoint;
 use nexbridge_types::NodeId;
 use rand::Rng;
 use snow::resolvers::{DefaultResolver, FallbackResolver, RingResolver};
-use snow::{Builder, HandshakeState};
+use snow::{Builder, HandshakeState, StatelessTransportState};
 
 const NOISE_PATTERN: &str = "Noise_KK_25519_ChaChaPoly_SHA256";
 const NOISE_MESSAGE_LENGTH: usize = 32 + 8 + TAG_LENGTH;
@@ -26,7 +25,7 @@ pub struct Identity {
 }
 
 pub struct Session {
-    pub cipher: Cipher,
+    pub cipher: StatelessTransportState,
     pub peer_incarnation: u64,
 }
 
@@ -82,7 +81,7 @@ impl Handshaker {
         let response = self.write_message(identity, Kind::Response, &mut state)?;
         Ok((
             Session {
-                cipher: Cipher::from_handshake(&mut state),
+                cipher: state.into_stateless_transport_mode()?,
                 peer_incarnation,
             },
             response,
@@ -96,7 +95,11 @@ impl Handshaker {
     ) -> Option<Session> {
         let peer_incarnation = read_message(&mut initiation.as_mut()?.state, response).ok()?;
         Some(Session {
-            cipher: Cipher::from_handshake(&mut initiation.take()?.state),
+            cipher: initiation
+                .take()?
+                .state
+                .into_stateless_transport_mode()
+                .ok()?,
             peer_incarnation,
         })
     }

@@ -1,6 +1,5 @@
 //! An encrypted, authenticated link to one neighbor: sessions, rekeying and address changes.
 
-mod cipher;
 mod handshake;
 mod liveness;
 mod peer_clock;
@@ -168,8 +167,12 @@ impl Link {
     ) -> Result<&'a [u8], DatagramError> {
         let mut ciphertext = &datagram[HEADER_LENGTH..];
         let counter = ciphertext.try_get_uint_le(COUNTER_LENGTH)?;
-        let mut decrypt =
-            |session: &Session| session.cipher.decrypt(counter, ciphertext, plaintext);
+        let mut decrypt = |session: &Session| {
+            session
+                .cipher
+                .read_message(counter, ciphertext, plaintext)
+                .ok()
+        };
         let length = match self
             .current
             .iter()
@@ -312,7 +315,10 @@ impl Link {
         }
         .encode(&mut output);
         output.put_uint_le(counter, COUNTER_LENGTH);
-        let length = session.cipher.encrypt(counter, plaintext, output);
+        let length = session
+            .cipher
+            .write_message(counter, plaintext, output)
+            .expect("the plaintext fits a datagram");
         Some((address, HEADER_LENGTH + COUNTER_LENGTH + length))
     }
 }
