@@ -80,3 +80,17 @@ A site needs 0.30 to 0.46% of a core there, more than twice the usual figure, so
 The second row was the obvious fix, and was wrong: at 1,250 sites it missed P3's 30 s in two of six runs, and at 1,500 in
 four. A commit sleeps several times, and presumably waits for a core after each sleep. The short time slice did not help
 the relays, whose timing error had a p99 of 0.1 to 1.3 s.
+
+The chosen option was then run alternately with the old one, six times each per size, with a settlement every 20 s:
+
+| Sites on 8 cores | Slowest response of each run, before (s) | After (s) | Runs that miss the save deadline |
+|---|---|---|---|
+| 1,000 | 0.53, 0.54, 0.63, 0.72, 1.50, over 2 | 0.49, 0.50, 0.63, 0.63, 0.65, 0.72 | None |
+| 1,250 | 0.67, 0.82, 0.96, 1.43, 1.88, over 2 | 0.48, 0.49, 0.53, 0.64, 0.96, over 2 | None |
+| 1,500 | 0.62, 0.79, 1.07, three over 2 | 0.49, 0.74, 1.90, three over 2 | 2 before, 1 after |
+
+It helps up to about 150 sites per slow core, and does not make an overloaded host usable. On a fast host, four alternating
+runs of 4,000 sites show no difference: 0.41 to 0.42 s before, and 0.40 to 0.44 s after.
+
+A site that stalls for more than 1 s is out of service until the next result. The checker knows of no such fault, so
+an overloaded run can also fail `fair_share` by tens of Wh; that explanation is inferred.

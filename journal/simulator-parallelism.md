@@ -33,7 +33,7 @@ rollbacks.
 |---|---|---|
 | `b430bfd` | 143.8, 141.5, 132.7 | 257.1, 238.1, 228.3 |
 | With the memo, inline keys and mimalloc | 107.1, 102.7, 108.7 | |
-| With the other kept options too | 78.8, 76.7, 78.3 | 145.9, 136.1, 135.4 |
+| With the prefetches and the other options too | 78.8, 76.7, 78.3 | 145.9, 136.1, 135.4 |
 
 `RUSTFLAGS="-C target-cpu=native"` then gave 68.1, 66.1 and 67.9 against 78.8, 72.4 and 71.3, with the
 same output. It is not the default, because the binary must run on other processors.
@@ -53,10 +53,10 @@ options were timed only together.
 | Option | Own effect | Kept |
 |---|---|---|
 | Verify each setpoint once per thread, through `Node::set_setpoint_verifier` | Share of about 12% | Yes. A real process still verifies every setpoint |
-| Session keys inside the link instead of in snow's boxes | Share of 3.1% | Yes |
-| mimalloc with huge pages, for simulations only | 28.8 against 31.2 CPU s, and 29.9 without its large-page option (preloaded, 500 sites, one set of simultaneous runs) | Yes. Linking it raised a site's PSS from 1.37 to 1.47 MiB in a run of 60 sites |
+| Session keys inside the link instead of in snow's boxes | Share of 3.1% | No (commit `f835ab4`). It needs an own copy of Noise's transport phase |
+| mimalloc with huge pages, for simulations only | 28.8 against 31.2 CPU s, and 29.9 without its large-page option (preloaded, 500 sites, one set of simultaneous runs) | No (commit `1f98cff`); see below |
 | glibc with `glibc.malloc.hugetlb=1` | No gain: 43.7 against 38.8 CPU s. With `top_pad` of 64 MiB too, 26.5 against 31.2 | No. It needs an environment variable at the start of the process |
-| Map huge pages ahead of the heap, and never unmap | The first write to one took 23 to 34 ms and stalled the window. Share of 2.4 to 6.3% | Yes |
+| Map huge pages ahead of the heap, and never unmap | The first write to one took 23 to 34 ms and stalled the window. Share of 2.4 to 6.3% | No. It needs mimalloc |
 | Compare the substituted peers without `memcmp` | Share of 3.2%. The vectors are usually empty; a microcode assist for the masked load is the presumed cause | Yes |
 | Allocate settlement's encodings and timeouts once | `realloc` fell from 2.8 to 0.4% | Yes |
 | Prefetch the host two ahead | 2.3%* | Yes |
@@ -72,6 +72,14 @@ options were timed only together.
 | Keep the threads awake between samples (`10e47cf`) | Slower in four pairs under other load, by 7 to 19%. No difference on idle cores | No |
 | Smaller shards | Not built. Replaying measured shard times, without outliers, gives 32 threads an efficiency of 71%. Each shard rounds its own power sum, so the traces would change | No |
 | Skip the encryption | Not built. Its kernels are 13% of what remains | No |
+
+mimalloc was removed again. Its start-up code runs in every process and asks for a huge page, which 15 of 4,000 real
+sites got: they used 3.3 MiB, against a target of 2. A run of 60 sites had shown only 0.1 MiB more. Its gain on 4 threads
+also vanished on 27, where 400 s took 14.1 and 11.7 s with it, 12.6 and 11.3 s without it, and 12.3 and 10.0 s with glibc's
+tunables.
+
+Without mimalloc (`14c0968`), 200 s on 32 idle cores take 8.8 to 9.8 s and 254 to 282 CPU seconds. `b430bfd` takes 12.5 to
+13.6 s and 349 to 381 CPU seconds. Those are four alternating runs each.
 
 A wrong guess: 500 sites on 4 cores looked like a model of 4,000 on 32. Below 2,000 sites the fleet
 ramps between results, so timer events dominate and the profile differs.
