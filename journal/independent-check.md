@@ -1,11 +1,12 @@
 # Independent check of the promises
 
-This is the check of three models, in three rounds. None wrote any of the product. The first read the user
+This is the check of four models, in four rounds. None wrote any of the product. The first read the user
 documentation and not the project's checkers, and wrote its own workloads, clients and checks in
 `tests/independent`. The one exception is `check/throughput.rs`, which it reviewed after its own checks were
 finished. The second read no product code either, extended those checks, and repeated them during and after
 that round's fixes. The third repeated them during and after the next changes. It did not read the project's checkers,
-and read product code only to find the causes of findings 16 and 17. No person has reviewed any of it. [docs/promises.md](../docs/promises.md) lists the promises
+and read product code only to find the causes of findings 16 and 17. The fourth repeated them, unchanged, after the next
+fixes, and did not read the project's checkers either. No person has reviewed any of it. [docs/promises.md](../docs/promises.md) lists the promises
 and the current results.
 
 ## Method
@@ -175,13 +176,53 @@ shares passed. In 9722 the fleet entered the band after 35 s, where water-fillin
 These counts use the corrected `exposure`. The uncorrected one also fails in 72031 on `d59022d`, and in 72009 and
 72031 on `4dd4973` and `3a2fefd`. The earlier rounds' counts of finding 11 can include such false alarms.
 
+## Runs of the fourth round
+
+Since `3a2fefd`, flows are never revoked, gateways store the checkpoints that they hold, a checkpoint holds several
+interval ends, and an island whose epochs do not finish stops sooner. No check changed. `e4d77be` differs from `a477e04` in the links' cipher
+code and a version byte in two files. The project's campaign gives the same results on both for seeds 0 to 9999.
+
+| Path | Seed, sites, length | Commit | Recovery | Response, median and maximum | Broken checks |
+|---|---|---|---|---|---|
+| Operator's path, 40 machines | 9721, 4,000, 450 s | `14c0968` | 7.0 s | 0.34 and 0.36 s, n = 4 | None |
+| The same scenario again | 9721, 4,000, 450 s | `a477e04` | 5.0 s | 0.33 and 0.34 s, n = 4 | None |
+| Operator's path, 40 machines, `balance` | 9722, 4,000, 180 s | `a477e04` | | 0.32 and 0.35 s, n = 14 | None |
+| Operator's path, 40 machines | 9721, 4,000, 450 s | `e4d77be` | 4.3 s | 0.33 and 0.34 s, n = 4 | None |
+
+The machines, the network and the process faults were those of the third round. The scripts that distribute the run were
+written again, and each of the four battery simulators had 1,000 batteries, so 247 per port, as finding 17 requires.
+In the later two runs of 9721 every machine fault began and ended within 0.5 s of the third round's. In the first, a mistake in the schedule
+delayed those from the second partition on by 2 to 8 s, so the last power loss of all machines came 11.5 s after an interval's end.
+
+The longest recovery of each run begins at 209.0 s and spans several faults. During the one-way partition, a wipe of g1
+and then a rollback of g0 each remove the gateway majority, which returns when the partition ends: at 214.7 s in the first run, and at 212.2 s in the others.
+
+| Run of 9721 | `durability` cases | `metered_energy` cases | Largest error from 353 to 358 s, where 297 kW are allowed |
+|---|---|---|---|
+| `3a2fefd` | 742,207 | 35,404, with 2 failures | 324 kW |
+| `14c0968` | 823,304 | 35,415 | 155 kW |
+| `a477e04` | 804,484 | 35,404 | 85 kW |
+| `e4d77be` | 673,684 | 35,404 | 75 kW |
+
+In 9722 the fleet entered the band after 37 s, against 35 s in the third round, and stayed in it.
+
+Each set of 560 new seeds has 10 of `balance` (100 sites, 1,020 s), 140 each of `all-faults` and `disk-faults`, and 90 each of
+`outage`, `device-faults` and `restores`. The profiles begin at multiples of 1,000 in that order.
+
+| Commit | Simulated seeds | Seeds with a broken check | Seeds with a broken rule of the project |
+|---|---|---|---|
+| `14c0968` | 560 from 90000 | 92041 (3), by 8.3 s | `fair_share` in 92002 and 92123, by 2 and 3 Wh at interval 0 where 2 are allowed |
+| `a477e04` | 560 from 100000 | 102021 (3), by 6.8 s | None |
+| `e4d77be` | 560 from 110000 | 114040 (12), by 20 Wh | None |
+| Each of these | Nine earlier failures | 71001 (3) by 6.7 s, 48104 (3) by 0.5 s. 44043, 48128, 48132, 52019, 61057 and 61071 pass | `metered_energy` in 61090, by 12 Wh where 9 are allowed |
+
 ## Findings
 
 | | Finding | Reproduction | State |
 |---|---|---|---|
 | 1 | P4: with a link's two holders down, wiping both ends lost records that had been saved 36 and 66 s earlier. The link then signed those intervals again with 0 Wh | Seed 20055, 60 sites, with only `20,kill,166 28,100` and `100,wipe,0 165,2` | Fixed by `0bab0ba`; passes on `243aedf` |
 | 2 | P1: the taper before empty or full holds back more than 1.8 points. A saturated fleet was over 1% short for up to 17 s | Seed 22047, 60 sites | Fixed by `8478c18` for batteries of up to 1.08C; 22047 and 23138 pass |
-| 3 | P3: after both ends restart near a boundary, a save is up to 10.5 s past the 30 s | Seeds 21136 and 21145, 80 sites; 23179; `disk-faults` 44043 and 71001 | **Open**: up to 6.7 s on `3a2fefd`, in 3 of 560 seeds. The links wait while half of their witnesses are absent or wiped. 21075 and 21198 pass |
+| 3 | P3: after both ends restart near a boundary, a save is up to 10.5 s past the 30 s | Seeds 21136 and 21145, 80 sites; 23179; `disk-faults` 44043 and 71001 | **Open**: up to 8.3 s in the fourth round, in 2 of 1,680 new seeds, each after a wipe of both ends. 71001 and 48104 still fail. The links wait while half of their witnesses are absent or wiped. 21075 and 21198 pass |
 | 4 | P1: on an overloaded machine four sites stopped without an injected fault, and the fleet was 1.3 MW off for 5.9 s | Not reproducible at will | Not seen again, but the repeat had less than a third of the timing error |
 | 5 | P3: after two neighbors are wiped together, a site states zero for past intervals and books their energy later | Seed 22034, 60 sites; 21147, 80 sites | Fixed by `bc999b9` for those seeds. `restores` 54132, 20 sites, booked 101 Wh in the wrong interval because no reachable neighbor had the newest statement. It passes on `3a2fefd` |
 | 6 | P4: within 0.35 s of a start from an old disk, the statement claimed to be complete without 6 or 7 saved records | 2 of 39,660 complete statements on 10 machines | Fixed by `8b73d2e`: none of 232,779 in five such runs |
@@ -190,14 +231,14 @@ These counts use the corrected `exposure`. The uncorrected one also fails in 720
 | 9 | P3: after a fleet-wide outage, one site that stays down keeps 308 of 2,688 due copies unsaved | Seed 20055, 60 sites, with only a kill of all sites from 40 to 105 s, and of site 165 from 40 s on | Fixed by `d02856a` |
 | 10 | P4: records that were up to 130 s old were signed again with 0 Wh after both ends were wiped, although a holder with copies was only down for 3 s more. Wiped witnesses had counted as present | `disk-faults` 41039 | Fixed by `2d410d6` |
 | 11 | P3: after a fleet-wide outage with a site that never returns, the others carry a net of up to 53 kWh for good, which can be ten times the bound on that site's debt. It is discrepancy that no correction separates from the site's position | `outage` 42025, 62034 | Fixed by `dce8822` as far as these seeds show: none of 90 fails on `3a2fefd`, against 10 on `d59022d`. The check keeps the three parts as its bound |
-| 12 | P4: the first energy of a register at zero was booked in the wrong interval, or as an estimate that was 18 Wh too large | `device-faults` 43052, 46022 | Fixed by `bd71a46`. **Open**: in 52019, a site is 98 Wh off for good after a reset 9 s before it first charges |
+| 12 | P4: the first energy of a register at zero was booked in the wrong interval, or as an estimate that was 18 Wh too large | `device-faults` 43052, 46022 | Fixed by `bd71a46`. In 52019, a site was 98 Wh off for good after a reset 9 s before it first charged; that seed passes from `14c0968` on. **Open**: in 114040 on `e4d77be`, a site's first 20 Wh after a reset, a pulse of 0.4 s that ends 4 s before a boundary, are booked in the next interval. Its later totals are right |
 | 13 | P3 and P4: after a rollback of one end to a copy whose last record was pending, that record stayed pending and the link never settled again | `disk-faults` 48073, 50127 | Fixed by `9050199` |
-| 14 | P4: one end saves a record and is wiped 0.4 s later. The other has it only as pending, so it makes no third copy. When it is wiped 43 s later, the link signs that interval again with 0 Wh | `disk-faults` 61015; 48128, which also loses a holder | Fixed by `e15cdc7` for 61015. **Open** with three lost disks: 48128, and on `3a2fefd` 61057. There two counterparties of site 122 are killed 0.8 s after its saves, and 31 to 34 s after them all three and the holders of its copies are wiped |
+| 14 | P4: one end saves a record and is wiped 0.4 s later. The other has it only as pending, so it makes no third copy. When it is wiped 43 s later, the link signs that interval again with 0 Wh | `disk-faults` 61015; 48128, which also loses a holder | Fixed by `e15cdc7` for 61015. With three lost disks it remained in 48128 and 61057, which pass since `6a987f0`. `permanence` failed in no seed of the fourth round |
 | 15 | P3: a partition leaves 2 of 60 sites with the command at 51 MW, and their shares end 6 kWh off each. A regression of `e42f7ed`, which was to reduce finding 11 | `device-faults` 63004 | Fixed by `3872bf1` |
 | 16 | P1: on an overloaded host the supervisor of `fleet up` stalled for up to 28 s, so two gateways restarted 40 s late. Each stall followed its write of the process table, which called `fsync` twice; that cause is inferred, not traced | Seed 9131, 100 sites, beside 4,000 other processes | `78bac90` removes the calls. That load has not been repeated |
-| 17 | The battery simulator keeps half-open connections, and accepts 988 per port. With 247 sites per port, it closed new connections after the third power loss of all their machines | Seed 9721 on 40 machines | Open on `3a2fefd`. TCP keepalive was added afterward, and the power losses were not repeated. The later runs had 125 batteries per simulator |
-| 18 | P1: 13 s after a setpoint of 18 MW, and 16 s after every machine restarted, the power was out of tolerance for three samples of 10 ms, by 1.1 times the floor of 297 kW. Balancing was moving 14.5 MW per second each way, and the sum dipped at every epoch. Three more excursions, of up to 1.8 tolerances and 40 ms, fell within the 10 s after that setpoint. The likely cause is a skew of a few milliseconds between the sites' writes, which here also crossed a network | Seed 9721 on 40 machines, at 356.3 s. The first run had no such excursion | **Open** |
-| 19 | P4: two sites whose disk filled 5 s after an interval's end, and that were killed 26 s later, were 5.9 and 2.6 kWh off at that boundary. The first stated 0 Wh and booked the energy in the next interval, probably because the interval's end was only in memory. The later boundaries agree | Seed 9721 on 40 machines, sites 7833 and 11735 | **Open**. The check is unchanged |
+| 17 | The battery simulator keeps half-open connections, and accepts 988 per port. With 247 sites per port, it closed new connections after the third power loss of all their machines | Seed 9721 on 40 machines | Fixed by `76f58cf`: each of the fourth round's runs of 9721 had 247 sites per port and three such power losses |
+| 18 | P1: 13 s after a setpoint of 18 MW, and 16 s after every machine restarted, the power was out of tolerance for three samples of 10 ms, by 1.1 times the floor of 297 kW. Balancing was moving 14.5 MW per second each way, and the sum dipped at every epoch. Three more excursions, of up to 1.8 tolerances and 40 ms, fell within the 10 s after that setpoint. The likely cause is a skew of a few milliseconds between the sites' writes, which here also crossed a network | Seed 9721 on 40 machines, at 356.3 s. The first run had no such excursion | Reduced by `12c03cf`, and not seen in the fourth round's three runs. The skew remains, so a larger one could still exceed the tolerance |
+| 19 | P4: two sites whose disk filled 5 s after an interval's end, and that were killed 26 s later, were 5.9 and 2.6 kWh off at that boundary. The first stated 0 Wh and booked the energy in the next interval, probably because the interval's end was only in memory. The later boundaries agree | Seed 9721 on 40 machines, sites 7833 and 11735 | Fixed by `66e31ef`: the same faults pass in the fourth round's three runs |
 
 Two observations break no promise. When the first setpoint of a fleet was zero, the start of balancing moved
 the power by 30 tolerances 3 s later, so that setpoint's response time was 3.8 s. And when both disks of a link
@@ -229,7 +270,7 @@ Each followed a failure, so each is listed.
   was checked only in the simulator. The independent central dispatcher is a water-filling simulation, so its deadline can be later
   than the promised one.
 - The fair share of single intervals. Only each site's final total is checked.
-- In the third round, `scenario run`, and on real processes a site that never returns. No commit after `3a2fefd` was run.
+- In the third and fourth rounds, `scenario run`, and on real processes a site that never returns. No commit after `e4d77be` was run.
 - Retiring a site that never returns, a change of key, and other manifest changes under faults.
 - Inverter and charge sensor faults, IEC 104 and the dashboard.
 - Meter faults and wipes of large groups on real processes. They ran only in the simulator.
