@@ -91,3 +91,7 @@ Only the second old 50/50 run had a quiet host. The healthy response time and CP
 maxima of 0.54 and 0.50 s. I guessed that the shorter timeouts made an epoch omit sites. The cause was
 [the runner's thread priorities](network-emulator.md#the-ledger-threads-priority), which both commits had. Recovery in
 `bursts` took 7.04 s there, against 3.69 s at `cf9a649` on a fast host; host and code were not separated.
+
+The full cases on that host gave a p99 response time of 0.60 s, and recoveries of up to 3.05 s after a kill and 4.07 s after a
+partition. With the priorities corrected (`e4d77be`), they gave 0.45, 2.16 and 2.36 s. That host was less slow, with 0.17% of a
+core per site, so the two are no comparison.
