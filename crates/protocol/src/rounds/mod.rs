@@ -229,15 +229,9 @@ impl Rounds {
         frame: &EpochFrame,
         announcement: Announcement,
     ) {
-        let (now, period) = (
-            context.now,
-            Duration::from_millis(announcement.period_ms.into()),
-        );
+        let (now, period) = (context.now, announcement.get_period());
         let earliest_start = announcement.compute_earliest_start(now);
-        let announced_id = (announcement.result).map(|result| EpochId {
-            sequence: result.sequence,
-            ..frame.id
-        });
+        let announced_id = announcement.get_result_id(frame.id);
         let adopted_id = (context.command.get_adopted_result()).map(|adopted| adopted.id);
         match self.election.admit_epoch(now, frame.id, earliest_start) {
             Admission::Ignore => {}
@@ -287,12 +281,8 @@ impl Rounds {
         let started_at = announcement.estimate_start(context.now);
         let is_time_supplied = !is_initiator
             && (self.clock).join_epoch(started_at, &mut announcement.time, context.rng);
-        let period = Duration::from_millis(announcement.period_ms.into());
-        if let Some(result) = announcement.result {
-            let result_id = EpochId {
-                sequence: result.sequence,
-                ..id
-            };
+        let period = announcement.get_period();
+        if let Some((result_id, result)) = announcement.get_result_id(id).zip(announcement.result) {
             self.adopt_result(context, result_id, result, (started_at, period));
         }
         context

@@ -224,6 +224,16 @@ impl Announcement {
         Instant(now.0.saturating_sub(self.max_age.as_micros() as u64))
     }
 
+    pub(crate) fn get_period(&self) -> Duration {
+        Duration::from_millis(self.period_ms.into())
+    }
+
+    /// Returns the id of the epoch that produced `result`, for an announcement of the epoch `id`.
+    pub(crate) fn get_result_id(&self, id: EpochId) -> Option<EpochId> {
+        let sequence = self.result?.sequence;
+        Some(EpochId { sequence, ..id })
+    }
+
     fn encode(&self, output: &mut impl BufMut) {
         output.put_u32_le(self.initiator.0);
         output.put_u8(self.unit.exponent);
