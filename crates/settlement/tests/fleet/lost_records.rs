@@ -1,6 +1,7 @@
 //! Records of the link between sites 0 and 1 that survive only as flows in the ends' statements.
 
 use crate::checks::{History, list_statements};
+use crate::harness::Fleet;
 use crate::replace_disk;
 use crate::third_copies::{
     HOLDER, assert_recovered, build_fleet, find_record_wh, get_saved_interval, restart_ends,
@@ -45,12 +46,18 @@ fn record_of_an_interrupted_exchange_is_signed_again_unchanged() {
     }
 }
 
+/// Runs until interval 2 is saved, and returns its record's energy, which a lost record would not have.
+fn save_third_record(fleet: &mut Fleet) -> Option<i64> {
+    fleet.run_until(39_000);
+    let record_wh = find_record_wh(fleet, (0, 1), 2);
+    assert!(record_wh.is_some_and(|energy_wh| energy_wh != 0));
+    record_wh
+}
+
 #[test]
 fn ends_that_restore_the_same_flows_need_only_a_read_quorum() {
     let (mut fleet, mut history) = (build_fleet(2), History::default());
-    fleet.run_until(39_000);
-    let expected = find_record_wh(&fleet, (0, 1), 2);
-    assert!(expected.is_some_and(|energy_wh| energy_wh != 0));
+    let expected = save_third_record(&mut fleet);
     fleet.kill_site(HOLDER);
     restart_ends(&mut fleet, &mut history, Default::default());
     fleet.run_until(58_000);
@@ -62,9 +69,7 @@ fn ends_that_restore_the_same_flows_need_only_a_read_quorum() {
 #[test]
 fn ends_that_restore_a_flow_for_every_interval_need_no_quorum() {
     let (mut fleet, mut history) = (build_fleet(3), History::default());
-    fleet.run_until(39_000);
-    let expected = find_record_wh(&fleet, (0, 1), 2);
-    assert!(expected.is_some_and(|energy_wh| energy_wh != 0));
+    let expected = save_third_record(&mut fleet);
     // Site 5 is a neighbor of both ends, and the only one that remains.
     (2..5).for_each(|index| fleet.kill_site(index));
     restart_ends(&mut fleet, &mut history, Default::default());
