@@ -4,7 +4,7 @@
 
 use std::io::{self, Read};
 
-pub(crate) const MAX_READ_COUNT: u16 = 125;
+pub const MAX_READ_COUNT: u16 = 125;
 const HEADER_LENGTH: usize = 7;
 const MAX_FRAME_LENGTH: usize = 260;
 const READ_REGISTERS: u8 = 3;
@@ -19,7 +19,7 @@ pub struct FrameError(&'static str);
 
 /// A Modbus exception code.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Exception(pub u8);
+pub struct Exception(pub u8);
 
 impl Exception {
     pub const ILLEGAL_FUNCTION: Self = Self(1);
@@ -29,23 +29,23 @@ impl Exception {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Header {
+pub struct Header {
     pub transaction_id: u16,
     pub unit_id: u8,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) enum Request {
+pub enum Request {
     Read { address: u16, count: u16 },
     Write { address: u16, values: Vec<u16> },
 }
 
 /// The registers of a read, an empty vector for a write, or the server's exception.
-pub(crate) type Response = Result<Vec<u16>, Exception>;
+pub type Response = Result<Vec<u16>, Exception>;
 
 /// One received frame. The payload follows the function code.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Frame<'a> {
+pub struct Frame<'a> {
     pub header: Header,
     function: u8,
     payload: &'a [u8],
@@ -192,11 +192,17 @@ impl Frame<'_> {
 }
 
 /// Reassembles frames from a byte stream in a fixed buffer.
-pub(crate) struct FrameBuffer {
+pub struct FrameBuffer {
     /// One byte longer than any frame, so that a read of one frame never fills it.
     bytes: [u8; MAX_FRAME_LENGTH + 1],
     start: usize,
     end: usize,
+}
+
+impl Default for FrameBuffer {
+    fn default() -> Self {
+        Self::new()
+    }
 }
 
 impl FrameBuffer {

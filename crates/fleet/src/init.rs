@@ -2,6 +2,7 @@
 
 use crate::directory::list_gateway_ids;
 use crate::host::{BATTERY_PROCESS_NAME, HostPlan, Program};
+use crate::topology::mesh::{MeshKind, generate_mesh};
 use crate::topology::{assign_hosts, propose_links};
 use crate::{
     FleetDirectory, FleetSettings, FleetSpecification, NodeLaunch, Role, build_manifest,
@@ -9,8 +10,7 @@ use crate::{
 };
 use anyhow::{Context, Result, ensure};
 use nexbridge_battery::UNITS_PER_PORT;
-use nexbridge_scenario::mesh::{MeshKind, generate_mesh};
-use nexbridge_scenario::{Link, Site, write_sites};
+use nexbridge_tables::{Link, Site, write_sites};
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::{Manifest, Member, NodeId, Signed};
 use rayon::prelude::*;

@@ -1,12 +1,12 @@
 //! Fleets for unit tests.
 
 use crate::authority::Authority;
+use crate::topology::mesh::{MeshKind, generate_mesh};
 use crate::{
     FleetDirectory, FleetSettings, FleetSpecification, create_fleet_directory, generate_secret_key,
 };
 use crate::{NodeLaunch, NodeSettings, Role};
-use nexbridge_scenario::Link;
-use nexbridge_scenario::mesh::{MeshKind, generate_mesh};
+use nexbridge_tables::Link;
 use nexbridge_types::{Energy, FleetTime, Member, Nameplate, NodeId, Power};
 use std::net::SocketAddr;
 use tempfile::TempDir;

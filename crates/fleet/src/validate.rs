@@ -2,7 +2,7 @@
 
 use crate::topology::{estimate_diameter, graph::Graph};
 use anyhow::{Context, Result, ensure};
-use nexbridge_scenario::{Link, MAX_SITE_COUNT};
+use nexbridge_tables::{Link, MAX_SITE_COUNT};
 use nexbridge_types::manifest::MAX_LINK_COUNT;
 use nexbridge_types::node_id::MAX_GATEWAY_COUNT;
 use nexbridge_types::{Energy, FleetParameters, Manifest, Member, NodeId, NodeManifest, Power};

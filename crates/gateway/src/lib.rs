@@ -2,15 +2,11 @@
 //!
 //! [`view`] derives the status and admits setpoints without I/O.
 //! [`server`] runs a mesh node without a battery and serves the types of [`api`]. [`client`] talks
-//! to all gateways at once. [`membership`] runs on every node and tells gateways which sites are
-//! reachable. [`station`] translates IEC 60870-5-104 to the client.
+//! to all gateways at once. [`station`] translates IEC 60870-5-104 to the client.
 
 pub mod api;
 pub mod client;
-pub mod membership;
 pub mod quantity;
 pub mod server;
 pub mod station;
-#[cfg(test)]
-mod test_fleet;
 pub mod view;

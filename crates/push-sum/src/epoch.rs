@@ -232,11 +232,6 @@ impl<const N: usize> Epoch<N> {
             .then(|| (link.sent_sum - link.received_sum).wrap(self.settings.lane_width))
     }
 
-    /// The link's state, which a caller may prefetch.
-    pub fn get_link_memory(&self, link_index: usize) -> &impl Sized {
-        &self.links[link_index]
-    }
-
     fn get_gather_stage(&self) -> Stage {
         self.settings.exchange_count + 1
     }

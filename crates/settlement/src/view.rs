@@ -2,8 +2,8 @@
 
 use crate::store::Series;
 use crate::{FlowRecord, Interval, SavedRecord, Statement, Summary, decode};
-use nexbridge_scenario::traces::{RecordRow, RecordState, SaveRow, StatementRow};
 use nexbridge_types::NodeId;
+use nexbridge_types::ledger_rows::{RecordRow, RecordState, SaveRow, StatementRow};
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 

@@ -3,7 +3,7 @@
 use crate::OwnerSettings;
 use crate::owner_service::OwnerService;
 use anyhow::{Context, Result, anyhow};
-use nexbridge_gateway::membership::SiteStateHandle;
+use nexbridge_membership::SiteStateHandle;
 use nexbridge_node::RuntimeHandle;
 use nexbridge_protocol::{Counters, Node};
 use nexbridge_types::{Instant, Power};

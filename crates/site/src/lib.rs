@@ -1,6 +1,7 @@
 //! A site process and its owner's controls.
 
 pub mod backup;
+pub mod capture;
 pub mod control;
 mod data_directory;
 mod owner_service;

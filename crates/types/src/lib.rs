@@ -2,9 +2,9 @@
 
 pub mod battery;
 pub mod keys;
+pub mod ledger_rows;
 pub mod manifest;
 pub mod node_id;
-pub mod prefetch;
 pub mod service;
 pub mod setpoint;
 pub mod signed;

@@ -12,7 +12,7 @@ const MAX_MAGNITUDE: f64 = 1e15;
 
 /// The addresses of a device's models and the encoding of its setpoint.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct DeviceMap {
+pub struct DeviceMap {
     pub common: ModelRange,
     pub measurement: ModelRange,
     pub capacity: ModelRange,
@@ -90,7 +90,7 @@ pub(super) fn decode_integer(
 impl Measurement {
     /// Decodes models 701 and 713. Each value uses the scale factor from the same response,
     /// because some devices change scale factors while they run.
-    pub(crate) fn decode(inverter: Registers, battery: Registers) -> Result<Self, DeviceError> {
+    pub fn decode(inverter: Registers, battery: Registers) -> Result<Self, DeviceError> {
         let decode_meter = |offset, point_name| {
             let register = inverter.get_u64(offset).map(|value| value as f64);
             decode_integer(inverter, register, measurement::TOT_WH_SF)

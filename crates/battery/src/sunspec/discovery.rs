@@ -19,7 +19,7 @@ const REQUIRED_MODELS: [(u16, usize); 5] = [
 
 /// The registers of one model that the client reads, starting at the model's id.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct ModelRange {
+pub struct ModelRange {
     pub address: u16,
     count: u16,
 }
@@ -39,12 +39,12 @@ enum Stage {
     Controls,
 }
 
-pub(crate) enum DiscoveryStep {
+pub enum DiscoveryStep {
     Send(Request),
     Complete(DeviceMap),
 }
 
-pub(crate) struct Discovery {
+pub struct Discovery {
     stage: Stage,
     /// In the order of `REQUIRED_MODELS`. The first instance of a repeated model is used.
     ranges: [Option<ModelRange>; 5],

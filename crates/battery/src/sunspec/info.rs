@@ -23,7 +23,7 @@ pub struct DeviceInfo {
 
 impl DeviceInfo {
     /// Decodes models 1, 702, 701 and 713.
-    pub(crate) fn decode(
+    pub fn decode(
         identity: Registers,
         ratings: Registers,
         inverter: Registers,

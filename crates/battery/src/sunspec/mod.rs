@@ -3,13 +3,13 @@
 mod device_map;
 mod discovery;
 mod info;
-pub(crate) mod points;
+pub mod points;
 mod registers;
 
-pub(crate) use device_map::DeviceMap;
-pub(crate) use discovery::{Discovery, DiscoveryStep};
+pub use device_map::DeviceMap;
+pub use discovery::{Discovery, DiscoveryStep};
 pub use info::DeviceInfo;
-pub(crate) use registers::{Registers, ScaleFactor};
+pub use registers::{Registers, ScaleFactor};
 
 use crate::modbus::{Exception, FrameError};
 use crate::{ChargeOffset, TrueCharge};
@@ -50,7 +50,7 @@ pub struct Measurement {
 }
 
 impl Measurement {
-    pub(crate) fn to_reading(self, offset: ChargeOffset) -> BatteryReading {
+    pub fn to_reading(self, offset: ChargeOffset) -> BatteryReading {
         BatteryReading {
             charge: offset.apply(self.charge),
             power: self.power,

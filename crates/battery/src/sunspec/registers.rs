@@ -6,7 +6,7 @@ use std::ops::Range;
 
 /// A decimal exponent from -10 to 10: a point's value is its register times 10 to this power.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct ScaleFactor(pub i16);
+pub struct ScaleFactor(pub i16);
 
 impl ScaleFactor {
     /// The smallest non-negative scale factor at which `max_value` is at most `max_register`.
@@ -48,7 +48,7 @@ impl ScaleFactor {
 
 /// A model's registers, starting at its id. Getters return `None` for "not implemented".
 #[derive(Clone, Copy)]
-pub(crate) struct Registers<'a>(pub &'a [u16]);
+pub struct Registers<'a>(pub &'a [u16]);
 
 impl Registers<'_> {
     fn get_bits(self, offset: usize, register_count: usize) -> Option<u64> {

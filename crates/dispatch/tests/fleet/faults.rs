@@ -1,5 +1,6 @@
 use crate::*;
-use nexbridge_battery::{Misbehavior, TrueCharge};
+use nexbridge_battery::TrueCharge;
+use nexbridge_battery_simulator::Misbehavior;
 use nexbridge_types::{Energy, Nameplate};
 
 const SITE_COUNT: usize = 50;

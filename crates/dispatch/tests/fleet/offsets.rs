@@ -1,7 +1,8 @@
 //! Small fleets whose secret offsets are unfavorable.
 
 use crate::*;
-use nexbridge_battery::{BatteryParameters, ChargeOffset, Misbehavior, TrueCharge};
+use nexbridge_battery::{ChargeOffset, TrueCharge};
+use nexbridge_battery_simulator::{BatteryParameters, Misbehavior};
 use nexbridge_types::battery::MAX_CHARGE_OFFSET_PERCENT;
 use nexbridge_types::{Energy, Nameplate, SecretKey};
 

@@ -4,8 +4,8 @@ use crate::test_fleet::{
     assert_error, build_specification, create_authority, generate_member, get_address,
 };
 use crate::topology::TopologyReport;
+use crate::topology::mesh::{MeshKind, generate_mesh};
 use crate::update::ManifestUpdate;
-use nexbridge_scenario::mesh::{MeshKind, generate_mesh};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;

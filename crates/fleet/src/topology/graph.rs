@@ -2,7 +2,7 @@
 
 use super::MIN_DEGREE;
 use anyhow::{Context, Result};
-use nexbridge_scenario::Link;
+use nexbridge_tables::Link;
 use nexbridge_types::NodeId;
 use std::collections::VecDeque;
 use std::ops::Range;

@@ -3,6 +3,7 @@
 mod diameter;
 pub(crate) mod editor;
 pub(crate) mod graph;
+pub mod mesh;
 mod placement;
 
 pub use diameter::Diameter;
@@ -12,7 +13,7 @@ pub use placement::assign_hosts;
 use anyhow::Result;
 use editor::MeshEditor;
 use graph::Graph;
-use nexbridge_scenario::Link;
+use nexbridge_tables::Link;
 use nexbridge_types::NodeId;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;

@@ -2,7 +2,7 @@
 
 use super::graph::Graph;
 use anyhow::{Result, ensure};
-use nexbridge_scenario::Link;
+use nexbridge_tables::Link;
 use nexbridge_types::NodeId;
 use std::collections::BTreeSet;
 

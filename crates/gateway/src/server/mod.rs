@@ -13,11 +13,11 @@ pub use access::read_access_token;
 pub use listener::{HttpOptions, TlsFiles};
 pub use storage::URL_FILE_NAME;
 
-use crate::membership::MembershipService;
 use crate::view::FleetView;
 use anyhow::{Context, Result};
 use listener::Listener;
 use nexbridge_fleet::update::{ManifestService, ManifestStore};
+use nexbridge_membership::MembershipService;
 use nexbridge_node::{Runtime, RuntimeOptions, read_wall_clock};
 use nexbridge_settlement::{CheckpointSnapshot, GatewaySettlement};
 use nexbridge_types::{Instant, Manifest, NodeId, SecretKey};

@@ -3,9 +3,9 @@
 use super::metrics::RequestMetrics;
 use super::storage::Storage;
 use crate::api::{Event, EventKind, PowerSample, Status};
-use crate::membership::CensusResult;
 use crate::view::FleetView;
 use nexbridge_fleet::update::ManifestStore;
+use nexbridge_membership::CensusResult;
 use nexbridge_node::RuntimeHandle;
 use nexbridge_protocol::Counters;
 use nexbridge_settlement::CheckpointSnapshot;

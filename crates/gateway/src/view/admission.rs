@@ -131,7 +131,7 @@ impl Admission {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::test_fleet::{build_manifest, build_setpoint};
+    use nexbridge_fixtures::{build_manifest, build_setpoint};
 
     const TIME: FleetTime = FleetTime(1_000_000);
 

@@ -10,10 +10,10 @@ use crate::api::{
     Acknowledgement, ActiveSetpoint, BalancingState, Event, Outage, OutageList, Refusal,
     RefusalCode, SettlementProgress, Status,
 };
-use crate::membership::CensusResult;
 use admission::Admission;
 use alarms::Alarms;
 use nexbridge_dispatch::LaneUnit;
+use nexbridge_membership::CensusResult;
 use nexbridge_protocol::{Node, SetpointError};
 use nexbridge_types::manifest::Finish;
 use nexbridge_types::node_id::MAX_GATEWAY_COUNT;

@@ -1,7 +1,7 @@
 //! The sites that are not in service, since when, and why.
 
 use crate::api::{Event, EventKind, Outage, OutageCause};
-use crate::membership::SiteState;
+use nexbridge_membership::SiteState;
 use nexbridge_types::{FleetTime, Manifest, NodeId};
 use std::collections::BTreeMap;
 
@@ -130,8 +130,8 @@ fn build_event(kind: EventKind, site_ids: Vec<u32>, time: FleetTime) -> Event {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::test_fleet::{SITE_CAPACITY_WH, build_manifest};
     use SiteState::*;
+    use nexbridge_fixtures::{SITE_CAPACITY_WH, build_manifest};
 
     fn apply_states(
         roster: &mut Roster,

@@ -1,5 +1,5 @@
 use super::*;
-use crate::test_fleet::{OPERATOR_SECRET, SITE_CAPACITY_WH, build_manifest, build_setpoint};
+use nexbridge_fixtures::{OPERATOR_SECRET, SITE_CAPACITY_WH, build_manifest, build_setpoint};
 use nexbridge_types::{Energy, Power};
 
 /// A fleet of 4,000 sites whose round counts `site_count`.

@@ -14,7 +14,6 @@ use crate::rounds::{Context, Rounds};
 use crate::{ClockReading, Counters, EpochTap, Masking, SavedClock, SetpointError, SetpointStatus};
 use nexbridge_dispatch::Controller;
 use nexbridge_types::battery::LearnedLimits;
-use nexbridge_types::prefetch::prefetch;
 use nexbridge_types::{
     BatteryReading, Channel, FleetTime, Instant, NodeId, NodeManifest, Power, SecretKey,
     ServiceEvent, Setpoint, Signed,
@@ -335,19 +334,7 @@ impl Node {
     }
 
     fn mark_all_links_pending(&mut self) {
-        self.mark_links_pending(
-            (0..self.neighbors.len()).fold(0, |links, index| links | 1 << index),
-        );
-    }
-
-    /// Also starts loading the links, which `poll_transmit` then visits.
-    fn mark_links_pending(&mut self, links: u64) {
-        let mut new_links = links & !self.pending_links;
-        self.pending_links |= links;
-        while new_links != 0 {
-            prefetch(&self.neighbors[new_links.trailing_zeros() as usize]);
-            new_links &= new_links - 1;
-        }
+        self.pending_links = (0..self.neighbors.len()).fold(0, |links, index| links | 1 << index);
     }
 
     fn repeat_awaited_frames(&mut self, link_index: usize) {
@@ -383,7 +370,7 @@ impl Node {
             rng: &mut self.rng,
         };
         step(&mut self.rounds, &mut context);
-        self.mark_links_pending(self.rounds.epochs.get_unsent_links());
+        self.pending_links |= self.rounds.epochs.get_unsent_links();
         self.collect_round_event();
     }
 

@@ -4,19 +4,10 @@ use super::{Direction, Node};
 use crate::wire::datagram::{Header, LinkHeader};
 use crate::wire::frame::{Frame, SetpointId};
 use crate::wire::{DatagramError, MAX_DATAGRAM_LENGTH};
-use nexbridge_types::prefetch::prefetch;
 use nexbridge_types::{Instant, ServiceEvent};
 use std::net::SocketAddr;
 
 impl Node {
-    /// Starts loading the heap memory that a datagram is likely to touch. It changes no state.
-    pub fn prefetch_state(&self) {
-        prefetch(&self.peers[..]);
-        prefetch(&self.up_links[..]);
-        prefetch(&self.link_timeouts[..]);
-        self.rounds.epochs.prefetch_epochs();
-    }
-
     /// Processes any bytes. A dropped datagram is counted, and the error is for logging only.
     pub fn handle_datagram(
         &mut self,
@@ -52,8 +43,6 @@ impl Node {
         let link_index = self
             .find_link_index(header.sender)
             .ok_or(DatagramError::Forged)?;
-        prefetch(&self.neighbors[link_index]);
-        self.rounds.epochs.prefetch_link(link_index);
         let mut buffer = [0; MAX_DATAGRAM_LENGTH];
         let link = &mut self.neighbors[link_index].link;
         let outcome = link.handle_datagram(

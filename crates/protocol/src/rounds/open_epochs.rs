@@ -6,7 +6,6 @@ use nexbridge_dispatch::Offer;
 use nexbridge_push_sum::Message;
 use nexbridge_types::Instant;
 use nexbridge_types::manifest::Finish;
-use nexbridge_types::prefetch::prefetch;
 use rand::Rng;
 use std::collections::VecDeque;
 
@@ -49,16 +48,6 @@ impl OpenEpochs {
             other.id.rank == epoch.id.rank && other.id.sequence > epoch.id.sequence
         });
         (self.epochs).insert(successor_index.unwrap_or(self.epochs.len()), epoch);
-    }
-
-    pub fn prefetch_epochs(&self) {
-        self.epochs.iter().for_each(prefetch);
-    }
-
-    pub fn prefetch_link(&self, link_index: usize) {
-        for epoch in self.epochs.iter().filter(|epoch| !epoch.is_detached) {
-            prefetch(epoch.engine.get_link_memory(link_index));
-        }
     }
 
     pub fn find_mut(&mut self, id: EpochId) -> Option<&mut OpenEpoch> {

@@ -17,7 +17,6 @@ use crate::wire::Message;
 use crate::{Identity, Interval, Schedule, SiteId, SiteKeys, Summary, decode, encode};
 use bursts::BurstHistory;
 use intervals::Participation;
-use nexbridge_types::prefetch::prefetch;
 use nexbridge_types::{
     Instant, NodeId, NodeManifest, SecretKey, Service, ServiceEvent, ServiceOutput,
 };
@@ -119,7 +118,6 @@ impl Settlement {
             self.manifest.clone_from(manifest);
         }
         let (site, mut environment) = self.split_state(now);
-        site.prefetch_state();
         site.timeout = Some(now);
         site.corrector.fleet_sum.handle_link_event(now, event);
         match *event {
@@ -295,14 +293,6 @@ impl Settlement {
 }
 
 impl Site {
-    /// Starts loading what [`Self::advance_state`] reads after every event.
-    fn prefetch_state(&self) {
-        prefetch(self);
-        if let Some(ledger) = &self.ledger {
-            prefetch(&ledger.links[..]);
-        }
-    }
-
     fn handle_message(&mut self, environment: &mut Environment, peer: SiteId, message: Message) {
         let Some(ledger) = &mut self.ledger else {
             return;

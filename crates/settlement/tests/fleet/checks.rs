@@ -1,8 +1,8 @@
 //! The settlement promises, checked against the harness's meters.
 
 use crate::harness::{Fleet, INTERVAL_MS};
-use nexbridge_scenario::traces::{RecordState, StatementRow};
 use nexbridge_settlement::{Interval, SignedRecord};
+use nexbridge_types::ledger_rows::{RecordState, StatementRow};
 use std::collections::{BTreeMap, HashSet};
 
 /// Every record that any site has ever reported as saved.

@@ -1,7 +1,7 @@
 //! Dispatch and balance figures, taken from the battery models.
 
 use super::{SETPOINT_PERIOD_S, SiteParameters};
-use nexbridge_battery::{BatteryModel, PowerSample};
+use nexbridge_battery_simulator::{BatteryModel, PowerSample};
 use nexbridge_scenario::{CentralDispatcher, Site};
 use nexbridge_types::{NodeId, Power};
 

@@ -6,7 +6,8 @@ mod sites;
 pub use measurement::Measurement;
 pub use sites::{InitialCharge, SiteParameters, generate_sites};
 
-use nexbridge_battery::{BatteryBank, BatteryModel, ChargeOffset, Misbehavior};
+use nexbridge_battery::ChargeOffset;
+use nexbridge_battery_simulator::{BatteryBank, BatteryModel, Misbehavior};
 use nexbridge_dispatch::{Controller, EpochOutcome, FleetTotals, LANE_COUNT, LaneUnit, Offer};
 use nexbridge_types::{Instant, Power};
 use rand::{Rng, SeedableRng};
@@ -118,7 +119,7 @@ impl Fleet {
         (0..2 * STARTUP_S).for_each(|_| fleet.run_epoch(None));
         fleet
             .bank
-            .start_sampling(fleet.now + nexbridge_battery::POWER_SAMPLE_INTERVAL);
+            .start_sampling(fleet.now + nexbridge_battery_simulator::POWER_SAMPLE_INTERVAL);
         fleet
     }
 

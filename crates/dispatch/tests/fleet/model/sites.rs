@@ -1,6 +1,7 @@
 //! Random fleets.
 
-use nexbridge_battery::{BatteryParameters, ChargeOffset, TrueCharge};
+use nexbridge_battery::{ChargeOffset, TrueCharge};
+use nexbridge_battery_simulator::BatteryParameters;
 use nexbridge_types::{Energy, Nameplate, Power, SecretKey};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};

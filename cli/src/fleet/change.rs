@@ -1,0 +1,222 @@
+//! `nexbridge fleet add`, `retire`, `rekey`, `set-ratings`, `operator`, `publish` and `export`.
+
+use super::{DirectoryArgument, parse_public_key};
+use anyhow::{Result, ensure};
+use nexbridge_fleet::authority::Authority;
+use nexbridge_fleet::change::Change;
+use nexbridge_fleet::enrollment::read_enrollment;
+use nexbridge_fleet::host::remove_retired_nodes;
+use nexbridge_fleet::{FleetDirectory, generate_secret_key, read_manifest, write_secret_key};
+use nexbridge_gateway::client::GatewayClient;
+use nexbridge_types::keys::SignerKey;
+use nexbridge_types::{Member, NodeId};
+use nexbridged::gateway::ConnectionArguments;
+use nexbridged::ratings::RatingArguments;
+use std::path::PathBuf;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Add a site or gateway from its enrollment request
+    Add {
+        /// The file from `nexbridge site init`
+        request: PathBuf,
+        #[command(flatten)]
+        options: ChangeOptions,
+    },
+    /// Remove a site or gateway, and relink its neighbors
+    Retire {
+        /// A site id, or a gateway such as g0
+        id: NodeId,
+        #[command(flatten)]
+        options: ChangeOptions,
+    },
+    /// Replace a member's key and address with those of a new enrollment request
+    Rekey {
+        /// The file from `nexbridge site init`, with the member's id and ratings
+        request: PathBuf,
+        #[command(flatten)]
+        options: ChangeOptions,
+    },
+    /// Replace a site's capacity and power limits
+    SetRatings {
+        /// A site id
+        id: NodeId,
+        #[command(flatten)]
+        ratings: RatingArguments,
+        #[command(flatten)]
+        options: ChangeOptions,
+    },
+    /// Manage the keys that may sign setpoints
+    #[command(subcommand)]
+    Operator(OperatorCommand),
+    /// Submit the signed revisions that the gateways lack
+    Publish(ConnectionArguments),
+    /// Write a node's manifest file at the current revision
+    Export {
+        #[command(flatten)]
+        directory: DirectoryArgument,
+        /// A site id, or a gateway such as g0
+        #[arg(long)]
+        id: NodeId,
+    },
+}
+
+#[derive(clap::Subcommand)]
+pub enum OperatorCommand {
+    /// Create a secret key and print its public key
+    CreateKey {
+        /// The key file to create
+        file: PathBuf,
+    },
+    /// Print the public keys in the manifest
+    List(DirectoryArgument),
+    /// Allow a key to sign setpoints
+    Add(OperatorChange),
+    /// Revoke a key
+    Remove(OperatorChange),
+}
+
+#[derive(clap::Args)]
+pub struct OperatorChange {
+    /// The public key
+    #[arg(value_name = "HEX", value_parser = parse_public_key)]
+    key: SignerKey,
+    #[command(flatten)]
+    options: ChangeOptions,
+}
+
+#[derive(clap::Args)]
+pub struct ChangeOptions {
+    /// Only sign and save the revision, for a later `fleet publish`
+    #[arg(long)]
+    no_publish: bool,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+pub fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Add { request, options } => {
+            commit_change(Change::Add(read_enrollment(&request)?), options)
+        }
+        Command::Rekey { request, options } => {
+            commit_change(Change::Rekey(read_enrollment(&request)?), options)
+        }
+        Command::SetRatings {
+            id,
+            ratings,
+            options,
+        } => commit_change(
+            Change::SetRatings(id, ratings.build_nameplate(id)?),
+            options,
+        ),
+        Command::Retire { id, options } => commit_change(Change::Retire(id), options),
+        Command::Operator(command) => run_operator_command(command),
+        Command::Publish(connection) => {
+            let authority = Authority::open(&FleetDirectory::new(&connection.fleet))?;
+            publish_updates(&authority, &connection.create_client()?, &connection)
+        }
+        Command::Export { directory, id } => {
+            export_node_manifest(&Authority::open(&directory.open()?)?, id)
+        }
+    }
+}
+
+fn run_operator_command(command: OperatorCommand) -> Result<()> {
+    let keys = match command {
+        OperatorCommand::Add(OperatorChange { key, options }) => {
+            return commit_change(Change::AddOperator(key), options);
+        }
+        OperatorCommand::Remove(OperatorChange { key, options }) => {
+            return commit_change(Change::RemoveOperator(key), options);
+        }
+        OperatorCommand::CreateKey { file } => {
+            let secret = generate_secret_key();
+            write_secret_key(&file, &secret)?;
+            vec![secret.derive_public_keys().signing]
+        }
+        OperatorCommand::List(directory) => {
+            read_manifest(&directory.open()?.get_manifest_path())?
+                .value
+                .parameters
+                .operator_keys
+        }
+    };
+    for key in keys {
+        println!("{}", hex::encode(key.0));
+    }
+    Ok(())
+}
+
+fn commit_change(change: Change, options: ChangeOptions) -> Result<()> {
+    let directory = FleetDirectory::new(&options.connection.fleet);
+    let mut authority = Authority::open(&directory)?;
+    // Invalid connection options must fail before anything is signed.
+    let client = (!options.no_publish)
+        .then(|| options.connection.create_client())
+        .transpose()?;
+    let update = authority.commit_change(&change)?;
+    println!(
+        "Signed revision {}: {} sites, {} links added, {} links removed.",
+        update.parameters.revision,
+        update.parameters.site_count,
+        update.added_links.len(),
+        update.removed_links.len()
+    );
+    if let Change::Add(Member { id, .. })
+    | Change::Rekey(Member { id, .. })
+    | Change::SetRatings(id, _) = change
+    {
+        export_node_manifest(&authority, id)?;
+    }
+    match client {
+        Some(client) => publish_updates(&authority, &client, &options.connection),
+        None => Ok(()),
+    }
+}
+
+fn export_node_manifest(authority: &Authority, id: NodeId) -> Result<()> {
+    println!(
+        "The manifest of node {id} is {}.",
+        authority.export_node_manifest(id)?.display()
+    );
+    Ok(())
+}
+
+/// One gateway suffices, because the others receive the updates over the mesh.
+fn publish_updates(
+    authority: &Authority,
+    client: &GatewayClient,
+    connection: &ConnectionArguments,
+) -> Result<()> {
+    let revision = authority.get_manifest().parameters.revision;
+    let publish_to = |index| {
+        let result =
+            authority.publish_updates(|content| Ok(client.submit_manifest_update(index, content)?));
+        let url = client.get_url(index);
+        match &result {
+            Ok(()) => println!("The gateway at {url} has stored revision {revision}."),
+            Err(error) => eprintln!("warning: the gateway at {url}: {error:#}"),
+        }
+        result.is_ok()
+    };
+    let is_published = std::thread::scope(|scope| {
+        let threads: Vec<_> = (0..client.get_gateway_count())
+            .map(|index| scope.spawn(move || publish_to(index)))
+            .collect();
+        threads
+            .into_iter()
+            .any(|thread| thread.join().is_ok_and(|is_stored| is_stored))
+    });
+    ensure!(
+        is_published,
+        "revision {revision} is saved, but no gateway has accepted it; retry with `nexbridge fleet publish`"
+    );
+    for id in remove_retired_nodes(
+        &FleetDirectory::new(&connection.fleet),
+        authority.get_manifest(),
+    )? {
+        println!("Removed node {id} from this host's launch.json. Its key and data are kept.");
+    }
+    Ok(())
+}

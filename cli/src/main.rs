@@ -1,0 +1,52 @@
+//! The `nexbridge` binary: argument parsing and output.
+//!
+//! Exit codes: 0 for success, 1 for a failed check, 2 for bad input or any other error.
+
+#[macro_use(println)]
+extern crate nexbridged;
+
+mod battery;
+mod demo;
+mod fleet;
+mod privacy;
+mod scenario;
+mod setpoint;
+mod status;
+
+use clap::Parser;
+use std::process::ExitCode;
+
+/// A peer-to-peer mesh in which battery sites share a power command without revealing their charge.
+#[derive(Parser)]
+#[command(name = "nexbridge", version)]
+enum Command {
+    /// Start a fleet that fits this machine and issue setpoints to it
+    Demo(demo::Arguments),
+    /// Generate, run or simulate a scenario
+    Scenario(scenario::Arguments),
+    /// Create, check, change, start or stop a fleet
+    Fleet(fleet::Arguments),
+    #[command(flatten)]
+    Daemon(nexbridged::Command),
+    /// Serve simulated batteries over SunSpec Modbus TCP
+    Battery(battery::Arguments),
+    /// Command the fleet's power
+    Setpoint(setpoint::Arguments),
+    /// Show commanded and delivered power, the shortfall and unreachable sites
+    Status(status::Arguments),
+    /// Attack recorded link traffic and check the privacy bounds
+    Privacy(privacy::Arguments),
+}
+
+fn main() -> ExitCode {
+    nexbridged::run_main(|| match Command::parse() {
+        Command::Demo(arguments) => demo::run(arguments),
+        Command::Scenario(arguments) => scenario::run(arguments),
+        Command::Fleet(arguments) => fleet::run(arguments),
+        Command::Daemon(command) => command.run(),
+        Command::Battery(arguments) => battery::run(arguments),
+        Command::Setpoint(arguments) => setpoint::run(arguments),
+        Command::Status(arguments) => status::run(arguments),
+        Command::Privacy(arguments) => privacy::run(arguments),
+    })
+}

@@ -1,0 +1,185 @@
+//! `nexbridge status`.
+
+use anyhow::{Result, ensure};
+use nexbridge_gateway::api::{BalancingState, OutageCause, OutageList, SettlementProgress, Status};
+use nexbridge_gateway::quantity::format_quantity;
+use nexbridge_ledger::format_time;
+use nexbridged::gateway::ConnectionArguments;
+use std::process::ExitCode;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// List the sites that are unreachable or not in service, since when, and why
+    #[arg(long, conflicts_with = "events")]
+    unreachable: bool,
+    /// List the newest stored events
+    #[arg(long, value_name = "COUNT", num_args = 0..=1, default_missing_value = "50")]
+    events: Option<usize>,
+    /// Print the gateway's JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+/// Exits with 1 if no gateway has fresh figures and the gateway majority.
+pub fn run(arguments: Arguments) -> Result<ExitCode> {
+    let client = arguments.connection.create_client()?;
+    let (index, status) = client.fetch_best_status()?;
+    ensure!(
+        !arguments.connection.urls.is_empty()
+            || status.fleet_id == hex::encode(arguments.connection.read_parameters()?.fleet_id),
+        "the gateway at {} belongs to another fleet than `{}`",
+        client.get_url(index),
+        arguments.connection.fleet.display()
+    );
+    let (json, lines) = if arguments.unreachable {
+        let outages = client.fetch_outages(index)?;
+        (
+            serde_json::to_string_pretty(&outages)?,
+            format_outages(&outages),
+        )
+    } else if let Some(limit) = arguments.events {
+        let events = client.fetch_events(index, limit)?;
+        let lines = events
+            .iter()
+            .map(|event| format!("{}  {}", format_time(event.time_ms), event.message));
+        (serde_json::to_string_pretty(&events)?, lines.collect())
+    } else {
+        (
+            serde_json::to_string_pretty(&status)?,
+            format_status(&status),
+        )
+    };
+    let text = match arguments.json {
+        true => json,
+        false => [vec![format_heading(&status)], lines].concat().join("\n"),
+    };
+    println!("{text}");
+    Ok(ExitCode::from(u8::from(!status.holds_command)))
+}
+
+fn format_heading(status: &Status) -> String {
+    let state = match (status.age_s, status.is_fresh, status.holds_command) {
+        (None, ..) => "NO FIGURES: no round has finished yet".into(),
+        (Some(age_s), false, _) => format!("NO FRESH FIGURES: the last ones are {age_s:.1} s old"),
+        (Some(age_s), true, false) => {
+            format!("DOES NOT HOLD THE COMMAND: no gateway majority; figures {age_s:.1} s old")
+        }
+        (Some(age_s), true, true) => format!("holds the command; figures {age_s:.1} s old"),
+    };
+    format!("Gateway {} {state}", status.gateway)
+}
+
+fn format_status(status: &Status) -> Vec<String> {
+    let format_power = |power_w: Option<i64>| power_w.map(|power_w| format_quantity(power_w, "W"));
+    let commanded = status
+        .setpoint
+        .as_ref()
+        .map_or("no setpoint".into(), |setpoint| {
+            format!(
+                "{}, valid for {:.1} s",
+                format_quantity(status.commanded_w, "W"),
+                setpoint.expires_in_ms as f64 / 1e3
+            )
+        });
+    let available =
+        format_power(status.available_discharge_w).zip(format_power(status.available_charge_w));
+    let unreachable = status
+        .unreachable_site_count
+        .zip(status.unreachable_capacity_wh);
+    let balancing = match status.balancing {
+        BalancingState::Unknown => None,
+        BalancingState::Idle => Some("idle until the first setpoint".into()),
+        BalancingState::Balanced => Some("balanced".into()),
+        BalancingState::LimitedByPower => Some(format!(
+            "limited by power at {} sites",
+            status.unbalanced_site_count.unwrap_or(0)
+        )),
+    };
+    let rows = [
+        ("Commanded", Some(commanded)),
+        ("Delivered", format_power(status.delivered_w)),
+        ("Shortfall", format_power(status.shortfall_w)),
+        (
+            "Available",
+            available.map(|(discharge, charge)| format!("{discharge} discharge, {charge} charge")),
+        ),
+        (
+            "Unreachable",
+            unreachable.map(|(count, capacity_wh)| {
+                format!(
+                    "{count} of {} sites, {}",
+                    status.site_count,
+                    format_quantity(capacity_wh, "Wh")
+                )
+            }),
+        ),
+        (
+            "Out of service",
+            status
+                .out_of_service_capacity_wh
+                .map(|capacity_wh| format_quantity(capacity_wh, "Wh")),
+        ),
+        (
+            "Gateways",
+            status.age_s.map(|_| {
+                format!(
+                    "{} of {} ({})",
+                    status.reachable_gateways.len(),
+                    status.gateway_count,
+                    status.reachable_gateways.join(", ")
+                )
+            }),
+        ),
+        ("Balancing", balancing),
+        ("Settlement", Some(format_settlement(&status.settlement))),
+    ];
+    (rows.into_iter())
+        .map(|(name, value)| format!("{name:<15} {}", value.as_deref().unwrap_or("unknown")))
+        .collect()
+}
+
+fn format_settlement(progress: &SettlementProgress) -> String {
+    progress
+        .due_interval
+        .map_or("no interval is due yet".into(), |interval| {
+            format!(
+                "interval {interval} saved on all links by {} of {} sites",
+                progress.saved_site_count, progress.counted_site_count
+            )
+        })
+}
+
+fn format_outages(list: &OutageList) -> Vec<String> {
+    let format_row = |[site, state, cause, since, capacity]: [&str; 5]| {
+        format!("{site:<10} {state:<15} {cause:<12} {since:<21} {capacity}")
+    };
+    let mut lines = Vec::new();
+    if !list.is_current {
+        lines.push("This list is NOT CURRENT: it does not match the newest round yet".into());
+    }
+    if !list.outages.is_empty() {
+        lines.push(format_row(["SITE", "STATE", "CAUSE", "SINCE", "CAPACITY"]));
+    } else if list.is_current {
+        lines.push("All sites are reachable and in service".into());
+    }
+    lines.extend(list.outages.iter().map(|outage| {
+        format_row([
+            &outage.site_id.to_string(),
+            if outage.is_reachable {
+                "out of service"
+            } else {
+                "unreachable"
+            },
+            if outage.cause == OutageCause::Maintenance {
+                "maintenance"
+            } else {
+                "fault"
+            },
+            &format_time(outage.since_ms),
+            &format_quantity(outage.capacity_wh, "Wh"),
+        ])
+    }));
+    lines
+}

@@ -1,0 +1,37 @@
+//! `nexbridge iec104`.
+
+use crate::gateway::{OperatorArguments, parse_hold};
+use nexbridge_gateway::station::{StationOptions, run_station};
+use std::net::{IpAddr, SocketAddr};
+use std::process::ExitCode;
+use std::time::Duration;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The station's TCP address; beyond loopback it requires --allow-peer
+    #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:2404")]
+    listen: SocketAddr,
+    /// The controlling stations that may connect, besides loopback
+    #[arg(long, value_name = "IP", value_delimiter = ',')]
+    allow_peer: Vec<IpAddr>,
+    /// The common address of the ASDUs
+    #[arg(long, value_name = "ADDRESS", default_value = "1", value_parser = clap::value_parser!(u16).range(1..65535))]
+    common_address: u16,
+    /// How long a setpoint stays in force without a newer one
+    #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = parse_hold)]
+    hold: Duration,
+    #[command(flatten)]
+    operator: OperatorArguments,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let (client, operator, _) = arguments.operator.create_operator()?;
+    let options = StationOptions {
+        listen: arguments.listen,
+        common_address: arguments.common_address,
+        allowed_peers: arguments.allow_peer,
+        hold: arguments.hold,
+    };
+    run_station(options, client, operator)?;
+    Ok(ExitCode::SUCCESS)
+}

@@ -1,0 +1,49 @@
+//! Arguments and output of the commands that run at a site or gateway.
+//!
+//! Exit codes: 0 for success, 1 for a failed check, 2 for bad input or any other error.
+
+// It comes first, so that its `println!` is in scope in the other modules.
+#[macro_use]
+pub mod output;
+
+pub mod gateway;
+mod iec104;
+mod ledger;
+pub mod ratings;
+mod site;
+
+use std::process::ExitCode;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Run or administer one site
+    Site(site::Arguments),
+    /// Run one gateway
+    Gateway(gateway::Arguments),
+    /// Accept a grid operator's setpoints over IEC 60870-5-104
+    Iec104(iec104::Arguments),
+    /// Read, export or verify settlement ledgers
+    Ledger(ledger::Arguments),
+}
+
+impl Command {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        match self {
+            Self::Site(arguments) => site::run(arguments),
+            Self::Gateway(arguments) => gateway::run(arguments),
+            Self::Iec104(arguments) => iec104::run(arguments),
+            Self::Ledger(arguments) => ledger::run(arguments),
+        }
+    }
+}
+
+/// Starts the logger, calls `run_command`, and prints its error.
+pub fn run_main(run_command: impl FnOnce() -> anyhow::Result<ExitCode>) -> ExitCode {
+    env_logger::Builder::from_env(env_logger::Env::new().filter_or("NEXBRIDGE_LOG", "info"))
+        .format_target(false)
+        .init();
+    run_command().unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::from(2)
+    })
+}

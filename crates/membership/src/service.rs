@@ -1,0 +1,284 @@
+//! The membership service of a site or gateway.
+
+use crate::census::{CENSUS_TIMEOUT, Census, Outbox};
+use crate::collector::{CensusHandler, Collector};
+use crate::message::{Body, Message, Query, SiteState, Summary};
+use nexbridge_types::node_id::MAX_GATEWAY_COUNT;
+use nexbridge_types::{
+    Channel, FleetParameters, Instant, NodeId, RoundReport, Service, ServiceEvent, ServiceOutput,
+};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
+
+/// A census waits this long for a link that has gone down, which bridges bursts of loss.
+const LINK_DOWN_TIMEOUT: Duration = Duration::from_secs(2);
+/// Notices are repeated instead of acknowledged. Every census message carries the state too.
+const NOTICE_COUNT: u8 = 3;
+const NOTICE_INTERVAL: Duration = Duration::from_millis(200);
+
+#[derive(Default)]
+struct SharedSiteState {
+    is_drained: AtomicBool,
+    /// The newest saved interval plus 1, or 0 for none.
+    saved_interval_count: AtomicU64,
+}
+
+/// Sets what a site reports about itself, from any thread.
+#[derive(Clone, Default)]
+pub struct SiteStateHandle(Arc<SharedSiteState>);
+
+impl SiteStateHandle {
+    /// Marks the site as drained for maintenance. Its neighbors remember that while it is offline.
+    pub fn set_drained(&self, is_drained: bool) {
+        self.0.is_drained.store(is_drained, Ordering::Relaxed);
+    }
+
+    /// Sets the newest interval that the site has saved on all of its links.
+    pub fn set_saved_interval(&self, interval: Option<u64>) {
+        let count = interval.map_or(0, |interval| interval.saturating_add(1));
+        self.0.saved_interval_count.store(count, Ordering::Relaxed);
+    }
+}
+
+#[derive(Default)]
+struct Neighbor {
+    down_since: Option<Instant>,
+    is_drained: bool,
+}
+
+pub struct MembershipService {
+    id: NodeId,
+    shared_state: SiteStateHandle,
+    is_drained: bool,
+    is_in_service: bool,
+    /// The time of the next notice and the number that remain.
+    pending_notices: Option<(Instant, u8)>,
+    /// The neighbors whose link has been up at least once.
+    neighbors: BTreeMap<NodeId, Neighbor>,
+    /// By gateway index.
+    censuses: BTreeMap<u8, Census>,
+    collector: Option<Box<Collector>>,
+    /// Drained after every event, which adds at most one message per link and census.
+    outbox: Outbox,
+}
+
+impl MembershipService {
+    /// Creates a service that answers censuses and starts none.
+    pub fn new(id: NodeId) -> Self {
+        Self {
+            id,
+            shared_state: SiteStateHandle::default(),
+            is_drained: false,
+            is_in_service: false,
+            pending_notices: None,
+            neighbors: BTreeMap::new(),
+            censuses: BTreeMap::new(),
+            collector: None,
+            outbox: Outbox::new(),
+        }
+    }
+
+    /// Creates a gateway's service, which also takes censuses and passes their results to `handler`.
+    pub fn with_collector(
+        gateway_index: u8,
+        parameters: FleetParameters,
+        handler: CensusHandler,
+    ) -> Self {
+        Self {
+            collector: Some(Box::new(Collector::new(gateway_index, parameters, handler))),
+            ..Self::new(NodeId::from_gateway_index(gateway_index))
+        }
+    }
+
+    pub fn get_state_handle(&self) -> SiteStateHandle {
+        self.shared_state.clone()
+    }
+
+    fn handle_round(&mut self, now: Instant, report: &RoundReport) {
+        self.is_in_service = report.is_in_service;
+        let Some(collector) = &mut self.collector else {
+            return;
+        };
+        let is_running = self.censuses.contains_key(&collector.gateway_index);
+        if let Some(query) = collector.handle_round(now, report, is_running) {
+            self.join_census(now, query, CENSUS_TIMEOUT, None);
+        }
+    }
+
+    fn join_census(
+        &mut self,
+        now: Instant,
+        query: Query,
+        time_to_live: Duration,
+        parent: Option<NodeId>,
+    ) {
+        let (mut summary, mut entries) = (Summary::default(), Vec::new());
+        if !self.id.is_gateway() {
+            let state = match (self.is_drained, self.is_in_service) {
+                (true, _) => SiteState::Drained,
+                (false, true) => SiteState::InService,
+                (false, false) => SiteState::OutOfService,
+            };
+            let saved_interval = self
+                .shared_state
+                .0
+                .saved_interval_count
+                .load(Ordering::Relaxed)
+                .checked_sub(1);
+            summary = Summary::from_site((self.id, state), saved_interval, &query);
+            entries.extend(query.is_listing.then_some((self.id, state)));
+        }
+        let offline_drained_peers = (self.neighbors.iter()).filter(|(_, neighbor)| {
+            query.is_listing && neighbor.is_drained && neighbor.down_since.is_some()
+        });
+        entries.extend(offline_drained_peers.map(|(peer, _)| (*peer, SiteState::OfflineDrained)));
+        let mut census = Census::new(query, now + time_to_live, parent, summary, entries);
+        census.start(now, iter_connected_peers(&self.neighbors), &mut self.outbox);
+        self.censuses.insert(query.gateway_index, census);
+    }
+
+    fn handle_message(&mut self, now: Instant, peer: NodeId, message: Message) {
+        self.neighbors.entry(peer).or_default().is_drained = message.is_drained;
+        match message.body {
+            Body::Notice => {}
+            Body::Request {
+                query,
+                time_to_live_ms,
+                offset,
+            } => match self.censuses.get_mut(&query.gateway_index) {
+                Some(census) if census.query == query => {
+                    census.handle_request(peer, offset, &mut self.outbox)
+                }
+                Some(census) if census.query.started_at >= query.started_at => {}
+                _ => {
+                    let is_own = self.id.get_gateway_index() == Some(query.gateway_index);
+                    if !is_own && time_to_live_ms > 0 && query.gateway_index < MAX_GATEWAY_COUNT {
+                        let time_to_live =
+                            Duration::from_millis(time_to_live_ms.into()).min(CENSUS_TIMEOUT);
+                        self.join_census(now, query, time_to_live, Some(peer));
+                    }
+                }
+            },
+            Body::Reply { query, page } => {
+                if let Some(census) = self.censuses.get_mut(&query.gateway_index)
+                    && census.query == query
+                {
+                    census.handle_page(now, peer, page, &mut self.outbox);
+                }
+            }
+        }
+    }
+
+    fn handle_link_up(&mut self, now: Instant, peer: NodeId, is_new_session: bool) {
+        let neighbor = self.neighbors.entry(peer).or_default();
+        neighbor.down_since = None;
+        if is_new_session {
+            neighbor.is_drained = false;
+            for census in self.censuses.values_mut() {
+                census.handle_peer_restart(peer, &mut self.outbox);
+            }
+        }
+        if self.is_drained {
+            self.pending_notices = Some((now, NOTICE_COUNT));
+        }
+    }
+
+    fn queue_notices(&mut self, now: Instant) {
+        let is_drained = self.shared_state.0.is_drained.load(Ordering::Relaxed);
+        if is_drained != self.is_drained {
+            self.is_drained = is_drained;
+            self.pending_notices = Some((now, NOTICE_COUNT));
+        }
+        if let Some((_, count)) = self.pending_notices.take_if(|(due_at, _)| *due_at <= now) {
+            self.pending_notices = (count > 1).then_some((now + NOTICE_INTERVAL, count - 1));
+            self.outbox
+                .extend(iter_connected_peers(&self.neighbors).map(|peer| (peer, Body::Notice)));
+        }
+    }
+
+    fn advance_censuses(&mut self, now: Instant) {
+        self.censuses.retain(|_, census| now < census.expires_at);
+        let is_lost = |peer| {
+            (self.neighbors.get(&peer)).is_none_or(|neighbor| {
+                neighbor
+                    .down_since
+                    .is_some_and(|since| now - since >= LINK_DOWN_TIMEOUT)
+            })
+        };
+        for census in self.censuses.values_mut() {
+            census.handle_timeout(now, is_lost, &mut self.outbox);
+        }
+        if let Some(collector) = &mut self.collector
+            && let Some(census) = self.censuses.get_mut(&collector.gateway_index)
+            && census.is_finished()
+        {
+            collector.handle_finished(now, census);
+            self.censuses.remove(&collector.gateway_index);
+        }
+    }
+}
+
+fn iter_connected_peers(neighbors: &BTreeMap<NodeId, Neighbor>) -> impl Iterator<Item = NodeId> {
+    (neighbors.iter())
+        .filter(|(_, neighbor)| neighbor.down_since.is_none())
+        .map(|(peer, _)| *peer)
+}
+
+impl Service for MembershipService {
+    fn get_channel(&self) -> Option<Channel> {
+        Some(Channel::Membership)
+    }
+
+    fn handle_event(&mut self, now: Instant, event: &ServiceEvent) {
+        match event {
+            ServiceEvent::LinkUp {
+                peer,
+                is_new_session,
+            } => self.handle_link_up(now, *peer, *is_new_session),
+            ServiceEvent::LinkDown { peer } => {
+                self.neighbors
+                    .entry(*peer)
+                    .or_default()
+                    .down_since
+                    .get_or_insert(now);
+            }
+            ServiceEvent::Message { peer, payload } => {
+                if let Ok(message) = postcard::from_bytes(payload) {
+                    self.handle_message(now, *peer, message);
+                }
+            }
+            ServiceEvent::Round(report) => self.handle_round(now, report),
+            ServiceEvent::ManifestChanged(manifest) => {
+                self.neighbors
+                    .retain(|peer, _| manifest.neighbors.iter().any(|member| member.id == *peer));
+                if let Some(collector) = &mut self.collector {
+                    collector.handle_parameters(now, manifest.parameters.clone());
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn poll_output(&mut self, now: Instant) -> Option<ServiceOutput> {
+        if self.outbox.is_empty() {
+            self.queue_notices(now);
+            self.advance_censuses(now);
+        }
+        let (peer, body) = self.outbox.pop_front()?;
+        let message = Message {
+            is_drained: self.is_drained,
+            body,
+        };
+        let payload = postcard::to_stdvec(&message).expect("encoding into a Vec is infallible");
+        Some(ServiceOutput::Send { peer, payload })
+    }
+
+    fn poll_timeout(&self) -> Option<Instant> {
+        let retries = self.censuses.values().filter_map(Census::poll_timeout);
+        retries
+            .chain(self.pending_notices.map(|(due_at, _)| due_at))
+            .min()
+    }
+}

@@ -1,0 +1,15 @@
+//! Battery models and a SunSpec server for them.
+//!
+//! [`BatteryModel`] and [`BatteryBank`] are free of I/O.
+
+mod bank;
+pub mod control;
+#[cfg(test)]
+mod fuzz_tests;
+mod model;
+mod scenario;
+mod server;
+
+pub use bank::{BatteryBank, POWER_SAMPLE_INTERVAL, PowerSample};
+pub use model::{BatteryModel, BatteryParameters, LimitViolations, Misbehavior};
+pub use server::{BatteryServer, Session, SessionError, TraceOptions};

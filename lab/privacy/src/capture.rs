@@ -1,0 +1,125 @@
+//! Decodes the file that `site --capture` writes.
+
+use anyhow::{Context, Result};
+use nexbridge_protocol::lanes::get_wire_layout;
+use nexbridge_protocol::wire::DatagramError;
+use nexbridge_protocol::wire::datagram::LinkHeader;
+use nexbridge_protocol::wire::frame::{EpochFrame, Frame};
+use nexbridge_push_sum::Message;
+use nexbridge_settlement::{decode_epoch_message, format_message};
+use nexbridge_site::capture::CapturedDatagram;
+use nexbridge_types::Channel;
+use serde_json::{Value, json};
+use std::fs::File;
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+
+/// Yields one JSON object per datagram of the capture file, or only those of the link to `peer`.
+pub fn decode_capture(
+    path: &Path,
+    peer: Option<String>,
+) -> Result<impl Iterator<Item = Result<Value>>> {
+    let name = path.display();
+    let file = File::open(path).with_context(|| format!("cannot read {name}"))?;
+    let lines = BufReader::new(file).lines().zip(1u64..);
+    Ok(lines.filter_map(move |(line, number)| {
+        let parse_line = || anyhow::Ok(serde_json::from_str::<CapturedDatagram>(&line?)?);
+        let datagram = parse_line()
+            .with_context(|| format!("{name}, line {number}: expected a captured datagram"));
+        match datagram {
+            Ok(datagram) if peer.as_ref().is_some_and(|peer| *peer != datagram.peer) => None,
+            datagram => Some(datagram.map(describe_datagram)),
+        }
+    }))
+}
+
+fn describe_datagram(datagram: CapturedDatagram) -> Value {
+    let (mut input, mut frames) = (&datagram.plaintext[..], Vec::new());
+    let outcome = LinkHeader::decode(&mut input).and_then(|header| {
+        while !input.is_empty() {
+            frames.push(describe_frame(&Frame::decode(&mut input)?));
+        }
+        Ok::<_, DatagramError>(header)
+    });
+    json!({
+        "index": datagram.index,
+        "time_s": datagram.time_s,
+        "peer": datagram.peer,
+        "direction": if datagram.is_sent { "sent" } else { "received" },
+        "length": datagram.plaintext.len(),
+        "is_request": outcome.is_ok_and(|header| header.is_request),
+        "is_malformed": outcome.is_err(),
+        "frames": frames,
+    })
+}
+
+fn describe_frame(frame: &Frame) -> Value {
+    match frame {
+        Frame::Epoch(frame) => describe_epoch_frame(frame),
+        Frame::Setpoint {
+            setpoint,
+            remaining_lifetime_ms,
+        } => json!({
+            "type": "setpoint",
+            "sequence": setpoint.value.sequence,
+            "power_w": setpoint.value.power.0,
+            "remaining_lifetime_ms": remaining_lifetime_ms,
+        }),
+        Frame::SetpointAcknowledgement(id) => {
+            json!({ "type": "setpoint_acknowledgement", "sequence": id.sequence })
+        }
+        Frame::Message { channel, payload } => {
+            let settlement_payload = (*channel == Channel::Settlement).then_some(*payload);
+            let clearing = settlement_payload.and_then(decode_epoch_message);
+            json!({
+                "type": format!("{channel:?}").to_lowercase(),
+                "payload": hex::encode(payload),
+                "description": settlement_payload.and_then(format_message),
+            "attempt": clearing.map(|(id, _)| (id.interval, id.number, id.priority, id.tiebreaker)),
+                "message": clearing.map(|(_, message)| describe_message(&message, usize::MAX)),
+            })
+        }
+    }
+}
+
+fn describe_epoch_frame(frame: &EpochFrame) -> Value {
+    let announcement = frame.announcement.map(|announcement| {
+        json!({
+            "initiator": announcement.initiator.to_string(),
+            "lane_exponent": announcement.unit.exponent,
+            "age_ms": announcement.age.as_millis(),
+            "fleet_time_ms": announcement.time.get_time().map(|time| time.0),
+            "result": announcement.result.map(|result| json!({
+                "sequence": result.sequence,
+                "gateways": result.gateways.0,
+                "lane_exponent": result.totals.unit.exponent,
+                "totals": result.totals.lanes,
+            })),
+        })
+    });
+    json!({
+        "type": "epoch",
+        "rank": frame.id.rank.0,
+        "sequence": frame.id.sequence,
+        "announcement": announcement,
+        "message": describe_message(&frame.message, get_wire_layout(frame.finish).1),
+    })
+}
+
+fn describe_message<const N: usize>(message: &Message<N>, max_lane_count: usize) -> Value {
+    match message {
+        Message::Cancel => json!({ "type": "cancel" }),
+        Message::Decline => json!({ "type": "decline" }),
+        Message::GatherAcknowledgement => json!({ "type": "gather_acknowledgement" }),
+        Message::Transfer {
+            stage,
+            running_sum,
+            is_to_parent,
+        } => json!({
+            "type": "transfer",
+            "stage": stage,
+            "is_to_parent": is_to_parent,
+            "running_sum": running_sum.0[..max_lane_count.min(N)],
+        }),
+    }
+}

@@ -1,0 +1,27 @@
+//! Measures what link traffic reveals about charge levels. `docs/privacy.md` has the threat model.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `plan` | Chooses the fleets of an audit, and stores and merges its shards |
+//! | `experiment` | Runs one fleet in the simulator, with its faults and attacks |
+//! | `observer` | Reduces a stream of datagrams to a few statistics per time window |
+//! | `regression`, `estimator` | Turn statistics into estimates, fitted on other fleets |
+//! | `report`, `plot` | Compare the errors with the bounds |
+//! | `capture` | Stores and decodes the plaintext of a site's own links |
+
+mod capture;
+mod estimator;
+mod experiment;
+mod observer;
+mod plan;
+mod plot;
+mod record;
+mod regression;
+mod report;
+
+pub use capture::decode_capture;
+pub use estimator::Observer;
+pub use observer::{CAPACITY_LANE, STORED_ENERGY_LANE};
+pub use plan::{AuditPlan, Shard, ShardIndex};
+pub use plot::write_plot;
+pub use report::Report;

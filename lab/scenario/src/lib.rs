@@ -1,0 +1,30 @@
+//! Scenario input, traces, promise checkers and reports.
+//!
+//! All times are seconds from time 0, when the fleet is up and a settlement interval begins.
+
+pub mod check;
+mod fault;
+mod generate;
+mod html;
+mod network;
+mod scenario;
+mod settings;
+mod timeline;
+pub mod traces;
+
+pub use check::{CentralDispatcher, Report, Verdict, check_promises};
+pub use fault::{Fault, FaultAction, read_faults, write_faults};
+pub use generate::{
+    FaultPreset, GenerateError, GeneratorOptions, SetpointPattern, generate_scenario,
+};
+pub use html::write_report;
+pub use network::{Delivery, NetworkModel};
+pub use nexbridge_tables::error::FileError;
+pub use nexbridge_tables::input::{
+    Link, MAX_SITE_COUNT, SetpointRow, Site, read_links, read_setpoints, read_sites, write_links,
+    write_setpoints, write_sites,
+};
+pub use scenario::{SETPOINT_REPEAT_PERIOD_S, Scenario};
+pub use settings::Settings;
+pub use timeline::{DiskState, FaultEvent, NodeChange, build_timeline, compute_snapshot_time_s};
+pub use traces::Traces;

@@ -1,0 +1,89 @@
+//! A scenario directory.
+
+use crate::{Fault, Settings, read_faults, write_faults};
+use nexbridge_tables::error::{FileError, WithPath};
+use nexbridge_tables::input::{self, Link, SetpointRow, Site};
+use nexbridge_types::NodeId;
+use std::path::Path;
+
+/// The operator repeats an unchanged setpoint with this period.
+pub const SETPOINT_REPEAT_PERIOD_S: f64 = 10.0;
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Scenario {
+    /// Sorted by id.
+    pub sites: Vec<Site>,
+    /// Links between sites, sorted. The fleet's manifest adds the gateway links.
+    pub links: Vec<Link>,
+    /// Sorted by time.
+    pub setpoints: Vec<SetpointRow>,
+    /// Sorted by time.
+    pub faults: Vec<Fault>,
+    pub settings: Settings,
+}
+
+impl Scenario {
+    pub const FILE_NAMES: [&str; 5] = [
+        "scenario.toml",
+        "sites.csv",
+        "links.csv",
+        "setpoints.csv",
+        "faults.csv",
+    ];
+
+    pub fn load(directory: &Path) -> Result<Self, FileError> {
+        let settings = Settings::load(&directory.join("scenario.toml"))?;
+        let sites = input::read_sites(&directory.join("sites.csv"))?;
+        let links = input::read_links(&directory.join("links.csv"), Some(&sites))?;
+        let setpoints = input::read_setpoints(&directory.join("setpoints.csv"))?;
+        let faults_path = directory.join("faults.csv");
+        let faults = match faults_path.exists() {
+            true => read_faults(&faults_path, &sites, settings.gateway_count)?,
+            false => Vec::new(),
+        };
+        Ok(Self {
+            sites,
+            links,
+            setpoints,
+            faults,
+            settings,
+        })
+    }
+
+    /// Creates `directory` and writes all five files.
+    pub fn save(&self, directory: &Path) -> Result<(), FileError> {
+        std::fs::create_dir_all(directory).with_path(directory)?;
+        self.settings.save(&directory.join("scenario.toml"))?;
+        input::write_sites(&directory.join("sites.csv"), &self.sites)?;
+        input::write_links(&directory.join("links.csv"), &self.links)?;
+        input::write_setpoints(&directory.join("setpoints.csv"), &self.setpoints)?;
+        write_faults(&directory.join("faults.csv"), &self.faults)
+    }
+
+    pub fn find_site_index(&self, id: NodeId) -> Option<usize> {
+        input::find_site_index(&self.sites, id)
+    }
+
+    /// Every submission before the end of the run: each setpoint, and a repetition every 10 s until
+    /// the next one.
+    pub fn build_setpoint_schedule(&self) -> Vec<SetpointRow> {
+        let mut schedule = Vec::new();
+        for (index, setpoint) in self.setpoints.iter().enumerate() {
+            let next_time_s = self
+                .setpoints
+                .get(index + 1)
+                .map_or(f64::INFINITY, |next| next.time_s);
+            let end_s = next_time_s.min(self.settings.duration_s);
+            // The margin keeps rounding from placing a repetition just before the next setpoint.
+            let repetition_times = (1..)
+                .map(|count| setpoint.time_s + f64::from(count) * SETPOINT_REPEAT_PERIOD_S)
+                .take_while(|time_s| *time_s < end_s - 1e-6);
+            schedule.extend((setpoint.time_s < end_s).then_some(*setpoint));
+            schedule.extend(repetition_times.map(|time_s| SetpointRow {
+                time_s,
+                ..*setpoint
+            }));
+        }
+        schedule
+    }
+}

@@ -1,0 +1,103 @@
+//! `scenario.toml`.
+
+use nexbridge_tables::error::{FileError, WithPath, check_range};
+use nexbridge_tables::input::MAX_TIME_S;
+use nexbridge_tables::table::read_text;
+use nexbridge_types::manifest::{DEFAULT_EPOCH_PERIOD_MS, Finish};
+use nexbridge_types::node_id::MAX_GATEWAY_COUNT;
+use serde::{Deserialize, Serialize};
+use std::path::Path;
+
+/// The defaults are the reference conditions.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    pub duration_s: f64,
+    /// Datagram loss in each direction.
+    pub loss_percent: f64,
+    pub round_trip_ms: f64,
+    /// Upper bound of a uniform delay that is added to the round trip, half in each direction.
+    pub jitter_ms: f64,
+    pub settlement_interval_s: u32,
+    /// Length of a loss burst on one direction of a link. With 0, losses are independent.
+    pub loss_burst_s: f64,
+    pub duplicate_percent: f64,
+    /// Share of the datagrams that are held 10 ms longer, so that later ones pass them.
+    pub reorder_percent: f64,
+    pub gateway_count: u8,
+    pub finish: Finish,
+    pub epoch_period_ms: u32,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            duration_s: 70.0,
+            loss_percent: 2.0,
+            round_trip_ms: 40.0,
+            jitter_ms: 10.0,
+            settlement_interval_s: 300,
+            loss_burst_s: 0.0,
+            duplicate_percent: 0.0,
+            reorder_percent: 0.0,
+            gateway_count: 3,
+            finish: Finish::default(),
+            epoch_period_ms: DEFAULT_EPOCH_PERIOD_MS,
+        }
+    }
+}
+
+impl Settings {
+    pub fn load(path: &Path) -> Result<Self, FileError> {
+        let text = read_text(path)?;
+        let settings: Self = toml::from_str(&text).with_path(path)?;
+        settings.validate().map_err(|(key, message)| {
+            let mut lines = text.lines().zip(1..);
+            let line = lines.find(|(line, _)| line.trim_start().starts_with(key));
+            FileError {
+                line: line.map(|(_, number)| number),
+                ..FileError::new(path, message)
+            }
+        })?;
+        Ok(settings)
+    }
+
+    pub fn save(&self, path: &Path) -> Result<(), FileError> {
+        std::fs::write(path, toml::to_string(self).with_path(path)?).with_path(path)
+    }
+
+    /// Returns the first key whose value is out of range, and a message.
+    pub(crate) fn validate(&self) -> Result<(), (&'static str, String)> {
+        let limits = [
+            ("duration_s", self.duration_s, 0.01, MAX_TIME_S),
+            ("loss_percent", self.loss_percent, 0.0, 100.0),
+            ("round_trip_ms", self.round_trip_ms, 0.0, 10_000.0),
+            ("jitter_ms", self.jitter_ms, 0.0, 10_000.0),
+            (
+                "settlement_interval_s",
+                self.settlement_interval_s.into(),
+                1.0,
+                MAX_TIME_S,
+            ),
+            ("loss_burst_s", self.loss_burst_s, 0.0, 3_600.0),
+            ("duplicate_percent", self.duplicate_percent, 0.0, 100.0),
+            ("reorder_percent", self.reorder_percent, 0.0, 100.0),
+            (
+                "gateway_count",
+                self.gateway_count.into(),
+                1.0,
+                MAX_GATEWAY_COUNT.into(),
+            ),
+            (
+                "epoch_period_ms",
+                self.epoch_period_ms.into(),
+                50.0,
+                10_000.0,
+            ),
+        ];
+        for (key, value, minimum, maximum) in limits {
+            check_range(key, value, minimum..=maximum).map_err(|message| (key, message))?;
+        }
+        Ok(())
+    }
+}

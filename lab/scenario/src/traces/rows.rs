@@ -1,0 +1,110 @@
+//! One row type per file of an output directory.
+
+use nexbridge_types::NodeId;
+pub use nexbridge_types::ledger_rows::{RecordRow, RecordState, SaveRow, StatementRow};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+/// A row of a CSV trace. The header is written even if there are no rows.
+pub trait TraceRow: Serialize + DeserializeOwned {
+    const FILE_NAME: &'static str;
+    const HEADER: &'static str;
+}
+
+macro_rules! trace_row {
+    ($file_name:literal, $(#[$attribute:meta])* $name:ident {
+        $first:ident: $first_type:ty, $($(#[$field_attribute:meta])* $field:ident: $field_type:ty,)*
+    }) => {
+        #[doc = concat!("A row of `", $file_name, "`.")]
+        $(#[$attribute])*
+        #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+        pub struct $name {
+            pub $first: $first_type,
+            $($(#[$field_attribute])* pub $field: $field_type,)*
+        }
+
+        impl TraceRow for $name {
+            const FILE_NAME: &'static str = $file_name;
+            const HEADER: &'static str = concat!(stringify!($first), $(",", stringify!($field)),*);
+        }
+    };
+}
+
+trace_row! { "power.csv",
+    /// The sum over all battery models, every 10 ms.
+    PowerRow { time_s: f64, total_power_w: f64, }
+}
+
+trace_row! { "batteries.csv",
+    /// Every site at every whole second. A thinned trace keeps all sites at fewer times, which must
+    /// include time 0 and the ends of the settlement intervals.
+    BatteryRow {
+        time_s: f64,
+        site_id: NodeId,
+        power_w: f64,
+        soc_percent: f64,
+        /// Discharged minus charged energy.
+        net_energy_wh: f64,
+    }
+}
+
+impl TraceRow for RecordRow {
+    const FILE_NAME: &'static str = "records.csv";
+    const HEADER: &'static str = "holder,site_a,site_b,interval,energy_wh,state";
+}
+
+impl TraceRow for StatementRow {
+    const FILE_NAME: &'static str = "statements.csv";
+    const HEADER: &'static str = "site_id,interval,metered_wh,fair_share_wh,carried_wh";
+}
+
+impl TraceRow for SaveRow {
+    const FILE_NAME: &'static str = "saves.csv";
+    const HEADER: &'static str = "time_s,holder,site_a,site_b,interval,energy_wh";
+}
+
+trace_row! { "resources.csv",
+    /// Optional: the mean cost of one site process during the run.
+    ResourceRow {
+        site_id: NodeId,
+        /// Of one core.
+        cpu_percent: Option<f64>,
+        pss_bytes: Option<f64>,
+        /// IP and UDP headers included.
+        sent_bytes_per_s: Option<f64>,
+    }
+}
+
+/// A line of `status.jsonl`. `None` means that the gateway reported no such figure.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct StatusRow {
+    pub time_s: f64,
+    pub commanded_w: Option<i64>,
+    pub delivered_w: Option<i64>,
+    pub shortfall_w: Option<i64>,
+    pub reachable_site_count: Option<u32>,
+    pub unreachable_site_count: Option<u32>,
+    pub unreachable_capacity_wh: Option<i64>,
+    pub age_s: Option<f64>,
+    /// Whether the gateway reported that balancing is limited by power.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub is_balancing_power_limited: Option<bool>,
+}
+
+/// Optional `run.json`: figures of the whole run.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct RunFigures {
+    /// From the launch of the first process until the fleet was up.
+    pub startup_s: Option<f64>,
+    /// Setpoints beyond a power or charge limit that the battery models received.
+    pub limit_violation_count: Option<u64>,
+    /// Processes that exited without an injected fault.
+    pub unexpected_exit_count: Option<u64>,
+    /// Epoch results that the simulator compared with the sum of their inputs.
+    pub audited_result_count: Option<u64>,
+    /// Audited results that differed from the sum of their inputs.
+    pub wrong_result_count: Option<u64>,
+    /// Further figures by name, which the report shows unchanged.
+    pub other: std::collections::BTreeMap<String, f64>,
+}

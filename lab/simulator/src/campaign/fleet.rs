@@ -1,0 +1,74 @@
+//! Draws a small fleet, its network conditions and its setpoints.
+
+use anyhow::Result;
+use nexbridge_fleet::topology::mesh::MeshKind;
+use nexbridge_scenario::{GeneratorOptions, Scenario, Settings, generate_scenario};
+use nexbridge_types::{Energy, Power};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+const DURATION_S: f64 = 110.0;
+const SETTLEMENT_INTERVAL_S: u32 = 30;
+
+pub fn choose_item<T: Copy>(items: &[T], rng: &mut impl Rng) -> T {
+    *items.choose(rng).expect("items is not empty")
+}
+
+pub fn generate_fleet(rng: &mut impl Rng) -> Result<Scenario> {
+    let site_count = rng.random_range(5..=24);
+    let settings = Settings {
+        duration_s: DURATION_S,
+        settlement_interval_s: SETTLEMENT_INTERVAL_S,
+        loss_percent: choose_item(&[0.0, 2.0, 2.0, 5.0], rng),
+        loss_burst_s: choose_item(&[0.0, 0.0, 0.1, 0.3, 1.0], rng),
+        round_trip_ms: choose_item(&[4.0, 40.0, 40.0, 100.0], rng),
+        jitter_ms: choose_item(&[0.0, 10.0, 10.0, 50.0], rng),
+        duplicate_percent: choose_item(&[0.0, 0.0, 10.0], rng),
+        reorder_percent: choose_item(&[0.0, 0.0, 20.0], rng),
+        gateway_count: choose_item(&[1, 3, 3, 3, 5], rng),
+        ..Settings::default()
+    };
+    let mut scenario = generate_scenario(&GeneratorOptions {
+        site_count,
+        seed: rng.random(),
+        settings,
+        setpoint_spacing_s: choose_item(&[10.0, 10.0, 25.0], rng),
+        // From the reference's 4% of the rating to more than the fleet can deliver.
+        peak_mw: Some(site_count as f64 * choose_item(&[0.045, 0.3, 0.3, 2.0], rng)),
+        initial_soc_percent: choose_item(
+            &[None, None, Some((49.5, 50.5)), Some((20.0, 80.0))],
+            rng,
+        )
+        .map(|(low, high)| low..=high),
+        mesh: choose_item(
+            &[
+                MeshKind::Random,
+                MeshKind::SmallWorld,
+                MeshKind::TwoRegions,
+                MeshKind::Ring,
+            ],
+            rng,
+        ),
+        ..GeneratorOptions::default()
+    })?;
+    if rng.random_bool(0.3) {
+        // Sparse meshes have bridges, leaves and sometimes islands.
+        scenario.links.retain(|_| rng.random_bool(0.6));
+    }
+    if rng.random_bool(0.3) {
+        let site = &mut scenario.sites[rng.random_range(0..site_count)];
+        let nameplate = &mut site.nameplate;
+        match rng.random_range(0..5) {
+            0 => site.initial_soc_percent = 0.0,
+            1 => site.initial_soc_percent = 100.0,
+            2 => nameplate.max_charge = Power::ZERO,
+            3 => nameplate.max_discharge = Power::ZERO,
+            _ => {
+                nameplate.capacity = Energy(nameplate.capacity.0 * 50);
+                nameplate.max_charge = Power(nameplate.max_charge.0 * 50);
+                nameplate.max_discharge = Power(nameplate.max_discharge.0 * 50);
+            }
+        }
+    }
+    Ok(scenario)
+}

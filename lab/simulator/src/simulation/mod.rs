@@ -1,0 +1,380 @@
+//! Runs a scenario: advances the shards window by window, and applies setpoints and faults between windows.
+
+mod evidence;
+
+use crate::audit::Audit;
+use crate::capture::{Capture, Recorder};
+use crate::clock::{NEVER, TimeBase, WALL_ORIGIN};
+use crate::executor::run_windows;
+use crate::host::Host;
+use crate::operator::Operator;
+use crate::schedule::{Action, build_schedule};
+use crate::shard::Shard;
+use crate::traffic::Traffic;
+use crate::world::{World, encode_address};
+use anyhow::Result;
+use nexbridge_battery::TrueCharge;
+use nexbridge_battery_simulator::{BatteryBank, BatteryModel};
+use nexbridge_fleet::{FleetSettings, FleetSpecification};
+use nexbridge_gateway::api::Status;
+use nexbridge_gateway::client::{RENEWAL_INTERVAL, Receipt};
+use nexbridge_protocol::Masking;
+use nexbridge_runner::needs_renewal;
+use nexbridge_scenario::{NetworkModel, Scenario, Traces};
+use nexbridge_types::{Instant, Manifest, NodeId, Setpoint, Signed};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// From the start of the first process to time 0.
+const STARTUP_DURATION: Duration = Duration::from_secs(15);
+/// The delay of a link whose configured round trip is shorter than twice this.
+const MIN_LINK_DELAY: Duration = Duration::from_micros(100);
+
+#[derive(Clone, Debug)]
+pub struct SimulationOptions {
+    pub seed: u64,
+    pub masking: Masking,
+    /// Whether to run on the current rayon thread pool instead of the calling thread.
+    pub is_parallel: bool,
+    /// Seconds between the rows of `batteries.csv`, besides those at interval ends.
+    pub battery_trace_interval_s: u64,
+    /// Whether to keep the power, battery and status traces, without which no promise can be checked.
+    pub is_tracing: bool,
+}
+
+impl Default for SimulationOptions {
+    fn default() -> Self {
+        Self {
+            seed: 0,
+            masking: Masking::Full,
+            is_parallel: false,
+            battery_trace_interval_s: 1,
+            is_tracing: true,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Outcome {
+    pub traces: Traces,
+    /// Summed over all nodes, start-up included.
+    pub traffic: Traffic,
+    /// Broken invariants that only full knowledge reveals.
+    pub violations: Vec<String>,
+}
+
+/// Sizes the process's thread pool, once. `None` is one thread per core.
+pub fn configure_threads(thread_count: Option<usize>) -> Result<()> {
+    let builder = rayon::ThreadPoolBuilder::new().num_threads(thread_count.unwrap_or(0));
+    Ok(builder.build_global()?)
+}
+
+pub struct Simulation<'a> {
+    scenario: &'a Scenario,
+    options: SimulationOptions,
+    world: World,
+    shards: Vec<Shard>,
+    operator: Operator,
+    /// Sorted by time.
+    actions: VecDeque<(Instant, Action)>,
+    now: Instant,
+    window_index: u64,
+    next_sample_s: u64,
+    /// Each host's traffic at time 0.
+    initial_traffic: Vec<Traffic>,
+    audit: Audit,
+    traces: Traces,
+}
+
+impl<'a> Simulation<'a> {
+    /// Builds the fleet. Its processes start 15 s before time 0, in the first call of [`Self::advance_to`].
+    pub fn new(scenario: &'a Scenario, options: SimulationOptions) -> Result<Self> {
+        let settings = &scenario.settings;
+        let mut rng = ChaCha8Rng::seed_from_u64(options.seed);
+        let specification = FleetSpecification {
+            sites: scenario
+                .sites
+                .iter()
+                .map(|site| (site.id, site.nameplate))
+                .collect(),
+            links: scenario.links.clone(),
+            gateway_count: settings.gateway_count,
+            settings: FleetSettings {
+                settlement_interval_s: settings.settlement_interval_s,
+                finish: settings.finish,
+                epoch_period_ms: settings.epoch_period_ms,
+                ..FleetSettings::new(WALL_ORIGIN)
+            },
+            key_seed: Some(rng.random()),
+        };
+        let mut host_indexes = 0..;
+        let fleet = specification.generate_fleet(|_| host_indexes.next().map(encode_address))?;
+        let node_manifests = fleet.manifest.build_node_manifests();
+        let time_base = TimeBase {
+            origin: Instant(0) + STARTUP_DURATION,
+        };
+        let world = World::new(
+            fleet.manifest,
+            time_base,
+            NetworkModel::new(settings, &scenario.faults, rng.random()),
+            options.masking,
+            Duration::from_micros((settings.round_trip_ms * 500.0) as u64).max(MIN_LINK_DELAY),
+        );
+        let shard_length = 1 << world.shard_bits;
+        let mut hosts = node_manifests
+            .into_iter()
+            .zip(fleet.secrets)
+            .enumerate()
+            .map(|(index, (manifest, secret))| {
+                Host::new(
+                    index as u32,
+                    index % shard_length,
+                    manifest,
+                    secret,
+                    SmallRng::from_rng(&mut rng),
+                )
+            });
+        let mut models = scenario
+            .sites
+            .iter()
+            .map(|site| BatteryModel::new(site.into()));
+        let shards = (0..world.manifest.members.len().div_ceil(shard_length))
+            .map(|index| {
+                let mut batteries = BatteryBank::new(models.by_ref().take(shard_length).collect());
+                batteries.start_sampling(time_base.origin);
+                Shard::new(
+                    index,
+                    hosts.by_ref().take(shard_length).collect(),
+                    batteries,
+                )
+            })
+            .collect();
+        let mut traces = Traces {
+            setpoints: scenario.build_setpoint_schedule(),
+            faults: scenario.faults.clone(),
+            gateway_links: (world.manifest.links.iter())
+                .filter(|(a, b)| !a.is_gateway() && b.is_gateway())
+                .map(|&(site, gateway)| (gateway, site))
+                .collect(),
+            ..Traces::default()
+        };
+        if options.is_tracing {
+            // A day has gigabytes of these rows, and every thread would wait while they are moved.
+            // If the reservation fails, the rows grow on demand.
+            let duration_s = settings.duration_s as u64;
+            let sample_count = duration_s / options.battery_trace_interval_s
+                + duration_s / u64::from(settings.settlement_interval_s)
+                + 2;
+            let row_count = scenario.sites.len().saturating_mul(sample_count as usize);
+            let _ = traces.batteries.try_reserve_exact(row_count);
+        }
+        Ok(Self {
+            scenario,
+            options,
+            world,
+            shards,
+            operator: Operator::new(fleet.operator),
+            actions: build_schedule(scenario, time_base),
+            now: Instant(0),
+            window_index: 0,
+            next_sample_s: 0,
+            initial_traffic: Vec::new(),
+            audit: Audit::default(),
+            traces,
+        })
+    }
+
+    pub fn get_manifest(&self) -> &Manifest {
+        &self.world.manifest
+    }
+
+    pub(crate) fn get_network(&self) -> &NetworkModel {
+        &self.world.network
+    }
+
+    /// Records the node's link to `peer`, or all of its links, from now on and across restarts.
+    pub fn start_capture(&mut self, id: NodeId, peer: Option<NodeId>) {
+        self.update_host(id, |host, _| host.set_recorder(Recorder::new(peer)));
+    }
+
+    /// Removes the node's captures, oldest first.
+    pub fn drain_captures(&mut self, id: NodeId) -> Vec<Capture> {
+        self.update_host(id, |host, _| {
+            host.recorder
+                .as_ref()
+                .map(Recorder::drain)
+                .unwrap_or_default()
+        })
+    }
+
+    /// Drops all datagrams between `a` and `b` for `duration`. The checkers do not know of this fault.
+    pub fn cut_link(&mut self, a: NodeId, b: NodeId, duration: Duration) {
+        self.world.cut_links.retain(|(_, until)| self.now < *until);
+        self.world
+            .cut_links
+            .push(((a.min(b), a.max(b)), self.now + duration));
+    }
+
+    /// The site's battery at the current time, with its true charge, power and energy.
+    pub fn inspect_battery(&mut self, site_id: NodeId) -> BatteryModel {
+        let now = self.now;
+        self.update_host(site_id, |host, batteries| {
+            batteries
+                .advance_model(host.battery_index.expect("site_id is a site"), now)
+                .clone()
+        })
+    }
+
+    pub fn get_charge_offset_percent(&mut self, site_id: NodeId) -> f64 {
+        self.update_host(site_id, |host, _| {
+            host.charge_offset
+                .apply(TrueCharge::from_percent(0.0))
+                .get_percent()
+        })
+    }
+
+    /// Runs every event before `time_s`, which may be negative during start-up.
+    pub fn advance_to(&mut self, time_s: f64) {
+        let end = self.world.time_base.to_instant(time_s);
+        while self.now < end {
+            let sample_time = self.world.time_base.to_instant(self.next_sample_s as f64);
+            let action_time = self.actions.front().map_or(NEVER, |(time, _)| *time);
+            let stop_time = end
+                .min(sample_time)
+                .min(action_time)
+                .min(self.operator.renew_at);
+            run_windows(
+                &mut self.shards,
+                &self.world,
+                (self.now, stop_time),
+                &mut self.window_index,
+                self.options.is_parallel,
+                |shard| {
+                    if stop_time == sample_time {
+                        shard.sample_power(sample_time);
+                    }
+                },
+            );
+            self.now = stop_time;
+            if self.now == sample_time {
+                self.record_samples();
+                self.next_sample_s += 1;
+            }
+            while let Some((_, action)) = self.actions.pop_front_if(|(time, _)| *time <= self.now) {
+                self.apply_action(action);
+            }
+            if self.operator.renew_at <= self.now {
+                self.renew_setpoint();
+            }
+        }
+    }
+
+    fn renew_setpoint(&mut self) {
+        self.operator.renew_at = self.now + RENEWAL_INTERVAL;
+        let newest = self
+            .operator
+            .history
+            .last()
+            .expect("a submission set renew_at");
+        let is_held = || {
+            self.iterate_hosts()
+                .any(|host| host.holds_setpoint(self.now, newest))
+        };
+        if (self.operator.receipt.as_ref()).is_some_and(|receipt| needs_renewal(receipt, is_held)) {
+            self.apply_action(Action::SubmitSetpoint(newest.value.power));
+        }
+    }
+
+    fn iterate_hosts(&self) -> impl DoubleEndedIterator<Item = &Host> {
+        self.shards.iter().flat_map(Shard::get_hosts)
+    }
+
+    fn fetch_statuses(&self) -> Vec<Status> {
+        let gateways = self
+            .iterate_hosts()
+            .rev()
+            .take_while(|host| host.id.is_gateway());
+        gateways
+            .filter_map(|host| host.fetch_status(self.now))
+            .collect()
+    }
+
+    /// # Panics
+    /// If `id` is not a member of the fleet.
+    fn update_host<T>(
+        &mut self,
+        id: NodeId,
+        update: impl FnOnce(&mut Host, &mut BatteryBank) -> T,
+    ) -> T {
+        let index = self
+            .world
+            .manifest
+            .find_member_index(id)
+            .expect("id is a member of the fleet");
+        let shard_length = 1 << self.world.shard_bits;
+        self.shards[index / shard_length].update_host(index % shard_length, update)
+    }
+
+    fn apply_action(&mut self, action: Action) {
+        let (now, time_base) = (self.now, self.world.time_base);
+        match action {
+            Action::ChangeNode(id, change) => self.update_host(id, |host, batteries| {
+                host.apply_change(now, change, batteries)
+            }),
+            Action::TakeSnapshot(id) => self.update_host(id, |host, _| host.disk.take_snapshot()),
+            Action::StartRollback(id) => self.update_host(id, |host, _| host.disk.start_rollback()),
+            Action::SubmitSetpoint(power) => {
+                let (statuses, wall_time) = (
+                    self.fetch_statuses(),
+                    self.world.time_base.read_wall_clock(now, 0.0),
+                );
+                let setpoint = self.operator.sign_setpoint(
+                    wall_time,
+                    &self.world.manifest.parameters,
+                    &statuses,
+                    power,
+                );
+                let replies = (0..self.scenario.settings.gateway_count)
+                    .map(NodeId::from_gateway_index)
+                    .map(|id| {
+                        self.update_host(id, |host, _| {
+                            host.submit_setpoint((now, time_base), &setpoint).map(Ok)
+                        })
+                    })
+                    .collect();
+                self.operator.receipt = Some(Receipt {
+                    setpoint: setpoint.value,
+                    replies,
+                    is_renewal: false,
+                });
+                self.operator.renew_at = now + RENEWAL_INTERVAL;
+            }
+            Action::ReplaySetpoints(id) => {
+                for setpoint in self.operator.history.clone() {
+                    self.replay_setpoint(id, &setpoint);
+                }
+            }
+        }
+    }
+
+    fn replay_setpoint(&mut self, id: NodeId, setpoint: &Signed<Setpoint>) {
+        let (now, time_base) = (self.now, self.world.time_base);
+        let clock_offset_s = self.update_host(id, |host, _| {
+            // A gateway also acknowledges the setpoint that it holds, which must extend no lifetime.
+            let is_unknown = !host.holds_setpoint(now, setpoint)
+                && (host.fetch_status(now))
+                    .is_some_and(|status| status.highest_sequence < setpoint.value.sequence);
+            let is_accepted = host.submit_setpoint((now, time_base), setpoint).is_some();
+            (is_unknown && is_accepted).then_some(host.clock.wall_offset_s)
+        });
+        if let Some(offset_s) = clock_offset_s.filter(|offset_s| *offset_s < 0.0) {
+            let lags_ms = &mut self.world.replay_clock_lags_ms;
+            let lag_ms = lags_ms.entry(setpoint.value.sequence).or_default();
+            *lag_ms = (*lag_ms).max((-offset_s * 1e3) as u64);
+        }
+    }
+}
