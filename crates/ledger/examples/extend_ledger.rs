@@ -5,8 +5,8 @@
 //! intervals before the ledger's first, it fills the past, and the site can run again.
 
 use nexbridge_ledger::{LEDGER_FILE_NAME, LedgerReader, LedgerWriter};
-use nexbridge_settlement::store::{Commit, Entry, Read, Series};
-use nexbridge_settlement::{Interval, encode};
+use nexbridge_settlement_v1::store::{Commit, Entry, Read, Series};
+use nexbridge_settlement_v1::{Interval, encode};
 use std::error::Error;
 use std::path::PathBuf;
 use std::time::Instant;

@@ -3,8 +3,8 @@
 use crate::Period;
 use crate::report::{format_cents, round_to_cents};
 use crate::verify::Directory;
-use nexbridge_settlement::view::LedgerView;
-use nexbridge_settlement::{Interval, SiteId};
+use nexbridge_settlement_v1::view::LedgerView;
+use nexbridge_settlement_v1::{Interval, SiteId};
 use nexbridge_types::Signed;
 use nexbridge_types::signed::Signable;
 use serde::{Deserialize, Serialize};

@@ -2,9 +2,9 @@
 
 use crate::error::{ErrorKind, LedgerError};
 use crate::liveness::is_ledger_live;
-use nexbridge_settlement::store::{Commit, Entry, MAX_READ_COUNT, Read, Series};
-use nexbridge_settlement::view::{LedgerView, TraceRows};
-use nexbridge_settlement::{Interval, SiteId, Summary, decode_checked, encode_checked};
+use nexbridge_settlement_v1::store::{Commit, Entry, MAX_READ_COUNT, Read, Series};
+use nexbridge_settlement_v1::view::{LedgerView, TraceRows};
+use nexbridge_settlement_v1::{Interval, SiteId, Summary, decode_checked, encode_checked};
 use rusqlite::{Connection, OpenFlags, params};
 use std::fs::File;
 use std::io;

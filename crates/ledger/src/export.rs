@@ -3,8 +3,8 @@
 use crate::Period;
 use crate::error::{ErrorKind, LedgerError};
 use crate::period::format_time;
-use nexbridge_settlement::view::LedgerView;
-use nexbridge_settlement::{FlowRecord, Interval, SignedRecord, SiteId};
+use nexbridge_settlement_v1::view::LedgerView;
+use nexbridge_settlement_v1::{FlowRecord, Interval, SignedRecord, SiteId};
 use serde::{Deserialize, Serialize};
 use std::fs;
 use std::io::{self, Write};

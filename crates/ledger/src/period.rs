@@ -3,7 +3,7 @@
 use jiff::civil::Date;
 use jiff::tz::Offset;
 use jiff::{Timestamp, ToSpan};
-use nexbridge_settlement::{Interval, Schedule};
+use nexbridge_settlement_v1::{Interval, Schedule};
 use std::fmt;
 use std::ops::RangeInclusive;
 

@@ -2,8 +2,8 @@
 
 use crate::Period;
 use crate::period::format_time;
-use nexbridge_settlement::view::LedgerView;
-use nexbridge_settlement::{Interval, LinkStatus, Outcome, SiteId, Statement};
+use nexbridge_settlement_v1::view::LedgerView;
+use nexbridge_settlement_v1::{Interval, LinkStatus, Outcome, SiteId, Statement};
 use serde::Serialize;
 use std::fmt;
 

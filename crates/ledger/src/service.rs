@@ -1,8 +1,8 @@
 //! Settlement at a real site: the state machine on the node's thread, and SQLite on another.
 
 use crate::worker::{Job, Worker};
-use nexbridge_settlement::store::{CheckpointWrite, StoreResponse};
-use nexbridge_settlement::{Identity, Interval, Settlement};
+use nexbridge_settlement_v1::store::{CheckpointWrite, StoreResponse};
+use nexbridge_settlement_v1::{Identity, Interval, Settlement};
 use nexbridge_types::{
     Channel, Instant, NodeManifest, SecretKey, Service, ServiceEvent, ServiceOutput,
 };

@@ -1,8 +1,8 @@
 //! Offline checks of signatures, hash chains, matching copies and the zero sum.
 
 use crate::export::{RecordRow, build_record_rows};
-use nexbridge_settlement::view::LedgerView;
-use nexbridge_settlement::{Interval, SiteId};
+use nexbridge_settlement_v1::view::LedgerView;
+use nexbridge_settlement_v1::{Interval, SiteId};
 use nexbridge_types::keys::SignerKey;
 use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet};

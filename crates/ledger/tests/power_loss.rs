@@ -5,8 +5,8 @@
 #![cfg(target_os = "linux")]
 
 use nexbridge_ledger::LedgerWriter;
-use nexbridge_settlement::store::{Commit, Entry, Read, Series};
-use nexbridge_settlement::{Identity, Schedule, Summary};
+use nexbridge_settlement_v1::store::{Commit, Entry, Read, Series};
+use nexbridge_settlement_v1::{Identity, Schedule, Summary};
 use std::ffi::c_int;
 use std::fs;
 use std::path::{Path, PathBuf};

@@ -6,7 +6,7 @@ use nexbridge_protocol::wire::DatagramError;
 use nexbridge_protocol::wire::datagram::LinkHeader;
 use nexbridge_protocol::wire::frame::{EpochFrame, Frame};
 use nexbridge_push_sum::Message;
-use nexbridge_settlement::{decode_epoch_message, format_message};
+use nexbridge_settlement_v1::{decode_epoch_message, format_message};
 use nexbridge_site::capture::CapturedDatagram;
 use nexbridge_types::Channel;
 use serde_json::{Value, json};

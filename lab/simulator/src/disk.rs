@@ -4,8 +4,8 @@ use nexbridge_gateway::view::Watermark;
 use nexbridge_protocol::SavedClock;
 use nexbridge_scenario::DiskState;
 use nexbridge_scenario::traces::SaveRow;
-use nexbridge_settlement::MemoryDisk;
-use nexbridge_settlement::view::TraceRows;
+use nexbridge_settlement_v1::MemoryDisk;
+use nexbridge_settlement_v1::view::TraceRows;
 use nexbridge_types::battery::LearnedLimits;
 use std::collections::VecDeque;
 

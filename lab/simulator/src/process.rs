@@ -8,7 +8,7 @@ use crate::world::World;
 use nexbridge_gateway::view::FleetView;
 use nexbridge_membership::MembershipService;
 use nexbridge_protocol::{EventLog, Masking, Node};
-use nexbridge_settlement::{CheckpointSnapshot, GatewaySettlement, Masks, MemoryService};
+use nexbridge_settlement_v1::{CheckpointSnapshot, GatewaySettlement, Masks, MemoryService};
 use nexbridge_types::{FleetTime, Instant, NodeManifest, SecretKey, Service};
 use rand::Rng;
 use std::time::Duration;

@@ -8,7 +8,7 @@ use nexbridge_ledger::close::{self, MonthlyStatement};
 use nexbridge_ledger::export::{Format, read_record_rows, write_rows};
 use nexbridge_ledger::verify::{Audit, Directory};
 use nexbridge_ledger::{ErrorKind, LedgerReader, Period};
-use nexbridge_settlement::Schedule;
+use nexbridge_settlement_v1::Schedule;
 use nexbridge_types::{FleetParameters, Manifest, Member, Signed};
 use rayon::prelude::*;
 use std::collections::BTreeMap;

@@ -19,7 +19,7 @@ use listener::Listener;
 use nexbridge_fleet::update::{ManifestService, ManifestStore};
 use nexbridge_membership::MembershipService;
 use nexbridge_node::{Runtime, RuntimeOptions, read_wall_clock};
-use nexbridge_settlement::{CheckpointSnapshot, GatewaySettlement};
+use nexbridge_settlement_v1::{CheckpointSnapshot, GatewaySettlement};
 use nexbridge_types::{Instant, Manifest, NodeId, SecretKey};
 use state::{GatewayState, RoundObserver, StorageRequest};
 use std::net::SocketAddr;

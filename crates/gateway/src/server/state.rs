@@ -8,7 +8,7 @@ use nexbridge_fleet::update::ManifestStore;
 use nexbridge_membership::CensusResult;
 use nexbridge_node::RuntimeHandle;
 use nexbridge_protocol::Counters;
-use nexbridge_settlement::CheckpointSnapshot;
+use nexbridge_settlement_v1::CheckpointSnapshot;
 use nexbridge_types::{Channel, FleetTime, Instant, Service, ServiceEvent, ServiceOutput};
 use std::collections::VecDeque;
 use std::path::PathBuf;

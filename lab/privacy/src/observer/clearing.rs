@@ -8,7 +8,7 @@ use super::likelihood::BalancePosterior;
 use super::transfers::{GATHER_STAGE, OFFER_STAGE, TransferTracker};
 use nexbridge_protocol::Direction;
 use nexbridge_push_sum::Mass;
-use nexbridge_settlement::{AttemptId, Interval, LANE_COUNT, Lanes, decode_epoch_message};
+use nexbridge_settlement_v1::{AttemptId, Interval, LANE_COUNT, Lanes, decode_epoch_message};
 
 /// The largest distance from the mean in the priors, as a fraction of the capacity. A balancing site
 /// covers its distance in about an hour.

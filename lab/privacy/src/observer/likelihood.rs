@@ -3,7 +3,7 @@
 //! An offer is a share of the balance plus two uniform masks, so its density is a trapezoid. A value
 //! near an edge of the trapezoid says much more than a linear estimator extracts from it.
 
-use nexbridge_settlement::Lanes;
+use nexbridge_settlement_v1::Lanes;
 
 const CANDIDATE_COUNT: usize = 41;
 /// Relative to the plateau. It keeps an offer with an unexpected divisor from excluding the truth.

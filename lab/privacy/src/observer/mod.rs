@@ -17,7 +17,7 @@ use likelihood::OfferModel;
 use nexbridge_protocol::wire::frame::Frame;
 use nexbridge_protocol::{Direction, Masking};
 use nexbridge_push_sum::Mass;
-use nexbridge_settlement::{Lanes, Masks, build_epoch_settings};
+use nexbridge_settlement_v1::{Lanes, Masks, build_epoch_settings};
 use nexbridge_types::{Channel, Nameplate, NodeManifest};
 
 /// The mean of the initial levels, which every observer knows.

@@ -6,7 +6,7 @@ use nexbridge_fleet::update::{ManifestService, ManifestStore};
 use nexbridge_fleet::{FleetSettings, FleetSpecification};
 use nexbridge_membership::MembershipService;
 use nexbridge_protocol::{ClockReading, MAX_DATAGRAM_LENGTH, Node};
-use nexbridge_settlement::{GatewaySettlement, MemoryDisk, MemoryService};
+use nexbridge_settlement_v1::{GatewaySettlement, MemoryDisk, MemoryService};
 use nexbridge_types::*;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;

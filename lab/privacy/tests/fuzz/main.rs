@@ -7,7 +7,7 @@ mod mutator;
 mod proxy;
 
 use fleet::{Fleet, SITE_COUNT};
-use nexbridge_settlement::MemoryDisk;
+use nexbridge_settlement_v1::MemoryDisk;
 use nexbridge_types::Power;
 use rand::Rng;
 use rand::seq::IndexedRandom;

@@ -5,8 +5,8 @@
 //! disk is lost only after the first end has caught up; losing both needs the third copy, which the
 //! fleet tests cover.
 
-use nexbridge_settlement::exchange::{Chain, Flow, Head, Party, Proposal};
-use nexbridge_settlement::{FlowRecord, Interval, SignedRecord, SiteKeys};
+use nexbridge_settlement_v1::exchange::{Chain, Flow, Head, Party, Proposal};
+use nexbridge_settlement_v1::{FlowRecord, Interval, SignedRecord, SiteKeys};
 use nexbridge_types::SecretKey;
 use stateright::util::HashableHashSet;
 use stateright::{Checker, Model, Property};

@@ -6,7 +6,7 @@ use crate::replace_disk;
 use crate::third_copies::{
     HOLDER, assert_recovered, build_fleet, find_record_wh, get_saved_interval, restart_ends,
 };
-use nexbridge_settlement::MemoryDisk;
+use nexbridge_settlement_v1::MemoryDisk;
 
 #[test]
 fn records_are_signed_again_unchanged_after_the_loss_of_every_copy() {

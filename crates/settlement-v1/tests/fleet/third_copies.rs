@@ -4,7 +4,7 @@
 use crate::checks::{History, assert_settled, finish_run, list_statements};
 use crate::harness::{Fleet, build_ring};
 use crate::{SECOND_OF_SHARE_WH, replace_disk};
-use nexbridge_settlement::{Interval, LinkStatus, MemoryDisk};
+use nexbridge_settlement_v1::{Interval, LinkStatus, MemoryDisk};
 use rand::Rng;
 
 const SITE_COUNT: usize = 6;

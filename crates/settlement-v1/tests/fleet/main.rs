@@ -14,7 +14,7 @@ mod unstored_statements;
 
 use checks::{History, assert_settled, finish_run, list_statements, sum_positions_wh};
 use harness::{Fleet, INTERVAL_MS, build_ring};
-use nexbridge_settlement::MemoryDisk;
+use nexbridge_settlement_v1::MemoryDisk;
 use nexbridge_types::{NodeId, ServiceEvent};
 use rand::Rng;
 

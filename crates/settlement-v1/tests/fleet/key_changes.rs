@@ -3,7 +3,7 @@
 use crate::checks::{History, assert_settled, finish_run, list_statements};
 use crate::harness::{Fleet, build_ring};
 use crate::{SECOND_OF_SHARE_WH, build_fleet, replace_disk};
-use nexbridge_settlement::MemoryDisk;
+use nexbridge_settlement_v1::MemoryDisk;
 
 /// Replaces the disk of site 3, and asserts that it gets every statement and record back.
 fn assert_disk_loss_is_recovered(mut fleet: Fleet) {

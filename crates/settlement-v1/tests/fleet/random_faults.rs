@@ -3,7 +3,7 @@
 use crate::SECOND_OF_SHARE_WH;
 use crate::checks::{History, assert_settled, finish_run};
 use crate::harness::{Fleet, build_ring};
-use nexbridge_settlement::MemoryDisk;
+use nexbridge_settlement_v1::MemoryDisk;
 use rand::Rng;
 
 const SITE_COUNT: usize = 10;

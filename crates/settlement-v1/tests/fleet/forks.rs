@@ -2,7 +2,7 @@
 
 use crate::harness::{Fleet, build_ring};
 use crate::replace_disk;
-use nexbridge_settlement::{LinkStatus, MemoryDisk, SignedRecord};
+use nexbridge_settlement_v1::{LinkStatus, MemoryDisk, SignedRecord};
 
 const HOLDER: usize = 2;
 

@@ -1,6 +1,6 @@
 //! A fleet of settlement services on virtual time, with ideal dispatch and a lossy network.
 
-use nexbridge_settlement::{MemoryDisk, MemoryService};
+use nexbridge_settlement_v1::{MemoryDisk, MemoryService};
 use nexbridge_types::{
     BatteryReading, Energy, FleetParameters, FleetTime, Instant, Manifest, Member, Nameplate,
     NodeId, OffsetCharge, Power, RoundReport, SecretKey, Service, ServiceEvent, ServiceOutput,

@@ -1,7 +1,7 @@
 //! The settlement promises, checked against the harness's meters.
 
 use crate::harness::{Fleet, INTERVAL_MS};
-use nexbridge_settlement::{Interval, SignedRecord};
+use nexbridge_settlement_v1::{Interval, SignedRecord};
 use nexbridge_types::ledger_rows::{RecordState, StatementRow};
 use std::collections::{BTreeMap, HashSet};
 

@@ -3,7 +3,7 @@
 use crate::checks::{finish_run, list_statements};
 use crate::harness::{Fleet, INTERVAL_MS};
 use crate::{build_fleet, replace_disk};
-use nexbridge_settlement::MemoryDisk;
+use nexbridge_settlement_v1::MemoryDisk;
 
 const SITE_INDEX: usize = 2;
 

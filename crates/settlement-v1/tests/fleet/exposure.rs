@@ -3,7 +3,7 @@
 use crate::checks::list_statements;
 use crate::harness::{Fleet, INTERVAL_MS};
 use crate::{SECOND_OF_SHARE_WH, build_fleet, replace_disk};
-use nexbridge_settlement::MemoryDisk;
+use nexbridge_settlement_v1::MemoryDisk;
 
 const ABSENT_SITE: usize = 3;
 
