@@ -19,6 +19,7 @@ mod epoch;
 mod mask;
 mod mass;
 mod message;
+pub mod mixing;
 
 pub use epoch::{Epoch, Settings};
 pub use mask::MaskSettings;
