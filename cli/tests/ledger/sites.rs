@@ -136,7 +136,7 @@ impl Sites {
             power_step: Power(1),
             discharged_energy: Energy(500_000 + energy_wh),
             charged_energy: Energy(500_000),
-            is_operating: true,
+            ..BatteryReading::default()
         };
         self.handle_event(id, &ServiceEvent::Round(round));
         self.handle_event(id, &ServiceEvent::Battery(Some(reading)));

@@ -10,6 +10,7 @@ mod balance;
 mod blend;
 mod charge_filter;
 mod controller;
+mod device;
 mod health;
 mod history;
 mod knots;
@@ -21,6 +22,7 @@ mod tracker;
 
 pub use blend::EpochOutcome;
 pub use controller::Controller;
+pub use device::Device;
 pub use limits::{OwnerLimits, OwnerLimitsError};
 pub use offer::{FleetTotals, LANE_COUNT, LaneUnit, Offer, SITE_COUNT_LANE, UNBALANCED_COUNT_LANE};
 

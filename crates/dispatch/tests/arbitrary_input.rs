@@ -21,6 +21,7 @@ fn generate_reading() -> impl Strategy<Value = BatteryReading> {
             discharged_energy: Energy(discharged),
             charged_energy: Energy(charged),
             is_operating,
+            ..BatteryReading::default()
         },
     )
 }

@@ -41,8 +41,8 @@ mod tests {
     fn limits_outlast_the_store_and_a_damaged_file_gives_none() {
         let directory = tempfile::tempdir().unwrap();
         let limits = LearnedLimits {
-            max_charge_w: None,
             max_discharge_w: Some(Power(500_000)),
+            ..LearnedLimits::default()
         };
         let mut store = LimitStore::open(directory.path());
         store.save_limits(limits);

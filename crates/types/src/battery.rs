@@ -1,8 +1,10 @@
 //! What the mesh may know about a battery. The true charge level is not part of it.
 
+use crate::inverter::Cause;
 use crate::{Energy, Power};
 use serde::{Deserialize, Serialize};
 use std::fmt;
+use std::time::Duration;
 
 /// Bound of the secret charge offset, in percentage points. See `journal/charge-offset.md`.
 pub const MAX_CHARGE_OFFSET_PERCENT: f64 = 0.75;
@@ -20,6 +22,9 @@ pub struct Nameplate {
 pub struct LearnedLimits {
     pub max_charge_w: Option<Power>,
     pub max_discharge_w: Option<Power>,
+    /// Why the site writes only 0 W until its owner clears the latch.
+    #[serde(default)]
+    pub latch: Option<Cause>,
 }
 
 impl Nameplate {
@@ -64,4 +69,29 @@ pub struct BatteryReading {
     pub charged_energy: Energy,
     /// False while the inverter reports that it is tripped, off or disconnected.
     pub is_operating: bool,
+    /// The step of the two energy registers.
+    pub energy_step: Energy,
+    /// The magnitudes that the device reports as its current limits, if it reports any.
+    pub max_charge: Option<Power>,
+    pub max_discharge: Option<Power>,
+    /// The least time between two writes: the device's minimum or its response time, whichever is longer.
+    pub write_interval: Duration,
+}
+
+/// An idle, half-full battery with exact registers and no limits.
+impl Default for BatteryReading {
+    fn default() -> Self {
+        Self {
+            charge: OffsetCharge::from_percent(50.0),
+            power: Power::ZERO,
+            power_step: Power(1),
+            discharged_energy: Energy::ZERO,
+            charged_energy: Energy::ZERO,
+            is_operating: true,
+            energy_step: Energy(1),
+            max_charge: None,
+            max_discharge: None,
+            write_interval: Duration::ZERO,
+        }
+    }
 }

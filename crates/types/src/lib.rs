@@ -1,6 +1,7 @@
 //! Quantities, keys, manifests and setpoints that every Nexbridge crate shares.
 
 pub mod battery;
+pub mod inverter;
 pub mod keys;
 pub mod ledger_rows;
 pub mod manifest;

@@ -58,6 +58,7 @@ impl Measurement {
             discharged_energy: self.discharged_energy,
             charged_energy: self.charged_energy,
             is_operating: self.is_operating,
+            ..BatteryReading::default()
         }
     }
 }

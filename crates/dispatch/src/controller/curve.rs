@@ -2,9 +2,8 @@
 
 use super::Controller;
 use crate::balance::{BalanceInput, INNER_BAND_PERCENT};
-use crate::charge_filter::ChargeFilter;
 use crate::knots::build_curve;
-use crate::limits::{PowerRange, get_rating};
+use crate::limits::get_rating;
 use crate::offer::*;
 use crate::slew::SlewBudget;
 use crate::tracker::Goal;
@@ -19,13 +18,6 @@ const INNER_SUSTAIN_TIME_S: f64 = 40.0;
 const SENSOR_TEST_SHARE: f64 = 0.05;
 
 impl Controller {
-    fn compute_offer_range(&self, level: f64, duration_s: f64) -> PowerRange {
-        let limits = self
-            .owner_limits
-            .compute_power_range(&self.nameplate, level, duration_s);
-        self.health.get_range().clamp_range(limits)
-    }
-
     pub(super) fn build_balance_input(
         &self,
         now: Instant,
@@ -39,21 +31,18 @@ impl Controller {
         };
         let mean = totals.and_then(FleetTotals::get_mean_charge_percent);
         BalanceInput {
-            capacity: self.nameplate.capacity.0.max(1) as f64,
+            capacity: self.device.get_nameplate().capacity.0.max(1) as f64,
             mean_capacity: totals.map_or(1.0, FleetTotals::get_mean_capacity),
             distance: mean.map_or(0.0, |mean| level - mean),
             mean_speed: budget.map_or(0.0, SlewBudget::get_mean_speed),
-            range: self.compute_offer_range(level, INNER_SUSTAIN_TIME_S),
+            range: self.device.compute_offer_range(level, INNER_SUSTAIN_TIME_S),
             site_count: totals.map_or(1, FleetTotals::get_site_count),
             mean_time_to_band_s: totals.map_or(0.0, FleetTotals::get_mean_time_to_band_s),
             unbalanced_share: totals.map_or(0.0, FleetTotals::get_unbalanced_share),
-            is_level_precise: self
-                .charge_filter
-                .as_ref()
-                .is_some_and(ChargeFilter::is_precise),
+            is_level_precise: self.device.is_level_precise(),
             elapsed_s: (now - self.balancing_since).as_secs_f64(),
             slew_rate: compute_rate(0.0),
-            braking_rate: compute_rate(get_rating(&self.nameplate)),
+            braking_rate: compute_rate(get_rating(self.device.get_nameplate())),
         }
     }
 
@@ -64,7 +53,7 @@ impl Controller {
         input: &BalanceInput,
         budget: Option<&SlewBudget>,
     ) {
-        let range = self.compute_offer_range(level, OUTER_SUSTAIN_TIME_S);
+        let range = self.device.compute_offer_range(level, OUTER_SUSTAIN_TIME_S);
         if !self.balancer.is_active() || !self.is_fleet_active || self.curve == [0.0; KNOT_COUNT] {
             self.balancing_since = now;
         }
@@ -74,7 +63,8 @@ impl Controller {
         } else {
             self.balancer.handle_power(input, self.curve[CENTER_KNOT]);
             let curve = build_curve(input, self.balancer.compute_bias(input), range);
-            let test_power = f64::from(self.is_level_suspect()) * SENSOR_TEST_SHARE * range.lowest;
+            let test_power =
+                f64::from(self.device.is_level_suspect()) * SENSOR_TEST_SHARE * range.lowest;
             curve.map(|power| range.clamp(power + test_power))
         };
         match budget {
@@ -86,7 +76,7 @@ impl Controller {
                 let goal = Goal {
                     curve: desired,
                     input,
-                    rating: get_rating(&self.nameplate),
+                    rating: get_rating(self.device.get_nameplate()),
                     period: self.blender.get_epoch_period(),
                     has_overshot: self.balancer.has_overshot(),
                     drain_started_at: self.drain_started_at,

@@ -5,10 +5,8 @@ mod report;
 
 use crate::balance::Balancer;
 use crate::blend::{Blender, EpochOutcome};
-use crate::charge_filter::ChargeFilter;
-use crate::health::HealthMonitor;
-use crate::limits::{OwnerLimits, OwnerLimitsError, PowerRange};
-use crate::meter::MeterAligner;
+use crate::device::Device;
+use crate::limits::{OwnerLimits, OwnerLimitsError};
 use crate::offer::*;
 use crate::slew::SlewBudget;
 use crate::tracker::CurveTracker;
@@ -17,23 +15,14 @@ use nexbridge_types::battery::LearnedLimits;
 use nexbridge_types::{BatteryReading, Instant, Nameplate, Power};
 use std::time::Duration;
 
-/// A site whose newest reading is older than this leaves service. One poll may fail.
-const READING_TIMEOUT: Duration = Duration::from_millis(2400);
-/// A write never exceeds what the battery can sustain for this time, however old the offer is.
-const WRITE_SUSTAIN_TIME_S: f64 = 2.5;
 /// After this time without power in its offers or assignments, a draining site is drained.
 const DRAIN_SETTLING_TIME: Duration = Duration::from_secs(3);
 
 pub struct Controller {
-    nameplate: Nameplate,
-    owner_limits: OwnerLimits,
-    reading: Option<(Instant, BatteryReading)>,
-    charge_filter: Option<ChargeFilter>,
-    health: HealthMonitor,
+    device: Device,
     balancer: Balancer,
     tracker: CurveTracker,
     blender: Blender,
-    meter: MeterAligner,
     /// The curve of the previous offer.
     curve: Curve,
     offered_at: Instant,
@@ -54,15 +43,10 @@ pub struct Controller {
 impl Controller {
     pub fn new(nameplate: Nameplate) -> Self {
         Self {
-            nameplate,
-            owner_limits: OwnerLimits::default(),
-            reading: None,
-            charge_filter: None,
-            health: HealthMonitor::new(&nameplate),
+            device: Device::new(nameplate),
             balancer: Balancer::default(),
             tracker: CurveTracker::default(),
             blender: Blender::default(),
-            meter: MeterAligner::new(),
             curve: [0.0; KNOT_COUNT],
             offered_at: Instant::default(),
             reported_for: None,
@@ -76,19 +60,26 @@ impl Controller {
         }
     }
 
+    pub fn get_device(&self) -> &Device {
+        &self.device
+    }
+
+    pub fn get_device_mut(&mut self) -> &mut Device {
+        &mut self.device
+    }
+
     /// Replaces the nameplate, and forgets what was learned about the previous battery.
     pub fn set_nameplate(&mut self, nameplate: Nameplate) {
-        self.nameplate = nameplate;
-        self.health = HealthMonitor::new(&nameplate);
+        self.device.set_nameplate(nameplate);
     }
 
     /// Returns what the next process is to pass to [`Self::restore_limits`].
     pub fn get_learned_limits(&self) -> LearnedLimits {
-        self.health.get_learned_limits()
+        self.device.get_learned_limits()
     }
 
     pub fn restore_limits(&mut self, limits: LearnedLimits) {
-        self.health.restore_limits(limits);
+        self.device.restore_limits(limits);
     }
 
     /// Must precede the first result if the site has run before.
@@ -99,9 +90,7 @@ impl Controller {
     /// Replaces the owner's limits. They bind the next write, so a limit below the current power
     /// leaves the fleet short until the next offer is in use.
     pub fn set_owner_limits(&mut self, limits: OwnerLimits) -> Result<(), OwnerLimitsError> {
-        limits.validate()?;
-        self.owner_limits = limits;
-        Ok(())
+        self.device.set_owner_limits(limits)
     }
 
     /// Ramps the site's offers to zero and takes it out of service, or returns it to service.
@@ -119,17 +108,15 @@ impl Controller {
     }
 
     /// Takes the arrival of a setpoint. The first one ends the fleet's idle state.
-    pub fn handle_setpoint(&mut self, _now: Instant) {
+    pub fn handle_setpoint(&mut self, now: Instant) {
         self.is_fleet_active = true;
+        self.device.handle_setpoint(now);
     }
 
     /// Takes a result that counts this site, for [`Self::compute_assignment`].
     pub fn handle_outcome(&mut self, now: Instant, outcome: EpochOutcome) {
         if !self.is_fleet_active && !self.has_restarted {
-            self.health.handle_first_start();
-            self.charge_filter
-                .iter_mut()
-                .for_each(ChargeFilter::trust_zero);
+            self.device.handle_first_start();
         }
         self.blender.handle_outcome(now, outcome);
     }
@@ -149,63 +136,46 @@ impl Controller {
 
     /// Returns the site's share of the fleet power `target`, which ramps between successive results.
     pub fn compute_assignment(&mut self, now: Instant, target: Power) -> Power {
-        self.meter.handle_target(now, Some(target));
+        self.device.meter.handle_target(now, Some(target));
         self.blender.compute_power(now, target)
     }
 
-    /// Returns when the assignment is next to be computed and written, while a ramp is in progress.
+    /// Returns when the assignment is next to be computed and written, apart from renewals.
     pub fn get_next_write_time(&self, now: Instant) -> Option<Instant> {
-        self.blender.get_next_write_time(now)
-    }
-
-    /// Returns when the battery is to be polled, if that is sooner than usual. A reading or a result changes it.
-    pub fn get_next_poll_time(&self) -> Option<Instant> {
         let times = [
-            self.health.get_next_poll_time(),
-            self.meter.get_next_poll_time(),
+            self.blender.get_next_write_time(now),
+            self.device.get_next_write_time(),
         ];
         times.into_iter().flatten().min()
     }
 
-    /// Takes one poll of the battery, about once a second. `None` means that it does not answer.
-    pub fn handle_reading(&mut self, now: Instant, reading: Option<BatteryReading>) {
-        let Some(reading) = reading.filter(|reading| reading.charge.get_percent().is_finite())
-        else {
-            self.meter.cancel_poll();
-            return self.health.clear_writes();
-        };
-        if !reading.is_operating || self.get_level_percent(now).is_none() {
-            self.health.clear_writes();
-        }
-        if reading.is_operating {
-            self.health.handle_metered_power(
-                now,
-                reading.power.0 as f64,
-                reading.power_step.0 as f64,
-            );
-        }
-        match &mut self.charge_filter {
-            Some(filter) => filter.handle_reading(now, reading, &self.nameplate),
-            None => self.charge_filter = Some(ChargeFilter::new(now, reading)),
-        }
-        self.reading = Some((now, reading));
-        self.meter
-            .handle_reading(now, reading.power.0 as f64, self.health.get_range());
+    /// Returns when the battery is to be polled, if that is sooner than usual. A reading or a result changes it.
+    pub fn get_next_poll_time(&self) -> Option<Instant> {
+        self.device.get_next_poll_time()
     }
 
-    /// Takes the power that the mesh assigns to the site, and returns the power to write to the battery.
-    pub fn handle_assignment(&mut self, now: Instant, power: Power) -> Power {
-        if power != Power::ZERO {
+    /// Takes one poll of the battery, about once a second. `None` means that it does not answer.
+    pub fn handle_reading(&mut self, now: Instant, reading: Option<BatteryReading>) {
+        self.device.handle_reading(now, reading);
+    }
+
+    /// Takes the power that the mesh assigns to the site, and returns the setpoint to write to the
+    /// battery, if any. There always is one if `is_renewal_due`.
+    pub fn poll_write(
+        &mut self,
+        now: Instant,
+        assigned: Power,
+        is_renewal_due: bool,
+    ) -> Option<Power> {
+        if assigned != Power::ZERO {
             self.active_at = now;
         }
-        let limits = self.compute_write_limits(now);
-        if self.is_fleet_active {
-            self.health.detect_return(now);
-        }
-        let assigned = power.0 as f64;
-        let requested = self.health.prepare_write(now, assigned, limits);
-        self.meter.handle_write(now, limits.clamp(assigned));
-        Power(limits.clamp(requested * self.health.get_gain()) as i64)
+        self.device.poll_write(now, assigned, is_renewal_due)
+    }
+
+    /// [`Self::poll_write`] for a caller that writes in any case.
+    pub fn handle_assignment(&mut self, now: Instant, assigned: Power) -> Power {
+        (self.poll_write(now, assigned, true)).expect("a renewal is always written")
     }
 
     /// Builds the input to a new epoch. `totals` is the newest result and `target` the current fleet power.
@@ -217,13 +187,9 @@ impl Controller {
         target: Power,
     ) -> Offer {
         // A site that has lost track of its charge leaves like a drained one.
-        let is_leaving = self.is_drain_requested
-            || self
-                .charge_filter
-                .as_ref()
-                .is_some_and(|filter| !filter.is_reliable());
+        let is_leaving = self.is_drain_requested || !self.device.is_level_reliable();
         self.drain_started_at = is_leaving.then(|| self.drain_started_at.unwrap_or(now));
-        let capacity = self.nameplate.capacity.0 as f64;
+        let capacity = self.device.get_nameplate().capacity.0 as f64;
         let mut lanes = [0; LANE_COUNT];
         lanes[SITE_COUNT_LANE] = 1;
 
@@ -234,16 +200,17 @@ impl Controller {
         lanes[METERED_POWER_LANE] = unit.encode(self.report_power(now, totals, target));
         let gain = self.blender.compute_budget_gain();
         let budget = totals.map(|totals| SlewBudget::new(totals, target, gain));
-        if let Some(level) = self.get_level_percent(now) {
+        if let Some(level) = self.device.get_level_percent(now) {
             if let Some((totals, budget)) = totals.zip(budget.as_ref()) {
                 // In a saturated fleet, a probe that the battery follows only lessens the shortfall.
                 let shortfall = (target - totals.clamp_power(target)).0.abs() as f64;
                 let tolerance = budget.get_tolerance() + shortfall;
-                (self.health).set_fleet_scale(tolerance, unit.decode(1) as f64);
+                self.device
+                    .set_fleet_scale(tolerance, unit.decode(1) as f64);
             }
             let mut input = self.build_balance_input(now, level, totals, budget.as_ref());
             // A false 0% would pull the mean away from every other site, so the site claims the mean.
-            let is_suspect = self.is_level_suspect();
+            let is_suspect = self.device.is_level_suspect();
             let claimed_level = match is_suspect {
                 true => level - std::mem::take(&mut input.distance),
                 false => level,
@@ -255,7 +222,7 @@ impl Controller {
             self.update_curve(now, level, &input, budget.as_ref());
             lanes[SLEW_DEMAND_LANE] =
                 (self.tracker.get_demand().powi(2) * SLEW_DEMAND_SCALE).round() as i32;
-            if !self.has_left() && !self.health.is_stuck() && (totals.is_some() || !is_suspect) {
+            if !self.has_left() && !self.device.is_stuck() && (totals.is_some() || !is_suspect) {
                 write_balance_lanes(&mut lanes, unit, claimed_level, &input);
                 lanes[UNBALANCED_COUNT_LANE] |= i32::from(is_suspect);
             }
@@ -291,35 +258,6 @@ impl Controller {
     /// Returns the part of the site's assignment that a known limit keeps it from delivering.
     fn compute_withheld_power(&self, now: Instant, target: Power) -> f64 {
         let assigned = self.blender.compute_power(now, target).0 as f64;
-        // A battery that does not operate or answer delivers 0 W, even if it was stuck at another power.
-        if self.get_level_percent(now).is_none() {
-            return assigned;
-        }
-        assigned - (self.health.get_range()).clamp(self.compute_write_limits(now).clamp(assigned))
-    }
-
-    fn compute_write_limits(&self, now: Instant) -> PowerRange {
-        self.get_level_percent(now)
-            .map_or(PowerRange::from_point(0.0), |level| {
-                self.owner_limits
-                    .compute_power_range(&self.nameplate, level, WRITE_SUSTAIN_TIME_S)
-            })
-    }
-
-    fn get_fresh_reading(&self, now: Instant) -> Option<BatteryReading> {
-        let (time, reading) = self.reading?;
-        (now - time <= READING_TIMEOUT).then_some(reading)
-    }
-
-    /// Returns the estimate of the offset level while the battery answers and operates.
-    fn get_level_percent(&self, now: Instant) -> Option<f64> {
-        let filter = self.charge_filter.as_ref()?;
-        self.get_fresh_reading(now)?
-            .is_operating
-            .then(|| filter.get_level_percent())
-    }
-
-    fn is_level_suspect(&self) -> bool {
-        (self.charge_filter.as_ref()).is_some_and(ChargeFilter::is_suspect)
+        assigned - self.device.predict_power(now, assigned)
     }
 }

@@ -17,7 +17,7 @@ impl Controller {
             && previous.get_site_count() == totals.get_site_count()
         {
             let power = self.compute_reported_power(now, Some(&previous), target);
-            self.meter.hold_report(now, power);
+            self.device.meter.hold_report(now, power);
         }
         self.discard_outcomes();
     }
@@ -29,9 +29,9 @@ impl Controller {
         totals: Option<&FleetTotals>,
         target: Power,
     ) -> f64 {
-        self.meter.handle_target(now, totals.map(|_| target));
+        self.device.meter.handle_target(now, totals.map(|_| target));
         self.reported_for = totals.map(|totals| (*totals, target));
-        (self.meter.take_held_report())
+        (self.device.meter.take_held_report())
             .unwrap_or_else(|| self.compute_reported_power(now, totals, target))
     }
 
@@ -41,25 +41,29 @@ impl Controller {
         totals: Option<&FleetTotals>,
         target: Power,
     ) -> f64 {
-        let Some(reading) = self.get_fresh_reading(now) else {
+        let Some(reading) = self.device.get_fresh_reading(now) else {
             return 0.0;
         };
         if !reading.is_operating {
             return reading.power.0 as f64;
         }
-        let (target, time) = self.meter.get_metered_target(now).unwrap_or((target, now));
+        let (target, time) = self
+            .device
+            .meter
+            .get_metered_target(now)
+            .unwrap_or((target, now));
         let ramp_time = Instant(time.0.saturating_sub(RAMP_LAG.as_micros() as u64));
         let compute_power = |target| {
             self.blender.compute_aligned_power(ramp_time, target)
                 - self.compute_withheld_power(ramp_time, target)
         };
         let expected = match totals.filter(|_| self.is_fleet_active) {
-            None => self.health.get_range().clamp(0.0),
+            None => self.device.predict_power(now, 0.0),
             // The balancing flows sum to zero, so all sites must start to report them in the same epoch.
             Some(totals) if totals.is_idle() => compute_power(target) - compute_power(Power::ZERO),
             Some(_) => compute_power(target),
         };
-        expected + self.meter.get_deviation()
+        expected + self.device.meter.get_deviation()
     }
 }
 
@@ -102,7 +106,7 @@ mod tests {
             power_step: Power(1),
             discharged_energy: Energy::ZERO,
             charged_energy: Energy::ZERO,
-            is_operating: true,
+            ..BatteryReading::default()
         };
         controller.handle_reading(now, Some(reading));
         let assigned = controller.compute_assignment(now, TARGET);
@@ -117,7 +121,7 @@ mod tests {
         for second in 0..=10 {
             read_and_write(&mut controller, Instant(second * 1_000_000), 500_000);
         }
-        assert!(controller.health.is_stuck());
+        assert!(controller.device.is_stuck());
         let silent_at = Instant(20_000_000);
         for (assigned_w, expected) in [(500_000, false), (0, true)] {
             let outcome = build_outcome(silent_at, assigned_w);

@@ -86,6 +86,7 @@ impl LimitEstimator {
         LearnedLimits {
             max_charge_w: convert_limit(range.lowest),
             max_discharge_w: convert_limit(range.highest),
+            latch: None,
         }
     }
 

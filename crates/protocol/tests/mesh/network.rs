@@ -256,7 +256,7 @@ impl Network {
                 power_step: Power(1),
                 discharged_energy: Energy::ZERO,
                 charged_energy: Energy::ZERO,
-                is_operating: true,
+                ..BatteryReading::default()
             };
             host.node.handle_battery_reading(now, Some(reading));
         }

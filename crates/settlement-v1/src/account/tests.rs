@@ -57,7 +57,7 @@ fn feed_readings(
         power_step: Power(1),
         discharged_energy: Energy(discharged_wh),
         charged_energy: Energy(charged_wh),
-        is_operating: true,
+        ..BatteryReading::default()
     };
     for second in seconds {
         account.handle_reading(convert_to_instant(second), &reading);

@@ -377,7 +377,7 @@ impl Fleet {
                 power_step: Power(1),
                 discharged_energy: Energy(site.registers_wh[0] as i64),
                 charged_energy: Energy(site.registers_wh[1] as i64),
-                is_operating: true,
+                ..BatteryReading::default()
             };
             self.handle_event(index, &ServiceEvent::Battery(Some(reading)));
         }

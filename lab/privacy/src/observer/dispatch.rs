@@ -200,7 +200,7 @@ mod tests {
             power_step: Power(1),
             discharged_energy: Energy::ZERO,
             charged_energy: Energy::ZERO,
-            is_operating: true,
+            ..BatteryReading::default()
         };
         controller.handle_reading(Instant(0), Some(reading));
         let offer = controller.build_offer(Instant(0), LaneUnit { exponent: 0 }, None, Power::ZERO);

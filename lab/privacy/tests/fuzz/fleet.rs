@@ -199,7 +199,7 @@ impl Fleet {
                 power_step: Power(1),
                 discharged_energy: Energy(discharged_wh as i64),
                 charged_energy: Energy(charged_wh as i64),
-                is_operating: true,
+                ..BatteryReading::default()
             };
             host.node.handle_battery_reading(now, Some(reading));
         }

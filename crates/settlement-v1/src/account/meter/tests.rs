@@ -30,7 +30,7 @@ fn build_reading(power_w: i64, [discharged_wh, charged_wh]: Registers) -> Batter
         power_step: Power(1),
         discharged_energy: Energy(discharged_wh),
         charged_energy: Energy(charged_wh),
-        is_operating: true,
+        ..BatteryReading::default()
     }
 }
 

@@ -1,0 +1,83 @@
+//! What a site knows about its inverter: the commissioned profile, and why it offers less than its rating.
+
+use crate::Power;
+use serde::{Deserialize, Serialize};
+use std::fmt;
+
+/// An inverter as commissioning measured it. In a steady state, the meter reads
+/// `gain * setpoint + offset_w`, plus noise.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct InverterProfile {
+    pub gain: f64,
+    pub offset_w: f64,
+    /// The standard deviation of one reading, including its rounding.
+    pub noise_w: f64,
+    /// The time from a write until the power starts to move.
+    pub dead_time_s: f64,
+    /// The mean delay of the response after the dead time.
+    pub lag_s: f64,
+    /// Whether the response is a first-order lag whose `lag_s` is precise enough for overdrive.
+    pub is_first_order: bool,
+    /// `None` if the test steps met no ramp limit.
+    pub ramp_w_per_s: Option<f64>,
+    /// The time between two updates of the power register.
+    pub refresh_s: f64,
+}
+
+/// Why a site is derated, out of service or latched off.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Cause {
+    NoReading,
+    NotOperating,
+    IgnoresSetpoint,
+    UnreliableCharge,
+    MovesAgainstSetpoint,
+    ReportedLimit,
+    HiddenLimit,
+    OwnerLimit,
+    ChargeLimit,
+}
+
+impl fmt::Display for Cause {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::NoReading => "the device gives no valid reading",
+            Self::NotOperating => "the device is off, faulted or rejects setpoints",
+            Self::IgnoresSetpoint => {
+                "the metered power does not follow the setpoint; the device ignores it or another controller overrides it"
+            }
+            Self::UnreliableCharge => "the charge reading does not follow the metered energy",
+            Self::MovesAgainstSetpoint => {
+                "the metered power moves against the setpoint; check the sign of the setpoint and of the meter, and the range of the power register"
+            }
+            Self::ReportedLimit => "the device reports a limit below the enrolled rating",
+            Self::HiddenLimit => {
+                "the device delivers no more for a larger setpoint, and reports no such limit"
+            }
+            Self::OwnerLimit => "the owner's power limit",
+            Self::ChargeLimit => "the charge level is near its limit",
+        })
+    }
+}
+
+/// A limit below the enrolled rating in one direction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Derate {
+    /// A magnitude. `None` for [`Cause::ChargeLimit`], where it would reveal the charge level.
+    pub limit_w: Option<Power>,
+    pub cause: Cause,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "state", rename_all = "snake_case")]
+pub enum BatteryCondition {
+    InService {
+        charge_derate: Option<Derate>,
+        discharge_derate: Option<Derate>,
+    },
+    /// The site returns to service by itself when the cause ends.
+    OutOfService { cause: Cause },
+    /// The site writes 0 W until its owner clears the latch.
+    Latched { cause: Cause },
+}
