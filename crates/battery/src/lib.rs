@@ -6,12 +6,14 @@ mod charge;
 mod client;
 pub mod commission;
 mod driver;
+mod interface;
 pub mod modbus;
 pub mod sunspec;
 
 pub use charge::{ChargeOffset, TrueCharge};
 pub use client::DeviceClient;
 pub use driver::BatteryDriver;
+pub use interface::{Battery, BatteryEvent};
 pub use sunspec::{DeviceError, DeviceInfo, Measurement, SetpointSign};
 
 use std::time::Duration;

@@ -1,12 +1,14 @@
-//! The I/O loop of a site or gateway process.
+//! The event loop of a site or gateway process.
 
+mod clock;
+mod event_loop;
 mod handle;
-mod host_clock;
-mod limit_store;
+mod machine;
 mod runtime;
 mod socket;
 mod state_file;
 
+pub use clock::{read_clock, read_wall_clock};
+pub use event_loop::{EventLoop, Machine, Peripherals, Socket};
 pub use handle::{QueueError, RuntimeHandle};
-pub use host_clock::read_wall_clock;
 pub use runtime::{Runtime, RuntimeOptions};

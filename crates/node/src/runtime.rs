@@ -1,10 +1,9 @@
 //! The single-threaded loop that connects a node to its socket, battery, services and timers.
 
-use crate::RuntimeHandle;
 use crate::handle::Job;
-use crate::host_clock::{HostClock, read_wall_clock};
-use crate::limit_store::LimitStore;
+use crate::machine::LocalMachine;
 use crate::socket::MeshSocket;
+use crate::{EventLoop, Peripherals, RuntimeHandle, read_clock, read_wall_clock};
 use mio::{Events, Interest, Poll, Token, Waker};
 use nexbridge_battery::BatteryDriver;
 use nexbridge_protocol::{EventLog, Node};
@@ -21,8 +20,6 @@ const SOCKET_TOKEN: Token = Token(0);
 const BATTERY_TOKEN: Token = Token(1);
 const WAKER_TOKEN: Token = Token(2);
 const SIGNAL_TOKEN: Token = Token(3);
-/// The node's clock starts here instead of at zero, so that times before the start are representable.
-const CLOCK_ORIGIN: Instant = Instant(3_600_000_000);
 const MAX_DRAIN_DURATION: Duration = Duration::from_secs(60);
 
 pub struct RuntimeOptions {
@@ -37,19 +34,15 @@ pub struct RuntimeOptions {
 }
 
 pub struct Runtime {
-    node: Node,
-    host_clock: HostClock,
-    limit_store: LimitStore,
+    event_loop: EventLoop,
+    machine: LocalMachine,
     poll: Poll,
     socket: MeshSocket,
     battery: Option<BatteryDriver>,
     services: Vec<Box<dyn Service>>,
-    /// The earliest timeout of the services when they last ran.
-    service_deadline: Option<Instant>,
     signals: Signals,
     handle: RuntimeHandle,
     jobs: Receiver<Job>,
-    started_at: std::time::Instant,
     drain_handler: Option<Box<dyn FnOnce()>>,
     /// Set while the site drains before it stops.
     drain_deadline: Option<Instant>,
@@ -68,24 +61,17 @@ impl Runtime {
     ) -> io::Result<Self> {
         let mut seed = [0; 32];
         getrandom::fill(&mut seed)?;
-        let started_at = std::time::Instant::now();
+        let now = read_clock();
         let mut services: Vec<Box<dyn Service>> = Vec::new();
         if EventLog::is_enabled() {
             services.push(Box::new(EventLog {
                 id: manifest.member.id,
-                origin: (CLOCK_ORIGIN, read_wall_clock(None).0 as f64 / 1e3),
+                origin: (now, read_wall_clock(None).0 as f64 / 1e3),
             }));
         }
-        let mut node =
-            Node::new(CLOCK_ORIGIN, manifest, &secret, seed).map_err(io::Error::other)?;
-        let host_clock = HostClock::start(
-            read_clock(started_at),
-            &mut node,
-            &data_directory,
-            clock_offset_path,
-        )?;
-        let limit_store = LimitStore::open(&data_directory);
-        limit_store.restore_node(&mut node);
+        let mut node = Node::new(now, manifest, &secret, seed).map_err(io::Error::other)?;
+        let mut machine = LocalMachine::open(&mut node, &data_directory, clock_offset_path)?;
+        let event_loop = EventLoop::start(now, node, &mut machine);
         let poll = Poll::new()?;
         let socket = MeshSocket::bind(listen, poll.registry(), SOCKET_TOKEN)?;
         if let Some(battery) = &mut battery {
@@ -96,18 +82,15 @@ impl Runtime {
             .register(&mut signals, SIGNAL_TOKEN, Interest::READABLE)?;
         let (handle, jobs) = RuntimeHandle::new(Waker::new(poll.registry(), WAKER_TOKEN)?);
         Ok(Self {
-            node,
-            host_clock,
-            limit_store,
+            event_loop,
+            machine,
             poll,
             socket,
             battery,
             services,
-            service_deadline: Some(CLOCK_ORIGIN),
             signals,
             handle,
             jobs,
-            started_at,
             drain_handler: None,
             drain_deadline: None,
         })
@@ -130,18 +113,18 @@ impl Runtime {
     /// Runs until SIGTERM, SIGINT or [`RuntimeHandle::stop`].
     pub fn run(mut self) -> io::Result<()> {
         let mut events = Events::with_capacity(4);
+        let mut deadline = read_clock();
         while !self.handle.is_stopped() {
             let timeout = if self.socket.is_readable {
                 Duration::ZERO
             } else {
-                self.compute_deadline() - read_clock(self.started_at)
+                deadline - read_clock()
             };
             match self.poll.poll(&mut events, Some(timeout)) {
                 Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
                 _ => {}
             }
-            let now = read_clock(self.started_at);
-            self.host_clock.update_node(now, &mut self.node);
+            let now = read_clock();
             let mut is_woken = false;
             for event in &events {
                 match (event.token(), &mut self.battery) {
@@ -152,7 +135,7 @@ impl Runtime {
                     _ => {}
                 }
             }
-            self.run_pass(now, is_woken);
+            deadline = self.run_pass(now, is_woken);
             if self
                 .drain_deadline
                 .is_some_and(|deadline| now >= deadline || self.is_idle(now))
@@ -168,7 +151,7 @@ impl Runtime {
             match (
                 signal,
                 self.drain_handler.take(),
-                self.node.get_controller_mut(),
+                self.event_loop.node.get_controller_mut(),
             ) {
                 (SIGTERM, Some(handler), Some(controller)) => {
                     handler();
@@ -182,67 +165,31 @@ impl Runtime {
 
     /// Whether the fleet does not rely on this site's power.
     fn is_idle(&mut self, now: Instant) -> bool {
-        self.node.get_setpoint(now).is_none()
+        self.event_loop.node.get_setpoint(now).is_none()
             || self
+                .event_loop
                 .node
                 .get_controller_mut()
                 .is_none_or(|controller| controller.is_drained())
     }
 
-    /// Touches only what the wake-up concerns, because the caches are cold after every sleep.
-    fn run_pass(&mut self, mut now: Instant, is_woken: bool) {
+    /// Returns the time of the next pass.
+    fn run_pass(&mut self, mut now: Instant, is_woken: bool) -> Instant {
+        let node = &mut self.event_loop.node;
         if self.socket.is_readable {
-            let started_at = self.started_at;
-            self.socket
-                .receive_datagrams(|| read_clock(started_at), &mut self.node);
-            now = read_clock(started_at);
+            self.socket.receive_datagrams(node);
+            now = read_clock();
         }
-        while is_woken && let Ok(job) = self.jobs.try_recv() {
-            job(&mut self.node, now);
+        if is_woken {
+            self.jobs.try_iter().for_each(|job| job(node, now));
+            self.event_loop.wake_services(now);
         }
-        if let Some(battery) = &mut self.battery {
-            battery.handle_timeout(now);
-            while let Some(reading) = battery.poll_reading() {
-                self.node.handle_battery_reading(now, reading);
-                self.limit_store.save_limits(self.node.get_learned_limits());
-            }
-        }
-        if now >= self.node.poll_timeout() {
-            self.node.handle_timeout(now);
-        }
-        // A setpoint is forwarded and applied before any service runs.
-        self.socket.send_datagrams(now, &mut self.node);
-        if let Some(battery) = &mut self.battery {
-            if let Some(power) = self.node.poll_power(now) {
-                battery.set_power(now, power);
-            }
-            battery.request_poll(self.node.get_battery_poll_time());
-        }
-        if is_woken
-            || self.node.has_service_events()
-            || self
-                .service_deadline
-                .is_some_and(|deadline| now >= deadline)
-        {
-            self.node.drive_services(now, &mut self.services);
-            self.service_deadline = self
-                .services
-                .iter()
-                .filter_map(|service| service.poll_timeout())
-                .min();
-            self.socket.send_datagrams(now, &mut self.node);
-        }
+        let peripherals = Peripherals {
+            socket: &mut self.socket,
+            battery: self.battery.as_mut(),
+            machine: &mut self.machine,
+        };
+        self.event_loop
+            .run_pass(now, peripherals, &mut self.services)
     }
-
-    fn compute_deadline(&self) -> Instant {
-        let battery_timeout = self.battery.as_ref().and_then(BatteryDriver::poll_timeout);
-        self.service_deadline
-            .into_iter()
-            .chain(battery_timeout)
-            .fold(self.node.poll_timeout(), Instant::min)
-    }
-}
-
-fn read_clock(started_at: std::time::Instant) -> Instant {
-    CLOCK_ORIGIN + started_at.elapsed()
 }

@@ -1,8 +1,9 @@
 //! Moves datagrams between a UDP socket and a node.
 
+use crate::{Socket, read_clock};
 use mio::net::UdpSocket;
 use nexbridge_protocol::wire::DatagramError;
-use nexbridge_protocol::{MAX_DATAGRAM_LENGTH, Node};
+use nexbridge_protocol::{MAX_DATAGRAM_LENGTH, Node, Transmit};
 use nexbridge_types::Instant;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
@@ -38,9 +39,9 @@ impl MeshSocket {
         })
     }
 
-    /// Calls `read_clock` after each read, because a time before a datagram's arrival would bias the
+    /// Reads the clock after each read, because a time before a datagram's arrival would bias the
     /// estimate of the sender's clock.
-    pub fn receive_datagrams(&mut self, read_clock: impl Fn() -> Instant, node: &mut Node) {
+    pub fn receive_datagrams(&mut self, node: &mut Node) {
         // One spare byte makes an oversized datagram fail as such instead of being truncated.
         let mut buffer = [0; MAX_DATAGRAM_LENGTH + 1];
         for _ in 0..MAX_READ_COUNT {
@@ -65,29 +66,24 @@ impl MeshSocket {
         }
     }
 
-    /// A datagram that cannot be sent counts as lost, and the protocol repeats it.
-    pub fn send_datagrams(&mut self, now: Instant, node: &mut Node) {
-        let mut buffer = [0; MAX_DATAGRAM_LENGTH];
-        while let Some(transmit) = node.poll_transmit(now, &mut buffer) {
-            if let Err(error) = self
-                .socket
-                .send_to(&buffer[..transmit.length], transmit.destination)
-            {
-                self.log_warning(
-                    now,
-                    format_args!(
-                        "cannot send to node {} at {}: {error}",
-                        transmit.peer, transmit.destination
-                    ),
-                );
-            }
-        }
-    }
-
     fn log_warning(&mut self, now: Instant, message: std::fmt::Arguments) {
         if now >= self.next_warning_at {
             self.next_warning_at = now + WARNING_INTERVAL;
             log::warn!("{message}");
+        }
+    }
+}
+
+impl Socket for MeshSocket {
+    fn send_datagram(&mut self, now: Instant, transmit: Transmit, datagram: &[u8]) {
+        let Transmit {
+            peer, destination, ..
+        } = transmit;
+        if let Err(error) = self.socket.send_to(datagram, destination) {
+            self.log_warning(
+                now,
+                format_args!("cannot send to node {peer} at {destination}: {error}"),
+            );
         }
     }
 }

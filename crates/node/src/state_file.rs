@@ -6,19 +6,25 @@ use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::thread::JoinHandle;
 
-pub(crate) struct StateFile {
+pub(crate) struct StateFile<T> {
     path: PathBuf,
     /// A slow disk must not delay the event loop.
     writer: Option<JoinHandle<()>>,
+    /// The newest value, while it waits for `writer`, which it must not overtake.
+    pending_value: Option<T>,
 }
 
-impl StateFile {
+impl<T: Serialize + DeserializeOwned> StateFile<T> {
     pub fn new(path: PathBuf) -> Self {
-        Self { path, writer: None }
+        Self {
+            path,
+            writer: None,
+            pending_value: None,
+        }
     }
 
     /// Returns `None` if the file is missing or invalid.
-    pub fn read_value<T: DeserializeOwned>(&self) -> Option<T> {
+    pub fn read_value(&self) -> Option<T> {
         let content = std::fs::read(&self.path);
         (content.and_then(|content| Ok(serde_json::from_slice(&content)?)))
             .inspect_err(|error| {
@@ -29,15 +35,19 @@ impl StateFile {
             .ok()
     }
 
-    /// Whether the previous write has ended, so that the next one cannot overtake it.
-    pub fn poll_ready(&mut self) -> bool {
-        self.writer.take_if(|writer| writer.is_finished());
-        self.writer.is_none()
+    /// Replaces the file on another thread, at once or in a later [`Self::flush_value`].
+    pub fn write_value(&mut self, value: T) {
+        self.pending_value = Some(value);
+        self.flush_value();
     }
 
-    /// Replaces the file on another thread. [`Self::poll_ready`] must have returned true.
-    pub fn write_value(&mut self, value: &impl Serialize) {
-        let content = serde_json::to_vec(value).expect("a state file holds only integers");
+    /// Starts to write the pending value if the previous write has ended.
+    pub fn flush_value(&mut self) {
+        self.writer.take_if(|writer| writer.is_finished());
+        let Some(value) = self.pending_value.take_if(|_| self.writer.is_none()) else {
+            return;
+        };
+        let content = serde_json::to_vec(&value).expect("a state file has only string keys");
         let path = self.path.clone();
         let replace_file = move || {
             if let Err(error) = nexbridge_fleet::replace_file(&path, &content) {
@@ -49,5 +59,25 @@ impl StateFile {
                 log::warn!("cannot start a thread for {}: {error}", self.path.display())
             })
             .ok();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_newest_value_outlasts_the_writer_and_a_damaged_file_gives_none() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("state.json");
+        let mut file = StateFile::new(path.clone());
+        (1..=100_u32).for_each(|value| file.write_value(value));
+        while file.writer.is_some() {
+            file.flush_value();
+            std::thread::yield_now();
+        }
+        assert_eq!(StateFile::new(path.clone()).read_value(), Some(100_u32));
+        std::fs::write(&path, "{").unwrap();
+        assert_eq!(file.read_value(), None);
     }
 }

@@ -1,32 +1,30 @@
-//! One machine: it starts, pauses and kills a process, and runs that process's event loop.
+//! One machine: it starts, pauses and kills a process, and drives that process's event loop.
 
 use crate::audit::{Audit, HostAudit};
 use crate::capture::{CaptureKind, Recorder};
 use crate::clock::{HostClock, NEVER, TimeBase};
 use crate::disk::Disk;
 use crate::mailbox::{Envelope, Mailbox};
+use crate::peripherals::{SimulatedBattery, SimulatedMachine, SimulatedSocket};
 use crate::process::{Process, Role};
 use crate::traffic::Traffic;
-use crate::world::{World, decode_address, encode_address};
+use crate::world::{World, encode_address};
 use nexbridge_battery::ChargeOffset;
 use nexbridge_battery_simulator::{BatteryBank, Misbehavior};
 use nexbridge_gateway::api::{Acknowledgement, Status};
-use nexbridge_protocol::{Direction, EventLog, MAX_DATAGRAM_LENGTH};
+use nexbridge_node::Peripherals;
+use nexbridge_protocol::{Direction, EventLog};
 use nexbridge_scenario::NodeChange;
 use nexbridge_types::manifest::Finish;
-use nexbridge_types::{Instant, NodeId, NodeManifest, SecretKey, Setpoint, Signed};
+use nexbridge_types::{Instant, NodeId, NodeManifest, SecretKey, Service, Setpoint, Signed};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use std::time::Duration;
 
 /// Small datagrams that fit Linux's default receive buffer.
 const SOCKET_QUEUE_LENGTH: usize = 256;
-/// The battery driver polls after a write once this has passed, and at the latest after the maximum.
-const MIN_POLL_INTERVAL: Duration = Duration::from_millis(750);
-const MAX_POLL_INTERVAL: Duration = Duration::from_millis(1_250);
-
-/// A gateway reads its wall clock and stores its state with this period.
-const GATEWAY_POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// The period of the work that a real process does on other threads, such as storing a gateway's state.
+const BACKGROUND_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_FIRST_START_DELAY: Duration = Duration::from_secs(1);
 const MAX_RESTART_DELAY: Duration = Duration::from_millis(20);
 /// The share of the kills that also reboot the machine and discard the writes that were not synchronized.
@@ -38,7 +36,6 @@ pub struct Environment<'a> {
     pub outbox: &'a mut Mailbox,
     pub batteries: &'a mut BatteryBank,
     pub audit: &'a mut Audit,
-    pub buffer: &'a mut [u8; MAX_DATAGRAM_LENGTH],
 }
 
 pub struct Host {
@@ -105,7 +102,12 @@ impl Host {
 
     pub fn holds_setpoint(&self, now: Instant, setpoint: &Signed<Setpoint>) -> bool {
         (self.process.as_ref().filter(|_| !self.is_paused))
-            .and_then(|process| process.node.get_setpoint(process.clock.read(now)))
+            .and_then(|process| {
+                process
+                    .event_loop
+                    .node
+                    .get_setpoint(process.clock.read(now))
+            })
             .is_some_and(|status| status.setpoint == *setpoint)
     }
 
@@ -140,7 +142,10 @@ impl Host {
 
     pub fn set_recorder(&mut self, recorder: Recorder) {
         if let Some(process) = &mut self.process {
-            process.node.set_plaintext_tap(recorder.build_tap());
+            process
+                .event_loop
+                .node
+                .set_plaintext_tap(recorder.build_tap());
         }
         self.recorder = Some(recorder);
     }
@@ -152,7 +157,7 @@ impl Host {
         setpoint: &Signed<Setpoint>,
     ) -> Option<Acknowledgement> {
         if let Some(Process {
-            node,
+            event_loop,
             clock,
             role: Role::Gateway(gateway, _),
             ..
@@ -160,7 +165,12 @@ impl Host {
         {
             let local_now = clock.read(now);
             let times = (local_now, self.clock.read(now, time_base).wall_time);
-            let reply = (gateway.view).submit_setpoint(local_now, node, times, setpoint.clone());
+            let reply = (gateway.view).submit_setpoint(
+                local_now,
+                &mut event_loop.node,
+                times,
+                setpoint.clone(),
+            );
             log::trace!(
                 "{} answers sequence {}: {reply:?}",
                 self.id,
@@ -222,17 +232,27 @@ impl Host {
     }
 
     fn start_process(&mut self, now: Instant, world: &World) {
-        let wall_time = self.clock.read(now, world.time_base).wall_time;
+        let mut machine = SimulatedMachine {
+            now,
+            time_base: world.time_base,
+            clock: &self.clock,
+            directory: &mut self.disk.directory,
+        };
         let mut process = Process::start(
-            (now, wall_time),
+            &mut machine,
             (&self.manifest, &self.secret),
-            &self.disk.directory,
             world,
             &mut self.rng,
         );
-        process.node.set_epoch_tap(self.audit.start_process());
+        process
+            .event_loop
+            .node
+            .set_epoch_tap(self.audit.start_process());
         if let Some(recorder) = &self.recorder {
-            process.node.set_plaintext_tap(recorder.build_tap());
+            process
+                .event_loop
+                .node
+                .set_plaintext_tap(recorder.build_tap());
         }
         self.process = Some(process);
     }
@@ -253,15 +273,15 @@ impl Host {
             recorder.record(peer, Direction::Received, CaptureKind::Ciphertext, datagram);
         }
         // The node counts a dropped datagram.
-        let _ = (process.node).handle_datagram(
+        let _ = (process.event_loop.node).handle_datagram(
             process.clock.read(now),
             encode_address(source_index),
             datagram,
         );
     }
 
-    /// One pass of the event loop, in the order of `nexbridge_node::Runtime`.
     fn run_pass(&mut self, now: Instant, environment: &mut Environment) {
+        self.poll_background_work(now, environment.world);
         let Some(process) = &mut self.process else {
             return;
         };
@@ -271,109 +291,95 @@ impl Host {
         if let Some(recorder) = &self.recorder {
             recorder.set_time(world.time_base, now);
         }
-        if local_now >= process.node.poll_timeout() {
-            process.node.handle_timeout(local_now);
-        }
-        let power = process.node.poll_power(local_now);
-        if let (Some(index), Some(power)) = (self.battery_index, power) {
-            environment.batteries.set_power(index, now, power);
-            if let Some(status) = process.node.get_setpoint(local_now) {
-                self.audit
-                    .check_setpoint(self.id, now, &status, world, environment.audit);
-            }
-        }
-        let (min_poll_interval, max_poll_interval) = match process.role {
-            Role::Site(_) if power.is_some() => (MIN_POLL_INTERVAL, MAX_POLL_INTERVAL),
-            Role::Site(_) => (MAX_POLL_INTERVAL, MAX_POLL_INTERVAL),
-            Role::Gateway(..) => (GATEWAY_POLL_INTERVAL, GATEWAY_POLL_INTERVAL),
-        };
-        let get_poll_time = |process: &Process, interval| {
-            let requested_time = process.node.get_battery_poll_time().unwrap_or(NEVER);
-            requested_time.min(process.polled_at + interval)
-        };
-        if local_now >= get_poll_time(process, min_poll_interval) {
-            process.polled_at = local_now;
-            let clocks = self.clock.read(now, world.time_base);
-            if let Some(saved) = process.node.handle_clock_reading(local_now, clocks) {
-                self.disk.directory.clock = Some(saved);
-            }
-            if let Some(index) = self.battery_index {
-                let reading = environment
-                    .batteries
-                    .advance_model(index, now)
-                    .get_reading(self.charge_offset);
-                process.node.handle_battery_reading(local_now, reading);
-                self.disk.directory.limits = process.node.get_learned_limits();
-                // The reading is the response to a request, and starts a pass of its own.
-                if let Some(power) = process.node.poll_power(local_now) {
-                    environment.batteries.set_power(index, now, power);
-                }
-            } else if let Role::Gateway(gateway, settlement) = &mut process.role {
-                gateway.view.synchronize_node(
-                    local_now,
-                    &process.node,
-                    local_now,
-                    (clocks.wall_time, local_now),
-                );
-                self.disk.directory.watermark = gateway.view.get_watermark();
-                self.disk.directory.held_checkpoints = settlement.get_snapshot().get_bytes();
-            }
-        }
-        if process.node.has_service_events() {
-            let saved_interval = self.disk.directory.ledger.get_saved_interval();
-            process
-                .membership
-                .get_state_handle()
-                .set_saved_interval(saved_interval.map(u64::from));
-        }
-        let service_deadline = process.drive_services(
-            local_now,
-            &mut EventLog {
+        let mut battery = self.battery_index.map(|index| SimulatedBattery {
+            now,
+            bank: environment.batteries,
+            index,
+            charge_offset: self.charge_offset,
+            driver: &mut process.driver,
+            was_written: false,
+        });
+        let peripherals = Peripherals {
+            socket: &mut SimulatedSocket {
+                now,
                 id: self.id,
-                origin: (local_now, time_s),
+                index: self.index,
+                world,
+                outbox: environment.outbox,
+                recorder: self.recorder.as_ref(),
+                traffic: &mut self.traffic,
+                next_sequence: &mut self.next_sequence,
+                rng: &mut self.rng,
             },
-        );
-        while let Some(transmit) = process.node.poll_transmit(local_now, environment.buffer) {
-            let datagram = &environment.buffer[..transmit.length];
-            if let Some(recorder) = &self.recorder {
-                recorder.record(
-                    transmit.peer,
-                    Direction::Sent,
-                    CaptureKind::Ciphertext,
-                    datagram,
-                );
-            }
-            self.traffic.add_datagram(transmit.length);
-            if world.is_link_cut(now, self.id, transmit.peer) {
-                continue;
-            }
-            for delay in world
-                .network
-                .route_datagram(&mut self.rng, time_s, self.id, transmit.peer)
-            {
-                self.next_sequence = self.next_sequence.wrapping_add(1);
-                let envelope = Envelope {
-                    destination_index: decode_address(transmit.destination),
-                    arrival: now + delay.max(world.lookahead),
-                    source_index: self.index,
-                    sequence: self.next_sequence,
-                };
-                environment.outbox.push(envelope, datagram);
-            }
+            battery: battery.as_mut(),
+            machine: &mut SimulatedMachine {
+                now,
+                time_base: world.time_base,
+                clock: &self.clock,
+                directory: &mut self.disk.directory,
+            },
+        };
+        let log = &mut EventLog {
+            id: self.id,
+            origin: (local_now, time_s),
+        };
+        let services: &mut [&mut dyn Service] = match &mut process.role {
+            Role::Site(settlement) => &mut [&mut process.membership, &mut **settlement, log],
+            Role::Gateway(gateway, settlement) => &mut [
+                &mut process.membership,
+                &mut **gateway,
+                &mut **settlement,
+                log,
+            ],
+        };
+        let service_count = services.len() - usize::from(!EventLog::is_enabled());
+        let mut deadline =
+            (process.event_loop).run_pass(local_now, peripherals, &mut services[..service_count]);
+        if battery.is_some_and(|battery| battery.was_written)
+            && let Some(status) = process.event_loop.node.get_setpoint(local_now)
+        {
+            self.audit
+                .check_setpoint(self.id, now, &status, world, environment.audit);
         }
         let is_exact = world.manifest.parameters.finish == Finish::Gather;
         self.audit
             .collect_events(self.id, time_s, is_exact, environment.audit);
-        let failure_count = process.node.get_counters().check_lane_failures;
+        let failure_count = process.event_loop.node.get_counters().check_lane_failures;
         if self.audit.has_new_check_lane_failure(failure_count) && is_exact {
             environment.audit.record_violation(format!(
                 "check_lane: node {} gathers a total that lacks mass at {time_s} s",
                 self.id
             ));
         }
-        let deadline = (process.node.poll_timeout())
-            .min(service_deadline)
-            .min(get_poll_time(process, max_poll_interval));
+        if self.id.is_gateway() {
+            deadline = deadline.min(process.next_background_poll_at);
+        }
         self.wake_at = process.clock.compute_wake_time(now, deadline);
+    }
+
+    fn poll_background_work(&mut self, now: Instant, world: &World) {
+        let Some(process) = &mut self.process else {
+            return;
+        };
+        let local_now = process.clock.read(now);
+        if local_now < process.next_background_poll_at {
+            return;
+        }
+        process.next_background_poll_at = local_now + BACKGROUND_POLL_INTERVAL;
+        let directory = &mut self.disk.directory;
+        let saved_interval = directory.ledger.get_saved_interval();
+        let state = process.membership.get_state_handle();
+        state.set_saved_interval(saved_interval.map(u64::from));
+        if let Role::Gateway(gateway, settlement) = &mut process.role {
+            let wall_time = self.clock.read(now, world.time_base).wall_time;
+            gateway.view.synchronize_node(
+                local_now,
+                &process.event_loop.node,
+                local_now,
+                (wall_time, local_now),
+            );
+            directory.watermark = gateway.view.get_watermark();
+            directory.held_checkpoints = settlement.get_snapshot().get_bytes();
+        }
     }
 }

@@ -12,6 +12,7 @@ mod gateway;
 mod host;
 mod mailbox;
 mod operator;
+mod peripherals;
 mod process;
 mod schedule;
 mod shard;

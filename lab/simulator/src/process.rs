@@ -1,15 +1,16 @@
 //! The volatile state of one site or gateway process, which a kill discards.
 
-use crate::clock::{MonotonicClock, NEVER};
-use crate::disk::DataDirectory;
+use crate::clock::MonotonicClock;
 use crate::gateway::Gateway;
+use crate::peripherals::{DriverState, SimulatedMachine};
 use crate::verification::verify_setpoint_memoized;
 use crate::world::World;
 use nexbridge_gateway::view::FleetView;
 use nexbridge_membership::MembershipService;
-use nexbridge_protocol::{EventLog, Masking, Node};
+use nexbridge_node::{EventLoop, Machine};
+use nexbridge_protocol::{Masking, Node};
 use nexbridge_settlement_v1::{CheckpointSnapshot, GatewaySettlement, Masks, MemoryService};
-use nexbridge_types::{FleetTime, Instant, NodeManifest, SecretKey, Service};
+use nexbridge_types::{Instant, NodeManifest, SecretKey};
 use rand::Rng;
 use std::time::Duration;
 
@@ -22,24 +23,25 @@ pub enum Role {
 }
 
 pub struct Process {
-    pub node: Node,
+    pub event_loop: EventLoop,
+    pub driver: DriverState,
     pub clock: MonotonicClock,
     pub role: Role,
     pub membership: MembershipService,
-    /// The local time of the newest poll of the clocks and the battery.
-    pub polled_at: Instant,
-    /// The earliest timeout of the services when they last ran.
-    service_deadline: Instant,
+    /// The local time at which the process next does the work of its other threads.
+    pub next_background_poll_at: Instant,
 }
 
 impl Process {
     pub fn start(
-        (now, wall_time): (Instant, FleetTime),
+        machine: &mut SimulatedMachine,
         (manifest, secret): (&NodeManifest, &SecretKey),
-        directory: &DataDirectory,
         world: &World,
         rng: &mut impl Rng,
     ) -> Self {
+        let now = machine.now;
+        let wall_time = machine.read_clocks().wall_time;
+        let directory = &*machine.directory;
         let clock = MonotonicClock::new(now, rng);
         let local_now = clock.read(now);
         let mut node = Node::new(local_now, manifest.clone(), secret, rng.random())
@@ -89,34 +91,12 @@ impl Process {
             }
         };
         Self {
-            node,
+            event_loop: EventLoop::start(local_now, node, machine),
+            driver: DriverState::default(),
             clock,
             role,
             membership,
-            polled_at: Instant(0),
-            service_deadline: Instant(0),
+            next_background_poll_at: local_now,
         }
-    }
-
-    /// Returns the local time at which a service must next run.
-    pub fn drive_services(&mut self, now: Instant, log: &mut EventLog) -> Instant {
-        if !self.node.has_service_events() && now < self.service_deadline {
-            return self.service_deadline;
-        }
-        let services: &mut [&mut dyn Service] = match &mut self.role {
-            Role::Site(settlement) => &mut [&mut self.membership, &mut **settlement, log],
-            Role::Gateway(gateway, settlement) => {
-                &mut [&mut self.membership, &mut **gateway, &mut **settlement, log]
-            }
-        };
-        let service_count = services.len() - usize::from(!EventLog::is_enabled());
-        let services = &mut services[..service_count];
-        self.node.drive_services(now, services);
-        self.service_deadline = services
-            .iter()
-            .filter_map(|service| service.poll_timeout())
-            .min()
-            .unwrap_or(NEVER);
-        self.service_deadline
     }
 }

@@ -6,7 +6,6 @@ use crate::host::{Environment, Host};
 use crate::mailbox::Mailbox;
 use crate::world::{Window, World};
 use nexbridge_battery_simulator::{BatteryBank, PowerSample};
-use nexbridge_protocol::MAX_DATAGRAM_LENGTH;
 use nexbridge_types::Instant;
 
 #[repr(align(128))]
@@ -24,7 +23,6 @@ pub struct Shard {
     outbox: Mailbox,
     /// Datagrams for this shard that arrive after the previous window.
     postponed: Mailbox,
-    buffer: [u8; MAX_DATAGRAM_LENGTH],
 }
 
 impl Shard {
@@ -40,7 +38,6 @@ impl Shard {
             inbox: Mailbox::default(),
             outbox: Mailbox::default(),
             postponed: Mailbox::default(),
-            buffer: [0; _],
         }
     }
 
@@ -73,7 +70,6 @@ impl Shard {
             outbox: &mut self.outbox,
             batteries: &mut self.batteries,
             audit: &mut self.audit,
-            buffer: &mut self.buffer,
         };
         let mut entries = self.inbox.get_entries().iter().peekable();
         for &offset in &self.active_offsets {

@@ -5,7 +5,7 @@ mod session;
 
 pub(crate) use connection::Connection;
 
-use crate::{ChargeOffset, DeviceError, Measurement, SetpointSign};
+use crate::{Battery, BatteryEvent, ChargeOffset, DeviceError, Measurement, SetpointSign};
 use mio::{Registry, Token};
 use nexbridge_types::{BatteryReading, Instant, Power};
 use session::Session;
@@ -39,6 +39,24 @@ pub struct BatteryDriver {
     reading: Option<Option<BatteryReading>>,
     /// Limits logging to one line per outage.
     is_failure_logged: bool,
+}
+
+impl Battery for BatteryDriver {
+    fn poll_event(&mut self, now: Instant) -> Option<BatteryEvent> {
+        self.handle_timeout(now);
+        self.poll_reading().map(BatteryEvent::Reading)
+    }
+
+    fn send_requests(&mut self, now: Instant, power: Option<Power>, poll_time: Option<Instant>) {
+        if let Some(power) = power {
+            self.set_power(now, power);
+        }
+        self.request_poll(poll_time);
+    }
+
+    fn poll_timeout(&self) -> Instant {
+        Self::poll_timeout(self).expect("the driver is registered")
+    }
 }
 
 impl BatteryDriver {
