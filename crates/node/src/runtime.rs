@@ -7,6 +7,7 @@ use crate::{EventLoop, Peripherals, RuntimeHandle, read_clock, read_wall_clock};
 use mio::{Events, Interest, Poll, Token, Waker};
 use nexbridge_battery::BatteryDriver;
 use nexbridge_protocol::{EventLog, Node};
+use nexbridge_types::inverter::InverterProfile;
 use nexbridge_types::{Instant, NodeManifest, SecretKey, Service};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook_mio::v1_0::Signals;
@@ -28,6 +29,8 @@ pub struct RuntimeOptions {
     pub listen: SocketAddr,
     /// `None` at a gateway.
     pub battery: Option<BatteryDriver>,
+    /// `None` at a gateway, and at a site that has not been commissioned.
+    pub profile: Option<InverterProfile>,
     pub data_directory: PathBuf,
     /// For tests: a file with the seconds to add to the wall clock.
     pub clock_offset_path: Option<PathBuf>,
@@ -55,6 +58,7 @@ impl Runtime {
             manifest,
             listen,
             mut battery,
+            profile,
             data_directory,
             clock_offset_path,
         }: RuntimeOptions,
@@ -70,6 +74,9 @@ impl Runtime {
             }));
         }
         let mut node = Node::new(now, manifest, &secret, seed).map_err(io::Error::other)?;
+        if let (Some(controller), Some(profile)) = (node.get_controller_mut(), profile) {
+            controller.get_device_mut().set_profile(profile);
+        }
         let mut machine = LocalMachine::open(&mut node, &data_directory, clock_offset_path)?;
         let event_loop = EventLoop::start(now, node, &mut machine);
         let poll = Poll::new()?;

@@ -6,6 +6,7 @@ pub mod control;
 mod data_directory;
 mod owner_service;
 mod process;
+pub mod profile;
 mod settings;
 
 pub use process::{SiteOptions, run_site};

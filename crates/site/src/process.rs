@@ -4,6 +4,7 @@ use crate::OwnerSettings;
 use crate::control::ControlServer;
 use crate::data_directory::lock_data_directory;
 use crate::owner_service::OwnerService;
+use crate::profile::{get_profile_path, load_profile};
 use anyhow::{Result, ensure};
 use nexbridge_battery::{BatteryDriver, ChargeOffset, SetpointSign};
 use nexbridge_fleet::update::{ManifestService, ManifestStore};
@@ -53,6 +54,7 @@ pub fn run_site(options: SiteOptions) -> Result<()> {
         manifest: manifest.clone(),
         listen: options.listen,
         battery: Some(battery),
+        profile: load_profile(&get_profile_path(&options.key_path))?,
         data_directory: options.data_directory.clone(),
         clock_offset_path: options.clock_offset_path,
     })?;

@@ -72,6 +72,7 @@ pub fn run_gateway(options: GatewayOptions) -> Result<()> {
         manifest,
         listen: options.listen,
         battery: None,
+        profile: None,
         data_directory: options.data_directory.clone(),
         clock_offset_path: options.clock_offset_path.clone(),
     })
