@@ -1,0 +1,37 @@
+//! Positions, receipts and their clearing between neighbors, free of I/O. `docs/settlement.md`
+//! describes the protocol.
+
+mod acknowledgement;
+mod amount;
+mod certificate;
+mod codec;
+mod commitment;
+mod entry;
+mod header;
+mod period_opening;
+mod reading;
+mod receipt;
+mod schedule;
+mod statement;
+pub mod store;
+
+pub use acknowledgement::{AcknowledgedReceipt, Acknowledgement};
+pub use amount::{Amount, Price};
+pub use certificate::{Certified, GatewayKeys};
+pub use codec::{decode, encode};
+pub use commitment::{BlindingSeed, Commitment, CommitmentSum, Opening};
+pub use entry::{Counterparty, Entry, EntryError, Record};
+pub use header::{Header, PeriodTotals, Position};
+pub use period_opening::{PeriodOpening, SealedPeriodOpening};
+pub use reading::{Reading, Registers, Sample};
+pub use receipt::{LinkCommitment, LinkRecord, MAX_RECEIPT_INTERVAL_COUNT, Receipt, ReceiptHash};
+pub use schedule::Schedule;
+pub use statement::{RecordSecret, SealedStatement, Statement, StatementKey};
+
+/// The index of a settlement interval, from 0.
+pub type Interval = u32;
+/// The index of a billing period, from 0.
+pub type Period = u32;
+/// The index of a receipt among those of its site. The opening receipt has 0.
+pub type Sequence = u32;
+pub type FleetId = [u8; 16];

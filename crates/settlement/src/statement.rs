@@ -1,0 +1,101 @@
+//! The private part of a receipt, from which a site without a disk continues.
+//!
+//! Each statement has a key of its own and contains its predecessor's. So the newest one opens the
+//! whole history, also across changes of the site's secret, and no key opens a later statement.
+
+use crate::{Amount, BlindingSeed, Opening, Registers, Sample, decode, encode};
+use chacha20poly1305::aead::Aead;
+use chacha20poly1305::{ChaCha20Poly1305, KeyInit, Nonce};
+use nexbridge_types::{NodeId, SecretKey};
+use serde::{Deserialize, Serialize};
+use std::fmt;
+
+/// Opens one commitment of a receipt.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordSecret {
+    /// Due to the site.
+    pub amount: Amount,
+    pub blinding_seed: BlindingSeed,
+}
+
+impl RecordSecret {
+    /// The opening of the commitment that both `site` and `peer` list for their link.
+    pub fn to_link_opening(&self, site: NodeId, peer: NodeId) -> Opening {
+        let amount = if site < peer {
+            self.amount
+        } else {
+            -self.amount
+        };
+        Opening::new(amount, &self.blinding_seed)
+    }
+
+    pub fn to_residual_opening(&self) -> Opening {
+        Opening::new(self.amount, &self.blinding_seed)
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Statement {
+    /// The site's weight in the receipt's intervals.
+    pub weight_kwh: u32,
+    /// The increase of the registers in each of the receipt's intervals.
+    pub metered: Vec<Registers>,
+    /// The energy up to this sample is billed.
+    pub last_sample: Sample,
+    /// The sum of all records of the site, this receipt's included.
+    pub position: Amount,
+    /// In the order of `Receipt::links`.
+    pub links: Vec<RecordSecret>,
+    /// In the opening receipt, the balance that a migration carries over.
+    pub residual: RecordSecret,
+    /// Opens the sum of the period's receipts up to this one. `None` if the site has lost an earlier one.
+    pub period_total: Option<Opening>,
+    /// The key of the preceding statement.
+    pub previous_key: StatementKey,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StatementKey([u8; 32]);
+
+impl fmt::Debug for StatementKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("StatementKey(..)")
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SealedStatement {
+    /// Random, because a counter would repeat after a rollback.
+    pub salt: [u8; 16],
+    pub ciphertext: Vec<u8>,
+}
+
+impl Statement {
+    /// `salt` must be fresh, because each key encrypts one statement with a constant nonce.
+    pub fn seal(&self, secret: &SecretKey, salt: [u8; 16]) -> SealedStatement {
+        let mut sealed = SealedStatement {
+            salt,
+            ciphertext: Vec::new(),
+        };
+        sealed.ciphertext = ChaCha20Poly1305::new(&sealed.derive_key(secret).0.into())
+            .encrypt(&Nonce::default(), &*encode(self))
+            .expect("encrypting into a Vec is infallible");
+        sealed
+    }
+}
+
+impl SealedStatement {
+    /// Covers the most links and intervals of a receipt.
+    pub const MAX_LENGTH: usize = 3_400;
+
+    /// Returns the key if the site's secret was `secret` when it sealed this.
+    pub fn derive_key(&self, secret: &SecretKey) -> StatementKey {
+        let root = secret.derive_secret("nexbridge v2 statement key");
+        StatementKey(blake3::keyed_hash(&root, &self.salt).into())
+    }
+
+    pub fn open(&self, key: &StatementKey) -> Option<Statement> {
+        let cipher = ChaCha20Poly1305::new(&key.0.into());
+        decode(&cipher.decrypt(&Nonce::default(), &*self.ciphertext).ok()?)
+    }
+}

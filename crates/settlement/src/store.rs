@@ -1,0 +1,128 @@
+//! The contract between a site's state machine and its store. One request is outstanding at a time.
+
+use crate::{Amount, Entry, Interval, Reading, Sample, Sequence, StatementKey};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// What a first-version ledger hands to the opening receipt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Migration {
+    /// The registers of the last statement, at the end of its interval.
+    pub last_sample: Sample,
+    /// The pending records plus the carried balance, at the old tariff.
+    pub balance: Amount,
+}
+
+/// The newest sequence number that is absent from the store although a later one is saved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Gap {
+    pub sequence: Sequence,
+    /// `Statement::previous_key` of the entry after it.
+    pub statement_key: StatementKey,
+}
+
+/// What the store holds at a start. The default is an empty disk.
+#[derive(Clone, Debug, Default)]
+pub struct StoredState {
+    /// The acknowledged entry with the highest sequence number.
+    pub last_saved: Option<Entry>,
+    /// The entry without an acknowledgement, if it is newer than `last_saved`.
+    pub pending: Option<Entry>,
+    /// Those from `last_saved`'s `next_interval` on, sorted by interval.
+    pub readings: Vec<Reading>,
+    pub gap: Option<Gap>,
+    /// Used only for an opening receipt.
+    pub migration: Option<Migration>,
+}
+
+/// Changes that must become durable atomically, with one fsync.
+#[derive(Clone, Debug, Default)]
+pub struct StoreRequest {
+    /// Each replaces the reading of its interval. The newest may be of an interval that has not ended.
+    pub readings: Vec<Reading>,
+    /// In order. Each replaces a pending entry with its sequence number, and never an acknowledged one.
+    /// An acknowledged entry also deletes older pending entries, and the readings before its
+    /// `next_interval`.
+    pub entries: Vec<Entry>,
+    /// Asks for this acknowledged entry, after the changes.
+    pub read_sequence: Option<Sequence>,
+}
+
+#[derive(Clone, Debug)]
+pub enum StoreResponse {
+    /// The store has opened: at the start, or empty after it found its contents corrupt. This cancels
+    /// an outstanding request.
+    Opened(Box<StoredState>),
+    /// The outstanding request is durable. A store that fails retries without a response.
+    Stored {
+        gap: Option<Gap>,
+        /// The answer to `read_sequence`.
+        entry: Option<Box<Entry>>,
+    },
+}
+
+/// The store of simulations and tests, and the reference for real ones.
+#[derive(Clone, Debug, Default)]
+pub struct MemoryStore {
+    pub entries: BTreeMap<Sequence, Entry>,
+    pub readings: BTreeMap<Interval, Reading>,
+    pub migration: Option<Migration>,
+}
+
+impl MemoryStore {
+    pub fn read_state(&self) -> StoredState {
+        let newest = self.entries.values().next_back();
+        StoredState {
+            last_saved: self.list_saved_entries().next_back().cloned(),
+            pending: (newest.filter(|entry| entry.acknowledgement.is_none())).cloned(),
+            readings: self.readings.values().copied().collect(),
+            gap: self.find_gap(),
+            migration: self.migration,
+        }
+    }
+
+    pub fn execute_request(&mut self, request: StoreRequest) -> StoreResponse {
+        for reading in request.readings {
+            self.readings.insert(reading.interval, reading);
+        }
+        for entry in request.entries {
+            let sequence = entry.get_sequence();
+            if self.find_saved_entry(sequence).is_some() {
+                continue;
+            }
+            if let Some(acknowledgement) = &entry.acknowledgement {
+                let next_interval = acknowledgement.value.next_interval;
+                (self.readings).retain(|&interval, _| interval >= next_interval);
+                (self.entries)
+                    .retain(|&other, entry| other > sequence || entry.acknowledgement.is_some());
+            }
+            self.entries.insert(sequence, entry);
+        }
+        let entry = (request.read_sequence).and_then(|sequence| self.find_saved_entry(sequence));
+        StoreResponse::Stored {
+            gap: self.find_gap(),
+            entry: entry.cloned().map(Box::new),
+        }
+    }
+
+    pub fn list_saved_entries(&self) -> impl DoubleEndedIterator<Item = &Entry> {
+        (self.entries.values()).filter(|entry| entry.acknowledgement.is_some())
+    }
+
+    fn find_saved_entry(&self, sequence: Sequence) -> Option<&Entry> {
+        (self.entries.get(&sequence)).filter(|entry| entry.acknowledgement.is_some())
+    }
+
+    fn find_gap(&self) -> Option<Gap> {
+        self.list_saved_entries().rev().find_map(|entry| {
+            let sequence = entry.get_sequence().checked_sub(1)?;
+            if self.entries.contains_key(&sequence) {
+                return None;
+            }
+            Some(Gap {
+                sequence,
+                statement_key: entry.open_statement()?.previous_key,
+            })
+        })
+    }
+}
