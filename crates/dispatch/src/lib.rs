@@ -21,7 +21,7 @@ mod slew;
 mod tracker;
 
 pub use blend::EpochOutcome;
-pub use controller::Controller;
+pub use controller::{Controller, StatusNoise};
 pub use device::Device;
 pub use limits::{OwnerLimits, OwnerLimitsError};
 pub use offer::{FleetTotals, LANE_COUNT, LaneUnit, Offer, SITE_COUNT_LANE, UNBALANCED_COUNT_LANE};

@@ -19,7 +19,11 @@ pub(crate) const SLEW_DEMAND_LANE: usize = KNOT_COUNT + 7;
 /// The Wh that the two capacity lanes lose by rounding to the lane unit. They make both sums exact.
 pub(crate) const IN_SERVICE_REMAINDER_LANE: usize = KNOT_COUNT + 8;
 pub(crate) const REACHABLE_REMAINDER_LANE: usize = KNOT_COUNT + 9;
-pub const LANE_COUNT: usize = KNOT_COUNT + 10;
+/// The magnitude of `METERED_POWER_LANE`.
+pub(crate) const GROSS_POWER_LANE: usize = KNOT_COUNT + 10;
+/// The magnitude that the site can sustain for the epoch's `SustainedPeriod`, with up to 40% of noise.
+pub(crate) const SUSTAINABLE_POWER_LANE: usize = KNOT_COUNT + 11;
+pub const LANE_COUNT: usize = KNOT_COUNT + 12;
 
 /// The unit of `TIME_TO_BAND_LANE`, whose sum is unsigned.
 pub(crate) const TIME_UNIT_S: f64 = 4.0;
@@ -148,6 +152,8 @@ impl FleetTotals {
         RoundReport {
             expected_power: self.clamp_power(target),
             metered_power: Power(decode_lane(METERED_POWER_LANE)),
+            gross_power: Power(decode_lane(GROSS_POWER_LANE)),
+            sustainable_power: Power(decode_lane(SUSTAINABLE_POWER_LANE)),
             available_charge: -lowest,
             available_discharge: highest,
             site_count: self.get_site_count(),

@@ -3,9 +3,10 @@
 use crate::flood::Flood;
 use crate::wire::frame::{EpochId, EpochResult};
 use nexbridge_dispatch::{Controller, EpochOutcome, LaneUnit, Offer};
+use nexbridge_types::service::SustainedPeriod;
 use nexbridge_types::{
     BatteryReading, FleetParameters, FleetTime, GatewaySet, Instant, NodeId, Power, RoundReport,
-    ServiceEvent,
+    ServiceEvent, StopState,
 };
 use std::time::Duration;
 
@@ -122,6 +123,7 @@ impl Command {
             is_in_service: adopted.offer.is_in_service(),
             own_metered_power: adopted.offer.get_metered_power(adopted.result.totals.unit),
             commanded_power: self.flood.get_commanded_power(now),
+            sustained_period: SustainedPeriod::from_epoch_sequence(adopted.id.sequence),
             ..adopted
                 .result
                 .totals
@@ -223,6 +225,7 @@ impl Command {
     pub fn build_offer(
         &mut self,
         now: Instant,
+        id: EpochId,
         unit: LaneUnit,
         parameters: &FleetParameters,
     ) -> Offer {
@@ -232,16 +235,33 @@ impl Command {
         });
         let totals = result.map(|result| &result.totals);
         self.controller.as_mut().map_or(Offer::EMPTY, |controller| {
-            controller.build_offer(now, unit, totals, target)
+            let mut offer = controller.build_offer(now, unit, totals, target);
+            controller.write_status_lanes(
+                now,
+                &mut offer,
+                unit,
+                id.sequence,
+                parameters.site_count,
+            );
+            offer
         })
     }
 
     /// Must follow every setpoint that `flood` accepts.
     pub fn handle_setpoint(&mut self, now: Instant) {
-        self.controller
-            .iter_mut()
-            .for_each(|controller| controller.handle_setpoint(now));
+        match &mut self.controller {
+            Some(controller) if self.flood.has_setpoint() => controller.handle_setpoint(now),
+            Some(controller) => controller.handle_stop(),
+            None => {}
+        }
         self.request_write(now);
+    }
+
+    /// A stop returns the site to its state before the first setpoint, in which it writes 0 W. It stays
+    /// there until a setpoint follows the release.
+    pub fn handle_stop(&mut self, now: Instant, state: StopState) {
+        self.flood.stop = state;
+        self.handle_setpoint(now);
     }
 
     pub fn handle_reading(&mut self, now: Instant, reading: Option<BatteryReading>) {

@@ -2,7 +2,7 @@
 
 use crate::wire::frame::{Frame, SetpointId};
 use nexbridge_types::setpoint::{MAX_SETPOINT_LIFETIME_MS, MAX_SETPOINT_POWER};
-use nexbridge_types::{FleetParameters, GatewaySet, Instant, Power, Setpoint, Signed};
+use nexbridge_types::{FleetParameters, GatewaySet, Instant, Power, Setpoint, Signed, StopState};
 use std::time::Duration;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -64,6 +64,7 @@ pub type SetpointVerifier = fn(&Signed<Setpoint>) -> bool;
 
 pub struct Flood {
     pub verifier: SetpointVerifier,
+    pub stop: StopState,
     newest: Option<HeldSetpoint>,
     /// The gateway sets of superseded setpoints, with the time until which a node that has missed
     /// the newer ones may still apply them.
@@ -74,6 +75,7 @@ impl Default for Flood {
     fn default() -> Self {
         Self {
             verifier: verify_setpoint,
+            stop: StopState::default(),
             newest: None,
             earlier_quorums: Vec::new(),
         }
@@ -88,15 +90,15 @@ impl Flood {
         })
     }
 
-    /// Whether the fleet has ever been given a setpoint.
+    /// Whether the fleet has been given a setpoint that no stop order voids.
     pub fn has_setpoint(&self) -> bool {
-        self.newest.is_some()
+        (self.newest.as_ref()).is_some_and(|held| self.stop.permits_setpoint(held.id.sequence))
     }
 
     pub fn get_commanded_power(&self, now: Instant) -> Option<Power> {
         self.newest
             .as_ref()
-            .filter(|held| now < held.expires_at)
+            .filter(|held| now < held.expires_at && self.has_setpoint())
             .map(|held| held.signed.value.power)
     }
 

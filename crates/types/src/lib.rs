@@ -9,6 +9,7 @@ pub mod node_id;
 pub mod service;
 pub mod setpoint;
 pub mod signed;
+pub mod stop;
 pub mod time;
 pub mod units;
 
@@ -19,5 +20,6 @@ pub use node_id::{GatewaySet, NodeId};
 pub use service::{Channel, RoundReport, Service, ServiceEvent, ServiceOutput};
 pub use setpoint::Setpoint;
 pub use signed::Signed;
+pub use stop::{StopOrder, StopState};
 pub use time::{FleetTime, Instant};
 pub use units::{Energy, Power};

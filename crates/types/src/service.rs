@@ -1,6 +1,8 @@
 //! The contract between a node and the protocols that share its links, such as settlement.
 
-use crate::{BatteryReading, Energy, FleetTime, GatewaySet, Instant, NodeId, NodeManifest, Power};
+use crate::{
+    BatteryReading, Energy, FleetTime, GatewaySet, Instant, NodeId, NodeManifest, Power, StopState,
+};
 use std::time::Duration;
 
 /// Largest `payload` of a message, chosen so that a datagram fits a 1,280-byte path MTU.
@@ -14,6 +16,42 @@ pub enum Channel {
     Settlement = 0,
     Manifest = 1,
     Membership = 2,
+    Stop = 3,
+}
+
+/// A direction and a duration for which the fleet reports the power that it can sustain. Successive
+/// epochs sum one each, so that the four figures cost one lane.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum SustainedPeriod {
+    #[default]
+    Discharge15Minutes,
+    Charge15Minutes,
+    Discharge60Minutes,
+    Charge60Minutes,
+}
+
+impl SustainedPeriod {
+    pub const ALL: [Self; 4] = [
+        Self::Discharge15Minutes,
+        Self::Charge15Minutes,
+        Self::Discharge60Minutes,
+        Self::Charge60Minutes,
+    ];
+
+    pub fn from_epoch_sequence(sequence: u32) -> Self {
+        Self::ALL[sequence as usize % Self::ALL.len()]
+    }
+
+    pub fn is_discharge(self) -> bool {
+        matches!(self, Self::Discharge15Minutes | Self::Discharge60Minutes)
+    }
+
+    pub fn get_duration(self) -> Duration {
+        match self {
+            Self::Discharge15Minutes | Self::Charge15Minutes => Duration::from_secs(15 * 60),
+            Self::Discharge60Minutes | Self::Charge60Minutes => Duration::from_secs(60 * 60),
+        }
+    }
 }
 
 /// The totals of one finished dispatch epoch, as one node sees them. It contains no charge level.
@@ -40,6 +78,11 @@ pub struct RoundReport {
     /// What the component aims to deliver: zero, or the setpoint clamped to the limits below.
     pub expected_power: Power,
     pub metered_power: Power,
+    /// The sum of the magnitudes of the sites' metered powers.
+    pub gross_power: Power,
+    /// The magnitude that the sites can sustain for `sustained_period`.
+    pub sustainable_power: Power,
+    pub sustained_period: SustainedPeriod,
     /// This site's term of the sum `metered_power`. It is private to the site.
     pub own_metered_power: Power,
     /// A magnitude.
@@ -97,6 +140,8 @@ pub enum ServiceOutput {
     Piggyback { peer: NodeId, payload: Vec<u8> },
     /// Makes the node use a new manifest, which the service has verified and stored.
     ApplyManifest(Box<NodeManifest>),
+    /// Makes the node follow a stop order, which the service has verified.
+    ApplyStop(StopState),
 }
 
 /// A protocol that runs on a node's links. No method may block.

@@ -2,6 +2,9 @@
 
 mod curve;
 mod report;
+mod status;
+
+pub use status::StatusNoise;
 
 use crate::balance::Balancer;
 use crate::blend::{Blender, EpochOutcome};
@@ -38,6 +41,7 @@ pub struct Controller {
     /// The last time at which an offer or an assignment had power.
     active_at: Instant,
     is_delivering: bool,
+    status_noise: StatusNoise,
 }
 
 impl Controller {
@@ -57,6 +61,7 @@ impl Controller {
             drain_started_at: None,
             active_at: Instant::default(),
             is_delivering: true,
+            status_noise: StatusNoise::default(),
         }
     }
 
@@ -111,6 +116,12 @@ impl Controller {
     pub fn handle_setpoint(&mut self, now: Instant) {
         self.is_fleet_active = true;
         self.device.handle_setpoint(now);
+    }
+
+    /// Returns the fleet to its idle state.
+    pub fn handle_stop(&mut self) {
+        self.is_fleet_active = false;
+        self.has_restarted = true;
     }
 
     /// Takes a result that counts this site, for [`Self::compute_assignment`].

@@ -193,6 +193,7 @@ impl TestNode {
                     ServiceOutput::Send { peer, payload }
                     | ServiceOutput::Piggyback { peer, payload } => messages.push((peer, payload)),
                     ServiceOutput::ApplyManifest(manifest) => self.applied = *manifest,
+                    ServiceOutput::ApplyStop(_) => panic!("the replicator applies no stop order"),
                 }
             }
             let Some(job) = self.replicator.poll_job() else {

@@ -12,7 +12,7 @@ use crate::flood::{PeerFloodState, SetpointVerifier};
 use crate::link::{Identity, Link, Liveness};
 use crate::rounds::{Context, Rounds};
 use crate::{ClockReading, Counters, EpochTap, Masking, SavedClock, SetpointError, SetpointStatus};
-use nexbridge_dispatch::Controller;
+use nexbridge_dispatch::{Controller, StatusNoise};
 use nexbridge_types::battery::LearnedLimits;
 use nexbridge_types::{
     BatteryReading, Channel, FleetTime, Instant, NodeId, NodeManifest, Power, SecretKey,
@@ -117,6 +117,9 @@ impl Node {
             tap: None,
             manifest,
         };
+        if let Some(controller) = &mut node.command.controller {
+            controller.set_status_noise(StatusNoise::from_secret(secret));
+        }
         node.rebuild_links(now);
         Ok(node)
     }

@@ -45,6 +45,7 @@ impl Node {
                         ServiceOutput::ApplyManifest(manifest) => {
                             self.apply_manifest(now, manifest)
                         }
+                        ServiceOutput::ApplyStop(state) => self.command.handle_stop(now, state),
                     }
                 }
             }

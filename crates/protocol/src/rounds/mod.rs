@@ -289,9 +289,10 @@ impl Rounds {
             .command
             .renew_result(started_at, announcement.linked_gateways, context.parameters);
         (context.command).handle_epoch(context.now, announcement.initiator, period);
-        let offer = context
-            .command
-            .build_offer(context.now, announcement.unit, context.parameters);
+        let offer =
+            context
+                .command
+                .build_offer(context.now, id, announcement.unit, context.parameters);
         let result_use = context.command.get_result_use();
         let input = lanes::build_input(finish, self.id, &offer, is_initiator, result_use);
         let engine = DispatchEpoch::new(

@@ -197,9 +197,14 @@ impl<'a> Frame<'a> {
             })),
             MESSAGE_TAG => {
                 let channel_number = input.try_get_u8()?;
-                let channel = [Channel::Settlement, Channel::Manifest, Channel::Membership]
-                    .into_iter()
-                    .find(|channel| *channel as u8 == channel_number);
+                let channel = [
+                    Channel::Settlement,
+                    Channel::Manifest,
+                    Channel::Membership,
+                    Channel::Stop,
+                ]
+                .into_iter()
+                .find(|channel| *channel as u8 == channel_number);
                 let length = usize::from(input.try_get_u16_le()?);
                 match (channel, input.split_off(..length)) {
                     (Some(channel), Some(payload)) if length <= MAX_MESSAGE_LENGTH => {

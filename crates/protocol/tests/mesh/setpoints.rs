@@ -2,7 +2,7 @@
 
 use crate::network::{Network, OPERATOR, SITE_RATING, build_ring_manifest};
 use nexbridge_protocol::SetpointError;
-use nexbridge_types::{GatewaySet, Power, SecretKey, Setpoint, Signed};
+use nexbridge_types::{GatewaySet, Power, SecretKey, ServiceOutput, Setpoint, Signed, StopState};
 
 #[test]
 fn setpoint_is_clamped_to_the_fleet_and_expires_despite_restarts() {
@@ -122,4 +122,30 @@ fn paused_site_does_not_apply_queued_setpoints() {
         network.assert_power([3], 0);
     }
     assert_eq!(network.get_site_count(3), Some(6));
+}
+
+#[test]
+fn stop_idles_every_battery_until_a_setpoint_follows_the_release() {
+    let mut network = Network::start(build_ring_manifest(6, 1));
+    network.machines[0].charge_excess = 10.0;
+    network.hosts[0] = network.start_host(0);
+    network.submit_setpoint(6, network.build_setpoint(1, 600_000, 30_000));
+    network.run_for(15.0);
+    assert!(network.hosts[3].power < Power(90_000), "site 0 balances");
+    for (sequence, is_stopped) in [(2, true), (3, false)] {
+        for host in &mut network.hosts {
+            let state = StopState {
+                sequence,
+                is_stopped,
+            };
+            host.observer.output = Some(ServiceOutput::ApplyStop(state));
+        }
+        for _ in 0..4 {
+            network.run_for(0.8);
+            assert!(network.hosts.iter().all(|host| host.power == Power::ZERO));
+        }
+    }
+    network.submit_setpoint(6, network.build_setpoint(4, 600_000, 10_000));
+    network.run_for(0.2);
+    network.assert_power(0..6, 600_000);
 }

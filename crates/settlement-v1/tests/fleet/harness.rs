@@ -433,7 +433,7 @@ impl Fleet {
                     let end = self.sites[index].links.get_mut(&(peer.0 as usize));
                     end.unwrap().piggyback = Some((payload, PIGGYBACK_COUNT));
                 }
-                ServiceOutput::ApplyManifest(_) => panic!("settlement changes no manifest"),
+                output => panic!("settlement only sends, but its output is {output:?}"),
             }
         }
         (destinations.into_iter()).for_each(|peer| self.send_piggyback(index, peer));

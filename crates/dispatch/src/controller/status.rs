@@ -1,0 +1,71 @@
+//! The lanes of an offer that only the control room's status reads. No site acts on their totals.
+//! `journal/status-lanes.md` has the alternatives.
+
+use super::Controller;
+use crate::offer::*;
+use nexbridge_types::service::SustainedPeriod;
+use nexbridge_types::{Instant, SecretKey};
+
+/// Assumed efficiency of one direction. It is within 2.5% for round trips of 86 to 95%.
+const ONE_WAY_EFFICIENCY: f64 = 0.95;
+/// Times the root of the site count, the bound of a site's relative noise. The total then has a
+/// standard deviation of about 0.8%.
+const NOISE_PER_ROOT_SITE: f64 = 0.012;
+const MAX_NOISE: f64 = 0.4;
+
+/// A secret from -1 to 1 for each [`SustainedPeriod`]. It scales the site's sustainable power, so that
+/// the step of the total when the site joins does not give its level. It is the same in every run, so
+/// it cannot be averaged out.
+#[derive(Default)]
+pub struct StatusNoise([f64; SustainedPeriod::ALL.len()]);
+
+impl StatusNoise {
+    pub fn from_secret(secret: &SecretKey) -> Self {
+        let bytes = secret.derive_secret("nexbridge v1 sustainable power noise");
+        let (pairs, _) = bytes.as_chunks();
+        Self(std::array::from_fn(|index| {
+            f64::from(i16::from_le_bytes(pairs[index])) / -f64::from(i16::MIN)
+        }))
+    }
+}
+
+impl Controller {
+    pub fn set_status_noise(&mut self, noise: StatusNoise) {
+        self.status_noise = noise;
+    }
+
+    /// Completes the offer that [`Self::build_offer`] has built for the epoch `epoch_sequence`.
+    pub fn write_status_lanes(
+        &self,
+        now: Instant,
+        offer: &mut Offer,
+        unit: LaneUnit,
+        epoch_sequence: u32,
+        site_count: u32,
+    ) {
+        offer.lanes[GROSS_POWER_LANE] = offer.lanes[METERED_POWER_LANE].saturating_abs();
+        let Some(level) = self
+            .device
+            .get_level_percent(now)
+            .filter(|_| offer.is_in_service())
+        else {
+            return;
+        };
+        let period = SustainedPeriod::from_epoch_sequence(epoch_sequence);
+        let duration_s = period.get_duration().as_secs_f64();
+        let power = if period.is_discharge() {
+            (self
+                .device
+                .compute_offer_range(level, duration_s / ONE_WAY_EFFICIENCY))
+            .get_limit(1.0)
+        } else {
+            (self
+                .device
+                .compute_offer_range(level, duration_s * ONE_WAY_EFFICIENCY))
+            .get_limit(-1.0)
+        };
+        let bound = (NOISE_PER_ROOT_SITE * f64::from(site_count).sqrt()).min(MAX_NOISE);
+        let noise = bound * self.status_noise.0[period as usize];
+        offer.lanes[SUSTAINABLE_POWER_LANE] = unit.encode(power * (1.0 + noise));
+    }
+}

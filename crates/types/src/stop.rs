@@ -1,0 +1,37 @@
+//! The operator's stop, which idles every battery until it is released.
+
+use crate::FleetTime;
+use crate::keys::SignerKey;
+use crate::signed::Signable;
+use serde::{Deserialize, Serialize};
+
+/// The effect of the newest [`StopOrder`]. The default is that of a fleet that has never been stopped.
+/// Of two states the greater one holds, so a stop outranks a release with the same sequence.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct StopState {
+    /// Orders and setpoints share one sequence space.
+    pub sequence: u64,
+    /// False for a release.
+    pub is_stopped: bool,
+}
+
+impl StopState {
+    /// Whether a setpoint with `sequence` may be delivered. A release revives no earlier setpoint.
+    pub fn permits_setpoint(self, sequence: u64) -> bool {
+        !self.is_stopped && sequence >= self.sequence
+    }
+}
+
+/// A stop or its release. It never expires and needs no gateway majority.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StopOrder {
+    pub fleet_id: [u8; 16],
+    pub state: StopState,
+    pub issued_at: FleetTime,
+    /// One of the manifest's `operator_keys`.
+    pub operator_key: SignerKey,
+}
+
+impl Signable for StopOrder {
+    const DOMAIN: &'static str = "nexbridge stop v1\0";
+}
