@@ -1,4 +1,4 @@
-//! `nexbridge fleet add`, `retire`, `rekey`, `set-ratings`, `operator`, `publish` and `export`.
+//! The `nexbridge fleet` commands that sign, publish and export revisions of the manifest.
 
 use super::{DirectoryArgument, parse_public_key};
 use anyhow::{Result, ensure};
@@ -6,6 +6,8 @@ use nexbridge_fleet::authority::Authority;
 use nexbridge_fleet::change::Change;
 use nexbridge_fleet::enrollment::read_enrollment;
 use nexbridge_fleet::host::remove_retired_nodes;
+use nexbridge_fleet::price::parse_price;
+use nexbridge_fleet::version_1::is_version_1;
 use nexbridge_fleet::{FleetDirectory, generate_secret_key, read_manifest, write_secret_key};
 use nexbridge_gateway::client::GatewayClient;
 use nexbridge_types::keys::SignerKey;
@@ -46,7 +48,29 @@ pub enum Command {
         #[command(flatten)]
         options: ChangeOptions,
     },
-    /// Manage the keys that may sign setpoints
+    /// End the settlement period with the current interval, so that changed weights apply from the next
+    EndPeriod(ChangeOptions),
+    /// Let the other gateways restart without waiting for a gateway that is lost
+    Waive {
+        /// A gateway such as g0
+        gateway: NodeId,
+        /// Wait for the gateway again
+        #[arg(long)]
+        undo: bool,
+        #[command(flatten)]
+        options: ChangeOptions,
+    },
+    /// Rebuild the gateways' settlement log from the sites, after the loss of a majority of their disks
+    RebuildLog(ChangeOptions),
+    /// Convert the manifest of release 0.1.0, and rewrite every site's manifest file
+    Upgrade {
+        /// Price of each kWh charged or discharged, in currency units
+        #[arg(long, value_name = "PRICE", default_value = "0.03", value_parser = parse_price)]
+        throughput_price_per_kwh: i64,
+        #[command(flatten)]
+        directory: DirectoryArgument,
+    },
+    /// Manage the keys that may sign setpoints and prices
     #[command(subcommand)]
     Operator(OperatorCommand),
     /// Submit the signed revisions that the gateways lack
@@ -111,6 +135,23 @@ pub fn run(command: Command) -> Result<()> {
             options,
         ),
         Command::Retire { id, options } => commit_change(Change::Retire(id), options),
+        Command::EndPeriod(options) => commit_change(Change::EndPeriod, options),
+        Command::Waive {
+            gateway,
+            undo,
+            options,
+        } => commit_change(
+            Change::SetWaiver {
+                gateway,
+                is_waived: !undo,
+            },
+            options,
+        ),
+        Command::RebuildLog(options) => commit_change(Change::StartLogGeneration, options),
+        Command::Upgrade {
+            throughput_price_per_kwh,
+            directory,
+        } => upgrade_manifest(&directory.open()?, throughput_price_per_kwh),
         Command::Operator(command) => run_operator_command(command),
         Command::Publish(connection) => {
             let authority = Authority::open(&FleetDirectory::new(&connection.fleet))?;
@@ -145,6 +186,26 @@ fn run_operator_command(command: OperatorCommand) -> Result<()> {
     for key in keys {
         println!("{}", hex::encode(key.0));
     }
+    Ok(())
+}
+
+/// Can be repeated after an interruption.
+fn upgrade_manifest(
+    directory: &FleetDirectory,
+    throughput_price_micros_per_kwh: i64,
+) -> Result<()> {
+    let mut authority = Authority::open(directory)?;
+    if is_version_1(&authority.get_manifest().parameters) {
+        authority.commit_change(&Change::Upgrade {
+            throughput_price_micros_per_kwh,
+        })?;
+    }
+    authority.export_site_manifests()?;
+    println!(
+        "Revision {} has format version 2. Once the gateways run, `nexbridge fleet publish` sends it \
+         to the nodes that do not start from this directory.",
+        authority.get_manifest().parameters.revision
+    );
     Ok(())
 }
 

@@ -2,11 +2,12 @@
 
 use nexbridge_fleet::enrollment::read_enrollments;
 use nexbridge_fleet::init::{Installation, Ports, SimulatedFleet, create_enrolled_fleet};
+use nexbridge_fleet::price::parse_price;
 use nexbridge_fleet::{DEFAULT_GATEWAY_COUNT, FleetDirectory, FleetSettings};
 use nexbridge_tables::{read_links, read_sites};
 use nexbridge_types::FleetTime;
 use nexbridge_types::keys::SignerKey;
-use nexbridge_types::manifest::{DEFAULT_EPOCH_PERIOD_MS, Finish};
+use nexbridge_types::manifest::DEFAULT_EPOCH_PERIOD_MS;
 use std::net::IpAddr;
 use std::num::{NonZeroU16, NonZeroU32};
 use std::path::PathBuf;
@@ -54,9 +55,18 @@ pub struct Arguments {
     /// Length of a settlement interval
     #[arg(long, value_name = "SECONDS", default_value = "300")]
     settlement_interval: NonZeroU32,
-    /// Price of settled energy, in millionths of the currency unit per kWh
-    #[arg(long, value_name = "MICROS", default_value = "100000")]
-    tariff_micros_per_kwh: u32,
+    /// Length of a settlement period in intervals [default: a calendar month in UTC]
+    #[arg(long, value_name = "COUNT")]
+    period_intervals: Option<NonZeroU32>,
+    /// Price of net energy in currency units per kWh, until `prices set` publishes one [default: 0.10]
+    #[arg(long, value_name = "PRICE", allow_negative_numbers = true, value_parser = parse_price)]
+    price_per_kwh: Option<i64>,
+    /// The same in millionths of the currency unit
+    #[arg(long, value_name = "MICROS", conflicts_with = "price_per_kwh")]
+    tariff_micros_per_kwh: Option<u32>,
+    /// Price of each kWh charged or discharged, which pays for wear and losses [default: 0.03]
+    #[arg(long, value_name = "PRICE", value_parser = parse_price)]
+    throughput_price_per_kwh: Option<i64>,
     /// Period of the dispatch epochs; a shorter one recovers sooner and costs more CPU and traffic
     #[arg(long, value_name = "MILLISECONDS", default_value_t = DEFAULT_EPOCH_PERIOD_MS)]
     epoch_period_ms: u32,
@@ -67,12 +77,20 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     // Intervals start at multiples of their length, so 5-minute intervals align with the hour.
     let now_s = SystemTime::UNIX_EPOCH.elapsed()?.as_secs();
     let settlement_interval_s = arguments.settlement_interval.get();
+    let defaults = FleetSettings::new(FleetTime(
+        (now_s - now_s % u64::from(settlement_interval_s)) * 1000,
+    ));
+    let price = arguments
+        .price_per_kwh
+        .or(arguments.tariff_micros_per_kwh.map(i64::from));
     let settings = FleetSettings {
-        settlement_origin: FleetTime((now_s - now_s % u64::from(settlement_interval_s)) * 1000),
         settlement_interval_s,
-        tariff_micros_per_kwh: arguments.tariff_micros_per_kwh.into(),
-        finish: Finish::default(),
+        period_interval_count: arguments.period_intervals,
+        tariff_micros_per_kwh: price.unwrap_or(defaults.tariff_micros_per_kwh),
+        throughput_price_micros_per_kwh: (arguments.throughput_price_per_kwh)
+            .unwrap_or(defaults.throughput_price_micros_per_kwh),
         epoch_period_ms: arguments.epoch_period_ms,
+        ..defaults
     };
     let root = directory.root.display();
     let (manifest, next_step) = if let Some(path) = &arguments.enrollments {

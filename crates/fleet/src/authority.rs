@@ -6,6 +6,7 @@ use crate::files::{read_manifest, read_secret_key, write_manifest, write_node_ma
 use crate::update::{MAX_UPDATE_LENGTH, ManifestUpdate, UPDATE, UpdateLog};
 use anyhow::{Context, Result, ensure};
 use nexbridge_types::{Manifest, NodeId, SecretKey, Signed};
+use rayon::prelude::*;
 use std::fs::File;
 use std::path::PathBuf;
 
@@ -97,6 +98,18 @@ impl Authority {
             write_node_manifest(&path, &Signed::new(excerpt, &self.secret))?;
         }
         Ok(path)
+    }
+
+    /// Replaces the manifest file of every site.
+    pub fn export_site_manifests(&self) -> Result<()> {
+        self.directory.create_subdirectories(&["manifests"])?;
+        let excerpts = self.manifest.build_node_manifests().into_par_iter();
+        excerpts
+            .filter(|excerpt| !excerpt.member.id.is_gateway())
+            .try_for_each(|excerpt| {
+                let path = self.directory.get_node_manifest_path(excerpt.member.id);
+                write_node_manifest(&path, &Signed::new(excerpt, &self.secret))
+            })
     }
 
     /// Sends one gateway every update that it lacks. `submit` passes an update to the gateway's

@@ -6,10 +6,9 @@ use crate::validate::{update_totals, validate_manifest};
 use anyhow::Result;
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::manifest::{DEFAULT_EPOCH_PERIOD_MS, Finish};
-use nexbridge_types::{
-    Energy, FleetParameters, FleetTime, GatewaySet, Manifest, Member, NodeId, Power,
-};
+use nexbridge_types::{FleetParameters, FleetTime, Manifest, Member, NodeId};
 use std::cmp::Reverse;
+use std::num::NonZeroU32;
 
 pub const DEFAULT_GATEWAY_COUNT: u8 = 3;
 pub const FIRST_REVISION: u64 = 1;
@@ -22,18 +21,23 @@ const MAX_ENTRY_SITE_COUNT: usize = 16;
 pub struct FleetSettings {
     pub settlement_origin: FleetTime,
     pub settlement_interval_s: u32,
+    pub period_interval_count: Option<NonZeroU32>,
     pub tariff_micros_per_kwh: i64,
+    pub throughput_price_micros_per_kwh: i64,
     pub finish: Finish,
     pub epoch_period_ms: u32,
 }
 
 impl FleetSettings {
-    /// Returns the defaults: 5-minute intervals and a tariff of 0.10 per kWh.
+    /// Returns the defaults: 5-minute intervals, monthly periods, 0.10 per kWh of net energy and 0.03
+    /// per kWh of throughput.
     pub fn new(settlement_origin: FleetTime) -> Self {
         Self {
             settlement_origin,
             settlement_interval_s: 300,
+            period_interval_count: None,
             tariff_micros_per_kwh: 100_000,
+            throughput_price_micros_per_kwh: 30_000,
             finish: Finish::default(),
             epoch_period_ms: DEFAULT_EPOCH_PERIOD_MS,
         }
@@ -62,16 +66,14 @@ pub fn build_manifest(
         revision: FIRST_REVISION,
         authority_key,
         operator_keys,
-        gateways: GatewaySet::default(),
-        site_count: 0,
-        total_capacity: Energy::ZERO,
-        total_rating: Power::ZERO,
-        site_diameter: 0,
         settlement_origin: settings.settlement_origin,
         settlement_interval_s: settings.settlement_interval_s,
+        period_interval_count: settings.period_interval_count,
         tariff_micros_per_kwh: settings.tariff_micros_per_kwh,
+        throughput_price_micros_per_kwh: settings.throughput_price_micros_per_kwh,
         finish: settings.finish,
         epoch_period_ms: settings.epoch_period_ms,
+        ..FleetParameters::default()
     };
     update_totals(&mut parameters, &members, &links);
     let manifest = Manifest {

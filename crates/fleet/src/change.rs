@@ -5,19 +5,35 @@ use crate::topology::editor::MeshEditor;
 use crate::topology::graph::Graph;
 use crate::update::list_link_peers;
 use crate::validate::{update_totals, validate_manifest};
+use crate::version_1::is_version_1;
 use anyhow::{Context, Result, bail, ensure};
 use nexbridge_types::keys::SignerKey;
-use nexbridge_types::{Manifest, Member, Nameplate, NodeId};
+use nexbridge_types::manifest::WeightChange;
+use nexbridge_types::{GatewaySet, Manifest, Member, Nameplate, NodeId, Power};
 
 #[derive(Clone, Debug)]
 pub enum Change {
     Add(Member),
+    /// Sets a site's power ratings and its weight in later periods to zero, and keeps its links.
+    BeginRetirement(NodeId),
     Retire(NodeId),
     /// Replaces the keys and the address of the member with the same id, and keeps its links.
     Rekey(Member),
     SetRatings(NodeId, Nameplate),
     AddOperator(SignerKey),
     RemoveOperator(SignerKey),
+    /// Ends the settlement period with the current interval.
+    EndPeriod,
+    SetWaiver {
+        gateway: NodeId,
+        is_waived: bool,
+    },
+    /// Makes the gateways rebuild their log from what remains of it and from the sites.
+    StartLogGeneration,
+    /// Turns a version 1 manifest into version 2.
+    Upgrade {
+        throughput_price_micros_per_kwh: i64,
+    },
 }
 
 impl Change {
@@ -48,6 +64,20 @@ impl Change {
                 );
                 restore_links(old, &mut new, &[id])?;
             }
+            &Self::BeginRetirement(id) => {
+                ensure!(!id.is_gateway(), "gateway {id} files no receipts");
+                let current = &mut new.members[find_index(id)?];
+                ensure!(!current.is_retiring, "site {id} is already retiring");
+                current.is_retiring = true;
+                current.nameplate.max_charge = Power::ZERO;
+                current.nameplate.max_discharge = Power::ZERO;
+                ensure!(
+                    new.members
+                        .iter()
+                        .any(|member| !member.id.is_gateway() && !member.is_retiring),
+                    "site {id} is the last site of the fleet"
+                );
+            }
             &Self::Retire(id) => {
                 new.members.remove(find_index(id)?);
                 new.links.retain(|&(a, b)| a != id && b != id);
@@ -67,13 +97,18 @@ impl Change {
                     member.nameplate,
                     current.nameplate
                 );
-                current.clone_from(member);
+                current.keys = member.keys;
+                current.address = member.address;
             }
             &Self::SetRatings(id, nameplate) => {
                 ensure!(!id.is_gateway(), "gateway {id} has no ratings");
-                let current = &mut new.members[find_index(id)?].nameplate;
-                ensure!(*current != nameplate, "site {id} already has these ratings");
-                *current = nameplate;
+                let current = &mut new.members[find_index(id)?];
+                ensure!(!current.is_retiring, "site {id} is retiring");
+                ensure!(
+                    current.nameplate != nameplate,
+                    "site {id} already has these ratings"
+                );
+                current.nameplate = nameplate;
             }
             Self::AddOperator(key) if operator_keys.contains(key) => {
                 bail!("{} is already an operator key", hex::encode(key.0))
@@ -87,10 +122,52 @@ impl Change {
                 );
                 operator_keys.retain(|other| other != key);
             }
+            Self::EndPeriod => new.parameters.period_end_revision = new.parameters.revision,
+            &Self::SetWaiver { gateway, is_waived } => {
+                find_index(gateway)?;
+                ensure!(gateway.is_gateway(), "node {gateway} is not a gateway");
+                let bit = GatewaySet::from_iter([gateway]).0;
+                let waived = &mut new.parameters.waived_gateways.0;
+                ensure!(
+                    (*waived & bit != 0) != is_waived,
+                    "gateway {gateway} is {} waived",
+                    if is_waived { "already" } else { "not" }
+                );
+                *waived ^= bit;
+            }
+            Self::StartLogGeneration => new.parameters.log_generation += 1,
+            &Self::Upgrade {
+                throughput_price_micros_per_kwh,
+            } => {
+                ensure!(
+                    is_version_1(&old.parameters),
+                    "the manifest already has version 2"
+                );
+                new.parameters.throughput_price_micros_per_kwh = throughput_price_micros_per_kwh;
+            }
         }
+        ensure!(
+            !is_version_1(&old.parameters) || matches!(self, Self::Upgrade { .. }),
+            "the manifest has version 1; run `nexbridge fleet upgrade` first"
+        );
+        record_weight_changes(old, &mut new);
         update_totals(&mut new.parameters, &new.members, &new.links);
         validate_manifest(&new).context("the change would make the manifest invalid")?;
         Ok(new)
+    }
+}
+
+fn record_weight_changes(old: &Manifest, new: &mut Manifest) {
+    let revision = new.parameters.revision;
+    for member in &mut new.members {
+        let previous = old.find_member(member.id);
+        let previous_weight_kwh = previous.map_or(0, |member| member.get_weight_kwh(revision));
+        if member.get_weight_kwh(revision) != previous_weight_kwh {
+            member.weight_changes.push(WeightChange {
+                revision,
+                previous_weight_kwh,
+            });
+        }
     }
 }
 

@@ -199,12 +199,7 @@ impl FleetSpecification {
             .map(|((id, nameplate), address)| {
                 let secret = derive_key(&id.to_string());
                 (
-                    Member {
-                        id,
-                        keys: secret.derive_public_keys(),
-                        address,
-                        nameplate,
-                    },
+                    Member::new(id, secret.derive_public_keys(), address, nameplate),
                     secret,
                 )
             })

@@ -13,13 +13,20 @@ use std::path::{Path, PathBuf};
 
 const ENROLLMENT: Format = Format {
     kind: "enrollment request",
+    version: 1,
     max_length: 1 << 12,
 };
 const EXTENSION: &str = "enrollment";
 
 /// The node signs its own entry, which proves that it holds the key and detects edits.
 #[derive(Serialize)]
-struct Request(Member);
+struct Request(NodeId, PublicKeys, Option<SocketAddr>, Nameplate);
+
+impl From<&Member> for Request {
+    fn from(member: &Member) -> Self {
+        Self(member.id, member.keys, member.address, member.nameplate)
+    }
+}
 
 impl Signable for Request {
     const DOMAIN: &'static str = "nexbridge enrollment request v1\0";
@@ -56,12 +63,7 @@ pub fn create_enrollment(
     nameplate: Nameplate,
 ) -> Result<Enrollment> {
     let secret = generate_secret_key();
-    let member = Member {
-        id,
-        keys: secret.derive_public_keys(),
-        address,
-        nameplate,
-    };
+    let member = Member::new(id, secret.derive_public_keys(), address, nameplate);
     validate_request(&member)?;
     let document = Document {
         id: id.to_string(),
@@ -71,7 +73,7 @@ pub fn create_enrollment(
         max_discharge_w: nameplate.max_discharge.0,
         signing_key: member.keys.signing.0,
         link_key: member.keys.link,
-        signature: Signed::new(Request(member.clone()), &secret)
+        signature: Signed::new(Request::from(&member), &secret)
             .signature
             .to_bytes(),
     };
@@ -103,17 +105,14 @@ pub fn read_enrollment(path: &Path) -> Result<Member> {
     ENROLLMENT.read_file(path, |content| {
         // The newline replaces the header, so that a parse error has the file's line number.
         let document: Document = serde_json::from_slice(&[b"\n", ENROLLMENT.strip_header(content)?].concat())?;
-        let member = Member {
-            id: document.id.parse()?,
-            keys: PublicKeys { signing: SignerKey(document.signing_key), link: document.link_key },
-            address: document.address,
-            nameplate: Nameplate {
-                capacity: Energy(document.capacity_wh),
-                max_charge: Power(document.max_charge_w),
-                max_discharge: Power(document.max_discharge_w),
-            },
+        let keys = PublicKeys { signing: SignerKey(document.signing_key), link: document.link_key };
+        let nameplate = Nameplate {
+            capacity: Energy(document.capacity_wh),
+            max_charge: Power(document.max_charge_w),
+            max_discharge: Power(document.max_discharge_w),
         };
-        let request = Signed { value: Request(member.clone()), signature: document.signature.into() };
+        let member = Member::new(document.id.parse()?, keys, document.address, nameplate);
+        let request = Signed { value: Request::from(&member), signature: document.signature.into() };
         ensure!(
             request.is_signed_by(&member.keys.signing),
             "the signature does not match the content; create a new request with `nexbridge site init`"

@@ -1,6 +1,7 @@
 //! Key and manifest files. Each starts with the line `nexbridge <kind> v<version>`.
 
 use crate::validate::{validate_manifest, validate_node_manifest};
+use crate::version_1;
 use anyhow::{Context, Result, bail, ensure};
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::signed::Signable;
@@ -16,26 +17,30 @@ use tempfile::NamedTempFile;
 /// A file format and its size limit.
 pub(crate) struct Format {
     pub kind: &'static str,
+    /// The version that this program writes. It also reads the earlier ones.
+    pub version: u32,
     pub max_length: u64,
 }
 
-const FORMAT_VERSION: &str = "1";
 const SECRET_KEY: Format = Format {
     kind: "secret key",
+    version: 1,
     max_length: 1 << 10,
 };
 const MANIFEST: Format = Format {
     kind: "fleet manifest",
+    version: 2,
     max_length: 1 << 30,
 };
 pub(crate) const NODE_MANIFEST: Format = Format {
     kind: "node manifest",
+    version: 2,
     max_length: 1 << 16,
 };
 
 impl Format {
     pub fn format_header(&self) -> String {
-        format!("nexbridge {} v{FORMAT_VERSION}\n", self.kind)
+        format!("nexbridge {} v{}\n", self.kind, self.version)
     }
 
     pub fn encode(&self, value: &impl Serialize) -> Vec<u8> {
@@ -43,14 +48,44 @@ impl Format {
             .expect("encoding into a Vec is infallible")
     }
 
-    pub fn decode<T: DeserializeOwned>(&self, content: &[u8]) -> Result<T> {
-        match postcard::take_from_bytes(self.strip_header(content)?) {
+    /// Decodes a signed document of either version, and verifies it with the key that `select_key` returns.
+    pub fn decode_signed<Old, New>(
+        &self,
+        content: &[u8],
+        select_key: impl Fn(&New) -> SignerKey,
+    ) -> Result<Signed<New>>
+    where
+        Old: DeserializeOwned + Signable + Clone + Into<New>,
+        New: DeserializeOwned + Signable,
+    {
+        let (version, body) = self.parse_header(content)?;
+        if version == self.version {
+            let signed: Signed<New> = self.decode_body(body)?;
+            verify_authority(&signed, &select_key(&signed.value))?;
+            return Ok(signed);
+        }
+        let old: Signed<Old> = self.decode_body(body)?;
+        let value = old.value.clone().into();
+        verify_authority(&old, &select_key(&value))?;
+        Ok(Signed {
+            value,
+            signature: old.signature,
+        })
+    }
+
+    fn decode_body<T: DeserializeOwned>(&self, body: &[u8]) -> Result<T> {
+        match postcard::take_from_bytes(body) {
             Ok((value, [])) => Ok(value),
             _ => bail!("the {} is truncated or corrupt", self.kind),
         }
     }
 
     pub fn strip_header<'a>(&self, content: &'a [u8]) -> Result<&'a [u8]> {
+        Ok(self.parse_header(content)?.1)
+    }
+
+    /// Returns the version and the content after the header.
+    fn parse_header<'a>(&self, content: &'a [u8]) -> Result<(u32, &'a [u8])> {
         let expected_kind = self.kind;
         let mut parts = content.splitn(2, |byte| *byte == b'\n');
         let (kind, version) = (parts.next().and_then(|line| str::from_utf8(line).ok()))
@@ -64,16 +99,22 @@ impl Format {
             kind == expected_kind,
             "the content has type `{kind}`, expected `{expected_kind}`"
         );
-        ensure!(
-            version == FORMAT_VERSION,
-            "the {kind} has format version {version}, but this program reads version {FORMAT_VERSION}"
-        );
+        let Some(version) = version
+            .parse()
+            .ok()
+            .filter(|version| (1..=self.version).contains(version))
+        else {
+            bail!(
+                "the {kind} has format version {version}, but this program reads up to version {}",
+                self.version
+            );
+        };
         ensure!(
             content.len() as u64 <= self.max_length,
             "the {kind} exceeds the limit of {} bytes",
             self.max_length
         );
-        Ok(parts.next().unwrap_or_default())
+        Ok((version, parts.next().unwrap_or_default()))
     }
 
     /// Passes the content of `path` to `parse` and adds the path to any error.
@@ -127,10 +168,13 @@ pub(crate) fn create_secret_key_file(path: &Path, secret: &SecretKey) -> Result<
 }
 
 /// Checks the signature against the manifest's own authority key, and validates the structure.
+/// The signature of a version 1 file covers that version's encoding, not the returned value.
 pub fn read_manifest(path: &Path) -> Result<Signed<Manifest>> {
     MANIFEST.read_file(path, |content| {
-        let manifest: Signed<Manifest> = MANIFEST.decode(content)?;
-        verify_authority(&manifest, &manifest.value.parameters.authority_key)?;
+        let manifest = MANIFEST
+            .decode_signed::<version_1::Manifest, Manifest>(content, |manifest| {
+                manifest.parameters.authority_key
+            })?;
         validate_manifest(&manifest.value)?;
         Ok(manifest)
     })
@@ -140,15 +184,22 @@ pub fn read_manifest(path: &Path) -> Result<Signed<Manifest>> {
 /// operator's commands use it, because [`read_manifest`] would delay every setpoint of a large fleet.
 pub fn read_fleet_parameters(path: &Path) -> Result<FleetParameters> {
     MANIFEST.read_file(path, |content| {
-        postcard::from_bytes(MANIFEST.strip_header(content)?).context("it is truncated or corrupt")
+        let parameters = match MANIFEST.parse_header(content)? {
+            (1, body) => postcard::from_bytes::<version_1::FleetParameters>(body).map(Into::into),
+            (_, body) => postcard::from_bytes(body),
+        };
+        parameters.context("it is truncated or corrupt")
     })
 }
 
 /// Checks the signature against the manifest's own authority key, and validates the structure.
+/// The signature of a version 1 file covers that version's encoding, not the returned value.
 pub fn read_node_manifest(path: &Path) -> Result<Signed<NodeManifest>> {
     NODE_MANIFEST.read_file(path, |content| {
-        let manifest: Signed<NodeManifest> = NODE_MANIFEST.decode(content)?;
-        verify_authority(&manifest, &manifest.value.parameters.authority_key)?;
+        let manifest = NODE_MANIFEST
+            .decode_signed::<version_1::NodeManifest, NodeManifest>(content, |manifest| {
+                manifest.parameters.authority_key
+            })?;
         validate_node_manifest(&manifest.value)?;
         Ok(manifest)
     })
@@ -162,7 +213,7 @@ pub fn write_node_manifest(path: &Path, manifest: &Signed<NodeManifest>) -> Resu
     replace_file(path, &NODE_MANIFEST.encode(manifest))
 }
 
-pub(crate) fn verify_authority<T: Signable>(signed: &Signed<T>, key: &SignerKey) -> Result<()> {
+fn verify_authority<T: Signable>(signed: &Signed<T>, key: &SignerKey) -> Result<()> {
     ensure!(
         signed.is_signed_by(key),
         "the signature does not match the authority key {}",

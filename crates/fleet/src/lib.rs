@@ -9,12 +9,14 @@ pub mod files;
 pub mod host;
 pub mod init;
 pub mod launch;
+pub mod price;
 pub mod process_set;
 #[cfg(test)]
 mod test_fleet;
 pub mod topology;
 pub mod update;
 pub mod validate;
+pub mod version_1;
 
 pub use build::{DEFAULT_GATEWAY_COUNT, FleetSettings, build_manifest};
 pub use directory::{FleetDirectory, FleetSpecification, NodeSettings, create_fleet_directory};

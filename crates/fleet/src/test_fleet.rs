@@ -32,12 +32,12 @@ pub fn generate_member(id: NodeId) -> Member {
     } else {
         NAMEPLATE
     };
-    Member {
+    Member::new(
         id,
-        keys: generate_secret_key().derive_public_keys(),
-        address: Some(get_address(id)),
+        generate_secret_key().derive_public_keys(),
+        Some(get_address(id)),
         nameplate,
-    }
+    )
 }
 
 /// `None` generates a random mesh.

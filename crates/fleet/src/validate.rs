@@ -1,11 +1,14 @@
 //! Structural rules of manifests.
 
 use crate::topology::{estimate_diameter, graph::Graph};
+use crate::version_1::is_version_1;
 use anyhow::{Context, Result, ensure};
 use nexbridge_tables::{Link, MAX_SITE_COUNT};
-use nexbridge_types::manifest::MAX_LINK_COUNT;
+use nexbridge_types::manifest::{MAX_LINK_COUNT, MAX_PRICE_MICROS_PER_KWH};
 use nexbridge_types::node_id::MAX_GATEWAY_COUNT;
-use nexbridge_types::{Energy, FleetParameters, Manifest, Member, NodeId, NodeManifest, Power};
+use nexbridge_types::{
+    Energy, FleetParameters, GatewaySet, Manifest, Member, NodeId, NodeManifest, Power,
+};
 use std::collections::HashMap;
 use std::ops::RangeInclusive;
 
@@ -18,6 +21,8 @@ const EPOCH_PERIOD_RANGE_MS: RangeInclusive<u32> = 50..=10_000;
 pub(crate) fn update_totals(parameters: &mut FleetParameters, members: &[Member], links: &[Link]) {
     let nameplates = || members.iter().map(|member| member.nameplate);
     parameters.gateways = members.iter().map(|member| member.id).collect();
+    let gateways = members.iter().filter(|member| member.id.is_gateway());
+    parameters.gateway_keys = gateways.map(|member| member.keys.signing).collect();
     parameters.site_count = members
         .iter()
         .filter(|member| !member.id.is_gateway())
@@ -71,6 +76,9 @@ pub fn validate_manifest(manifest: &Manifest) -> Result<()> {
     }
     let mut expected = manifest.parameters.clone();
     update_totals(&mut expected, &manifest.members, &manifest.links);
+    if is_version_1(&manifest.parameters) {
+        expected.gateway_keys.clear();
+    }
     ensure!(
         expected == manifest.parameters,
         "the fleet totals do not match the members and links"
@@ -99,6 +107,7 @@ fn validate_parameters(parameters: &FleetParameters) -> Result<()> {
         site_count,
         epoch_period_ms,
         tariff_micros_per_kwh,
+        throughput_price_micros_per_kwh,
         ..
     } = parameters;
     ensure!(
@@ -120,8 +129,17 @@ fn validate_parameters(parameters: &FleetParameters) -> Result<()> {
         "epoch_period_ms is {epoch_period_ms}, expected {EPOCH_PERIOD_RANGE_MS:?}"
     );
     ensure!(
-        *tariff_micros_per_kwh >= 0,
-        "tariff_micros_per_kwh is {tariff_micros_per_kwh}, expected at least 0"
+        tariff_micros_per_kwh.unsigned_abs() <= MAX_PRICE_MICROS_PER_KWH.unsigned_abs(),
+        "tariff_micros_per_kwh is {tariff_micros_per_kwh}, expected a magnitude of at most {MAX_PRICE_MICROS_PER_KWH}"
+    );
+    ensure!(
+        (0..=MAX_PRICE_MICROS_PER_KWH).contains(throughput_price_micros_per_kwh),
+        "throughput_price_micros_per_kwh is {throughput_price_micros_per_kwh}, expected 0 to {MAX_PRICE_MICROS_PER_KWH}"
+    );
+    let remaining_gateways = GatewaySet(!parameters.waived_gateways.0);
+    ensure!(
+        remaining_gateways.is_majority_of(parameters.gateways),
+        "the gateways that are not waived must be a majority"
     );
     Ok(())
 }

@@ -5,6 +5,7 @@ use crate::signed::Signable;
 use crate::{Energy, FleetTime, GatewaySet, Nameplate, NodeId, Power, PublicKeys};
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
+use std::num::NonZeroU32;
 
 /// Links of one node, gateway links included.
 pub const MAX_LINK_COUNT: usize = 64;
@@ -20,16 +21,23 @@ pub enum Finish {
     Diffuse,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The default is not a valid fleet. Tests use it for the fields that they do not depend on.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FleetParameters {
     pub fleet_id: [u8; 16],
     /// Increases with every change of the manifest.
     pub revision: u64,
     /// Signs manifests.
     pub authority_key: SignerKey,
-    /// Sign setpoints.
+    /// Sign setpoints and prices.
     pub operator_keys: Vec<SignerKey>,
     pub gateways: GatewaySet,
+    /// The signing keys of `gateways`, by ascending index. Empty in a version 1 manifest.
+    pub gateway_keys: Vec<SignerKey>,
+    /// Gateways whose answer a starting gateway does not wait for.
+    pub waived_gateways: GatewaySet,
+    /// Increases when the gateways' log is rebuilt after the loss of a majority of their disks.
+    pub log_generation: u32,
     pub site_count: u32,
     pub total_capacity: Energy,
     /// Sum over sites of the larger of the two power limits.
@@ -40,14 +48,40 @@ pub struct FleetParameters {
     /// Start of settlement interval 0. No energy is settled before it.
     pub settlement_origin: FleetTime,
     pub settlement_interval_s: u32,
-    /// Price in millionths of the currency unit per kWh.
+    /// Length of a settlement period. `None` is a calendar month in UTC.
+    pub period_interval_count: Option<NonZeroU32>,
+    /// A period whose weights come from an earlier revision ends with the current interval.
+    pub period_end_revision: u64,
+    /// Price of net energy in millionths of the currency unit per kWh, until the operator publishes one.
     pub tariff_micros_per_kwh: i64,
+    /// The same for each kWh charged or discharged.
+    pub throughput_price_micros_per_kwh: i64,
     pub finish: Finish,
     /// Period of the dispatch epochs. A shorter one recovers sooner and costs more CPU and traffic.
     pub epoch_period_ms: u32,
 }
 
 pub const DEFAULT_EPOCH_PERIOD_MS: u32 = 750;
+/// Bound of the magnitude of every price: a million currency units per kWh.
+pub const MAX_PRICE_MICROS_PER_KWH: i64 = 1_000_000_000_000;
+
+impl FleetParameters {
+    pub fn get_gateway_key(&self, index: u8) -> Option<SignerKey> {
+        let position = self
+            .gateways
+            .iterate_indexes()
+            .position(|other| other == index)?;
+        self.gateway_keys.get(position).copied()
+    }
+}
+
+/// A revision that changed a site's settlement weight.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WeightChange {
+    pub revision: u64,
+    /// Zero in the revision that added the site.
+    pub previous_weight_kwh: u64,
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
@@ -57,6 +91,42 @@ pub struct Member {
     pub address: Option<SocketAddr>,
     /// All zero for a gateway.
     pub nameplate: Nameplate,
+    /// The site has no power ratings, and keeps its links only to file its last receipt.
+    pub is_retiring: bool,
+    /// Oldest first.
+    pub weight_changes: Vec<WeightChange>,
+}
+
+impl Member {
+    pub fn new(
+        id: NodeId,
+        keys: PublicKeys,
+        address: Option<SocketAddr>,
+        nameplate: Nameplate,
+    ) -> Self {
+        Self {
+            id,
+            keys,
+            address,
+            nameplate,
+            is_retiring: false,
+            weight_changes: Vec::new(),
+        }
+    }
+
+    /// Returns the capacity in whole kWh, rounded up, that was enrolled in `revision`. The result is
+    /// final only if this entry is from `revision` or a later one.
+    pub fn get_weight_kwh(&self, revision: u64) -> u64 {
+        match self
+            .weight_changes
+            .iter()
+            .find(|change| change.revision > revision)
+        {
+            Some(change) => change.previous_weight_kwh,
+            None if self.is_retiring => 0,
+            None => self.nameplate.capacity.0.unsigned_abs().div_ceil(1000),
+        }
+    }
 }
 
 /// A member as it was before it was retired or its key or nameplate changed.
@@ -89,11 +159,11 @@ pub struct NodeManifest {
 }
 
 impl Signable for Manifest {
-    const DOMAIN: &'static str = "nexbridge manifest v1\0";
+    const DOMAIN: &'static str = "nexbridge manifest v2\0";
 }
 
 impl Signable for NodeManifest {
-    const DOMAIN: &'static str = "nexbridge node manifest v1\0";
+    const DOMAIN: &'static str = "nexbridge node manifest v2\0";
 }
 
 impl Manifest {
@@ -105,6 +175,19 @@ impl Manifest {
 
     pub fn find_member(&self, id: NodeId) -> Option<&Member> {
         self.find_member_index(id).map(|index| &self.members[index])
+    }
+
+    /// Returns the weight of `id` in `revision`, which must not be later than this manifest's.
+    pub fn get_weight_kwh(&self, id: NodeId, revision: u64) -> u64 {
+        let find_retired = || {
+            let former = self
+                .former_members
+                .iter()
+                .rfind(|former| former.member.id == id)?;
+            (revision <= former.last_revision).then_some(&former.member)
+        };
+        let member = self.find_member(id).or_else(find_retired);
+        member.map_or(0, |member| member.get_weight_kwh(revision))
     }
 
     /// Returns every signing key that `id` has had in this fleet, newest first.

@@ -66,6 +66,17 @@ impl FromStr for NodeId {
 pub struct GatewaySet(pub u16);
 
 impl GatewaySet {
+    pub fn contains_index(self, index: u8) -> bool {
+        self.0
+            .checked_shr(index.into())
+            .is_some_and(|bits| bits & 1 == 1)
+    }
+
+    /// Ascending.
+    pub fn iterate_indexes(self) -> impl Iterator<Item = u8> {
+        (0..MAX_GATEWAY_COUNT).filter(move |index| self.contains_index(*index))
+    }
+
     /// Whether `self` contains more than half of `voters`.
     pub fn is_majority_of(self, voters: Self) -> bool {
         2 * (self.0 & voters.0).count_ones() > voters.0.count_ones()

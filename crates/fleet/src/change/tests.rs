@@ -151,3 +151,50 @@ fn interrupted_change_is_completed_and_a_lost_log_is_reported() {
     std::fs::remove_dir_all(directory.root.join("updates")).unwrap();
     assert_error(Authority::open(&directory), "ends at revision 1");
 }
+
+#[test]
+fn weights_of_earlier_revisions_survive_joining_resizing_rekeying_and_retiring() {
+    let (_temporary, _, mut authority) = create_authority(&build_specification(8, None));
+    let id = NodeId(20);
+    let nameplate = Nameplate {
+        capacity: nexbridge_types::Energy(700_001),
+        ..generate_member(id).nameplate
+    };
+    for change in [
+        Change::Add(generate_member(id)),
+        Change::SetRatings(id, nameplate),
+        Change::Rekey(Member {
+            nameplate,
+            ..generate_member(id)
+        }),
+        Change::BeginRetirement(id),
+        Change::Retire(id),
+        Change::Retire(NodeId(1)),
+    ] {
+        authority.commit_change(&change).unwrap();
+    }
+    let list_weights = |id| {
+        Vec::from_iter(
+            (1..=7).map(|revision| authority.get_manifest().get_weight_kwh(id, revision)),
+        )
+    };
+    assert_eq!(list_weights(id), [0, 2000, 701, 701, 0, 0, 0]);
+    assert_eq!(
+        list_weights(NodeId(1)),
+        [2000, 2000, 2000, 2000, 2000, 2000, 0]
+    );
+}
+
+#[test]
+fn a_majority_of_the_gateways_cannot_be_waived() {
+    let (_temporary, _, mut authority) = create_authority(&build_specification(8, None));
+    let build_waiver = |index| Change::SetWaiver {
+        gateway: NodeId::from_gateway_index(index),
+        is_waived: true,
+    };
+    authority.commit_change(&build_waiver(0)).unwrap();
+    assert_error(
+        authority.commit_change(&build_waiver(1)),
+        "must be a majority",
+    );
+}

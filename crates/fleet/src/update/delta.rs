@@ -1,6 +1,7 @@
 //! The difference between two consecutive revisions of a manifest.
 
 use crate::files::Format;
+use crate::version_1;
 use nexbridge_types::manifest::FormerMember;
 use nexbridge_types::signed::Signable;
 use nexbridge_types::{FleetParameters, Manifest, Member, NodeId, NodeManifest};
@@ -11,6 +12,7 @@ pub const MAX_UPDATE_LENGTH: usize = 1 << 16;
 
 pub(crate) const UPDATE: Format = Format {
     kind: "manifest update",
+    version: 2,
     max_length: MAX_UPDATE_LENGTH as u64,
 };
 
@@ -29,7 +31,20 @@ pub struct ManifestUpdate {
 }
 
 impl Signable for ManifestUpdate {
-    const DOMAIN: &'static str = "nexbridge manifest update v1\0";
+    const DOMAIN: &'static str = "nexbridge manifest update v2\0";
+}
+
+impl From<version_1::ManifestUpdate> for ManifestUpdate {
+    fn from(old: version_1::ManifestUpdate) -> Self {
+        Self {
+            parameters: old.parameters.into(),
+            previous_digest: old.previous_digest,
+            members: old.members.into_iter().map(Into::into).collect(),
+            removed_members: old.removed_members,
+            added_links: old.added_links,
+            removed_links: old.removed_links,
+        }
+    }
 }
 
 impl ManifestUpdate {

@@ -2,11 +2,12 @@
 
 use super::delta::{ManifestUpdate, UPDATE};
 use crate::build::FIRST_REVISION;
-use crate::files::{get_parent_directory, replace_file, verify_authority};
+use crate::files::{get_parent_directory, replace_file};
 use crate::validate::validate_node_manifest;
+use crate::version_1;
 use anyhow::{Context, Result, ensure};
 use nexbridge_types::keys::SignerKey;
-use nexbridge_types::{Manifest, NodeId, NodeManifest, Signed};
+use nexbridge_types::{Manifest, NodeId, NodeManifest};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -54,8 +55,8 @@ impl UpdateLog {
     }
 
     fn verify_update(&self, content: &[u8]) -> Result<ManifestUpdate> {
-        let update: Signed<ManifestUpdate> = UPDATE.decode(content)?;
-        verify_authority(&update, &self.authority_key)?;
+        let update = UPDATE
+            .decode_signed::<version_1::ManifestUpdate, _>(content, |_| self.authority_key)?;
         Ok(update.value)
     }
 

@@ -103,6 +103,8 @@ pub fn build_ring_manifest(site_count: u32, gateway_count: u8) -> Manifest {
         } else {
             nameplate
         },
+        is_retiring: false,
+        weight_changes: Vec::new(),
     });
     let mut links: Vec<_> = (1..site_count)
         .map(|id| (NodeId(id - 1), NodeId(id)))
@@ -127,6 +129,7 @@ pub fn build_ring_manifest(site_count: u32, gateway_count: u8) -> Manifest {
         tariff_micros_per_kwh: 0,
         finish: Finish::Gather,
         epoch_period_ms: 500,
+        ..FleetParameters::default()
     };
     Manifest {
         parameters,

@@ -137,6 +137,8 @@ impl Fleet {
                 max_charge: Power(site.capacity_wh),
                 max_discharge: Power(site.capacity_wh),
             },
+            is_retiring: false,
+            weight_changes: Vec::new(),
         });
         let total_capacity_wh = sites.iter().map(|site| site.capacity_wh).sum();
         let manifest = Manifest {
@@ -155,6 +157,7 @@ impl Fleet {
                 tariff_micros_per_kwh: 120_000,
                 finish: Finish::Gather,
                 epoch_period_ms: 500,
+                ..FleetParameters::default()
             },
             members: members.collect(),
             links: (links
