@@ -19,6 +19,9 @@ pub struct Arguments {
     /// The batteries to simulate, in the format of a scenario's sites.csv
     #[arg(long, value_name = "FILE")]
     sites: PathBuf,
+    /// Their inverters, in the format of a scenario's inverters.csv [default: ideal ones]
+    #[arg(long, value_name = "FILE")]
+    inverters: Option<PathBuf>,
     /// The first of the consecutive ports, one per 247 sites; port 0 selects ephemeral ports
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:0")]
     listen: SocketAddr,
@@ -41,7 +44,10 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let sites = nexbridge_scenario::read_sites(&arguments.sites)?;
-    let server = BatteryServer::start(&sites, arguments.listen, arguments.threads)?;
+    let inverters =
+        (arguments.inverters).map(|path| nexbridge_scenario::read_inverters(&path, &sites));
+    let inverters = inverters.transpose()?.unwrap_or_default();
+    let server = BatteryServer::start(&sites, &inverters, arguments.listen, arguments.threads)?;
     if let Some(directory) = &arguments.output {
         fs::create_dir_all(directory)
             .with_context(|| format!("cannot create {}", directory.display()))?;

@@ -3,7 +3,8 @@
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use nexbridge_fleet::topology::mesh::MeshKind;
 use nexbridge_scenario::{
-    FaultPreset, GeneratorOptions, Scenario, SetpointPattern, Settings, generate_scenario,
+    FaultPreset, GeneratorOptions, InverterPopulation, Scenario, SetpointPattern, Settings,
+    generate_scenario,
 };
 use nexbridge_types::manifest::Finish;
 use std::path::PathBuf;
@@ -77,6 +78,9 @@ pub struct Arguments {
     /// Draw batteries from the rows `capacity_kwh,max_charge_kw,max_discharge_kw` of a file
     #[arg(long, value_name = "FILE", help_heading = "Fleet")]
     batteries: Option<PathBuf>,
+    /// Ideal inverters, a mix of imperfect ones, or one imperfect model of a class at every site
+    #[arg(long, value_name = "POPULATION", default_value_t, value_parser = build_name_parser::<InverterPopulation>(), help_heading = "Fleet")]
+    inverters: InverterPopulation,
     /// Kind of mesh
     #[arg(long, default_value_t, value_parser = build_name_parser::<MeshKind>(), help_heading = "Fleet")]
     mesh: MeshKind,
@@ -156,6 +160,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         peak_mw: arguments.peak_mw,
         initial_soc_percent: arguments.initial_soc.map(|bounds| bounds[0]..=bounds[1]),
         batteries_path: arguments.batteries,
+        inverters: arguments.inverters,
         mesh: arguments.mesh,
         links_path: arguments.links,
         fault_presets: arguments.faults,

@@ -37,6 +37,7 @@ fn start_server(site_count: u32, thread_count: usize) -> Result<BatteryServer> {
     let sites: Vec<_> = (0..site_count).map(create_site).collect();
     Ok(BatteryServer::start(
         &sites,
+        &[],
         (Ipv4Addr::LOCALHOST, 0).into(),
         thread_count.try_into()?,
     )?)

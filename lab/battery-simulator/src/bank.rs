@@ -1,10 +1,6 @@
 //! Many battery models and their summed power.
-//!
-//! All inverters have the same lag, so the sum of their responses is one such response. Each change
-//! of a model is added to the first sample that it affects, and a sample costs one multiplication,
-//! whatever the number of models.
 
-use crate::model::{Response, compute_decay};
+use crate::model::Response;
 use crate::{BatteryModel, Misbehavior};
 use nexbridge_types::{Instant, Power};
 use std::collections::VecDeque;
@@ -12,6 +8,7 @@ use std::time::Duration;
 
 pub const POWER_SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 const SAMPLE_INTERVAL_US: u64 = POWER_SAMPLE_INTERVAL.as_micros() as u64;
+const MAX_IGNORED_TRANSIENT_W: f64 = 0.01;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PowerSample {
@@ -21,42 +18,39 @@ pub struct PowerSample {
 
 struct PowerSampler {
     next_sample_time: Instant,
-    /// The summed response at `next_sample_time`, without `changes`.
-    total: Response,
-    /// One entry per sample from `next_sample_time` on.
-    changes: VecDeque<Response>,
+    /// The sum in W over the models that have reached each sample, from `next_sample_time` on.
+    totals: VecDeque<f64>,
 }
 
 impl PowerSampler {
-    fn record_change(&mut self, time: Instant, previous: Response, current: Response) {
-        if previous == current {
-            return;
+    /// Adds one model's power to the samples after `start`, up to and including `end`.
+    fn add_segment(&mut self, start: Instant, end: Instant, response: &Response) {
+        let first_us = self.next_sample_time.0;
+        let count_samples = |time: Instant| {
+            (time.0.checked_sub(first_us))
+                .map_or(0, |span| (span / SAMPLE_INTERVAL_US) as usize + 1)
+        };
+        let indexes = count_samples(start)..count_samples(end);
+        if self.totals.len() < indexes.end {
+            self.totals.resize(indexes.end, 0.0);
         }
-        let index = time
-            .0
-            .saturating_sub(self.next_sample_time.0)
-            .div_ceil(SAMPLE_INTERVAL_US);
-        let sample_time = Instant(self.next_sample_time.0 + index * SAMPLE_INTERVAL_US);
-        let index = index as usize;
-        if self.changes.len() <= index {
-            self.changes.resize(index + 1, Response::default());
+        let is_steady = response.input_w_per_s == 0.0
+            && response.compute_transient_bound_w() < MAX_IGNORED_TRANSIENT_W;
+        for (total, index) in self.totals.range_mut(indexes.clone()).zip(indexes) {
+            *total += if is_steady {
+                response.input_w
+            } else {
+                let elapsed_us = first_us + index as u64 * SAMPLE_INTERVAL_US - start.0;
+                response.advance(elapsed_us as f64 / 1e6).power_w
+            };
         }
-        let change = &mut self.changes[index];
-        change.target += current.target - previous.target;
-        change.residual_w +=
-            (current.residual_w - previous.residual_w) * compute_decay(sample_time - time);
     }
 
     fn take_sample(&mut self) -> PowerSample {
-        let change = self.changes.pop_front().unwrap_or_default();
-        self.total.target += change.target;
-        self.total.residual_w += change.residual_w;
-        let total_power = Power(self.total.get_power_w().round() as i64);
         let sample = PowerSample {
             time: self.next_sample_time,
-            total_power,
+            total_power: Power(self.totals.pop_front().unwrap_or_default().round() as i64),
         };
-        self.total.apply_decay(compute_decay(POWER_SAMPLE_INTERVAL));
         self.next_sample_time += POWER_SAMPLE_INTERVAL;
         sample
     }
@@ -76,26 +70,21 @@ impl BatteryBank {
         }
     }
 
-    /// Starts power samples at `origin`. Each undrained sample then occupies 16 bytes.
+    /// Starts power samples at `origin`. Each undrained sample then occupies 8 bytes.
     ///
     /// `origin` may precede an earlier call's `now` only if the models were idle in between.
     pub fn start_sampling(&mut self, origin: Instant) {
-        let mut sampler = PowerSampler {
+        self.sampler = Some(PowerSampler {
             next_sample_time: origin,
-            total: Response::default(),
-            changes: VecDeque::new(),
-        };
-        for model in &self.models {
-            sampler.record_change(model.get_time(), Response::default(), model.get_response());
-        }
-        self.sampler = Some(sampler);
+            totals: VecDeque::new(),
+        });
     }
 
     /// Advances one model to `now` and returns it for reading.
     pub fn advance_model(&mut self, index: usize, now: Instant) -> &BatteryModel {
-        self.models[index].advance_with(now, |time, previous, current| {
+        self.models[index].advance_with(now, |start, end, response| {
             if let Some(sampler) = &mut self.sampler {
-                sampler.record_change(time, previous, current);
+                sampler.add_segment(start, end, response);
             }
         });
         &self.models[index]
@@ -133,12 +122,8 @@ impl BatteryBank {
         now: Instant,
         update: impl FnOnce(&mut BatteryModel),
     ) {
-        let previous = self.advance_model(index, now).get_response();
-        let model = &mut self.models[index];
-        update(model);
-        if let Some(sampler) = &mut self.sampler {
-            sampler.record_change(model.get_time(), previous, model.get_response());
-        }
+        self.advance_model(index, now);
+        update(&mut self.models[index]);
     }
 
     /// Removes the samples up to and including `now`; there are none before `start_sampling`.

@@ -116,7 +116,7 @@ proptest! {
     ) {
         let nameplate = Nameplate { capacity: Energy(100), max_charge: Power(50_000), max_discharge: Power(50_000) };
         let site = Site { id: NodeId(0), nameplate, initial_soc_percent: 50.0, round_trip_efficiency_percent: 90.0 };
-        let mut shard = Shard::new(&[site]);
+        let mut shard = Shard::new(&[site], &[]);
         let mut now = Instant(0);
         for (request, mutations, delay_us) in requests {
             now.0 += delay_us;

@@ -3,16 +3,25 @@
 use crate::{BatteryModel, BatteryParameters, Misbehavior};
 use nexbridge_battery::TrueCharge;
 use nexbridge_scenario::traces::BatteryRow;
-use nexbridge_scenario::{FaultAction, Site};
+use nexbridge_scenario::{FaultAction, Inverter, Site};
 use nexbridge_types::NodeId;
 
-impl From<&Site> for BatteryParameters {
-    fn from(site: &Site) -> Self {
+impl BatteryParameters {
+    pub fn from_site(site: &Site, inverter: Inverter) -> Self {
         Self {
             nameplate: site.nameplate,
             initial_charge: TrueCharge::from_percent(site.initial_soc_percent),
             round_trip_efficiency_percent: site.round_trip_efficiency_percent,
+            inverter,
+            meter_seed: site.id.0.into(),
         }
+    }
+}
+
+/// The battery of a site with an ideal inverter.
+impl From<&Site> for BatteryParameters {
+    fn from(site: &Site) -> Self {
+        Self::from_site(site, Inverter::IDEAL)
     }
 }
 

@@ -28,7 +28,7 @@ fn create_offset() -> ChargeOffset {
 }
 
 fn start_server(address: SocketAddr) -> BatteryServer {
-    BatteryServer::start(&[SITE], address, NonZeroUsize::MIN).unwrap()
+    BatteryServer::start(&[SITE], &[], address, NonZeroUsize::MIN).unwrap()
 }
 
 /// Forwards one request at a time to `server`, and closes a connection that pipelines requests.
@@ -358,6 +358,7 @@ fn every_unit_of_several_ports_is_a_distinct_device() {
         .collect();
     let server = BatteryServer::start(
         &sites,
+        &[],
         (Ipv4Addr::LOCALHOST, 0).into(),
         NonZeroUsize::new(2).unwrap(),
     )

@@ -4,12 +4,21 @@ use nexbridge_battery::{ChargeOffset, TrueCharge};
 use nexbridge_battery_simulator::{
     BatteryBank, BatteryModel, BatteryParameters, LimitViolations, Misbehavior,
 };
+use nexbridge_scenario::Inverter;
 use nexbridge_types::{BatteryReading, Energy, Instant, Nameplate, Power, SecretKey};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 /// 400 kW of charge, 720 kW of discharge (200 Wh per second), 90% efficiency each way.
 fn create_model(capacity_wh: i64, charge_percent: f64) -> BatteryModel {
+    create_model_with_inverter(capacity_wh, charge_percent, Inverter::IDEAL)
+}
+
+fn create_model_with_inverter(
+    capacity_wh: i64,
+    charge_percent: f64,
+    inverter: Inverter,
+) -> BatteryModel {
     BatteryModel::new(BatteryParameters {
         nameplate: Nameplate {
             capacity: Energy(capacity_wh),
@@ -18,6 +27,8 @@ fn create_model(capacity_wh: i64, charge_percent: f64) -> BatteryModel {
         },
         initial_charge: TrueCharge::from_percent(charge_percent),
         round_trip_efficiency_percent: 81.0,
+        inverter,
+        meter_seed: 0,
     })
 }
 
@@ -153,11 +164,93 @@ fn model_matches_a_fixed_step_integration() {
     }
 }
 
+/// The ideal inverter, and imperfect ones with every kind of lag.
+fn list_inverters() -> [Inverter; 6] {
+    let build_inverter = |damping_ratio, ramp_limit_percent_per_s| Inverter {
+        gain: 0.97,
+        offset_percent: 0.5,
+        dead_time_s: 0.15,
+        lag_s: 0.2,
+        damping_ratio,
+        ramp_limit_percent_per_s,
+        hidden_limit_percent: 70.0,
+        ..Inverter::IDEAL
+    };
+    [
+        Inverter::IDEAL,
+        build_inverter(None, f64::INFINITY),
+        build_inverter(None, 50.0),
+        build_inverter(Some(0.6), f64::INFINITY),
+        build_inverter(Some(1.0), 50.0),
+        build_inverter(Some(2.0), f64::INFINITY),
+    ]
+}
+
+#[test]
+fn imperfect_inverters_match_a_fixed_step_integration() {
+    const STEP_S: f64 = 1e-5;
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    for inverter in &list_inverters()[1..] {
+        let mut model = create_model_with_inverter(1_000_000, 50.0, *inverter);
+        let (mut target_w, mut input_w, mut power_w, mut slope) = (0.0, 0.0, 0.0, 0.0);
+        let (mut meters_wh, mut time) = ([0.0; 2], 0);
+        let max_change_w = inverter.ramp_limit_percent_per_s * 7_200.0 * STEP_S;
+        for _ in 0..20 {
+            let setpoint = rng.random_range(-400_000..=720_000);
+            let step_count = rng.random_range(15_001..190_000);
+            model.set_power(Instant(time), Power(setpoint));
+            for step in 0..step_count {
+                if step == 15_000 {
+                    target_w = (0.97 * setpoint as f64 + 3_600.0).min(504_000.0);
+                }
+                input_w += f64::clamp(target_w - input_w, -max_change_w, max_change_w);
+                slope = match inverter.damping_ratio {
+                    None => (input_w - power_w) / 0.2,
+                    Some(ratio) => {
+                        slope + (10.0 * ratio).powi(2) * (input_w - power_w - 0.2 * slope) * STEP_S
+                    }
+                };
+                power_w += slope * STEP_S;
+                meters_wh[usize::from(power_w < 0.0)] += power_w.abs() * STEP_S / 3_600.0;
+            }
+            time += step_count * 10;
+            model.advance(Instant(time));
+            let reading = get_reading(&model);
+            assert_near(model.get_power().0 as f64, power_w, 100.0);
+            assert_near(reading.discharged_energy.0 as f64 + 0.5, meters_wh[0], 0.7);
+            assert_near(reading.charged_energy.0 as f64 + 0.5, meters_wh[1], 0.7);
+        }
+    }
+}
+
+#[test]
+fn power_register_holds_a_noisy_sample_until_its_next_refresh() {
+    let inverter = Inverter {
+        reading_refresh_s: 1.0,
+        reading_noise_percent: 0.5,
+        ..Inverter::IDEAL
+    };
+    let mut model = create_model_with_inverter(1_000_000, 50.0, inverter);
+    let readings = (0..10_000).map(|index| {
+        model.advance(from_millis(100 * index));
+        get_reading(&model).power.0 as f64
+    });
+    let mut readings: Vec<_> = readings.collect();
+    readings.dedup();
+    assert_near(readings.len() as f64, 990.0, 15.0);
+    let variance = readings.iter().map(|power| power * power).sum::<f64>() / readings.len() as f64;
+    assert_near(variance.sqrt(), 3_600.0, 300.0);
+    assert_eq!(model.get_power(), Power::ZERO);
+}
+
 #[test]
 fn bank_samples_equal_the_sum_of_the_models() {
     let mut rng = ChaCha8Rng::seed_from_u64(1);
     let mut models: Vec<_> = (1..=10)
-        .map(|index| create_model(index * index * 30, 50.0))
+        .map(|index| {
+            let inverter = list_inverters()[index as usize % 6];
+            create_model_with_inverter(index * index * 30, 50.0, inverter)
+        })
         .collect();
     let mut bank = BatteryBank::new(models.clone());
     bank.start_sampling(from_millis(10));

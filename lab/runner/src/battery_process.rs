@@ -7,7 +7,7 @@ use crate::{RunOptions, UnexpectedExit};
 use anyhow::{Context, Result, bail};
 use nexbridge_battery_simulator::control::{Command, DeviceAddress, Event};
 use nexbridge_fleet::Role;
-use nexbridge_scenario::{Settings, Site, write_sites};
+use nexbridge_scenario::{Scenario, Settings, Site, write_inverters, write_sites};
 use nexbridge_types::NodeId;
 use std::io::{BufRead, BufReader, Write};
 use std::os::unix::process::CommandExt;
@@ -29,6 +29,7 @@ impl BatteryProcess {
     pub fn start(
         options: &RunOptions,
         directory: &RunDirectory,
+        scenario: &Scenario,
         sites: &[Site],
         trace_directory: &Path,
         is_durable: bool,
@@ -36,6 +37,13 @@ impl BatteryProcess {
         std::fs::create_dir_all(directory.get_fleet_path())?;
         let sites_path = directory.get_fleet_path().join("sites.csv");
         write_sites(&sites_path, sites)?;
+        let inverters_path = directory.get_fleet_path().join("inverters.csv");
+        let has_inverters = !scenario.inverters.is_empty();
+        if has_inverters {
+            write_inverters(&inverters_path, &scenario.sites, &scenario.inverters)?;
+        }
+        let inverter_arguments =
+            has_inverters.then_some(["--inverters".as_ref(), inverters_path.as_path()]);
         let log_path = directory.get_log_path("battery");
         let state_path = directory.get_fleet_path().join("batteries.state");
         let state_arguments = is_durable.then_some(["--state".as_ref(), state_path.as_path()]);
@@ -44,6 +52,7 @@ impl BatteryProcess {
             .args(["--trace-interval", &options.trace_interval_s.to_string()])
             .args(["--sites".as_ref(), sites_path.as_path()])
             .args(["--output".as_ref(), trace_directory])
+            .args(inverter_arguments.into_iter().flatten())
             .args(state_arguments.into_iter().flatten())
             .process_group(0)
             .stdin(Stdio::piped())

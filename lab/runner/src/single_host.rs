@@ -125,8 +125,14 @@ impl SingleHostRun<'_> {
         let origin_unix_s = ((read_unix_time_s() + allowance_s) * 1e3).round() / 1e3;
         let clock = RunClock::from_unix_origin(origin_unix_s);
         let mut emulator = self.start_emulator(clock)?;
-        let battery =
-            BatteryProcess::start(options, directory, &scenario.sites, &directory.root, false)?;
+        let battery = BatteryProcess::start(
+            options,
+            directory,
+            scenario,
+            &scenario.sites,
+            &directory.root,
+            false,
+        )?;
         let http_ports = HttpPorts::reserve(scenario.settings.gateway_count)?;
         let addresses = emulator.get_addresses();
         let specification = build_specification(scenario, origin_unix_s, None);

@@ -6,6 +6,7 @@ pub mod check;
 mod fault;
 mod generate;
 mod html;
+mod inverter;
 mod network;
 mod scenario;
 mod settings;
@@ -15,9 +16,11 @@ pub mod traces;
 pub use check::{CentralDispatcher, Report, Verdict, check_promises};
 pub use fault::{Fault, FaultAction, read_faults, write_faults};
 pub use generate::{
-    FaultPreset, GenerateError, GeneratorOptions, SetpointPattern, generate_scenario,
+    FaultPreset, GenerateError, GeneratorOptions, InverterPopulation, SetpointPattern,
+    generate_scenario,
 };
 pub use html::write_report;
+pub use inverter::{Inverter, InverterClass, read_inverters, write_inverters};
 pub use network::{Delivery, NetworkModel};
 pub use nexbridge_tables::error::FileError;
 pub use nexbridge_tables::input::{

@@ -1,6 +1,8 @@
 //! A scenario directory.
 
-use crate::{Fault, Settings, read_faults, write_faults};
+use crate::{
+    Fault, Inverter, Settings, read_faults, read_inverters, write_faults, write_inverters,
+};
 use nexbridge_tables::error::{FileError, WithPath};
 use nexbridge_tables::input::{self, Link, SetpointRow, Site};
 use nexbridge_types::NodeId;
@@ -13,6 +15,8 @@ pub const SETPOINT_REPEAT_PERIOD_S: f64 = 10.0;
 pub struct Scenario {
     /// Sorted by id.
     pub sites: Vec<Site>,
+    /// One per site, in the same order. Empty if all are ideal.
+    pub inverters: Vec<Inverter>,
     /// Links between sites, sorted. The fleet's manifest adds the gateway links.
     pub links: Vec<Link>,
     /// Sorted by time.
@@ -23,9 +27,10 @@ pub struct Scenario {
 }
 
 impl Scenario {
-    pub const FILE_NAMES: [&str; 5] = [
+    pub const FILE_NAMES: [&str; 6] = [
         "scenario.toml",
         "sites.csv",
+        "inverters.csv",
         "links.csv",
         "setpoints.csv",
         "faults.csv",
@@ -41,7 +46,10 @@ impl Scenario {
             true => read_faults(&faults_path, &sites, settings.gateway_count)?,
             false => Vec::new(),
         };
+        let inverters_path = directory.join("inverters.csv");
+        let inverters = (inverters_path.exists()).then(|| read_inverters(&inverters_path, &sites));
         Ok(Self {
+            inverters: inverters.transpose()?.unwrap_or_default(),
             sites,
             links,
             setpoints,
@@ -50,14 +58,24 @@ impl Scenario {
         })
     }
 
-    /// Creates `directory` and writes all five files.
+    /// Creates `directory` and writes the scenario's files.
     pub fn save(&self, directory: &Path) -> Result<(), FileError> {
         std::fs::create_dir_all(directory).with_path(directory)?;
         self.settings.save(&directory.join("scenario.toml"))?;
         input::write_sites(&directory.join("sites.csv"), &self.sites)?;
+        let inverters_path = directory.join("inverters.csv");
+        if !self.inverters.is_empty() {
+            write_inverters(&inverters_path, &self.sites, &self.inverters)?;
+        } else if inverters_path.exists() {
+            std::fs::remove_file(&inverters_path).with_path(&inverters_path)?;
+        }
         input::write_links(&directory.join("links.csv"), &self.links)?;
         input::write_setpoints(&directory.join("setpoints.csv"), &self.setpoints)?;
         write_faults(&directory.join("faults.csv"), &self.faults)
+    }
+
+    pub fn get_inverter(&self, site_index: usize) -> Inverter {
+        *self.inverters.get(site_index).unwrap_or(&Inverter::IDEAL)
     }
 
     pub fn find_site_index(&self, id: NodeId) -> Option<usize> {

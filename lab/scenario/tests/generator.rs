@@ -125,3 +125,30 @@ fn signal_file_is_shifted_and_scaled() {
             .contains("start offset `101`")
     );
 }
+
+#[test]
+fn inverter_populations_survive_their_file_and_have_one_model_per_vendor() {
+    let directory = tempfile::tempdir().unwrap();
+    for (name, expected_class_count) in [("mixed", 4), ("ramp-limited", 1), ("ideal", 0)] {
+        let scenario = generate_scenario(&GeneratorOptions {
+            site_count: 200,
+            inverters: name.parse().unwrap(),
+            ..GeneratorOptions::default()
+        })
+        .unwrap();
+        scenario.save(directory.path()).unwrap();
+        assert_eq!(Scenario::load(directory.path()).unwrap(), scenario);
+        let count_values = |get_value: fn(&nexbridge_scenario::Inverter) -> String| {
+            let values = scenario.inverters.iter().map(get_value);
+            values.collect::<std::collections::BTreeSet<_>>().len()
+        };
+        assert_eq!(
+            count_values(|inverter| inverter.class.to_string()),
+            expected_class_count
+        );
+        assert_eq!(
+            count_values(|inverter| inverter.gain.to_string()) > 1,
+            name == "mixed"
+        );
+    }
+}

@@ -253,3 +253,23 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn inverters_need_one_row_per_site_and_ignore_other_sites() {
+    let read_rows = |ids: &[u32]| {
+        let header = "Site ID;Gain;Offset (percent);dead_time_s;lag_s;lag_order;damping_ratio;\
+            ramp_limit_percent_per_s;reading_refresh_s;reading_noise_percent;hidden_limit_percent\n";
+        let rows = ids
+            .iter()
+            .map(|id| format!("{id};0,97;0,3;0;0,{id}5;1;;Inf;1;0,2;100\n"));
+        read_bytes(header.to_owned() + &rows.collect::<String>(), |path| {
+            nexbridge_scenario::read_inverters(path, &read_clean_sites())
+        })
+    };
+    let inverters = read_rows(&[5, 7, 1, 0]).unwrap();
+    let lags_s: Vec<_> = inverters.iter().map(|inverter| inverter.lag_s).collect();
+    assert_eq!(lags_s, [0.05, 0.15, 0.55]);
+    assert_eq!(inverters[0].ramp_limit_percent_per_s, f64::INFINITY);
+    assert_error(read_rows(&[0, 1]), "no row for site 5");
+    assert_error(read_rows(&[0, 1, 5, 1]), "already occurs on line 3");
+}

@@ -19,6 +19,8 @@ fn build_sites(rows: &[[f64; 4]]) -> Vec<SiteParameters> {
                 },
                 initial_charge: TrueCharge::from_percent(percent),
                 round_trip_efficiency_percent: 90.0,
+                inverter: nexbridge_scenario::Inverter::IDEAL,
+                meter_seed: 0,
             },
             offset: find_offset(offset_share * MAX_CHARGE_OFFSET_PERCENT),
         }

@@ -1,48 +1,23 @@
-//! Closed-form dynamics of an inverter with a first-order lag and its energy store.
+//! The continuous state of a battery: its inverter's ramp and lag, and its energy store.
 
-use nexbridge_types::{Instant, Power};
-use std::time::Duration;
+use super::Response;
+use nexbridge_types::Instant;
 
-const LAG_SECONDS: f64 = 0.05;
 const SECONDS_PER_HOUR: f64 = 3_600.0;
 pub(crate) const NEVER: Instant = Instant(u64::MAX);
-
-/// The fraction of the distance to the target power that remains after `elapsed`.
-pub(crate) fn compute_decay(elapsed: Duration) -> f64 {
-    let exponent = elapsed.as_secs_f64() / LAG_SECONDS;
-    // The cutoff keeps subnormal numbers, which are slow, out of the state.
-    if exponent > 40.0 {
-        0.0
-    } else {
-        (-exponent).exp()
-    }
-}
-
-/// Output power as `target + residual * exp(-t / lag)`. Responses add component by component.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub(crate) struct Response {
-    pub target: Power,
-    pub residual_w: f64,
-}
-
-impl Response {
-    pub fn get_power_w(self) -> f64 {
-        self.target.0 as f64 + self.residual_w
-    }
-
-    pub fn apply_decay(&mut self, decay: f64) {
-        self.residual_w *= decay;
-        if self.residual_w.abs() < 1e-6 {
-            self.residual_w = 0.0;
-        }
-    }
-}
+/// The length of a segment in which the power may change its sign at a time that has no closed form.
+const MAX_REVERSING_SEGMENT_S: f64 = 0.01;
+/// A smaller power of the opposite sign does not end a segment.
+const MIN_REVERSE_POWER_W: f64 = 1.0;
 
 /// The continuous state at `time`.
 #[derive(Clone)]
 pub(super) struct Dynamics {
     pub time: Instant,
     pub response: Response,
+    /// The value that the input of `response` approaches at `ramp_w_per_s`, which may be infinite.
+    pub target_w: f64,
+    pub ramp_w_per_s: f64,
     pub capacity_wh: f64,
     pub stored_wh: f64,
     /// Efficiency of each direction: the square root of the round-trip efficiency.
@@ -54,11 +29,9 @@ pub(super) struct Dynamics {
 impl Dynamics {
     /// Integrates to `end`, which must not be later than [`Self::compute_segment_end`].
     pub fn integrate(&mut self, end: Instant) {
-        let elapsed = end - self.time;
-        let decay = compute_decay(elapsed);
-        let energy_wh = (self.response.target.0 as f64 * elapsed.as_secs_f64()
-            + self.response.residual_w * LAG_SECONDS * (1.0 - decay))
-            / SECONDS_PER_HOUR;
+        let seconds = (end - self.time).as_secs_f64();
+        let next = self.response.advance(seconds);
+        let energy_wh = self.response.compute_energy_j(&next, seconds) / SECONDS_PER_HOUR;
         if energy_wh > 0.0 {
             self.discharged_wh += energy_wh;
             self.stored_wh = (self.stored_wh - energy_wh / self.efficiency).max(0.0);
@@ -66,14 +39,24 @@ impl Dynamics {
             self.charged_wh -= energy_wh;
             self.stored_wh = (self.stored_wh - energy_wh * self.efficiency).min(self.capacity_wh);
         }
-        self.response.apply_decay(decay);
-        self.time = end;
+        (self.response, self.time) = (next, end);
     }
 
     /// Changes the target without a step in the output power.
-    pub fn set_target(&mut self, target: Power) {
-        self.response.residual_w += (self.response.target - target).0 as f64;
-        self.response.target = target;
+    pub fn set_target(&mut self, target_w: f64) {
+        self.target_w = target_w;
+        let distance_w = target_w - self.response.input_w;
+        // Time has a resolution of 1 µs, so a ramp ends within that time of its target.
+        if distance_w.abs() <= self.ramp_w_per_s * 2e-6 {
+            (self.response.input_w, self.response.input_w_per_s) = (target_w, 0.0);
+        } else {
+            self.response.input_w_per_s = self.ramp_w_per_s.copysign(distance_w);
+        }
+    }
+
+    /// Drops the power to 0 W at once.
+    pub fn open_circuit(&mut self) {
+        self.response = Response::new(self.response.lag_s, self.response.damping_ratio);
     }
 
     /// Energy at the terminals that is available in the direction of `power_w`.
@@ -90,30 +73,52 @@ impl Dynamics {
         power_w != 0.0 && self.get_headroom_wh(power_w) <= 0.0
     }
 
-    /// A time until which the power keeps its sign and the battery does not pass full or empty.
+    /// A time until which the ramp continues, the power keeps its sign and the battery does not pass
+    /// full or empty.
     ///
-    /// The second bound assumes the segment's peak power, so it is early while the power changes,
+    /// The last bound assumes the segment's peak power, so it is early while the power changes,
     /// and successive segments converge on the limit to the microsecond.
     pub fn compute_segment_end(&self) -> Instant {
-        let power_w = self.response.get_power_w();
-        let target_w = self.response.target.0 as f64;
-        let is_reversing = power_w * target_w < 0.0;
-        let peak_w = if is_reversing || power_w.abs() > target_w.abs() {
-            power_w
+        let Response {
+            power_w,
+            input_w,
+            input_w_per_s,
+            lag_s,
+            ..
+        } = self.response;
+        let target_w = self.target_w;
+        let mut seconds = f64::INFINITY;
+        if input_w_per_s != 0.0 {
+            seconds = (target_w - input_w) / input_w_per_s;
+        }
+        let peak_w = if input_w_per_s == 0.0 && self.response.damping_ratio.is_none() {
+            let is_reversing = power_w * target_w < 0.0;
+            if is_reversing {
+                seconds = lag_s * (-power_w / target_w).ln_1p();
+            }
+            if is_reversing || power_w.abs() > target_w.abs() {
+                power_w
+            } else {
+                target_w
+            }
         } else {
-            target_w
+            let forced_w = self.response.get_forced_power_w();
+            let transient_w = self.response.compute_transient_bound_w();
+            let lowest_w = forced_w.min(target_w) - transient_w;
+            let highest_w = forced_w.max(target_w) + transient_w;
+            if highest_w.min(-lowest_w) > MIN_REVERSE_POWER_W {
+                seconds = seconds.min(MAX_REVERSING_SEGMENT_S);
+            }
+            let direction_w = if power_w == 0.0 { target_w } else { power_w };
+            if direction_w == 0.0 {
+                0.0
+            } else {
+                highest_w.max(-lowest_w).copysign(direction_w)
+            }
         };
-        if peak_w == 0.0 {
-            return NEVER;
+        if peak_w != 0.0 {
+            seconds = seconds.min(self.get_headroom_wh(peak_w) * SECONDS_PER_HOUR / peak_w.abs());
         }
-        let mut seconds = self.get_headroom_wh(peak_w) * SECONDS_PER_HOUR / peak_w.abs();
-        if is_reversing {
-            seconds = seconds.min(LAG_SECONDS * (-power_w / target_w).ln_1p());
-        }
-        Instant(
-            self.time
-                .0
-                .saturating_add(((seconds * 1e6).ceil() as u64).max(1)),
-        )
+        Instant((self.time.0).saturating_add(((seconds * 1e6).ceil() as u64).max(1)))
     }
 }

@@ -2,10 +2,12 @@
 
 mod dynamics;
 mod misbehavior;
+mod power_meter;
+mod response;
 mod saved_state;
 
-pub(crate) use dynamics::{Response, compute_decay};
 pub use misbehavior::Misbehavior;
+pub(crate) use response::Response;
 pub(crate) use saved_state::SavedState;
 
 use derive_more::{Add, Sum};
@@ -13,8 +15,11 @@ use dynamics::{Dynamics, NEVER};
 use misbehavior::MisbehaviorState;
 use nexbridge_battery::sunspec::{Measurement, ScaleFactor};
 use nexbridge_battery::{ChargeOffset, REVERT_TIMEOUT, TrueCharge};
+use nexbridge_scenario::Inverter;
 use nexbridge_types::{BatteryReading, Energy, Instant, Nameplate, Power};
+use power_meter::PowerMeter;
 use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 /// Resolution of the charge register: 0.01 percentage points.
@@ -28,6 +33,9 @@ pub struct BatteryParameters {
     pub initial_charge: TrueCharge,
     /// Above 0 and at most 100. Charging and discharging each apply its square root.
     pub round_trip_efficiency_percent: f64,
+    pub inverter: Inverter,
+    /// Determines the phase and the noise of the power register.
+    pub meter_seed: u64,
 }
 
 /// Counts of setpoints that the battery could not legally follow.
@@ -56,7 +64,12 @@ pub struct BatteryModel {
     nameplate: Nameplate,
     power_scale: ScaleFactor,
     dynamics: Dynamics,
-    setpoint: Power,
+    inverter: Inverter,
+    meter: PowerMeter,
+    /// `None` before the first write and after a revert to 0 W. The inverter then has no offset.
+    setpoint: Option<Power>,
+    /// Setpoints within the dead time, each with the time at which it applies.
+    delayed_setpoints: VecDeque<(Instant, Option<Power>)>,
     is_charge_violation_counted: bool,
     revert_time: Instant,
     revert_power: Power,
@@ -72,6 +85,8 @@ impl BatteryModel {
             nameplate,
             initial_charge,
             round_trip_efficiency_percent,
+            inverter,
+            meter_seed,
         } = parameters;
         let efficiency = (round_trip_efficiency_percent / 100.0).sqrt();
         assert!(
@@ -84,19 +99,29 @@ impl BatteryModel {
         );
         let capacity_wh = nameplate.capacity.0 as f64;
         let max_power = nameplate.get_rating();
+        let watts_per_percent = max_power.0.max(1) as f64 / 100.0;
         Self {
             nameplate,
             power_scale: ScaleFactor::fit(max_power.0, i16::MAX.into()),
             dynamics: Dynamics {
                 time: Instant(0),
-                response: Response::default(),
+                response: Response::new(inverter.lag_s, inverter.damping_ratio),
+                target_w: 0.0,
+                ramp_w_per_s: inverter.ramp_limit_percent_per_s * watts_per_percent,
                 capacity_wh,
                 stored_wh: capacity_wh * (initial_charge.expose_percent() / 100.0),
                 efficiency,
                 discharged_wh: 0.0,
                 charged_wh: 0.0,
             },
-            setpoint: Power::ZERO,
+            inverter,
+            meter: PowerMeter::new(
+                inverter.reading_refresh_s,
+                inverter.reading_noise_percent * watts_per_percent,
+                meter_seed,
+            ),
+            setpoint: None,
+            delayed_setpoints: VecDeque::new(),
             is_charge_violation_counted: false,
             revert_time: NEVER,
             revert_power: Power::ZERO,
@@ -110,27 +135,39 @@ impl BatteryModel {
         self.advance_with(now, |_, _, _| {});
     }
 
-    /// Advances to `now`, and calls `on_event` with the time of each internal event and the
-    /// responses before and after it.
+    /// Advances to `now`, and calls `on_segment` with the start, the end and the initial response of
+    /// each stretch between two events.
     pub(crate) fn advance_with(
         &mut self,
         now: Instant,
-        mut on_event: impl FnMut(Instant, Response, Response),
+        mut on_segment: impl FnMut(Instant, Instant, &Response),
     ) {
-        while self.next_event_time <= now {
-            let time = self.next_event_time;
-            self.dynamics.integrate(time);
-            let previous_response = self.dynamics.response;
-            if self.revert_time <= time {
-                self.setpoint = self.revert_power;
-                self.revert_time = NEVER;
+        let refresh_time = self.meter.find_last_refresh(now);
+        while self.dynamics.time < now {
+            let start = self.dynamics.time;
+            let mut end = self.next_event_time.min(now);
+            if start < refresh_time {
+                end = end.min(refresh_time);
             }
-            self.update_target();
-            on_event(time, previous_response, self.dynamics.response);
+            on_segment(start, end, &self.dynamics.response);
+            self.dynamics.integrate(end);
+            if self.revert_time <= end {
+                self.revert_time = NEVER;
+                self.delay_setpoint(Some(self.revert_power).filter(|power| *power != Power::ZERO));
+            }
+            if self.next_event_time <= end {
+                self.update_target();
+            }
+            if end == refresh_time {
+                self.meter
+                    .record_sample(end, self.dynamics.response.power_w);
+            }
         }
-        if now > self.dynamics.time {
-            self.dynamics.integrate(now);
-        }
+    }
+
+    fn delay_setpoint(&mut self, setpoint: Option<Power>) {
+        let time = self.dynamics.time + Duration::from_secs_f64(self.inverter.dead_time_s);
+        self.delayed_setpoints.push_back((time, setpoint));
     }
 
     /// The effect of one write of the driver: a setpoint that reverts to 0 W after 2 s.
@@ -151,14 +188,13 @@ impl BatteryModel {
         if self.misbehaviors.is_unresponsive {
             return;
         }
-        if self.clamp_power(command.power, 100.0) != command.power {
+        if !(-self.nameplate.max_charge..=self.nameplate.max_discharge).contains(&command.power) {
             self.violations.power_count += 1;
         }
         if self.misbehaviors.is_ignoring_setpoints {
             return;
         }
-        self.setpoint = command.power;
-        self.is_charge_violation_counted = false;
+        self.delay_setpoint(Some(command.power));
         self.revert_time = command
             .revert_timeout
             .map_or(NEVER, |timeout| self.dynamics.time + timeout);
@@ -173,38 +209,56 @@ impl BatteryModel {
         self.update_target();
     }
 
-    fn clamp_power(&self, power: Power, rating_percent: f64) -> Power {
-        let scale_limit = |limit: Power| Power((limit.0 as f64 * rating_percent / 100.0) as i64);
-        power.clamp(
-            -scale_limit(self.nameplate.max_charge),
-            scale_limit(self.nameplate.max_discharge),
-        )
+    /// Returns the steady power for the setpoint, within every power limit.
+    fn compute_target_w(&self) -> f64 {
+        let Some(setpoint) = self.setpoint else {
+            return 0.0;
+        };
+        let share = self.misbehaviors.derate_percent.unwrap_or(100.0) / 100.0;
+        let scale_limit = |limit: Power| (limit.0 as f64 * share).trunc();
+        (self.inverter)
+            .compute_steady_power(&self.nameplate, setpoint.0 as f64)
+            .clamp(
+                -scale_limit(self.nameplate.max_charge),
+                scale_limit(self.nameplate.max_discharge),
+            )
     }
 
-    /// Applies the limits to the setpoint and schedules the next event.
+    /// Applies the setpoints that are due and the limits, and schedules the next event.
     fn update_target(&mut self) {
-        let mut target = self.clamp_power(
-            self.setpoint,
-            self.misbehaviors.derate_percent.unwrap_or(100.0),
-        );
-        if self.dynamics.is_blocked(target.0 as f64) {
-            target = Power::ZERO;
-            self.violations.charge_count += u64::from(!self.is_charge_violation_counted);
-            self.is_charge_violation_counted = true;
+        let now = self.dynamics.time;
+        while let Some((_, setpoint)) =
+            (self.delayed_setpoints).pop_front_if(|(time, _)| *time <= now)
+        {
+            (self.setpoint, self.is_charge_violation_counted) = (setpoint, false);
+        }
+        let mut target_w = self.compute_target_w();
+        if self.dynamics.is_blocked(target_w) {
+            target_w = 0.0;
+            // The inverter's offset is not the site's violation.
+            if self
+                .dynamics
+                .is_blocked(self.setpoint.unwrap_or_default().0 as f64)
+            {
+                self.violations.charge_count += u64::from(!self.is_charge_violation_counted);
+                self.is_charge_violation_counted = true;
+            }
         }
         // Protection opens the circuit, so a trip and a full or empty stop have no lag.
         if self.misbehaviors.is_tripped {
-            target = Power::ZERO;
+            target_w = 0.0;
         }
-        if self.misbehaviors.is_tripped
-            || self
-                .dynamics
-                .is_blocked(self.dynamics.response.get_power_w())
+        if self.misbehaviors.is_tripped || self.dynamics.is_blocked(self.dynamics.response.power_w)
         {
-            self.dynamics.response = Response::default();
+            self.dynamics.open_circuit();
         }
-        self.dynamics.set_target(target);
-        self.next_event_time = self.revert_time.min(self.dynamics.compute_segment_end());
+        self.dynamics.set_target(target_w);
+        let setpoint_time = self
+            .delayed_setpoints
+            .front()
+            .map_or(NEVER, |(time, _)| *time);
+        self.next_event_time =
+            (self.revert_time.min(setpoint_time)).min(self.dynamics.compute_segment_end());
     }
 
     pub fn get_nameplate(&self) -> Nameplate {
@@ -213,7 +267,7 @@ impl BatteryModel {
 
     /// True power at the terminals, rounded to 1 W.
     pub fn get_power(&self) -> Power {
-        Power(self.dynamics.response.get_power_w().round() as i64)
+        Power(self.dynamics.response.power_w.round() as i64)
     }
 
     pub fn get_charge(&self) -> TrueCharge {
@@ -247,10 +301,7 @@ impl BatteryModel {
         let [discharged_wh, charged_wh] = misbehaviors.get_meter_registers(self.get_meters_wh());
         (!misbehaviors.is_unresponsive).then(|| Measurement {
             charge: TrueCharge::from_percent(CHARGE_SCALE.quantize(charge_percent)),
-            power: Power(
-                self.power_scale
-                    .quantize(self.dynamics.response.get_power_w()) as i64,
-            ),
+            power: Power(self.power_scale.quantize(self.meter.read_power_w()) as i64),
             power_step: self.power_scale.get_power_step(),
             discharged_energy: Energy(discharged_wh),
             charged_energy: Energy(charged_wh),
@@ -263,14 +314,6 @@ impl BatteryModel {
             self.dynamics.discharged_wh as i64,
             self.dynamics.charged_wh as i64,
         ]
-    }
-
-    pub(crate) fn get_time(&self) -> Instant {
-        self.dynamics.time
-    }
-
-    pub(crate) fn get_response(&self) -> Response {
-        self.dynamics.response
     }
 
     pub(crate) fn get_power_scale(&self) -> ScaleFactor {

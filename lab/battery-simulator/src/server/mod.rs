@@ -14,7 +14,7 @@ use crate::{BatteryModel, LimitViolations, Misbehavior};
 use mio::Waker;
 use mio::net::TcpListener;
 use nexbridge_battery::UNITS_PER_PORT;
-use nexbridge_scenario::Site;
+use nexbridge_scenario::{Inverter, Site};
 use nexbridge_types::{Instant, NodeId};
 
 use socket2::{Domain, Socket, Type};
@@ -63,8 +63,10 @@ pub struct BatteryServer {
 impl BatteryServer {
     /// Opens one port per 247 sites: consecutive ports from `listen`, or ephemeral ones if its
     /// port is 0. Raises the process's soft limit on open files to its hard limit.
+    /// `inverters` has one entry per site, or none if all are ideal.
     pub fn start(
         sites: &[Site],
+        inverters: &[Inverter],
         listen: SocketAddr,
         max_thread_count: NonZeroUsize,
     ) -> io::Result<Self> {
@@ -98,7 +100,8 @@ impl BatteryServer {
                 address,
                 unit_id,
             }));
-            shards.push(Mutex::new(Shard::new(sites)));
+            let inverters = inverters.get(index * UNITS_PER_PORT..).unwrap_or_default();
+            shards.push(Mutex::new(Shard::new(sites, inverters)));
             listeners[index % thread_count].push((index, listener));
         }
         let state = Arc::new(SharedState {

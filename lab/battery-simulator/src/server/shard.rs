@@ -4,8 +4,8 @@ use super::device::Device;
 use crate::model::SavedState;
 use crate::{BatteryBank, BatteryModel, BatteryParameters, Misbehavior, PowerSample};
 use nexbridge_battery::modbus::{Exception, Frame};
-use nexbridge_scenario::Site;
 use nexbridge_scenario::traces::BatteryRow;
+use nexbridge_scenario::{Inverter, Site};
 use nexbridge_types::{Instant, NodeId};
 use std::mem;
 use std::time::Duration;
@@ -46,11 +46,12 @@ pub(crate) struct Shard {
 
 impl Shard {
     /// The unit id of a site is its index in `sites` plus 1.
-    pub fn new(sites: &[Site]) -> Self {
-        let models: Vec<_> = sites
+    pub fn new(sites: &[Site], inverters: &[Inverter]) -> Self {
+        let models: Vec<_> = (sites
             .iter()
-            .map(|site| BatteryModel::new(BatteryParameters::from(site)))
-            .collect();
+            .zip(inverters.iter().chain(std::iter::repeat(&Inverter::IDEAL))))
+        .map(|(site, inverter)| BatteryModel::new(BatteryParameters::from_site(site, *inverter)))
+        .collect();
         let site_ids: Vec<_> = sites.iter().map(|site| site.id).collect();
         let devices = (site_ids.iter().zip(&models).zip(1..=u8::MAX))
             .map(|((&site_id, model), unit_id)| Device::new(site_id, unit_id, model))

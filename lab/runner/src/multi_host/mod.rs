@@ -151,8 +151,16 @@ impl MultiHostRun<'_> {
 
         let segments_path = directory.get_segments_path();
         let segment_path = segments::create_segment(&segments_path, clock.get_time_s())?;
-        let start_battery =
-            || BatteryProcess::start(options, directory, &self.sites, &segment_path, true);
+        let start_battery = || {
+            BatteryProcess::start(
+                options,
+                directory,
+                scenario,
+                &self.sites,
+                &segment_path,
+                true,
+            )
+        };
         let battery = (!self.sites.is_empty()).then(start_battery).transpose()?;
         let http_ports = HttpPorts::reserve(scenario.settings.gateway_count)?;
         let launches = self.node_ids.iter().map(|&id| {

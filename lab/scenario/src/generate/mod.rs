@@ -1,8 +1,10 @@
 //! Generates scenarios. The defaults are the reference conditions.
 
 mod faults;
+mod inverters;
 
 pub use faults::FaultPreset;
+pub use inverters::InverterPopulation;
 
 use crate::check::BAND_POINTS;
 use crate::{FileError, MAX_SITE_COUNT, Scenario, SetpointRow, Settings, Site, read_links};
@@ -52,6 +54,7 @@ pub struct GeneratorOptions {
     /// Rows `capacity_kwh,max_charge_kw,max_discharge_kw` to draw from. By default, batteries have
     /// 0.5 to 4 MWh and 0.25C to 1C.
     pub batteries_path: Option<PathBuf>,
+    pub inverters: InverterPopulation,
     pub mesh: MeshKind,
     /// Replaces `mesh` and `site_count`: the fleet consists of the sites that the file names.
     pub links_path: Option<PathBuf>,
@@ -76,6 +79,7 @@ impl Default for GeneratorOptions {
             peak_mw: None,
             initial_soc_percent: None,
             batteries_path: None,
+            inverters: InverterPopulation::default(),
             mesh: MeshKind::default(),
             links_path: None,
             fault_presets: Vec::new(),
@@ -177,6 +181,11 @@ pub fn generate_scenario(options: &GeneratorOptions) -> Result<Scenario, Generat
     };
     Ok(Scenario {
         sites: generate_sites(options, &ids, &mut options.create_rng(1))?,
+        inverters: inverters::generate_inverters(
+            options.inverters,
+            ids.len(),
+            &mut options.create_rng(4),
+        ),
         links,
         setpoints: generate_setpoints(options, ids.len(), &mut options.create_rng(2))?,
         faults: faults::generate_faults(options, &ids, &mut options.create_rng(3))?,

@@ -14,7 +14,7 @@ use crate::traffic::Traffic;
 use crate::world::{World, encode_address};
 use anyhow::Result;
 use nexbridge_battery::TrueCharge;
-use nexbridge_battery_simulator::{BatteryBank, BatteryModel};
+use nexbridge_battery_simulator::{BatteryBank, BatteryModel, BatteryParameters};
 use nexbridge_fleet::{FleetSettings, FleetSpecification};
 use nexbridge_gateway::api::Status;
 use nexbridge_gateway::client::{RENEWAL_INTERVAL, Receipt};
@@ -138,10 +138,12 @@ impl<'a> Simulation<'a> {
                     SmallRng::from_rng(&mut rng),
                 )
             });
-        let mut models = scenario
-            .sites
-            .iter()
-            .map(|site| BatteryModel::new(site.into()));
+        let mut models = scenario.sites.iter().enumerate().map(|(index, site)| {
+            BatteryModel::new(BatteryParameters::from_site(
+                site,
+                scenario.get_inverter(index),
+            ))
+        });
         let shards = (0..world.manifest.members.len().div_ceil(shard_length))
             .map(|index| {
                 let mut batteries = BatteryBank::new(models.by_ref().take(shard_length).collect());

@@ -53,6 +53,8 @@ pub fn generate_sites(
                 nameplate,
                 initial_charge: TrueCharge::from_percent(rng.random_range(charge_percent)),
                 round_trip_efficiency_percent: rng.random_range(85.0..95.0),
+                inverter: nexbridge_scenario::Inverter::IDEAL,
+                meter_seed: 0,
             },
             offset: ChargeOffset::from_secret(&SecretKey::from_bytes(rng.random())),
         }
