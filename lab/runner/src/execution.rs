@@ -149,6 +149,7 @@ impl Execution<'_> {
         let mut traces = Traces {
             faults,
             resources,
+            offsets: self.host.read_offsets()?,
             records: settlement.records,
             statements: settlement.statements,
             saves: settlement.saves,

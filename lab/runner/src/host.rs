@@ -9,12 +9,13 @@ use crate::resources::ResourceMeter;
 use crate::scheduling::lower_site_priority;
 use crate::{RunOptions, UnexpectedExit};
 use anyhow::{Context, Result};
+use nexbridge_battery::{ChargeOffset, TrueCharge};
 use nexbridge_battery_simulator::{Misbehavior, control};
 use nexbridge_fleet::files::replace_volatile_file;
 use nexbridge_fleet::{
     FleetDirectory, NodeLaunch, ProcessSet, Role, Signal, build_node_command, raise_file_limit,
 };
-use nexbridge_scenario::traces::ResourceRow;
+use nexbridge_scenario::traces::{OffsetRow, ResourceRow};
 use nexbridge_scenario::{DiskState, Fault, FaultAction, FaultEvent, NodeChange};
 use nexbridge_types::NodeId;
 use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
@@ -220,6 +221,20 @@ impl<'a> Host<'a> {
         get_sent_bytes: impl Fn(NodeId) -> Option<u64>,
     ) -> Vec<ResourceRow> {
         (self.meter).build_rows(|id| self.processes.get_process_id(&id), get_sent_bytes)
+    }
+
+    /// Derives the charge offset of each of this host's sites from its key.
+    pub fn read_offsets(&self) -> Result<Vec<OffsetRow>> {
+        let site_ids = self.launches.keys().filter(|id| !id.is_gateway());
+        let rows = site_ids.map(|&site_id| {
+            let secret = nexbridge_fleet::read_secret_key(&self.fleet.get_key_path(site_id))?;
+            let level = ChargeOffset::from_secret(&secret).apply(TrueCharge::from_percent(0.0));
+            Ok(OffsetRow {
+                site_id,
+                offset_percent: level.get_percent(),
+            })
+        });
+        rows.collect()
     }
 
     /// Kills every node at once, so that no ledger changes while the others are read.

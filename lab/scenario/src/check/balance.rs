@@ -12,6 +12,10 @@ pub(crate) const BAND_POINTS: f64 = 2.0;
 const DEADLINE_S: f64 = 60.0;
 /// The 60 s apply if the central dispatcher needs at most this time.
 const MAX_FAST_REFERENCE_S: f64 = 50.0;
+/// Under a command above this share of the rating, the reference dispatcher knows only offset levels.
+const LARGE_COMMAND_FRACTION: f64 = 0.6;
+/// P1 limits how fast unequal inverters may ramp.
+const FIELD_INVERTER_DELAY_S: f64 = 20.0;
 /// A fleet that has just touched the edge of the band may exceed it by this much, but never
 /// after its deadline.
 const ENTRY_HYSTERESIS_POINTS: f64 = 0.05;
@@ -233,20 +237,26 @@ impl Group<'_> {
             if self.holds_command {
                 rules.time.expect(true, String::new);
             }
-            return entry_index.zip(Some(DEADLINE_S));
+            return entry_index.zip(Some(self.compute_deadline_s(Some(0.0))));
         };
         let outside_s = last_outside.time_s - start_s;
         let balance_time_s = entry_index.map(|index| snapshots[index].time_s - start_s);
         // A reference time beyond the observed one cannot change the verdict.
-        let reference_time_s = CentralDispatcher::new(self.list_levels(&snapshots[0]))
-            .find_balance_time(1.1 * balance_time_s.unwrap_or(outside_s) + 2.0, |time_s| {
+        let max_time_s = 1.1 * balance_time_s.unwrap_or(outside_s) + 2.0;
+        let find_time = |dispatcher: CentralDispatcher| {
+            dispatcher.find_balance_time(max_time_s, |time_s| {
                 self.list_commands(start_s, start_s + time_s)
-            });
-        let deadline_s = match reference_time_s {
-            Some(time_s) if time_s <= MAX_FAST_REFERENCE_S => DEADLINE_S,
-            Some(time_s) => 1.05 * time_s + 10.0,
-            None => f64::INFINITY,
+            })
         };
+        let reference_time_s = find_time(CentralDispatcher::new(self.list_levels(&snapshots[0])));
+        let mut deadline_s = self.compute_deadline_s(reference_time_s);
+        let mut offset_reference_time_s = None;
+        if self.has_large_command(start_s, (start_s + deadline_s).min(self.run.duration_s))
+            && let Some(dispatcher) = self.build_offset_dispatcher(&snapshots[0])
+        {
+            offset_reference_time_s = find_time(dispatcher);
+            deadline_s = deadline_s.max(self.compute_deadline_s(offset_reference_time_s));
+        }
         if outside_s >= deadline_s
             || self.holds_command
                 && balance_time_s.is_some_and(|time_s| time_s <= deadline_s.ceil())
@@ -262,7 +272,8 @@ impl Group<'_> {
             });
         }
         if self.holds_command {
-            if deadline_s > DEADLINE_S && outside_s >= DEADLINE_S {
+            let fast_deadline_s = self.compute_deadline_s(Some(0.0));
+            if deadline_s > fast_deadline_s && outside_s >= fast_deadline_s {
                 self.check_limited_status(start_s, last_outside.time_s, &mut rules.status);
             }
             let initial_spread_points = self.measure_spread(&snapshots[0]);
@@ -271,9 +282,44 @@ impl Group<'_> {
                 initial_spread_points,
                 balance_time_s,
                 reference_time_s,
+                offset_reference_time_s,
             });
         }
         entry_index.zip(Some(deadline_s))
+    }
+
+    fn compute_deadline_s(&self, reference_time_s: Option<f64>) -> f64 {
+        let deadline_s = match reference_time_s {
+            Some(time_s) if time_s <= MAX_FAST_REFERENCE_S => DEADLINE_S,
+            Some(time_s) => 1.05 * time_s + 10.0,
+            None => f64::INFINITY,
+        };
+        if self.run.scenario.inverters.is_empty() {
+            return deadline_s;
+        }
+        deadline_s + FIELD_INVERTER_DELAY_S
+    }
+
+    fn has_large_command(&self, start_s: f64, end_s: f64) -> bool {
+        let (mut charge_w, mut discharge_w) = (0.0, 0.0);
+        for index in &self.site_indexes {
+            let nameplate = self.run.scenario.sites[*index].nameplate;
+            charge_w += LARGE_COMMAND_FRACTION * nameplate.max_charge.0 as f64;
+            discharge_w += LARGE_COMMAND_FRACTION * nameplate.max_discharge.0 as f64;
+        }
+        let mut commands = self.list_commands(start_s, end_s).into_iter();
+        commands.any(|(_, command_w)| !(-charge_w..=discharge_w).contains(&command_w))
+    }
+
+    /// `None` if the traces lack an offset, so that the stricter comparison stays.
+    fn build_offset_dispatcher(&self, snapshot: &Snapshot) -> Option<CentralDispatcher> {
+        let offsets = &self.run.traces.offsets;
+        let levels = self.list_levels(snapshot).map(|(site, level)| {
+            let index = offsets.binary_search_by_key(&site.id, |row| row.site_id);
+            Some((site, level + offsets[index.ok()?].offset_percent))
+        });
+        let levels: Vec<_> = levels.collect::<Option<_>>()?;
+        Some(CentralDispatcher::from_offset_levels(levels.into_iter()))
     }
 
     /// Most status rows report the limit until the last 60 s of the approach.

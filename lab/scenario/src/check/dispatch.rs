@@ -1,5 +1,6 @@
 //! P1: summed power, islands and limits.
 
+use super::ramp::compute_deadline_s;
 use super::timing::{Excursion, find_derate_onsets, get_expected_w};
 use super::topology::STOPPED;
 use super::{DISPATCH_DEADLINE_S, Rule, Run};
@@ -24,7 +25,9 @@ pub(super) fn check_tolerance(run: &Run, excursions: &[Excursion]) -> Rule {
     {
         let is_open = *end_s >= run.duration_s;
         // The margin covers a setpoint that was submitted slightly later than 10 s before the end.
-        let is_late = end_s - cause_s > DISPATCH_DEADLINE_S + if is_open { -0.1 } else { 1e-6 };
+        let elapsed_s = end_s - cause_s + if is_open { 0.1 } else { -1e-6 };
+        let is_late =
+            elapsed_s > DISPATCH_DEADLINE_S && elapsed_s > compute_deadline_s(run, *cause_s);
         if is_late || !is_open {
             rule.expect(!is_late, || {
                 let expected_w = get_expected_w(run, last_sample);
@@ -32,7 +35,7 @@ pub(super) fn check_tolerance(run: &Run, excursions: &[Excursion]) -> Rule {
                     "power is out of tolerance from {start_s:.2} s to {end_s:.2} s, after the setpoint or fault at \
                      {cause_s:.2} s: last {:.0} W, expected {expected_w:.0} W within {:.0} W",
                     last_sample.total_power_w,
-                    run.expected.get_tolerance_w(expected_w)
+                    run.tolerance.compute_w(last_sample.time_s, expected_w)
                 )
             });
         }
@@ -62,7 +65,10 @@ pub(super) fn check_islands(run: &Run) -> Rule {
             .map(|(site_index, _)| labels[*site_index])
             .chain(segment.holder)
             .collect();
-        for snapshot in run.get_snapshots(segment.start_s + DISPATCH_DEADLINE_S, segment.end_s) {
+        for snapshot in run.get_snapshots(
+            segment.start_s + compute_deadline_s(run, segment.start_s),
+            segment.end_s,
+        ) {
             let mut sums_w = BTreeMap::<_, f64>::new();
             for (row, label) in snapshot.rows.iter().zip(&labels) {
                 if !exempt_labels.contains(label) {
@@ -82,7 +88,7 @@ pub(super) fn check_islands(run: &Run) -> Rule {
                 .required_w;
             for (label, sum_w) in sums_w {
                 rule.expect(
-                    sum_w.abs() <= run.expected.get_tolerance_w(expected_w),
+                    sum_w.abs() <= run.tolerance.compute_w(time_s, expected_w),
                     || match label {
                         STOPPED => {
                             format!("the dead or paused sites deliver {sum_w:.0} W at {time_s} s")

@@ -6,9 +6,6 @@ use crate::{Fault, FaultAction, Scenario, Site};
 
 /// Privacy may reserve this much charge at each end of the range.
 const RESERVE_POINTS: f64 = 1.8;
-const RELATIVE_TOLERANCE: f64 = 0.01;
-/// The tolerance is at least this fraction of the fleet's discharge rating.
-const FLOOR_FRACTION: f64 = 1e-4;
 
 /// Power in watts, as the range from the required to the possible value.
 ///
@@ -37,7 +34,9 @@ struct Capability {
 
 pub(crate) struct ExpectedPower {
     capabilities: Vec<Capability>,
-    pub floor_w: f64,
+    /// The whole fleet's limits, as magnitudes.
+    max_charge_w: f64,
+    max_discharge_w: f64,
 }
 
 impl ExpectedPower {
@@ -64,14 +63,16 @@ impl ExpectedPower {
                 start_s,
             )
         });
-        let rating_w: f64 = scenario
-            .sites
-            .iter()
-            .map(|site| site.nameplate.max_discharge.0 as f64)
-            .sum();
+        let nameplates = scenario.sites.iter().map(|site| site.nameplate);
         Self {
             capabilities: capabilities.collect(),
-            floor_w: FLOOR_FRACTION * rating_w,
+            max_charge_w: nameplates
+                .clone()
+                .map(|nameplate| nameplate.max_charge.0 as f64)
+                .sum(),
+            max_discharge_w: nameplates
+                .map(|nameplate| nameplate.max_discharge.0 as f64)
+                .sum(),
         }
     }
 
@@ -88,8 +89,8 @@ impl ExpectedPower {
         }
     }
 
-    pub fn get_tolerance_w(&self, expected_w: f64) -> f64 {
-        (RELATIVE_TOLERANCE * expected_w.abs()).max(self.floor_w)
+    pub(super) fn clamp_to_ratings(&self, command_w: f64) -> f64 {
+        command_w.clamp(-self.max_charge_w, self.max_discharge_w)
     }
 }
 
@@ -164,24 +165,26 @@ fn compute_capability(
             .map(|snapshot| snapshot.rows[site_index].soc_percent);
         let is_dense = matches!(bracket, [first, last] if last.time_s - first.time_s < 1.5);
         let is_pinned_at = |limit: f64| is_dense && levels.clone().all(|level| level == limit);
-        for (range, limit, margin_points, is_exhausted) in [
+        let (lowest_w, highest_w) =
+            (scenario.get_inverter(site_index)).compute_power_range(&site.nameplate);
+        for (range, limit_w, margin_points, is_exhausted) in [
             (
                 &mut capability.discharge,
-                site.nameplate.max_discharge,
+                highest_w,
                 lowest,
                 is_pinned_at(0.0),
             ),
             (
                 &mut capability.charge,
-                site.nameplate.max_charge,
+                -lowest_w,
                 100.0 - highest,
                 is_pinned_at(100.0),
             ),
         ] {
             if is_connected && !is_exhausted {
-                range.possible_w += possible * limit.0 as f64;
+                range.possible_w += possible * limit_w;
                 if margin_points > RESERVE_POINTS {
-                    range.required_w += required.min(possible) * limit.0 as f64;
+                    range.required_w += required.min(possible) * limit_w;
                 }
             }
         }

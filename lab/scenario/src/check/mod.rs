@@ -5,14 +5,17 @@ mod dispatch;
 mod expected;
 mod ledger;
 mod meters;
+mod ramp;
 mod reference;
 mod report;
 mod run;
 mod shares;
 mod statements;
 mod status;
+mod swing;
 mod throughput;
 mod timing;
+mod tolerance;
 mod topology;
 mod unassigned;
 
@@ -35,11 +38,26 @@ pub fn check_promises(scenario: &Scenario, traces: &Traces) -> Report {
 
 pub(crate) fn check_run(run: &Run) -> Report {
     let mut figures = summarize_resources(run.traces);
-    let excursions = timing::find_excursions(run);
+    let excursions = timing::find_excursions(run, &run.tolerance);
     timing::measure_timing(run, &excursions, &mut figures);
+    swing::measure_overshoots(run, &mut figures);
+    let mut tolerance_rule = dispatch::check_tolerance(run, &excursions);
+    if let Some(tolerance) = run.tolerance.remove_balancing_floor() {
+        let excursions = timing::find_excursions(run, &tolerance);
+        figures.strict_tolerance_verdict =
+            Some(dispatch::check_tolerance(run, &excursions).verdict);
+    }
+    if run.is_degraded {
+        (figures.strict_tolerance_verdict).get_or_insert(tolerance_rule.verdict);
+        tolerance_rule = Rule::new(
+            "power_tolerance",
+            "the links are slower than mobile ones or the mesh fails `fleet check`, so the fleet may be late",
+        );
+    }
     let dispatch_rules = vec![
-        dispatch::check_tolerance(run, &excursions),
+        tolerance_rule,
         run.check_evidence(),
+        swing::check_swings(run),
         dispatch::check_islands(run),
         dispatch::check_limits(run),
         status::check_status(run),
@@ -63,7 +81,12 @@ pub(crate) fn check_run(run: &Run) -> Report {
         site_count: run.scenario.sites.len(),
         duration_s: run.scenario.settings.duration_s,
         promises: vec![
-            Promise::new("P1", "Dispatch", dispatch_rules, 1),
+            Promise::new(
+                "P1",
+                "Dispatch",
+                dispatch_rules,
+                1 + usize::from(run.is_degraded),
+            ),
             Promise::new("P2", "Balance", balance_rules, 1),
             Promise::new("P3", "Settlement", settlement_rules, 1),
             Promise::new("P4", "Restart", restart_rules, 3),

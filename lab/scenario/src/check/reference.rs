@@ -12,11 +12,12 @@
 
 use super::BAND_POINTS;
 use crate::Site;
+use nexbridge_types::battery::MAX_CHARGE_OFFSET_PERCENT;
 
 /// The cut conditions are evaluated for about this many durations.
 const MAX_CUT_COUNT: usize = 64;
-/// Candidate distances from the mean, in points, to which the sites move if they have the time.
-const TARGET_DISTANCES: [f64; 3] = [BAND_POINTS, BAND_POINTS / 2.0, 0.0];
+/// Candidate distances from the mean, as fractions of the band, to which the sites move if they have the time.
+const TARGET_FRACTIONS: [f64; 3] = [1.0, 0.5, 0.0];
 
 /// Energies are in watt-seconds.
 struct Battery {
@@ -43,6 +44,7 @@ impl Battery {
 /// The reference of P2.
 pub struct CentralDispatcher {
     batteries: Vec<Battery>,
+    band_points: f64,
 }
 
 impl CentralDispatcher {
@@ -57,6 +59,16 @@ impl CentralDispatcher {
         });
         Self {
             batteries: batteries.collect(),
+            band_points: BAND_POINTS,
+        }
+    }
+
+    /// Takes each site with its offset level. Without the true levels, only a band that is narrower
+    /// by the largest offset guarantees P2's.
+    pub fn from_offset_levels<'a>(sites: impl Iterator<Item = (&'a Site, f64)>) -> Self {
+        Self {
+            band_points: BAND_POINTS - MAX_CHARGE_OFFSET_PERCENT,
+            ..Self::new(sites)
         }
     }
 
@@ -75,9 +87,9 @@ impl CentralDispatcher {
             .take_while(|time_s| *time_s <= max_time_s)
             .find(|time_s| {
                 let commands = list_commands(*time_s);
-                TARGET_DISTANCES
-                    .iter()
-                    .any(|distance| self.can_balance(*time_s, commands.clone(), *distance))
+                TARGET_FRACTIONS.iter().any(|fraction| {
+                    self.can_balance(*time_s, commands.clone(), fraction * self.band_points)
+                })
             })
     }
 
@@ -136,8 +148,8 @@ impl CentralDispatcher {
             .map(|(duration_s, power_w)| duration_s * power_w)
             .sum();
         let mean = self.predict_mean(time_s, command_energy, distance);
-        let get_least = |battery: &Battery| battery.get_metered_energy(mean + BAND_POINTS);
-        let get_most = |battery: &Battery| battery.get_metered_energy(mean - BAND_POINTS);
+        let get_least = |battery: &Battery| battery.get_metered_energy(mean + self.band_points);
+        let get_most = |battery: &Battery| battery.get_metered_energy(mean - self.band_points);
         let can_reach = |battery: &Battery| {
             get_least(battery) <= battery.discharge_w * time_s
                 && get_most(battery) >= -battery.charge_w * time_s

@@ -127,6 +127,8 @@ pub struct BalancePhase {
     pub balance_time_s: Option<f64>,
     /// The central dispatcher's time, or `None` if it exceeds the observed time by more than 10%.
     pub reference_time_s: Option<f64>,
+    /// Under a large command, its time if it knows only the offset levels. That sets the deadline.
+    pub offset_reference_time_s: Option<f64>,
 }
 
 /// `None` means that the traces do not show the figure.
@@ -137,6 +139,12 @@ pub struct Figures {
     pub overlapped_response_time_s: Option<Distribution>,
     /// Responses that the next setpoint interrupted. Each counts with the time that it had.
     pub unfinished_response_count: usize,
+    /// How far power passes a new command, as a share of the larger of it and the previous one.
+    pub overshoot_percent: Option<Distribution>,
+    /// How far power exceeds a constant command after a fault event.
+    pub over_delivery_percent: Option<Distribution>,
+    /// `power_tolerance` without its allowances for slow meshes and for field inverters that balance, if any applied.
+    pub strict_tolerance_verdict: Option<Verdict>,
     /// Of all starts and ends of faults.
     pub recovery_time_s: Option<Distribution>,
     /// Keys are such as `kill start` and `partition end`.
@@ -185,6 +193,15 @@ impl Figures {
         add_row(
             "Response time during a recovery",
             format(self.overlapped_response_time_s, "s"),
+        );
+        add_row("Overshoot", format(self.overshoot_percent, "%"));
+        add_row(
+            "Over-delivery after a fault",
+            format(self.over_delivery_percent, "%"),
+        );
+        add_row(
+            "P1 without allowances",
+            (self.strict_tolerance_verdict).map(|verdict| verdict.to_string()),
         );
         let unfinished_count = self.unfinished_response_count;
         add_row(

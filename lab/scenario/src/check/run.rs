@@ -2,6 +2,8 @@
 
 use super::Rule;
 use super::expected::ExpectedPower;
+use super::swing::is_degraded;
+use super::tolerance::Tolerance;
 use super::topology::Topology;
 use crate::traces::{BatteryRow, PowerRow};
 use crate::{Scenario, SetpointRow, Traces};
@@ -14,6 +16,14 @@ const MAX_POWER_GAP_S: f64 = 0.101;
 pub(crate) struct Snapshot<'a> {
     pub time_s: f64,
     pub rows: Cow<'a, [BatteryRow]>,
+}
+
+impl Snapshot<'_> {
+    /// The part of the sites' absolute power that cancels in the sum.
+    pub(super) fn compute_circulating_w(&self) -> f64 {
+        let powers_w = self.rows.iter().map(|row| row.power_w);
+        powers_w.clone().map(f64::abs).sum::<f64>() - powers_w.sum::<f64>().abs()
+    }
 }
 
 pub(crate) struct Run<'a> {
@@ -30,6 +40,9 @@ pub(crate) struct Run<'a> {
     incomplete_snapshot_times: Vec<f64>,
     pub(super) topology: Topology,
     pub expected: ExpectedPower,
+    pub tolerance: Tolerance,
+    /// Whether the links or the mesh are so slow that the fleet may be late or short.
+    pub(super) is_degraded: bool,
 }
 
 fn remove_repetitions(setpoints: &[SetpointRow], duration_s: f64) -> Vec<SetpointRow> {
@@ -86,6 +99,8 @@ impl<'a> Run<'a> {
             changes: remove_repetitions(&traces.setpoints, duration_s),
             fault_times,
             expected: ExpectedPower::new(scenario, &traces.faults, &topology, &snapshots),
+            tolerance: Tolerance::new(scenario, &snapshots),
+            is_degraded: is_degraded(scenario),
             snapshots,
             incomplete_snapshot_times,
             topology,

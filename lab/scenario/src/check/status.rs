@@ -170,8 +170,8 @@ fn check_row(
         powers.fold(f64::NEG_INFINITY, f64::max),
     );
     let tolerance_w = run
-        .expected
-        .get_tolerance_w(lowest_w.abs().max(highest_w.abs()))
+        .tolerance
+        .compute_w(time_s, lowest_w.abs().max(highest_w.abs()))
         .max(max_rounding_w);
     ensure!(
         (lowest_w - tolerance_w..=highest_w + tolerance_w).contains(&(delivered_w as f64)),

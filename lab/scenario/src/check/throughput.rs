@@ -39,7 +39,7 @@ pub(super) fn check_throughput(group: &Group, snapshots: &[Snapshot], rule: &mut
             start_s - TRANSIENT_S,
             end_s - TRANSIENT_S,
         ));
-        let max_moved_w = MAX_RATIO * command_w + group.run.expected.floor_w;
+        let max_moved_w = MAX_RATIO * command_w + group.run.tolerance.floor_w;
         rule.expect(moved_w <= max_moved_w, || {
             format!("{} moved a mean of {moved_w:.0} W for a command of {command_w:.0} W in the 5 minutes from {start_s} s", group.format_name())
         });

@@ -1,6 +1,7 @@
 //! Response time, recovery time and tracking accuracy, from the summed battery power.
 
 use super::run::slice_by_time;
+use super::tolerance::Tolerance;
 use super::topology::STOPPED;
 use super::{DISPATCH_DEADLINE_S, Distribution, Figures, Run};
 use crate::FaultAction;
@@ -68,7 +69,7 @@ pub(super) fn find_derate_onsets(run: &Run) -> Vec<(f64, usize)> {
     onsets
 }
 
-pub(super) fn find_excursions(run: &Run) -> Vec<Excursion> {
+pub(super) fn find_excursions(run: &Run, tolerance: &Tolerance) -> Vec<Excursion> {
     let change_times = run.changes.iter().map(|change| change.time_s);
     let mut cause_times: Vec<_> = change_times
         .chain(run.fault_times.iter().copied())
@@ -83,7 +84,9 @@ pub(super) fn find_excursions(run: &Run) -> Vec<Excursion> {
     let mut excursions: Vec<Excursion> = Vec::new();
     for (index, sample) in run.power.iter().enumerate() {
         let expected_w = get_expected_w(run, sample);
-        if (sample.total_power_w - expected_w).abs() <= run.expected.get_tolerance_w(expected_w) {
+        if (sample.total_power_w - expected_w).abs()
+            <= tolerance.compute_w(sample.time_s, expected_w)
+        {
             continue;
         }
         let start_s = sample.time_s;
@@ -230,8 +233,8 @@ fn measure_responses(run: &Run, recoveries: &[Range<f64>], figures: &mut Figures
             let expected_w = get_expected_w(run, sample);
             (sample.total_power_w - expected_w).abs()
                 > run
-                    .expected
-                    .get_tolerance_w(expected_w.abs().max(previous_w.abs()))
+                    .tolerance
+                    .compute_w(sample.time_s, expected_w.abs().max(previous_w.abs()))
         });
         let settled_s = match settled_index.map(|index| samples.get(index + 1)) {
             None => start_s,

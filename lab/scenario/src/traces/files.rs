@@ -127,6 +127,7 @@ impl Traces {
             records: read_rows(directory)?,
             statements: read_rows(directory)?,
             saves: read_rows(directory)?,
+            offsets: read_rows(directory)?,
             resources: read_rows(directory)?,
             figures: read_optional(&directory.join("run.json"), |path| {
                 serde_json::from_slice(&fs::read(path).with_path(path)?).with_path(path)
@@ -161,6 +162,7 @@ impl Traces {
         write_rows(directory, &self.records)?;
         write_rows(directory, &self.statements)?;
         write_rows(directory, &self.saves)?;
+        write_rows(directory, &self.offsets)?;
         write_rows(directory, &self.resources)?;
         let path = directory.join("run.json");
         fs::write(

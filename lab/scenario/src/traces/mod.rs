@@ -5,8 +5,8 @@ mod rows;
 
 pub use files::{TraceWriter, read_rows, write_gateway_links, write_rows, write_status};
 pub use rows::{
-    BatteryRow, PowerRow, RecordRow, RecordState, ResourceRow, RunFigures, SaveRow, StatementRow,
-    StatusRow, TraceRow,
+    BatteryRow, OffsetRow, PowerRow, RecordRow, RecordState, ResourceRow, RunFigures, SaveRow,
+    StatementRow, StatusRow, TraceRow,
 };
 
 use crate::{Fault, SetpointRow};
@@ -30,6 +30,7 @@ pub struct Traces {
     pub records: Vec<RecordRow>,
     pub statements: Vec<StatementRow>,
     pub saves: Vec<SaveRow>,
+    pub offsets: Vec<OffsetRow>,
     pub resources: Vec<ResourceRow>,
     pub figures: RunFigures,
 }

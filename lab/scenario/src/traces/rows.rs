@@ -63,6 +63,11 @@ impl TraceRow for SaveRow {
     const HEADER: &'static str = "time_s,holder,site_a,site_b,interval,energy_wh";
 }
 
+trace_row! { "offsets.csv",
+    /// Optional: each site's secret charge offset, sorted by site. P2's reference needs it under large commands.
+    OffsetRow { site_id: NodeId, offset_percent: f64, }
+}
+
 trace_row! { "resources.csv",
     /// Optional: the mean cost of one site process during the run.
     ResourceRow {

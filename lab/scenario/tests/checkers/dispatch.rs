@@ -7,7 +7,7 @@ use nexbridge_scenario::{Fault, FaultAction, Traces, Verdict, check_promises};
 use nexbridge_types::NodeId;
 use std::ops::Range;
 
-fn change_power(traces: &mut Traces, period: Range<f64>, convert_power: impl Fn(f64) -> f64) {
+pub fn change_power(traces: &mut Traces, period: Range<f64>, convert_power: impl Fn(f64) -> f64) {
     for row in traces
         .power
         .iter_mut()
@@ -18,7 +18,7 @@ fn change_power(traces: &mut Traces, period: Range<f64>, convert_power: impl Fn(
 }
 
 /// A fleet at equal charge levels, so that a lost site removes its share of the command.
-fn build_balanced_fleet(commands: &[(f64, i64)], faults: &[Fault]) -> IdealFleet {
+pub fn build_balanced_fleet(commands: &[(f64, i64)], faults: &[Fault]) -> IdealFleet {
     let mut fleet = IdealFleet::new();
     fleet
         .scenario

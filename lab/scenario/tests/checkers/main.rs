@@ -1,5 +1,6 @@
 //! Every rule passes on the traces of an ideal fleet, and fails on a planted defect.
 
+mod allowances;
 mod balance;
 mod dispatch;
 mod ideal_fleet;

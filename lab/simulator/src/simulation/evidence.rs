@@ -6,7 +6,9 @@ use crate::disk::Disk;
 use crate::host::Host;
 use crate::operator::build_status_row;
 use crate::traffic::Traffic;
+use nexbridge_battery::TrueCharge;
 use nexbridge_battery_simulator::BatteryModel;
+use nexbridge_scenario::traces::OffsetRow;
 use nexbridge_scenario::traces::{PowerRow, ResourceRow};
 use rayon::prelude::*;
 
@@ -113,6 +115,14 @@ impl Simulation<'_> {
                 sent_bytes_per_s: Some(traffic.byte_count as f64 / duration_s),
             });
         self.traces.resources = rows.collect();
+        let offsets = (self.iterate_hosts().take(sites.len())).map(|host| OffsetRow {
+            site_id: host.id,
+            offset_percent: host
+                .charge_offset
+                .apply(TrueCharge::from_percent(0.0))
+                .get_percent(),
+        });
+        self.traces.offsets = offsets.collect();
         let datagram_count = traffic.into_iter().sum::<Traffic>().datagram_count;
         let rate = datagram_count as f64 / duration_s / sites.len() as f64;
         self.traces.figures.other.insert(

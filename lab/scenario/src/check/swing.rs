@@ -1,0 +1,99 @@
+//! P1: power never swings outside the range that zero and the last two commands span.
+
+use super::run::slice_by_time;
+use super::timing::get_expected_w;
+use super::{DISPATCH_DEADLINE_S, Distribution, Figures, Rule, Run};
+use crate::Scenario;
+use nexbridge_fleet::topology::TopologyReport;
+
+/// The range binds from this long after a fault event.
+const SWING_DEADLINE_S: f64 = 3.0;
+const MOBILE_ROUND_TRIP_MS: f64 = 200.0;
+const MOBILE_JITTER_MS: f64 = 100.0;
+const MOBILE_LOSS_PERCENT: f64 = 5.0;
+
+/// Whether the fleet may be late or short: its links are slower than mobile ones, or its mesh fails
+/// `fleet check`. Too many links fail that check too, but slow nothing.
+pub(super) fn is_degraded(scenario: &Scenario) -> bool {
+    let settings = &scenario.settings;
+    let ids = scenario.sites.iter().map(|site| site.id);
+    let mut report = TopologyReport::new(ids, &scenario.links).expect("links name sites");
+    report.high_degree_sites.clear();
+    settings.round_trip_ms + settings.jitter_ms > MOBILE_ROUND_TRIP_MS + MOBILE_JITTER_MS
+        || settings.loss_percent > MOBILE_LOSS_PERCENT
+        || !report.is_healthy()
+}
+
+/// A degraded fleet is always judged. Any other is judged under a constant command with working
+/// ideal batteries, because its deadline covers the rest.
+pub(super) fn check_swings(run: &Run) -> Rule {
+    let mut rule = Rule::new("no_swing", "no period had a constant command and no fault");
+    for sample in run.power {
+        let (time_s, power_w) = (sample.time_s, sample.total_power_w);
+        if run.has_fault_event(time_s - SWING_DEADLINE_S, time_s)
+            || !run.is_degraded && has_other_transient(run, time_s)
+        {
+            continue;
+        }
+        // Commands that follow each other faster than they can spread are all still in flight.
+        let count_changes = |end_s| run.changes.partition_point(|change| change.time_s <= end_s);
+        let end_index = count_changes(time_s);
+        let start_index = (count_changes(time_s - SWING_DEADLINE_S).saturating_sub(1))
+            .min(end_index.saturating_sub(2));
+        let commands_w = (run.changes[start_index..end_index].iter())
+            .map(|change| (run.expected).clamp_to_ratings(change.power.0 as f64));
+        let lowest_w = commands_w.clone().fold(0.0, f64::min);
+        let highest_w = commands_w.fold(0.0, f64::max);
+        let tolerance_w = run.tolerance.compute_w(time_s, highest_w.max(-lowest_w));
+        rule.expect(
+            (lowest_w - tolerance_w..=highest_w + tolerance_w).contains(&power_w),
+            || {
+                format!(
+                    "power is {power_w:.0} W at {time_s:.2} s, more than {tolerance_w:.0} W outside the \
+                     range from {lowest_w:.0} to {highest_w:.0} W that zero and the last two commands span"
+                )
+            },
+        );
+    }
+    rule
+}
+
+fn has_other_transient(run: &Run, time_s: f64) -> bool {
+    let start_s = time_s - DISPATCH_DEADLINE_S;
+    let segments = run.topology.get_segments(start_s, time_s);
+    !run.scenario.inverters.is_empty()
+        || !slice_by_time(&run.changes, start_s, time_s, |change| change.time_s).is_empty()
+        || (segments.iter()).any(|segment| !segment.battery_faults.is_empty())
+}
+
+/// Measures how far power passes the expected value after each setpoint change and fault event.
+pub(super) fn measure_overshoots(run: &Run, figures: &mut Figures) {
+    let compute_excess_w = |start_s: f64, end_s: f64, sign: f64| {
+        let samples = run.get_power(start_s, end_s.next_down()).iter();
+        samples
+            .map(|sample| sign * (sample.total_power_w - get_expected_w(run, sample)))
+            .fold(0.0, f64::max)
+    };
+    let find_end_s = |start_s: f64| {
+        let index = run
+            .changes
+            .partition_point(|change| change.time_s <= start_s);
+        let next_s = (run.changes.get(index)).map_or(run.duration_s, |change| change.time_s);
+        next_s.min(start_s + DISPATCH_DEADLINE_S)
+    };
+    let overshoots = run.changes.iter().filter_map(|change| {
+        let (start_s, command_w) = (change.time_s, change.power.0 as f64);
+        let (end_s, previous_w) = (find_end_s(start_s), run.get_command_w(start_s.next_down()));
+        let excess_w = compute_excess_w(start_s, end_s, (command_w - previous_w).signum());
+        (command_w != previous_w && !run.has_fault_event(start_s - DISPATCH_DEADLINE_S, end_s))
+            .then(|| 100.0 * excess_w / command_w.abs().max(previous_w.abs()))
+    });
+    figures.overshoot_percent = Distribution::new(overshoots.collect());
+    let over_deliveries = run.fault_times.iter().filter_map(|&start_s| {
+        let command_w = run.get_command_w(start_s);
+        let excess_w = compute_excess_w(start_s, find_end_s(start_s), command_w.signum());
+        let is_constant = run.list_commands(start_s - SWING_DEADLINE_S, start_s).len() == 1;
+        (is_constant && command_w != 0.0).then(|| 100.0 * excess_w / command_w.abs())
+    });
+    figures.over_delivery_percent = Distribution::new(over_deliveries.collect());
+}

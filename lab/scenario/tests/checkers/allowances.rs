@@ -1,0 +1,106 @@
+//! What P1 and P2 allow on slow links, with field inverters and under large commands, and no more.
+
+use crate::dispatch::{build_balanced_fleet, change_power};
+use crate::ideal_fleet::{IdealFleet, SITE_COUNT, build_fault};
+use crate::{assert_detected, assert_verdict};
+use nexbridge_scenario::traces::OffsetRow;
+use nexbridge_scenario::{FaultAction, Inverter, Verdict, check_promises};
+
+#[test]
+fn slow_links_excuse_a_shortfall_but_no_swing() {
+    let mut fleet = build_balanced_fleet(&[(0.0, 500)], &[]);
+    fleet.scenario.settings.round_trip_ms = 400.0;
+    let mut traces = fleet.simulate();
+    change_power(&mut traces, 20.0..40.0, |power_w| power_w / 2.0);
+    let report = check_promises(&fleet.scenario, &traces);
+    assert_verdict(&report, "power_tolerance", Verdict::NotApplicable);
+    assert_verdict(&report, "no_swing", Verdict::Pass);
+    assert_verdict(&report, "truthful_status", Verdict::Fail);
+    assert_eq!(report.figures.strict_tolerance_verdict, Some(Verdict::Fail));
+    for power_w in [506e3, -6e3] {
+        assert_detected(&fleet, "no_swing", |traces| {
+            change_power(traces, 3.0..3.1, |_| power_w)
+        });
+    }
+}
+
+#[test]
+fn swing_fails_from_three_seconds_after_a_fault_on_fast_links() {
+    let kill = build_fault(FaultAction::Kill, 0..3, 20.0, 100.0);
+    let fleet = build_balanced_fleet(&[(0.0, 500)], &[kill]);
+    assert_detected(&fleet, "no_swing", |traces| {
+        change_power(traces, 23.1..23.2, |_| 600e3)
+    });
+    let mut traces = fleet.simulate();
+    change_power(&mut traces, 22.0..22.1, |_| 600e3);
+    let report = check_promises(&fleet.scenario, &traces);
+    assert_verdict(&report, "no_swing", Verdict::Pass);
+    assert_eq!(report.figures.over_delivery_percent.unwrap().max, 20.0);
+}
+
+#[test]
+fn overshoot_is_a_share_of_the_command() {
+    let fleet = build_balanced_fleet(&[(0.0, 500), (20.0, -500)], &[]);
+    let mut traces = fleet.simulate();
+    change_power(&mut traces, 20.5..20.6, |_| -525e3);
+    let figures = check_promises(&fleet.scenario, &traces).figures;
+    assert_eq!(figures.overshoot_percent.unwrap().max, 5.0);
+}
+
+#[test]
+fn ramp_limits_extend_the_deadline_to_their_time_plus_three_seconds() {
+    let mut fleet = build_balanced_fleet(&[(0.0, 0), (10.0, 600)], &[]);
+    let nameplate = fleet.scenario.sites[0].nameplate;
+    (fleet.scenario.sites.iter_mut()).for_each(|site| site.nameplate = nameplate);
+    // Each site's 50 kW take 12 s.
+    let inverter = Inverter {
+        ramp_limit_percent_per_s: 100.0 * 50e3 / 12.0 / nameplate.get_rating().0 as f64,
+        ..Inverter::IDEAL
+    };
+    fleet.scenario.inverters = vec![inverter; SITE_COUNT];
+    for (end_s, expected) in [(24.9, Verdict::Pass), (25.1, Verdict::Fail)] {
+        let mut traces = fleet.simulate();
+        change_power(&mut traces, 10.0..end_s, |_| 0.0);
+        let report = check_promises(&fleet.scenario, &traces);
+        assert_verdict(&report, "power_tolerance", expected);
+    }
+}
+
+#[test]
+fn field_inverters_get_the_wider_floor_only_while_they_balance() {
+    for (mut fleet, expected) in [
+        (IdealFleet::new(), Verdict::Pass),
+        (build_balanced_fleet(&[], &[]), Verdict::Fail),
+    ] {
+        fleet.set_commands(&[(0.0, 0)]);
+        fleet.scenario.inverters = vec![Inverter::IDEAL; SITE_COUNT];
+        let ratings = (fleet.scenario.sites.iter()).map(|site| site.nameplate.max_discharge);
+        let error_w = 0.049 * ratings.max().unwrap().0 as f64;
+        let mut traces = fleet.simulate();
+        change_power(&mut traces, 12.0..13.0, |_| error_w);
+        let report = check_promises(&fleet.scenario, &traces);
+        assert_verdict(&report, "power_tolerance", expected);
+        let strict_verdict = report.figures.strict_tolerance_verdict;
+        assert_eq!(strict_verdict.unwrap_or(expected), Verdict::Fail);
+    }
+}
+
+#[test]
+fn offset_levels_set_the_balance_deadline_only_under_large_commands() {
+    let mut fleet = IdealFleet::new();
+    fleet.scenario.settings.duration_s = 400.0;
+    fleet.limit_fraction = 0.3;
+    let ratings = (fleet.scenario.sites.iter()).map(|site| site.nameplate.max_discharge.0);
+    let rating_kw = ratings.sum::<i64>() / 1000;
+    for (percent, expected) in [(59, Verdict::Fail), (61, Verdict::Pass)] {
+        fleet.set_commands(&[(0.0, rating_kw * percent / 100), (0.1, 0)]);
+        let mut traces = fleet.simulate();
+        let offsets = fleet.scenario.sites.iter().map(|site| OffsetRow {
+            site_id: site.id,
+            offset_percent: 0.75_f64.copysign(site.initial_soc_percent - 50.0),
+        });
+        traces.offsets = offsets.collect();
+        let report = check_promises(&fleet.scenario, &traces);
+        assert_verdict(&report, "balance_time", expected);
+    }
+}
