@@ -1,10 +1,13 @@
 //! How many site processes this machine can run.
 
-use crate::host::RESERVED_FILE_COUNT;
 use anyhow::Result;
 use nix::sys::resource::{Resource, getrlimit};
 use sysinfo::{MemoryRefreshKind, RefreshKind, System};
 
+/// Every prepared command holds a log file open, and every spawn copies the descriptor table.
+pub const SPAWN_BATCH_SIZE: usize = 256;
+/// File descriptors besides the battery simulator's connection to each site.
+pub const RESERVED_FILE_COUNT: usize = SPAWN_BATCH_SIZE + 256;
 /// The reference fleet of 4,000 sites needs 32 cores, including those of the network emulator.
 const SITES_PER_CORE: u64 = 125;
 const REFERENCE_SITE_COUNT: u64 = 4000;

@@ -1,7 +1,7 @@
 //! The processes of one host, and the fault actions on them.
 
 use crate::battery_process::BatteryProcess;
-use crate::capacity::count_cores;
+use crate::capacity::{RESERVED_FILE_COUNT, SPAWN_BATCH_SIZE, count_cores};
 use crate::directory::{RunDirectory, copy_directory, remove_path};
 use crate::logs::open_log;
 use crate::operator::HttpPorts;
@@ -25,13 +25,9 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 
-/// Every prepared command holds a log file open, and every spawn copies the descriptor table.
-const SPAWN_BATCH_SIZE: usize = 256;
 /// Above this density, sites run as `SCHED_IDLE`, so that a burst of runnable sites does not delay
 /// the network emulator and the batteries. See journal/network-emulator.md.
 const MAX_UNPRIORITIZED_SITES_PER_CORE: usize = 25;
-/// File descriptors besides the battery simulator's connection to each site.
-pub const RESERVED_FILE_COUNT: usize = SPAWN_BATCH_SIZE + 256;
 
 pub fn raise_file_limit_for_sites(site_count: usize) -> Result<()> {
     raise_file_limit((site_count + RESERVED_FILE_COUNT) as u64)
