@@ -1,7 +1,7 @@
 //! Turns the newest setpoint and the newest result into the power of this node's battery.
 
 use crate::flood::Flood;
-use crate::wire::frame::{EpochId, EpochResult};
+use crate::wire::announcement::{EpochId, EpochResult};
 use nexbridge_dispatch::{Controller, EpochOutcome, LaneUnit, Offer};
 use nexbridge_types::service::SustainedPeriod;
 use nexbridge_types::{

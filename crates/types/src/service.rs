@@ -3,20 +3,29 @@
 use crate::{
     BatteryReading, Energy, FleetTime, GatewaySet, Instant, NodeId, NodeManifest, Power, StopState,
 };
+use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 /// Largest `payload` of a message, chosen so that a datagram fits a 1,280-byte path MTU.
 pub const MAX_MESSAGE_LENGTH: usize = 1150;
+/// Largest `payload` of [`ServiceOutput::SendReliable`].
+pub const MAX_RELIABLE_MESSAGE_LENGTH: usize = 1 << 20;
+/// More unacknowledged bytes than this, for one peer and channel, end the session.
+pub const MAX_RELIABLE_BACKLOG: usize = 4 << 20;
 /// With one copy, a single loss would delay the message by a whole retransmission timeout.
 pub const PIGGYBACK_COUNT: u8 = 2;
 
 /// Selects the service that receives a message.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Channel {
     Settlement = 0,
     Manifest = 1,
     Membership = 2,
     Stop = 3,
+    /// Between sites and gateways.
+    Pool = 4,
+    /// The gateways' replicated log.
+    Log = 5,
 }
 
 /// A direction and a duration for which the fleet reports the power that it can sustain. Successive
@@ -99,13 +108,14 @@ pub struct RoundReport {
 
 #[derive(Clone, Debug)]
 pub enum ServiceEvent {
-    /// The link works in both directions. `is_new_session` is true for the first session and after
-    /// the peer has restarted and lost its volatile state.
+    /// The link works in both directions. `is_new_session` is true, at both ends, at first and after
+    /// a restart of either process or an overflow of [`MAX_RELIABLE_BACKLOG`]. Reliable messages that
+    /// were sent before it may be lost, and none of them arrives after it.
     LinkUp {
         peer: NodeId,
         is_new_session: bool,
     },
-    /// The peer has stopped answering.
+    /// The peer has stopped answering, perhaps only for a burst of loss. The session continues.
     LinkDown {
         peer: NodeId,
     },
@@ -113,6 +123,10 @@ pub enum ServiceEvent {
     Message {
         peer: NodeId,
         payload: Vec<u8>,
+    },
+    /// The peer has received every reliable message that this service has sent to it.
+    Drained {
+        peer: NodeId,
     },
     /// The node has adopted a result that counts it. Until the next `Round` or `RoundExpired`, it
     /// dispatches on that result.
@@ -134,9 +148,12 @@ pub enum ServiceEvent {
 pub enum ServiceOutput {
     /// Sends an encrypted message that may be lost or reordered, but is never duplicated.
     Send { peer: NodeId, payload: Vec<u8> },
+    /// Sends an encrypted message that arrives exactly once, in order, unless the session ends first.
+    /// It waits while the link is down.
+    SendReliable { peer: NodeId, payload: Vec<u8> },
     /// Adds a message to the next [`PIGGYBACK_COUNT`] datagrams to `peer` that have room for it, and
-    /// causes no datagram. Dispatch sends two on every link in each epoch period. The message may be
-    /// lost, reordered or duplicated, and it replaces an earlier one that is still waiting.
+    /// causes no datagram. Dispatch sends one on every link in each epoch period. The message may be
+    /// lost, reordered or duplicated, and it replaces the channel's earlier one that is still waiting.
     Piggyback { peer: NodeId, payload: Vec<u8> },
     /// Makes the node use a new manifest, which the service has verified and stored.
     ApplyManifest(Box<NodeManifest>),

@@ -68,6 +68,17 @@ fn describe_frame(frame: &Frame) -> Value {
         Frame::SetpointAcknowledgement(id) => {
             json!({ "type": "setpoint_acknowledgement", "sequence": id.sequence })
         }
+        Frame::Segment(segment) => json!({
+            "type": "segment",
+            "channel": format!("{:?}", segment.channel).to_lowercase(),
+            "sequence": segment.sequence,
+            "bytes": hex::encode(segment.bytes),
+        }),
+        Frame::StreamAcknowledgement(acknowledgement) => json!({
+            "type": "stream_acknowledgement",
+            "channel": format!("{:?}", acknowledgement.channel).to_lowercase(),
+            "next_sequence": acknowledgement.next_sequence,
+        }),
         Frame::Message { channel, payload } => {
             let settlement_payload = (*channel == Channel::Settlement).then_some(*payload);
             let clearing = settlement_payload.and_then(decode_epoch_message);

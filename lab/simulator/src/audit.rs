@@ -3,7 +3,7 @@
 use crate::operator::get_submission_time;
 use crate::world::World;
 use nexbridge_dispatch::LANE_COUNT;
-use nexbridge_protocol::wire::frame::{EpochId, EpochResult};
+use nexbridge_protocol::wire::announcement::{EpochId, EpochResult};
 use nexbridge_protocol::{EpochTap, EpochTapEvent, SetpointStatus};
 use nexbridge_types::{GatewaySet, Instant, NodeId};
 use std::collections::{BTreeMap, VecDeque};

@@ -191,6 +191,7 @@ impl TestNode {
             while let Some(output) = self.replicator.poll_output(now) {
                 match output {
                     ServiceOutput::Send { peer, payload }
+                    | ServiceOutput::SendReliable { peer, payload }
                     | ServiceOutput::Piggyback { peer, payload } => messages.push((peer, payload)),
                     ServiceOutput::ApplyManifest(manifest) => self.applied = *manifest,
                     ServiceOutput::ApplyStop(_) => panic!("the replicator applies no stop order"),

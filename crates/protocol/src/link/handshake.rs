@@ -20,8 +20,6 @@ pub struct Identity {
     pub id: NodeId,
     pub fleet_id: [u8; 16],
     pub link_secret: [u8; 32],
-    /// Random per process start, so that peers notice a restart even after a wipe or rollback.
-    pub incarnation: u64,
 }
 
 pub struct Session {
@@ -37,13 +35,16 @@ pub struct Initiation {
 pub struct Handshaker {
     peer_key: [u8; 32],
     mac_key: [u8; 32],
+    /// Random per link state, so that the peer notices its loss, even after a wipe or rollback.
+    incarnation: u64,
 }
 
 impl Handshaker {
-    pub fn new(identity: &Identity, peer_key: [u8; 32]) -> Self {
+    pub fn new(identity: &Identity, peer_key: [u8; 32], incarnation: u64) -> Self {
         let shared_secret = MontgomeryPoint(peer_key).mul_clamped(identity.link_secret);
         Self {
             peer_key,
+            incarnation,
             mac_key: blake3::derive_key("nexbridge v1 handshake mac", shared_secret.as_bytes()),
         }
     }
@@ -139,7 +140,7 @@ impl Handshaker {
         }
         .encode(&mut &mut datagram[..]);
         state.write_message(
-            &identity.incarnation.to_le_bytes(),
+            &self.incarnation.to_le_bytes(),
             &mut datagram[HEADER_LENGTH..],
         )?;
         let mac = self.compute_mac(&datagram);

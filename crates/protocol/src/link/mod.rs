@@ -4,9 +4,11 @@ mod handshake;
 mod liveness;
 mod peer_clock;
 mod replay;
+mod stream;
 
 pub use handshake::Identity;
 pub use liveness::Liveness;
+pub use stream::{BacklogOverflow, Stream};
 
 use crate::wire::DatagramError;
 use crate::wire::datagram::{
@@ -60,12 +62,12 @@ pub struct Link {
 }
 
 impl Link {
-    pub fn new(now: Instant, identity: &Identity, peer: Member) -> Self {
+    pub fn new(now: Instant, identity: &Identity, peer: Member, rng: &mut impl Rng) -> Self {
         Self {
             liveness: Liveness::new(),
             peer_clock: PeerClock::default(),
             address: peer.address,
-            handshaker: Handshaker::new(identity, peer.keys.link),
+            handshaker: Handshaker::new(identity, peer.keys.link, rng.random()),
             initiation: None,
             handshake_at: now,
             handshake_retry: FIRST_HANDSHAKE_RETRY,

@@ -4,7 +4,6 @@ use super::{Neighbor, Node};
 use crate::flood::PeerFloodState;
 use crate::link::Link;
 use nexbridge_types::{Instant, Member, NodeManifest, ServiceEvent};
-use std::collections::VecDeque;
 
 impl Node {
     pub(super) fn apply_manifest(&mut self, now: Instant, manifest: Box<NodeManifest>) {
@@ -39,13 +38,12 @@ impl Node {
                 |old: &Neighbor| (old.link.peer.id, old.link.peer.keys) == (member.id, member.keys);
             let mut neighbor = match old_neighbors.iter().position(is_same_peer) {
                 Some(index) => old_neighbors.swap_remove(index),
-                None => Neighbor {
-                    link: Link::new(now, &self.identity, member.clone()),
-                    flood: PeerFloodState::default(),
-                    outbox: VecDeque::new(),
-                    piggyback: None,
-                    is_new_session: true,
-                },
+                None => Neighbor::new(Link::new(
+                    now,
+                    &self.identity,
+                    member.clone(),
+                    &mut self.rng,
+                )),
             };
             neighbor.link.peer = member.clone();
             neighbor

@@ -1,6 +1,7 @@
 //! One site or gateway: its state, its timers and its local inputs.
 
 mod manifest;
+mod neighbor;
 mod receive;
 mod services;
 mod transmit;
@@ -8,17 +9,18 @@ mod transmit;
 pub use transmit::Transmit;
 
 use crate::command::Command;
-use crate::flood::{PeerFloodState, SetpointVerifier};
-use crate::link::{Identity, Link, Liveness};
+use crate::flood::SetpointVerifier;
+use crate::link::{Identity, Liveness};
 use crate::rounds::{Context, Rounds};
 use crate::{ClockReading, Counters, EpochTap, Masking, SavedClock, SetpointError, SetpointStatus};
+use neighbor::Neighbor;
 use nexbridge_dispatch::{Controller, StatusNoise};
 use nexbridge_types::battery::LearnedLimits;
 use nexbridge_types::{
     BatteryReading, Channel, FleetTime, Instant, NodeId, NodeManifest, Power, SecretKey,
     ServiceEvent, Setpoint, Signed,
 };
-use rand::{Rng, SeedableRng};
+use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -44,16 +46,6 @@ pub struct LinkStatus {
     pub peer: NodeId,
     pub is_up: bool,
     pub round_trip: Duration,
-}
-
-struct Neighbor {
-    link: Link,
-    flood: PeerFloodState,
-    outbox: VecDeque<(Channel, Vec<u8>)>,
-    /// A message that waits for other datagrams, with the number of copies still to send.
-    piggyback: Option<(Channel, Vec<u8>, u8)>,
-    /// Whether the next `LinkUp` is the first with this process of the peer.
-    is_new_session: bool,
 }
 
 /// After any `handle_*` call, the caller runs [`Node::drive_services`], drains [`Node::poll_transmit`],
@@ -92,13 +84,12 @@ impl Node {
         if secret.derive_public_keys() != manifest.member.keys {
             return Err(KeyMismatchError(id));
         }
-        let mut rng = ChaCha12Rng::from_seed(seed);
+        let rng = ChaCha12Rng::from_seed(seed);
         let mut node = Self {
             identity: Identity {
                 id,
                 fleet_id: manifest.parameters.fleet_id,
                 link_secret: secret.derive_link_secret(),
-                incarnation: rng.random(),
             },
             neighbors: Vec::new(),
             peers: Vec::new(),
@@ -253,7 +244,7 @@ impl Node {
                 self.update_link_state(now, link_index);
                 if self.up_links[link_index] {
                     self.counters.retransmissions += 1;
-                    self.repeat_awaited_frames(link_index);
+                    self.repeat_awaited_frames(now, link_index);
                 }
             }
         }
@@ -305,7 +296,7 @@ impl Node {
         let neighbor = &mut self.neighbors[link_index];
         let (peer, is_up) = (neighbor.link.peer.id, neighbor.link.liveness.is_up());
         if neighbor.link.take_peer_restart() {
-            (neighbor.flood, neighbor.is_new_session) = (PeerFloodState::default(), true);
+            neighbor.start_session();
         }
         if std::mem::replace(&mut self.up_links[link_index], is_up) == is_up {
             return;
@@ -319,10 +310,10 @@ impl Node {
                     is_new_session,
                 },
             ));
-            self.repeat_awaited_frames(link_index);
+            self.repeat_awaited_frames(now, link_index);
         } else {
             self.counters.link_failures += 1;
-            (neighbor.outbox, neighbor.piggyback) = (VecDeque::new(), None);
+            neighbor.discard_unreliable_messages();
             self.events
                 .push_back((None, ServiceEvent::LinkDown { peer }));
             self.run_rounds(now, |rounds, context| {
@@ -340,7 +331,8 @@ impl Node {
         self.pending_links = (0..self.neighbors.len()).fold(0, |links, index| links | 1 << index);
     }
 
-    fn repeat_awaited_frames(&mut self, link_index: usize) {
+    fn repeat_awaited_frames(&mut self, now: Instant, link_index: usize) {
+        self.neighbors[link_index].repeat_overdue_segments(now);
         self.rounds.epochs.repeat_awaited_messages(link_index);
         let peer_state = &mut self.neighbors[link_index].flood;
         if self.command.flood.is_awaiting_reply(peer_state) {

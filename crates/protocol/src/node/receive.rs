@@ -73,12 +73,19 @@ impl Node {
                 announcement.age += link.estimate_transit(now, sent_at);
                 announcement.max_age += link.compute_max_transit(now, sent_at);
             }
-            self.handle_frame(now, link_index, frame, is_request);
+            self.handle_frame(now, link_index, frame, is_request)?;
         }
         Ok(())
     }
 
-    fn handle_frame(&mut self, now: Instant, link_index: usize, frame: Frame, is_request: bool) {
+    fn handle_frame(
+        &mut self,
+        now: Instant,
+        link_index: usize,
+        frame: Frame,
+        is_request: bool,
+    ) -> Result<(), DatagramError> {
+        let peer = self.peers[link_index];
         match frame {
             Frame::Epoch(frame) => self.run_rounds(now, |rounds, context| {
                 rounds.handle_frame(context, link_index, &frame, is_request)
@@ -101,7 +108,7 @@ impl Node {
                         .is_err()
                     {
                         self.counters.rejected_setpoints += 1;
-                        return;
+                        return Ok(());
                     }
                     self.handle_new_setpoint(now);
                 }
@@ -114,11 +121,27 @@ impl Node {
                 .handle_acknowledgement(id, false),
             Frame::Message { channel, payload } => {
                 let event = ServiceEvent::Message {
-                    peer: self.peers[link_index],
+                    peer,
                     payload: payload.to_vec(),
                 };
                 self.events.push_back((Some(channel), event));
             }
+            Frame::Segment(segment) => {
+                let stream = self.neighbors[link_index].get_stream_mut(segment.channel);
+                for payload in stream.handle_segment(segment)? {
+                    let event = ServiceEvent::Message { peer, payload };
+                    self.events.push_back((Some(segment.channel), event));
+                }
+            }
+            Frame::StreamAcknowledgement(acknowledgement) => {
+                let channel = acknowledgement.channel;
+                let stream = self.neighbors[link_index].get_stream_mut(channel);
+                if stream.handle_acknowledgement(acknowledgement) {
+                    self.events
+                        .push_back((Some(channel), ServiceEvent::Drained { peer }));
+                }
+            }
         }
+        Ok(())
     }
 }

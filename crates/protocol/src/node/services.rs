@@ -1,7 +1,8 @@
 //! Connects a node to the services that share its links.
 
-use super::Node;
-use nexbridge_types::service::{MAX_MESSAGE_LENGTH, PIGGYBACK_COUNT};
+use super::{Neighbor, Node};
+use crate::link::{BacklogOverflow, Link};
+use nexbridge_types::service::MAX_MESSAGE_LENGTH;
 use nexbridge_types::{Channel, Instant, NodeId, Service, ServiceOutput};
 use std::ops::DerefMut;
 
@@ -36,10 +37,12 @@ impl Node {
                         ServiceOutput::Send { peer, payload } => {
                             self.queue_message(peer, get_channel(), payload);
                         }
+                        ServiceOutput::SendReliable { peer, payload } => {
+                            self.queue_reliable_message(now, peer, get_channel(), &payload);
+                        }
                         ServiceOutput::Piggyback { peer, payload } => {
                             if let Some(index) = self.find_up_link_index(peer) {
-                                self.neighbors[index].piggyback =
-                                    Some((get_channel(), payload, PIGGYBACK_COUNT));
+                                self.neighbors[index].set_piggyback(get_channel(), payload);
                             }
                         }
                         ServiceOutput::ApplyManifest(manifest) => {
@@ -57,6 +60,31 @@ impl Node {
 
     fn find_up_link_index(&self, peer: NodeId) -> Option<usize> {
         (self.find_link_index(peer)).filter(|index| self.up_links[*index])
+    }
+
+    fn queue_reliable_message(
+        &mut self,
+        now: Instant,
+        peer: NodeId,
+        channel: Channel,
+        payload: &[u8],
+    ) {
+        // Until the service has learned of a new session, its messages belong to the old one.
+        let link_index = self.find_link_index(peer);
+        let Some(link_index) = link_index.filter(|index| !self.neighbors[*index].is_new_session)
+        else {
+            self.counters.dropped_messages += 1;
+            return;
+        };
+        self.pending_links |= 1 << link_index;
+        let neighbor = &mut self.neighbors[link_index];
+        if let Err(BacklogOverflow) = neighbor.get_stream_mut(channel).push_message(payload) {
+            log::warn!("restarting the session with node {peer}: its {channel:?} backlog is full");
+            self.counters.dropped_messages += 1;
+            let member = neighbor.link.peer.clone();
+            *neighbor = Neighbor::new(Link::new(now, &self.identity, member, &mut self.rng));
+            self.update_link_state(now, link_index);
+        }
     }
 
     fn queue_message(&mut self, peer: NodeId, channel: Channel, payload: Vec<u8>) {

@@ -1,9 +1,9 @@
 //! Packs each link's pending frames into datagrams.
 
-use super::{Direction, Neighbor, Node};
+use super::{Direction, Node};
 use crate::wire::MAX_DATAGRAM_LENGTH;
 use crate::wire::datagram::{LinkHeader, MAX_PLAINTEXT_LENGTH};
-use crate::wire::frame::{Frame, MAX_CONTROL_FRAME_LENGTH, MESSAGE_OVERHEAD};
+use crate::wire::frame::{Frame, MAX_CONTROL_FRAME_LENGTH};
 use nexbridge_types::{Instant, NodeId};
 use std::net::SocketAddr;
 
@@ -53,20 +53,14 @@ impl Node {
         if self.up_links[link_index] {
             self.write_frames(now, link_index, &mut output);
         }
-        let Neighbor {
-            link, piggyback, ..
-        } = &mut self.neighbors[link_index];
-        if output.len() == MAX_PLAINTEXT_LENGTH - LinkHeader::LENGTH && !link.is_datagram_due() {
+        let neighbor = &mut self.neighbors[link_index];
+        if output.len() == MAX_PLAINTEXT_LENGTH - LinkHeader::LENGTH
+            && !neighbor.link.is_datagram_due()
+        {
             return None;
         }
-        if let Some((channel, payload, copy_count)) = piggyback
-            && payload.len() + MESSAGE_OVERHEAD <= output.len()
-        {
-            let channel = *channel;
-            Frame::Message { channel, payload }.encode(&mut output);
-            *copy_count -= 1;
-            piggyback.take_if(|(.., copy_count)| *copy_count == 0);
-        }
+        neighbor.write_piggybacks(&mut output);
+        let link = &mut neighbor.link;
         let length = MAX_PLAINTEXT_LENGTH - output.len();
         let written =
             link.seal_datagram(now, &self.identity, &mut plaintext[..length], datagram)?;
@@ -89,21 +83,14 @@ impl Node {
         {
             Frame::Epoch(frame).encode(output);
         }
-        let is_awaiting = self.command.flood.is_awaiting_reply(&neighbor.flood)
+        neighbor.write_segments(now, output);
+        let is_awaiting = neighbor.has_unacknowledged_segments()
+            || self.command.flood.is_awaiting_reply(&neighbor.flood)
             || self.rounds.epochs.is_awaiting_reply(link_index);
         neighbor
             .link
             .liveness
             .set_awaiting_reply(now, is_awaiting, output.len() < capacity);
-        while let Some((channel, payload)) = neighbor
-            .outbox
-            .pop_front_if(|(_, payload)| payload.len() + MESSAGE_OVERHEAD <= output.len())
-        {
-            Frame::Message {
-                channel,
-                payload: &payload,
-            }
-            .encode(output);
-        }
+        neighbor.write_unacknowledged_frames(output);
     }
 }

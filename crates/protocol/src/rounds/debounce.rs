@@ -5,7 +5,7 @@
 //! keeps the omitted sites from idling when they finish an epoch among themselves.
 //! `journal/loss-bursts.md` has the measurements.
 
-use crate::wire::frame::EpochResult;
+use crate::wire::announcement::EpochResult;
 use nexbridge_types::{GatewaySet, Instant};
 use std::time::Duration;
 

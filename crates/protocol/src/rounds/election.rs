@@ -4,7 +4,7 @@
 //! any other initiator, and after a further delay it starts a term of its own. Gateways rank best
 //! and wait least; a site takes over only in a component without one.
 
-use crate::wire::frame::{EpochId, Rank};
+use crate::wire::announcement::{EpochId, Rank};
 use nexbridge_types::{Instant, NodeId};
 use rand::Rng;
 use std::collections::VecDeque;

@@ -1,8 +1,8 @@
 //! The push-sum lanes of a dispatch epoch, their masks, and their conversion to fleet totals.
 
-use super::open_epochs::OpenEpoch;
+use super::open_epoch::OpenEpoch;
 use crate::command::ResultUse;
-use crate::wire::frame::{EpochId, EpochResult};
+use crate::wire::announcement::{EpochId, EpochResult};
 use nexbridge_dispatch::{FleetTotals, LANE_COUNT, Offer, SITE_COUNT_LANE, UNBALANCED_COUNT_LANE};
 use nexbridge_push_sum::{Epoch, LaneWidth, MaskSettings, Mass, Message, Settings};
 use nexbridge_types::manifest::Finish;

@@ -1,8 +1,8 @@
 //! The epochs that a node has joined and whose results it has yet to see, oldest first.
 
-use super::lanes::DispatchEpoch;
-use crate::wire::frame::{Announcement, EpochFrame, EpochId};
-use nexbridge_dispatch::Offer;
+use super::open_epoch::OpenEpoch;
+use crate::wire::announcement::{Announcement, EpochId};
+use crate::wire::frame::EpochFrame;
 use nexbridge_push_sum::Message;
 use nexbridge_types::Instant;
 use nexbridge_types::manifest::Finish;
@@ -12,25 +12,6 @@ use std::collections::VecDeque;
 /// At the default period this lets an epoch take 24 s, several times what a mesh of diameter 80 needs.
 const MAX_OPEN_EPOCH_COUNT: usize = 32;
 const MAX_DECLINE_COUNT: usize = 64;
-
-pub struct OpenEpoch {
-    pub id: EpochId,
-    pub finish: Finish,
-    pub announcement: Announcement,
-    pub started_at: Instant,
-    pub earliest_started_at: Instant,
-    pub offer: Offer,
-    /// The id and the site count of the result that this node used when it joined.
-    pub previous_result: Option<(EpochId, u32)>,
-    pub engine: DispatchEpoch,
-    /// Set when the node's links have changed, after which the engine's link indexes are void.
-    pub is_detached: bool,
-    /// Whether this node has read the totals from its own engine.
-    pub is_collected: bool,
-    /// Whether this node changed the announcement's time or ballots. Every transfer then carries the
-    /// announcement, so that the change reaches the initiator with the gather.
-    pub is_time_supplied: bool,
-}
 
 #[derive(Default)]
 pub struct OpenEpochs {

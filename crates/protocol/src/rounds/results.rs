@@ -4,7 +4,7 @@ use super::debounce::Membership;
 use super::lanes::FinishedResult;
 use super::{Context, EpochTapEvent, Rounds, get_period, lanes};
 use crate::command::AdoptedResult;
-use crate::wire::frame::{EpochId, EpochResult};
+use crate::wire::announcement::{EpochId, EpochResult};
 use nexbridge_types::Instant;
 use nexbridge_types::manifest::Finish;
 use std::time::Duration;

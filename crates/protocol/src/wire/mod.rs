@@ -1,11 +1,13 @@
 //! The wire format, which `docs/wire-format.md` specifies. All integers are little-endian.
 
+pub mod announcement;
 pub mod datagram;
 pub mod frame;
+pub mod stream;
 
 /// Fits the minimum IPv6 MTU of 1,280 bytes.
 pub const MAX_DATAGRAM_LENGTH: usize = 1232;
-pub const WIRE_VERSION: u8 = 1;
+pub const WIRE_VERSION: u8 = 2;
 
 /// Why a datagram was dropped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -98,12 +98,12 @@ fn another_wire_version_is_named() {
     let source = network.hosts[0].address;
     let outcome = network.hosts[1]
         .node
-        .handle_datagram(network.now, source, &[0x23, 0, 0, 0, 0]);
+        .handle_datagram(network.now, source, &[0x13, 0, 0, 0, 0]);
     assert_eq!(
         outcome,
         Err(DatagramError::Incompatible {
             sender: NodeId(0),
-            version: 2
+            version: 1
         })
     );
 }
@@ -144,7 +144,7 @@ fn sessions_are_rekeyed_without_a_link_failure() {
         .capture
         .iter()
         .flatten()
-        .filter(|(.., datagram)| datagram[0] == 0x12)
+        .filter(|(.., datagram)| datagram[0] == 0x22)
         .count();
     assert!(
         (1..=2).contains(&response_count),

@@ -5,3 +5,4 @@ mod links;
 mod network;
 mod rounds;
 mod setpoints;
+mod streams;

@@ -18,6 +18,8 @@ pub const SITE_RATING: Power = Power(1_000_000);
 pub struct Observer {
     pub round: Option<RoundReport>,
     pub link_down_count: usize,
+    pub new_session_count: usize,
+    pub drained_count: usize,
     pub output: Option<ServiceOutput>,
     pub payloads: Vec<Vec<u8>>,
 }
@@ -32,6 +34,11 @@ impl Service for Observer {
             ServiceEvent::Round(report) => self.round = Some(*report),
             ServiceEvent::RoundExpired => self.round = None,
             ServiceEvent::LinkDown { .. } => self.link_down_count += 1,
+            ServiceEvent::LinkUp {
+                is_new_session: true,
+                ..
+            } => self.new_session_count += 1,
+            ServiceEvent::Drained { .. } => self.drained_count += 1,
             ServiceEvent::Message { payload, .. } => self.payloads.push(payload.clone()),
             _ => {}
         }

@@ -157,7 +157,7 @@ impl Settlement {
             }
             ServiceEvent::Target(target) => site.account.handle_target(now, target),
             ServiceEvent::Battery(Some(ref reading)) => site.handle_reading(now, reading),
-            ServiceEvent::Battery(None) => {}
+            ServiceEvent::Battery(None) | ServiceEvent::Drained { .. } => {}
             ServiceEvent::TimeEstimate(time) => site.account.handle_time_estimate(now, time),
             ServiceEvent::ManifestChanged(ref manifest) => {
                 site.account.nameplate = manifest.member.nameplate;

@@ -427,7 +427,8 @@ impl Fleet {
         let mut destinations = Vec::new();
         for output in Vec::from_iter(std::iter::from_fn(|| service.poll_output(now))) {
             match output {
-                ServiceOutput::Send { peer, payload } => {
+                ServiceOutput::Send { peer, payload }
+                | ServiceOutput::SendReliable { peer, payload } => {
                     self.datagram_count += 1;
                     destinations.push(peer.0 as usize);
                     self.send_message(index, peer.0 as usize, payload);

@@ -6,7 +6,8 @@
 use super::transfers::{COMMIT_STAGE, GATHER_STAGE, OFFER_STAGE, TransferTracker};
 use super::{PRIOR_PERCENT, Target};
 use nexbridge_protocol::lanes::{CHECK_LANE, EPOCH_LANE_COUNT, build_settings};
-use nexbridge_protocol::wire::frame::{EpochFrame, EpochId};
+use nexbridge_protocol::wire::announcement::EpochId;
+use nexbridge_protocol::wire::frame::EpochFrame;
 use nexbridge_protocol::{Direction, Masking};
 use nexbridge_push_sum::{LaneWidth, Mass};
 use nexbridge_types::manifest::Finish;

@@ -1,0 +1,287 @@
+//! A reliable, ordered stream of messages: one per link and channel.
+//!
+//! Length-prefixed messages form a byte stream, which is cut into numbered segments. The receiver
+//! acknowledges them selectively, and the link's retransmission timer repeats the rest.
+
+use crate::wire::DatagramError;
+use crate::wire::stream::{Segment, StreamAcknowledgement};
+use nexbridge_types::service::{
+    MAX_MESSAGE_LENGTH, MAX_RELIABLE_BACKLOG, MAX_RELIABLE_MESSAGE_LENGTH,
+};
+use nexbridge_types::{Channel, Instant};
+use std::collections::VecDeque;
+
+const MAX_SEGMENT_LENGTH: usize = MAX_MESSAGE_LENGTH;
+const PREFIX_LENGTH: usize = size_of::<u32>();
+/// In segments. The window grows with each acknowledgement and halves at each retransmission, so that
+/// bulk data does not fill a slow link's queue ahead of dispatch frames.
+const MIN_WINDOW: usize = 4;
+const MAX_WINDOW: usize = 256;
+
+#[derive(Debug, PartialEq, Eq)]
+pub struct BacklogOverflow;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum SegmentState {
+    Unsent,
+    SentAt(Instant),
+    Acknowledged,
+}
+
+struct OutgoingSegment {
+    bytes: Vec<u8>,
+    state: SegmentState,
+    /// Once it has been sent, its bytes must not change.
+    is_sealed: bool,
+}
+
+pub struct Stream {
+    pub channel: Channel,
+    /// Starts with the oldest unacknowledged segment, whose number is `first_sequence`.
+    outgoing: VecDeque<OutgoingSegment>,
+    first_sequence: u16,
+    backlog_length: usize,
+    window: usize,
+    /// Starts with the first missing segment, whose number is `next_sequence`.
+    incoming: VecDeque<Option<Vec<u8>>>,
+    next_sequence: u16,
+    /// Received in order, and not yet returned as a message.
+    received_bytes: Vec<u8>,
+    is_acknowledgement_due: bool,
+}
+
+impl Stream {
+    pub fn new(channel: Channel) -> Self {
+        Self {
+            channel,
+            outgoing: VecDeque::new(),
+            first_sequence: 0,
+            backlog_length: 0,
+            window: MIN_WINDOW,
+            incoming: VecDeque::new(),
+            next_sequence: 0,
+            received_bytes: Vec::new(),
+            is_acknowledgement_due: false,
+        }
+    }
+
+    pub fn push_message(&mut self, payload: &[u8]) -> Result<(), BacklogOverflow> {
+        assert!(
+            payload.len() <= MAX_RELIABLE_MESSAGE_LENGTH,
+            "a reliable {:?} message of {} bytes is too long",
+            self.channel,
+            payload.len()
+        );
+        if self.backlog_length + PREFIX_LENGTH + payload.len() > MAX_RELIABLE_BACKLOG {
+            return Err(BacklogOverflow);
+        }
+        self.push_bytes(&(payload.len() as u32).to_le_bytes());
+        self.push_bytes(payload);
+        Ok(())
+    }
+
+    fn push_bytes(&mut self, mut bytes: &[u8]) {
+        self.backlog_length += bytes.len();
+        while !bytes.is_empty() {
+            match self.outgoing.back_mut() {
+                Some(last) if !last.is_sealed && last.bytes.len() < MAX_SEGMENT_LENGTH => {
+                    let length = bytes.len().min(MAX_SEGMENT_LENGTH - last.bytes.len());
+                    last.bytes.extend_from_slice(&bytes[..length]);
+                    bytes = &bytes[length..];
+                }
+                _ => self.outgoing.push_back(OutgoingSegment {
+                    bytes: Vec::new(),
+                    state: SegmentState::Unsent,
+                    is_sealed: false,
+                }),
+            }
+        }
+    }
+
+    pub fn is_awaiting_reply(&self) -> bool {
+        !self.outgoing.is_empty()
+    }
+
+    /// Returns the next segment to send, if it has at most `max_length` bytes.
+    pub fn poll_segment(&mut self, now: Instant, max_length: usize) -> Option<Segment<'_>> {
+        let mut window = self.outgoing.iter_mut().take(self.window).enumerate();
+        let (index, segment) = window.find(|(_, segment)| segment.state == SegmentState::Unsent)?;
+        if segment.bytes.len() > max_length {
+            return None;
+        }
+        segment.state = SegmentState::SentAt(now);
+        segment.is_sealed = true;
+        Some(Segment {
+            channel: self.channel,
+            sequence: self.first_sequence.wrapping_add(index as u16),
+            bytes: &segment.bytes,
+        })
+    }
+
+    /// Queues every unacknowledged segment again that was sent at `latest_send_time` or earlier.
+    pub fn repeat_segments(&mut self, latest_send_time: Instant) {
+        let mut has_loss = false;
+        for segment in self.outgoing.iter_mut().take(MAX_WINDOW) {
+            if matches!(segment.state, SegmentState::SentAt(time) if time <= latest_send_time) {
+                segment.state = SegmentState::Unsent;
+                has_loss = true;
+            }
+        }
+        if has_loss {
+            self.window = (self.window / 2).max(MIN_WINDOW);
+        }
+    }
+
+    /// Returns whether this acknowledgement has emptied the backlog.
+    pub fn handle_acknowledgement(&mut self, acknowledgement: StreamAcknowledgement) -> bool {
+        let was_awaiting_reply = self.is_awaiting_reply();
+        for (index, segment) in self.outgoing.iter_mut().take(MAX_WINDOW).enumerate() {
+            let sequence = self.first_sequence.wrapping_add(index as u16);
+            let offset = sequence.wrapping_sub(acknowledgement.next_sequence) as i16;
+            let has_arrived = usize::try_from(offset).map_or(true, |offset| {
+                (acknowledgement.received_bits.get(offset / 64))
+                    .is_some_and(|bits| bits >> (offset % 64) & 1 != 0)
+            });
+            if has_arrived && segment.is_sealed {
+                segment.state = SegmentState::Acknowledged;
+            }
+        }
+        while let Some(segment) =
+            (self.outgoing).pop_front_if(|segment| segment.state == SegmentState::Acknowledged)
+        {
+            self.first_sequence = self.first_sequence.wrapping_add(1);
+            self.backlog_length -= segment.bytes.len();
+            self.window = (self.window + 1).min(MAX_WINDOW);
+        }
+        let is_drained = was_awaiting_reply && !self.is_awaiting_reply();
+        if is_drained {
+            self.outgoing = VecDeque::new();
+        }
+        is_drained
+    }
+
+    /// Returns the messages that `segment` completes.
+    pub fn handle_segment(&mut self, segment: Segment) -> Result<Vec<Vec<u8>>, DatagramError> {
+        self.is_acknowledgement_due = true;
+        let index = usize::from(segment.sequence.wrapping_sub(self.next_sequence));
+        if index < MAX_WINDOW {
+            self.incoming
+                .resize(self.incoming.len().max(index + 1), None);
+            self.incoming[index] = Some(segment.bytes.to_vec());
+        }
+        let mut messages = Vec::new();
+        self.take_messages(&mut messages)?;
+        while let Some(Some(bytes)) = self.incoming.pop_front_if(|bytes| bytes.is_some()) {
+            self.next_sequence = self.next_sequence.wrapping_add(1);
+            self.received_bytes.extend(bytes);
+            self.take_messages(&mut messages)?;
+        }
+        Ok(messages)
+    }
+
+    /// An excessive length prefix stays in `received_bytes`, and so blocks the stream for the session.
+    fn take_messages(&mut self, messages: &mut Vec<Vec<u8>>) -> Result<(), DatagramError> {
+        let mut remainder = self.received_bytes.as_slice();
+        while let Some((prefix, body)) = remainder.split_first_chunk() {
+            let length = u32::from_le_bytes(*prefix) as usize;
+            if length > MAX_RELIABLE_MESSAGE_LENGTH {
+                return Err(DatagramError::Malformed);
+            }
+            let Some((payload, tail)) = body.split_at_checked(length) else {
+                break;
+            };
+            messages.push(payload.to_vec());
+            remainder = tail;
+        }
+        if remainder.len() < self.received_bytes.len() {
+            self.received_bytes = remainder.to_vec();
+        }
+        Ok(())
+    }
+
+    pub fn poll_acknowledgement(&mut self) -> Option<StreamAcknowledgement> {
+        if !std::mem::take(&mut self.is_acknowledgement_due) {
+            return None;
+        }
+        let mut received_bits = [0; MAX_WINDOW / 64];
+        for (index, bytes) in self.incoming.iter().enumerate() {
+            received_bits[index / 64] |= u64::from(bytes.is_some()) << (index % 64);
+        }
+        Some(StreamAcknowledgement {
+            channel: self.channel,
+            next_sequence: self.next_sequence,
+            received_bits,
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rand::{Rng, SeedableRng};
+
+    #[test]
+    fn messages_arrive_once_and_in_order_despite_loss_and_reordering() {
+        let mut rng = rand_chacha::ChaCha12Rng::seed_from_u64(0);
+        let [mut sender, mut receiver] = [Channel::Log; 2].map(Stream::new);
+        sender.first_sequence = u16::MAX - 50;
+        receiver.next_sequence = sender.first_sequence;
+        let (mut expected, mut received) = (Vec::new(), Vec::new());
+        let (mut segments, mut acknowledgements) = (Vec::new(), Vec::new());
+        let mut is_drained = false;
+        for tick in 0..20_000 {
+            if tick < 3000 && rng.random_bool(0.1) {
+                let length = [0, 1, 30, 1146, 5000][rng.random_range(0..5)];
+                let payload = Vec::from_iter((0..length).map(|_| rng.random::<u8>()));
+                sender.push_message(&payload).unwrap();
+                expected.push(payload);
+                is_drained = false;
+            }
+            sender.repeat_segments(Instant(tick.max(20) - 20));
+            while let Some(segment) = sender.poll_segment(Instant(tick), MAX_SEGMENT_LENGTH) {
+                segments.push((segment.sequence, segment.bytes.to_vec()));
+            }
+            for (sequence, bytes) in
+                Vec::from_iter(segments.extract_if(.., |_| rng.random_bool(0.2)))
+            {
+                if rng.random_bool(0.7) {
+                    let segment = Segment {
+                        channel: Channel::Log,
+                        sequence,
+                        bytes: &bytes,
+                    };
+                    received.extend(receiver.handle_segment(segment).unwrap());
+                }
+            }
+            acknowledgements.extend(
+                receiver
+                    .poll_acknowledgement()
+                    .filter(|_| rng.random_bool(0.7)),
+            );
+            for acknowledgement in acknowledgements.extract_if(.., |_| rng.random_bool(0.2)) {
+                if sender.handle_acknowledgement(acknowledgement) {
+                    assert_eq!(received.len(), expected.len());
+                    is_drained = true;
+                }
+            }
+        }
+        assert!(is_drained && received == expected && sender.backlog_length == 0);
+    }
+
+    #[test]
+    fn excessive_length_prefix_does_not_grow_the_buffer() {
+        let mut receiver = Stream::new(Channel::Log);
+        for sequence in 0..100 {
+            let segment = Segment {
+                channel: Channel::Log,
+                sequence,
+                bytes: &[255; 100],
+            };
+            assert_eq!(
+                receiver.handle_segment(segment),
+                Err(DatagramError::Malformed)
+            );
+        }
+        assert_eq!(receiver.received_bytes.len(), 100);
+    }
+}

@@ -1,0 +1,121 @@
+//! A link to one neighbor, with the service messages that wait for it.
+
+use crate::flood::PeerFloodState;
+use crate::link::{Link, Stream};
+use crate::wire::frame::{Frame, MESSAGE_OVERHEAD};
+use crate::wire::stream::{MAX_STREAM_ACKNOWLEDGEMENT_LENGTH, SEGMENT_OVERHEAD};
+use nexbridge_types::service::PIGGYBACK_COUNT;
+use nexbridge_types::{Channel, Instant};
+use std::collections::VecDeque;
+
+struct Piggyback {
+    channel: Channel,
+    payload: Vec<u8>,
+    unsent_copy_count: u8,
+}
+
+pub struct Neighbor {
+    pub link: Link,
+    pub flood: PeerFloodState,
+    /// Unreliable messages.
+    pub outbox: VecDeque<(Channel, Vec<u8>)>,
+    piggybacks: Vec<Piggyback>,
+    /// Of the channels that this session has used.
+    streams: Vec<Stream>,
+    /// Whether the next `LinkUp` is the first of a session.
+    pub is_new_session: bool,
+}
+
+impl Neighbor {
+    pub fn new(link: Link) -> Self {
+        Self {
+            link,
+            flood: PeerFloodState::default(),
+            outbox: VecDeque::new(),
+            piggybacks: Vec::new(),
+            streams: Vec::new(),
+            is_new_session: true,
+        }
+    }
+
+    pub fn start_session(&mut self) {
+        self.flood = PeerFloodState::default();
+        self.streams.clear();
+        self.is_new_session = true;
+    }
+
+    pub fn discard_unreliable_messages(&mut self) {
+        self.outbox = VecDeque::new();
+        self.piggybacks.clear();
+    }
+
+    pub fn get_stream_mut(&mut self, channel: Channel) -> &mut Stream {
+        let index = self
+            .streams
+            .iter()
+            .position(|stream| stream.channel == channel);
+        let index = index.unwrap_or_else(|| {
+            self.streams.push(Stream::new(channel));
+            self.streams.len() - 1
+        });
+        &mut self.streams[index]
+    }
+
+    pub fn set_piggyback(&mut self, channel: Channel, payload: Vec<u8>) {
+        self.piggybacks.retain(|other| other.channel != channel);
+        self.piggybacks.push(Piggyback {
+            channel,
+            payload,
+            unsent_copy_count: PIGGYBACK_COUNT,
+        });
+    }
+
+    pub fn has_unacknowledged_segments(&self) -> bool {
+        self.streams.iter().any(Stream::is_awaiting_reply)
+    }
+
+    pub fn repeat_overdue_segments(&mut self, now: Instant) {
+        let timeout_us = self.link.liveness.get_reply_timeout().as_micros() as u64;
+        for stream in &mut self.streams {
+            stream.repeat_segments(Instant(now.0.saturating_sub(timeout_us)));
+        }
+    }
+
+    pub fn write_segments(&mut self, now: Instant, output: &mut &mut [u8]) {
+        for stream in &mut self.streams {
+            while let Some(segment) =
+                stream.poll_segment(now, output.len().saturating_sub(SEGMENT_OVERHEAD))
+            {
+                Frame::Segment(segment).encode(output);
+            }
+        }
+    }
+
+    /// Writes the frames that expect no reply: acknowledgements and unreliable messages.
+    pub fn write_unacknowledged_frames(&mut self, output: &mut &mut [u8]) {
+        for stream in &mut self.streams {
+            if output.len() >= MAX_STREAM_ACKNOWLEDGEMENT_LENGTH
+                && let Some(acknowledgement) = stream.poll_acknowledgement()
+            {
+                Frame::StreamAcknowledgement(acknowledgement).encode(output);
+            }
+        }
+        while let Some((channel, payload)) = (self.outbox)
+            .pop_front_if(|(_, payload)| payload.len() + MESSAGE_OVERHEAD <= output.len())
+        {
+            let payload = &payload;
+            Frame::Message { channel, payload }.encode(output);
+        }
+    }
+
+    pub fn write_piggybacks(&mut self, output: &mut &mut [u8]) {
+        self.piggybacks.retain_mut(|piggyback| {
+            let (channel, payload) = (piggyback.channel, &piggyback.payload);
+            if payload.len() + MESSAGE_OVERHEAD <= output.len() {
+                Frame::Message { channel, payload }.encode(output);
+                piggyback.unsent_copy_count -= 1;
+            }
+            piggyback.unsent_copy_count > 0
+        });
+    }
+}

@@ -1,0 +1,26 @@
+//! What a node keeps about an epoch that it has joined.
+
+use super::lanes::DispatchEpoch;
+use crate::wire::announcement::{Announcement, EpochId};
+use nexbridge_dispatch::Offer;
+use nexbridge_types::Instant;
+use nexbridge_types::manifest::Finish;
+
+pub struct OpenEpoch {
+    pub id: EpochId,
+    pub finish: Finish,
+    pub announcement: Announcement,
+    pub started_at: Instant,
+    pub earliest_started_at: Instant,
+    pub offer: Offer,
+    /// The id and the site count of the result that this node used when it joined.
+    pub previous_result: Option<(EpochId, u32)>,
+    pub engine: DispatchEpoch,
+    /// Set when the node's links have changed, after which the engine's link indexes are void.
+    pub is_detached: bool,
+    /// Whether this node has read the totals from its own engine.
+    pub is_collected: bool,
+    /// Whether this node changed the announcement's time or ballots. Every transfer then carries the
+    /// announcement, so that the change reaches the initiator with the gather.
+    pub is_time_supplied: bool,
+}

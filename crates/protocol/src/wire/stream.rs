@@ -1,0 +1,26 @@
+//! The frames of a reliable stream.
+
+use nexbridge_types::Channel;
+use serde::{Deserialize, Serialize};
+
+/// Upper bound of the length of a segment's frame without its `bytes`.
+pub const SEGMENT_OVERHEAD: usize = 7;
+pub const MAX_STREAM_ACKNOWLEDGEMENT_LENGTH: usize = 45;
+
+/// Consecutive bytes of a stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Segment<'a> {
+    pub channel: Channel,
+    /// Counts the stream's segments, and wraps.
+    pub sequence: u16,
+    pub bytes: &'a [u8],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StreamAcknowledgement {
+    pub channel: Channel,
+    /// The first segment that has not arrived.
+    pub next_sequence: u16,
+    /// Bit `i` is set if segment `next_sequence + i` has arrived.
+    pub received_bits: [u64; 4],
+}
