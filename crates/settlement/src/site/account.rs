@@ -1,0 +1,209 @@
+//! A site's durable state: its newest acknowledged receipt, the pending one, and the readings since.
+
+use super::draft::Draft;
+use super::meter::{Limits, read_registers};
+use super::recorder::Recorder;
+use crate::store::{Gap, Migration, StoreRequest, StoredState};
+use crate::{
+    AcknowledgedReceipt, Acknowledgement, Amount, Certified, Entry, Header, Interval, Opening,
+    Receipt, Sample, Schedule, Sequence, Statement, StatementKey,
+};
+use nexbridge_types::{BatteryReading, FleetTime, SecretKey, Signed};
+
+struct SavedReceipt {
+    acknowledgement: Acknowledgement,
+    statement_key: StatementKey,
+    /// `None` if the site has lost both its disk and the secret that sealed it.
+    statement: Option<Statement>,
+}
+
+impl SavedReceipt {
+    fn new(entry: &Entry) -> Self {
+        let statement = entry.open_statement();
+        if statement.is_none() {
+            log::error!(
+                "receipt {} was sealed with another key; its period needs a manual close",
+                entry.get_sequence()
+            );
+        }
+        let acknowledgement = entry.acknowledgement.as_ref();
+        Self {
+            acknowledgement: acknowledgement.expect("the entry is saved").value,
+            statement_key: entry.statement_key,
+            statement,
+        }
+    }
+}
+
+pub(super) struct Account {
+    schedule: Schedule,
+    pub limits: Limits,
+    saved: Option<SavedReceipt>,
+    pending: Option<Entry>,
+    /// `None` until there is a sample to start from.
+    pub recorder: Option<Recorder>,
+    /// Whether the meter has been read since it started from a stored sample.
+    pub is_meter_current: bool,
+    migration: Option<Migration>,
+    /// Changes for the next store request.
+    unstored: StoreRequest,
+}
+
+impl Account {
+    pub fn new(state: StoredState, schedule: Schedule, limits: Limits) -> Self {
+        let saved = state.last_saved.as_ref().map(SavedReceipt::new);
+        let pending_sample = (state.pending.as_ref().and_then(Entry::open_statement))
+            .map(|statement| statement.last_sample);
+        let start = match &saved {
+            Some(saved) => (saved.statement.as_ref())
+                .map(|statement| statement.last_sample)
+                .or(state.readings.first().map(|reading| reading.start))
+                .map(|sample| (sample, saved.acknowledgement.next_interval)),
+            None => pending_sample
+                .or(state.migration.map(|migration| migration.last_sample))
+                .map(|sample| (sample, schedule.get_interval(sample.time))),
+        };
+        Self {
+            schedule,
+            limits,
+            saved,
+            pending: state.pending,
+            recorder: start
+                .map(|(sample, interval)| Recorder::new(sample, interval, &state.readings, limits)),
+            is_meter_current: false,
+            migration: state.migration,
+            unstored: StoreRequest::default(),
+        }
+    }
+
+    pub fn get_acknowledgement(&self) -> Option<&Acknowledgement> {
+        self.saved.as_ref().map(|saved| &saved.acknowledgement)
+    }
+
+    pub fn get_pending_receipt(&self) -> Option<&Signed<Receipt>> {
+        self.pending.as_ref().map(|entry| &entry.receipt)
+    }
+
+    pub fn handle_reading(&mut self, time: FleetTime, reading: &BatteryReading) {
+        let recorder = self.recorder.get_or_insert_with(|| {
+            let registers = read_registers(reading);
+            let next_interval = (self.saved.as_ref()).map_or(
+                self.schedule.get_interval(time),
+                |saved| saved.acknowledgement.next_interval,
+            );
+            Recorder::new(Sample { time, registers }, next_interval, &[], self.limits)
+        });
+        recorder.handle_reading(time, reading, self.limits);
+        self.is_meter_current = true;
+    }
+
+    /// Returns `None` unless the site has no receipt and knows its registers.
+    pub fn build_opening_draft(&self) -> Option<Draft> {
+        let recorder = (self.recorder.as_ref()).filter(|_| self.saved.is_none())?;
+        let balance = (self.migration).map_or(Amount::ZERO, |migration| migration.balance);
+        Some(Draft::new_opening(recorder.get_billed_sample(), balance))
+    }
+
+    /// `headers` follow the newest acknowledged receipt. Returns `None` if the registers are unknown.
+    pub fn build_draft(&mut self, headers: Vec<Certified<Header>>) -> Option<Draft> {
+        let (saved, recorder) = (self.saved.as_ref()?, self.recorder.as_mut()?);
+        let acknowledgement = saved.acknowledgement;
+        let first_header = headers[0].value;
+        assert_eq!(first_header.interval, acknowledgement.next_interval);
+        let intervals = first_header.interval..first_header.interval + headers.len() as Interval;
+        // A header proves that its interval has ended, even if this site's clock is behind.
+        recorder.advance_to(intervals.end);
+        let (metered, last_sample) = recorder.list_metered(intervals);
+        let weight_kwh = acknowledgement.next_weight_kwh;
+        let balance = (headers.iter().zip(&metered))
+            .map(|(header, &metered)| header.value.compute_position(weight_kwh, metered).amount)
+            .sum();
+        let previous = saved.statement.as_ref();
+        let period_total = if first_header.period == acknowledgement.period {
+            previous.and_then(|statement| statement.period_total)
+        } else {
+            Some(Opening::default())
+        };
+        Some(Draft {
+            sequence: acknowledgement.sequence + 1,
+            headers,
+            balance,
+            statement: Statement {
+                weight_kwh,
+                metered,
+                last_sample,
+                position: previous.map_or(Amount::ZERO, |statement| statement.position),
+                period_total,
+                previous_key: saved.statement_key,
+                ..Statement::default()
+            },
+            is_final: false,
+        })
+    }
+
+    pub fn set_pending_entry(&mut self, entry: Entry) {
+        assert!(self.pending.is_none());
+        self.unstored.entries.push(entry.clone());
+        self.pending = Some(entry);
+    }
+
+    /// Adopts `saved` even over the site's own pending receipt. Returns false if it is not newer than
+    /// the last one adopted.
+    pub fn adopt_receipt(&mut self, saved: &AcknowledgedReceipt, secret: &SecretKey) -> bool {
+        let acknowledgement = saved.acknowledgement.value;
+        let last_sequence = self.get_acknowledgement().map(|last| last.sequence);
+        if Some(acknowledgement.sequence) <= last_sequence {
+            return false;
+        }
+        let entry = match self.pending.take() {
+            Some(own) if own.receipt.value == saved.receipt.value => Entry {
+                receipt: saved.receipt.clone(),
+                acknowledgement: Some(saved.acknowledgement.clone()),
+                ..own
+            },
+            _ => {
+                let key = saved.receipt.value.statement.derive_key(secret);
+                Entry::from_acknowledged(saved.clone(), key)
+            }
+        };
+        let saved = SavedReceipt::new(&entry);
+        let next_interval = acknowledgement.next_interval;
+        let billed = match &saved.statement {
+            Some(statement) => Some(statement.last_sample),
+            None => (self.recorder.as_ref()).and_then(|recorder| recorder.find_start(next_interval)),
+        };
+        match (&mut self.recorder, billed) {
+            (Some(recorder), Some(billed)) => {
+                self.is_meter_current &= recorder.rebase(billed, next_interval, self.limits);
+            }
+            (recorder, _) => {
+                *recorder = billed.map(|billed| Recorder::new(billed, next_interval, &[], self.limits));
+                self.is_meter_current = false;
+            }
+        }
+        self.saved = Some(saved);
+        self.unstored.entries.push(entry);
+        true
+    }
+
+    /// Stores the receipt that `gap` names.
+    pub fn restore_receipt(&mut self, saved: AcknowledgedReceipt, gap: Gap, secret: &SecretKey) {
+        let statement = &saved.receipt.value.statement;
+        let own_key = statement.derive_key(secret);
+        let key = statement.open(&own_key).map_or(gap.statement_key, |_| own_key);
+        (self.unstored.entries).push(Entry::from_acknowledged(saved, key));
+    }
+
+    pub fn request_entry(&mut self, sequence: Sequence) {
+        self.unstored.read_sequence = Some(sequence);
+    }
+
+    pub fn take_store_request(&mut self) -> Option<StoreRequest> {
+        let mut request = std::mem::take(&mut self.unstored);
+        if let Some(recorder) = &mut self.recorder {
+            request.readings = recorder.take_unstored_readings();
+        }
+        let has_changes = !request.readings.is_empty() || !request.entries.is_empty();
+        (has_changes || request.read_sequence.is_some()).then_some(request)
+    }
+}

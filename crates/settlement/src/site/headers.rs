@@ -1,0 +1,63 @@
+//! The headers that a site has received and not yet settled.
+
+use crate::{Certified, Header, Interval, MAX_RECEIPT_INTERVAL_COUNT};
+use nexbridge_types::Instant;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// Enough for two receipts, so that a site fetches the next one's while it waits for an acknowledgement.
+const MAX_HEADER_COUNT: usize = 2 * MAX_RECEIPT_INTERVAL_COUNT as usize;
+/// By then the neighbors are about to give up on a site that has not started to mix.
+const MAX_START_DELAY: Duration = Duration::from_millis(700);
+
+#[derive(Default)]
+pub(super) struct HeaderBuffer {
+    headers: BTreeMap<Interval, Certified<Header>>,
+    /// The highest interval with a header, and when that arrived.
+    newest: Option<(Interval, Instant)>,
+}
+
+pub(super) enum HeaderBatch {
+    /// No interval is unsettled.
+    Empty,
+    /// The headers from this interval on must be fetched.
+    Missing(Interval),
+    Complete(Vec<Certified<Header>>),
+}
+
+impl HeaderBuffer {
+    pub fn insert_header(&mut self, now: Instant, header: Certified<Header>) {
+        let interval = header.value.interval;
+        if self.newest.is_none_or(|(newest, _)| interval > newest) {
+            self.newest = Some((interval, now));
+        }
+        self.headers.insert(interval, header);
+        if self.headers.len() > MAX_HEADER_COUNT {
+            self.headers.pop_last();
+        }
+    }
+
+    /// Returns the headers of the receipt that starts at `first_interval`, and drops earlier ones.
+    pub fn find_batch(&mut self, first_interval: Interval) -> HeaderBatch {
+        (self.headers).retain(|&interval, _| interval >= first_interval);
+        let Some((newest, _)) = self.newest.filter(|(newest, _)| *newest >= first_interval) else {
+            return HeaderBatch::Empty;
+        };
+        let mut batch = Vec::new();
+        for interval in (first_interval..=newest).take(MAX_RECEIPT_INTERVAL_COUNT as usize) {
+            let Some(header) = self.headers.get(&interval) else {
+                return HeaderBatch::Missing(interval);
+            };
+            batch.push(header.clone());
+            if header.value.is_period_end {
+                break;
+            }
+        }
+        HeaderBatch::Complete(batch)
+    }
+
+    /// Whether the neighbors are starting the clearing of `interval`.
+    pub fn is_clearing_open(&self, now: Instant, interval: Interval) -> bool {
+        (self.newest).is_some_and(|(newest, time)| newest == interval && now - time <= MAX_START_DELAY)
+    }
+}

@@ -1,0 +1,45 @@
+//! Integrates power readings, to bound the energy that a discontinuous register has not shown.
+
+use derive_more::{AddAssign, Sub};
+use std::ops::RangeInclusive;
+
+const MS_PER_HOUR: f64 = 3_600_000.0;
+/// Readings that are further apart say nothing about the power between them.
+const MAX_READING_GAP_MS: u64 = 3_000;
+/// Covers the disagreement between a device's power and energy registers.
+const RELATIVE_ERROR: f64 = 0.1;
+const ROUNDING_WH: f64 = 2.0;
+
+/// The energy in one direction, in watt-hours.
+#[derive(Clone, Copy, Debug, Default, AddAssign, Sub)]
+pub(super) struct Estimate {
+    likely: f64,
+    low: f64,
+    high: f64,
+}
+
+impl Estimate {
+    /// `powers_w` are the readings at both ends of `elapsed_ms`, in the register's direction.
+    pub fn new(powers_w: Option<[i64; 2]>, elapsed_ms: u64, max_power_w: i64) -> Self {
+        let to_wh = |power_w: i64| power_w.max(0) as f64 * elapsed_ms as f64 / MS_PER_HOUR;
+        match powers_w.filter(|_| elapsed_ms <= MAX_READING_GAP_MS) {
+            Some([first, second]) => Self {
+                likely: (to_wh(first) + to_wh(second)) / 2.0,
+                low: to_wh(first.min(second)) * (1.0 - RELATIVE_ERROR),
+                high: to_wh(first.max(second)) * (1.0 + RELATIVE_ERROR),
+            },
+            None => Self {
+                high: to_wh(max_power_w),
+                ..Self::default()
+            },
+        }
+    }
+
+    pub fn get_likely_wh(self) -> i64 {
+        self.likely.round() as i64
+    }
+
+    pub fn get_range_wh(self) -> RangeInclusive<i64> {
+        (self.low - ROUNDING_WH).max(0.0) as i64..=(self.high + ROUNDING_WH) as i64
+    }
+}

@@ -1,0 +1,175 @@
+//! Divides metered energy into intervals.
+//!
+//! The invariant: the readings form a chain from the last billed sample, in which each starts at its
+//! predecessor's end. So whatever a disk loses, no energy is skipped or billed twice.
+
+use super::meter::{Limits, Meter};
+use crate::{Interval, Reading, Registers, Sample};
+use nexbridge_types::{BatteryReading, FleetTime};
+use std::ops::Range;
+
+/// A meter that is reset while the site is down loses the energy of at most this time.
+const STORE_PERIOD_MS: u64 = 30_000;
+
+pub(super) struct Recorder {
+    /// The end of the last acknowledged receipt.
+    billed: Sample,
+    /// Sorted by interval, and never empty. The last is open.
+    readings: Vec<Reading>,
+    meter: Meter,
+    /// The open reading as it was last handed to the store.
+    stored: Reading,
+    /// Whether the store lacks the readings from this interval on.
+    unstored_interval: Option<Interval>,
+}
+
+fn build_empty_reading(interval: Interval, sample: Sample) -> Reading {
+    Reading {
+        interval,
+        start: sample,
+        end: sample,
+        metered: Registers::default(),
+    }
+}
+
+/// Returns the reading between two samples, if the registers can have counted from one to the other.
+fn connect_samples(interval: Interval, start: Sample, end: Sample, limits: Limits) -> Option<Reading> {
+    let elapsed_ms = end.time.0.checked_sub(start.time.0)?;
+    let metered = end.registers - start.registers;
+    let is_plausible = limits.is_plausible(metered.discharged_wh, elapsed_ms)
+        && limits.is_plausible(metered.charged_wh, elapsed_ms);
+    is_plausible.then_some(Reading {
+        interval,
+        start,
+        end,
+        metered,
+    })
+}
+
+/// Chains `readings` from `billed`. They may come from an older or newer disk than `billed` did.
+fn build_chain(
+    billed: Sample,
+    next_interval: Interval,
+    readings: &[Reading],
+    limits: Limits,
+) -> Vec<Reading> {
+    let mut chain = vec![build_empty_reading(next_interval, billed)];
+    for reading in readings.iter().filter(|reading| reading.interval >= next_interval) {
+        let last = chain.last_mut().expect("the chain starts with one reading");
+        // Energy of unknown time gets the price of the earliest interval that it may belong to.
+        if let Some(gap) = connect_samples(last.interval, last.end, reading.start, limits) {
+            last.end = gap.end;
+            last.metered += gap.metered;
+        }
+        let connected = if reading.start == last.end {
+            Some(*reading)
+        } else {
+            connect_samples(reading.interval, last.end, reading.end, limits)
+        };
+        match connected {
+            Some(reading) if reading.interval == last.interval => {
+                last.end = reading.end;
+                last.metered += reading.metered;
+            }
+            connected => chain.extend(connected),
+        }
+    }
+    chain
+}
+
+impl Recorder {
+    /// `next_interval` is the first interval after `billed`.
+    pub fn new(billed: Sample, next_interval: Interval, stored: &[Reading], limits: Limits) -> Self {
+        let readings = build_chain(billed, next_interval, stored, limits);
+        let open = readings[readings.len() - 1];
+        Self {
+            billed,
+            meter: Meter::new(open.end),
+            stored: open,
+            unstored_interval: (readings != stored).then_some(next_interval),
+            readings,
+        }
+    }
+
+    /// Continues after an acknowledged receipt. Returns whether the meter has kept its newest sample.
+    pub fn rebase(&mut self, billed: Sample, next_interval: Interval, limits: Limits) -> bool {
+        let mut rebased = Self::new(billed, next_interval, &self.readings, limits);
+        if self.readings.ends_with(&rebased.readings) {
+            self.billed = billed;
+            self.readings = rebased.readings;
+            return true;
+        }
+        let is_meter_kept = rebased.meter.get_sample() == self.meter.get_sample();
+        if is_meter_kept {
+            std::mem::swap(&mut rebased.meter, &mut self.meter);
+        }
+        *self = rebased;
+        is_meter_kept
+    }
+
+    pub fn get_billed_sample(&self) -> Sample {
+        self.billed
+    }
+
+    /// Returns the earliest sample that is known to follow the intervals before `interval`.
+    pub fn find_start(&self, interval: Interval) -> Option<Sample> {
+        let reading = self.readings.iter().find(|reading| reading.interval >= interval)?;
+        Some(reading.start)
+    }
+
+    pub fn get_open_interval(&self) -> Interval {
+        self.readings[self.readings.len() - 1].interval
+    }
+
+    /// Adds the energy up to `reading` to the open interval.
+    pub fn handle_reading(&mut self, time: FleetTime, reading: &BatteryReading, limits: Limits) {
+        let previous_total = self.meter.get_total();
+        self.meter.handle_reading(time, reading, limits);
+        let open = self.readings.last_mut().expect("a reading is open");
+        open.metered += self.meter.get_total() - previous_total;
+        open.end = self.meter.get_sample();
+        let stored = self.stored;
+        let is_discontinuous =
+            open.metered - stored.metered != open.end.registers - stored.end.registers;
+        let is_due = open.metered != stored.metered
+            && open.end.time.0 >= stored.end.time.0 + STORE_PERIOD_MS;
+        if is_discontinuous || is_due {
+            self.store_open_reading();
+        }
+    }
+
+    /// Closes the intervals before `interval`.
+    pub fn advance_to(&mut self, interval: Interval) {
+        if interval > self.get_open_interval() {
+            self.store_open_reading();
+            (self.readings).push(build_empty_reading(interval, self.meter.get_sample()));
+        }
+    }
+
+    pub fn store_open_reading(&mut self) {
+        let interval = self.get_open_interval();
+        self.unstored_interval.get_or_insert(interval);
+    }
+
+    pub fn take_unstored_readings(&mut self) -> Vec<Reading> {
+        let Some(interval) = self.unstored_interval.take() else {
+            return Vec::new();
+        };
+        self.stored = self.readings[self.readings.len() - 1];
+        let index = (self.readings).partition_point(|reading| reading.interval < interval);
+        self.readings[index..].to_vec()
+    }
+
+    /// Returns the energy of each of `intervals`, which are the first unbilled ones, and the last sample.
+    pub fn list_metered(&self, intervals: Range<Interval>) -> (Vec<Registers>, Sample) {
+        assert!(intervals.end <= self.get_open_interval());
+        let mut metered = vec![Registers::default(); intervals.len()];
+        let mut last_sample = self.billed;
+        for reading in self.readings.iter().take_while(|reading| reading.interval < intervals.end) {
+            assert_eq!(reading.start, last_sample);
+            metered[(reading.interval - intervals.start) as usize] = reading.metered;
+            last_sample = reading.end;
+        }
+        (metered, last_sample)
+    }
+}
