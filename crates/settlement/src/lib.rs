@@ -11,6 +11,7 @@ mod header;
 mod period_opening;
 mod reading;
 mod receipt;
+pub mod rows;
 mod schedule;
 mod statement;
 pub mod store;

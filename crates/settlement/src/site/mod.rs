@@ -1,0 +1,26 @@
+//! Settlement at a site.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `meter`, `recorder` | Turn battery readings into energy per interval |
+//! | `account`, `draft` | Hold the newest receipts, and build the next |
+//! | `headers` | Buffers the headers of unsettled intervals |
+//! | `clearing`, `masks`, `wire` | Mix the balance with the neighbors, and sign the links |
+//! | `retirement` | Decides whether a receipt is final |
+//! | `machine` | [`SiteSettlement`], which connects them to the store and the gateways |
+
+mod account;
+mod clearing;
+mod draft;
+mod headers;
+mod machine;
+mod masks;
+mod meter;
+mod recorder;
+mod retirement;
+mod wire;
+
+pub use clearing::EXCHANGE_COUNT;
+pub use machine::SiteSettlement;
+pub use masks::build_mix_settings;
+pub use wire::{ClearingMessage, ClearingStep};
