@@ -9,6 +9,7 @@
 mod balance;
 mod blend;
 mod charge_filter;
+pub mod commission;
 mod controller;
 mod device;
 mod health;

@@ -3,6 +3,7 @@
 use crate::Power;
 use serde::{Deserialize, Serialize};
 use std::fmt;
+use std::ops::RangeInclusive;
 
 /// An inverter as commissioning measured it. In a steady state, the meter reads
 /// `gain * setpoint + offset_w`, plus noise.
@@ -10,18 +11,39 @@ use std::fmt;
 pub struct InverterProfile {
     pub gain: f64,
     pub offset_w: f64,
-    /// The standard deviation of one reading, including its rounding.
+    /// The standard deviation of one reading, without its rounding.
     pub noise_w: f64,
-    /// The time from a write until the power starts to move.
-    pub dead_time_s: f64,
-    /// The mean delay of the response after the dead time.
-    pub lag_s: f64,
-    /// Whether the response is a first-order lag whose `lag_s` is precise enough for overdrive.
-    pub is_first_order: bool,
-    /// `None` if the test steps met no ramp limit.
-    pub ramp_w_per_s: Option<f64>,
     /// The time between two updates of the power register.
     pub refresh_s: f64,
+    /// The mean delay from a write to the power, without the time of a ramp.
+    pub delay_s: f64,
+    /// The time from a write until every reading is within the noise, without the time of a ramp.
+    pub settling_time_s: f64,
+    /// `None` if the test steps met no ramp limit.
+    pub ramp_w_per_s: Option<f64>,
+    /// The time constant, if the response is a first-order lag and was measured precisely.
+    pub first_order_lag_s: Option<f64>,
+    /// The magnitudes beyond which a larger setpoint yielded no more.
+    pub max_charge_w: Option<Power>,
+    pub max_discharge_w: Option<Power>,
+}
+
+impl InverterProfile {
+    /// The gains that commissioning accepts.
+    pub const GAIN_RANGE: RangeInclusive<f64> = 0.9..=1.1;
+    /// The longest settling time that commissioning accepts.
+    pub const MAX_SETTLING_TIME_S: f64 = 20.0;
+
+    /// Whether the values are within the ranges that commissioning produces. A stored profile may not be.
+    pub fn is_valid(&self) -> bool {
+        let times_s = [self.refresh_s, self.delay_s, self.settling_time_s];
+        Self::GAIN_RANGE.contains(&self.gain)
+            && self.offset_w.is_finite()
+            && (0.0..f64::MAX).contains(&self.noise_w)
+            && self.ramp_w_per_s.is_none_or(|rate| rate > 0.0)
+            && (times_s.into_iter().chain(self.first_order_lag_s))
+                .all(|time_s| (0.0..=Self::MAX_SETTLING_TIME_S).contains(&time_s))
+    }
 }
 
 /// Why a site is derated, out of service or latched off.

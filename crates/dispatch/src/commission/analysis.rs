@@ -1,0 +1,228 @@
+//! Derives an inverter's profile from the readings of the test steps.
+
+use super::step::{Register, Step, estimate_noise};
+use nexbridge_types::Power;
+use nexbridge_types::inverter::InverterProfile;
+use std::f64::consts::E;
+
+/// Covers steps beyond those of the test, and a busier host.
+const SETTLING_FACTOR: f64 = 1.25;
+/// The part of a step whose samples give its dynamics. The early and the late samples meet at the middle value.
+const FIT_FRACTIONS: [f64; 3] = [0.05, 0.6, 0.95];
+/// The early and the late time constant of a first-order lag agree within this share, less twice the
+/// standard error of their difference. Those of a critically damped second-order lag differ by 40%.
+const MAX_LAG_DISAGREEMENT: f64 = 0.15;
+/// A power that is short of the fitted line by less than this share is no limit.
+const MIN_LIMIT_SHORTFALL: f64 = 0.01;
+const MIN_FIT_POINT_COUNT: usize = 4;
+
+/// A least-squares fit of `y = intercept + slope * x`.
+struct Line {
+    intercept: f64,
+    slope: f64,
+    slope_error: f64,
+    /// The root mean square of the residuals.
+    residual: f64,
+}
+
+impl Line {
+    /// Returns `None` unless `points` has two different values of `x`.
+    fn fit(points: impl Iterator<Item = (f64, f64)> + Clone) -> Option<Self> {
+        let count = points.clone().count() as f64;
+        let compute_mean = |get_term: &dyn Fn(f64, f64) -> f64| {
+            points.clone().map(|(x, y)| get_term(x, y)).sum::<f64>() / count
+        };
+        let (mean_x, mean_y) = (compute_mean(&|x, _| x), compute_mean(&|_, y| y));
+        let variance = compute_mean(&|x, _| (x - mean_x).powi(2));
+        let slope = compute_mean(&|x, y| (x - mean_x) * (y - mean_y)) / variance;
+        let intercept = mean_y - slope * mean_x;
+        let residual = compute_mean(&|x, y| (y - intercept - slope * x).powi(2)).sqrt();
+        slope.is_finite().then(|| Self {
+            intercept,
+            slope,
+            slope_error: residual / (variance * (count - 2.0)).sqrt(),
+            residual,
+        })
+    }
+
+    fn evaluate(&self, x: f64) -> f64 {
+        self.intercept + self.slope * x
+    }
+}
+
+/// A sample during a step's transient.
+#[derive(Clone, Copy)]
+struct Progress {
+    time_s: f64,
+    /// The part of the step that is complete, and the same in W.
+    fraction: f64,
+    distance_w: f64,
+}
+
+/// Returns `None` if no larger setpoint yielded more power. `rating_w` is the larger rating.
+pub(super) fn build_profile(
+    steps: &[Step],
+    register: &Register,
+    rating_w: f64,
+) -> Option<InverterProfile> {
+    // A register that only alternates between two values has no noise beyond its rounding.
+    let noise_w = (estimate_noise(steps).powi(2) - register.step_w.powi(2) / 2.0)
+        .max(0.0)
+        .sqrt();
+    let register = &Register {
+        noise_w,
+        ..*register
+    };
+    let line = fit_steady_state(steps, register)?;
+    let [max_charge_w, max_discharge_w] =
+        [-1.0, 1.0].map(|sign| find_limit(steps, register, &line, sign));
+    let progress = list_progress(steps, register);
+    let lag_fit = fit_lag(progress.iter());
+    let ramp_fit = fit_progress(progress.iter(), |point| point.distance_w).filter(|ramp| {
+        ramp.slope > 3.0 * ramp.slope_error
+            && lag_fit
+                .as_ref()
+                .is_none_or(|lag| ramp.residual < lag.residual)
+    });
+    let ramp_w_per_s = ramp_fit.as_ref().map(|ramp| ramp.slope.recip());
+    let delay_s = (ramp_fit.as_ref()).map_or_else(
+        || measure_delay(steps, register),
+        |ramp| ramp.intercept.max(0.0),
+    );
+    let settling_time_s =
+        measure_settling_time(steps, register, ramp_w_per_s).max(delay_s + register.refresh_s);
+    Some(InverterProfile {
+        gain: line.slope,
+        offset_w: line.intercept,
+        noise_w,
+        refresh_s: register.refresh_s,
+        delay_s,
+        settling_time_s: SETTLING_FACTOR * settling_time_s,
+        ramp_w_per_s,
+        first_order_lag_s: (lag_fit.map(|lag| lag.slope))
+            .filter(|lag_s| ramp_fit.is_none() && is_first_order(&progress, *lag_s)),
+        max_charge_w: max_charge_w.filter(|limit| (limit.0 as f64) < rating_w),
+        max_discharge_w: max_discharge_w.filter(|limit| (limit.0 as f64) < rating_w),
+    })
+}
+
+/// Fits the setpoints that no limit has clipped: those that a larger one exceeded.
+fn fit_steady_state(steps: &[Step], register: &Register) -> Option<Line> {
+    let is_exceeded = |step: &Step, sign: f64| {
+        let power_w = step.compute_settled_power();
+        steps.iter().any(|other| {
+            sign * (other.setpoint_w - step.setpoint_w) > 0.0
+                && sign * (other.compute_settled_power() - power_w)
+                    > register.get_threshold_w() / 2.0
+        })
+    };
+    let unclipped = (steps.iter()).filter(|step| is_exceeded(step, 1.0) && is_exceeded(step, -1.0));
+    let points: Vec<_> = unclipped
+        .flat_map(|step| {
+            (step.get_plateau().iter()).map(|sample| (step.setpoint_w, sample.power_w))
+        })
+        .collect();
+    let mut line = Line::fit(points.iter().copied())?;
+    // An exact device gets exact setpoints, instead of a fit of the register's rounding.
+    if points
+        .iter()
+        .all(|(setpoint_w, power_w)| (power_w - setpoint_w).abs() <= register.step_w)
+    {
+        (line.intercept, line.slope) = (0.0, 1.0);
+    }
+    Some(line)
+}
+
+/// Returns the magnitude of the power at the largest setpoint of `sign`, if it is short of `line`.
+fn find_limit(steps: &[Step], register: &Register, line: &Line, sign: f64) -> Option<Power> {
+    let largest = (steps.iter().filter(|step| sign * step.setpoint_w > 0.0))
+        .max_by(|left, right| left.setpoint_w.abs().total_cmp(&right.setpoint_w.abs()))?;
+    let magnitude_w = sign * largest.compute_settled_power();
+    // A device with a gain above 1 may stop at its rating.
+    let expected_w = (sign * line.evaluate(largest.setpoint_w)).min(largest.setpoint_w.abs());
+    let threshold_w = (MIN_LIMIT_SHORTFALL * expected_w).max(register.get_threshold_w() / 2.0);
+    (magnitude_w < expected_w - threshold_w).then_some(Power(magnitude_w.max(0.0) as i64))
+}
+
+/// Yields each step after the first with its initial and its settled power.
+fn list_transitions(steps: &[Step]) -> impl Iterator<Item = (&Step, f64, f64)> {
+    (steps.windows(2)).map(|pair| {
+        let [initial_w, final_w] = [&pair[0], &pair[1]].map(Step::compute_settled_power);
+        (&pair[1], initial_w, final_w)
+    })
+}
+
+/// Returns the samples that are clear of the noise at both ends of their steps.
+fn list_progress(steps: &[Step], register: &Register) -> Vec<Progress> {
+    let threshold_w = register.get_threshold_w();
+    let points = list_transitions(steps).flat_map(|(step, initial_w, final_w)| {
+        step.get_transient().iter().filter_map(move |sample| {
+            let distance_w = (sample.power_w - initial_w).abs();
+            let fraction = (sample.power_w - initial_w) / (final_w - initial_w);
+            let is_usable = (FIT_FRACTIONS[0]..=FIT_FRACTIONS[2]).contains(&fraction)
+                && distance_w.min((final_w - sample.power_w).abs()) > threshold_w;
+            is_usable.then_some(Progress {
+                time_s: sample.time_s,
+                fraction,
+                distance_w,
+            })
+        })
+    });
+    points.collect()
+}
+
+/// Fits the time as a linear function of `get_x`.
+fn fit_progress<'a>(
+    points: impl Iterator<Item = &'a Progress> + Clone,
+    get_x: fn(&Progress) -> f64,
+) -> Option<Line> {
+    (points.clone().count() >= MIN_FIT_POINT_COUNT)
+        .then(|| Line::fit(points.map(|point| (get_x(point), point.time_s))))?
+}
+
+/// For a first-order lag, the slope is the time constant and the intercept is the dead time.
+fn fit_lag<'a>(points: impl Iterator<Item = &'a Progress> + Clone) -> Option<Line> {
+    fit_progress(points, |point| -(-point.fraction).ln_1p())
+}
+
+fn is_first_order(points: &[Progress], lag_s: f64) -> bool {
+    let early = fit_lag(
+        points
+            .iter()
+            .filter(|point| point.fraction < FIT_FRACTIONS[1]),
+    );
+    let late = fit_lag(
+        points
+            .iter()
+            .filter(|point| point.fraction >= FIT_FRACTIONS[1]),
+    );
+    early.zip(late).is_some_and(|(early, late)| {
+        (early.slope - late.slope).abs() + 2.0 * early.slope_error.hypot(late.slope_error)
+            < MAX_LAG_DISAGREEMENT * lag_s
+    })
+}
+
+/// Returns the earliest time at which a reading showed the part of a step that takes one time constant.
+fn measure_delay(steps: &[Step], register: &Register) -> f64 {
+    let times_s = list_transitions(steps).filter_map(|(step, initial_w, final_w)| {
+        let change_w = (final_w - initial_w).abs();
+        let sample =
+            (step.samples.iter()).find(|sample| (sample.power_w - final_w).abs() < change_w / E);
+        Some(sample?.time_s).filter(|_| change_w > 2.0 * register.get_threshold_w())
+    });
+    times_s.reduce(f64::min).unwrap_or(0.0)
+}
+
+/// Returns the latest time at which the readings of a step settled. The steps may have missed the least
+/// favorable phase of the refresh.
+fn measure_settling_time(steps: &[Step], register: &Register, ramp_w_per_s: Option<f64>) -> f64 {
+    let threshold_w = 4.5 * register.noise_w + register.step_w / 2.0;
+    let times_s = list_transitions(steps).map(|(step, initial_w, final_w)| {
+        let last_index = (step.samples[..=step.get_transient().len()].iter())
+            .rposition(|sample| (sample.power_w - final_w).abs() > threshold_w);
+        let settled_at_s = (last_index.and_then(|index| step.samples.get(index + 1)))
+            .map_or(0.0, |sample| sample.time_s);
+        settled_at_s - ramp_w_per_s.map_or(0.0, |rate| (final_w - initial_w).abs() / rate)
+    });
+    times_s.fold(0.0, f64::max) + register.refresh_s / 2.0
+}

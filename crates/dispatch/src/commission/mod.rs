@@ -1,0 +1,405 @@
+//! Measures an inverter with steps of growing size, and checks that the controller can run it.
+//!
+//! The procedure sees only what a site sees: the readings and their times. The caller writes what
+//! [`Commissioning::poll_write`] returns and polls at [`Commissioning::get_next_poll_time`], until
+//! there is an outcome. The last write is 0 W. `journal/commissioning.md` has the alternatives.
+
+mod analysis;
+mod check;
+mod energy;
+mod step;
+
+pub use check::{Check, CheckKind};
+
+use energy::EnergyCheck;
+use nexbridge_types::inverter::InverterProfile;
+use nexbridge_types::{BatteryReading, Instant, Nameplate, Power};
+use std::collections::VecDeque;
+use std::time::Duration;
+use step::{MAX_REFRESH_S, Register, Sample, Step, estimate_noise};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// A slow register is polled this many times per refresh period.
+const POLLS_PER_REFRESH: f64 = 20.0;
+const MAX_RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
+/// Shares of the larger rating.
+const DEFAULT_TEST_SHARE: f64 = 0.2;
+const MAX_FIRST_SETPOINT_SHARE: f64 = 0.05;
+const MAX_OFFSET_SHARE: f64 = 0.02;
+const MAX_NOISE_SHARE: f64 = 0.01;
+/// The share of the test power at the last step before it, which shows whether it is clipped.
+const PENULTIMATE_SHARE: f64 = 0.85;
+/// The first setpoint must exceed this many steps of the power register.
+const MIN_RESOLUTION_STEP_COUNT: f64 = 5.0;
+/// A metered power above this multiple of the largest setpoint so far ends the test at once.
+const ABORT_FACTOR: f64 = 3.0;
+/// Distance from full or empty, in percentage points, within which a direction is not tested.
+const CHARGE_MARGIN_PERCENT: f64 = 3.0;
+const MAX_STEP_COUNT: usize = 16;
+const MAX_STEP_DURATION_S: f64 = 300.0;
+/// The test power is held at most this long for the sake of coarse energy registers.
+const MAX_ENERGY_HOLD_S: f64 = 60.0;
+/// A slower inverter could not meet the deadline of 10 s after a fault.
+const MAX_DELAY_S: f64 = 5.0;
+
+#[derive(Clone, Copy, Debug)]
+pub struct CommissionOptions {
+    pub nameplate: Nameplate,
+    /// The largest magnitude to write. The default is 20% of the larger rating. A test up to the rating
+    /// also finds limits that the device does not report.
+    pub test_power: Option<Power>,
+    /// The time after the last write at which the device must return to 0 W by itself.
+    pub revert_time: Duration,
+}
+
+enum Phase {
+    /// Until the first reading.
+    Starting,
+    Stepping(Step),
+    /// Nothing is written, so that the last step's power must revert.
+    Reverting(InverterProfile),
+    /// The energy registers catch up at 0 W.
+    Ending(InverterProfile),
+    Finished(Result<InverterProfile, Check>),
+}
+
+pub struct Commissioning {
+    options: CommissionOptions,
+    phase: Phase,
+    phase_started_at: Instant,
+    planned_setpoints: VecDeque<f64>,
+    finished_steps: Vec<Step>,
+    register: Register,
+    energy: EnergyCheck,
+    /// The newest reading and its time, and when its power last changed.
+    reading: BatteryReading,
+    read_at: Instant,
+    changed_at: Option<Instant>,
+    setpoint: Power,
+    largest_setpoint_w: f64,
+    write_at: Option<Instant>,
+    written_at: Instant,
+    checks: VecDeque<Check>,
+}
+
+impl Commissioning {
+    pub fn new(now: Instant, options: CommissionOptions) -> Self {
+        Self {
+            options,
+            phase: Phase::Starting,
+            phase_started_at: now,
+            planned_setpoints: VecDeque::new(),
+            finished_steps: Vec::new(),
+            register: Register {
+                noise_w: 0.0,
+                step_w: 1.0,
+                refresh_s: MAX_REFRESH_S,
+                onset_s: None,
+            },
+            energy: EnergyCheck::new(BatteryReading::default()),
+            reading: BatteryReading::default(),
+            read_at: now,
+            changed_at: None,
+            setpoint: Power::ZERO,
+            largest_setpoint_w: 0.0,
+            write_at: None,
+            written_at: now,
+            checks: VecDeque::new(),
+        }
+    }
+
+    pub fn get_next_poll_time(&self) -> Instant {
+        let is_refresh_known = self.finished_steps.len() > 1;
+        let interval_s = f64::from(is_refresh_known) * self.register.refresh_s / POLLS_PER_REFRESH;
+        self.read_at + POLL_INTERVAL.max(Duration::from_secs_f64(interval_s))
+    }
+
+    /// Call it after each reading, at the time of the write.
+    pub fn poll_write(&mut self, now: Instant) -> Option<Power> {
+        let due_at = self.write_at.take_if(|time| *time <= now)?;
+        if due_at == self.phase_started_at {
+            self.phase_started_at = now;
+        }
+        if matches!(self.phase, Phase::Stepping(_) | Phase::Ending(_)) {
+            self.write_at = Some(now + MAX_RENEWAL_INTERVAL.min(self.options.revert_time / 3));
+        }
+        self.written_at = now;
+        Some(self.setpoint)
+    }
+
+    /// Returns the checks in the order of their completion, including a failed one.
+    pub fn poll_check(&mut self) -> Option<Check> {
+        self.checks.pop_front()
+    }
+
+    /// Returns the profile, or the check that failed.
+    pub fn get_outcome(&self) -> Option<Result<InverterProfile, Check>> {
+        match &self.phase {
+            Phase::Finished(outcome) => Some(outcome.clone()),
+            _ => None,
+        }
+    }
+
+    pub fn handle_reading(&mut self, now: Instant, reading: BatteryReading) {
+        if let Err(check) = self.advance_phase(now, reading) {
+            self.checks.push_back(check.clone());
+            let has_written = !matches!(self.phase, Phase::Starting);
+            self.start_phase(now, Phase::Finished(Err(check)), 0.0);
+            self.write_at.take_if(|_| !has_written);
+        }
+    }
+
+    fn get_rating_w(&self) -> f64 {
+        self.options.nameplate.get_rating().0 as f64
+    }
+
+    fn start_phase(&mut self, now: Instant, phase: Phase, setpoint_w: f64) {
+        self.energy.add_step(setpoint_w - self.setpoint.0 as f64);
+        self.largest_setpoint_w = self.largest_setpoint_w.max(setpoint_w.abs());
+        (self.phase, self.phase_started_at) = (phase, now);
+        (self.setpoint, self.write_at) = (Power(setpoint_w as i64), Some(now));
+    }
+
+    fn start_step(&mut self, now: Instant, setpoint_w: f64) {
+        let step = Step::new(setpoint_w, self.reading.power.0 as f64);
+        self.start_phase(now, Phase::Stepping(step), setpoint_w);
+    }
+
+    fn advance_phase(&mut self, now: Instant, reading: BatteryReading) -> Result<(), Check> {
+        let previous = std::mem::replace(&mut self.reading, reading);
+        let poll_interval_s = (now - std::mem::replace(&mut self.read_at, now)).as_secs_f64();
+        let time_s = (now - self.phase_started_at).as_secs_f64();
+        self.energy
+            .add_interval(previous.power.0 as f64, poll_interval_s);
+        match self.phase {
+            Phase::Finished(_) => {}
+            _ if !reading.is_operating => {
+                let detail = "the inverter is off, disconnected or faulted, or rejects setpoints";
+                return Err(CheckKind::Precondition.build_failure(detail));
+            }
+            Phase::Starting => {
+                self.register.step_w = reading.power_step.0.max(1) as f64;
+                self.planned_setpoints = self.plan_setpoints()?;
+                self.energy = EnergyCheck::new(reading);
+                self.start_step(now, 0.0);
+            }
+            Phase::Stepping(ref mut step) => {
+                if reading.power != previous.power {
+                    if let Some(time) = self.changed_at.replace(now) {
+                        let bound_s = (now - time).as_secs_f64() + poll_interval_s;
+                        self.register.refresh_s = self.register.refresh_s.min(bound_s);
+                    }
+                    let power_w = reading.power.0 as f64;
+                    step.add_sample(Sample { time_s, power_w }, &self.register);
+                }
+                self.advance_step(now, time_s)?;
+            }
+            Phase::Reverting(profile) => self.advance_revert(now, profile)?,
+            Phase::Ending(profile) if time_s > self.compute_stop_time_s(&profile) => {
+                let check = self.energy.compare_registers(&reading, profile.refresh_s)?;
+                self.checks.push_back(check);
+                self.start_phase(now, Phase::Finished(Ok(profile)), 0.0);
+            }
+            Phase::Ending(_) => {}
+        }
+        Ok(())
+    }
+
+    /// Returns setpoints of doubling magnitude in each usable direction.
+    fn plan_setpoints(&self) -> Result<VecDeque<f64>, Check> {
+        let (nameplate, reading, rating_w) =
+            (self.options.nameplate, self.reading, self.get_rating_w());
+        let test_power_w =
+            (self.options.test_power).map_or(DEFAULT_TEST_SHARE * rating_w, |power| power.0 as f64);
+        let level = reading.charge.get_percent();
+        let directions = [
+            (1.0, nameplate.max_discharge, reading.max_discharge, level),
+            (
+                -1.0,
+                nameplate.max_charge,
+                reading.max_charge,
+                100.0 - level,
+            ),
+        ];
+        let min_power_w = MIN_RESOLUTION_STEP_COUNT * self.register.step_w;
+        let mut setpoints = Vec::new();
+        for (sign, rating, limit, headroom_percent) in directions {
+            let largest_w = test_power_w.min(limit.unwrap_or(rating).min(rating).0 as f64);
+            let first_w = (largest_w / 4.0).min(MAX_FIRST_SETPOINT_SHARE * rating_w);
+            if first_w >= min_power_w && headroom_percent >= CHARGE_MARGIN_PERCENT {
+                let doubling = std::iter::successors(Some(first_w), |power| Some(2.0 * power))
+                    .take_while(|power| *power < 0.7 * largest_w);
+                let magnitudes = doubling.chain([PENULTIMATE_SHARE * largest_w, largest_w]);
+                setpoints.extend(magnitudes.map(|power| sign * power.round()));
+            }
+        }
+        if setpoints.is_empty() {
+            return Err(CheckKind::Precondition.build_failure(format!(
+                "the test power of {test_power_w:.0} W, the ratings and the charge level allow in neither \
+                 direction the {:.0} W that the resolution of the meter requires",
+                4.0 * min_power_w
+            )));
+        }
+        setpoints.sort_by(|left, right| left.abs().total_cmp(&right.abs()));
+        Ok(setpoints.into())
+    }
+
+    fn advance_step(&mut self, now: Instant, time_s: f64) -> Result<(), Check> {
+        let max_power_w =
+            ABORT_FACTOR * self.largest_setpoint_w + MAX_OFFSET_SHARE * self.get_rating_w();
+        let Phase::Stepping(step) = &mut self.phase else {
+            unreachable!("the caller has matched the phase");
+        };
+        let (setpoint_w, metered_w) = (step.setpoint_w, self.reading.power.0 as f64);
+        let describe = |power_w: f64| format!("commanded {setpoint_w} W, metered {power_w:.0} W");
+        if time_s > MAX_STEP_DURATION_S {
+            let detail = format!(
+                "{}, and still unsettled after {time_s:.0} s",
+                describe(metered_w)
+            );
+            return Err(CheckKind::Response.build_failure(detail));
+        }
+        let is_idle_step = self.finished_steps.is_empty();
+        if is_idle_step {
+            if !step.poll_idle(time_s) {
+                return Ok(());
+            }
+        } else if metered_w.abs() > max_power_w + self.register.get_threshold_w() {
+            return Err(CheckKind::Scaling.build_failure(describe(metered_w)));
+        } else {
+            let is_last_of_sign =
+                (self.planned_setpoints.iter()).all(|next_w| next_w * setpoint_w < 0.0);
+            let needs_energy = is_last_of_sign
+                && time_s < MAX_ENERGY_HOLD_S
+                && !self.energy.has_enough_energy(setpoint_w);
+            if needs_energy || !step.poll_settled(time_s, &self.register, self.finished_steps.len())
+            {
+                return Ok(());
+            }
+            self.register.onset_s =
+                (step.onset_s.into_iter().chain(self.register.onset_s)).reduce(f64::max);
+        }
+        let settled_w = step.compute_settled_power();
+        self.finished_steps
+            .push(std::mem::replace(step, Step::new(0.0, 0.0)));
+        self.register.noise_w = estimate_noise(&self.finished_steps);
+        let idle_w = self.finished_steps[0].compute_settled_power();
+        if is_idle_step {
+            let (rating_w, noise_w) = (self.get_rating_w(), self.register.noise_w);
+            let is_idle = idle_w.abs() <= MAX_OFFSET_SHARE * rating_w
+                && noise_w <= MAX_NOISE_SHARE * rating_w;
+            let detail = format!("{} with {noise_w:.0} W of noise", describe(idle_w));
+            self.checks
+                .push_back(CheckKind::Precondition.evaluate(is_idle, detail)?);
+        } else if (idle_w - settled_w) * setpoint_w.signum() > self.register.get_threshold_w() {
+            let cause = match self.finished_steps.len() {
+                ..=3 => "the device uses the other --battery-sign, or its meter is reversed",
+                _ => "the power register wraps",
+            };
+            return Err(CheckKind::Sign.build_failure(format!("{}; {cause}", describe(settled_w))));
+        }
+        match self.planned_setpoints.pop_front() {
+            Some(next_w) => self.start_step(now, next_w),
+            None => {
+                // The revert test needs a power to fall from, and this direction may be blocked.
+                let strongest = (self.finished_steps.iter())
+                    .map(|step| (step.compute_settled_power().abs(), step.setpoint_w))
+                    .max_by(|left, right| left.0.total_cmp(&right.0));
+                match strongest.filter(|(power_w, _)| settled_w.abs() < power_w / 4.0) {
+                    Some((_, strongest_w)) if self.finished_steps.len() < MAX_STEP_COUNT => {
+                        self.start_step(now, strongest_w)
+                    }
+                    _ => {
+                        let profile = self.check_profile()?;
+                        self.start_phase(now, Phase::Reverting(profile), setpoint_w);
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn check_profile(&mut self) -> Result<InverterProfile, Check> {
+        let profile =
+            analysis::build_profile(&self.finished_steps, &self.register, self.get_rating_w());
+        let profile = profile.ok_or_else(|| {
+            CheckKind::Sign.build_failure(format!(
+                "commanded {} W, metered {} W; the power does not follow the setpoint",
+                self.setpoint.0, self.reading.power.0
+            ))
+        })?;
+        let describe_power = |power_w: Option<f64>, unit: &str| {
+            power_w.map_or("none".to_owned(), |power_w| format!("{power_w:.0} {unit}"))
+        };
+        let [charge, discharge] = [profile.max_charge_w, profile.max_discharge_w]
+            .map(|limit| describe_power(limit.map(|power| power.0 as f64), "W"));
+        let gains = InverterProfile::GAIN_RANGE;
+        let scaling = format!(
+            "gain {:.3} (allowed: {} to {}), offset {:.0} W; unreported limits: charge {charge}, discharge {discharge}",
+            profile.gain,
+            gains.start(),
+            gains.end(),
+            profile.offset_w
+        );
+        let response = format!(
+            "delay {:.2} s (at most {MAX_DELAY_S}), settling time {:.2} s (at most {}), refresh period {:.2} s, \
+             ramp limit {}, overdrive {}",
+            profile.delay_s,
+            profile.settling_time_s,
+            InverterProfile::MAX_SETTLING_TIME_S,
+            profile.refresh_s,
+            describe_power(profile.ramp_w_per_s, "W/s"),
+            if profile.first_order_lag_s.is_some() {
+                "on"
+            } else {
+                "off"
+            }
+        );
+        for (kind, is_passed, detail) in [
+            (
+                CheckKind::Sign,
+                true,
+                "the power moves with the setpoint".to_owned(),
+            ),
+            (CheckKind::Scaling, gains.contains(&profile.gain), scaling),
+            (
+                CheckKind::Response,
+                profile.is_valid() && profile.delay_s <= MAX_DELAY_S,
+                response,
+            ),
+        ] {
+            self.checks.push_back(kind.evaluate(is_passed, detail)?);
+        }
+        Ok(profile)
+    }
+
+    /// Returns the time in which the readings follow a step from the largest setpoint to 0 W.
+    fn compute_stop_time_s(&self, profile: &InverterProfile) -> f64 {
+        profile.settling_time_s
+            + (profile.ramp_w_per_s).map_or(0.0, |rate| self.largest_setpoint_w / rate)
+    }
+
+    fn advance_revert(&mut self, now: Instant, profile: InverterProfile) -> Result<(), Check> {
+        let held_w = self
+            .finished_steps
+            .last()
+            .map_or(0.0, Step::compute_settled_power);
+        let (elapsed_s, revert_s) = (
+            (now - self.written_at).as_secs_f64(),
+            self.options.revert_time.as_secs_f64(),
+        );
+        let is_stopped = (self.reading.power.0 as f64).abs() < held_w.abs() / 2.0;
+        // A device that counts whole seconds may revert up to 1 s early or late.
+        if is_stopped || elapsed_s > revert_s + 1.0 + self.compute_stop_time_s(&profile) {
+            let detail = format!(
+                "metered {} W at {elapsed_s:.1} s after the last write of {} W, with a timeout of {revert_s} s",
+                self.reading.power.0, self.setpoint.0
+            );
+            let is_passed = is_stopped && elapsed_s >= revert_s / 2.0;
+            self.checks
+                .push_back(CheckKind::RevertTimer.evaluate(is_passed, detail)?);
+            self.start_phase(now, Phase::Ending(profile), 0.0);
+        }
+        Ok(())
+    }
+}
