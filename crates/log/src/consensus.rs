@@ -1,0 +1,330 @@
+//! The phase in which a replica runs Raft. It connects `noraft` to the storage, the timers and the wire.
+
+use crate::context::Context;
+use crate::message::{Body, Entry, Suffix};
+use crate::outline::{Marker, Position, build_config, to_raft_id};
+use crate::storage::Storage;
+use nexbridge_types::node_id::MAX_GATEWAY_COUNT;
+use nexbridge_types::{GatewaySet, Instant};
+use noraft::{Action, LogEntries, LogEntry, LogIndex, Message, Node, Term};
+use rand::Rng;
+use std::io;
+use std::ops::Range;
+use std::time::Duration;
+
+const HEARTBEAT_PERIOD: Duration = Duration::from_millis(200);
+const ELECTION_TIMEOUT_MS: Range<u64> = 1000..2000;
+/// After this long without the leader, or without a majority, a replica reports that it has none.
+const CONTACT_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Clone)]
+pub(crate) struct Consensus {
+    pub node: Node,
+    pub deadline: Instant,
+    /// Followers that have not yet received the last `Append` with entries. One at a time bounds the
+    /// link's queue, and lets the entries that accumulate meanwhile share a message.
+    pub busy_followers: GatewaySet,
+    /// When each peer last sent an `Append` or its reply in the then current term.
+    contact_times: [Option<Instant>; MAX_GATEWAY_COUNT as usize],
+    /// The sender of the last accepted `Append`, with its term.
+    leader: Option<(u8, Term)>,
+}
+
+impl Consensus {
+    pub fn new(
+        now: Instant,
+        context: &mut Context,
+        storage: &mut impl Storage,
+    ) -> io::Result<Self> {
+        let id = to_raft_id(context.own_index);
+        // A vote for itself, without being a candidate, is an abstention.
+        let node = Node::restart(
+            id,
+            Term::new(context.state.term),
+            Some(id),
+            context.state.outline.to_raft_log(),
+        );
+        let mut consensus = Self {
+            node,
+            deadline: now,
+            busy_followers: GatewaySet::default(),
+            contact_times: Default::default(),
+            leader: None,
+        };
+        consensus.perform_actions(now, None, context, storage)?;
+        Ok(consensus)
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.node.role().is_leader()
+    }
+
+    pub fn get_leader(&self, now: Instant, context: &Context) -> Option<u8> {
+        let is_in_contact = |index: u8| {
+            self.contact_times[usize::from(index)].is_some_and(|time| now - time < CONTACT_TIMEOUT)
+        };
+        if self.is_leader() {
+            let contact_bits = (0..MAX_GATEWAY_COUNT)
+                .filter(|index| is_in_contact(*index))
+                .fold(1 << context.own_index, |bits, index| bits | 1 << index);
+            let has_majority =
+                GatewaySet(contact_bits).is_majority_of(context.state.outline.get_voters());
+            return has_majority.then_some(context.own_index);
+        }
+        let (leader, term) = self.leader?;
+        (term == self.node.current_term() && is_in_contact(leader)).then_some(leader)
+    }
+
+    pub fn handle_timeout(
+        &mut self,
+        now: Instant,
+        context: &mut Context,
+        storage: &mut impl Storage,
+    ) -> io::Result<()> {
+        // A replica that is no voter yet starts no election and sets no timer.
+        self.deadline = now + HEARTBEAT_PERIOD;
+        self.node.handle_election_timeout();
+        self.update_voters(context.membership.gateways);
+        self.perform_actions(now, None, context, storage)
+    }
+
+    /// At the leader, starts a joint consensus if the manifest lists other gateways than the log.
+    fn update_voters(&mut self, gateways: GatewaySet) {
+        let config = LogEntry::ClusterConfig(self.node.config().clone());
+        let is_committed = self.node.commit_index() == self.node.log().last_position().index;
+        if let Some(Marker::Voters { current, .. }) = Marker::from_raft_entry(&config)
+            && current != gateways
+            && is_committed
+        {
+            self.node.propose_config(build_config(current, gateways));
+        }
+    }
+
+    pub fn propose(
+        &mut self,
+        now: Instant,
+        command: Vec<u8>,
+        context: &mut Context,
+        storage: &mut impl Storage,
+    ) -> io::Result<()> {
+        let previous = self.node.log().last_position().into();
+        assert!(
+            !self.node.propose_command().is_invalid(),
+            "only the leader proposes"
+        );
+        let suffix = Suffix {
+            previous,
+            entries: vec![Entry::Command(command)],
+        };
+        self.perform_actions(now, Some(&suffix), context, storage)
+    }
+
+    pub fn handle_message(
+        &mut self,
+        now: Instant,
+        peer: u8,
+        body: &Body,
+        context: &mut Context,
+        storage: &mut impl Storage,
+    ) -> io::Result<()> {
+        let Some(message) = to_raft_message(peer, body)
+            .filter(|message| context.membership.contains_term(message.term().get()))
+        else {
+            return Ok(());
+        };
+        let commit_index = self.node.commit_index();
+        self.node
+            .handle_message(&message)
+            .map_err(io::Error::other)?;
+        if message.term() == self.node.current_term() {
+            if let Body::Append { .. } = body {
+                self.leader = Some((peer, message.term()));
+            }
+            self.contact_times[usize::from(peer)] = Some(now);
+        }
+        let suffix = match body {
+            Body::Append { suffix, .. } => Some(suffix),
+            _ => None,
+        };
+        self.perform_actions(now, suffix, context, storage)?;
+        // The followers sign what is committed, so they should learn of it at once.
+        if self.node.commit_index() > commit_index && self.node.heartbeat() {
+            self.perform_actions(now, None, context, storage)?;
+        }
+        Ok(())
+    }
+
+    /// `source` holds the commands of the entries that the node has just appended.
+    fn perform_actions(
+        &mut self,
+        now: Instant,
+        source: Option<&Suffix>,
+        context: &mut Context,
+        storage: &mut impl Storage,
+    ) -> io::Result<()> {
+        let appended = self.node.actions_mut().append_log_entries.take();
+        self.store_changes(appended, source, context, storage)?;
+        while let Some(action) = self.node.actions_mut().next() {
+            match action {
+                Action::SetElectionTimeout if self.is_leader() => {
+                    self.deadline = self.deadline.max(now).min(now + HEARTBEAT_PERIOD)
+                }
+                Action::SetElectionTimeout => {
+                    self.deadline =
+                        now + Duration::from_millis(context.rng.random_range(ELECTION_TIMEOUT_MS))
+                }
+                Action::BroadcastMessage(message) => {
+                    for peer in Vec::from_iter(self.node.peers()) {
+                        let has_previous_entry = matches!(&message, Message::AppendEntriesCall { entries, .. }
+                            if self.node.follower_match_index(peer) == Some(entries.prev_position().index));
+                        self.send_message(peer, &message, has_previous_entry, context, storage)?;
+                    }
+                }
+                Action::SendMessage(peer, message) => {
+                    self.send_message(peer, &message, true, context, storage)?
+                }
+                Action::SaveCurrentTerm | Action::SaveVotedFor | Action::AppendLogEntries(_) => {}
+                Action::InstallSnapshot(_) => unreachable!("the log is never compacted"),
+            }
+        }
+        Ok(())
+    }
+
+    fn store_changes(
+        &self,
+        appended: Option<LogEntries>,
+        source: Option<&Suffix>,
+        context: &mut Context,
+        storage: &mut impl Storage,
+    ) -> io::Result<()> {
+        let last_position = Position::from(self.node.log().last_position());
+        let state = &mut context.state;
+        let term = self.node.current_term().get();
+        if (term, last_position) == (state.term, state.outline.get_last_position()) {
+            return Ok(());
+        }
+        state.term = term;
+        // The node drops a conflicting suffix without an action.
+        let appended = appended.unwrap_or(LogEntries::new(last_position.into()));
+        let to_entry =
+            |(position, entry): (noraft::LogPosition, LogEntry)| match Marker::from_raft_entry(
+                &entry,
+            ) {
+                Some(marker) => Entry::Marker(marker),
+                None => {
+                    let source = source.expect("a command comes from a message or a proposal");
+                    source.entries[(position.index.get() - source.previous.index - 1) as usize]
+                        .clone()
+                }
+            };
+        let entries = Vec::from_iter(appended.iter_with_positions().map(to_entry));
+        state.write_entries(storage, appended.prev_position().index.get(), &entries)?;
+        assert_eq!(state.outline.get_last_position(), last_position);
+        Ok(())
+    }
+
+    /// Drops an `Append` to a busy follower, and strips the entries from one that would leave a gap. The
+    /// follower's next reply makes the node send what is missing.
+    fn send_message(
+        &mut self,
+        peer: noraft::NodeId,
+        message: &Message,
+        has_previous_entry: bool,
+        context: &mut Context,
+        storage: &mut impl Storage,
+    ) -> io::Result<()> {
+        let peer = peer.get() as u8;
+        let term = message.term().get();
+        let body = match message {
+            Message::RequestVoteCall { last_position, .. } => Body::RequestVote {
+                term,
+                last_position: (*last_position).into(),
+            },
+            &Message::RequestVoteReply { vote_granted, .. } => Body::Vote {
+                term,
+                is_granted: vote_granted,
+            },
+            Message::AppendEntriesReply { last_position, .. } => Body::AppendReply {
+                term,
+                last_position: (*last_position).into(),
+            },
+            Message::AppendEntriesCall {
+                commit_index,
+                entries,
+                ..
+            } => {
+                let last_index = entries.last_position().index.get();
+                let mut previous_index = last_index;
+                if !entries.is_empty() && self.busy_followers.contains_index(peer) {
+                    return Ok(());
+                }
+                if !entries.is_empty() && has_previous_entry {
+                    self.busy_followers.0 |= 1 << peer;
+                    previous_index = entries.prev_position().index.get();
+                }
+                let suffix = context
+                    .state
+                    .read_suffix(storage, previous_index, last_index)?;
+                Body::Append {
+                    term,
+                    commit_index: commit_index.get(),
+                    suffix,
+                }
+            }
+        };
+        context.send(peer, body);
+        Ok(())
+    }
+}
+
+fn to_raft_message(peer: u8, body: &Body) -> Option<Message> {
+    let from = to_raft_id(peer);
+    Some(match *body {
+        Body::RequestVote {
+            term,
+            last_position,
+        } => Message::RequestVoteCall {
+            from,
+            term: Term::new(term),
+            last_position: last_position.into(),
+        },
+        Body::Vote { term, is_granted } => Message::RequestVoteReply {
+            from,
+            term: Term::new(term),
+            vote_granted: is_granted,
+        },
+        Body::AppendReply {
+            term,
+            last_position,
+        } => Message::AppendEntriesReply {
+            from,
+            term: Term::new(term),
+            last_position: last_position.into(),
+        },
+        Body::Append {
+            term,
+            commit_index,
+            ref suffix,
+        } => {
+            suffix
+                .previous
+                .index
+                .checked_add(suffix.entries.len() as u64 + 1)?;
+            let to_raft_entry = |entry: &Entry| {
+                entry
+                    .get_marker()
+                    .map_or(LogEntry::Command, Marker::to_raft_entry)
+            };
+            Message::AppendEntriesCall {
+                from,
+                term: Term::new(term),
+                commit_index: LogIndex::new(commit_index),
+                entries: LogEntries::from_iter(
+                    suffix.previous.into(),
+                    suffix.entries.iter().map(to_raft_entry),
+                ),
+            }
+        }
+        _ => return None,
+    })
+}

@@ -1,0 +1,116 @@
+//! The messages between replicas.
+
+use crate::outline::{Marker, Outline, Position};
+use nexbridge_types::GatewaySet;
+use serde::{Deserialize, Serialize};
+
+/// Safety does not depend on delivery: messages may be lost, delayed, reordered or duplicated.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Message(pub(crate) Body);
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Transmit {
+    /// A gateway index.
+    pub peer: u8,
+    pub message: Message,
+    /// If set, the replica sends it again only after [`crate::Replica::handle_new_session`]. Otherwise
+    /// it fits a datagram and should not queue behind the reliable messages.
+    pub is_reliable: bool,
+}
+
+impl Transmit {
+    pub(crate) fn new(peer: u8, body: Body) -> Self {
+        let is_reliable = match &body {
+            Body::Append { suffix, .. } => !suffix.entries.is_empty(),
+            Body::Status(_) | Body::Fetch { .. } | Body::Fetched(_) | Body::AppendReceived => true,
+            Body::Probe { .. }
+            | Body::RequestVote { .. }
+            | Body::Vote { .. }
+            | Body::AppendReply { .. } => false,
+        };
+        Self {
+            peer,
+            message: Message(body),
+            is_reliable,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum Body {
+    /// Asks for a `Status`. The nonce proves that the answer was given after this start.
+    Probe {
+        nonce: u64,
+    },
+    Status(Status),
+    /// Asks for the entries after `previous_index` of the log that ends at `target`.
+    Fetch {
+        target: Position,
+        previous_index: u64,
+    },
+    Fetched(Suffix),
+    RequestVote {
+        term: u64,
+        last_position: Position,
+    },
+    Vote {
+        term: u64,
+        is_granted: bool,
+    },
+    Append {
+        term: u64,
+        commit_index: u64,
+        suffix: Suffix,
+    },
+    /// Lets the leader send the next `Append` that has entries.
+    AppendReceived,
+    AppendReply {
+        term: u64,
+        last_position: Position,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Status {
+    pub nonce: u64,
+    /// From the sender's manifest, like `gateways`.
+    pub generation: u32,
+    pub gateways: GatewaySet,
+    pub term: u64,
+    pub outline: Outline,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Suffix {
+    pub previous: Position,
+    pub entries: Vec<Entry>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum Entry {
+    Marker(Marker),
+    Command(#[serde(with = "serde_bytes")] Vec<u8>),
+}
+
+impl Entry {
+    pub fn get_marker(&self) -> Option<Marker> {
+        match self {
+            Self::Marker(marker) => Some(*marker),
+            Self::Command(_) => None,
+        }
+    }
+}
+
+impl Suffix {
+    pub fn get_last_position(&self) -> Position {
+        self.entries
+            .iter()
+            .fold(self.previous, |position, entry| Position {
+                term: match entry {
+                    Entry::Marker(Marker::Term(term)) => *term,
+                    _ => position.term,
+                },
+                index: position.index.saturating_add(1),
+            })
+    }
+}

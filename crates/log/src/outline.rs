@@ -1,0 +1,168 @@
+//! The structure of a log without its commands.
+
+use nexbridge_types::GatewaySet;
+use noraft::{ClusterConfig, LogEntries, LogEntry, LogIndex, LogPosition, Term};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// Identifies an entry, and with it every entry before it. A greater position belongs to a newer log.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Position {
+    pub term: u64,
+    /// The first entry has index 1.
+    pub index: u64,
+}
+
+impl From<LogPosition> for Position {
+    fn from(position: LogPosition) -> Self {
+        Self {
+            term: position.term.get(),
+            index: position.index.get(),
+        }
+    }
+}
+
+impl From<Position> for LogPosition {
+    fn from(position: Position) -> Self {
+        Self::new(Term::new(position.term), LogIndex::new(position.index))
+    }
+}
+
+/// An entry that is not a command.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum Marker {
+    Term(u64),
+    /// `next` is empty except during a change of the voters.
+    Voters {
+        current: GatewaySet,
+        next: GatewaySet,
+    },
+}
+
+impl Marker {
+    pub fn from_raft_entry(entry: &LogEntry) -> Option<Self> {
+        let to_set = |ids: &std::collections::BTreeSet<noraft::NodeId>| {
+            GatewaySet(ids.iter().fold(0, |bits, id| bits | 1 << id.get()))
+        };
+        match entry {
+            LogEntry::Term(term) => Some(Self::Term(term.get())),
+            LogEntry::ClusterConfig(config) => Some(Self::Voters {
+                current: to_set(&config.voters),
+                next: to_set(&config.new_voters),
+            }),
+            LogEntry::Command => None,
+        }
+    }
+
+    pub fn to_raft_entry(self) -> LogEntry {
+        match self {
+            Self::Term(term) => LogEntry::Term(Term::new(term)),
+            Self::Voters { current, next } => LogEntry::ClusterConfig(build_config(current, next)),
+        }
+    }
+}
+
+pub(crate) fn to_raft_id(index: u8) -> noraft::NodeId {
+    noraft::NodeId::new(index.into())
+}
+
+pub(crate) fn build_config(current: GatewaySet, next: GatewaySet) -> ClusterConfig {
+    ClusterConfig {
+        voters: current.iterate_indexes().map(to_raft_id).collect(),
+        new_voters: next.iterate_indexes().map(to_raft_id).collect(),
+        ..ClusterConfig::new()
+    }
+}
+
+/// Its size grows with the number of elections only.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Outline {
+    last_index: u64,
+    markers: BTreeMap<u64, Marker>,
+}
+
+impl Outline {
+    pub fn get_last_position(&self) -> Position {
+        self.get_position(self.last_index)
+    }
+
+    /// `index` must not exceed the last index.
+    pub fn get_position(&self, index: u64) -> Position {
+        assert!(index <= self.last_index, "index {index} is beyond the log");
+        let term = self
+            .markers
+            .range(..=index)
+            .rev()
+            .find_map(|(_, marker)| match marker {
+                Marker::Term(term) => Some(*term),
+                Marker::Voters { .. } => None,
+            });
+        Position {
+            term: term.unwrap_or(0),
+            index,
+        }
+    }
+
+    pub fn contains(&self, position: Position) -> bool {
+        position.index <= self.last_index && self.get_position(position.index) == position
+    }
+
+    /// Whether the entry at `index` exists and is a command.
+    pub fn is_command(&self, index: u64) -> bool {
+        (1..=self.last_index).contains(&index) && !self.markers.contains_key(&index)
+    }
+
+    pub(crate) fn get_marker(&self, index: u64) -> Option<Marker> {
+        self.markers.get(&index).copied()
+    }
+
+    /// Includes the next voters during a change.
+    pub(crate) fn get_voters(&self) -> GatewaySet {
+        let voters = self.markers.values().rev().find_map(|marker| match marker {
+            Marker::Term(_) => None,
+            Marker::Voters { current, next } => Some(GatewaySet(current.0 | next.0)),
+        });
+        voters.unwrap_or_default()
+    }
+
+    /// Returns the last position that both logs contain.
+    pub(crate) fn find_common_position(&self, other: &Self) -> Position {
+        // The common entries are a prefix, so a binary search finds its end.
+        let (mut common_index, mut max_index) = (0, self.last_index.min(other.last_index));
+        while common_index < max_index {
+            let middle = max_index - (max_index - common_index) / 2;
+            if other.contains(self.get_position(middle)) {
+                common_index = middle;
+            } else {
+                max_index = middle - 1;
+            }
+        }
+        self.get_position(common_index)
+    }
+
+    pub(crate) fn truncate(&mut self, last_index: u64) {
+        self.last_index = self.last_index.min(last_index);
+        self.markers.split_off(&(last_index + 1));
+    }
+
+    /// Appends a command if `marker` is `None`, and returns the new entry's index.
+    pub(crate) fn push(&mut self, marker: Option<Marker>) -> u64 {
+        self.last_index += 1;
+        self.markers
+            .extend(marker.map(|marker| (self.last_index, marker)));
+        self.last_index
+    }
+
+    pub(crate) fn to_raft_log(&self) -> noraft::Log {
+        let mut entries = LogEntries::new(LogPosition::ZERO);
+        for index in 1..=self.last_index {
+            entries.push(
+                self.get_marker(index)
+                    .map_or(LogEntry::Command, Marker::to_raft_entry),
+            );
+        }
+        noraft::Log::new(ClusterConfig::new(), entries)
+    }
+}

@@ -1,0 +1,228 @@
+//! The phase after every start, in which a replica replaces whatever its disk may have forgotten.
+//!
+//! Every entry that this replica has ever confirmed is in the log of the leader that sent it, and every
+//! term in which it has voted is stored at the candidate. So the newest log and the highest term among
+//! all gateways cover its lost promises, provided that the other disks are intact.
+
+use crate::context::Context;
+use crate::message::{Body, Entry, Status, Suffix};
+use crate::outline::{Marker, Outline};
+use crate::storage::Storage;
+use nexbridge_types::{GatewaySet, Instant};
+use rand::Rng;
+use std::collections::BTreeMap;
+use std::io;
+use std::time::Duration;
+
+const PROBE_PERIOD: Duration = Duration::from_millis(250);
+/// A source ignores a fetch if its log no longer contains the target. Probing then starts again.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(15);
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Step {
+    Probing {
+        nonce: u64,
+        answers: BTreeMap<u8, Status>,
+    },
+    Copying {
+        source: u8,
+        target: Outline,
+        term: u64,
+    },
+    /// A majority of the disks is empty, so even the newest log may lack committed entries.
+    Blocked,
+    Finished,
+}
+
+#[derive(Clone)]
+pub(crate) struct Recovery {
+    pub step: Step,
+    pub deadline: Instant,
+}
+
+impl Recovery {
+    pub fn new(now: Instant, context: &mut Context) -> Self {
+        let step = Step::Probing {
+            nonce: context.rng.random(),
+            answers: BTreeMap::new(),
+        };
+        Self {
+            step,
+            deadline: now,
+        }
+    }
+
+    /// Returns the gateways whose answers are outstanding.
+    pub fn get_awaited_gateways(&self, context: &Context) -> GatewaySet {
+        let Step::Probing { answers, .. } = &self.step else {
+            return GatewaySet::default();
+        };
+        let answered = answers
+            .keys()
+            .fold(1 << context.own_index, |bits, index| bits | 1 << index);
+        GatewaySet(context.membership.gateways.0 & !context.membership.waived.0 & !answered)
+    }
+
+    pub fn handle_timeout(
+        &mut self,
+        now: Instant,
+        context: &mut Context,
+        storage: &mut impl Storage,
+    ) -> io::Result<()> {
+        let Step::Probing { nonce, .. } = self.step else {
+            *self = Self::new(now, context);
+            return Ok(());
+        };
+        self.deadline = now + PROBE_PERIOD;
+        for peer in self.get_awaited_gateways(context).iterate_indexes() {
+            context.send(peer, Body::Probe { nonce });
+        }
+        self.select_newest_log(now, context, storage)
+    }
+
+    pub fn handle_new_session(&mut self, now: Instant, peer: u8, context: &mut Context) {
+        match self.step {
+            Step::Probing { .. } => self.deadline = now,
+            Step::Copying { source, .. } if source == peer => *self = Self::new(now, context),
+            _ => {}
+        }
+    }
+
+    pub fn handle_status(
+        &mut self,
+        now: Instant,
+        peer: u8,
+        status: Status,
+        context: &mut Context,
+        storage: &mut impl Storage,
+    ) -> io::Result<()> {
+        let Step::Probing { nonce, answers } = &mut self.step else {
+            return Ok(());
+        };
+        // A peer with another manifest may still extend the previous generation, or know other voters.
+        let membership = context.membership;
+        if status.nonce == *nonce
+            && (status.generation, status.gateways) == (membership.generation, membership.gateways)
+        {
+            answers.insert(peer, status);
+        }
+        self.select_newest_log(now, context, storage)
+    }
+
+    fn select_newest_log(
+        &mut self,
+        now: Instant,
+        context: &mut Context,
+        storage: &mut impl Storage,
+    ) -> io::Result<()> {
+        let Step::Probing { answers, .. } = &self.step else {
+            return Ok(());
+        };
+        if self.get_awaited_gateways(context).0 != 0 {
+            return Ok(());
+        }
+        // The own disk comes last, so that it wins a tie.
+        let disks = (answers
+            .iter()
+            .map(|(&index, status)| (index, status.term, &status.outline)))
+        .chain([(
+            context.own_index,
+            context.state.term,
+            &context.state.outline,
+        )]);
+        let (source, _, target) = (disks
+            .clone()
+            .max_by_key(|(_, _, outline)| outline.get_last_position()))
+        .expect("the own disk is among them");
+        let last_term = target.get_last_position().term;
+        let term = disks
+            .clone()
+            .map(|(_, term, _)| term)
+            .fold(last_term, u64::max);
+        let intact_bits = (disks.filter(|(_, term, _)| *term > 0))
+            .fold(0, |bits, (index, _, _)| bits | 1 << index);
+        let has_had_leader = last_term > context.membership.get_first_term();
+        if has_had_leader && GatewaySet(!intact_bits).is_majority_of(target.get_voters()) {
+            self.step = Step::Blocked;
+            self.deadline = now + FETCH_TIMEOUT;
+            return Ok(());
+        }
+        self.step = Step::Copying {
+            source,
+            target: target.clone(),
+            term,
+        };
+        self.continue_copying(now, context, storage)
+    }
+
+    pub fn handle_fetched(
+        &mut self,
+        now: Instant,
+        peer: u8,
+        suffix: &Suffix,
+        context: &mut Context,
+        storage: &mut impl Storage,
+    ) -> io::Result<()> {
+        let Step::Copying { source, target, .. } = &self.step else {
+            return Ok(());
+        };
+        // A delayed answer to an earlier fetch may belong to another log.
+        let is_part_of_target = target.contains(suffix.get_last_position());
+        if peer != *source
+            || !is_part_of_target
+            || suffix.previous != context.state.outline.find_common_position(target)
+        {
+            return Ok(());
+        }
+        context
+            .state
+            .write_entries(storage, suffix.previous.index, &suffix.entries)?;
+        self.continue_copying(now, context, storage)
+    }
+
+    fn continue_copying(
+        &mut self,
+        now: Instant,
+        context: &mut Context,
+        storage: &mut impl Storage,
+    ) -> io::Result<()> {
+        let &Step::Copying {
+            source,
+            ref target,
+            term,
+        } = &self.step
+        else {
+            unreachable!("the caller has checked the step");
+        };
+        let last_position = target.get_last_position();
+        if !context.state.outline.contains(last_position) {
+            let previous_index = context.state.outline.find_common_position(target).index;
+            context.send(
+                source,
+                Body::Fetch {
+                    target: last_position,
+                    previous_index,
+                },
+            );
+            self.deadline = now + FETCH_TIMEOUT;
+            return Ok(());
+        }
+        // Every replica that begins a generation has copied the same log, and appends the same entries.
+        let first_term = context.membership.get_first_term();
+        let voters = Marker::Voters {
+            current: context.membership.gateways,
+            next: GatewaySet::default(),
+        };
+        let opening = [Marker::Term(first_term), voters].map(Entry::Marker);
+        let entries = if last_position.term < first_term {
+            &opening[..]
+        } else {
+            &[]
+        };
+        context.state.term = term.max(first_term);
+        self.step = Step::Finished;
+        context
+            .state
+            .write_entries(storage, last_position.index, entries)
+    }
+}

@@ -1,0 +1,239 @@
+//! One gateway's copy of the log.
+
+use crate::consensus::Consensus;
+use crate::context::Context;
+use crate::message::{Body, Message, Status, Transmit};
+use crate::outline::Outline;
+use crate::recovery::{Recovery, Step};
+use crate::storage::Storage;
+use crate::{MAX_COMMAND_LENGTH, Membership};
+use nexbridge_types::{GatewaySet, Instant};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use std::collections::VecDeque;
+use std::io;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum State {
+    /// Waits for the answers of these gateways. Only a manifest revision can waive one.
+    Probing { awaited: GatewaySet },
+    /// Fetches the newest log.
+    Copying { remaining_entry_count: u64 },
+    /// A majority of the disks is empty. Only a new generation continues the log.
+    Blocked,
+    /// Takes part in Raft. `leader` is `None` without recent contact to a leader or a majority.
+    Running { leader: Option<u8> },
+}
+
+#[derive(Clone)]
+enum Phase {
+    Recovering(Recovery),
+    Running(Box<Consensus>),
+}
+
+/// After any call that takes the storage, the caller makes the writes durable, drains
+/// [`Self::poll_transmit`], and applies the commands up to [`Self::get_commit_index`].
+#[derive(Clone)]
+pub struct Replica {
+    context: Context,
+    phase: Phase,
+}
+
+impl Replica {
+    /// `seed` must differ at every start.
+    pub fn new(
+        now: Instant,
+        own_index: u8,
+        membership: Membership,
+        seed: [u8; 32],
+        storage: &impl Storage,
+    ) -> io::Result<Self> {
+        let mut context = Context {
+            own_index,
+            membership,
+            state: storage.read_state()?,
+            transmits: VecDeque::new(),
+            rng: ChaCha8Rng::from_seed(seed),
+        };
+        let phase = Phase::Recovering(Recovery::new(now, &mut context));
+        Ok(Self { context, phase })
+    }
+
+    pub fn get_state(&self, now: Instant) -> State {
+        match &self.phase {
+            Phase::Running(consensus) => State::Running {
+                leader: consensus.get_leader(now, &self.context),
+            },
+            Phase::Recovering(recovery) => match &recovery.step {
+                Step::Blocked => State::Blocked,
+                Step::Copying { target, .. } => State::Copying {
+                    remaining_entry_count: target.get_last_position().index
+                        - target.find_common_position(self.get_outline()).index,
+                },
+                Step::Probing { .. } | Step::Finished => State::Probing {
+                    awaited: recovery.get_awaited_gateways(&self.context),
+                },
+            },
+        }
+    }
+
+    pub fn get_outline(&self) -> &Outline {
+        &self.context.state.outline
+    }
+
+    /// Entries up to this index never change. It restarts from zero with the replica.
+    pub fn get_commit_index(&self) -> u64 {
+        match &self.phase {
+            Phase::Recovering(_) => 0,
+            Phase::Running(consensus) => consensus.node.commit_index().get(),
+        }
+    }
+
+    /// Returns the term if this replica leads and has committed every entry of the earlier terms.
+    pub fn get_leader_term(&self) -> Option<u64> {
+        let term = self.context.state.term;
+        let is_leader = matches!(&self.phase, Phase::Running(consensus) if consensus.is_leader());
+        (is_leader
+            && self
+                .get_outline()
+                .get_position(self.get_commit_index())
+                .term
+                == term)
+            .then_some(term)
+    }
+
+    /// Appends `command`, which a change of the leader may still discard.
+    ///
+    /// # Panics
+    /// If [`Self::get_leader_term`] is `None`, or `command` exceeds [`MAX_COMMAND_LENGTH`].
+    pub fn propose(
+        &mut self,
+        now: Instant,
+        command: Vec<u8>,
+        storage: &mut impl Storage,
+    ) -> io::Result<()> {
+        assert!(
+            command.len() <= MAX_COMMAND_LENGTH,
+            "a command of {} bytes is too long",
+            command.len()
+        );
+        let Phase::Running(consensus) = &mut self.phase else {
+            panic!("only the leader proposes");
+        };
+        consensus.propose(now, command, &mut self.context, storage)
+    }
+
+    pub fn set_membership(&mut self, now: Instant, membership: Membership) {
+        let previous = std::mem::replace(&mut self.context.membership, membership);
+        let is_recovering = matches!(self.phase, Phase::Recovering(_));
+        if membership.generation != previous.generation || (is_recovering && membership != previous)
+        {
+            self.phase = Phase::Recovering(Recovery::new(now, &mut self.context));
+        }
+    }
+
+    /// The link to `peer` has discarded its reliable messages.
+    pub fn handle_new_session(&mut self, now: Instant, peer: u8) {
+        match &mut self.phase {
+            Phase::Recovering(recovery) => {
+                recovery.handle_new_session(now, peer, &mut self.context)
+            }
+            Phase::Running(consensus) => consensus.busy_followers.0 &= !(1 << peer),
+        }
+    }
+
+    pub fn handle_message(
+        &mut self,
+        now: Instant,
+        peer: u8,
+        message: Message,
+        storage: &mut impl Storage,
+    ) -> io::Result<()> {
+        let context = &mut self.context;
+        if !context.membership.gateways.contains_index(peer) {
+            return Ok(());
+        }
+        match (&message.0, &mut self.phase) {
+            (Body::Append { suffix, .. }, _) if !suffix.entries.is_empty() => {
+                context.send(peer, Body::AppendReceived)
+            }
+            // A peer that probes has restarted, even if its link has not.
+            (Body::AppendReceived | Body::Probe { .. }, Phase::Running(consensus)) => {
+                consensus.busy_followers.0 &= !(1 << peer)
+            }
+            _ => {}
+        }
+        match (message.0, &mut self.phase) {
+            (Body::Probe { nonce }, _) => {
+                let status = Status {
+                    nonce,
+                    generation: context.membership.generation,
+                    gateways: context.membership.gateways,
+                    term: context.state.term,
+                    outline: context.state.outline.clone(),
+                };
+                context.send(peer, Body::Status(status));
+            }
+            (
+                Body::Fetch {
+                    target,
+                    previous_index,
+                },
+                _,
+            ) => {
+                if context.state.outline.contains(target) && previous_index < target.index {
+                    let suffix =
+                        context
+                            .state
+                            .read_suffix(storage, previous_index, target.index)?;
+                    context.send(peer, Body::Fetched(suffix));
+                }
+            }
+            (Body::Status(status), Phase::Recovering(recovery)) => {
+                recovery.handle_status(now, peer, status, context, storage)?
+            }
+            (Body::Fetched(suffix), Phase::Recovering(recovery)) => {
+                recovery.handle_fetched(now, peer, &suffix, context, storage)?
+            }
+            (_, Phase::Recovering(_)) => {}
+            (body, Phase::Running(consensus)) => {
+                consensus.handle_message(now, peer, &body, context, storage)?
+            }
+        }
+        self.finish_recovery(now, storage)
+    }
+
+    /// Does nothing before [`Self::poll_timeout`].
+    pub fn handle_timeout(&mut self, now: Instant, storage: &mut impl Storage) -> io::Result<()> {
+        if now < self.poll_timeout() {
+            return Ok(());
+        }
+        match &mut self.phase {
+            Phase::Recovering(recovery) => {
+                recovery.handle_timeout(now, &mut self.context, storage)?
+            }
+            Phase::Running(consensus) => {
+                consensus.handle_timeout(now, &mut self.context, storage)?
+            }
+        }
+        self.finish_recovery(now, storage)
+    }
+
+    fn finish_recovery(&mut self, now: Instant, storage: &mut impl Storage) -> io::Result<()> {
+        if matches!(&self.phase, Phase::Recovering(recovery) if recovery.step == Step::Finished) {
+            self.phase = Phase::Running(Box::new(Consensus::new(now, &mut self.context, storage)?));
+        }
+        Ok(())
+    }
+
+    pub fn poll_timeout(&self) -> Instant {
+        match &self.phase {
+            Phase::Recovering(recovery) => recovery.deadline,
+            Phase::Running(consensus) => consensus.deadline,
+        }
+    }
+
+    pub fn poll_transmit(&mut self) -> Option<Transmit> {
+        self.context.transmits.pop_front()
+    }
+}

@@ -1,0 +1,117 @@
+//! What a replica keeps on its disk.
+
+use crate::MAX_COMMAND_LENGTH;
+use crate::message::{Entry, Suffix};
+use crate::outline::Outline;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::io;
+
+/// With the last command, a message stays below 1 MiB.
+const MAX_SUFFIX_LENGTH: usize = (1 << 20) - 2 * MAX_COMMAND_LENGTH;
+/// An upper bound of the bytes that encoding adds to an entry.
+const ENTRY_OVERHEAD: usize = 16;
+
+/// It holds no vote, because a replica abstains in the term in which it starts.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct DurableState {
+    /// Zero until the first recovery on this disk has finished.
+    pub(crate) term: u64,
+    pub(crate) outline: Outline,
+}
+
+/// The caller of a [`crate::Replica`] makes all writes durable, atomically, before it sends a message
+/// or acts on a committed entry. After an error it discards the replica and the writes.
+pub trait Storage {
+    /// Returns the default on an empty disk.
+    fn read_state(&self) -> io::Result<DurableState>;
+
+    fn write_state(&mut self, state: &DurableState) -> io::Result<()>;
+
+    fn read_command(&self, index: u64) -> io::Result<Vec<u8>>;
+
+    /// Replaces any earlier command at `index`.
+    fn write_command(&mut self, index: u64, command: &[u8]) -> io::Result<()>;
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct MemoryStorage {
+    state: DurableState,
+    commands: BTreeMap<u64, Vec<u8>>,
+}
+
+impl Storage for MemoryStorage {
+    fn read_state(&self) -> io::Result<DurableState> {
+        Ok(self.state.clone())
+    }
+
+    fn write_state(&mut self, state: &DurableState) -> io::Result<()> {
+        self.state.clone_from(state);
+        Ok(())
+    }
+
+    fn read_command(&self, index: u64) -> io::Result<Vec<u8>> {
+        Ok(self
+            .commands
+            .get(&index)
+            .ok_or(io::ErrorKind::NotFound)?
+            .clone())
+    }
+
+    fn write_command(&mut self, index: u64, command: &[u8]) -> io::Result<()> {
+        self.commands.insert(index, command.to_vec());
+        Ok(())
+    }
+}
+
+impl DurableState {
+    pub fn get_outline(&self) -> &Outline {
+        &self.outline
+    }
+
+    /// Returns as many entries after `previous_index`, up to `last_index`, as fit one message.
+    pub(crate) fn read_suffix(
+        &self,
+        storage: &impl Storage,
+        previous_index: u64,
+        last_index: u64,
+    ) -> io::Result<Suffix> {
+        let mut entries = Vec::new();
+        let mut length = 0;
+        for index in previous_index + 1..=last_index {
+            if length >= MAX_SUFFIX_LENGTH {
+                break;
+            }
+            length += ENTRY_OVERHEAD;
+            entries.push(match self.outline.get_marker(index) {
+                Some(marker) => Entry::Marker(marker),
+                None => {
+                    let command = storage.read_command(index)?;
+                    length += command.len();
+                    Entry::Command(command)
+                }
+            });
+        }
+        Ok(Suffix {
+            previous: self.outline.get_position(previous_index),
+            entries,
+        })
+    }
+
+    /// Replaces everything after `previous_index` with `entries`.
+    pub(crate) fn write_entries(
+        &mut self,
+        storage: &mut impl Storage,
+        previous_index: u64,
+        entries: &[Entry],
+    ) -> io::Result<()> {
+        self.outline.truncate(previous_index);
+        for entry in entries {
+            let index = self.outline.push(entry.get_marker());
+            if let Entry::Command(command) = entry {
+                storage.write_command(index, command)?;
+            }
+        }
+        storage.write_state(self)
+    }
+}

@@ -1,0 +1,261 @@
+//! Runs replicas under seeded faults. Any message may arrive late, also after a restart of either end.
+
+use nexbridge_log::{Membership, MemoryStorage, Message, Replica, State, Storage};
+use nexbridge_types::{GatewaySet, Instant};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use std::time::Duration;
+
+const TICK: Duration = Duration::from_millis(50);
+
+struct Cluster {
+    seed: u64,
+    rng: ChaCha8Rng,
+    now: Instant,
+    membership: Membership,
+    replicas: Vec<Option<Replica>>,
+    disks: Vec<MemoryStorage>,
+    /// Each with its arrival time, sender and receiver.
+    messages: Vec<(Instant, u8, u8, Message)>,
+    fault_rate: f64,
+    /// Every entry that any replica has reported as committed. `None` is no command.
+    committed: Vec<Option<Vec<u8>>>,
+    checked_indexes: Vec<u64>,
+}
+
+impl Cluster {
+    fn new(seed: u64, gateway_count: u8) -> Self {
+        let mut cluster = Self {
+            seed,
+            rng: ChaCha8Rng::seed_from_u64(seed),
+            now: Instant(0),
+            membership: Membership {
+                generation: 0,
+                gateways: GatewaySet((1 << gateway_count) - 1),
+                waived: GatewaySet(0),
+            },
+            replicas: vec![None; 6],
+            disks: vec![MemoryStorage::default(); 6],
+            messages: Vec::new(),
+            fault_rate: 0.0,
+            committed: Vec::new(),
+            checked_indexes: vec![0; 6],
+        };
+        (0..gateway_count).for_each(|index| cluster.restart(index));
+        cluster
+    }
+
+    fn restart(&mut self, index: u8) {
+        let slot = usize::from(index);
+        self.replicas[slot] = Some(
+            Replica::new(
+                self.now,
+                index,
+                self.membership,
+                self.rng.random(),
+                &self.disks[slot],
+            )
+            .unwrap(),
+        );
+        self.checked_indexes[slot] = 0;
+        for replica in self.replicas.iter_mut().flatten() {
+            replica.handle_new_session(self.now, index);
+        }
+    }
+
+    fn wipe(&mut self, index: u8) {
+        self.disks[usize::from(index)] = MemoryStorage::default();
+        self.restart(index);
+    }
+
+    fn change_membership(&mut self, change: impl FnOnce(&mut Membership)) {
+        change(&mut self.membership);
+        for replica in self.replicas.iter_mut().flatten() {
+            replica.set_membership(self.now, self.membership);
+        }
+    }
+
+    fn get_state(&self, index: u8) -> Option<State> {
+        Some(
+            self.replicas[usize::from(index)]
+                .as_ref()?
+                .get_state(self.now),
+        )
+    }
+
+    fn run_tick(&mut self) {
+        self.now += TICK;
+        let now = self.now;
+        let due = Vec::from_iter(self.messages.extract_if(.., |message| message.0 <= now));
+        for (_, sender, receiver, message) in due {
+            if let Some(replica) = &mut self.replicas[usize::from(receiver)] {
+                replica
+                    .handle_message(now, sender, message, &mut self.disks[usize::from(receiver)])
+                    .unwrap();
+            }
+        }
+        for (slot, (replica, disk)) in self.replicas.iter_mut().zip(&mut self.disks).enumerate() {
+            let Some(replica) = replica else { continue };
+            replica.handle_timeout(now, disk).unwrap();
+            if replica.get_leader_term().is_some() && self.rng.random_bool(0.3) {
+                replica
+                    .propose(now, self.rng.random::<[u8; 8]>().to_vec(), disk)
+                    .unwrap();
+            }
+            while let Some(transmit) = replica.poll_transmit() {
+                let mut arrival = now;
+                if self.rng.random_bool(self.fault_rate) {
+                    arrival += Duration::from_millis(self.rng.random_range(0..6000));
+                }
+                if transmit.is_reliable || !self.rng.random_bool(self.fault_rate) {
+                    self.messages
+                        .push((arrival, slot as u8, transmit.peer, transmit.message));
+                }
+            }
+            for index in self.checked_indexes[slot] + 1..=replica.get_commit_index() {
+                let entry = replica
+                    .get_outline()
+                    .is_command(index)
+                    .then(|| disk.read_command(index).unwrap());
+                match self.committed.get(index as usize - 1) {
+                    Some(expected) => assert_eq!(
+                        entry, *expected,
+                        "seed {}: entry {index} of g{slot}",
+                        self.seed
+                    ),
+                    None => self.committed.push(entry),
+                }
+            }
+            self.checked_indexes[slot] = replica.get_commit_index();
+        }
+    }
+
+    /// Returns the number of entries that were committed meanwhile.
+    fn run_for(&mut self, duration_s: u64) -> usize {
+        let previous_count = self.committed.len();
+        (0..duration_s * 20).for_each(|_| self.run_tick());
+        self.committed.len() - previous_count
+    }
+
+    #[track_caller]
+    fn assert_progress(&mut self) {
+        self.fault_rate = 0.0;
+        self.run_for(25);
+        let minimum = self.committed.len() as u64;
+        assert!(
+            self.run_for(5) > 5,
+            "seed {}: nothing is committed",
+            self.seed
+        );
+        for replica in self.replicas.iter().flatten() {
+            assert!(
+                replica.get_commit_index() > minimum,
+                "seed {}: a replica is behind",
+                self.seed
+            );
+        }
+    }
+}
+
+#[test]
+fn committed_entries_survive_restarts_and_one_bad_disk_at_a_time() {
+    let seed_count =
+        std::env::var("NEXBRIDGE_LOG_SEED_COUNT").map_or(150, |text| text.parse().unwrap());
+    for seed in 0..seed_count {
+        let gateway_count = [3, 3, 5][seed as usize % 3];
+        let mut cluster = Cluster::new(seed, gateway_count);
+        cluster.assert_progress();
+        cluster.fault_rate = cluster.rng.random_range(0.0..0.4);
+        let mut backups = cluster.disks.clone();
+        let mut bad_disk = None;
+        for _ in 0..3000 {
+            cluster.run_tick();
+            bad_disk = bad_disk
+                .filter(|index| !matches!(cluster.get_state(*index), Some(State::Running { .. })));
+            let index = cluster.rng.random_range(0..gateway_count);
+            let slot = usize::from(index);
+            let may_lose_disk = bad_disk.is_none_or(|bad| bad == index);
+            match cluster.rng.random_range(0..400) {
+                0 => (0..gateway_count).for_each(|index| cluster.restart(index)),
+                1 => cluster.replicas[slot] = None,
+                2..=3 => cluster.restart(index),
+                4..=11 if cluster.replicas[slot].is_none() => cluster.restart(index),
+                12..=20 => backups[slot] = cluster.disks[slot].clone(),
+                choice @ 21..=24 if may_lose_disk => {
+                    cluster.disks[slot] = if choice == 21 {
+                        MemoryStorage::default()
+                    } else {
+                        backups[slot].clone()
+                    };
+                    cluster.restart(index);
+                    bad_disk = Some(index);
+                }
+                _ => {}
+            }
+        }
+        for index in 0..gateway_count {
+            if cluster.get_state(index).is_none() {
+                cluster.restart(index);
+            }
+        }
+        cluster.assert_progress();
+    }
+}
+
+#[test]
+fn single_gateway_commits_alone() {
+    let mut cluster = Cluster::new(0, 1);
+    cluster.assert_progress();
+    cluster.restart(0);
+    cluster.assert_progress();
+}
+
+#[test]
+fn restart_waits_for_a_lost_gateway_until_it_is_waived() {
+    let mut cluster = Cluster::new(1, 3);
+    cluster.assert_progress();
+    cluster.replicas[2] = None;
+    cluster.assert_progress();
+    cluster.restart(0);
+    cluster.run_for(1);
+    assert_eq!(cluster.run_for(60), 0);
+    assert_eq!(
+        cluster.get_state(0),
+        Some(State::Probing {
+            awaited: GatewaySet(0b100)
+        })
+    );
+    cluster.change_membership(|membership| membership.waived = GatewaySet(0b100));
+    cluster.assert_progress();
+    cluster.wipe(2);
+    cluster.assert_progress();
+}
+
+#[test]
+fn two_empty_disks_block_the_log_until_a_new_generation_continues_the_third() {
+    let mut cluster = Cluster::new(2, 3);
+    cluster.assert_progress();
+    cluster.wipe(0);
+    cluster.wipe(2);
+    cluster.run_for(1);
+    assert_eq!(cluster.run_for(60), 0);
+    assert_eq!(cluster.get_state(0), Some(State::Blocked));
+    let remaining_count = cluster.replicas[1].as_ref().unwrap().get_commit_index();
+    cluster.committed.truncate(remaining_count as usize);
+    cluster.change_membership(|membership| membership.generation = 1);
+    cluster.assert_progress();
+}
+
+#[test]
+fn voters_follow_the_manifest() {
+    let mut cluster = Cluster::new(3, 3);
+    cluster.assert_progress();
+    for index in 0..3 {
+        cluster.change_membership(|membership| membership.gateways.0 |= 8 << index);
+        cluster.restart(3 + index);
+        cluster.assert_progress();
+        cluster.replicas[usize::from(index)] = None;
+        cluster.change_membership(|membership| membership.gateways.0 &= !(1 << index));
+        cluster.assert_progress();
+    }
+}
