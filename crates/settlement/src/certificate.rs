@@ -1,14 +1,26 @@
 //! Values that a majority of the gateways has signed after their commit to the log.
 
 use ed25519_dalek::{Signature, VerifyingKey};
-use nexbridge_types::GatewaySet;
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::signed::Signable;
+use nexbridge_types::{FleetParameters, GatewaySet};
 use serde::{Deserialize, Serialize};
 
 /// The gateways whose majority certifies, each with its index.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GatewayKeys(pub Vec<(u8, SignerKey)>);
+
+impl GatewayKeys {
+    pub fn new(parameters: &FleetParameters) -> Self {
+        Self(
+            parameters
+                .gateways
+                .iterate_indexes()
+                .zip(parameters.gateway_keys.iter().copied())
+                .collect(),
+        )
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Certified<T> {

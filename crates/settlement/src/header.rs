@@ -22,6 +22,8 @@ pub struct Header {
     pub throughput_index: i64,
     /// The manifest revision whose capacities are the weights of `period`.
     pub weight_revision: u64,
+    /// The same for the next interval. It differs only at a period's end.
+    pub next_weight_revision: u64,
     pub total_weight_kwh: u64,
     /// Includes this header.
     pub totals: PeriodTotals,

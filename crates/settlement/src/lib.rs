@@ -15,6 +15,7 @@ pub mod rows;
 mod schedule;
 mod statement;
 pub mod store;
+pub mod transport;
 
 pub use acknowledgement::{AcknowledgedReceipt, Acknowledgement};
 pub use amount::{Amount, Price};

@@ -1,0 +1,87 @@
+//! One of a site's own requests, which it repeats until a valid reply arrives.
+
+use super::message::{Request, RequestId, Route};
+use nexbridge_types::Instant;
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// A request is repeated at this period at first, and at four times that later.
+const MIN_RETRY_PERIOD: Duration = Duration::from_secs(2);
+const FAST_ATTEMPT_COUNT: u32 = 10;
+/// The period is longer in a fleet that would otherwise exceed this many repetitions a second.
+const MAX_FLEET_RETRY_RATE: u32 = 10_000;
+const MAX_DETOUR_HOP_COUNT: u32 = 4;
+/// Replies to this many of the latest transmissions are recognized.
+const MAX_ID_COUNT: usize = 16;
+
+#[derive(Clone, Copy)]
+pub(super) struct Transmission {
+    pub id: RequestId,
+    pub route: Route,
+    pub is_poll: bool,
+}
+
+pub(super) struct Call {
+    pub request: Request,
+    pub deadline: Instant,
+    attempt_count: u32,
+    seed: u32,
+    /// Each transmission that may still be answered.
+    transmissions: VecDeque<Transmission>,
+}
+
+impl Call {
+    pub fn new(now: Instant, request: Request, seed: u32) -> Self {
+        Self {
+            request,
+            deadline: now,
+            attempt_count: 0,
+            seed,
+            transmissions: VecDeque::new(),
+        }
+    }
+
+    /// Returns the next attempt. Attempts alternate between a shortest path and a detour, and the
+    /// detours start at each neighbor in turn. Only the first carries a receipt.
+    pub fn start_attempt(&mut self, now: Instant, site_count: u32) -> (Request, Route) {
+        let attempt_index = self.attempt_count;
+        self.attempt_count = attempt_index.saturating_add(1);
+        let period =
+            MIN_RETRY_PERIOD.max(Duration::from_secs(1) * site_count / MAX_FLEET_RETRY_RATE);
+        self.deadline = now
+            + period
+                * if attempt_index < FAST_ATTEMPT_COUNT {
+                    1
+                } else {
+                    4
+                };
+        let route = Route {
+            seed: self.seed.wrapping_add(attempt_index / 2),
+            detour_hop_count: (attempt_index % 2 * (1 + attempt_index / 2 % MAX_DETOUR_HOP_COUNT))
+                as u8,
+        };
+        let request = match &self.request {
+            Request::Submit(receipt) if attempt_index > 0 => Request::Poll {
+                site: receipt.value.site,
+                sequence: receipt.value.sequence,
+                receipt_hash: receipt.value.compute_hash(),
+            },
+            request => request.clone(),
+        };
+        (request, route)
+    }
+
+    pub fn record_transmission(&mut self, transmission: Transmission) {
+        self.transmissions.truncate(MAX_ID_COUNT - 1);
+        self.transmissions.push_front(transmission);
+    }
+
+    /// Returns the transmission that a reply with `id` answers.
+    pub fn take_transmission(&mut self, id: RequestId) -> Option<Transmission> {
+        let index = self
+            .transmissions
+            .iter()
+            .position(|transmission| transmission.id == id)?;
+        self.transmissions.remove(index)
+    }
+}

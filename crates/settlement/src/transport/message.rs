@@ -1,0 +1,108 @@
+//! The messages between a site and its neighbors, gateways included.
+
+use crate::{
+    AcknowledgedReceipt, Acknowledgement, Certified, Header, Interval, Receipt, ReceiptHash,
+    Sequence, decode,
+};
+use nexbridge_types::{NodeId, ServiceOutput, Signed};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+/// The first byte of a payload. A clearing's payloads, on the same channel, start with 0.
+pub(crate) const TRANSPORT_TAG: u8 = 1;
+/// Holds the largest receipt with its headers, each signed by 16 gateways.
+pub(crate) const MAX_BODY_LENGTH: usize = 64 << 10;
+pub(crate) const MAX_HEADER_BATCH_COUNT: usize = 32;
+
+/// Random, so that no site can claim the reply to another's request in advance.
+pub(crate) type RequestId = u64;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Message {
+    /// The sender's hop count to a gateway.
+    Distance(u32),
+    /// The newest header that the sender has.
+    Header(Certified<Header>),
+    Request {
+        id: RequestId,
+        route: Route,
+        /// An encoded [`Request`].
+        #[serde(with = "serde_bytes")]
+        body: Vec<u8>,
+    },
+    Reply {
+        id: RequestId,
+        /// An encoded [`Reply`].
+        #[serde(with = "serde_bytes")]
+        body: Vec<u8>,
+    },
+}
+
+/// Equal routes take the same path while the distances do not change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Route {
+    /// Selects among the neighbors at each hop.
+    pub seed: u32,
+    /// This many further hops ignore the distances, to get away from a site that lies about its own.
+    pub detour_hop_count: u8,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Request {
+    Headers {
+        first_interval: Interval,
+    },
+    Submit(Signed<Receipt>),
+    /// Repeats a `Submit` without its receipt.
+    Poll {
+        site: NodeId,
+        sequence: Sequence,
+        receipt_hash: ReceiptHash,
+    },
+    /// `None` asks for the newest.
+    Acknowledgement {
+        site: NodeId,
+        sequence: Option<Sequence>,
+    },
+    /// Tells a new generation of the log what the site holds.
+    Report {
+        site: NodeId,
+        last_sequence: Option<Sequence>,
+        headers: Vec<Certified<Header>>,
+    },
+    Restore(AcknowledgedReceipt),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Reply {
+    /// The newest header, then consecutive ones from the requested interval.
+    Headers(Vec<Certified<Header>>),
+    /// The submitted receipt is the site's newest.
+    Accepted(Certified<Acknowledgement>),
+    Acknowledged {
+        receipt: Box<AcknowledgedReceipt>,
+        last_sequence: Sequence,
+    },
+    /// The gateway does not have the polled receipt, or has none of the site.
+    Missing,
+    /// The next receipt that the log lacks, if any.
+    NextRestore(Option<Sequence>),
+}
+
+/// Returns the value of a payload that starts with `tag`.
+pub(crate) fn decode_tagged<T: DeserializeOwned>(tag: u8, payload: &[u8]) -> Option<T> {
+    decode(payload.strip_prefix(&[tag])?)
+}
+
+pub(crate) fn encode_tagged(tag: u8, value: &impl Serialize) -> Vec<u8> {
+    postcard::to_extend(value, vec![tag]).expect("encoding into a Vec is infallible")
+}
+
+impl Message {
+    pub fn build_output(&self, peer: NodeId) -> ServiceOutput {
+        ServiceOutput::SendReliable {
+            peer,
+            payload: encode_tagged(TRANSPORT_TAG, self),
+        }
+    }
+}

@@ -1,0 +1,19 @@
+//! Carries headers down from the gateways, and requests up to the nearest one and its replies back.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `message` | The wire format |
+//! | `routes` | Each neighbor's distance to a gateway |
+//! | `relay` | The way back for the requests that a site has forwarded |
+//! | `call` | When and on which route a site repeats its own request |
+//! | `uplink` | [`Uplink`], the site's end |
+//!
+//! Relays are not trusted: a site acts only on what the gateways have certified.
+
+mod call;
+pub(crate) mod message;
+mod relay;
+pub(crate) mod routes;
+mod uplink;
+
+pub use uplink::{Event, Uplink};

@@ -1,0 +1,397 @@
+//! The site's end of the transport.
+
+use super::call::{Call, Transmission};
+use super::message::{
+    MAX_BODY_LENGTH, MAX_HEADER_BATCH_COUNT, Message, Reply, Request, RequestId, Route,
+    TRANSPORT_TAG, decode_tagged,
+};
+use super::relay::Relay;
+use super::routes::Routes;
+use crate::{
+    AcknowledgedReceipt, Certified, FleetId, GatewayKeys, Header, Interval, Receipt, Sequence,
+    decode, encode,
+};
+use nexbridge_types::{Instant, NodeId, NodeManifest, ServiceEvent, ServiceOutput, Signed};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha12Rng;
+use std::collections::{BTreeMap, VecDeque};
+
+/// Every certificate and hash in an event has been verified.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// A new newest header, or a requested one.
+    Header(Certified<Header>),
+    /// `receipt.headers` is empty if it is the submitted receipt. `last_sequence` is an unsigned hint.
+    Acknowledged {
+        receipt: Box<AcknowledgedReceipt>,
+        last_sequence: Sequence,
+    },
+    /// An unsigned hint that the gateways have no receipt of this site.
+    NoReceipt,
+    /// A new generation of the log lacks this receipt. Answer with [`Uplink::restore_acknowledgement`],
+    /// if the site has it.
+    LoadAcknowledgement(Sequence),
+}
+
+/// One call of each kind is outstanding. A new one replaces it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum CallKind {
+    Headers,
+    Submit,
+    Newest,
+    History,
+    Restore,
+}
+
+/// Sends a site's requests until they are answered, and relays for other sites.
+pub struct Uplink {
+    id: NodeId,
+    fleet_id: FleetId,
+    site_count: u32,
+    gateway_keys: GatewayKeys,
+    log_generation: u32,
+    routes: Routes,
+    relay: Relay,
+    calls: BTreeMap<CallKind, Call>,
+    newest_header: Option<Certified<Header>>,
+    /// The arguments of `set_history`.
+    history: Option<(Option<Sequence>, Vec<Certified<Header>>)>,
+    rng: ChaCha12Rng,
+    events: VecDeque<Event>,
+    outputs: VecDeque<ServiceOutput>,
+}
+
+impl Uplink {
+    pub fn new(manifest: &NodeManifest, seed: [u8; 32]) -> Self {
+        let parameters = &manifest.parameters;
+        Self {
+            id: manifest.member.id,
+            fleet_id: parameters.fleet_id,
+            site_count: parameters.site_count,
+            gateway_keys: GatewayKeys::new(parameters),
+            log_generation: parameters.log_generation,
+            routes: Routes::new(manifest),
+            relay: Relay::default(),
+            calls: BTreeMap::new(),
+            newest_header: None,
+            history: None,
+            rng: ChaCha12Rng::from_seed(seed),
+            events: VecDeque::new(),
+            outputs: VecDeque::new(),
+        }
+    }
+
+    /// The newest interval whose certified header this site has seen.
+    pub fn get_newest_interval(&self) -> Option<Interval> {
+        self.newest_header
+            .as_ref()
+            .map(|header| header.value.interval)
+    }
+
+    /// Fetches the newest header, and up to 32 from `first_interval` if that one exists.
+    pub fn request_headers(&mut self, now: Instant, first_interval: Interval) {
+        self.start_call(now, CallKind::Headers, Request::Headers { first_interval });
+    }
+
+    /// Ends with the site's newest acknowledged receipt, which has this sequence or a later one.
+    pub fn submit_receipt(&mut self, now: Instant, receipt: Signed<Receipt>) {
+        self.start_call(now, CallKind::Submit, Request::Submit(receipt));
+    }
+
+    /// `None` asks for the newest, and may end with [`Event::NoReceipt`].
+    pub fn request_acknowledgement(&mut self, now: Instant, sequence: Option<Sequence>) {
+        let kind = if sequence.is_some() {
+            CallKind::History
+        } else {
+            CallKind::Newest
+        };
+        self.start_call(
+            now,
+            kind,
+            Request::Acknowledgement {
+                site: self.id,
+                sequence,
+            },
+        );
+    }
+
+    /// Takes the sequence of the newest acknowledged receipt, and the headers of the pending receipt or
+    /// else of that one. Call it once the store is open, and whenever either changes.
+    pub fn set_history(
+        &mut self,
+        now: Instant,
+        last_sequence: Option<Sequence>,
+        headers: &[Certified<Header>],
+    ) {
+        let is_first = self
+            .history
+            .replace((last_sequence, headers.to_vec()))
+            .is_none();
+        if is_first {
+            // It shows gateways with empty disks that their log is not the first.
+            if let Some(header) = headers.last() {
+                self.handle_flooded_header(None, header);
+            }
+            self.report_history(now);
+        }
+    }
+
+    pub fn restore_acknowledgement(&mut self, now: Instant, receipt: AcknowledgedReceipt) {
+        self.start_call(now, CallKind::Restore, Request::Restore(receipt));
+    }
+
+    fn report_history(&mut self, now: Instant) {
+        if let Some((last_sequence, headers)) =
+            self.history.clone().filter(|_| self.log_generation > 0)
+        {
+            self.start_call(
+                now,
+                CallKind::Restore,
+                Request::Report {
+                    site: self.id,
+                    last_sequence,
+                    headers,
+                },
+            );
+        }
+    }
+
+    fn start_call(&mut self, now: Instant, kind: CallKind, request: Request) {
+        self.calls
+            .insert(kind, Call::new(now, request, self.rng.random()));
+    }
+
+    /// Ignores the messages of other protocols on the channel.
+    pub fn handle_event(&mut self, now: Instant, event: &ServiceEvent) {
+        match event {
+            &ServiceEvent::LinkUp {
+                peer,
+                is_new_session,
+            } => {
+                self.routes.handle_link_change(peer, true, is_new_session);
+                let header = self.newest_header.clone().map(Message::Header);
+                self.outputs
+                    .extend(header.map(|message| message.build_output(peer)));
+            }
+            &ServiceEvent::LinkDown { peer } => self.routes.handle_link_change(peer, false, false),
+            ServiceEvent::Message { peer, payload } => {
+                if let Some(message) = decode_tagged(TRANSPORT_TAG, payload) {
+                    self.handle_message(now, *peer, message);
+                }
+            }
+            ServiceEvent::ManifestChanged(manifest) => {
+                let parameters = &manifest.parameters;
+                self.routes.apply_manifest(manifest);
+                self.site_count = parameters.site_count;
+                self.gateway_keys = GatewayKeys::new(parameters);
+                if std::mem::replace(&mut self.log_generation, parameters.log_generation)
+                    != parameters.log_generation
+                {
+                    self.report_history(now);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_message(&mut self, now: Instant, peer: NodeId, message: Message) {
+        match message {
+            Message::Distance(distance) => self.routes.handle_distance(peer, distance),
+            Message::Header(header) => self.handle_flooded_header(Some(peer), &header),
+            Message::Request { body, .. } | Message::Reply { body, .. }
+                if body.len() > MAX_BODY_LENGTH => {}
+            Message::Request { id, route, body } => {
+                if let Some((next_hop, route)) = self.routes.select_next_hop(route, Some(peer))
+                    && self.relay.insert_request(now, id, peer, body.len())
+                {
+                    self.outputs
+                        .push_back(Message::Request { id, route, body }.build_output(next_hop));
+                }
+            }
+            // A detour may lead a site's own request through it again.
+            Message::Reply { id, body } => match self.relay.take_source(id) {
+                Some(source) => self
+                    .outputs
+                    .push_back(Message::Reply { id, body }.build_output(source)),
+                None => self.handle_reply(id, &body),
+            },
+        }
+    }
+
+    fn is_valid_header(&self, header: &Certified<Header>) -> bool {
+        header.value.fleet_id == self.fleet_id && header.is_certified_by(&self.gateway_keys)
+    }
+
+    fn handle_flooded_header(&mut self, source: Option<NodeId>, header: &Certified<Header>) {
+        if Some(header.value.interval) <= self.get_newest_interval()
+            || !self.is_valid_header(header)
+        {
+            return;
+        }
+        self.newest_header = Some(header.clone());
+        self.routes.reset_increase_delay();
+        self.events.push_back(Event::Header(header.clone()));
+        let message = Message::Header(header.clone());
+        let peers = self
+            .routes
+            .iterate_up_peers()
+            .filter(|peer| Some(*peer) != source);
+        self.outputs
+            .extend(peers.map(|peer| message.build_output(peer)));
+    }
+
+    fn handle_reply(&mut self, id: RequestId, body: &[u8]) {
+        let answered = (self.calls.iter_mut()).find_map(|(kind, call)| {
+            Some((*kind, call.take_transmission(id)?, call.request.clone()))
+        });
+        let (Some((kind, transmission, request)), Some(reply)) = (answered, decode(body)) else {
+            return;
+        };
+        let is_complete = match (request, reply) {
+            (Request::Headers { first_interval }, Reply::Headers(headers)) => {
+                self.handle_headers(first_interval, &headers)
+            }
+            (Request::Submit(receipt), Reply::Accepted(acknowledgement)) => {
+                let last_sequence = receipt.value.sequence;
+                let receipt = AcknowledgedReceipt {
+                    receipt,
+                    headers: Vec::new(),
+                    acknowledgement,
+                };
+                self.handle_acknowledged(Box::new(receipt), last_sequence)
+            }
+            (request @ Request::Submit(_), Reply::Missing) if transmission.is_poll => {
+                // The receipt follows on the path that has just worked.
+                self.transmit(kind, &request, transmission.route);
+                false
+            }
+            (Request::Acknowledgement { sequence: None, .. }, Reply::Missing) => {
+                self.events.push_back(Event::NoReceipt);
+                true
+            }
+            (
+                request,
+                Reply::Acknowledged {
+                    receipt,
+                    last_sequence,
+                },
+            ) => {
+                let value = &receipt.receipt.value;
+                let is_requested = match request {
+                    Request::Submit(submitted) => value.sequence >= submitted.value.sequence,
+                    Request::Acknowledgement { sequence, .. } => {
+                        sequence.is_none_or(|sequence| sequence == value.sequence)
+                    }
+                    _ => false,
+                };
+                let intervals = receipt.headers.iter().map(|header| header.value.interval);
+                is_requested
+                    && intervals.eq(value.intervals.clone())
+                    && receipt
+                        .headers
+                        .iter()
+                        .all(|header| self.is_valid_header(header))
+                    && self.handle_acknowledged(receipt, last_sequence)
+            }
+            (Request::Report { .. } | Request::Restore(_), Reply::NextRestore(sequence)) => {
+                self.events.extend(sequence.map(Event::LoadAcknowledgement));
+                true
+            }
+            _ => false,
+        };
+        if is_complete {
+            self.calls.remove(&kind);
+        }
+    }
+
+    /// Returns whether the request is answered.
+    fn handle_headers(&mut self, first_interval: Interval, headers: &[Certified<Header>]) -> bool {
+        let mut header_count = 0;
+        if let Some((newest, batch)) = headers.split_first() {
+            self.handle_flooded_header(None, newest);
+            for (header, interval) in batch
+                .iter()
+                .zip(first_interval..=Interval::MAX)
+                .take(MAX_HEADER_BATCH_COUNT)
+            {
+                if header.value.interval != interval || !self.is_valid_header(header) {
+                    break;
+                }
+                self.events.push_back(Event::Header(header.clone()));
+                header_count += 1;
+            }
+        }
+        header_count > 0 || Some(first_interval) > self.get_newest_interval()
+    }
+
+    /// Returns whether the acknowledgement is valid.
+    fn handle_acknowledged(
+        &mut self,
+        receipt: Box<AcknowledgedReceipt>,
+        last_sequence: Sequence,
+    ) -> bool {
+        let acknowledgement = &receipt.acknowledgement.value;
+        let is_valid = (acknowledgement.fleet_id, acknowledgement.site) == (self.fleet_id, self.id)
+            && acknowledgement.receipt_hash == receipt.receipt.value.compute_hash()
+            && receipt.acknowledgement.is_certified_by(&self.gateway_keys);
+        if is_valid {
+            self.events.push_back(Event::Acknowledged {
+                receipt,
+                last_sequence,
+            });
+        }
+        is_valid
+    }
+
+    fn transmit(&mut self, kind: CallKind, request: &Request, route: Route) {
+        if let (Some((peer, next_route)), Some(call)) = (
+            self.routes.select_next_hop(route, None),
+            self.calls.get_mut(&kind),
+        ) {
+            let id = self.rng.random();
+            call.record_transmission(Transmission {
+                id,
+                route,
+                is_poll: matches!(request, Request::Poll { .. }),
+            });
+            self.outputs.push_back(
+                Message::Request {
+                    id,
+                    route: next_route,
+                    body: encode(request),
+                }
+                .build_output(peer),
+            );
+        }
+    }
+
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    /// Call it until it returns `None` after every other method.
+    pub fn poll_output(&mut self, now: Instant) -> Option<ServiceOutput> {
+        while let Some((&kind, call)) = self.calls.iter_mut().find(|(_, call)| now >= call.deadline)
+            && self.routes.has_route()
+        {
+            let (request, route) = call.start_attempt(now, self.site_count);
+            self.transmit(kind, &request, route);
+        }
+        self.routes
+            .poll_output(now)
+            .or_else(|| self.outputs.pop_front())
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        let call_deadline = self
+            .calls
+            .values()
+            .map(|call| call.deadline)
+            .min()
+            .filter(|_| self.routes.has_route());
+        call_deadline
+            .into_iter()
+            .chain(self.routes.poll_timeout())
+            .min()
+    }
+}
