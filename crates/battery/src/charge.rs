@@ -43,6 +43,9 @@ const MIN_CHARGE_OFFSET_PERCENT: f64 = 1.0 - MAX_CHARGE_OFFSET_PERCENT;
 pub struct ChargeOffset(f64);
 
 impl ChargeOffset {
+    /// For the owner's own commands, which run without the mesh.
+    pub(crate) const ZERO: Self = Self(0.0);
+
     /// The offset depends on the key alone, so averaging over restarts does not remove it.
     pub fn from_secret(secret: &SecretKey) -> Self {
         let [a, b, c, d, sign, ..] = secret.derive_secret("nexbridge v1 charge offset");

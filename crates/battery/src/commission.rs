@@ -1,8 +1,9 @@
 //! Checks a device's setpoint sign, scaling, energy meters and revert timer with a small power.
 
-use crate::{DeviceClient, DeviceError, DeviceInfo, Measurement, REVERT_TIMEOUT, SetpointSign};
-use nexbridge_types::Power;
+use crate::{BlockingDriver, REVERT_TIMEOUT, Ratings};
+use nexbridge_types::{BatteryReading, Power};
 use std::fmt;
+use std::io::Error as DeviceError;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -24,7 +25,6 @@ const CHARGE_MARGIN_PERCENT: f64 = 2.0;
 pub struct CommissionOptions {
     /// A positive magnitude. The default is 2% of the larger rating.
     pub test_power: Option<Power>,
-    pub sign: SetpointSign,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -66,23 +66,22 @@ impl fmt::Display for Check {
 ///
 /// Returns true if all checks passed. A test that has written a setpoint ends by writing 0 W.
 pub fn commission_device(
-    client: &mut DeviceClient,
+    client: &mut BlockingDriver,
     options: CommissionOptions,
     mut on_check: impl FnMut(Check),
 ) -> Result<bool, DeviceError> {
     let mut test = Test {
-        info: client.read_info()?,
-        measurement: client.read_measurement()?,
+        measurement: client.wait_for_reading()?,
+        info: client.get_status().ratings,
         measurement_time: Instant::now(),
         integrated_wh: 0.0,
         write_time: None,
         client,
-        sign: options.sign,
         on_check: &mut on_check,
     };
     let outcome = test.run(options.test_power);
     let stop_result = if test.write_time.is_some() {
-        test.write_power(Power::ZERO)
+        test.client.idle_battery()
     } else {
         Ok(())
     };
@@ -105,11 +104,10 @@ impl From<DeviceError> for Abort {
 }
 
 struct Test<'a> {
-    client: &'a mut DeviceClient,
+    client: &'a mut BlockingDriver,
     on_check: &'a mut dyn FnMut(Check),
-    sign: SetpointSign,
-    info: DeviceInfo,
-    measurement: Measurement,
+    info: Ratings,
+    measurement: BatteryReading,
     measurement_time: Instant,
     /// Integral of the metered power, the reference for the energy meters.
     integrated_wh: f64,
@@ -153,7 +151,7 @@ impl Test<'_> {
                 power.0
             ));
         }
-        let charge_percent = self.measurement.charge.expose_percent();
+        let charge_percent = self.measurement.charge.get_percent();
         let directions = [
             (power, max_discharge, charge_percent),
             (-power, max_charge, 100.0 - charge_percent),
@@ -228,7 +226,7 @@ impl Test<'_> {
         }
     }
 
-    fn check_meters(&mut self, initial: Measurement) -> Result<(), Abort> {
+    fn check_meters(&mut self, initial: BatteryReading) -> Result<(), Abort> {
         let discharged_wh = (self.measurement.discharged_energy - initial.discharged_energy).0;
         let charged_wh = (self.measurement.charged_energy - initial.charged_energy).0;
         let expected_wh = self.integrated_wh;
@@ -265,12 +263,14 @@ impl Test<'_> {
 
     fn write_power(&mut self, power: Power) -> Result<(), DeviceError> {
         self.write_time = Some(Instant::now());
-        self.client.write_power(power, self.sign)
+        self.client
+            .run_pass(Some(power), None, Default::default())?;
+        self.client.wait_for_reading().map(drop)
     }
 
     fn sample_device(&mut self) -> Result<(), DeviceError> {
         thread::sleep(SAMPLE_INTERVAL);
-        let measurement = self.client.read_measurement()?;
+        let measurement = self.client.wait_for_reading()?;
         let mean_power_w = (measurement.power + self.measurement.power).0 as f64 / 2.0;
         self.integrated_wh +=
             mean_power_w * self.measurement_time.elapsed().as_secs_f64() / 3_600.0;
@@ -286,11 +286,11 @@ impl Test<'_> {
 
     // Measurements are whole watts and watt-hours, whatever the device's resolution.
     fn get_power_step_w(&self) -> f64 {
-        self.info.power_resolution_w.unwrap_or(1.0).max(1.0)
+        self.measurement.power_step.0 as f64
     }
 
     fn get_meter_step_wh(&self) -> f64 {
-        self.info.meter_resolution_wh.unwrap_or(1.0).max(1.0)
+        self.measurement.energy_step.0 as f64
     }
 
     fn get_min_energy_wh(&self) -> f64 {

@@ -1,20 +1,31 @@
-//! The site's Modbus TCP client for its battery.
+//! The site's Modbus TCP client for its battery and meter, which a device file describes.
 //!
 //! [`BatteryDriver`] is the only code in a site that handles a [`TrueCharge`].
 
 mod charge;
-mod client;
 pub mod commission;
+mod description;
 mod driver;
+mod error;
 mod interface;
+mod measurement;
 pub mod modbus;
+mod point;
+mod register_map;
 pub mod sunspec;
 
 pub use charge::{ChargeOffset, TrueCharge};
-pub use client::DeviceClient;
-pub use driver::BatteryDriver;
+pub use description::{
+    DEFAULT_BATTERY_DEVICE, DEFAULT_METER_DEVICE, DescriptionError, DeviceDescription, PowerSign,
+};
+pub use driver::{
+    BatteryDriver, BlockingDriver, DeviceAddress, DeviceStatus, DriverOptions, MAX_POLL_INTERVAL,
+    MIN_POLL_INTERVAL,
+};
+pub use error::DeviceError;
 pub use interface::{Battery, BatteryEvent};
-pub use sunspec::{DeviceError, DeviceInfo, Measurement, SetpointSign};
+pub use measurement::{Identity, Measurement, Ratings};
+pub use point::Point;
 
 use std::time::Duration;
 

@@ -1,13 +1,15 @@
-//! The Modbus TCP subset that SunSpec uses: function codes 3, 6 and 16.
+//! The Modbus TCP subset that batteries use: function codes 3, 4, 6 and 16.
 //!
 //! The codec is free of I/O because the site's event loop has no asynchronous runtime.
 
+use std::fmt;
 use std::io::{self, Read};
 
 pub const MAX_READ_COUNT: u16 = 125;
 const HEADER_LENGTH: usize = 7;
 const MAX_FRAME_LENGTH: usize = 260;
 const READ_REGISTERS: u8 = 3;
+const READ_INPUT_REGISTERS: u8 = 4;
 const WRITE_REGISTER: u8 = 6;
 const WRITE_REGISTERS: u8 = 16;
 const EXCEPTION_FLAG: u8 = 0x80;
@@ -25,7 +27,28 @@ impl Exception {
     pub const ILLEGAL_FUNCTION: Self = Self(1);
     pub const ILLEGAL_ADDRESS: Self = Self(2);
     pub const ILLEGAL_VALUE: Self = Self(3);
+    pub const BUSY: Self = Self(6);
     pub const UNKNOWN_UNIT: Self = Self(11);
+
+    /// Whether the same request may succeed later.
+    pub fn is_transient(self) -> bool {
+        matches!(self.0, 5 | 6 | 10 | 11)
+    }
+}
+
+impl fmt::Display for Exception {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let meaning = match self.0 {
+            1 => "illegal function",
+            2 => "illegal address",
+            3 => "illegal value",
+            4 => "device failure",
+            5 | 6 => "busy",
+            10 | 11 => "no such unit; check the unit id",
+            _ => "unknown",
+        };
+        write!(formatter, "Modbus exception {} ({meaning})", self.0)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,6 +60,7 @@ pub struct Header {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Request {
     Read { address: u16, count: u16 },
+    ReadInput { address: u16, count: u16 },
     Write { address: u16, values: Vec<u16> },
 }
 
@@ -84,12 +108,20 @@ fn encode_range(address: u16, count: u16) -> [u8; 4] {
 }
 
 impl Request {
+    fn get_function(&self) -> u8 {
+        match self {
+            Self::Read { .. } => READ_REGISTERS,
+            Self::ReadInput { .. } => READ_INPUT_REGISTERS,
+            Self::Write { .. } => WRITE_REGISTERS,
+        }
+    }
+
     pub fn encode(&self, header: Header, output: &mut Vec<u8>) {
         match self {
-            Self::Read { address, count } => {
+            Self::Read { address, count } | Self::ReadInput { address, count } => {
                 encode_frame(
                     header,
-                    READ_REGISTERS,
+                    self.get_function(),
                     &encode_range(*address, *count),
                     None,
                     output,
@@ -166,18 +198,17 @@ impl Frame<'_> {
                 "transaction id or unit id differs from the request",
             ));
         }
-        let function = match request {
-            Request::Read { .. } => READ_REGISTERS,
-            Request::Write { .. } => WRITE_REGISTERS,
-        };
+        let function = request.get_function();
         match (request, self.payload) {
             (_, [code]) if self.function == function | EXCEPTION_FLAG => Ok(Err(Exception(*code))),
             _ if self.function != function => {
                 Err(FrameError("function code differs from the request"))
             }
-            (Request::Read { count, .. }, [byte_count, bytes @ ..])
-                if bytes.len() == usize::from(*byte_count)
-                    && bytes.len() == 2 * usize::from(*count) =>
+            (
+                Request::Read { count, .. } | Request::ReadInput { count, .. },
+                [byte_count, bytes @ ..],
+            ) if bytes.len() == usize::from(*byte_count)
+                && bytes.len() == 2 * usize::from(*count) =>
             {
                 Ok(Ok(decode_registers(bytes)))
             }

@@ -17,7 +17,7 @@ use std::process::ExitCode;
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Run or administer one site
-    Site(site::Arguments),
+    Site(Box<site::Arguments>),
     /// Run one gateway
     Gateway(gateway::Arguments),
     /// Accept a grid operator's setpoints over IEC 60870-5-104
@@ -29,7 +29,7 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         match self {
-            Self::Site(arguments) => site::run(arguments),
+            Self::Site(arguments) => site::run(*arguments),
             Self::Gateway(arguments) => gateway::run(arguments),
             Self::Iec104(arguments) => iec104::run(arguments),
             Self::Ledger(arguments) => ledger::run(arguments),

@@ -1,14 +1,17 @@
 //! The event loop of a site or gateway process.
 
 mod clock;
+mod data_directory;
 mod event_loop;
 mod handle;
 mod machine;
 mod runtime;
+mod service_manager;
 mod socket;
 mod state_file;
 
 pub use clock::{read_clock, read_wall_clock};
+pub use data_directory::lock_data_directory;
 pub use event_loop::{EventLoop, Machine, Peripherals, Socket};
 pub use handle::{QueueError, RuntimeHandle};
 pub use runtime::{Runtime, RuntimeOptions};

@@ -2,14 +2,15 @@
 
 use crate::handle::Job;
 use crate::machine::LocalMachine;
+use crate::service_manager::ServiceManager;
 use crate::socket::MeshSocket;
 use crate::{EventLoop, Peripherals, RuntimeHandle, read_clock, read_wall_clock};
 use mio::{Events, Interest, Poll, Token, Waker};
-use nexbridge_battery::BatteryDriver;
+use nexbridge_battery::{BatteryDriver, BlockingDriver, ChargeOffset, DeviceStatus, DriverOptions};
 use nexbridge_protocol::{EventLog, Node};
 use nexbridge_types::inverter::InverterProfile;
 use nexbridge_types::{Instant, NodeManifest, SecretKey, Service};
-use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM};
 use signal_hook_mio::v1_0::Signals;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
@@ -23,12 +24,14 @@ const WAKER_TOKEN: Token = Token(2);
 const SIGNAL_TOKEN: Token = Token(3);
 const MAX_DRAIN_DURATION: Duration = Duration::from_secs(60);
 
+type BatteryObserver = Box<dyn FnMut(Instant, &mut Node, &DeviceStatus)>;
+
 pub struct RuntimeOptions {
     pub secret: SecretKey,
     pub manifest: NodeManifest,
     pub listen: SocketAddr,
     /// `None` at a gateway.
-    pub battery: Option<BatteryDriver>,
+    pub battery: Option<DriverOptions>,
     /// `None` at a gateway, and at a site that has not been commissioned.
     pub profile: Option<InverterProfile>,
     pub data_directory: PathBuf,
@@ -42,6 +45,7 @@ pub struct Runtime {
     poll: Poll,
     socket: MeshSocket,
     battery: Option<BatteryDriver>,
+    battery_observer: BatteryObserver,
     services: Vec<Box<dyn Service>>,
     signals: Signals,
     handle: RuntimeHandle,
@@ -57,7 +61,7 @@ impl Runtime {
             secret,
             manifest,
             listen,
-            mut battery,
+            battery,
             profile,
             data_directory,
             clock_offset_path,
@@ -81,10 +85,14 @@ impl Runtime {
         let event_loop = EventLoop::start(now, node, &mut machine);
         let poll = Poll::new()?;
         let socket = MeshSocket::bind(listen, poll.registry(), SOCKET_TOKEN)?;
-        if let Some(battery) = &mut battery {
-            battery.register(poll.registry(), BATTERY_TOKEN)?;
+        let offset = ChargeOffset::from_secret(&secret);
+        let battery = battery
+            .map(|options| BatteryDriver::new(options, offset, poll.registry(), BATTERY_TOKEN))
+            .transpose()?;
+        let mut signals = Signals::new([SIGINT, SIGTERM, SIGQUIT])?;
+        if !is_hangup_ignored() {
+            signals.add_signal(SIGHUP)?;
         }
-        let mut signals = Signals::new([SIGINT, SIGTERM])?;
         poll.registry()
             .register(&mut signals, SIGNAL_TOKEN, Interest::READABLE)?;
         let (handle, jobs) = RuntimeHandle::new(Waker::new(poll.registry(), WAKER_TOKEN)?);
@@ -94,6 +102,7 @@ impl Runtime {
             poll,
             socket,
             battery,
+            battery_observer: Box::new(|_, _, _| {}),
             services,
             signals,
             handle,
@@ -117,8 +126,29 @@ impl Runtime {
         self.drain_handler = Some(Box::new(handler));
     }
 
-    /// Runs until SIGTERM, SIGINT or [`RuntimeHandle::stop`].
+    /// Makes the loop call `observer` after each battery reading. It must not block.
+    pub fn set_battery_observer(
+        &mut self,
+        observer: impl FnMut(Instant, &mut Node, &DeviceStatus) + 'static,
+    ) {
+        self.battery_observer = Box::new(observer);
+    }
+
+    /// Runs until a signal or [`RuntimeHandle::stop`], and then writes 0 W.
     pub fn run(mut self) -> io::Result<()> {
+        let mut service_manager = ServiceManager::report_ready(read_clock());
+        let result = self.run_loop(&mut service_manager);
+        service_manager.report_stopping();
+        if let Some(battery) = self.battery.filter(BatteryDriver::may_be_active) {
+            let mut driver = BlockingDriver::from_driver(battery, self.poll, read_clock);
+            if let Err(error) = driver.idle_battery() {
+                log::warn!("{error}; only its watchdog will stop it");
+            }
+        }
+        result
+    }
+
+    fn run_loop(&mut self, service_manager: &mut ServiceManager) -> io::Result<()> {
         let mut events = Events::with_capacity(4);
         let mut deadline = read_clock();
         while !self.handle.is_stopped() {
@@ -136,13 +166,14 @@ impl Runtime {
             for event in &events {
                 match (event.token(), &mut self.battery) {
                     (SOCKET_TOKEN, _) => self.socket.is_readable = true,
-                    (BATTERY_TOKEN, Some(battery)) => battery.handle_ready(now),
+                    (BATTERY_TOKEN, Some(battery)) => battery.handle_ready(),
                     (WAKER_TOKEN, _) => is_woken = true,
                     (SIGNAL_TOKEN, _) => self.handle_signals(now),
                     _ => {}
                 }
             }
             deadline = self.run_pass(now, is_woken);
+            deadline = deadline.min(service_manager.report_alive(now).unwrap_or(deadline));
             if self
                 .drain_deadline
                 .is_some_and(|deadline| now >= deadline || self.is_idle(now))
@@ -196,7 +227,18 @@ impl Runtime {
             battery: self.battery.as_mut(),
             machine: &mut self.machine,
         };
-        self.event_loop
-            .run_pass(now, peripherals, &mut self.services)
+        let deadline = (self.event_loop).run_pass(now, peripherals, &mut self.services);
+        if let Some(status) = self.battery.as_mut().and_then(BatteryDriver::poll_status) {
+            (self.battery_observer)(now, &mut self.event_loop.node, status);
+        }
+        deadline
     }
+}
+
+/// Whether the process runs under `nohup`, whose effect a handler for SIGHUP would undo.
+fn is_hangup_ignored() -> bool {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    (status.lines().find_map(|line| line.strip_prefix("SigIgn:")))
+        .and_then(|mask| u64::from_str_radix(mask.trim(), 16).ok())
+        .is_none_or(|mask| mask & 1 << (SIGHUP - 1) != 0)
 }

@@ -1,9 +1,9 @@
 //! Backups of a site's ledger and settings. Keys and the manifest live outside the data directory.
 
 use crate::OwnerSettings;
-use crate::data_directory::lock_data_directory;
 use anyhow::{Context, Result, ensure};
 use nexbridge_ledger::LedgerReader;
+use nexbridge_node::lock_data_directory;
 use std::fs::DirBuilder;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;

@@ -1,8 +1,11 @@
 //! The owner's control socket in the data directory: one JSON line in, one JSON line out.
 
 use crate::OwnerSettings;
+use crate::battery_report::BatteryReport;
 use crate::owner_service::OwnerService;
+use crate::settings::SettingsStore;
 use anyhow::{Context, Result, anyhow};
+use nexbridge_dispatch::Device;
 use nexbridge_membership::SiteStateHandle;
 use nexbridge_node::RuntimeHandle;
 use nexbridge_protocol::{Counters, Node};
@@ -24,6 +27,7 @@ const TIMEOUT: Duration = Duration::from_secs(10);
 pub enum Request {
     GetStatus,
     SetSettings(OwnerSettings),
+    ClearLatch,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -50,6 +54,8 @@ pub struct SiteStatus {
     /// `None` while the battery does not answer.
     pub battery_power_w: Option<Power>,
     pub is_battery_operating: bool,
+    pub battery: BatteryReport,
+    pub is_commissioned: bool,
     pub links: Vec<LinkReport>,
     pub counters: Counters,
 }
@@ -88,6 +94,7 @@ fn read_line<T: DeserializeOwned>(stream: &UnixStream) -> Result<T> {
 
 pub(crate) struct ControlServer {
     pub data_directory: PathBuf,
+    pub settings_store: SettingsStore,
     pub settings: OwnerSettings,
     pub runtime: RuntimeHandle,
     pub observer: OwnerService,
@@ -121,10 +128,17 @@ impl ControlServer {
     }
 
     fn handle_request(&mut self, request: Request) -> Result<SiteStatus> {
-        if let Request::SetSettings(settings) = request {
-            settings.store(&self.data_directory)?;
-            self.settings = settings;
-            self.apply_settings()?;
+        match request {
+            Request::GetStatus => {}
+            Request::SetSettings(settings) => {
+                (self.settings_store).store_settings(&settings, &self.settings)?;
+                self.settings = settings;
+                self.apply_settings()?;
+            }
+            Request::ClearLatch => self.runtime.submit(|node, _| {
+                log::info!("battery: the owner has cleared the latch and the learned limits");
+                get_device(node).clear_latch();
+            })?,
         }
         let (settings, observer) = (self.settings, self.observer.clone());
         let (sender, receiver) = std::sync::mpsc::sync_channel(1);
@@ -139,6 +153,11 @@ impl ControlServer {
         self.membership.set_drained(settings.is_drained);
         Ok(self.runtime.submit(move |node, _| settings.apply(node))?)
     }
+}
+
+pub(crate) fn get_device(node: &mut Node) -> &mut Device {
+    let controller = node.get_controller_mut().expect("a site has a controller");
+    controller.get_device_mut()
 }
 
 fn build_status(
@@ -156,6 +175,7 @@ fn build_status(
         is_up: link.is_up,
         round_trip_ms: link.round_trip.as_millis() as u64,
     });
+    let links = links.collect();
     SiteStatus {
         is_drain_complete: node
             .get_controller_mut()
@@ -172,7 +192,12 @@ fn build_status(
         is_battery_operating: observations
             .battery
             .is_some_and(|(_, is_operating)| is_operating),
-        links: links.collect(),
+        links,
+        battery: BatteryReport {
+            condition: get_device(node).get_condition(now),
+            ..observations.battery_report.unwrap_or_default()
+        },
+        is_commissioned: get_device(node).get_profile().is_some(),
         counters: node.get_counters(),
     }
 }

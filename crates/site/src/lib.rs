@@ -1,9 +1,9 @@
 //! A site process and its owner's controls.
 
 pub mod backup;
+pub mod battery_report;
 pub mod capture;
 pub mod control;
-mod data_directory;
 mod owner_service;
 mod process;
 pub mod profile;

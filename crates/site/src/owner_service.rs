@@ -1,13 +1,16 @@
 //! Keeps what the node reports, for the owner's `site status`.
 
+use crate::battery_report::BatteryReport;
 use nexbridge_types::{Channel, Instant, Power, RoundReport, Service, ServiceEvent, ServiceOutput};
 use std::sync::{Arc, Mutex};
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub struct Observations {
     pub round: Option<RoundReport>,
     /// Metered power, and whether the inverter is operating. `None` while the battery does not answer.
     pub battery: Option<(Power, bool)>,
+    /// `None` before the first reading.
+    pub battery_report: Option<BatteryReport>,
 }
 
 #[derive(Clone, Default)]
@@ -15,7 +18,13 @@ pub struct OwnerService(Arc<Mutex<Observations>>);
 
 impl OwnerService {
     pub fn get_observations(&self) -> Observations {
-        *self.0.lock().expect("a panic aborts the process")
+        self.0.lock().expect("a panic aborts the process").clone()
+    }
+
+    pub fn update_battery_report(&self, report: BatteryReport) {
+        let mut observations = self.0.lock().expect("a panic aborts the process");
+        report.log_changes(observations.battery_report.as_ref());
+        observations.battery_report = Some(report);
     }
 }
 

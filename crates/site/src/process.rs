@@ -1,16 +1,16 @@
 //! Assembles a site process from the node, the battery driver and the services.
 
-use crate::OwnerSettings;
-use crate::control::ControlServer;
-use crate::data_directory::lock_data_directory;
+use crate::battery_report::BatteryReport;
+use crate::control::{ControlServer, get_device};
 use crate::owner_service::OwnerService;
 use crate::profile::{get_profile_path, load_profile};
+use crate::settings::SettingsStore;
 use anyhow::{Result, ensure};
-use nexbridge_battery::{BatteryDriver, ChargeOffset, SetpointSign};
+use nexbridge_battery::{BlockingDriver, DriverOptions};
 use nexbridge_fleet::update::{ManifestService, ManifestStore};
 use nexbridge_ledger::LedgerService;
 use nexbridge_membership::MembershipService;
-use nexbridge_node::{Runtime, RuntimeOptions};
+use nexbridge_node::{Runtime, RuntimeOptions, lock_data_directory, read_clock};
 use nexbridge_protocol::PlaintextTap;
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -20,9 +20,7 @@ pub struct SiteOptions {
     pub manifest_path: PathBuf,
     pub data_directory: PathBuf,
     pub listen: SocketAddr,
-    pub battery_address: SocketAddr,
-    pub battery_unit: u8,
-    pub battery_sign: SetpointSign,
+    pub battery: DriverOptions,
     pub plaintext_tap: Option<PlaintextTap>,
     /// For tests: a file with the seconds to add to the wall clock.
     pub clock_offset_path: Option<PathBuf>,
@@ -39,21 +37,17 @@ pub fn run_site(options: SiteOptions) -> Result<()> {
         options.manifest_path.display()
     );
     let locked_directory = lock_data_directory(&options.data_directory)?;
-    let settings = OwnerSettings::load(&options.data_directory)?;
+    let settings_store = SettingsStore::new(&options.data_directory, &options.key_path);
+    let settings = settings_store.load_settings()?;
     let manifest_store = ManifestStore::open_site(installed_manifest, &options.data_directory);
     let manifest = manifest_store.get_node_manifest();
 
-    let battery = BatteryDriver::new(
-        options.battery_address,
-        options.battery_unit,
-        ChargeOffset::from_secret(&secret),
-    )
-    .with_setpoint_sign(options.battery_sign);
+    idle_battery_on_panic(options.battery.clone());
     let mut runtime = Runtime::new(RuntimeOptions {
         secret: secret.clone(),
         manifest: manifest.clone(),
         listen: options.listen,
-        battery: Some(battery),
+        battery: Some(options.battery),
         profile: load_profile(&get_profile_path(&options.key_path))?,
         data_directory: options.data_directory.clone(),
         clock_offset_path: options.clock_offset_path,
@@ -85,8 +79,15 @@ pub fn run_site(options: SiteOptions) -> Result<()> {
     runtime.add_service(Box::new(ledger));
     runtime.add_service(Box::new(membership));
     runtime.add_service(Box::new(observer.clone()));
+    let battery_observer = observer.clone();
+    runtime.set_battery_observer(move |now, node, status| {
+        let condition = get_device(node).get_condition(now);
+        let enrolled = &node.get_manifest().member.nameplate;
+        battery_observer.update_battery_report(BatteryReport::new(condition, status, enrolled));
+    });
     let control = ControlServer {
         data_directory: options.data_directory,
+        settings_store,
         settings,
         runtime: handle.clone(),
         observer,
@@ -95,4 +96,16 @@ pub fn run_site(options: SiteOptions) -> Result<()> {
     control.start(&locked_directory)?;
     runtime.set_drain_handler(move || site_state.set_drained(true));
     Ok(runtime.run()?)
+}
+
+/// A panic aborts the process, so the hook is the last code that runs. It opens its own connection.
+fn idle_battery_on_panic(options: DriverOptions) {
+    let print_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        print_panic(panic);
+        let driver = BlockingDriver::open(options.clone(), read_clock);
+        if let Err(error) = driver.and_then(|mut driver| driver.idle_battery()) {
+            log::warn!("{error}");
+        }
+    }));
 }

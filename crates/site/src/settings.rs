@@ -1,4 +1,6 @@
 //! The owner's limits and maintenance state, which survive restarts.
+//!
+//! The limits have a second copy beside the site's key, which outlasts an emptied data directory.
 
 use anyhow::{Context, Result, ensure};
 use nexbridge_dispatch::OwnerLimits;
@@ -6,7 +8,7 @@ use nexbridge_protocol::Node;
 use nexbridge_types::Power;
 use serde::{Deserialize, Serialize};
 use std::io::ErrorKind;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 const FILE_NAME: &str = "owner.json";
 const FORMAT_VERSION: u32 = 1;
@@ -41,29 +43,35 @@ impl Default for OwnerSettings {
 }
 
 impl OwnerSettings {
-    /// A missing file gives the defaults. An unreadable one is an error, since it may hold limits.
+    /// Reads the file in a data directory or a backup. A missing file gives the defaults.
     pub(crate) fn load(directory: &Path) -> Result<Self> {
-        let path = directory.join(FILE_NAME);
+        Ok(Self::read_file(&directory.join(FILE_NAME))?.unwrap_or_default())
+    }
+
+    /// An unreadable file is an error, since it may hold limits.
+    fn read_file(path: &Path) -> Result<Option<Self>> {
         let parse = |content: Vec<u8>| -> Result<Self> {
             let settings: Self = serde_json::from_slice(&content)?;
             settings.validate()?;
             Ok(settings)
         };
-        match std::fs::read(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Self::default()),
+        match std::fs::read(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
             content => content
                 .map_err(anyhow::Error::from)
                 .and_then(parse)
+                .map(Some)
                 .with_context(|| format!("cannot read {}", path.display())),
         }
     }
 
     pub(crate) fn store(&self, directory: &Path) -> Result<()> {
+        self.write_file(&directory.join(FILE_NAME))
+    }
+
+    fn write_file(&self, path: &Path) -> Result<()> {
         self.validate()?;
-        nexbridge_fleet::files::replace_file(
-            &directory.join(FILE_NAME),
-            &serde_json::to_vec_pretty(self)?,
-        )
+        nexbridge_fleet::replace_file(path, &serde_json::to_vec_pretty(self)?)
     }
 
     pub(crate) fn apply(&self, node: &mut Node) {
@@ -90,5 +98,95 @@ impl OwnerSettings {
             max_charge_power: self.max_charge_w,
             max_discharge_power: self.max_discharge_w,
         }
+    }
+}
+
+/// The two files with a site's settings.
+pub(crate) struct SettingsStore {
+    data_directory: PathBuf,
+    limits_path: PathBuf,
+}
+
+impl SettingsStore {
+    /// The limits of the site with the key `17.key` are in `17.limits.json`.
+    pub fn new(data_directory: &Path, key_path: &Path) -> Self {
+        Self {
+            data_directory: data_directory.to_owned(),
+            limits_path: key_path.with_extension("limits.json"),
+        }
+    }
+
+    /// The limits beside the key take precedence, because the data directory may be empty or old.
+    pub fn load_settings(&self) -> Result<OwnerSettings> {
+        let mut settings = OwnerSettings::load(&self.data_directory)?;
+        if let Some(limits) = OwnerSettings::read_file(&self.limits_path)? {
+            let is_drained = settings.is_drained;
+            if settings.to_limits() != limits.to_limits() {
+                settings = OwnerSettings {
+                    is_drained,
+                    ..limits
+                };
+                settings.store(&self.data_directory)?;
+            }
+        } else if let Err(error) = self.store_limits(&settings) {
+            log::warn!("{error:#}");
+        }
+        Ok(settings)
+    }
+
+    /// Changes nothing if the limits cannot be stored beside the key.
+    pub fn store_settings(&self, settings: &OwnerSettings, previous: &OwnerSettings) -> Result<()> {
+        settings.validate()?;
+        if settings.to_limits() != previous.to_limits() {
+            self.store_limits(settings)?;
+        }
+        settings.store(&self.data_directory)
+    }
+
+    fn store_limits(&self, settings: &OwnerSettings) -> Result<()> {
+        if settings.to_limits() == OwnerLimits::default() && !self.limits_path.exists() {
+            return Ok(());
+        }
+        let limits = OwnerSettings {
+            is_drained: false,
+            ..*settings
+        };
+        limits.write_file(&self.limits_path).context(
+            "the site needs write access to the directory of its key, where the limits outlast an emptied data directory",
+        )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn limits_from_the_first_release_outlast_an_emptied_or_old_data_directory() {
+        let directory = tempfile::tempdir().unwrap();
+        let data_directory = directory.path().join("data");
+        std::fs::create_dir(&data_directory).unwrap();
+        let data_path = data_directory.join(FILE_NAME);
+        let released_file = r#"{"version":1,"is_drained":true,"min_charge_percent":20.0,
+            "max_charge_percent":100.0,"max_charge_w":null,"max_discharge_w":250000}"#;
+        std::fs::write(&data_path, released_file).unwrap();
+        let store = SettingsStore::new(&data_directory, &directory.path().join("17.key"));
+        let first = store.load_settings().unwrap();
+        assert!(first.is_drained && first.min_charge_percent == 20.0);
+
+        std::fs::remove_file(&data_path).unwrap();
+        assert_eq!(
+            store.load_settings().unwrap().to_limits(),
+            first.to_limits()
+        );
+
+        store
+            .store_settings(&OwnerSettings::default(), &first)
+            .unwrap();
+        std::fs::write(&data_path, released_file).unwrap();
+        assert_eq!(
+            store.load_settings().unwrap().to_limits(),
+            OwnerLimits::default()
+        );
     }
 }

@@ -1,7 +1,10 @@
-//! Usage: `cargo run --release -p nexbridge-battery --example benchmark -- bank|server|driver`.
+//! Usage: `cargo run --release -p nexbridge-battery-simulator --example benchmark -- bank|server|driver [DEVICE]`.
 
 use mio::{Events, Poll, Token};
-use nexbridge_battery::{BatteryDriver, ChargeOffset};
+use nexbridge_battery::{
+    Battery, BatteryDriver, BatteryEvent, ChargeOffset, DEFAULT_BATTERY_DEVICE, DeviceAddress,
+    DeviceDescription, DriverOptions,
+};
 use nexbridge_battery_simulator::{BatteryBank, BatteryModel, BatteryParameters, BatteryServer};
 use nexbridge_scenario::Site;
 use nexbridge_types::{Energy, Instant, Nameplate, NodeId, Power, SecretKey};
@@ -77,39 +80,47 @@ fn read_thread_cpu_time() -> Result<Duration> {
     ))
 }
 
-/// Runs a loop that ticks every 0.5 s, with a driver or without one.
-fn measure_driver(has_driver: bool) -> Result<()> {
+/// Writes every 375 ms to the device that `device_file` describes.
+fn measure_driver(device_file: &str) -> Result<()> {
     const DURATION: Duration = Duration::from_secs(20);
     let server = start_server(1, 1)?;
     let device = server.get_devices()[0];
     let mut poll = Poll::new()?;
     let offset = ChargeOffset::from_secret(&SecretKey::from_bytes([0; 32]));
-    let mut driver = BatteryDriver::new(device.address, device.unit_id, offset);
-    if has_driver {
-        driver.register(poll.registry(), Token(0))?;
-    }
+    let battery = DeviceAddress {
+        address: device.address,
+        unit_id: device.unit_id,
+        description: DeviceDescription::load(device_file)?,
+    };
+    let options = DriverOptions {
+        battery,
+        meter: None,
+    };
+    let mut driver = BatteryDriver::new(options, offset, poll.registry(), Token(0))?;
     let mut events = Events::with_capacity(4);
     let (start, initial_cpu_time) = (time::Instant::now(), read_thread_cpu_time()?);
-    let (mut tick_time, mut wake_count, mut reading_count) = (Instant(0), 0, 0);
+    let (mut tick_time, mut wake_count, mut write_latencies) = (Instant(0), 0, Vec::new());
     while start.elapsed() < DURATION {
         let now = Instant(0) + start.elapsed();
         if !events.is_empty() {
-            driver.handle_ready(now);
+            driver.handle_ready();
         }
-        driver.handle_timeout(now);
-        if now >= tick_time {
-            driver.set_power(now, Power(100_000));
-            tick_time += Duration::from_millis(500);
+        if let Some(BatteryEvent::Reading(Some(reading))) = driver.poll_event(now) {
+            write_latencies.push(reading.write_interval);
         }
-        reading_count += driver.poll_reading().flatten().iter().count();
-        let timeout = driver
-            .poll_timeout()
-            .map_or(tick_time, |timeout| timeout.min(tick_time));
+        let power = (now >= tick_time).then_some(Power(100_000));
+        if power.is_some() {
+            tick_time += Duration::from_millis(375);
+        }
+        driver.send_requests(now, power, None);
+        let timeout = driver.poll_timeout().min(tick_time);
         poll.poll(&mut events, Some(timeout - now))?;
         wake_count += 1;
     }
+    write_latencies.sort();
+    let median_latency = write_latencies[write_latencies.len() / 2];
     println!(
-        "driver {has_driver}: {:.4}% of a core, {wake_count} wake-ups and {reading_count} readings in {DURATION:?}",
+        "{device_file}: {:.4}% of a core, {wake_count} wake-ups in {DURATION:?}, write latency {median_latency:?}",
         100.0 * (read_thread_cpu_time()? - initial_cpu_time).div_duration_f64(DURATION)
     );
     Ok(())
@@ -131,11 +142,11 @@ fn run_bursts(
                 std::hint::spin_loop();
             }
             for (stream, unit_id) in &mut *batch {
-                // Transaction 1 writes 11 registers from 704.WSetEna, as the driver does.
-                let header = [1, 0, 29, u16::from_be_bytes([*unit_id, 16]), 40_299, 11];
-                let values = [1_u16, 1, 0, 50_000, 0, 0, 0, 0, 1, 0, 2];
+                // Transaction 1 writes 4 registers from 704.WSetEna, as the driver does.
+                let header = [1, 0, 15, u16::from_be_bytes([*unit_id, 16]), 40_299, 4];
+                let values = [1_u16, 1, 0, 50_000];
                 let mut frame = header.map(u16::to_be_bytes).concat();
-                frame.push(22);
+                frame.push(8);
                 frame.extend(values.map(u16::to_be_bytes).as_flattened());
                 stream.write_all(&frame)?;
             }
@@ -181,7 +192,12 @@ fn main() -> Result<()> {
             Ok(())
         }
         Some("server") => [1, 2, 4, 8].into_iter().try_for_each(measure_server),
-        Some("driver") => [false, true].into_iter().try_for_each(measure_driver),
+        Some("driver") => measure_driver(
+            std::env::args()
+                .nth(2)
+                .as_deref()
+                .unwrap_or(DEFAULT_BATTERY_DEVICE),
+        ),
         _ => Err("expected one argument: bank, server or driver".into()),
     }
 }

@@ -1,6 +1,6 @@
 //! The JSON lines on the standard input and output of `nexbridge battery`.
 
-use crate::{LimitViolations, Misbehavior};
+use crate::{LimitViolations, Misbehavior, TransportFaults};
 use nexbridge_types::NodeId;
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
@@ -16,6 +16,10 @@ pub enum Command {
         duration_s: Option<f64>,
         /// `batteries.csv` has rows at every multiple of this, whatever the trace interval.
         settlement_interval_s: Option<f64>,
+    },
+    SetTransportFaults {
+        site_id: NodeId,
+        faults: TransportFaults,
     },
     SetMisbehavior {
         site_id: NodeId,

@@ -2,9 +2,6 @@
 
 use crate::server::Shard;
 use nexbridge_battery::modbus::{Exception, FrameBuffer, Header, Request};
-use nexbridge_battery::sunspec::points::MARKER;
-use nexbridge_battery::sunspec::{DeviceInfo, Discovery, DiscoveryStep, Registers};
-use nexbridge_battery::{Measurement, SetpointSign};
 use nexbridge_scenario::Site;
 use nexbridge_types::{Energy, Instant, Nameplate, NodeId, Power};
 use proptest::collection::vec;
@@ -88,7 +85,7 @@ proptest! {
     ) {
         let response = match (exception, &request) {
             (Some(code), _) => Err(Exception(code)),
-            (None, Request::Read { count, .. }) => Ok((0..*count).collect()),
+            (None, Request::Read { count, .. } | Request::ReadInput { count, .. }) => Ok((0..*count).collect()),
             (None, Request::Write { .. }) => Ok(Vec::new()),
         };
         let encode_response = |response| {
@@ -132,41 +129,5 @@ proptest! {
             }
         }
         prop_assert!(shard.advance_models(now)[0].get_power().0.abs() <= 50_000);
-    }
-
-    #[test]
-    fn discovery_ends_on_any_model_chain(
-        headers in vec((select(&[1, 701, 702, 704, 713, 64_000][..]), prop_oneof![30 => 0..400_u16, 1 => any::<u16>()]), 1..30),
-        controls in vec(generate_register(), 56),
-        power in any::<i64>(),
-    ) {
-        let (mut discovery, _) = Discovery::start();
-        let mut headers = headers.into_iter().cycle();
-        let mut step = discovery.handle_response(Ok(MARKER.to_vec()));
-        for _ in 0..130 {
-            let Ok(DiscoveryStep::Send(Request::Read { address, count })) = step else { break };
-            prop_assert!(address.checked_add(count - 1).is_some() || count == 2);
-            let (id, length) = headers.next().unwrap();
-            step = discovery.handle_response(Ok(if count == 2 { vec![id, length] } else { controls.clone() }));
-        }
-        prop_assert!(!matches!(step, Ok(DiscoveryStep::Send(_))));
-        if let Ok(DiscoveryStep::Complete(device)) = step {
-            let request = device.build_setpoint_request(Power(power), SetpointSign::ChargePositive);
-            let Request::Write { values, .. } = request else { unreachable!() };
-            let register = Registers(&values).get_i32(2).unwrap();
-            prop_assert!(register == 0 || i64::from(register.signum()) == -power.signum());
-        }
-    }
-
-    #[test]
-    fn decoded_values_are_within_range(inverter in vec(generate_register(), 121), other in vec(generate_register(), 9..70)) {
-        let (inverter, other) = (Registers(&inverter), Registers(&other));
-        let info = DeviceInfo::decode(other, other, inverter, other);
-        prop_assert!(!info.manufacturer.contains(char::is_control));
-        if let Ok(measurement) = Measurement::decode(inverter, other) {
-            prop_assert!((0.0..=100.0).contains(&measurement.charge.expose_percent()));
-            prop_assert!((0..=10_i64.pow(15)).contains(&measurement.discharged_energy.0));
-            prop_assert!(measurement.power.0.abs() <= 10_i64.pow(15));
-        }
     }
 }

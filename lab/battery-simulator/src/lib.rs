@@ -14,4 +14,4 @@ mod server;
 pub use bank::{BatteryBank, POWER_SAMPLE_INTERVAL, PowerSample};
 pub use commission::{commission_model, commission_site};
 pub use model::{BatteryModel, BatteryParameters, LimitViolations, Misbehavior};
-pub use server::{BatteryServer, Session, SessionError, TraceOptions};
+pub use server::{BatteryServer, Session, SessionError, TraceOptions, TransportFaults};

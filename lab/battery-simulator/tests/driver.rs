@@ -1,38 +1,63 @@
-//! The driver against the battery server, over loopback TCP.
+//! The driver against the battery server and its transport faults, over loopback TCP.
 
 use mio::{Events, Poll, Token};
-use nexbridge_battery::{BatteryDriver, ChargeOffset, DeviceClient, SetpointSign};
-use nexbridge_battery_simulator::{BatteryModel, BatteryParameters, BatteryServer, Misbehavior};
+use nexbridge_battery::{
+    Battery, BatteryDriver, BatteryEvent, BlockingDriver, ChargeOffset, DEFAULT_BATTERY_DEVICE,
+    DeviceAddress, DeviceDescription, DriverOptions, PowerSign,
+};
+use nexbridge_battery_simulator::{
+    BatteryModel, BatteryParameters, BatteryServer, Misbehavior, TransportFaults,
+};
 use nexbridge_scenario::Site;
 use nexbridge_types::{BatteryReading, Energy, Instant, Nameplate, NodeId, Power, SecretKey};
 use std::io::{self, Read, Write};
 use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream};
 use std::num::NonZeroUsize;
+use std::sync::LazyLock;
 use std::thread;
 use std::time::Duration;
 
+const RATING: Power = Power(1_000_000);
 const SITE: Site = Site {
     id: NodeId(5),
     nameplate: Nameplate {
         capacity: Energy(2_000_000),
-        max_charge: Power(1_000_000),
-        max_discharge: Power(1_000_000),
+        max_charge: RATING,
+        max_discharge: RATING,
     },
     initial_soc_percent: 61.237,
     round_trip_efficiency_percent: 90.0,
 };
-const TEST_TIMEOUT: Duration = Duration::from_secs(20);
+const TEST_TIMEOUT: Duration = Duration::from_secs(60);
+const RENEWAL_INTERVAL: Duration = Duration::from_millis(50);
+
+fn read_clock() -> Instant {
+    static START: LazyLock<std::time::Instant> = LazyLock::new(std::time::Instant::now);
+    Instant(0) + START.elapsed()
+}
 
 fn create_offset() -> ChargeOffset {
     ChargeOffset::from_secret(&SecretKey::from_bytes([3; 32]))
 }
 
-fn start_server(address: SocketAddr) -> BatteryServer {
-    BatteryServer::start(&[SITE], &[], address, NonZeroUsize::MIN).unwrap()
+fn start_server(sites: &[Site], address: SocketAddr) -> BatteryServer {
+    BatteryServer::start(sites, &[], address, NonZeroUsize::new(2).unwrap()).unwrap()
 }
 
-/// Forwards one request at a time to `server`, and closes a connection that pipelines requests.
-fn start_sequential_proxy(server: SocketAddr) -> SocketAddr {
+fn build_options(address: SocketAddr, unit_id: u8) -> DriverOptions {
+    let battery = DeviceAddress {
+        address,
+        unit_id,
+        description: DeviceDescription::load(DEFAULT_BATTERY_DEVICE).unwrap(),
+    };
+    DriverOptions {
+        battery,
+        meter: None,
+    }
+}
+
+/// Forwards the first request of each segment to `server`. Further ones are lost, or close the connection.
+fn start_sequential_proxy(server: SocketAddr, closes_connection: bool) -> SocketAddr {
     let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
     let address = listener.local_addr().unwrap();
     let forward_frames = move |mut client: TcpStream| -> io::Result<()> {
@@ -40,336 +65,290 @@ fn start_sequential_proxy(server: SocketAddr) -> SocketAddr {
         let mut bytes = [0; 1024];
         loop {
             let length = client.read(&mut bytes)?;
-            if length != 6 + usize::from(bytes[5]) {
+            let frame_length = 6 + usize::from(bytes[5]);
+            if length == 0 || (closes_connection && length != frame_length) {
                 return Ok(());
             }
-            server.write_all(&bytes[..length])?;
+            server.write_all(&bytes[..frame_length])?;
             let length = server.read(&mut bytes)?;
             client.write_all(&bytes[..length])?;
         }
     };
     thread::spawn(move || {
-        listener
-            .incoming()
-            .take(2)
-            .map(|client| forward_frames(client?))
-            .collect::<Vec<_>>()
+        for client in listener.incoming().take(3) {
+            client.and_then(forward_frames).ok();
+        }
     });
     address
 }
 
-/// A driver and a server. The driver's clock moves only when a test advances it, so a slow
-/// machine causes no timeouts.
 struct Fixture {
     server: BatteryServer,
     driver: BatteryDriver,
     poll: Poll,
-    now: Instant,
+    /// Added to the driver's clock, as if its process had been paused.
+    pause_duration: Duration,
 }
 
 impl Fixture {
-    fn start(sign: SetpointSign) -> Self {
-        Self::start_with_route(sign, |address| address)
+    fn start(faults: TransportFaults) -> Self {
+        Self::start_with_options(faults, |_| {})
     }
 
-    fn start_with_route(sign: SetpointSign, route: fn(SocketAddr) -> SocketAddr) -> Self {
-        let server = start_server((Ipv4Addr::LOCALHOST, 0).into());
-        let device = server.get_devices()[0];
+    fn start_with_options(faults: TransportFaults, edit: impl FnOnce(&mut DeviceAddress)) -> Self {
+        let server = start_server(&[SITE], (Ipv4Addr::LOCALHOST, 0).into());
+        server.set_transport_faults(SITE.id, faults).unwrap();
+        let mut options = build_options(server.get_devices()[0].address, 1);
+        edit(&mut options.battery);
         let poll = Poll::new().unwrap();
-        let mut driver = BatteryDriver::new(route(device.address), device.unit_id, create_offset())
-            .with_setpoint_sign(sign);
-        driver.register(poll.registry(), Token(9)).unwrap();
+        let driver = BatteryDriver::new(options, create_offset(), poll.registry(), Token(0));
         Self {
             server,
-            driver,
+            driver: driver.unwrap(),
             poll,
-            now: Instant(0),
+            pause_duration: Duration::ZERO,
         }
     }
 
-    fn connect() -> Self {
-        let mut fixture = Self::start(SetpointSign::default());
-        fixture.fire_timeout();
-        fixture.wait_for_reading().unwrap();
-        fixture
+    fn read_clock(&self) -> Instant {
+        read_clock() + self.pause_duration
     }
 
-    fn connect_without_pipelining() -> Self {
-        let mut fixture = Self::start_with_route(SetpointSign::default(), start_sequential_proxy);
-        fixture.fire_timeout();
-        // The failed pipelining test schedules a reconnect after 100 ms.
-        while fixture.driver.poll_timeout() != Some(Instant(100_000)) {
-            fixture.wait_for_event();
-            fixture.driver.handle_ready(fixture.now);
-        }
-        fixture.fire_timeout();
-        fixture.wait_for_reading().unwrap();
-        fixture
-    }
-
-    fn fire_timeout(&mut self) {
-        self.now = self.now.max(self.driver.poll_timeout().unwrap());
-        self.driver.handle_timeout(self.now);
+    fn set_misbehavior(&self, misbehavior: Misbehavior, is_active: bool) {
+        (self.server.set_misbehavior(SITE.id, misbehavior, is_active)).unwrap();
     }
 
     fn wait_for_event(&mut self) {
+        let timeout = self.driver.poll_timeout() - self.read_clock();
         let mut events = Events::with_capacity(1);
-        self.poll.poll(&mut events, Some(TEST_TIMEOUT)).unwrap();
-        assert!(
-            !events.is_empty(),
-            "no socket event within {TEST_TIMEOUT:?}"
-        );
+        self.poll.poll(&mut events, Some(timeout)).unwrap();
+        if !events.is_empty() {
+            self.driver.handle_ready();
+        }
     }
 
-    fn wait_for_reading(&mut self) -> Option<BatteryReading> {
+    /// Writes `power` once, and polls at once.
+    fn wait_for_reading(&mut self, mut power: Option<Power>) -> Option<BatteryReading> {
+        let start = self.read_clock();
         loop {
-            if let Some(reading) = self.driver.poll_reading() {
+            (self.driver).send_requests(self.read_clock(), power.take(), Some(start));
+            self.wait_for_event();
+            if let Some(BatteryEvent::Reading(reading)) = self.driver.poll_event(self.read_clock())
+            {
                 return reading;
             }
-            self.wait_for_event();
-            self.driver.handle_ready(self.now);
         }
     }
 
     /// Renews `setpoint` until the metered power equals `expected`.
-    fn wait_until_power(&mut self, setpoint: Power, expected: Power) -> BatteryReading {
-        let start = std::time::Instant::now();
+    fn wait_until_power(&mut self, setpoint: Option<Power>, expected: Power) -> BatteryReading {
+        let deadline = read_clock() + TEST_TIMEOUT;
         loop {
-            self.now += Duration::from_secs(1);
-            self.driver.set_power(self.now, setpoint);
-            let reading = self.wait_for_reading().unwrap();
-            if reading.power == expected {
+            let reading = self.wait_for_reading(setpoint);
+            if let Some(reading) = reading.filter(|reading| reading.power == expected) {
                 return reading;
             }
             assert!(
-                start.elapsed() < TEST_TIMEOUT,
-                "metered {:?}, expected {expected:?}",
-                reading.power
+                read_clock() < deadline,
+                "read {reading:?}, expected {expected:?}"
             );
-            thread::sleep(Duration::from_millis(20));
+            thread::sleep(RENEWAL_INTERVAL);
         }
     }
 
-    /// The server counts every write beyond the ratings, so such values trace single writes.
-    fn get_excessive_write_count(&self) -> u64 {
-        self.server.get_violations().power_count
-    }
-}
-
-const EXCESSIVE_POWER: Power = Power(5_000_000);
-
-#[test]
-fn reading_equals_the_reading_of_the_model() {
-    let mut fixture = Fixture::start(SetpointSign::default());
-    fixture.fire_timeout();
-    let expected = BatteryModel::new(BatteryParameters::from(&SITE)).get_reading(create_offset());
-    assert!(expected.is_some());
-    assert_eq!(fixture.wait_for_reading(), expected);
-}
-
-#[test]
-fn battery_follows_setpoints_with_either_sign_convention() {
-    for (sign, factor) in [
-        (SetpointSign::DischargePositive, 1),
-        (SetpointSign::ChargePositive, -1),
-    ] {
-        let mut fixture = Fixture::start(sign);
-        fixture.fire_timeout();
-        fixture.wait_for_reading().unwrap();
-        fixture.wait_until_power(Power(654_321), Power(factor * 654_300));
-        let reading = fixture.wait_until_power(Power(-200_000), Power(factor * -200_000));
-        assert!(reading.discharged_energy.min(reading.charged_energy) > Energy::ZERO);
+    fn follow_reversal(&mut self) -> BatteryReading {
+        self.wait_until_power(Some(Power(654_321)), Power(654_300));
+        self.wait_until_power(Some(Power(-200_000)), Power(-200_000))
     }
 }
 
 #[test]
-fn regular_writes_poll_once_a_second_without_a_timeout() {
-    for mut fixture in [Fixture::connect(), Fixture::connect_without_pipelining()] {
-        for round in 1..=10 {
-            fixture.now += Duration::from_millis(500);
-            assert!(fixture.driver.poll_timeout().unwrap() > fixture.now);
-            fixture.driver.set_power(fixture.now, EXCESSIVE_POWER);
-            if round % 2 == 0 {
-                assert!(fixture.wait_for_reading().is_some());
-                assert_eq!(fixture.get_excessive_write_count(), round);
-            } else {
-                fixture.wait_for_event();
-                fixture.driver.handle_ready(fixture.now);
-                assert_eq!(fixture.driver.poll_reading(), None);
-            }
-        }
+fn reading_equals_the_reading_of_the_model_with_its_ratings() {
+    let model_reading =
+        BatteryModel::new(BatteryParameters::from(&SITE)).get_reading(create_offset());
+    let expected = BatteryReading {
+        max_charge: Some(RATING),
+        max_discharge: Some(RATING),
+        ..model_reading.unwrap()
+    };
+    for max_read_count in [None, Some(100), Some(4)] {
+        let mut fixture = Fixture::start(TransportFaults {
+            max_read_count,
+            ..Default::default()
+        });
+        assert_eq!(fixture.wait_until_power(None, Power::ZERO), expected);
     }
 }
 
 #[test]
-fn requested_poll_starts_early_and_only_once() {
-    for mut fixture in [Fixture::connect(), Fixture::connect_without_pipelining()] {
-        let time = fixture.now + Duration::from_millis(200);
-        fixture.driver.request_poll(Some(time));
-        assert_eq!(fixture.driver.poll_timeout(), Some(time));
-        fixture.fire_timeout();
-        assert!(fixture.wait_for_reading().is_some());
-        let expected = time + Duration::from_millis(1_250);
-        assert_eq!(fixture.driver.poll_timeout(), Some(expected));
+fn battery_follows_setpoints_with_the_other_sign_convention() {
+    let mut fixture = Fixture::start_with_options(Default::default(), |device| {
+        device.description =
+            (device.description.clone()).with_setpoint_sign(PowerSign::ChargePositive);
+    });
+    fixture.wait_until_power(Some(Power(300_000)), Power(-300_000));
+}
+
+#[test]
+fn battery_follows_setpoints_through_all_transport_faults_at_once() {
+    let mut fixture = Fixture::start(TransportFaults {
+        busy_percent: 20.0,
+        response_delay_ms: 5,
+        lost_start_ms: 1_200,
+        max_read_count: Some(40),
+        setpoint_scale: 2,
+        refuses_unimplemented: true,
+        ignores_revert_timer: false,
+    });
+    let reading = fixture.follow_reversal();
+    assert!(reading.discharged_energy.min(reading.charged_energy) > Energy::ZERO);
+    for _ in 0..30 {
+        assert!(
+            fixture
+                .wait_for_reading(Some(Power(1_000)))
+                .unwrap()
+                .is_operating
+        );
     }
 }
 
 #[test]
-fn only_the_newest_queued_setpoint_is_written_and_never_renewed() {
-    let mut fixture = Fixture::connect();
-    fixture.now += Duration::from_secs(1);
-    for power in [Power(1), Power(2), Power(3), EXCESSIVE_POWER] {
-        fixture.driver.set_power(fixture.now, power);
-    }
-    fixture.wait_for_reading().unwrap();
-    // Once the second write is acknowledged, only the poll timer remains.
-    fixture.driver.handle_ready(fixture.now);
-    while fixture.driver.poll_timeout() != Some(fixture.now + Duration::from_millis(1_250)) {
-        fixture.wait_for_event();
-        fixture.driver.handle_ready(fixture.now);
-    }
-    for _ in 0..3 {
-        fixture.fire_timeout();
-        fixture.wait_for_reading().unwrap();
-        assert_eq!(fixture.get_excessive_write_count(), 1);
+fn slow_device_gets_a_longer_watchdog_and_reports_its_write_latency() {
+    let mut fixture = Fixture::start(TransportFaults {
+        response_delay_ms: 300,
+        ..Default::default()
+    });
+    let reading = fixture.follow_reversal();
+    assert!(reading.write_interval >= Duration::from_millis(600));
+    assert!(fixture.driver.poll_status().unwrap().watchdog >= Some(Duration::from_secs(3)));
+}
+
+#[test]
+fn device_without_pipelining_gets_one_request_at_a_time() {
+    for closes_connection in [false, true] {
+        let mut fixture = Fixture::start_with_options(Default::default(), |device| {
+            device.address = start_sequential_proxy(device.address, closes_connection);
+        });
+        fixture.follow_reversal();
     }
 }
 
 #[test]
-fn setpoint_is_written_between_the_reads_of_a_poll() {
-    let mut fixture = Fixture::connect_without_pipelining();
-    fixture.fire_timeout();
-    fixture.driver.set_power(fixture.now, EXCESSIVE_POWER);
-    for _ in 0..2 {
-        fixture.wait_for_event();
-        fixture.driver.handle_ready(fixture.now);
+fn no_write_exceeds_a_rating_whatever_the_scale_factor_and_the_setpoint() {
+    let mut fixture = Fixture::start(Default::default());
+    fixture.wait_until_power(Some(Power(5_000_000)), RATING);
+    for setpoint_scale in [1, 0, 4, 2, 0, 3] {
+        let faults = TransportFaults {
+            setpoint_scale,
+            ..Default::default()
+        };
+        fixture
+            .server
+            .set_transport_faults(SITE.id, faults)
+            .unwrap();
+        let power = Power(-900_000 - 10_000 * i64::from(setpoint_scale));
+        fixture.wait_until_power(Some(power), power);
     }
-    assert_eq!(
-        (
-            fixture.get_excessive_write_count(),
-            fixture.driver.poll_reading()
-        ),
-        (1, None)
-    );
-    assert!(fixture.wait_for_reading().is_some());
+    assert_eq!(fixture.server.get_violations().power_count, 0);
 }
 
 #[test]
-fn pause_discards_the_queued_setpoint_and_the_reading_in_flight() {
-    let mut fixture = Fixture::connect();
-    fixture.fire_timeout();
-    fixture.driver.set_power(fixture.now, EXCESSIVE_POWER);
+fn late_setpoint_is_written_once_and_then_reverts() {
+    let mut fixture = Fixture::start(TransportFaults {
+        lost_start_ms: 800,
+        ..Default::default()
+    });
+    fixture.wait_for_reading(Some(Power(100_000)));
+    fixture.wait_until_power(None, Power(100_000));
+    fixture.wait_until_power(None, Power::ZERO);
+}
+
+#[test]
+fn exit_writes_zero_to_a_device_that_ignores_its_revert_timer() {
+    let mut fixture = Fixture::start(TransportFaults {
+        ignores_revert_timer: true,
+        ..Default::default()
+    });
+    fixture.wait_until_power(Some(Power(400_000)), Power(400_000));
+    assert!(fixture.driver.may_be_active());
+    let mut driver = BlockingDriver::from_driver(fixture.driver, fixture.poll, read_clock);
+    driver.idle_battery().unwrap();
+    let deadline = read_clock() + TEST_TIMEOUT;
+    while driver.wait_for_reading().unwrap().power != Power::ZERO {
+        assert!(read_clock() < deadline);
+    }
+    drop(fixture.server);
+    let error = driver.idle_battery().unwrap_err();
+    assert!(error.to_string().starts_with("cannot write 0 W"), "{error}");
+}
+
+#[test]
+fn pause_discards_the_responses_in_flight() {
+    let mut fixture = Fixture::start(Default::default());
+    fixture.wait_until_power(None, Power::ZERO);
+    let now = fixture.read_clock();
+    fixture.driver.send_requests(now, None, Some(now));
     fixture.wait_for_event();
-    fixture
-        .server
-        .set_misbehavior(SITE.id, Misbehavior::Trip, true)
-        .unwrap();
-    fixture.now += Duration::from_secs(30);
-    fixture.fire_timeout();
-    assert!(!fixture.wait_for_reading().unwrap().is_operating);
-    assert_eq!(fixture.get_excessive_write_count(), 0);
-}
-
-#[test]
-fn silent_device_is_reported_about_once_a_second() {
-    let mut fixture = Fixture::connect();
-    fixture
-        .server
-        .set_misbehavior(SITE.id, Misbehavior::StopAnswering, true)
-        .unwrap();
-    let mut missing_count = 0;
-    while fixture.now < Instant(20_000_000) {
-        fixture.fire_timeout();
-        if let Some(reading) = fixture.driver.poll_reading() {
-            assert_eq!(reading, None);
-            missing_count += 1;
-        }
-    }
-    assert!(
-        (14..=20).contains(&missing_count),
-        "{missing_count} reports in 20 s"
+    fixture.set_misbehavior(Misbehavior::Trip, true);
+    fixture.pause_duration = Duration::from_secs(30);
+    assert_eq!(fixture.wait_for_reading(None), None);
+    assert!(!fixture.wait_until_power(None, Power::ZERO).is_operating);
+    let problem = fixture.driver.poll_status().unwrap().problem.clone();
+    assert_eq!(
+        problem.unwrap(),
+        "the inverter reports a fault (701.InvSt is 6)"
     );
 }
 
 #[test]
-fn setpoint_queued_before_a_reconnect_is_dropped() {
-    let mut fixture = Fixture::connect();
-    fixture
-        .server
-        .set_misbehavior(SITE.id, Misbehavior::StopAnswering, true)
-        .unwrap();
-    fixture.driver.set_power(fixture.now, Power(1));
-    fixture.now += Duration::from_millis(900);
-    fixture.driver.set_power(fixture.now, EXCESSIVE_POWER);
-    fixture.fire_timeout();
-    assert_eq!(fixture.driver.poll_reading(), Some(None));
-    fixture
-        .server
-        .set_misbehavior(SITE.id, Misbehavior::StopAnswering, false)
-        .unwrap();
-    fixture.fire_timeout();
-    assert!(fixture.wait_for_reading().is_some());
-    assert_eq!(fixture.get_excessive_write_count(), 0);
-}
-
-#[test]
-fn setpoint_set_during_discovery_is_written_only_while_fresh() {
-    for (discovery_ms, expected_count) in [(400, 1), (600, 0)] {
-        let mut fixture = Fixture::start(SetpointSign::default());
-        fixture.fire_timeout();
-        fixture.driver.set_power(fixture.now, EXCESSIVE_POWER);
-        fixture.now += Duration::from_millis(discovery_ms);
-        assert!(fixture.wait_for_reading().is_some());
-        assert_eq!(fixture.get_excessive_write_count(), expected_count);
+fn silent_device_is_reported_and_returns_to_service() {
+    let mut fixture = Fixture::start(Default::default());
+    fixture.wait_until_power(None, Power::ZERO);
+    fixture.set_misbehavior(Misbehavior::StopAnswering, true);
+    for _ in 0..4 {
+        assert_eq!(fixture.wait_for_reading(None), None);
     }
+    let problem = fixture.driver.poll_status().unwrap().problem.clone();
+    assert!(
+        problem
+            .unwrap()
+            .ends_with("unit 1: the device does not answer")
+    );
+    fixture.set_misbehavior(Misbehavior::StopAnswering, false);
+    fixture.follow_reversal();
 }
 
 #[test]
 fn driver_reconnects_to_a_restarted_server() {
-    let Fixture {
-        server,
-        mut driver,
-        poll,
-        mut now,
-    } = Fixture::connect();
-    let address = server.get_devices()[0].address;
-    drop(server);
-    driver.handle_ready(now);
-    assert_eq!(driver.poll_reading(), Some(None));
-    now += Duration::from_millis(100);
-    let mut fixture = Fixture {
-        server: start_server(address),
-        driver,
-        poll,
-        now,
-    };
-    fixture.fire_timeout();
-    fixture.wait_for_reading().unwrap();
-    fixture.wait_until_power(Power(300_000), Power(300_000));
+    let mut fixture = Fixture::start(Default::default());
+    fixture.follow_reversal();
+    let address = fixture.server.get_devices()[0].address;
+    drop(fixture.server);
+    fixture.server = start_server(&[SITE], address);
+    fixture.wait_until_power(Some(Power(300_000)), Power(300_000));
+    // The new device got its revert timer too.
+    fixture.wait_until_power(None, Power::ZERO);
 }
 
 #[test]
 fn every_unit_of_several_ports_is_a_distinct_device() {
-    let sites: Vec<_> = (0..500)
-        .map(|index| Site {
-            id: NodeId(3 * index),
-            ..SITE
-        })
-        .collect();
-    let server = BatteryServer::start(
-        &sites,
-        &[],
-        (Ipv4Addr::LOCALHOST, 0).into(),
-        NonZeroUsize::new(2).unwrap(),
-    )
-    .unwrap();
+    let sites = Vec::from_iter((0..500).map(|index| Site {
+        id: NodeId(3 * index),
+        ..SITE
+    }));
+    let server = start_server(&sites, (Ipv4Addr::LOCALHOST, 0).into());
     assert_eq!(server.get_devices().len(), sites.len());
     for (device, site) in server.get_devices().iter().zip(&sites) {
-        let info = DeviceClient::connect(device.address, device.unit_id)
-            .unwrap()
-            .read_info()
-            .unwrap();
-        assert_eq!(info.serial_number, format!("site-{}", site.id));
-        assert_eq!(info.capacity, Some(SITE.nameplate.capacity));
+        let options = build_options(device.address, device.unit_id);
+        let mut driver = BlockingDriver::open(options, read_clock).unwrap();
+        driver.wait_for_reading().unwrap();
+        assert_eq!(
+            driver.get_identity().serial_number,
+            format!("site-{}", site.id)
+        );
+        assert_eq!(
+            driver.get_status().ratings.capacity,
+            Some(SITE.nameplate.capacity)
+        );
     }
 }

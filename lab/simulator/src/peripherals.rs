@@ -6,7 +6,9 @@ use crate::disk::DataDirectory;
 use crate::mailbox::{Envelope, Mailbox};
 use crate::traffic::Traffic;
 use crate::world::{World, decode_address};
-use nexbridge_battery::{Battery, BatteryEvent, ChargeOffset};
+use nexbridge_battery::{
+    Battery, BatteryEvent, ChargeOffset, MAX_POLL_INTERVAL, MIN_POLL_INTERVAL,
+};
 use nexbridge_battery_simulator::BatteryBank;
 use nexbridge_node::{Machine, Socket};
 use nexbridge_protocol::{ClockReading, Direction, SavedClock, Transmit};
@@ -14,10 +16,6 @@ use nexbridge_types::battery::LearnedLimits;
 use nexbridge_types::{Instant, NodeId, Power};
 use rand::rngs::SmallRng;
 use std::time::Duration;
-
-/// The battery driver polls after a write once this has passed, and at the latest after the maximum.
-const MIN_POLL_INTERVAL: Duration = Duration::from_millis(750);
-const MAX_POLL_INTERVAL: Duration = Duration::from_millis(1_250);
 
 /// In every peripheral, `now` is virtual time, and the methods' arguments are the process's time.
 pub struct SimulatedSocket<'a> {

@@ -1,224 +1,245 @@
-//! The site's SunSpec client, driven by a `mio` event loop.
+//! The site's Modbus TCP client, driven by a `mio` event loop.
 
-mod connection;
+mod blocking;
+mod control;
+mod integrator;
+mod link;
 mod session;
 
-pub(crate) use connection::Connection;
+pub use blocking::BlockingDriver;
 
-use crate::{Battery, BatteryEvent, ChargeOffset, DeviceError, Measurement, SetpointSign};
+use crate::measurement::{MeterSample, decode_charge, find_fault};
+use crate::{
+    Battery, BatteryEvent, ChargeOffset, DeviceDescription, DeviceError, Identity, Measurement,
+    Ratings,
+};
+use control::compute_setpoint_step;
+use integrator::EnergyIntegrator;
 use mio::{Registry, Token};
 use nexbridge_types::{BatteryReading, Instant, Power};
 use session::Session;
-use std::io;
-use std::mem;
 use std::net::SocketAddr;
 use std::time::Duration;
+use std::{fmt, io, mem};
 
-/// This long after a poll, a timer starts the next one or reports that there is no connection.
-const MAX_POLL_INTERVAL: Duration = Duration::from_millis(1_250);
-const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(100);
-const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(2);
+/// From this long after a poll, the next one accompanies any write, so that it needs no timer.
+pub const MIN_POLL_INTERVAL: Duration = Duration::from_millis(750);
+/// This long after a poll, a timer starts the next one.
+pub const MAX_POLL_INTERVAL: Duration = Duration::from_millis(1_250);
+/// A poll that takes longer, with all its repetitions, is reported as a missing reading.
+const POLL_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// A non-blocking SunSpec Modbus TCP client for one battery.
-///
-/// The owner calls `handle_ready` on each event for the registered token and `handle_timeout` at
-/// `poll_timeout`, and then takes any reading from `poll_reading`.
+#[derive(Clone, Debug)]
+pub struct DeviceAddress {
+    pub address: SocketAddr,
+    pub unit_id: u8,
+    pub description: DeviceDescription,
+}
+
+impl fmt::Display for DeviceAddress {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} unit {}", self.address, self.unit_id)
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct DriverOptions {
+    pub battery: DeviceAddress,
+    /// Its power and energy replace those of the battery.
+    pub meter: Option<DeviceAddress>,
+}
+
+/// What the owner may need to know about the device, as of the latest reading.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct DeviceStatus {
+    /// Why the reading is missing, or why the device does not operate.
+    pub problem: Option<String>,
+    pub ratings: Ratings,
+    /// The time after which the device idles without writes. `None` if it keeps no such timeout.
+    pub watchdog: Option<Duration>,
+    /// Whether the energy comes from power readings, because the device has no counters.
+    pub is_energy_integrated: bool,
+}
+
+/// A non-blocking client for one battery and its optional meter. Its owner calls
+/// [`Self::handle_ready`] on each event for the registered token, and drives it as a [`Battery`].
 pub struct BatteryDriver {
-    address: SocketAddr,
-    unit_id: u8,
+    battery: Session,
+    meter: Option<Session>,
     offset: ChargeOffset,
-    sign: SetpointSign,
-    registration: Option<(Registry, Token)>,
-    session: Option<Session>,
-    /// False for the life of the process once pipelining has failed.
-    may_pipeline: bool,
-    reconnect_time: Instant,
-    reconnect_delay: Duration,
-    /// When to report a missing reading, unless a session is established by then.
+    registration: (Registry, Token),
+    is_readable: bool,
+    /// The start of the latest poll.
+    polled_at: Option<Instant>,
+    requested_poll_time: Option<Instant>,
+    /// While a poll is in progress, the time at which its reading is reported as missing.
     report_deadline: Option<Instant>,
-    reading: Option<Option<BatteryReading>>,
-    /// Limits logging to one line per outage.
-    is_failure_logged: bool,
+    integrator: EnergyIntegrator,
+    write_latency: Duration,
+    status: DeviceStatus,
+    is_status_new: bool,
+}
+
+impl BatteryDriver {
+    pub fn new(
+        options: DriverOptions,
+        offset: ChargeOffset,
+        registry: &Registry,
+        token: Token,
+    ) -> io::Result<Self> {
+        Ok(Self {
+            battery: Session::new(options.battery),
+            meter: options.meter.map(Session::new),
+            offset,
+            registration: (registry.try_clone()?, token),
+            is_readable: false,
+            polled_at: None,
+            requested_poll_time: None,
+            report_deadline: None,
+            integrator: EnergyIntegrator::default(),
+            write_latency: Duration::ZERO,
+            status: DeviceStatus::default(),
+            is_status_new: false,
+        })
+    }
+
+    pub fn handle_ready(&mut self) {
+        self.is_readable = true;
+    }
+
+    /// Returns the status once after each reading.
+    pub fn poll_status(&mut self) -> Option<&DeviceStatus> {
+        mem::take(&mut self.is_status_new).then_some(&self.status)
+    }
+
+    /// Whether the device may still hold a setpoint other than 0 W from this driver.
+    pub fn may_be_active(&self) -> bool {
+        self.battery.may_be_active
+    }
+
+    fn get_identity(&self) -> Option<Identity> {
+        Some(Identity::decode(&self.battery.get_device()?.map))
+    }
+
+    fn iterate_sessions(&mut self) -> impl Iterator<Item = &mut Session> {
+        std::iter::once(&mut self.battery).chain(&mut self.meter)
+    }
+
+    fn get_poll_time(&self, interval: Duration) -> Instant {
+        let usual_time = self.polled_at.map_or(Instant(0), |time| time + interval);
+        (self.requested_poll_time)
+            .filter(|time| Some(*time) > self.polled_at)
+            .map_or(usual_time, |time| time.min(usual_time))
+    }
+
+    /// Why a connection has failed, with the device's address.
+    fn describe_failure(&self) -> Option<String> {
+        let describe = |role, session: &Session| {
+            Some(describe_error(role, session, session.failure.as_ref()?))
+        };
+        describe("battery", &self.battery).or_else(|| describe("meter", self.meter.as_ref()?))
+    }
+
+    /// Decodes a complete poll, and updates the status.
+    fn decode_reading(&mut self, now: Instant) -> Result<BatteryReading, String> {
+        let (role, meter) = match &self.meter {
+            Some(meter) => ("meter", meter),
+            None => ("battery", &self.battery),
+        };
+        let (Some(device), Some(meter_device)) = (self.battery.get_device(), meter.get_device())
+        else {
+            return Err(self.describe_failure().unwrap_or_default());
+        };
+        let (map, description) = (&device.map, &self.battery.address.description);
+        let describe = |error| describe_error("battery", &self.battery, &error);
+        let charge = decode_charge(map, description).map_err(describe)?;
+        let setpoint_step = compute_setpoint_step(map, description).map_err(describe)?;
+        let sample = MeterSample::decode(&meter_device.map, &meter.address.description)
+            .map_err(|error| describe_error(role, meter, &error))?;
+        let energy =
+            (sample.energy).unwrap_or_else(|| self.integrator.add_reading(now, sample.power));
+        self.status = DeviceStatus {
+            problem: find_fault(map, description)
+                .or_else(|| device.control.get_refusal().map(ToString::to_string)),
+            ratings: Ratings::decode(map, description),
+            watchdog: device.control.get_watchdog(map, description),
+            is_energy_integrated: sample.energy.is_none(),
+        };
+        let min_write_interval = description.get_min_write_interval();
+        self.write_latency = (self.battery.max_write_latency.take()).unwrap_or(self.write_latency);
+        let measurement = Measurement {
+            charge,
+            power: sample.power,
+            power_step: sample.power_step.max(Power(setpoint_step.ceil() as i64)),
+            discharged_energy: energy.discharged,
+            charged_energy: energy.charged,
+            is_operating: self.status.problem.is_none(),
+        };
+        Ok(BatteryReading {
+            energy_step: energy.step,
+            max_charge: self.status.ratings.max_charge,
+            max_discharge: self.status.ratings.max_discharge,
+            write_interval: self.write_latency.max(min_write_interval),
+            ..measurement.to_reading(self.offset)
+        })
+    }
 }
 
 impl Battery for BatteryDriver {
     fn poll_event(&mut self, now: Instant) -> Option<BatteryEvent> {
-        self.handle_timeout(now);
-        self.poll_reading().map(BatteryEvent::Reading)
+        let is_readable = mem::take(&mut self.is_readable);
+        for session in self.iterate_sessions() {
+            session.receive_responses(now, is_readable);
+        }
+        let report_deadline = self.report_deadline?;
+        let result = if self.iterate_sessions().all(|session| !session.is_polling) {
+            self.report_deadline = None;
+            self.decode_reading(now)
+        } else if now >= report_deadline {
+            self.report_deadline = Some(now + MAX_POLL_INTERVAL);
+            let role = if self.battery.is_polling {
+                "battery"
+            } else {
+                "meter"
+            };
+            Err((self.describe_failure()).unwrap_or(format!("the {role} has not answered in time")))
+        } else {
+            return None;
+        };
+        self.is_status_new = true;
+        let reading = result.map_err(|problem| self.status.problem = Some(problem));
+        Some(BatteryEvent::Reading(reading.ok()))
     }
 
     fn send_requests(&mut self, now: Instant, power: Option<Power>, poll_time: Option<Instant>) {
+        self.requested_poll_time = poll_time;
+        let mut poll_interval = MAX_POLL_INTERVAL;
         if let Some(power) = power {
-            self.set_power(now, power);
+            self.battery.set_power(now, power);
+            poll_interval = MIN_POLL_INTERVAL;
         }
-        self.request_poll(poll_time);
+        if self.report_deadline.is_none() && now >= self.get_poll_time(poll_interval) {
+            self.polled_at = Some(now);
+            self.report_deadline = Some(now + POLL_TIMEOUT);
+            self.iterate_sessions()
+                .for_each(|session| session.is_polling = true);
+        }
+        for session in std::iter::once(&mut self.battery).chain(&mut self.meter) {
+            session.send_requests(now, &self.registration);
+        }
     }
 
     fn poll_timeout(&self) -> Instant {
-        Self::poll_timeout(self).expect("the driver is registered")
+        let deadline = self.report_deadline;
+        (std::iter::once(&self.battery).chain(&self.meter))
+            .filter_map(Session::get_deadline)
+            .fold(
+                deadline.unwrap_or(self.get_poll_time(MAX_POLL_INTERVAL)),
+                Instant::min,
+            )
     }
 }
 
-impl BatteryDriver {
-    pub fn new(address: SocketAddr, unit_id: u8, offset: ChargeOffset) -> Self {
-        Self {
-            address,
-            unit_id,
-            offset,
-            sign: SetpointSign::default(),
-            registration: None,
-            session: None,
-            may_pipeline: true,
-            reconnect_time: Instant(0),
-            reconnect_delay: MIN_RECONNECT_DELAY,
-            report_deadline: None,
-            reading: None,
-            is_failure_logged: false,
-        }
-    }
-
-    #[must_use]
-    pub fn with_setpoint_sign(self, sign: SetpointSign) -> Self {
-        Self { sign, ..self }
-    }
-
-    /// The first `handle_timeout`, which is due immediately, opens the connection.
-    pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
-        self.registration = Some((registry.try_clone()?, token));
-        Ok(())
-    }
-
-    /// Writes `power` and restarts the device's revert timer, at once or after the requests in
-    /// flight. A value is written at most once and never on a later connection, so the caller
-    /// must renew it.
-    pub fn set_power(&mut self, now: Instant, power: Power) {
-        self.update_session(now, |session| session.set_power(now, power));
-    }
-
-    /// Starts a poll at `time`, unless one has started since. It replaces the previous request, and
-    /// does nothing without a connection.
-    pub fn request_poll(&mut self, time: Option<Instant>) {
-        if let Some(session) = &mut self.session {
-            session.request_poll(time);
-        }
-    }
-
-    pub fn handle_ready(&mut self, now: Instant) {
-        self.update_session(now, |session| session.advance(now));
-    }
-
-    /// Does nothing before `poll_timeout`.
-    pub fn handle_timeout(&mut self, now: Instant) {
-        if self.poll_timeout().is_none_or(|timeout| now < timeout) {
-            return;
-        }
-        if self.session.is_none() && now >= self.reconnect_time {
-            self.report_deadline.get_or_insert(now + MAX_POLL_INTERVAL);
-            match Session::open(
-                now,
-                self.address,
-                self.unit_id,
-                self.sign,
-                self.may_pipeline,
-            ) {
-                Ok(session) => self.session = Some(session),
-                Err(error) => self.handle_failure(now, &error.into()),
-            }
-        }
-        self.handle_ready(now);
-        if self.report_deadline.is_some_and(|deadline| now >= deadline) {
-            self.report_missing_reading(now);
-        }
-    }
-
-    /// Never reached while the device answers and `set_power` is called every 0.5 s.
-    pub fn poll_timeout(&self) -> Option<Instant> {
-        self.registration.as_ref()?;
-        let deadline = self
-            .session
-            .as_ref()
-            .map_or(self.reconnect_time, Session::get_deadline);
-        Some(deadline.min(self.report_deadline.unwrap_or(deadline)))
-    }
-
-    /// The newest poll result, about once a second. The inner value is `None` if the device did
-    /// not answer or a required point was invalid. A device that rejected the latest setpoint
-    /// reads as not operating.
-    pub fn poll_reading(&mut self) -> Option<Option<BatteryReading>> {
-        self.reading.take()
-    }
-
-    fn update_session(
-        &mut self,
-        now: Instant,
-        update: impl FnOnce(&mut Session) -> Result<(), DeviceError>,
-    ) {
-        let (Some(session), Some((registry, token))) = (&mut self.session, &self.registration)
-        else {
-            return;
-        };
-        let result =
-            update(session).and_then(|()| Ok(session.update_registration(registry, *token)?));
-        if session.is_established() {
-            self.report_deadline = None;
-        }
-        if let Some(measurement) = session.take_measurement() {
-            self.handle_measurement(measurement);
-        }
-        if let Err(error) = result {
-            self.handle_failure(now, &error);
-        }
-    }
-
-    fn handle_measurement(&mut self, result: Result<Measurement, DeviceError>) {
-        self.reconnect_delay = MIN_RECONNECT_DELAY;
-        match &result {
-            Err(error) => self.log_failure(error),
-            Ok(_) if mem::take(&mut self.is_failure_logged) => {
-                log::info!("battery {} is available", self.address)
-            }
-            Ok(_) => {}
-        }
-        self.reading = Some(
-            result
-                .ok()
-                .map(|measurement| measurement.to_reading(self.offset)),
-        );
-    }
-
-    fn report_missing_reading(&mut self, now: Instant) {
-        self.report_deadline = Some(now + MAX_POLL_INTERVAL);
-        self.reading = Some(None);
-    }
-
-    /// Closes the connection, which discards any pending setpoint, and schedules the next one.
-    fn handle_failure(&mut self, now: Instant, error: &DeviceError) {
-        if self
-            .session
-            .take()
-            .is_some_and(|session| session.is_pipelining_failure(error))
-        {
-            log::info!(
-                "battery {} gets one request at a time from now on",
-                self.address
-            );
-            self.may_pipeline = false;
-        }
-        self.log_failure(error);
-        if self.report_deadline.is_none() {
-            self.report_missing_reading(now);
-        }
-        self.reconnect_time = now + self.reconnect_delay;
-        self.reconnect_delay = (2 * self.reconnect_delay).min(MAX_RECONNECT_DELAY);
-    }
-
-    fn log_failure(&mut self, error: &DeviceError) {
-        if !mem::replace(&mut self.is_failure_logged, true) {
-            log::warn!(
-                "battery {} unit {} is unavailable: {error}",
-                self.address,
-                self.unit_id
-            );
-        }
-    }
+fn describe_error(role: &str, session: &Session, error: &DeviceError) -> String {
+    format!("{role} {}: {error}", session.address)
 }

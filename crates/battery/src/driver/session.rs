@@ -1,291 +1,346 @@
-//! The requests on one connection: discovery, then setpoint writes and polls.
-//!
-//! A send costs far more CPU time than anything else here, so a poll shares the segment of a write
-//! if the device allows it. See journal/battery-driver-pipelining.md.
+//! The requests to one device: discovery on each connection, then polls and setpoints.
 
-use super::{Connection, MAX_POLL_INTERVAL};
-use crate::modbus::Response;
-use crate::sunspec::{DeviceMap, Discovery, DiscoveryStep, Registers};
-use crate::{DeviceError, Measurement, SetpointSign};
+use super::DeviceAddress;
+use super::control::Control;
+use super::link::{BatchResult, Link, Pipelining};
+use crate::measurement::list_points;
+use crate::modbus::{Request, Response};
+use crate::register_map::RegisterMap;
+use crate::sunspec::ScaleFactor;
+use crate::sunspec::discovery::{Discovery, Model};
+use crate::{DeviceDescription, DeviceError, Point};
 use mio::{Registry, Token};
 use nexbridge_types::{Instant, Power};
-use std::io;
 use std::mem;
-use std::net::SocketAddr;
 use std::time::Duration;
 
-/// A request without a response for this long closes the connection.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
-/// A setpoint that could not be sent within this time is dropped.
-const MAX_SETPOINT_AGE: Duration = Duration::from_millis(500);
-/// From this long after a poll, the next one accompanies any write, so that it needs no timer.
-const MIN_POLL_INTERVAL: Duration = Duration::from_millis(750);
-/// A write and the two reads of a poll.
-const PIPELINE_DEPTH: usize = 3;
-/// A slower device is not pipelined, because a setpoint may have to wait for a whole batch.
-const MAX_BATCH_LATENCY: Duration = Duration::from_millis(250);
+const HEARTBEAT_PERIOD: Duration = Duration::from_secs(1);
+const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(100);
+const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(2);
 
-enum Operation {
-    Discover(Box<Discovery>),
-    /// The last read of the pipelining test carries the discovered device.
-    TestPipelining(Option<DeviceMap>),
-    Write,
-    ReadStorage,
-    ReadMeasurement,
+/// Why a request was sent.
+enum Purpose {
+    Discovery,
+    Block(usize),
+    StartStep(usize),
+    Setpoint(Point),
+    Heartbeat,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Pipelining {
-    Untested,
-    Testing,
-    Enabled,
-    Disabled,
+#[derive(Clone, Copy)]
+struct Setpoint {
+    power: Power,
+    /// Since when this setpoint, or one that it replaced, has waited.
+    requested_at: Instant,
+}
+
+/// The requests in flight.
+#[derive(Default)]
+struct Batch {
+    purposes: Vec<Purpose>,
+    setpoint: Option<Setpoint>,
+    is_poll: bool,
+    is_scale_check: bool,
+}
+
+/// A device whose models are known.
+pub(super) struct Device {
+    pub map: RegisterMap,
+    pub control: Control,
+    /// Whether every block has been read.
+    is_ready: bool,
+    /// The scale factors that the latest poll read apart from their values.
+    separate_scales: Vec<Option<ScaleFactor>>,
+}
+
+enum Stage {
+    Discovering(Discovery),
+    Running(Device),
 }
 
 pub(super) struct Session {
-    connection: Connection<Operation>,
-    sign: SetpointSign,
+    pub address: DeviceAddress,
+    connection: Option<(Link, Stage)>,
     pipelining: Pipelining,
-    /// Present once the device is ready for writes and polls.
-    device: Option<DeviceMap>,
-    /// When the requests in flight were sent.
-    request_time: Instant,
-    /// Start of the latest poll, or `None` if one is due at once.
-    poll_time: Option<Instant>,
-    /// When the owner needs the next poll, if that is sooner than usual.
-    requested_poll_time: Option<Instant>,
-    /// The newest setpoint that has not been sent, and the time at which it was set.
-    pending_setpoint: Option<(Power, Instant)>,
-
-    was_last_request_write: bool,
-    is_write_rejected: bool,
-    /// Model 713 between the two reads of a poll.
-    storage: Option<Vec<u16>>,
-    measurement: Option<Result<Measurement, DeviceError>>,
+    reconnect_at: Instant,
+    reconnect_delay: Duration,
+    /// Why the latest connection ended, until a poll succeeds.
+    pub failure: Option<DeviceError>,
+    batch: Batch,
+    /// True from a request for a poll until its last response.
+    pub is_polling: bool,
+    /// The newest setpoint that the device has not acknowledged and that is not in flight.
+    pending_setpoint: Option<Setpoint>,
+    /// True between the response with the setpoint's scale factor and the next batch.
+    is_scale_fresh: bool,
+    next_write_at: Instant,
+    /// `None` before the first setpoint, because a reader must not feed the device's watchdog.
+    next_heartbeat_at: Option<Instant>,
+    /// The longest time from a setpoint until its acknowledgement, since the owner last took it.
+    pub max_write_latency: Option<Duration>,
+    /// The device's answer to the latest setpoint.
+    pub write_result: Option<Result<(), DeviceError>>,
+    /// Whether the device may hold a setpoint other than 0 W.
+    pub may_be_active: bool,
 }
 
 impl Session {
-    /// `may_pipeline` allows a test, with reads only, of whether the device accepts pipelining.
-    pub fn open(
-        now: Instant,
-        address: SocketAddr,
-        unit_id: u8,
-        sign: SetpointSign,
-        may_pipeline: bool,
-    ) -> io::Result<Self> {
-        let mut connection = Connection::open(address, unit_id)?;
-        let (discovery, request) = Discovery::start();
-        connection.queue_request(request, Operation::Discover(Box::new(discovery)));
-        Ok(Self {
-            connection,
-            sign,
-            pipelining: if may_pipeline {
-                Pipelining::Untested
-            } else {
-                Pipelining::Disabled
-            },
-            device: None,
-            request_time: now,
-            poll_time: None,
-            requested_poll_time: None,
+    pub fn new(address: DeviceAddress) -> Self {
+        Self {
+            address,
+            connection: None,
+            pipelining: Pipelining::Untested,
+            reconnect_at: Instant(0),
+            reconnect_delay: MIN_RECONNECT_DELAY,
+            failure: None,
+            batch: Batch::default(),
+            is_polling: false,
             pending_setpoint: None,
-
-            was_last_request_write: false,
-            is_write_rejected: false,
-            storage: None,
-            measurement: None,
-        })
-    }
-
-    pub fn is_established(&self) -> bool {
-        self.device.is_some()
-    }
-
-    /// Whether pipelining may have caused `error`, which ended this session.
-    pub fn is_pipelining_failure(&self, error: &DeviceError) -> bool {
-        match self.pipelining {
-            Pipelining::Testing => true,
-            Pipelining::Enabled => {
-                matches!(error, DeviceError::Frame(_) | DeviceError::Exception(_))
-            }
-            Pipelining::Untested | Pipelining::Disabled => false,
+            is_scale_fresh: false,
+            next_write_at: Instant(0),
+            next_heartbeat_at: None,
+            max_write_latency: None,
+            write_result: None,
+            may_be_active: false,
         }
     }
 
-    /// The result of the latest poll. A device that rejected the latest write is not operating.
-    pub fn take_measurement(&mut self) -> Option<Result<Measurement, DeviceError>> {
-        self.measurement.take()
+    /// `None` until the connection's first poll.
+    pub fn get_device(&self) -> Option<&Device> {
+        match &self.connection {
+            Some((_, Stage::Running(device))) if device.is_ready => Some(device),
+            _ => None,
+        }
     }
 
-    pub fn get_deadline(&self) -> Instant {
-        if self.connection.is_idle() {
-            self.get_poll_deadline()
+    /// The setpoint waits, across connections too, until it is written or replaced.
+    pub fn set_power(&mut self, now: Instant, power: Power) {
+        let requested_at = (self.pending_setpoint).map_or(now, |pending| pending.requested_at);
+        self.pending_setpoint = Some(Setpoint {
+            power,
+            requested_at,
+        });
+        self.next_heartbeat_at.get_or_insert(now);
+    }
+
+    pub fn is_writing(&self) -> bool {
+        self.pending_setpoint.is_some() || self.batch.setpoint.is_some()
+    }
+
+    /// Forgets the latest failure, and makes the next connection due at once.
+    pub fn reset_failure(&mut self) {
+        self.failure = None;
+        self.reconnect_at = Instant(0);
+    }
+
+    pub fn get_deadline(&self) -> Option<Instant> {
+        let Some((link, _)) = &self.connection else {
+            return Some(self.reconnect_at);
+        };
+        (link.get_deadline()).or(self.pending_setpoint.map(|_| self.next_write_at))
+    }
+
+    pub fn receive_responses(&mut self, now: Instant, is_readable: bool) {
+        let Some((link, _)) = &mut self.connection else {
+            return;
+        };
+        let result = link.poll_result(now, is_readable);
+        let result = result.and_then(|result| match result {
+            Some(BatchResult::Complete(responses)) => self.handle_responses(now, responses),
+            Some(BatchResult::Failed) => {
+                self.abort_batch();
+                Ok(())
+            }
+            None => Ok(()),
+        });
+        if let Err(error) = result {
+            self.close_connection(now, error);
+        }
+    }
+
+    pub fn send_requests(&mut self, now: Instant, registration: &(Registry, Token)) {
+        if let Err(error) = self.try_send_requests(now, registration) {
+            self.close_connection(now, error.into());
+        }
+    }
+
+    fn try_send_requests(
+        &mut self,
+        now: Instant,
+        registration: &(Registry, Token),
+    ) -> std::io::Result<()> {
+        if self.connection.is_none() && now >= self.reconnect_at {
+            let link = Link::open(self.address.address, self.address.unit_id, self.pipelining)?;
+            let points = list_points(&self.address.description);
+            let stage = if points.iter().any(|(point, _)| point.model.is_some()) {
+                Stage::Discovering(Discovery::default())
+            } else {
+                build_running_stage(&self.address.description, Vec::new(), &link)
+            };
+            self.connection = Some((link, stage));
+        }
+        let requests = if self.batch.purposes.is_empty() {
+            self.build_batch(now)
         } else {
-            self.request_time + REQUEST_TIMEOUT
+            Vec::new()
+        };
+        let Some((link, _)) = &mut self.connection else {
+            return Ok(());
+        };
+        if !requests.is_empty() {
+            let (purposes, requests): (_, Vec<_>) = requests.into_iter().unzip();
+            self.batch.purposes = purposes;
+            link.start_batch(now, requests.into_iter());
         }
+        link.send_requests(now, registration)
     }
 
-    pub fn request_poll(&mut self, time: Option<Instant>) {
-        self.requested_poll_time = time;
-    }
-
-    fn get_poll_deadline(&self) -> Instant {
-        let deadline = (self.poll_time).map_or(Instant(0), |time| time + MAX_POLL_INTERVAL);
-        (self.requested_poll_time)
-            .filter(|time| Some(*time) > self.poll_time)
-            .map_or(deadline, |time| time.min(deadline))
-    }
-
-    pub fn update_registration(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
-        self.connection.update_registration(registry, token)
-    }
-
-    pub fn set_power(&mut self, now: Instant, power: Power) -> Result<(), DeviceError> {
-        self.pending_setpoint = Some((power, now));
-        self.send_requests(now)
-    }
-
-    /// Handles any responses, then the request timeout, and sends the requests that are due.
-    ///
-    /// Responses come first because they may have arrived while this process was paused.
-    pub fn advance(&mut self, now: Instant) -> Result<(), DeviceError> {
-        self.connection.flush_output()?;
-        for (operation, response) in self.connection.receive_responses()? {
-            self.handle_response(now, operation, response)?;
-        }
-        if !self.connection.is_idle() && now - self.request_time >= REQUEST_TIMEOUT {
-            return Err(DeviceError::Timeout);
-        }
-        self.send_requests(now)
-    }
-
-    fn send_requests(&mut self, now: Instant) -> Result<(), DeviceError> {
-        if let Some(device) = self.device.filter(|_| self.connection.is_idle()) {
-            self.request_time = now;
-            self.pending_setpoint
-                .take_if(|&mut (_, time)| now - time > MAX_SETPOINT_AGE);
-            self.queue_requests(now, device);
-        }
-        Ok(self.connection.flush_output()?)
-    }
-
-    fn queue_requests(&mut self, now: Instant, device: DeviceMap) {
-        let poll_age = self.poll_time.map_or(Duration::MAX, |time| now - time);
-        let is_read_required = self.storage.is_some() || now >= self.get_poll_deadline();
-        let is_read_allowed = is_read_required || poll_age >= MIN_POLL_INTERVAL;
-        let is_pipelined = self.pipelining == Pipelining::Enabled;
-        // Without pipelining, writes and required reads alternate, so that neither starves.
-        let is_after_write = mem::take(&mut self.was_last_request_write) && !is_pipelined;
-        if let Some((power, _)) = self
-            .pending_setpoint
-            .take_if(|_| !(is_after_write && is_read_required))
+    /// A setpoint comes first: its scale factor, any start step, and then the write, which a poll follows.
+    fn build_batch(&mut self, now: Instant) -> Vec<(Purpose, Request)> {
+        let description = &self.address.description;
+        let device = match &mut self.connection {
+            None => return Vec::new(),
+            Some((_, Stage::Discovering(discovery))) => {
+                return vec![(Purpose::Discovery, discovery.build_request())];
+            }
+            Some((_, Stage::Running(device))) => device,
+        };
+        let (map, control) = (&device.map, &mut device.control);
+        let build_read = |index| (Purpose::Block(index), map.build_request(index));
+        let is_scale_fresh = mem::take(&mut self.is_scale_fresh);
+        let mut requests = Vec::new();
+        if let Some(setpoint) = self.pending_setpoint
+            && device.is_ready
+            && now >= self.next_write_at
         {
-            self.connection.queue_request(
-                device.build_setpoint_request(power, self.sign),
-                Operation::Write,
-            );
-            self.was_last_request_write = true;
-
-            if is_pipelined && is_read_allowed {
-                self.queue_reads(now, device);
+            if !is_scale_fresh && !description.has_fixed_scale && setpoint.power != Power::ZERO {
+                requests.extend(map.select_scale_blocks().map(build_read));
+                if !requests.is_empty() {
+                    self.batch.is_scale_check = true;
+                    return requests;
+                }
             }
-        } else if is_read_required || (is_after_write && is_read_allowed) {
-            self.queue_reads(now, device);
+            if let Some((index, request)) = control.poll_start_step(now, map, description) {
+                return vec![(Purpose::StartStep(index), request)];
+            }
+            let writes = control.build_setpoint_requests(map, description, setpoint.power);
+            self.pending_setpoint = None;
+            self.may_be_active |= setpoint.power != Power::ZERO;
+            self.batch.setpoint = (!writes.is_empty()).then_some(setpoint);
+            self.next_write_at = now + description.get_min_write_interval();
+            for (point, request) in writes {
+                requests.push((Purpose::Setpoint(point), request));
+            }
         }
+        if self.is_polling || !device.is_ready {
+            self.batch.is_poll = true;
+            requests.extend(map.select_poll_blocks(now).map(build_read));
+        }
+        // The heartbeat needs no timer, because it shares the segment of a write or a poll.
+        if !requests.is_empty()
+            && let Some(due_at) = self.next_heartbeat_at.filter(|time| now >= *time)
+            && let Some(request) = control.build_heartbeat_request(map, description)
+        {
+            self.next_heartbeat_at =
+                Some((due_at + HEARTBEAT_PERIOD).max(now + HEARTBEAT_PERIOD / 2));
+            requests.push((Purpose::Heartbeat, request));
+        }
+        requests
     }
 
-    /// Queues the next read of a poll, or both reads if pipelining is enabled.
-    fn queue_reads(&mut self, now: Instant, device: DeviceMap) {
-        if self.storage.is_none() {
-            self.poll_time = Some(now);
-            self.connection
-                .queue_request(device.storage.build_read_request(), Operation::ReadStorage);
-        }
-        if self.storage.is_some() || self.pipelining == Pipelining::Enabled {
-            self.connection.queue_request(
-                device.measurement.build_read_request(),
-                Operation::ReadMeasurement,
-            );
-        }
-    }
-
-    fn handle_response(
+    fn handle_responses(
         &mut self,
         now: Instant,
-        operation: Operation,
-        response: Response,
+        responses: Vec<(Response, Instant)>,
     ) -> Result<(), DeviceError> {
-        let latency = now - self.request_time;
-        if latency >= REQUEST_TIMEOUT {
-            // This process was paused, and any values that it has read are out of date.
-            self.storage = None;
-            self.poll_time = None;
+        let description = &self.address.description;
+        let batch = mem::take(&mut self.batch);
+        let (link, stage) = self.connection.as_mut().expect("a link has responded");
+        let device = match stage {
+            Stage::Running(device) => device,
+            Stage::Discovering(discovery) => {
+                if let Some(models) = discovery.handle_response(&responses[0].0)? {
+                    *stage = build_running_stage(description, models, link);
+                    if let Stage::Running(device) = stage {
+                        device.map.require_any_point(&description.power)?;
+                    }
+                }
+                return Ok(());
+            }
+        };
+        let (mut is_complete, mut refusal, mut written_at) = (true, None, now);
+        for (purpose, (response, time)) in batch.purposes.into_iter().zip(responses) {
+            match purpose {
+                Purpose::Block(index) => {
+                    is_complete &= device.map.store_response(now, index, response);
+                }
+                Purpose::StartStep(index) => {
+                    let step = (index, &description.start[index]);
+                    (device.control).handle_start_response(now, step, &device.map, response);
+                }
+                Purpose::Setpoint(point) => {
+                    written_at = time;
+                    let build_error = |exception| DeviceError::RefusedWrite(point, exception);
+                    refusal = refusal.or(response.err().map(build_error));
+                }
+                Purpose::Discovery | Purpose::Heartbeat => {}
+            }
         }
-        match operation {
-            Operation::Discover(discovery) => self.continue_discovery(now, discovery, response)?,
-            Operation::TestPipelining(device) => {
-                response?;
-                if device.is_some() {
-                    self.device = device;
-                    self.pipelining = if latency <= MAX_BATCH_LATENCY {
-                        Pipelining::Enabled
-                    } else {
-                        Pipelining::Disabled
-                    };
-                }
-            }
-            Operation::Write => {
-                if let (Err(exception), false) = (&response, self.is_write_rejected) {
-                    log::warn!(
-                        "the battery rejected a setpoint with Modbus exception {}",
-                        exception.0
-                    );
-                }
-                self.is_write_rejected = response.is_err();
-            }
-            Operation::ReadStorage => {
-                self.storage = Some(response?).filter(|_| latency < REQUEST_TIMEOUT)
-            }
-            Operation::ReadMeasurement => {
-                if let (Some(storage), Some(device)) = (self.storage.take(), self.device) {
-                    let result = Measurement::decode(Registers(&response?), Registers(&storage));
-                    self.measurement =
-                        Some(
-                            result.map(|measurement| Measurement {
-                                is_operating: measurement.is_operating && !self.is_write_rejected,
-                                power_step: (measurement.power_step)
-                                    .max(device.setpoint_scale.get_power_step()),
-                                ..measurement
-                            }),
-                        );
-                }
-            }
+        if let Some(setpoint) = batch.setpoint {
+            let latency = written_at - setpoint.requested_at;
+            self.max_write_latency = self.max_write_latency.max(Some(latency));
+            self.write_result = Some(refusal.clone().map_or(Ok(()), Err));
+            self.may_be_active &= refusal.is_some() || setpoint.power != Power::ZERO;
+            device.control.setpoint_refusal = refusal;
+        }
+        self.is_scale_fresh = batch.is_scale_check && is_complete;
+        if batch.is_poll && is_complete && device.confirm_scales(description) {
+            device.is_ready = true;
+            self.is_polling = false;
+            self.failure = None;
+            self.reconnect_delay = MIN_RECONNECT_DELAY;
         }
         Ok(())
     }
 
-    fn continue_discovery(
-        &mut self,
-        now: Instant,
-        mut discovery: Box<Discovery>,
-        response: Response,
-    ) -> Result<(), DeviceError> {
-        self.request_time = now;
-        match discovery.handle_response(response)? {
-            DiscoveryStep::Send(request) => self
-                .connection
-                .queue_request(request, Operation::Discover(discovery)),
-            DiscoveryStep::Complete(device) if self.pipelining == Pipelining::Untested => {
-                self.pipelining = Pipelining::Testing;
-                for number in 1..=PIPELINE_DEPTH {
-                    let operation =
-                        Operation::TestPipelining((number == PIPELINE_DEPTH).then_some(device));
-                    self.connection
-                        .queue_request(device.storage.build_read_request(), operation);
-                }
-            }
-            DiscoveryStep::Complete(device) => self.device = Some(device),
-        }
-        Ok(())
+    /// Keeps an unacknowledged setpoint for the next batch, unless a newer one is waiting.
+    fn abort_batch(&mut self) {
+        let setpoint = mem::take(&mut self.batch).setpoint;
+        self.pending_setpoint = self.pending_setpoint.or(setpoint);
     }
+
+    fn close_connection(&mut self, now: Instant, error: DeviceError) {
+        self.abort_batch();
+        if let Some((link, _)) = self.connection.take() {
+            self.pipelining = link.get_pipelining();
+        }
+        self.failure = Some(error);
+        self.reconnect_at = now + self.reconnect_delay;
+        self.reconnect_delay = (2 * self.reconnect_delay).min(MAX_RECONNECT_DELAY);
+    }
+}
+
+impl Device {
+    /// Returns false if a scale factor may have changed between its read and that of its value.
+    fn confirm_scales(&mut self, description: &DeviceDescription) -> bool {
+        let points = (description.power.iter())
+            .chain(&description.discharged_energy)
+            .chain(&description.charged_energy)
+            .chain(&description.charge_percent);
+        let scales = points
+            .filter(|point| self.map.is_scale_separate(point))
+            .map(|point| self.map.get_scale_factor(point).ok());
+        let scales = Vec::from_iter(scales);
+        mem::replace(&mut self.separate_scales, scales) == self.separate_scales
+    }
+}
+
+fn build_running_stage(description: &DeviceDescription, models: Vec<Model>, link: &Link) -> Stage {
+    let points = list_points(description);
+    Stage::Running(Device {
+        map: RegisterMap::new(models, &points, description.get_max_read_count()),
+        control: Control::new(description, link.get_min_latency()),
+        is_ready: false,
+        separate_scales: Vec::new(),
+    })
 }

@@ -1,89 +1,49 @@
-//! The SunSpec information models 1, 701, 702, 704 and 713, free of I/O.
+//! The SunSpec conventions: named points, scale factors and the chain of models.
 
-mod device_map;
-mod discovery;
-mod info;
-pub mod points;
-mod registers;
+pub(crate) mod discovery;
+pub(crate) mod points;
 
-pub use device_map::DeviceMap;
-pub use discovery::{Discovery, DiscoveryStep};
-pub use info::DeviceInfo;
-pub use registers::{Registers, ScaleFactor};
+pub use crate::Measurement;
+use nexbridge_types::Power;
 
-use crate::modbus::{Exception, FrameError};
-use crate::{ChargeOffset, TrueCharge};
-use nexbridge_types::{BatteryReading, Energy, Power};
-use std::io;
-use std::str::FromStr;
+/// A decimal exponent from -10 to 10: a point's value is its register times 10 to this power.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ScaleFactor(pub i16);
 
-/// The direction that a positive `WSet` commands, which varies by vendor.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum SetpointSign {
-    #[default]
-    DischargePositive,
-    ChargePositive,
-}
+impl ScaleFactor {
+    /// The smallest non-negative scale factor at which `max_value` is at most `max_register`.
+    pub fn fit(max_value: i64, max_register: i64) -> Self {
+        let is_sufficient =
+            |exponent: &i16| max_value <= max_register * 10_i64.pow(*exponent as u32);
+        Self((0..10).find(is_sufficient).unwrap_or(10))
+    }
 
-impl FromStr for SetpointSign {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        match text {
-            "discharge-positive" => Ok(Self::DischargePositive),
-            "charge-positive" => Ok(Self::ChargePositive),
-            _ => Err("expected discharge-positive or charge-positive"),
+    /// Multiplies by 10 to the power `exponent`, with exactly representable operands only.
+    fn shift_decimal(value: f64, exponent: i16) -> f64 {
+        let factor = 10_i64.pow(exponent.unsigned_abs().into()) as f64;
+        if exponent < 0 {
+            value / factor
+        } else {
+            value * factor
         }
     }
-}
 
-/// One poll of a device, before the charge offset is applied.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Measurement {
-    pub charge: TrueCharge,
-    pub power: Power,
-    /// The step of `power`.
-    pub power_step: Power,
-    pub discharged_energy: Energy,
-    pub charged_energy: Energy,
-    pub is_operating: bool,
-}
-
-impl Measurement {
-    pub fn to_reading(self, offset: ChargeOffset) -> BatteryReading {
-        BatteryReading {
-            charge: offset.apply(self.charge),
-            power: self.power,
-            power_step: self.power_step,
-            discharged_energy: self.discharged_energy,
-            charged_energy: self.charged_energy,
-            is_operating: self.is_operating,
-            ..BatteryReading::default()
-        }
+    pub fn decode(self, register: f64) -> f64 {
+        Self::shift_decimal(register, self.0)
     }
-}
 
-/// A failure to use a device. No variant contains a register value, which could be a charge level.
-#[derive(Debug, thiserror::Error)]
-pub enum DeviceError {
-    #[error(transparent)]
-    Io(#[from] io::Error),
-    #[error(transparent)]
-    Frame(#[from] FrameError),
-    #[error("no response within the request timeout")]
-    Timeout,
-    #[error("the device returned Modbus exception {0}")]
-    Exception(u8),
-    #[error("no SunSpec marker at register 40000, 0 or 50000; check the unit id")]
-    MissingMarker,
-    #[error("SunSpec model {0} is missing or truncated")]
-    MissingModel(u16),
-    #[error("SunSpec point {0} is not implemented or out of range")]
-    InvalidPoint(&'static str),
-}
+    /// The step of a register in watts, rounded up to a whole watt.
+    pub fn get_power_step(self) -> Power {
+        Power(self.decode(1.0).ceil() as i64)
+    }
 
-impl From<Exception> for DeviceError {
-    fn from(exception: Exception) -> Self {
-        Self::Exception(exception.0)
+    /// The register value, not rounded.
+    pub fn encode(self, value: f64) -> f64 {
+        Self::shift_decimal(value, -self.0)
+    }
+
+    /// The nearest value that a register can hold.
+    pub fn quantize(self, value: f64) -> f64 {
+        self.decode(self.encode(value).round())
     }
 }

@@ -1,98 +1,71 @@
-//! Register offsets from each model's id register, named after the SunSpec points.
+//! The SunSpec points that a device file may name.
 
-/// "SunS", which precedes the first model.
-pub const MARKER: [u16; 2] = [0x5375, 0x6e53];
-/// The addresses at which the marker may be, in the order in which they are tried.
-pub const BASE_ADDRESSES: [u16; 3] = [40_000, 0, 50_000];
-pub const END_MODEL_ID: u16 = 0xffff;
+use crate::point::PointType::{self, Int16, Int32, Text, Uint16, Uint32, Uint64};
 
-pub const UNIMPLEMENTED_UNSIGNED: u16 = 0xffff;
-/// Also the high word of an unimplemented `int32`, and an unimplemented scale factor.
-pub const UNIMPLEMENTED_SIGNED: u16 = 0x8000;
+/// The name, the offset from the model's id register, the type, and the offset of the scale factor.
+pub(crate) const POINTS: &[(&str, u16, PointType, Option<u16>)] = &[
+    ("1.Mn", 2, Text(16), None),
+    ("1.Md", 18, Text(16), None),
+    ("1.Vr", 42, Text(8), None),
+    ("1.SN", 50, Text(16), None),
+    ("103.W", 14, Int16, Some(15)),
+    ("103.St", 38, Uint16, None),
+    ("120.WRtg", 3, Uint16, Some(4)),
+    ("120.WHRtg", 19, Uint16, Some(20)),
+    ("120.MaxChaRte", 23, Uint16, Some(24)),
+    ("120.MaxDisChaRte", 25, Uint16, Some(26)),
+    ("124.WChaMax", 2, Uint16, Some(18)),
+    ("124.StorCtl_Mod", 5, Uint16, None),
+    ("124.ChaState", 8, Uint16, Some(22)),
+    ("124.OutWRte", 12, Int16, Some(25)),
+    ("124.InWRte", 13, Int16, Some(25)),
+    ("124.InOutWRte_RvrtTms", 15, Uint16, None),
+    ("124.ChaGriSet", 17, Uint16, None),
+    ("203.W", 18, Int16, Some(22)),
+    ("203.TotWhExp", 38, Uint32, Some(54)),
+    ("203.TotWhImp", 46, Uint32, Some(54)),
+    ("701.St", 3, Uint16, None),
+    ("701.InvSt", 4, Uint16, None),
+    ("701.ConnSt", 5, Uint16, None),
+    ("701.W", 10, Int16, Some(116)),
+    ("701.TotWhInj", 19, Uint64, Some(120)),
+    ("701.TotWhAbs", 23, Uint64, Some(120)),
+    ("702.WMaxRtg", 2, Uint16, Some(45)),
+    ("702.WChaRteMaxRtg", 10, Uint16, Some(45)),
+    ("702.WDisChaRteMaxRtg", 11, Uint16, Some(45)),
+    ("702.WMax", 26, Uint16, Some(45)),
+    ("702.WChaRteMax", 34, Uint16, Some(45)),
+    ("702.WDisChaRteMax", 35, Uint16, Some(45)),
+    ("704.WSetEna", 22, Uint16, None),
+    ("704.WSetMod", 23, Uint16, None),
+    ("704.WSet", 24, Int32, Some(55)),
+    ("704.WSetRvrt", 26, Int32, Some(55)),
+    ("704.WSetPct", 28, Int16, Some(56)),
+    ("704.WSetPctRvrt", 29, Int16, Some(56)),
+    ("704.WSetEnaRvrt", 30, Uint16, None),
+    ("704.WSetRvrtTms", 31, Uint32, None),
+    ("713.WHRtg", 2, Uint16, Some(7)),
+    ("713.SoC", 4, Uint16, Some(8)),
+    ("713.Sta", 6, Uint16, None),
+    ("715.LocRemCtl", 2, Uint16, None),
+    ("715.ControllerHb", 5, Uint32, None),
+    ("715.OpCtl", 8, Uint16, None),
+    ("802.WHRtg", 3, Uint16, Some(53)),
+    ("802.WChaRteMax", 4, Uint16, Some(54)),
+    ("802.WDisChaRteMax", 5, Uint16, Some(54)),
+    ("802.SoC", 11, Uint16, Some(56)),
+    ("802.LocRemCtl", 17, Uint16, None),
+    ("802.CtrlHb", 19, Uint16, None),
+    ("802.State", 22, Uint16, None),
+    ("802.W", 47, Int16, Some(63)),
+    ("802.SetOp", 50, Uint16, None),
+];
 
-/// Model 1, Common.
-pub mod common {
-    use std::ops::Range;
-
-    pub const ID: u16 = 1;
-    pub const MN: Range<usize> = 2..18;
-    pub const MD: Range<usize> = 18..34;
-    pub const OPT: Range<usize> = 34..42;
-    pub const VR: Range<usize> = 42..50;
-    pub const SN: Range<usize> = 50..66;
-    pub const DA: usize = 66;
-    pub const PAD: usize = 67;
-    pub const SIZE: usize = 68;
-}
-
-/// Model 701, DER AC Measurement.
-pub mod measurement {
-    pub const ID: u16 = 701;
-    pub const AC_TYPE: usize = 2;
-    pub const ST: usize = 3;
-    pub const INV_ST: usize = 4;
-    pub const CONN_ST: usize = 5;
-    pub const W: usize = 10;
-    pub const TOT_WH_INJ: usize = 19;
-    pub const TOT_WH_ABS: usize = 23;
-    pub const W_SF: usize = 116;
-    pub const TOT_WH_SF: usize = 120;
-    pub const SIZE: usize = 155;
-
-    pub const AC_TYPE_THREE_PHASE: u16 = 2;
-    pub const INV_ST_OFF: u16 = 0;
-    pub const INV_ST_RUNNING: u16 = 3;
-    pub const INV_ST_SHUTTING_DOWN: u16 = 5;
-    pub const INV_ST_FAULT: u16 = 6;
-}
-
-/// Model 702, DER Capacity.
-pub mod capacity {
-    pub const ID: u16 = 702;
-    pub const W_MAX_RTG: usize = 2;
-    pub const W_CHA_RTE_MAX_RTG: usize = 10;
-    pub const W_DIS_CHA_RTE_MAX_RTG: usize = 11;
-    pub const CTRL_MODES: usize = 23;
-    pub const W_SF: usize = 45;
-    pub const SIZE: usize = 52;
-
-    pub const CTRL_MODES_FIXED_W: u16 = 1 << 1;
-}
-
-/// Model 704, DER AC Controls.
-pub mod controls {
-    pub const ID: u16 = 704;
-    pub const W_SET_ENA: usize = 22;
-    pub const W_SET_MOD: usize = 23;
-    pub const W_SET: usize = 24;
-    pub const W_SET_RVRT: usize = 26;
-    pub const W_SET_PCT: usize = 28;
-    pub const W_SET_PCT_RVRT: usize = 29;
-    pub const W_SET_ENA_RVRT: usize = 30;
-    pub const W_SET_RVRT_TMS: usize = 31;
-    pub const W_SET_RVRT_REM: usize = 33;
-    pub const VAR_SET: usize = 38;
-    pub const VAR_SET_RVRT: usize = 40;
-    pub const VAR_SET_PCT: usize = 42;
-    pub const VAR_SET_PCT_RVRT: usize = 43;
-    pub const PF_SF: usize = 53;
-    pub const W_SET_SF: usize = 55;
-    pub const VAR_SET_PCT_SF: usize = 58;
-    pub const SIZE: usize = 67;
-
-    pub const ENABLED: u16 = 1;
-    pub const W_SET_MOD_WATTS: u16 = 1;
-}
-
-/// Model 713, DER Storage Capacity.
-pub mod storage {
-    pub const ID: u16 = 713;
-    pub const WH_RTG: usize = 2;
-    pub const SOC: usize = 4;
-    pub const STA: usize = 6;
-    pub const WH_SF: usize = 7;
-    pub const PCT_SF: usize = 8;
-    pub const SIZE: usize = 9;
-
-    pub const STA_ERROR: u16 = 2;
+/// The single-phase, split-phase and three-phase variants of a model have the same offsets.
+pub(crate) fn normalize_model_id(id: u16) -> u16 {
+    match id {
+        101..=103 => 103,
+        201..=204 => 203,
+        _ => id,
+    }
 }

@@ -1,7 +1,6 @@
 //! `nexbridge site commission`.
 
-use super::probe::DeviceArguments;
-use nexbridge_battery::SetpointSign;
+use super::device::DeviceArguments;
 use nexbridge_battery::commission::{CommissionOptions, commission_device};
 use nexbridge_types::Power;
 use std::process::ExitCode;
@@ -10,9 +9,6 @@ use std::process::ExitCode;
 pub struct Arguments {
     #[command(flatten)]
     device: DeviceArguments,
-    /// The direction of a positive WSet: discharge-positive or charge-positive
-    #[arg(long, value_name = "SIGN", default_value = "discharge-positive")]
-    battery_sign: SetpointSign,
     /// Magnitude of the test power [default: 2% of the larger rating]
     #[arg(long, value_name = "KILOWATTS", value_parser = parse_test_power)]
     test_power_kw: Option<Power>,
@@ -30,13 +26,9 @@ fn parse_test_power(text: &str) -> Result<Power, &'static str> {
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let options = CommissionOptions {
         test_power: arguments.test_power_kw,
-        sign: arguments.battery_sign,
     };
-    let is_passed = (arguments.device).run_with_client(|client| {
-        Ok(commission_device(client, options, |check| {
-            println!("{check}")
-        })?)
-    })?;
+    let mut driver = arguments.device.open_driver()?;
+    let is_passed = commission_device(&mut driver, options, |check| println!("{check}"))?;
     Ok(if is_passed {
         ExitCode::SUCCESS
     } else {

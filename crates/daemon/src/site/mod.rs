@@ -1,6 +1,8 @@
 //! `nexbridge site`.
 
 mod commission;
+mod device;
+mod idle;
 mod init;
 mod owner;
 mod probe;
@@ -16,16 +18,20 @@ pub struct Arguments {
     command: Option<Command>,
     #[command(flatten)]
     serve: Option<serve::ServeArguments>,
+    #[command(flatten)]
+    device: Option<device::DeviceArguments>,
 }
 
 #[derive(clap::Subcommand)]
 enum Command {
     /// Create a key and an enrollment request that contains public data only
     Init(init::Arguments),
-    /// Read a SunSpec device
+    /// Read the battery, without writing to it
     Probe(probe::Arguments),
     /// Check a device's sign, scaling, meter and revert timer with a small test power
     Commission(commission::Arguments),
+    /// Write 0 W to the battery of a site that has crashed. It accepts the site's own options
+    Idle(idle::Arguments),
     #[command(flatten)]
     Owner(owner::Command),
 }
@@ -35,11 +41,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         Some(Command::Init(arguments)) => init::run(arguments),
         Some(Command::Probe(arguments)) => probe::run(arguments),
         Some(Command::Commission(arguments)) => commission::run(arguments),
+        Some(Command::Idle(arguments)) => idle::run(arguments),
         Some(Command::Owner(command)) => owner::run(command),
-        None => serve::run(
-            arguments
-                .serve
-                .expect("clap requires the arguments without a subcommand"),
-        ),
+        None => {
+            let (serve, device) = (arguments.serve.zip(arguments.device))
+                .expect("clap requires the arguments without a subcommand");
+            serve::run(serve, &device)
+        }
     }
 }

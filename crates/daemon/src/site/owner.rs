@@ -1,4 +1,4 @@
-//! `nexbridge site status`, `drain`, `resume`, `limits`, `backup` and `restore`.
+//! `nexbridge site status`, `drain`, `resume`, `limits`, `clear-latch`, `backup` and `restore`.
 
 use super::status::{describe_battery, describe_limits, print_status};
 use anyhow::{Context, Result, ensure};
@@ -56,6 +56,8 @@ pub enum Command {
         #[arg(long)]
         reset: bool,
     },
+    /// Return a battery that was latched off to service, and forget its learned limits
+    ClearLatch(Site),
     /// Copy the ledger and the owner's settings to a new directory. The site may be running
     Backup {
         #[command(flatten)]
@@ -101,6 +103,10 @@ pub fn run(command: Command) -> Result<ExitCode> {
                 settings.max_discharge_w = max_discharge_power.or(settings.max_discharge_w);
             })?;
             println!("limits: {}", describe_limits(&status.settings));
+        }
+        Command::ClearLatch(site) => {
+            send_request(&site.data, &Request::ClearLatch)?;
+            println!("cleared the latch and the learned limits");
         }
         Command::Backup {
             site,

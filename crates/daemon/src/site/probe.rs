@@ -1,40 +1,7 @@
 //! `nexbridge site probe`.
 
-use anyhow::Context;
-use nexbridge_battery::DeviceClient;
-use std::net::ToSocketAddrs;
+use super::device::DeviceArguments;
 use std::process::ExitCode;
-
-/// Selects a SunSpec device.
-#[derive(clap::Args)]
-pub struct DeviceArguments {
-    /// The battery's Modbus TCP address
-    #[arg(long, value_name = "HOST:PORT")]
-    battery: String,
-    /// The battery's Modbus unit id
-    #[arg(long, value_name = "N", default_value_t = 1)]
-    battery_unit: u8,
-}
-
-impl DeviceArguments {
-    /// Connects, runs `operation`, and adds the device's address to any error.
-    pub fn run_with_client<T>(
-        &self,
-        operation: impl FnOnce(&mut DeviceClient) -> anyhow::Result<T>,
-    ) -> anyhow::Result<T> {
-        let connect = || -> anyhow::Result<_> {
-            let address = self
-                .battery
-                .to_socket_addrs()?
-                .next()
-                .context("the host has no address")?;
-            Ok(DeviceClient::connect(address, self.battery_unit)?)
-        };
-        connect()
-            .and_then(|mut client| operation(&mut client))
-            .with_context(|| format!("battery {} unit {}", self.battery, self.battery_unit))
-    }
-}
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -43,41 +10,40 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    arguments.device.run_with_client(|client| {
-        let info = client.read_info()?;
-        print_field("Manufacturer", &info.manufacturer);
-        print_field("Model", &info.model);
-        print_field("Version", &info.version);
-        print_field("Serial number", &info.serial_number);
-        print_quantity("Capacity", info.capacity.map(|energy| energy.0), "kWh");
-        print_quantity("Max charge", info.max_charge.map(|power| power.0), "kW");
-        print_quantity(
-            "Max discharge",
-            info.max_discharge.map(|power| power.0),
-            "kW",
-        );
-        let measurement = client.read_measurement()?;
-        print_field(
-            "Operating",
-            if measurement.is_operating {
-                "yes"
-            } else {
-                "no"
-            },
-        );
-        print_field(
-            "State of charge",
-            &format!("{}%", measurement.charge.expose_percent()),
-        );
-        print_quantity("Power", Some(measurement.power.0), "kW");
-        print_quantity(
-            "Discharged energy",
-            Some(measurement.discharged_energy.0),
-            "kWh",
-        );
-        print_quantity("Charged energy", Some(measurement.charged_energy.0), "kWh");
-        Ok(ExitCode::SUCCESS)
-    })
+    let mut driver = arguments.device.open_driver()?;
+    let reading = driver.wait_for_reading()?;
+    let (identity, status) = (driver.get_identity(), driver.get_status());
+    print_field("Manufacturer", &identity.manufacturer);
+    print_field("Model", &identity.model);
+    print_field("Version", &identity.version);
+    print_field("Serial number", &identity.serial_number);
+    let ratings = status.ratings;
+    print_quantity("Capacity", ratings.capacity.map(|energy| energy.0), "kWh");
+    print_quantity("Max charge", ratings.max_charge.map(|power| power.0), "kW");
+    print_quantity(
+        "Max discharge",
+        ratings.max_discharge.map(|power| power.0),
+        "kW",
+    );
+    let state = (status.problem.as_ref()).map_or("yes".into(), |problem| format!("no: {problem}"));
+    print_field("Operating", &state);
+    print_field(
+        "State of charge",
+        &format!("{}%", reading.charge.get_percent()),
+    );
+    print_quantity("Power", Some(reading.power.0), "kW");
+    let has_counters = !status.is_energy_integrated;
+    print_quantity(
+        "Discharged energy",
+        has_counters.then_some(reading.discharged_energy.0),
+        "kWh",
+    );
+    print_quantity(
+        "Charged energy",
+        has_counters.then_some(reading.charged_energy.0),
+        "kWh",
+    );
+    Ok(ExitCode::SUCCESS)
 }
 
 /// An empty `value` stands for a point that the device does not implement.

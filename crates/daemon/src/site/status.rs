@@ -13,6 +13,7 @@ pub fn print_status(status: &SiteStatus, data_directory: &Path, is_json: bool) -
     let settlement = describe_settlement(&status.site_id, data_directory);
     if is_json {
         let mut object = serde_json::to_value(status)?;
+        object["battery"]["causes"] = status.battery.describe_causes().into();
         object["settlement"] = settlement.into();
         println!("{object:#}");
     } else {
@@ -97,6 +98,15 @@ fn print_lines(status: &SiteStatus, settlement: &str) {
             .map_or("none".to_owned(), format_power)
     );
     println!("battery:  {}", describe_battery(status));
+    for cause in status.battery.describe_causes() {
+        println!("cause:    {cause}");
+    }
+    for warning in &status.battery.warnings {
+        println!("warning:  {warning}");
+    }
+    if !status.is_commissioned {
+        println!("note:     the inverter has no profile; `site commission` measures it");
+    }
     println!("limits:   {}", describe_limits(&status.settings));
     println!("ledger:   {settlement}");
     if status.links.is_empty() {

@@ -1,15 +1,18 @@
 //! The SunSpec register map of one simulated battery.
 
+use super::TransportFaults;
+use super::points::{
+    BASE_ADDRESS, END_MODEL_ID, MARKER, UNIMPLEMENTED_SIGNED, UNIMPLEMENTED_UNSIGNED, capacity,
+    common, controls, measurement, storage,
+};
 use crate::BatteryModel;
 use crate::model::{CHARGE_SCALE, Command};
 use nexbridge_battery::Measurement;
 use nexbridge_battery::modbus::{Exception, Request, Response};
-use nexbridge_battery::sunspec::points::{
-    BASE_ADDRESSES, END_MODEL_ID, MARKER, UNIMPLEMENTED_SIGNED, UNIMPLEMENTED_UNSIGNED, capacity,
-    common, controls, measurement, storage,
-};
-use nexbridge_battery::sunspec::{Registers, ScaleFactor};
+use nexbridge_battery::sunspec::ScaleFactor;
 use nexbridge_types::{NodeId, Power};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use std::ops::Range;
 use std::sync::LazyLock;
 use std::time::Duration;
@@ -108,6 +111,8 @@ fn encode_ratings(model: &mut [u16], scale_offset: usize, ratings: &[(usize, i64
 /// The register state of one device. Its physical state is in the [`BatteryModel`].
 pub(super) struct Device {
     image: RegisterImage,
+    pub faults: TransportFaults,
+    rng: SmallRng,
 }
 
 impl Device {
@@ -132,7 +137,11 @@ impl Device {
         model[WRITABLE].fill(0);
         model[controls::W_SET_MOD] = controls::W_SET_MOD_WATTS;
         model[controls::W_SET_PCT..=controls::W_SET_PCT_RVRT].fill(UNIMPLEMENTED_SIGNED);
-        Self { image }
+        Self {
+            image,
+            faults: TransportFaults::default(),
+            rng: SmallRng::seed_from_u64(site_id.0.into()),
+        }
     }
 
     /// Returns the response and, for an accepted write, the command for the battery.
@@ -145,7 +154,12 @@ impl Device {
         state: Measurement,
     ) -> (Response, Option<Command>) {
         self.update_registers(battery, state);
+        let is_busy = self.rng.random::<f64>() < self.faults.busy_percent / 100.0;
+        let max_read_count = self.faults.max_read_count.unwrap_or(u16::MAX);
         let result = match request {
+            _ if is_busy => Err(Exception::BUSY),
+            Request::ReadInput { .. } => Err(Exception::ILLEGAL_FUNCTION),
+            Request::Read { count, .. } if *count > max_read_count => Err(Exception::ILLEGAL_VALUE),
             Request::Read { address, count } => resolve_range(*address, usize::from(*count))
                 .map(|range| (self.image[range].to_vec(), None)),
             Request::Write { address, values } => resolve_range(*address, values.len())
@@ -179,9 +193,8 @@ impl Device {
 
         let model = &mut self.image[CONTROLS..];
         let remaining_time = battery.get_remaining_revert_time();
-        let was_timer_running = Registers(model)
-            .get_u32(controls::W_SET_RVRT_REM)
-            .is_some_and(|seconds| seconds > 0);
+        model[controls::W_SET_SF] = self.faults.setpoint_scale.min(4).into();
+        let was_timer_running = decode_u32(model, controls::W_SET_RVRT_REM) > 0;
         if was_timer_running && remaining_time.is_none() {
             model[controls::W_SET_ENA] = model[controls::W_SET_ENA_RVRT];
             model.copy_within(controls::W_SET_RVRT..controls::W_SET_PCT, controls::W_SET);
@@ -199,11 +212,19 @@ impl Device {
         if range.start < CONTROLS + WRITABLE.start || range.end > CONTROLS + WRITABLE.end {
             return Err(Exception::ILLEGAL_ADDRESS);
         }
+        let has_unimplemented = range.start <= CONTROLS + controls::W_SET_PCT_RVRT
+            && range.end > CONTROLS + controls::W_SET_PCT;
+        if has_unimplemented && self.faults.refuses_unimplemented {
+            return Err(Exception::ILLEGAL_ADDRESS);
+        }
         let mut model = [0; controls::SIZE];
         model.copy_from_slice(&self.image[CONTROLS..STORAGE]);
         model[range.start - CONTROLS..range.end - CONTROLS].copy_from_slice(values);
         model[controls::W_SET_PCT..=controls::W_SET_PCT_RVRT].fill(UNIMPLEMENTED_SIGNED);
-        let command = decode_command(Registers(&model)).ok_or(Exception::ILLEGAL_VALUE)?;
+        let mut command = decode_command(&model).ok_or(Exception::ILLEGAL_VALUE)?;
+        command
+            .revert_timeout
+            .take_if(|_| self.faults.ignores_revert_timer);
         let revert_seconds = command
             .revert_timeout
             .map_or(0, |timeout| timeout.as_secs() as i64);
@@ -215,28 +236,30 @@ impl Device {
 
 fn resolve_range(address: u16, count: usize) -> Result<Range<usize>, Exception> {
     address
-        .checked_sub(BASE_ADDRESSES[0])
+        .checked_sub(BASE_ADDRESS)
         .map(|start| usize::from(start)..usize::from(start) + count)
         .filter(|range| range.end <= REGISTER_COUNT)
         .ok_or(Exception::ILLEGAL_ADDRESS)
 }
 
+fn decode_u32(model: &[u16], offset: usize) -> u32 {
+    u32::from(model[offset]) << 16 | u32::from(model[offset + 1])
+}
+
 /// `None` if a point has an unsupported value.
-fn decode_command(model: Registers) -> Option<Command> {
-    let decode_power = |enable_offset, power_offset| {
-        let is_enabled = model
-            .get_u16(enable_offset)
-            .filter(|&value| value <= controls::ENABLED)?;
-        Some(Power(
-            i64::from(is_enabled) * i64::from(model.get_i32(power_offset)?),
-        ))
+fn decode_command(model: &[u16]) -> Option<Command> {
+    let decode_power = |enable_offset: usize, power_offset| {
+        let is_enabled = i64::from(model[enable_offset]);
+        let register = decode_u32(model, power_offset).cast_signed();
+        let step_w = 10_i64.pow(model[controls::W_SET_SF].into());
+        (is_enabled <= 1 && register != i32::MIN)
+            .then(|| Power(is_enabled * i64::from(register) * step_w))
     };
-    model
-        .get_u16(controls::W_SET_MOD)
-        .filter(|&mode| mode == controls::W_SET_MOD_WATTS)?;
-    let revert_seconds = model.get_u32(controls::W_SET_RVRT_TMS)?;
-    let has_timer =
-        revert_seconds > 0 && model.get_u16(controls::W_SET_ENA) == Some(controls::ENABLED);
+    let revert_seconds = decode_u32(model, controls::W_SET_RVRT_TMS);
+    if model[controls::W_SET_MOD] != controls::W_SET_MOD_WATTS || revert_seconds == u32::MAX {
+        return None;
+    }
+    let has_timer = revert_seconds > 0 && model[controls::W_SET_ENA] == controls::ENABLED;
     Some(Command {
         power: decode_power(controls::W_SET_ENA, controls::W_SET)?,
         revert_timeout: has_timer.then(|| Duration::from_secs(revert_seconds.into())),

@@ -1,13 +1,16 @@
 //! A SunSpec Modbus TCP server for thousands of simulated batteries.
 
 mod device;
+mod points;
 mod session;
 mod shard;
 mod state_file;
+mod transport;
 mod worker;
 
 pub use session::{Session, SessionError, TraceOptions};
 pub(crate) use shard::Shard;
+pub use transport::TransportFaults;
 
 use crate::control::DeviceAddress;
 use crate::{BatteryModel, LimitViolations, Misbehavior};
@@ -136,14 +139,29 @@ impl BatteryServer {
         misbehavior: Misbehavior,
         is_active: bool,
     ) -> Result<(), SessionError> {
-        let index = self
-            .devices
-            .iter()
-            .position(|device| device.site_id == site_id);
-        let index = index.ok_or(SessionError::UnknownSite(site_id))?;
+        let index = self.find_device_index(site_id)?;
         let (mut shard, now) = self.state.lock_shard(index / UNITS_PER_PORT);
         shard.set_misbehavior(index % UNITS_PER_PORT, now, misbehavior, is_active);
         Ok(())
+    }
+
+    pub fn set_transport_faults(
+        &self,
+        site_id: NodeId,
+        faults: TransportFaults,
+    ) -> Result<(), SessionError> {
+        let index = self.find_device_index(site_id)?;
+        let (mut shard, _) = self.state.lock_shard(index / UNITS_PER_PORT);
+        shard.set_transport_faults(index % UNITS_PER_PORT, faults);
+        Ok(())
+    }
+
+    fn find_device_index(&self, site_id: NodeId) -> Result<usize, SessionError> {
+        (self
+            .devices
+            .iter()
+            .position(|device| device.site_id == site_id))
+        .ok_or(SessionError::UnknownSite(site_id))
     }
 
     /// The sum over all devices since the start.

@@ -132,6 +132,9 @@ impl<'a> Session<'a> {
                     self.server
                         .set_misbehavior(site_id, misbehavior, is_active)?;
                 }
+                Ok(Command::SetTransportFaults { site_id, faults }) => {
+                    self.server.set_transport_faults(site_id, faults)?;
+                }
                 Err(RecvTimeoutError::Timeout) => {}
                 Ok(Command::Finish) | Err(RecvTimeoutError::Disconnected) => break,
             }

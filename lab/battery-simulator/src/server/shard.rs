@@ -1,5 +1,6 @@
 //! The devices behind one listener port and their share of the traces. Free of I/O.
 
+use super::TransportFaults;
 use super::device::Device;
 use crate::model::SavedState;
 use crate::{BatteryBank, BatteryModel, BatteryParameters, Misbehavior, PowerSample};
@@ -121,6 +122,15 @@ impl Shard {
     ) {
         self.bank
             .set_misbehavior(index, now, misbehavior, is_active);
+    }
+
+    pub fn set_transport_faults(&mut self, index: usize, faults: TransportFaults) {
+        self.devices[index].faults = faults;
+    }
+
+    pub fn get_transport_faults(&self, unit_id: u8) -> TransportFaults {
+        let device = self.devices.get(usize::from(unit_id).wrapping_sub(1));
+        device.map(|device| device.faults).unwrap_or_default()
     }
 
     pub fn save_states(&mut self, now: Instant) -> impl Iterator<Item = (NodeId, SavedState)> {

@@ -4,8 +4,10 @@ use super::{SharedState, UNITS_PER_PORT};
 use mio::net::{TcpListener, TcpStream};
 use mio::{Events, Interest, Poll, Token, Waker};
 use nexbridge_battery::modbus::FrameBuffer;
+use nexbridge_types::Instant;
 use slab::Slab;
 use socket2::{SockRef, TcpKeepalive};
+use std::collections::{BTreeSet, VecDeque};
 use std::io::{self, Write};
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,11 +17,16 @@ const STOP_TOKEN: Token = Token(usize::MAX);
 const MAX_CONNECTIONS_PER_PORT: usize = 4 * UNITS_PER_PORT;
 /// A machine that loses power closes no connection. Probes after this idle time free their slots.
 const KEEPALIVE_TIME: Duration = Duration::from_secs(5);
+/// A client with more delayed responses is disconnected.
+const MAX_DELAYED_RESPONSE_COUNT: usize = 256;
 
 struct Client {
     stream: TcpStream,
     input: FrameBuffer,
     shard_index: usize,
+    connected_at: Instant,
+    /// Each with the time at which it is due.
+    delayed_responses: VecDeque<(Instant, Vec<u8>)>,
 }
 
 /// Tokens below `listeners.len()` are listeners, and the following ones are clients.
@@ -30,6 +37,8 @@ pub(super) struct Worker {
     listeners: Vec<(usize, TcpListener)>,
     clients: Slab<Client>,
     output: Vec<u8>,
+    /// When a delayed response is due, and the key of its client.
+    timers: BTreeSet<(Instant, usize)>,
 }
 
 impl Worker {
@@ -51,6 +60,7 @@ impl Worker {
                 listeners,
                 clients: Slab::new(),
                 output: Vec::new(),
+                timers: BTreeSet::new(),
             },
             waker,
         ))
@@ -59,7 +69,8 @@ impl Worker {
     pub fn run(mut self) {
         let mut events = Events::with_capacity(1024);
         loop {
-            match self.poll.poll(&mut events, None) {
+            let timeout = self.send_delayed_responses();
+            match self.poll.poll(&mut events, timeout) {
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
                 result => result.expect("polling a valid selector does not fail"),
             }
@@ -74,6 +85,27 @@ impl Worker {
                             self.clients.try_remove(key);
                         }
                     }
+                }
+            }
+        }
+    }
+
+    /// Returns the time until the next one is due.
+    fn send_delayed_responses(&mut self) -> Option<Duration> {
+        loop {
+            let &(due_at, key) = self.timers.first()?;
+            let now = self.state.get_time();
+            if due_at > now {
+                return Some(due_at - now);
+            }
+            self.timers.pop_first();
+            while let Some(client) = self.clients.get_mut(key)
+                && let Some((_, bytes)) = client
+                    .delayed_responses
+                    .pop_front_if(|(time, _)| *time <= now)
+            {
+                if client.stream.write_all(&bytes).is_err() {
+                    self.clients.remove(key);
                 }
             }
         }
@@ -104,6 +136,8 @@ impl Worker {
                 stream,
                 input: FrameBuffer::new(),
                 shard_index: *shard_index,
+                connected_at: self.state.get_time(),
+                delayed_responses: VecDeque::new(),
             });
         }
         Ok(())
@@ -119,7 +153,24 @@ impl Worker {
             self.output.clear();
             while let Some(frame) = client.input.pop_frame().map_err(io::Error::other)? {
                 let (mut shard, now) = self.state.lock_shard(client.shard_index);
-                shard.handle_frame(now, frame, &mut self.output);
+                let faults = shard.get_transport_faults(frame.header.unit_id);
+                if now - client.connected_at < Duration::from_millis(faults.lost_start_ms.into()) {
+                    continue;
+                }
+                if faults.response_delay_ms == 0 {
+                    shard.handle_frame(now, frame, &mut self.output);
+                    continue;
+                }
+                let responses = &mut client.delayed_responses;
+                if responses.len() == MAX_DELAYED_RESPONSE_COUNT {
+                    return Err(io::Error::other("too many delayed responses"));
+                }
+                let started_at = responses.back().map_or(now, |(time, _)| now.max(*time));
+                let due_at = started_at + Duration::from_millis(faults.response_delay_ms.into());
+                let mut bytes = Vec::new();
+                shard.handle_frame(now, frame, &mut bytes);
+                responses.push_back((due_at, bytes));
+                self.timers.insert((due_at, key));
             }
             client.stream.write_all(&self.output)?;
             if !may_have_more {

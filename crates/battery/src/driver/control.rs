@@ -1,0 +1,233 @@
+//! The writes on one connection: the start sequence, the watchdog, setpoints and the heartbeat.
+
+use crate::description::{Assignment, MAX_WATCHDOG_S, Value};
+use crate::modbus::{Exception, Request, Response};
+use crate::register_map::RegisterMap;
+use crate::{DeviceDescription, DeviceError, Point, Ratings};
+use nexbridge_types::{Instant, Power};
+use std::time::Duration;
+
+/// A step of the start sequence that had no effect is repeated after this time.
+const STEP_RETRY_INTERVAL: Duration = Duration::from_secs(5);
+/// A write and a poll take five responses, and the watchdog must also outlast a lost one.
+const WATCHDOG_LATENCY_COUNT: u32 = 9;
+/// The count restarts here, which every integer type can hold.
+const HEARTBEAT_MODULUS: u16 = 0x7fff;
+
+#[derive(Clone, Default)]
+struct StepState {
+    written_at: Option<Instant>,
+    refusal: Option<DeviceError>,
+}
+
+pub(super) struct Control {
+    steps: Vec<StepState>,
+    watchdog_s: u16,
+    /// When the start sequence first set the timer.
+    timer_written_at: Option<Instant>,
+    heartbeat_count: u16,
+    /// Why the device refused the latest setpoint.
+    pub setpoint_refusal: Option<DeviceError>,
+}
+
+impl Control {
+    /// `latency` is the device's response time.
+    pub fn new(description: &DeviceDescription, latency: Duration) -> Self {
+        let min_watchdog_s = (WATCHDOG_LATENCY_COUNT * latency).as_secs_f64().ceil() as u16;
+        Self {
+            steps: vec![StepState::default(); description.start.len()],
+            watchdog_s: (description.get_watchdog_s()).max(min_watchdog_s.min(MAX_WATCHDOG_S)),
+            timer_written_at: None,
+            heartbeat_count: 0,
+            setpoint_refusal: None,
+        }
+    }
+
+    pub fn get_refusal(&self) -> Option<&DeviceError> {
+        (self.get_start_refusal()).or(self.setpoint_refusal.as_ref())
+    }
+
+    fn get_start_refusal(&self) -> Option<&DeviceError> {
+        self.steps.iter().find_map(|step| step.refusal.as_ref())
+    }
+
+    /// Returns the index and the write of the first step of the start sequence that is due.
+    pub fn poll_start_step(
+        &mut self,
+        now: Instant,
+        map: &RegisterMap,
+        description: &DeviceDescription,
+    ) -> Option<(usize, Request)> {
+        for (index, step) in description.start.iter().enumerate() {
+            let is_due = match step.when {
+                Some(condition) => map.get_value(&condition.point) == Ok(condition.value),
+                None => map.get_value(&step.point) != Ok(self.compute_value(step, 0.0)),
+            };
+            let written_at = self.steps[index].written_at;
+            if !is_due {
+                self.steps[index] = StepState::default();
+            } else if written_at.is_none_or(|time| now - time >= STEP_RETRY_INTERVAL)
+                && let Ok((address, values)) = self.encode_assignment(map, step, 0.0)
+            {
+                return Some((index, Request::Write { address, values }));
+            }
+        }
+        None
+    }
+
+    pub fn handle_start_response(
+        &mut self,
+        now: Instant,
+        (index, step): (usize, &Assignment),
+        map: &RegisterMap,
+        response: Response,
+    ) {
+        let is_timer = step.value == Value::WatchdogSeconds;
+        if is_timer && response == Err(Exception::ILLEGAL_VALUE) && self.watchdog_s < MAX_WATCHDOG_S
+        {
+            // The device has a minimum, which no register states.
+            self.watchdog_s = (2 * self.watchdog_s).min(MAX_WATCHDOG_S);
+            return;
+        }
+        if is_timer {
+            self.timer_written_at.get_or_insert(now);
+        }
+        let is_optional = step.when.is_none() && map.get_unscaled_value(&step.point).is_none();
+        self.steps[index] = StepState {
+            written_at: Some(now),
+            refusal: (response.err().filter(|_| !is_optional))
+                .map(|exception| DeviceError::RefusedWrite(step.point, exception)),
+        };
+    }
+
+    /// Returns one write per run of adjacent points, with the run's last point. The power is limited
+    /// to the device's ratings, and is 0 W if the start sequence or the encoding has failed.
+    pub fn build_setpoint_requests(
+        &self,
+        map: &RegisterMap,
+        description: &DeviceDescription,
+        power: Power,
+    ) -> Vec<(Point, Request)> {
+        let mut value = 0.0;
+        if self.get_start_refusal().is_none() && compute_setpoint_step(map, description).is_ok() {
+            let power = Ratings::decode(map, description).clamp_power(power);
+            value =
+                compute_setpoint_unit(map, description).map_or(0.0, |unit| power.0 as f64 / unit);
+        }
+        let mut writes: Vec<(Point, Request)> = Vec::new();
+        for assignment in &description.setpoint {
+            let Ok((next_address, next_values)) = self.encode_assignment(map, assignment, value)
+            else {
+                return Vec::new();
+            };
+            match writes.last_mut() {
+                Some((point, Request::Write { address, values }))
+                    if usize::from(*address) + values.len() == usize::from(next_address) =>
+                {
+                    *point = assignment.point;
+                    values.extend(next_values);
+                }
+                _ => writes.push((
+                    assignment.point,
+                    Request::Write {
+                        address: next_address,
+                        values: next_values,
+                    },
+                )),
+            }
+        }
+        writes
+    }
+
+    /// `None` unless the device implements the heartbeat.
+    pub fn build_heartbeat_request(
+        &mut self,
+        map: &RegisterMap,
+        description: &DeviceDescription,
+    ) -> Option<Request> {
+        let point = description.heartbeat.as_ref()?;
+        map.get_unscaled_value(point)?;
+        self.heartbeat_count = (self.heartbeat_count + 1) % HEARTBEAT_MODULUS;
+        Some(Request::Write {
+            address: map.find_address(point).ok()?,
+            values: point.encode_registers(self.heartbeat_count.into()),
+        })
+    }
+
+    /// The time after which the device idles without writes. `None` if it keeps no such timeout.
+    pub fn get_watchdog(
+        &self,
+        map: &RegisterMap,
+        description: &DeviceDescription,
+    ) -> Option<Duration> {
+        let seconds = match description.find_timer() {
+            Some(timer) if self.is_timer_read_back(map.get_read_time(timer)) => {
+                map.get_value(timer).ok()?
+            }
+            Some(_) => self.watchdog_s.into(),
+            None => description.get_watchdog_s().into(),
+        };
+        (Duration::try_from_secs_f64(seconds).ok()).filter(|timeout| !timeout.is_zero())
+    }
+
+    fn is_timer_read_back(&self, read_at: Option<Instant>) -> bool {
+        self.timer_written_at.is_some() && read_at > self.timer_written_at
+    }
+
+    fn compute_value(&self, assignment: &Assignment, setpoint: f64) -> f64 {
+        match assignment.value {
+            Value::Constant(value) => value,
+            Value::Power(sign) => sign * setpoint,
+            Value::WatchdogSeconds => self.watchdog_s.into(),
+        }
+    }
+
+    /// Returns the address and the registers. Zero needs no scale factor.
+    fn encode_assignment(
+        &self,
+        map: &RegisterMap,
+        assignment: &Assignment,
+        setpoint: f64,
+    ) -> Result<(u16, Vec<u16>), DeviceError> {
+        let point = &assignment.point;
+        let mut value = self.compute_value(assignment, setpoint) / point.factor;
+        if value != 0.0 {
+            // The factor keeps a whole number from rounding down after an inexact division.
+            value = map.get_scale_factor(point)?.encode(value) * (1.0 + 4.0 * f64::EPSILON);
+        }
+        Ok((map.find_address(point)?, point.encode_registers(value)))
+    }
+}
+
+/// The watts that a setpoint of 1 stands for.
+fn compute_setpoint_unit(
+    map: &RegisterMap,
+    description: &DeviceDescription,
+) -> Result<f64, DeviceError> {
+    if description.percent_of.is_empty() {
+        return Ok(1.0);
+    }
+    match map.find_implemented_point(&description.percent_of)? {
+        (_, reference_w) if reference_w > 0.0 => Ok(reference_w / 100.0),
+        (point, _) => Err(DeviceError::InvalidPoint(*point)),
+    }
+}
+
+/// Returns the step of the setpoint in watts, or why the device cannot safely be given one. Without
+/// a timer, it would keep the last setpoint of a dead site.
+pub(super) fn compute_setpoint_step(
+    map: &RegisterMap,
+    description: &DeviceDescription,
+) -> Result<f64, DeviceError> {
+    for assignment in &description.setpoint {
+        map.find_address(&assignment.point)?;
+    }
+    let mut step = 0.0_f64;
+    for point in description.find_power_points() {
+        step = step.max(map.get_step(point)?);
+    }
+    if let Some(timer) = description.find_timer() {
+        map.get_value(timer)?;
+    }
+    Ok(step * compute_setpoint_unit(map, description)?)
+}

@@ -1,0 +1,197 @@
+//! Decodes a device's registers according to its description.
+
+use crate::register_map::{RegisterMap, Schedule};
+use crate::{ChargeOffset, DeviceDescription, DeviceError, Point, TrueCharge};
+use nexbridge_types::{BatteryReading, Energy, Power};
+
+/// Bound on decoded watts and watt-hours, which keeps later integer arithmetic from overflowing.
+const MAX_MAGNITUDE: f64 = 1e15;
+const IDENTITY_POINT_NAMES: [&str; 4] = ["1.Mn", "1.Md", "1.Vr", "1.SN"];
+
+/// One poll of a battery, before the charge offset is applied.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Measurement {
+    pub charge: TrueCharge,
+    pub power: Power,
+    /// The step of the power register or of the setpoint register, whichever is larger.
+    pub power_step: Power,
+    pub discharged_energy: Energy,
+    pub charged_energy: Energy,
+    pub is_operating: bool,
+}
+
+impl Measurement {
+    pub fn to_reading(self, offset: ChargeOffset) -> BatteryReading {
+        BatteryReading {
+            charge: offset.apply(self.charge),
+            power: self.power,
+            power_step: self.power_step,
+            discharged_energy: self.discharged_energy,
+            charged_energy: self.charged_energy,
+            is_operating: self.is_operating,
+            ..BatteryReading::default()
+        }
+    }
+}
+
+/// The strings of SunSpec model 1, which are empty if the device lacks them.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Identity {
+    pub manufacturer: String,
+    pub model: String,
+    pub version: String,
+    pub serial_number: String,
+}
+
+/// `None` stands for a value that the device does not report.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Ratings {
+    pub capacity: Option<Energy>,
+    /// The lowest of the device's ratings and live limits, as a magnitude.
+    pub max_charge: Option<Power>,
+    pub max_discharge: Option<Power>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct EnergyCounters {
+    pub discharged: Energy,
+    pub charged: Energy,
+    pub step: Energy,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct MeterSample {
+    pub power: Power,
+    pub power_step: Power,
+    /// `None` if the description has no energy points.
+    pub energy: Option<EnergyCounters>,
+}
+
+/// Returns every point to read, with its scale factor.
+pub(crate) fn list_points(description: &DeviceDescription) -> Vec<(Point, Schedule)> {
+    let mut points = Vec::new();
+    let mut add_point = |point: &Point, schedule| {
+        points.push((*point, schedule));
+        points.extend(point.get_scale_point().map(|point| (point, schedule)));
+    };
+    for (list, schedule) in [
+        (&description.power, Schedule::EveryPoll),
+        (&description.discharged_energy, Schedule::EveryPoll),
+        (&description.charged_energy, Schedule::EveryPoll),
+        (&description.charge_percent, Schedule::EveryPoll),
+        (&description.percent_of, Schedule::BeforeWrite),
+        (&description.capacity, Schedule::Periodic),
+        (&description.max_charge, Schedule::Periodic),
+        (&description.max_discharge, Schedule::Periodic),
+    ] {
+        list.iter().for_each(|point| add_point(point, schedule));
+    }
+    let scale_points = description.find_power_points();
+    for point in scale_points.filter_map(Point::get_scale_point) {
+        add_point(&point, Schedule::BeforeWrite);
+    }
+    let start_points = (description.start.iter())
+        .map(|step| (step.when.as_ref()).map_or(&step.point, |condition| &condition.point));
+    for point in (description.faults.iter().map(|fault| &fault.point))
+        .chain(start_points)
+        .chain(description.find_timer())
+        .chain(&description.heartbeat)
+    {
+        add_point(point, Schedule::Periodic);
+    }
+    if points.iter().any(|(point, _)| point.model.is_some()) {
+        points.extend(get_identity_points().map(|point| (point, Schedule::Once)));
+    }
+    points
+}
+
+fn get_identity_points() -> [Point; 4] {
+    IDENTITY_POINT_NAMES.map(|name| Point::from_name(name).expect("model 1 is in the table"))
+}
+
+impl Identity {
+    pub(crate) fn decode(map: &RegisterMap) -> Self {
+        let [manufacturer, model, version, serial_number] =
+            get_identity_points().map(|point| map.get_text(&point));
+        Self {
+            manufacturer,
+            model,
+            version,
+            serial_number,
+        }
+    }
+}
+
+impl Ratings {
+    pub(crate) fn decode(map: &RegisterMap, description: &DeviceDescription) -> Self {
+        let decode_rating =
+            |point| Some(map.get_value(point).ok()?.clamp(0.0, MAX_MAGNITUDE) as i64);
+        let [max_charge, max_discharge] = [&description.max_charge, &description.max_discharge]
+            .map(|points| points.iter().filter_map(decode_rating).min().map(Power));
+        Self {
+            capacity: description
+                .capacity
+                .iter()
+                .find_map(decode_rating)
+                .map(Energy),
+            max_charge,
+            max_discharge,
+        }
+    }
+
+    pub(crate) fn clamp_power(&self, power: Power) -> Power {
+        let power = self.max_discharge.map_or(power, |limit| power.min(limit));
+        self.max_charge.map_or(power, |limit| power.max(-limit))
+    }
+}
+
+impl MeterSample {
+    pub fn decode(map: &RegisterMap, description: &DeviceDescription) -> Result<Self, DeviceError> {
+        let decode_integer = |points, min_value: f64| -> Result<(i64, i64), DeviceError> {
+            let (point, value) = map.find_implemented_point(points)?;
+            if !(min_value..=MAX_MAGNITUDE).contains(&value) {
+                return Err(DeviceError::InvalidPoint(*point));
+            }
+            let step = map.get_step(point)?.min(MAX_MAGNITUDE);
+            Ok((value.round() as i64, step.ceil() as i64))
+        };
+        let (power, power_step) = decode_integer(&description.power, -MAX_MAGNITUDE)?;
+        let mut energy = None;
+        if !description.charged_energy.is_empty() {
+            let (discharged, discharged_step) =
+                decode_integer(&description.discharged_energy, 0.0)?;
+            let (charged, charged_step) = decode_integer(&description.charged_energy, 0.0)?;
+            energy = Some(EnergyCounters {
+                discharged: Energy(discharged),
+                charged: Energy(charged),
+                step: Energy(discharged_step.max(charged_step)),
+            });
+        }
+        Ok(Self {
+            power: Power(power),
+            power_step: Power(power_step),
+            energy,
+        })
+    }
+}
+
+pub(crate) fn decode_charge(
+    map: &RegisterMap,
+    description: &DeviceDescription,
+) -> Result<TrueCharge, DeviceError> {
+    let (point, percent) = map.find_implemented_point(&description.charge_percent)?;
+    if !(0.0..=100.0).contains(&percent) {
+        return Err(DeviceError::InvalidPoint(*point));
+    }
+    Ok(TrueCharge::from_percent(percent))
+}
+
+/// A status point that is not implemented does not stop the battery.
+pub(crate) fn find_fault(map: &RegisterMap, description: &DeviceDescription) -> Option<String> {
+    let mut faults = description.faults.iter();
+    let fault = faults.find(|fault| map.get_value(&fault.point) == Ok(fault.value))?;
+    Some(format!(
+        "{} ({} is {})",
+        fault.cause, fault.point, fault.value
+    ))
+}
