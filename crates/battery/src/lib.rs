@@ -3,7 +3,6 @@
 //! [`BatteryDriver`] is the only code in a site that handles a [`TrueCharge`].
 
 mod charge;
-pub mod commission;
 mod description;
 mod driver;
 mod error;

@@ -18,6 +18,8 @@ const MAX_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 /// The connection is closed once batches have failed for this long. That also bounds the age of a
 /// setpoint which the kernel may retransmit.
 const MAX_FAILURE_DURATION: Duration = Duration::from_secs(3);
+/// The same before the first response. Some devices lose the first requests of a connection.
+const MAX_START_DURATION: Duration = Duration::from_secs(6);
 const BUSY_RETRY_DELAY: Duration = Duration::from_millis(10);
 /// After this many busy responses the batch fails, and its owner builds it again from newer values.
 const MAX_BUSY_COUNT: u32 = 6;
@@ -175,7 +177,10 @@ impl Link {
         }
         if is_overdue(self) {
             self.failure_duration += self.deadline - self.active_at;
-            if self.failure_duration >= MAX_FAILURE_DURATION {
+            let max_duration = self
+                .latency
+                .map_or(MAX_START_DURATION, |_| MAX_FAILURE_DURATION);
+            if self.failure_duration >= max_duration {
                 return Err(DeviceError::Timeout);
             }
             self.pipelining = self.get_pipelining();
@@ -219,7 +224,7 @@ impl Link {
     fn compute_timeout(&self) -> Duration {
         let latency = self.latency.filter(|_| !self.is_testing_pipelining());
         let timeout = latency.map_or(MAX_REQUEST_TIMEOUT, |latency| 3 * latency);
-        timeout.clamp(MIN_REQUEST_TIMEOUT, MAX_REQUEST_TIMEOUT) + self.failure_duration
+        (timeout.max(MIN_REQUEST_TIMEOUT) + self.failure_duration).min(MAX_REQUEST_TIMEOUT)
     }
 
     fn flush_output(&mut self) -> io::Result<()> {

@@ -1,17 +1,39 @@
 //! `nexbridge site commission`.
 
-use super::device::DeviceArguments;
-use nexbridge_battery::commission::{CommissionOptions, commission_device};
-use nexbridge_types::Power;
+use super::device::{DeviceArguments, SiteArguments};
+use anyhow::{Context, Result, ensure};
+use nexbridge_battery::{BatteryEvent, BlockingDriver, REVERT_TIMEOUT, Ratings};
+use nexbridge_dispatch::commission::{CommissionOptions, Commissioning};
+use nexbridge_node::{lock_data_directory, read_clock};
+use nexbridge_site::battery_report::compare_capacity;
+use nexbridge_site::profile::{get_profile_path, store_profile};
+use nexbridge_types::inverter::InverterProfile;
+use nexbridge_types::{Nameplate, Power};
+use signal_hook::consts::TERM_SIGNALS;
 use std::process::ExitCode;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+/// The longest wait before the loop checks for a signal.
+const MAX_PASS_DURATION: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
+#[command(
+    mut_arg("key", |argument| argument.hide(false).value_name("FILE")
+        .help("The site's key file, beside which the profile is stored")),
+    mut_arg("manifest", |argument| argument.hide(false).value_name("FILE")
+        .help("The site's manifest, with the enrolled ratings [default: the device's ratings]"))
+)]
 pub struct Arguments {
     #[command(flatten)]
-    device: DeviceArguments,
-    /// Magnitude of the test power [default: 2% of the larger rating]
+    site: SiteArguments,
+    /// The largest power of the test. A test up to the rating also finds limits that the device
+    /// does not report [default: 20% of the larger rating]
     #[arg(long, value_name = "KILOWATTS", value_parser = parse_test_power)]
     test_power_kw: Option<Power>,
+    #[command(flatten)]
+    device: DeviceArguments,
 }
 
 fn parse_test_power(text: &str) -> Result<Power, &'static str> {
@@ -23,15 +45,102 @@ fn parse_test_power(text: &str) -> Result<Power, &'static str> {
     Ok(Power((kilowatts * 1e3).round() as i64))
 }
 
-pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let options = CommissionOptions {
-        test_power: arguments.test_power_kw,
-    };
+pub fn run(arguments: Arguments) -> Result<ExitCode> {
+    let site = &arguments.site;
+    if let Some(key_path) = &site.key {
+        nexbridge_fleet::read_secret_key(key_path)?;
+    }
+    let manifest = site
+        .manifest
+        .as_deref()
+        .map(nexbridge_fleet::read_node_manifest);
+    let enrolled = (manifest.transpose()?).map(|manifest| manifest.value.member.nameplate);
+    // The test must be the battery's only writer.
+    let data_directory = site.data.as_deref().filter(|path| path.exists());
+    let _lock = data_directory.map(lock_data_directory).transpose()?;
+
     let mut driver = arguments.device.open_driver()?;
-    let is_passed = commission_device(&mut driver, options, |check| println!("{check}"))?;
-    Ok(if is_passed {
-        ExitCode::SUCCESS
-    } else {
-        ExitCode::FAILURE
+    driver.wait_for_reading()?;
+    // The first write runs the start sequence, which settles the watchdog's timeout.
+    driver.idle_battery()?;
+    driver.wait_for_reading()?;
+    let status = driver.get_status();
+    if let Some(warning) = enrolled.and_then(|enrolled| compare_capacity(status, &enrolled)) {
+        println!("WARNING: {warning}");
+    }
+    let options = CommissionOptions {
+        nameplate: enrolled.map_or_else(|| build_nameplate(status.ratings), Ok)?,
+        test_power: arguments.test_power_kw,
+        revert_time: status.watchdog.unwrap_or(REVERT_TIMEOUT),
+    };
+    let outcome = run_procedure(&mut driver, options);
+    let stop_result = driver.idle_battery();
+    if let (Err(_), Err(error)) = (&outcome, &stop_result) {
+        log::warn!("{error}");
+    }
+    let profile = outcome?;
+    stop_result?;
+    match (profile, &site.key) {
+        (None, _) => return Ok(ExitCode::FAILURE),
+        (Some(profile), Some(key_path)) => {
+            let path = get_profile_path(key_path);
+            store_profile(&path, &profile)?;
+            println!(
+                "stored {}; the site uses it from its next start",
+                path.display()
+            );
+        }
+        (Some(_), None) => {
+            println!("the profile was not stored; to store it, pass the site's --key")
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn build_nameplate(ratings: Ratings) -> Result<Nameplate> {
+    let max_discharge = (ratings.max_discharge)
+        .context("the device reports no power rating; pass the site's --manifest")?;
+    Ok(Nameplate {
+        capacity: ratings.capacity.unwrap_or_default(),
+        max_charge: ratings.max_charge.unwrap_or(max_discharge),
+        max_discharge,
     })
+}
+
+/// Prints each check. Returns `None` if one has failed.
+fn run_procedure(
+    driver: &mut BlockingDriver,
+    options: CommissionOptions,
+) -> Result<Option<InverterProfile>> {
+    let is_interrupted = Arc::new(AtomicBool::new(false));
+    for signal in TERM_SIGNALS {
+        signal_hook::flag::register(*signal, Arc::clone(&is_interrupted))?;
+    }
+    let mut commissioning = Commissioning::new(read_clock(), options);
+    let mut power = None;
+    loop {
+        ensure!(
+            !is_interrupted.load(Ordering::Relaxed),
+            "interrupted by a signal"
+        );
+        let poll_time = Some(commissioning.get_next_poll_time());
+        let event = driver.run_pass(power.take(), poll_time, read_clock() + MAX_PASS_DURATION)?;
+        let Some(BatteryEvent::Reading(reading)) = event else {
+            continue;
+        };
+        let problem = driver.get_status().problem.clone();
+        let reading = reading.with_context(|| problem.clone().unwrap_or_default())?;
+        if let Some(problem) = problem {
+            println!("{problem}");
+        }
+        let now = read_clock();
+        commissioning.handle_reading(now, reading);
+        power = commissioning.poll_write(now);
+        while let Some(check) = commissioning.poll_check() {
+            println!("{check}");
+        }
+        if let Some(outcome) = commissioning.get_outcome() {
+            return Ok(outcome.ok());
+        }
+    }
 }

@@ -28,7 +28,7 @@ enum Command {
     Init(init::Arguments),
     /// Read the battery, without writing to it
     Probe(probe::Arguments),
-    /// Check a device's sign, scaling, meter and revert timer with a small test power
+    /// Check and measure the inverter with test steps, and store its profile. Stop the site first
     Commission(commission::Arguments),
     /// Write 0 W to the battery of a site that has crashed. It accepts the site's own options
     Idle(idle::Arguments),
