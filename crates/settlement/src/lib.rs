@@ -13,6 +13,7 @@ mod reading;
 mod receipt;
 pub mod rows;
 mod schedule;
+pub mod site;
 mod statement;
 pub mod store;
 pub mod transport;
@@ -28,6 +29,7 @@ pub use period_opening::{PeriodOpening, SealedPeriodOpening};
 pub use reading::{Reading, Registers, Sample};
 pub use receipt::{LinkCommitment, LinkRecord, MAX_RECEIPT_INTERVAL_COUNT, Receipt, ReceiptHash};
 pub use schedule::Schedule;
+pub use site::SiteSettlement;
 pub use statement::{RecordSecret, SealedStatement, Statement, StatementKey};
 
 /// The index of a settlement interval, from 0.

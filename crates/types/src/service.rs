@@ -159,6 +159,8 @@ pub enum ServiceOutput {
     ApplyManifest(Box<NodeManifest>),
     /// Makes the node follow a stop order, which the service has verified.
     ApplyStop(StopState),
+    /// While true, the site relays and is counted, but stays out of service.
+    HoldPower(bool),
 }
 
 /// A protocol that runs on a node's links. No method may block.

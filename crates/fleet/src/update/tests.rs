@@ -194,7 +194,7 @@ impl TestNode {
                     | ServiceOutput::SendReliable { peer, payload }
                     | ServiceOutput::Piggyback { peer, payload } => messages.push((peer, payload)),
                     ServiceOutput::ApplyManifest(manifest) => self.applied = *manifest,
-                    ServiceOutput::ApplyStop(_) => panic!("the replicator applies no stop order"),
+                    other => panic!("the replicator has no output {other:?}"),
                 }
             }
             let Some(job) = self.replicator.poll_job() else {

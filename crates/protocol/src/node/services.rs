@@ -48,6 +48,7 @@ impl Node {
                         ServiceOutput::ApplyManifest(manifest) => {
                             self.apply_manifest(now, manifest)
                         }
+                        ServiceOutput::HoldPower(_) => {}
                         ServiceOutput::ApplyStop(state) => self.command.handle_stop(now, state),
                     }
                 }

@@ -87,10 +87,10 @@ impl Account {
     pub fn handle_reading(&mut self, time: FleetTime, reading: &BatteryReading) {
         let recorder = self.recorder.get_or_insert_with(|| {
             let registers = read_registers(reading);
-            let next_interval = (self.saved.as_ref()).map_or(
-                self.schedule.get_interval(time),
-                |saved| saved.acknowledgement.next_interval,
-            );
+            let next_interval = (self.saved.as_ref())
+                .map_or(self.schedule.get_interval(time), |saved| {
+                    saved.acknowledgement.next_interval
+                });
             Recorder::new(Sample { time, registers }, next_interval, &[], self.limits)
         });
         recorder.handle_reading(time, reading, self.limits);
@@ -155,13 +155,19 @@ impl Account {
         if Some(acknowledgement.sequence) <= last_sequence {
             return false;
         }
-        let entry = match self.pending.take() {
-            Some(own) if own.receipt.value == saved.receipt.value => Entry {
+        let own = (self.pending).take_if(|own| own.receipt.value == saved.receipt.value);
+        // The answer to a submission omits the headers, and may outlive the account that made it.
+        if own.is_none() && saved.headers.len() != saved.receipt.value.intervals.len() {
+            return false;
+        }
+        self.pending = None;
+        let entry = match own {
+            Some(own) => Entry {
                 receipt: saved.receipt.clone(),
                 acknowledgement: Some(saved.acknowledgement.clone()),
                 ..own
             },
-            _ => {
+            None => {
                 let key = saved.receipt.value.statement.derive_key(secret);
                 Entry::from_acknowledged(saved.clone(), key)
             }
@@ -170,14 +176,17 @@ impl Account {
         let next_interval = acknowledgement.next_interval;
         let billed = match &saved.statement {
             Some(statement) => Some(statement.last_sample),
-            None => (self.recorder.as_ref()).and_then(|recorder| recorder.find_start(next_interval)),
+            None => {
+                (self.recorder.as_ref()).and_then(|recorder| recorder.find_start(next_interval))
+            }
         };
         match (&mut self.recorder, billed) {
             (Some(recorder), Some(billed)) => {
                 self.is_meter_current &= recorder.rebase(billed, next_interval, self.limits);
             }
             (recorder, _) => {
-                *recorder = billed.map(|billed| Recorder::new(billed, next_interval, &[], self.limits));
+                *recorder =
+                    billed.map(|billed| Recorder::new(billed, next_interval, &[], self.limits));
                 self.is_meter_current = false;
             }
         }
@@ -190,7 +199,9 @@ impl Account {
     pub fn restore_receipt(&mut self, saved: AcknowledgedReceipt, gap: Gap, secret: &SecretKey) {
         let statement = &saved.receipt.value.statement;
         let own_key = statement.derive_key(secret);
-        let key = statement.open(&own_key).map_or(gap.statement_key, |_| own_key);
+        let key = statement
+            .open(&own_key)
+            .map_or(gap.statement_key, |_| own_key);
         (self.unstored.entries).push(Entry::from_acknowledged(saved, key));
     }
 

@@ -161,7 +161,12 @@ impl Clearing {
     fn run_exchange(&mut self, now: Instant, rng: &mut impl Rng) {
         self.mixer.run_exchange(rng);
         let is_mixing = self.is_mixing();
-        self.deadline = now + if is_mixing { EXCHANGE_PERIOD } else { SIGNATURE_TIMEOUT };
+        self.deadline = now
+            + if is_mixing {
+                EXCHANGE_PERIOD
+            } else {
+                SIGNATURE_TIMEOUT
+            };
         for index in 0..self.links.len() {
             let step = match self.mixer.get_message(index) {
                 MixMessage::Reset => ClearingStep::Reset,

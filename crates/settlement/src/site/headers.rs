@@ -15,12 +15,13 @@ pub(super) struct HeaderBuffer {
     headers: BTreeMap<Interval, Certified<Header>>,
     /// The highest interval with a header, and when that arrived.
     newest: Option<(Interval, Instant)>,
+    requested_interval: Option<Interval>,
 }
 
 pub(super) enum HeaderBatch {
-    /// No interval is unsettled.
-    Empty,
-    /// The headers from this interval on must be fetched.
+    /// No interval is unsettled, or the missing headers have been asked for.
+    Incomplete,
+    /// The caller must fetch the headers from this interval on.
     Missing(Interval),
     Complete(Vec<Certified<Header>>),
 }
@@ -31,6 +32,8 @@ impl HeaderBuffer {
         if self.newest.is_none_or(|(newest, _)| interval > newest) {
             self.newest = Some((interval, now));
         }
+        self.requested_interval
+            .take_if(|requested| *requested == interval);
         self.headers.insert(interval, header);
         if self.headers.len() > MAX_HEADER_COUNT {
             self.headers.pop_last();
@@ -41,11 +44,14 @@ impl HeaderBuffer {
     pub fn find_batch(&mut self, first_interval: Interval) -> HeaderBatch {
         (self.headers).retain(|&interval, _| interval >= first_interval);
         let Some((newest, _)) = self.newest.filter(|(newest, _)| *newest >= first_interval) else {
-            return HeaderBatch::Empty;
+            return HeaderBatch::Incomplete;
         };
         let mut batch = Vec::new();
         for interval in (first_interval..=newest).take(MAX_RECEIPT_INTERVAL_COUNT as usize) {
             let Some(header) = self.headers.get(&interval) else {
+                if self.requested_interval.replace(interval) == Some(interval) {
+                    return HeaderBatch::Incomplete;
+                }
                 return HeaderBatch::Missing(interval);
             };
             batch.push(header.clone());
@@ -58,6 +64,7 @@ impl HeaderBuffer {
 
     /// Whether the neighbors are starting the clearing of `interval`.
     pub fn is_clearing_open(&self, now: Instant, interval: Interval) -> bool {
-        (self.newest).is_some_and(|(newest, time)| newest == interval && now - time <= MAX_START_DELAY)
+        (self.newest)
+            .is_some_and(|(newest, time)| newest == interval && now - time <= MAX_START_DELAY)
     }
 }

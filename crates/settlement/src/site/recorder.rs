@@ -33,7 +33,12 @@ fn build_empty_reading(interval: Interval, sample: Sample) -> Reading {
 }
 
 /// Returns the reading between two samples, if the registers can have counted from one to the other.
-fn connect_samples(interval: Interval, start: Sample, end: Sample, limits: Limits) -> Option<Reading> {
+fn connect_samples(
+    interval: Interval,
+    start: Sample,
+    end: Sample,
+    limits: Limits,
+) -> Option<Reading> {
     let elapsed_ms = end.time.0.checked_sub(start.time.0)?;
     let metered = end.registers - start.registers;
     let is_plausible = limits.is_plausible(metered.discharged_wh, elapsed_ms)
@@ -54,7 +59,10 @@ fn build_chain(
     limits: Limits,
 ) -> Vec<Reading> {
     let mut chain = vec![build_empty_reading(next_interval, billed)];
-    for reading in readings.iter().filter(|reading| reading.interval >= next_interval) {
+    for reading in readings
+        .iter()
+        .filter(|reading| reading.interval >= next_interval)
+    {
         let last = chain.last_mut().expect("the chain starts with one reading");
         // Energy of unknown time gets the price of the earliest interval that it may belong to.
         if let Some(gap) = connect_samples(last.interval, last.end, reading.start, limits) {
@@ -79,7 +87,12 @@ fn build_chain(
 
 impl Recorder {
     /// `next_interval` is the first interval after `billed`.
-    pub fn new(billed: Sample, next_interval: Interval, stored: &[Reading], limits: Limits) -> Self {
+    pub fn new(
+        billed: Sample,
+        next_interval: Interval,
+        stored: &[Reading],
+        limits: Limits,
+    ) -> Self {
         let readings = build_chain(billed, next_interval, stored, limits);
         let open = readings[readings.len() - 1];
         Self {
@@ -113,7 +126,10 @@ impl Recorder {
 
     /// Returns the earliest sample that is known to follow the intervals before `interval`.
     pub fn find_start(&self, interval: Interval) -> Option<Sample> {
-        let reading = self.readings.iter().find(|reading| reading.interval >= interval)?;
+        let reading = self
+            .readings
+            .iter()
+            .find(|reading| reading.interval >= interval)?;
         Some(reading.start)
     }
 
@@ -165,7 +181,11 @@ impl Recorder {
         assert!(intervals.end <= self.get_open_interval());
         let mut metered = vec![Registers::default(); intervals.len()];
         let mut last_sample = self.billed;
-        for reading in self.readings.iter().take_while(|reading| reading.interval < intervals.end) {
+        for reading in self
+            .readings
+            .iter()
+            .take_while(|reading| reading.interval < intervals.end)
+        {
             assert_eq!(reading.start, last_sample);
             metered[(reading.interval - intervals.start) as usize] = reading.metered;
             last_sample = reading.end;

@@ -31,6 +31,14 @@ impl Limits {
         }
     }
 
+    /// A lowered rating does not make the energy that moved before it implausible.
+    pub fn widen(self, other: Self) -> Self {
+        Self {
+            rated_power_w: self.rated_power_w.max(other.rated_power_w),
+            resolution_wh: self.resolution_wh.max(other.resolution_wh),
+        }
+    }
+
     fn get_max_power_w(self) -> i64 {
         self.rated_power_w * 3 / 2
     }
@@ -78,7 +86,13 @@ impl Meter {
         let max_power_w = limits.get_max_power_w();
         let power_w = Some(reading.power.0)
             .filter(|power_w| power_w.saturating_abs() <= max_power_w)
-            .map(|power_w| if limits.is_idle_power(power_w) { 0 } else { power_w });
+            .map(|power_w| {
+                if limits.is_idle_power(power_w) {
+                    0
+                } else {
+                    power_w
+                }
+            });
         let values = read_registers(reading);
         let registers = [
             (&mut self.discharged, values.discharged_wh, 1),

@@ -134,7 +134,8 @@ impl Register {
 fn compute_gap_wh(from_wh: i64, to_wh: i64, estimate: Estimate, limits: Limits) -> i64 {
     let (range_wh, difference_wh) = (estimate.get_range_wh(), to_wh - from_wh);
     let find_wrapped_wh = |modulus_wh: i64| {
-        let wrapped_wh = range_wh.start() + (difference_wh - range_wh.start()).rem_euclid(modulus_wh);
+        let wrapped_wh =
+            range_wh.start() + (difference_wh - range_wh.start()).rem_euclid(modulus_wh);
         // With a wide range, any reset would pass for a rollover at some multiple of the modulus.
         let span_wh = wrapped_wh - difference_wh;
         let is_narrow = range_wh.end() - range_wh.start() < modulus_wh / 64;

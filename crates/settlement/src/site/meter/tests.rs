@@ -44,7 +44,13 @@ fn glitch_of_any_duration_changes_nothing() {
     for start_wh in [100, 5_000_000] {
         for glitch_wh in [0, 1, i64::from(u32::MAX), i64::MAX, -1] {
             for seconds in [10..11, 10..14, 10..70, 90..101] {
-                let distort = |second, wh| if seconds.contains(&second) { glitch_wh } else { wh };
+                let distort = |second, wh| {
+                    if seconds.contains(&second) {
+                        glitch_wh
+                    } else {
+                        wh
+                    }
+                };
                 let measured_wh = measure_wh(start_wh, distort);
                 assert_eq!(measured_wh, 20_000, "{start_wh} {glitch_wh} {seconds:?}");
             }
@@ -76,7 +82,11 @@ fn reset_loses_nothing() {
                 ..0 => wh,
                 age_s => 150 + 200 * age_s,
             };
-            assert_eq!(measure_wh(start_wh, distort), 20_000, "{start_wh} {reset_s}");
+            assert_eq!(
+                measure_wh(start_wh, distort),
+                20_000,
+                "{start_wh} {reset_s}"
+            );
         }
         let reset_behind_zeros = |second, wh| match second {
             ..10 => wh,
@@ -90,7 +100,9 @@ fn reset_loses_nothing() {
 #[test]
 fn reset_during_an_outage_counts_from_zero() {
     for old_wh in (5_000_000..5_100_000).step_by(7_001) {
-        let samples = [(0, old_wh)].into_iter().chain((60..70).map(|second| (second, 900)));
+        let samples = [(0, old_wh)]
+            .into_iter()
+            .chain((60..70).map(|second| (second, 900)));
         assert_eq!(measure_samples_wh(samples, 0), 900, "{old_wh}");
     }
 }

@@ -1,0 +1,373 @@
+//! The site's state machine: it decides when to read, clear, store and file.
+
+use super::account::Account;
+use super::clearing::{Clearing, SignedLink};
+use super::draft::Draft;
+use super::headers::{HeaderBatch, HeaderBuffer};
+use super::meter::Limits;
+use super::retirement::Retirement;
+use super::wire::ClearingMessage;
+use crate::store::{Gap, StoreRequest, StoreResponse, StoredState};
+use crate::transport::{Event, Uplink};
+use crate::{AcknowledgedReceipt, Entry, Interval, Schedule};
+use ed25519_dalek::SigningKey;
+use nexbridge_types::{
+    BatteryReading, Channel, FleetTime, Instant, NodeManifest, SecretKey, Service, ServiceEvent,
+    ServiceOutput, Signed,
+};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// How long intervals stay open for the meter's first reading, so that the energy of an outage gets
+/// the price of the interval in which it began.
+const FIRST_READING_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A fleet time, and when it was.
+#[derive(Clone, Copy)]
+struct Clock(Instant, FleetTime);
+
+impl Clock {
+    fn read(self, now: Instant) -> FleetTime {
+        FleetTime(self.1.0 + (now - self.0).as_millis() as u64)
+    }
+}
+
+pub struct SiteSettlement {
+    secret: SecretKey,
+    signing_key: SigningKey,
+    manifest: NodeManifest,
+    schedule: Schedule,
+    rng: ChaCha20Rng,
+    uplink: Uplink,
+    clock: Option<Clock>,
+    /// `None` until the store has opened.
+    account: Option<Account>,
+    headers: HeaderBuffer,
+    clearing: Option<(Draft, Clearing)>,
+    retirement: Retirement,
+    /// Set while the account waits for a reading.
+    reading_deadline: Option<Instant>,
+    /// The entries of the outstanding store request.
+    unstored_entries: Option<Vec<Entry>>,
+    /// The part of the history that is being fetched.
+    gap: Option<Gap>,
+    saved_interval: Option<Interval>,
+    /// Whether the gateways are known to hold the site's opening registers.
+    is_enrolled: bool,
+    /// `None` before the first output.
+    is_power_held: Option<bool>,
+    outputs: VecDeque<ServiceOutput>,
+}
+
+impl SiteSettlement {
+    /// `seed` must be fresh at every start.
+    pub fn new(secret: &SecretKey, manifest: &NodeManifest, seed: [u8; 32]) -> Self {
+        let mut rng = ChaCha20Rng::from_seed(seed);
+        let mut uplink = Uplink::new(manifest, rng.random());
+        // The store may be old or empty, or may never open.
+        uplink.request_acknowledgement(Instant::default(), None);
+        Self {
+            secret: secret.clone(),
+            signing_key: secret.derive_signing_key(),
+            manifest: manifest.clone(),
+            schedule: Schedule::new(&manifest.parameters),
+            rng,
+            uplink,
+            clock: None,
+            account: None,
+            headers: HeaderBuffer::default(),
+            clearing: None,
+            retirement: Retirement::default(),
+            reading_deadline: None,
+            unstored_entries: None,
+            gap: None,
+            saved_interval: None,
+            is_enrolled: false,
+            is_power_held: None,
+            outputs: VecDeque::new(),
+        }
+    }
+
+    /// The newest interval whose records the store holds as saved.
+    pub fn get_saved_interval(&self) -> Option<Interval> {
+        self.saved_interval
+    }
+
+    /// Makes the next store request include the newest registers. Call it before an exit.
+    pub fn store_open_reading(&mut self) {
+        if let Some(recorder) = self
+            .account
+            .as_mut()
+            .and_then(|account| account.recorder.as_mut())
+        {
+            recorder.store_open_reading();
+        }
+    }
+
+    /// Call it after [`Service::poll_output`] has returned `None`.
+    pub fn poll_store_request(&mut self) -> Option<StoreRequest> {
+        let account = self
+            .account
+            .as_mut()
+            .filter(|_| self.unstored_entries.is_none())?;
+        let request = account.take_store_request()?;
+        self.unstored_entries = Some(request.entries.clone());
+        Some(request)
+    }
+
+    pub fn handle_store_response(&mut self, now: Instant, response: StoreResponse) {
+        match response {
+            StoreResponse::Opened(state) => self.open_account(now, *state),
+            StoreResponse::Stored { gap, entry } => {
+                let entries = self
+                    .unstored_entries
+                    .take()
+                    .expect("a request is outstanding");
+                for entry in &entries {
+                    self.handle_stored_entry(now, entry);
+                }
+                self.fetch_gap(now, gap);
+                if let Some(saved) = entry.and_then(|entry| entry.to_acknowledged()) {
+                    self.uplink.restore_acknowledgement(now, saved);
+                }
+            }
+        }
+    }
+
+    fn open_account(&mut self, now: Instant, state: StoredState) {
+        if self.is_enrolled {
+            self.uplink.request_acknowledgement(now, None);
+        }
+        self.is_enrolled |= state.last_saved.is_some();
+        self.clearing = None;
+        self.unstored_entries = None;
+        self.saved_interval = None;
+        self.gap = None;
+        self.fetch_gap(now, state.gap);
+        let limits = Limits::new(&self.manifest.member.nameplate);
+        self.account = Some(Account::new(state.clone(), self.schedule, limits));
+        let newest = state.pending.as_ref().or(state.last_saved.as_ref());
+        self.report_history(now, newest);
+        for entry in state.last_saved.iter().chain(&state.pending) {
+            self.handle_stored_entry(now, entry);
+        }
+    }
+
+    fn report_history(&mut self, now: Instant, newest: Option<&Entry>) {
+        let acknowledgement = self.account.as_ref().and_then(Account::get_acknowledgement);
+        let headers = newest.map_or(&[][..], |entry| &entry.headers);
+        (self.uplink).set_history(now, acknowledgement.map(|last| last.sequence), headers);
+    }
+
+    /// A receipt leaves the site only once it is durable, because a neighbor's record may match it.
+    fn handle_stored_entry(&mut self, now: Instant, entry: &Entry) {
+        let receipt = &entry.receipt.value;
+        let pending = self.account.as_ref().and_then(Account::get_pending_receipt);
+        if entry.acknowledgement.is_none() && pending == Some(&entry.receipt) {
+            // The site's key may have changed since it signed.
+            (self.uplink).submit_receipt(now, Signed::new(receipt.clone(), &self.secret));
+            self.report_history(now, Some(entry));
+        } else if entry.acknowledgement.is_some()
+            && receipt.get_last_interval() >= self.saved_interval
+        {
+            self.saved_interval = receipt.get_last_interval();
+            self.report_history(now, Some(entry));
+        }
+    }
+
+    fn fetch_gap(&mut self, now: Instant, gap: Option<Gap>) {
+        if let Some(gap) = gap.filter(|gap| self.gap != Some(*gap)) {
+            self.uplink.request_acknowledgement(now, Some(gap.sequence));
+        }
+        self.gap = gap;
+    }
+
+    /// Battery events come every second, so intervals need no timer of their own.
+    fn handle_battery(&mut self, now: Instant, reading: Option<&BatteryReading>) {
+        let Some(time) = self.clock.map(|clock| clock.read(now)) else {
+            return;
+        };
+        self.close_intervals(now);
+        let Some(account) = &mut self.account else {
+            return;
+        };
+        if let Some(reading) = reading {
+            account.handle_reading(time, reading);
+        }
+        let is_moving =
+            reading.is_some_and(|reading| !account.limits.is_idle_power(reading.power.0));
+        (self.retirement).update(time, self.manifest.member.is_retiring, is_moving);
+    }
+
+    fn handle_uplink_event(&mut self, now: Instant, event: Event) {
+        match event {
+            Event::Header(header) => self.headers.insert_header(now, header),
+            Event::Acknowledged { receipt, .. } => self.handle_acknowledged(*receipt),
+            Event::LoadAcknowledgement(sequence) => {
+                if let Some(account) = &mut self.account {
+                    account.request_entry(sequence);
+                }
+            }
+            Event::NoReceipt => {}
+        }
+    }
+
+    fn handle_acknowledged(&mut self, saved: AcknowledgedReceipt) {
+        self.is_enrolled = true;
+        let Some(account) = &mut self.account else {
+            return;
+        };
+        let sequence = saved.receipt.value.sequence;
+        if let Some(gap) = self.gap.filter(|gap| gap.sequence == sequence) {
+            account.restore_receipt(saved, gap, &self.secret);
+        } else if account.adopt_receipt(&saved, &self.secret) {
+            // Its draft would continue an older receipt.
+            self.clearing = None;
+        }
+    }
+
+    /// Returns whether the ended intervals are closed, which takes the time and a reading.
+    fn close_intervals(&mut self, now: Instant) -> bool {
+        let (Some(account), Some(clock)) = (&mut self.account, self.clock) else {
+            return false;
+        };
+        if account.is_meter_current {
+            self.reading_deadline = None;
+        } else if now
+            < *self
+                .reading_deadline
+                .get_or_insert(now + FIRST_READING_TIMEOUT)
+        {
+            return false;
+        }
+        if let Some(recorder) = &mut account.recorder {
+            recorder.advance_to(self.schedule.get_interval(clock.read(now)));
+        }
+        true
+    }
+
+    fn start_receipt(&mut self, now: Instant) {
+        let Some(account) = self
+            .account
+            .as_mut()
+            .filter(|account| account.get_pending_receipt().is_none())
+        else {
+            return;
+        };
+        let Some(next_interval) = account.get_acknowledgement().map(|last| last.next_interval)
+        else {
+            if let Some(draft) = account.build_opening_draft() {
+                self.finish_receipt(draft, &[]);
+            }
+            return;
+        };
+        let headers = match self.headers.find_batch(next_interval) {
+            HeaderBatch::Incomplete => return,
+            HeaderBatch::Missing(interval) => return self.uplink.request_headers(now, interval),
+            HeaderBatch::Complete(headers) => headers,
+        };
+        let last_interval = next_interval + headers.len() as Interval - 1;
+        let Some(mut draft) = account.build_draft(headers) else {
+            return;
+        };
+        draft.is_final =
+            (self.retirement).is_complete_at(self.schedule.get_end_time(last_interval));
+        if self.headers.is_clearing_open(now, last_interval) {
+            let headers = draft.list_headers();
+            let clearing =
+                Clearing::new(now, &self.manifest, &headers, draft.balance, &mut self.rng);
+            self.clearing = Some((draft, clearing));
+        } else {
+            self.finish_receipt(draft, &[]);
+        }
+    }
+
+    fn advance_clearing(&mut self, now: Instant) {
+        let Some((_, clearing)) = &mut self.clearing else {
+            return;
+        };
+        let has_ended = clearing.advance(now, &self.signing_key, &mut self.rng);
+        (self.outputs).extend(std::iter::from_fn(|| clearing.poll_output()));
+        if let Some((draft, clearing)) = self.clearing.take_if(|_| has_ended) {
+            self.finish_receipt(draft, &clearing.list_signed_links());
+        }
+    }
+
+    fn finish_receipt(&mut self, draft: Draft, links: &[SignedLink]) {
+        let entry = draft.into_entry(links, &self.manifest, &self.secret, &mut self.rng);
+        (self
+            .account
+            .as_mut()
+            .expect("a draft comes from the account"))
+        .set_pending_entry(entry);
+    }
+
+    fn advance(&mut self, now: Instant) {
+        while let Some(event) = self.uplink.poll_event() {
+            self.handle_uplink_event(now, event);
+        }
+        if self.close_intervals(now) && self.clearing.is_none() {
+            self.start_receipt(now);
+        }
+        self.advance_clearing(now);
+        // Energy that moved earlier would be in no receipt if the disk were lost.
+        let is_power_held = self.clock.is_none() || !self.is_enrolled;
+        if self.is_power_held.replace(is_power_held) != Some(is_power_held) {
+            self.outputs
+                .push_back(ServiceOutput::HoldPower(is_power_held));
+        }
+    }
+}
+
+impl Service for SiteSettlement {
+    fn get_channel(&self) -> Option<Channel> {
+        Some(Channel::Settlement)
+    }
+
+    fn handle_event(&mut self, now: Instant, event: &ServiceEvent) {
+        self.uplink.handle_event(now, event);
+        match event {
+            ServiceEvent::Round(report) => {
+                self.clock = (report.fleet_time.map(|time| Clock(now, time))).or(self.clock);
+            }
+            ServiceEvent::TimeEstimate(time) => self.clock = Some(Clock(now, *time)),
+            ServiceEvent::Battery(reading) => self.handle_battery(now, reading.as_ref()),
+            ServiceEvent::Message { peer, payload } => {
+                if let Some((_, clearing)) = &mut self.clearing
+                    && let Some(message) = ClearingMessage::from_payload(payload)
+                {
+                    clearing.handle_message(*peer, message);
+                }
+            }
+            ServiceEvent::ManifestChanged(manifest) => {
+                self.manifest = (**manifest).clone();
+                if let Some(account) = &mut self.account {
+                    account.limits = account
+                        .limits
+                        .widen(Limits::new(&manifest.member.nameplate));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn poll_output(&mut self, now: Instant) -> Option<ServiceOutput> {
+        if self.outputs.is_empty() {
+            self.advance(now);
+        }
+        (self.outputs.pop_front()).or_else(|| self.uplink.poll_output(now))
+    }
+
+    fn poll_timeout(&self) -> Option<Instant> {
+        let clearing_deadline = self
+            .clearing
+            .as_ref()
+            .map(|(_, clearing)| clearing.get_deadline());
+        [clearing_deadline, self.uplink.poll_timeout()]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+}
