@@ -162,7 +162,7 @@ fn record_weight_changes(old: &Manifest, new: &mut Manifest) {
     for member in &mut new.members {
         let previous = old.find_member(member.id);
         let previous_weight_kwh = previous.map_or(0, |member| member.get_weight_kwh(revision));
-        if member.get_weight_kwh(revision) != previous_weight_kwh {
+        if previous.is_none() || member.get_weight_kwh(revision) != previous_weight_kwh {
             member.weight_changes.push(WeightChange {
                 revision,
                 previous_weight_kwh,

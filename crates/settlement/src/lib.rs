@@ -7,6 +7,7 @@ mod certificate;
 mod codec;
 mod commitment;
 mod entry;
+pub mod gateway;
 mod header;
 mod period_opening;
 mod reading;

@@ -4,6 +4,7 @@ use crate::keys::SignerKey;
 use crate::signed::Signable;
 use crate::{Energy, FleetTime, GatewaySet, Nameplate, NodeId, Power, PublicKeys};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::num::NonZeroU32;
 
@@ -79,7 +80,7 @@ impl FleetParameters {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WeightChange {
     pub revision: u64,
-    /// Zero in the revision that added the site.
+    /// Zero in the revision that added the member, which may be a gateway.
     pub previous_weight_kwh: u64,
 }
 
@@ -112,6 +113,15 @@ impl Member {
             is_retiring: false,
             weight_changes: Vec::new(),
         }
+    }
+
+    /// Returns the revision that added the member, or 1 if that had format version 1.
+    pub fn get_first_revision(&self) -> u64 {
+        let joining = self
+            .weight_changes
+            .first()
+            .filter(|change| change.previous_weight_kwh == 0);
+        joining.map_or(1, |change| change.revision)
     }
 
     /// Returns the capacity in whole kWh, rounded up, that was enrolled in `revision`. The result is
@@ -188,6 +198,30 @@ impl Manifest {
         };
         let member = self.find_member(id).or_else(find_retired);
         member.map_or(0, |member| member.get_weight_kwh(revision))
+    }
+
+    /// Returns the sum of [`Self::get_weight_kwh`] over all current and former members.
+    pub fn sum_weights_kwh(&self, revision: u64) -> u64 {
+        let mut weights = BTreeMap::new();
+        for FormerMember {
+            member,
+            last_revision,
+        } in &self.former_members
+        {
+            let is_listed = revision <= *last_revision;
+            weights.insert(
+                member.id,
+                u64::from(is_listed) * member.get_weight_kwh(revision),
+            );
+        }
+        let retired = weights
+            .into_iter()
+            .filter(|(id, _)| self.find_member(*id).is_none());
+        let current = self
+            .members
+            .iter()
+            .map(|member| member.get_weight_kwh(revision));
+        retired.map(|(_, weight)| weight).chain(current).sum()
     }
 
     /// Returns every signing key that `id` has had in this fleet, newest first.

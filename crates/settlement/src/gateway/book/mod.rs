@@ -1,0 +1,172 @@
+//! The state machine of the log. Every gateway derives the same rows from the same commands.
+
+mod matching;
+mod price_schedule;
+mod receipts;
+mod restoration;
+
+use super::command::{Command, Item, Location};
+use super::store::Store;
+use super::tables::{Cursor, HEADERS, PERIODS, PROGRESS, Progress, TIMELY_RECEIPTS, TimelyReceipt};
+use crate::{Acknowledgement, Header, Interval};
+use nexbridge_log::Position;
+use nexbridge_types::{Manifest, NodeId};
+use std::collections::BTreeMap;
+use std::io;
+
+/// What a command has made final, and the gateways therefore sign.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Decision {
+    Header(Header),
+    Acknowledgement(Acknowledgement),
+}
+
+pub(super) struct Book {
+    /// Equal to the stored row between calls.
+    pub progress: Progress,
+    /// A copy of `TIMELY_RECEIPTS`, because each receipt looks up all of its neighbors' neighbors.
+    timely_receipts: BTreeMap<(Interval, NodeId), TimelyReceipt>,
+    /// For the caller to take.
+    pub decisions: Vec<Decision>,
+}
+
+impl Book {
+    pub fn open(store: &impl Store) -> io::Result<Self> {
+        let timely_receipts = TIMELY_RECEIPTS.scan_all(store)?.into_iter();
+        Ok(Self {
+            progress: PROGRESS.get(store, [0; 2])?.unwrap_or_default(),
+            timely_receipts: timely_receipts
+                .map(|receipt| ((receipt.interval, receipt.site), receipt))
+                .collect(),
+            decisions: Vec::new(),
+        })
+    }
+
+    /// Whether `manifest` has the weights that the next command may need. Later revisions leave them
+    /// unchanged, so the result of a command does not depend on which revision a gateway has.
+    pub fn has_weights(&self, manifest: &Manifest) -> bool {
+        self.progress
+            .cursor
+            .is_none_or(|cursor| cursor.weight_revision <= manifest.parameters.revision)
+    }
+
+    /// Applies the entry after `progress.applied`. `command` is `None` for one of Raft's own entries.
+    pub fn apply_entry(
+        &mut self,
+        store: &mut impl Store,
+        manifest: &Manifest,
+        position: Position,
+        command: Option<Command>,
+    ) -> io::Result<()> {
+        assert_eq!(position.index, self.progress.applied.index + 1);
+        assert!(self.has_weights(manifest));
+        match command {
+            None => {}
+            Some(Command::Start {
+                interval,
+                weight_revision,
+            }) => self.start(interval, weight_revision),
+            Some(Command::Header(header)) => self.apply_header(store, &header)?,
+            Some(Command::Deadline(interval)) => self.apply_deadline(store, interval)?,
+            Some(Command::Prices(list)) => self.apply_prices(store, &list.value)?,
+            Some(Command::BeginRestoration { generation }) => self.begin_restoration(generation),
+            Some(Command::EndRestoration { weight_revision }) => {
+                self.end_restoration(store, weight_revision)?
+            }
+            Some(Command::Items(items)) => {
+                for (item_index, item) in items.iter().enumerate() {
+                    let location = Location {
+                        log_index: position.index,
+                        item_index,
+                    };
+                    self.apply_item(store, manifest, location, item)?;
+                }
+            }
+        }
+        self.progress.applied = position;
+        PROGRESS.put(store, [0; 2], &self.progress)
+    }
+
+    /// Whether applying `item` now would change anything.
+    pub fn is_acceptable(&self, store: &impl Store, item: &Item) -> io::Result<bool> {
+        match item {
+            Item::Receipt(receipt) => self.is_next_receipt(store, &receipt.value),
+            Item::RestoredReceipt(receipt, _) => self.lacks_receipt(store, &receipt.value),
+            Item::RestoredHeader(header) => self.lacks_header(store, header),
+        }
+    }
+
+    fn apply_item(
+        &mut self,
+        store: &mut impl Store,
+        manifest: &Manifest,
+        location: Location,
+        item: &Item,
+    ) -> io::Result<()> {
+        if !self.is_acceptable(store, item)? {
+            return Ok(());
+        }
+        match item {
+            Item::Receipt(receipt) => {
+                self.accept_receipt(store, manifest, location, &receipt.value)
+            }
+            Item::RestoredReceipt(receipt, acknowledgement) => {
+                self.restore_receipt(store, location, &receipt.value, acknowledgement)
+            }
+            Item::RestoredHeader(header) => self.insert_header(store, header),
+        }
+    }
+
+    fn start(&mut self, interval: Interval, weight_revision: u64) {
+        if self.progress.cursor.is_none() {
+            self.progress.cursor = Some(Cursor {
+                interval,
+                period: 0,
+                weight_revision,
+            });
+            self.progress.first_open_interval = interval;
+        }
+    }
+
+    fn apply_header(&mut self, store: &mut impl Store, header: &Header) -> io::Result<()> {
+        if self
+            .progress
+            .cursor
+            .is_some_and(|cursor| cursor.interval == header.interval)
+        {
+            self.insert_header(store, header)?;
+        }
+        Ok(())
+    }
+
+    fn insert_header(&mut self, store: &mut impl Store, header: &Header) -> io::Result<()> {
+        HEADERS.put(store, [header.interval, 0], header)?;
+        if PERIODS
+            .get(store, [header.period, 0])?
+            .is_none_or(|newest| newest.interval < header.interval)
+        {
+            PERIODS.put(store, [header.period, 0], header)?;
+        }
+        if self
+            .progress
+            .cursor
+            .is_none_or(|cursor| cursor.interval <= header.interval)
+        {
+            self.advance_prices(store, header.interval)?;
+            self.progress.cursor = Some(Cursor::follow_header(header));
+        }
+        self.decisions.push(Decision::Header(*header));
+        Ok(())
+    }
+
+    pub fn read_newest_header(&self, store: &impl Store) -> io::Result<Option<Header>> {
+        match self
+            .progress
+            .cursor
+            .and_then(|cursor| cursor.interval.checked_sub(1))
+        {
+            Some(interval) => HEADERS.get(store, [interval, 0]),
+            None => Ok(None),
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! Which receipts the log accepts, and everything in their acknowledgements but the matches.
+
+use super::Book;
+use crate::gateway::command::{Location, build_corruption_error};
+use crate::gateway::store::Store;
+use crate::gateway::tables::{
+    CHAINS, Chain, Cursor, HEADERS, PERIOD_RECEIPTS, PERIODS, RECEIPTS, ReceiptRow,
+    read_last_receipt,
+};
+use crate::{Acknowledgement, CommitmentSum, Receipt};
+use nexbridge_types::{Manifest, NodeId};
+use std::io;
+
+impl Book {
+    /// The first receipt for a sequence wins. It must continue its predecessor within one period.
+    pub(super) fn is_next_receipt(
+        &self,
+        store: &impl Store,
+        receipt: &Receipt,
+    ) -> io::Result<bool> {
+        if self.progress.is_restoring || self.progress.cursor.is_none() {
+            return Ok(false);
+        }
+        let Some(ReceiptRow {
+            acknowledgement: previous,
+            ..
+        }) = read_last_receipt(store, receipt.site)?
+        else {
+            return Ok(receipt.sequence == 0);
+        };
+        let Some(last_interval) = receipt.get_last_interval() else {
+            return Ok(false);
+        };
+        Ok(receipt.sequence == previous.sequence + 1
+            && receipt.intervals.start == previous.next_interval
+            && (HEADERS.get(store, [last_interval, 0])?)
+                .is_some_and(|header| header.totals.first_interval <= receipt.intervals.start))
+    }
+
+    pub(super) fn accept_receipt(
+        &mut self,
+        store: &mut impl Store,
+        manifest: &Manifest,
+        location: Location,
+        receipt: &Receipt,
+    ) -> io::Result<()> {
+        let site = receipt.site;
+        let (period, next) = match receipt.get_last_interval() {
+            Some(interval) => {
+                let header = HEADERS.get_existing(store, [interval, 0])?;
+                (header.period, Cursor::follow_header(&header))
+            }
+            None => {
+                let first = self.find_first_interval(store, manifest, site)?;
+                (first.period, first)
+            }
+        };
+        let previous_sum = match read_last_receipt(store, site)? {
+            Some(row) if row.acknowledgement.period == period => {
+                row.acknowledgement.period_sum.decompress()
+            }
+            _ => Some(CommitmentSum::default()),
+        };
+        let (Some(previous_sum), Some(sum)) = (previous_sum, receipt.sum_commitments()) else {
+            return Err(build_corruption_error(format_args!(
+                "a commitment of site {site}"
+            )));
+        };
+        let weight_kwh = manifest.get_weight_kwh(site, next.weight_revision);
+        let acknowledgement = Acknowledgement {
+            fleet_id: receipt.fleet_id,
+            site,
+            sequence: receipt.sequence,
+            receipt_hash: receipt.compute_hash(),
+            matched_links: 0,
+            period,
+            period_sum: (previous_sum + sum).compress(),
+            next_interval: next.interval,
+            next_weight_kwh: weight_kwh
+                .try_into()
+                .expect("a valid manifest limits capacities to 10^9 kWh"),
+        };
+        insert_receipt(
+            store,
+            &ReceiptRow {
+                location,
+                acknowledgement,
+                is_decided: false,
+            },
+        )?;
+        self.match_receipt(store, receipt)
+    }
+
+    /// A site owes its share from the first period in which it had a weight, running or not.
+    fn find_first_interval(
+        &self,
+        store: &impl Store,
+        manifest: &Manifest,
+        site: NodeId,
+    ) -> io::Result<Cursor> {
+        let periods = PERIODS.scan_all(store)?;
+        let first = periods
+            .iter()
+            .find(|header| manifest.get_weight_kwh(site, header.weight_revision) > 0);
+        let start = first.map(|header| Cursor {
+            interval: header.totals.first_interval,
+            period: header.period,
+            weight_revision: header.weight_revision,
+        });
+        Ok(start
+            .or(self.progress.cursor)
+            .expect("receipts are accepted only after the start"))
+    }
+}
+
+/// Stores `row`, and updates the rows that refer to a site's newest receipts.
+pub(super) fn insert_receipt(store: &mut impl Store, row: &ReceiptRow) -> io::Result<()> {
+    let Acknowledgement {
+        site,
+        sequence,
+        period,
+        ..
+    } = row.acknowledgement;
+    RECEIPTS.put(store, [sequence, site.0], row)?;
+    if PERIOD_RECEIPTS
+        .get(store, [period, site.0])?
+        .is_none_or(|(_, newest)| newest < sequence)
+    {
+        PERIOD_RECEIPTS.put(store, [period, site.0], &(site, sequence))?;
+    }
+    let previous = CHAINS.get(store, [site.0, 0])?;
+    let mut chain = previous.unwrap_or(Chain {
+        last_sequence: 0,
+        missing_sequence: Some(0),
+    });
+    if sequence
+        > chain
+            .last_sequence
+            .saturating_add(u32::from(previous.is_some()))
+    {
+        chain.missing_sequence = Some(sequence - 1);
+    }
+    chain.last_sequence = chain.last_sequence.max(sequence);
+    while let Some(missing) = chain.missing_sequence
+        && RECEIPTS.get(store, [missing, site.0])?.is_some()
+    {
+        chain.missing_sequence = missing.checked_sub(1);
+    }
+    CHAINS.put(store, [site.0, 0], &chain)
+}

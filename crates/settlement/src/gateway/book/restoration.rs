@@ -1,0 +1,134 @@
+//! Rebuilds the rows from what the sites hold, after the loss of a majority of the gateways' disks.
+
+use super::receipts::insert_receipt;
+use super::{Book, Decision};
+use crate::gateway::command::Location;
+use crate::gateway::store::Store;
+use crate::gateway::tables::{HEADERS, RECEIPTS, RESTORED_MATCHES, ReceiptRow};
+use crate::{Acknowledgement, Header, Receipt};
+use std::io;
+
+impl Book {
+    pub(super) fn begin_restoration(&mut self, generation: u32) {
+        self.progress.generation = generation;
+        self.progress.is_restoring = true;
+    }
+
+    /// Older receipts keep arriving after the restoration has ended, and so do those of absent sites.
+    pub(super) fn lacks_receipt(&self, store: &impl Store, receipt: &Receipt) -> io::Result<bool> {
+        Ok(self.progress.generation > 0
+            && RECEIPTS
+                .get(store, [receipt.sequence, receipt.site.0])?
+                .is_none_or(|row| !row.is_decided))
+    }
+
+    pub(super) fn lacks_header(&self, store: &impl Store, header: &Header) -> io::Result<bool> {
+        let progress = &self.progress;
+        let is_gap = progress.generation > 0
+            && progress
+                .cursor
+                .is_some_and(|cursor| header.interval < cursor.interval);
+        Ok(
+            (progress.is_restoring || is_gap)
+                && HEADERS.get(store, [header.interval, 0])?.is_none(),
+        )
+    }
+
+    pub(super) fn restore_receipt(
+        &mut self,
+        store: &mut impl Store,
+        location: Location,
+        receipt: &Receipt,
+        acknowledgement: &Acknowledgement,
+    ) -> io::Result<()> {
+        insert_receipt(
+            store,
+            &ReceiptRow {
+                location,
+                acknowledgement: *acknowledgement,
+                is_decided: true,
+            },
+        )?;
+        if let Some(interval) = receipt.get_last_interval() {
+            let matched = receipt
+                .links
+                .iter()
+                .enumerate()
+                .filter(|(index, _)| acknowledgement.is_matched(*index));
+            RESTORED_MATCHES.put(
+                store,
+                [interval, receipt.site.0],
+                &matched.map(|(_, link)| *link).collect(),
+            )?;
+        }
+        self.progress.restored_interval = self
+            .progress
+            .restored_interval
+            .max(Some(acknowledgement.next_interval));
+        self.decisions
+            .push(Decision::Acknowledgement(*acknowledgement));
+        Ok(())
+    }
+
+    pub(super) fn end_restoration(
+        &mut self,
+        store: &mut impl Store,
+        weight_revision: u64,
+    ) -> io::Result<()> {
+        self.progress.is_restoring = false;
+        let Some(restored_interval) = self.progress.restored_interval.take() else {
+            return self.close_restored_intervals(store);
+        };
+        // The sites may hold opening receipts and no header.
+        self.start(restored_interval, weight_revision);
+        // No restored receipt covers these intervals, so a header that no site has returned is lost for
+        // good. Its substitute has indexes of zero, an error that the close cancels like any other.
+        if let Some(mut following) = self.read_newest_header(store)? {
+            for interval in (restored_interval..following.interval).rev() {
+                following = match HEADERS.get(store, [interval, 0])? {
+                    Some(header) => header,
+                    None => {
+                        let header =
+                            self.build_substitute_header(store, &following, restored_interval)?;
+                        self.insert_header(store, &header)?;
+                        header
+                    }
+                };
+            }
+        }
+        self.close_restored_intervals(store)
+    }
+
+    fn build_substitute_header(
+        &self,
+        store: &impl Store,
+        following: &Header,
+        restored_interval: u32,
+    ) -> io::Result<Header> {
+        let interval = following.interval - 1;
+        let is_period_end = following.totals.first_interval > interval;
+        // The last header of a period takes its weights from an earlier one.
+        let earlier = HEADERS
+            .get(store, [restored_interval.saturating_sub(1), 0])?
+            .filter(|_| is_period_end);
+        let mut header = Header {
+            interval,
+            period: following.period.saturating_sub(is_period_end.into()),
+            is_period_end,
+            share_index: 0,
+            throughput_index: 0,
+            next_weight_revision: following.weight_revision,
+            ..earlier.unwrap_or(*following)
+        };
+        header.totals.first_interval = header.totals.first_interval.min(interval);
+        Ok(header)
+    }
+
+    /// The lost part of the log may have had the deadline of any interval with a header.
+    fn close_restored_intervals(&mut self, store: &mut impl Store) -> io::Result<()> {
+        match self.read_newest_header(store)? {
+            Some(header) => self.apply_deadline(store, header.interval),
+            None => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,257 @@
+//! Chooses the commands that the log's leader proposes.
+
+use super::book::Book;
+use super::command::{Command, Item};
+use super::delivery::Delivery;
+use super::prices::PriceList;
+use super::store::Store;
+use super::tables::{CHAINS, Cursor};
+use crate::{Header, Interval, Price, Schedule, encode};
+use jiff::Timestamp;
+use jiff::tz::TimeZone;
+use nexbridge_log::MAX_COMMAND_LENGTH;
+use nexbridge_types::{FleetParameters, Instant, Manifest, Signed};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::io;
+use std::time::Duration;
+
+/// From a header to its deadline. A leader with receipts in its queue waits up to twice as long.
+const MATCH_TIMEOUT: Duration = Duration::from_secs(15);
+/// A restoration ends once no site has returned a newer receipt for this long.
+const RESTORATION_TIMEOUT: Duration = Duration::from_secs(15);
+/// Further items wait in the inbox.
+const MAX_QUEUED_ITEM_COUNT: usize = 10_000;
+
+/// What the leader reads to choose a command.
+pub(super) struct View<'a, S> {
+    pub store: &'a S,
+    pub book: &'a Book,
+    pub manifest: &'a Manifest,
+    /// When this gateway applied the header of each open interval, or started.
+    pub header_times: &'a BTreeMap<Interval, Instant>,
+}
+
+/// The state of one term.
+pub(super) struct Leader {
+    pub term: u64,
+    /// Once this index is applied, so is everything from the earlier terms.
+    pub first_index: u64,
+    /// The index of the last command other than `Items`. Each of those is built from the applied state,
+    /// so the next one waits for it.
+    pub control_index: u64,
+    queue: VecDeque<Item>,
+    /// The hashes of the items in `queue`. Gateways forward an item again while it is not in the log.
+    queued_hashes: BTreeSet<[u8; 32]>,
+    price_lists: BTreeMap<u64, Signed<PriceList>>,
+    restoration_deadline: Instant,
+}
+
+impl Leader {
+    pub fn new(now: Instant, term: u64, first_index: u64) -> Self {
+        Self {
+            term,
+            first_index,
+            control_index: 0,
+            queue: VecDeque::new(),
+            queued_hashes: BTreeSet::new(),
+            price_lists: BTreeMap::new(),
+            restoration_deadline: now + RESTORATION_TIMEOUT,
+        }
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.queue.len() < MAX_QUEUED_ITEM_COUNT
+    }
+
+    pub fn push_item(&mut self, item: Item) {
+        if self
+            .queued_hashes
+            .insert(blake3::hash(&encode(&item)).into())
+        {
+            self.queue.push_back(item);
+        }
+    }
+
+    pub fn push_price_list(&mut self, list: Signed<PriceList>) {
+        self.price_lists.insert(list.value.sequence, list);
+    }
+
+    /// Returns the next batch of the items that would change the applied state.
+    pub fn take_items(
+        &mut self,
+        now: Instant,
+        view: &View<impl Store>,
+    ) -> io::Result<Option<Command>> {
+        let progress = &view.book.progress;
+        if progress.generation < view.manifest.parameters.log_generation
+            || (progress.cursor.is_none() && !progress.is_restoring)
+        {
+            return Ok(None);
+        }
+        let mut items = Vec::new();
+        // Leaves room for the command's tag and count.
+        let mut length = 16;
+        while let Some(item) = self.queue.pop_front() {
+            let bytes = encode(&item);
+            if length + bytes.len() > MAX_COMMAND_LENGTH {
+                self.queue.push_front(item);
+                break;
+            }
+            self.queued_hashes.remove(blake3::hash(&bytes).as_bytes());
+            if !view.book.is_acceptable(view.store, &item)? {
+                continue;
+            }
+            if let Item::RestoredReceipt(receipt, _) = &item
+                && (CHAINS.get(view.store, [receipt.value.site.0, 0])?)
+                    .is_none_or(|chain| chain.last_sequence < receipt.value.sequence)
+            {
+                self.restoration_deadline = now + RESTORATION_TIMEOUT;
+            }
+            length += bytes.len();
+            items.push(item);
+        }
+        Ok((!items.is_empty()).then_some(Command::Items(items)))
+    }
+
+    /// Returns the next command other than `Items`. The caller polls at every heartbeat, and at the end
+    /// of the cursor's interval.
+    pub fn take_control_command(
+        &mut self,
+        now: Instant,
+        view: &View<impl Store>,
+        delivery: &mut Delivery,
+    ) -> io::Result<Option<Command>> {
+        let (progress, parameters) = (&view.book.progress, &view.manifest.parameters);
+        let weight_revision = parameters.revision;
+        let has_site_majority = 2 * delivery.reachable_site_count > parameters.site_count;
+        if progress.generation < parameters.log_generation {
+            self.restoration_deadline = now + RESTORATION_TIMEOUT;
+            return Ok(Some(Command::BeginRestoration {
+                generation: parameters.log_generation,
+            }));
+        }
+        if progress.is_restoring {
+            if !has_site_majority {
+                self.restoration_deadline = now + RESTORATION_TIMEOUT;
+            }
+            return Ok((now >= self.restoration_deadline)
+                .then_some(Command::EndRestoration { weight_revision }));
+        }
+        let current_interval = delivery
+            .get_fleet_time(now)
+            .map(|time| Schedule::new(parameters).get_interval(time));
+        let Some(cursor) = progress.cursor else {
+            // Only a site can show that the fleet has had another log.
+            let interval = current_interval.filter(|_| delivery.reachable_site_count > 0);
+            return Ok(interval.map(|interval| Command::Start {
+                interval,
+                weight_revision,
+            }));
+        };
+        if let Some((_, list)) = self.price_lists.pop_first() {
+            return Ok(Some(Command::Prices(list)));
+        }
+        if current_interval > Some(cursor.interval) {
+            return Ok(Some(Command::Header(build_header(view, cursor, delivery)?)));
+        }
+        let timeout = if self.queue.is_empty() {
+            MATCH_TIMEOUT
+        } else {
+            2 * MATCH_TIMEOUT
+        };
+        let expired = view
+            .header_times
+            .iter()
+            .take_while(|(_, time)| now >= **time + timeout)
+            .last();
+        Ok(expired.map(|(interval, _)| Command::Deadline(*interval)))
+    }
+}
+
+fn build_header(
+    view: &View<impl Store>,
+    cursor: Cursor,
+    delivery: &mut Delivery,
+) -> io::Result<Header> {
+    let (manifest, parameters) = (view.manifest, &view.manifest.parameters);
+    let previous = view
+        .book
+        .read_newest_header(view.store)?
+        .filter(|header| header.period == cursor.period);
+    let total_weight_kwh = previous.map_or_else(
+        || manifest.sum_weights_kwh(cursor.weight_revision),
+        |header| header.total_weight_kwh,
+    );
+    let first_interval = previous.map_or(cursor.interval, |header| header.totals.first_interval);
+    let is_period_end = parameters.period_end_revision > cursor.weight_revision
+        || is_scheduled_period_end(parameters, first_interval, cursor.interval);
+    let prices = view.book.read_prices(view.store, cursor.interval)?;
+    let [share_index, throughput_index] =
+        delivery.compute_indexes(cursor.interval, total_weight_kwh);
+    let mut header = Header {
+        fleet_id: parameters.fleet_id,
+        interval: cursor.interval,
+        period: cursor.period,
+        is_period_end,
+        energy_price: prices
+            .energy_price
+            .unwrap_or(Price(parameters.tariff_micros_per_kwh)),
+        throughput_price: prices
+            .throughput_price
+            .unwrap_or(Price(parameters.throughput_price_micros_per_kwh)),
+        share_index,
+        throughput_index,
+        weight_revision: cursor.weight_revision,
+        next_weight_revision: if is_period_end {
+            parameters.revision
+        } else {
+            cursor.weight_revision
+        },
+        total_weight_kwh,
+        totals: Default::default(),
+    };
+    header.totals = header.compute_totals(previous.as_ref());
+    Ok(header)
+}
+
+/// An interval belongs to the month in which it starts.
+fn is_scheduled_period_end(
+    parameters: &FleetParameters,
+    first_interval: Interval,
+    interval: Interval,
+) -> bool {
+    if let Some(count) = parameters.period_interval_count {
+        return interval - first_interval + 1 >= count.get();
+    }
+    let get_month = |interval| {
+        let time = Timestamp::from_millisecond(
+            Schedule::new(parameters)
+                .get_start_time(interval)
+                .0
+                .cast_signed(),
+        );
+        time.ok()
+            .map(|time| TimeZone::UTC.to_datetime(time).date().first_of_month())
+    };
+    get_month(interval) != get_month(interval + 1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use nexbridge_types::FleetTime;
+
+    #[test]
+    fn period_ends_with_the_last_interval_that_starts_in_a_month() {
+        let origin: Timestamp = "2028-02-29T23:46:00Z".parse().unwrap();
+        let parameters = FleetParameters {
+            settlement_origin: FleetTime(origin.as_millisecond().cast_unsigned()),
+            settlement_interval_s: 300,
+            ..FleetParameters::default()
+        };
+        let ends = Vec::from_iter(
+            (0..10_000).filter(|interval| is_scheduled_period_end(&parameters, 0, *interval)),
+        );
+        assert_eq!(ends, [2, 2 + 31 * 288]);
+    }
+}

@@ -1,0 +1,99 @@
+//! A gateway's neighbors, and the messages between gateways.
+
+use super::certificates::Subject;
+use super::command::Item;
+use super::prices::PriceList;
+use super::tables::StoredSignature;
+use crate::transport::message::{Message, encode_tagged};
+use crate::{Certified, Header};
+use nexbridge_log::Transmit;
+use nexbridge_types::{NodeId, ServiceOutput, Signed};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+/// The first byte of a [`PeerMessage`].
+pub(super) const PEER_TAG: u8 = 2;
+/// Keeps a message of signatures or subjects far below the link's limit.
+const MAX_BATCH_COUNT: usize = 2_000;
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum PeerMessage {
+    Log(nexbridge_log::Message),
+    /// To the leader, like `Prices`.
+    Items(Vec<Item>),
+    Prices(Signed<PriceList>),
+    Signatures(Vec<(Subject, StoredSignature)>),
+    SignatureRequest(Vec<Subject>),
+    /// A site has a header that the sender lacks.
+    UnknownHeader(Certified<Header>),
+}
+
+#[derive(Default)]
+pub(super) struct Links {
+    up_peers: BTreeSet<NodeId>,
+    /// They wait for the store's commit.
+    pub outputs: Vec<ServiceOutput>,
+    /// For all gateways, with the next `flush_batches`.
+    pub signatures: Vec<(Subject, StoredSignature)>,
+    pub requested_subjects: BTreeSet<Subject>,
+}
+
+impl Links {
+    pub fn set_link_state(&mut self, peer: NodeId, is_up: bool) {
+        if is_up {
+            self.up_peers.insert(peer);
+        } else {
+            self.up_peers.remove(&peer);
+        }
+    }
+
+    pub fn send_to_site(&mut self, peer: NodeId, message: &Message) {
+        self.outputs.push(message.build_output(peer));
+    }
+
+    pub fn send_to_sites(&mut self, message: &Message) {
+        let sites = self.up_peers.iter().filter(|peer| !peer.is_gateway());
+        self.outputs
+            .extend(sites.map(|peer| message.build_output(*peer)));
+    }
+
+    pub fn send_to_gateway(&mut self, index: u8, message: &PeerMessage) {
+        let peer = NodeId::from_gateway_index(index);
+        self.outputs.push(ServiceOutput::SendReliable {
+            peer,
+            payload: encode_tagged(PEER_TAG, message),
+        });
+    }
+
+    /// Skips the gateways whose links are down. They ask for what they need.
+    pub fn send_to_gateways(&mut self, message: &PeerMessage) {
+        for index in Vec::from_iter(
+            self.up_peers
+                .iter()
+                .filter_map(|peer| peer.get_gateway_index()),
+        ) {
+            self.send_to_gateway(index, message);
+        }
+    }
+
+    pub fn send_transmit(&mut self, transmit: Transmit) {
+        let peer = NodeId::from_gateway_index(transmit.peer);
+        let payload = encode_tagged(PEER_TAG, &PeerMessage::Log(transmit.message));
+        self.outputs.push(if transmit.is_reliable {
+            ServiceOutput::SendReliable { peer, payload }
+        } else {
+            ServiceOutput::Send { peer, payload }
+        });
+    }
+
+    pub fn flush_batches(&mut self) {
+        for batch in std::mem::take(&mut self.signatures).chunks(MAX_BATCH_COUNT) {
+            self.send_to_gateways(&PeerMessage::Signatures(batch.to_vec()));
+        }
+        for batch in
+            Vec::from_iter(std::mem::take(&mut self.requested_subjects)).chunks(MAX_BATCH_COUNT)
+        {
+            self.send_to_gateways(&PeerMessage::SignatureRequest(batch.to_vec()));
+        }
+    }
+}

@@ -1,0 +1,33 @@
+//! Settlement at a gateway. The gateways hold the pool, the cooperative's account, in a replicated log.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `command` | What the log contains |
+//! | `store`, `tables` | The disk, and the typed rows on it |
+//! | `book` | The deterministic state that results from the commands |
+//! | `leader`, `delivery` | Which commands to propose, and the estimate behind a header's indexes |
+//! | `certificates` | Signatures on headers and acknowledgements |
+//! | `inbox`, `requests`, `replies` | Receipts on their way into the log, and the answers to sites |
+//! | `links` | The neighbors, and the messages between gateways |
+//! | `queries` | What the treasurer and the operator read |
+//! | `pool` | [`Pool`], which connects them |
+
+mod book;
+mod certificates;
+mod command;
+mod delivery;
+mod inbox;
+mod leader;
+mod links;
+mod pool;
+mod prices;
+mod queries;
+mod replies;
+mod requests;
+mod store;
+mod tables;
+
+pub use pool::{Pool, PoolStatus};
+pub use prices::{MAX_PRICE_CHANGE_COUNT, PriceChange, PriceError, PriceList, PriceOutcome};
+pub use queries::Queries;
+pub use store::{MemoryStore, Store};

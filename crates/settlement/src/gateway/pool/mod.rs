@@ -1,0 +1,312 @@
+//! One gateway's part of settlement: its state, its inputs and its outputs.
+
+mod apply;
+mod propose;
+mod receive;
+
+use super::book::Book;
+use super::certificates::Certifier;
+use super::delivery::Delivery;
+use super::inbox::Inbox;
+use super::leader::Leader;
+use super::links::Links;
+use super::prices::{PriceError, PriceList, verify_price_list};
+use super::queries::Queries;
+use super::requests::{Context, Requests};
+use super::store::{MemoryStore, Store};
+use crate::transport::message::Message;
+use crate::transport::routes::compute_standby_distance;
+use crate::{Certified, GatewayKeys, Header, Interval, Schedule};
+use ed25519_dalek::SigningKey;
+use nexbridge_log::{Membership, Replica, State};
+use nexbridge_types::{
+    Channel, Instant, Manifest, NodeId, SecretKey, Service, ServiceEvent, ServiceOutput, Signed,
+};
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// A gateway that has had no leader for this long sends the sites to the others. An election is shorter.
+const STANDBY_DELAY: Duration = Duration::from_secs(3);
+/// A submitted price list is proposed again and again for this long.
+const PRICE_LIST_TIMEOUT: Duration = Duration::from_secs(20);
+const MAX_PRICE_LIST_COUNT: usize = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PoolStatus {
+    pub log: State,
+    /// A site holds a certified header that the log lacks. It stands still until `fleet rebuild-log`.
+    pub has_lost_data: bool,
+    pub is_restoring: bool,
+    /// The first interval without a header, once the log has started.
+    pub next_interval: Option<Interval>,
+    pub applied_index: u64,
+}
+
+/// It blocks on its store and verifies every receipt, so a gateway process runs it on its own thread.
+///
+/// After any input, and at [`Self::poll_timeout`], the caller calls [`Self::run_step`] and drains
+/// [`Self::take_output`]. After an error it discards the pool and the uncommitted writes.
+pub struct Pool<S> {
+    own_index: u8,
+    signing_key: SigningKey,
+    manifest: Arc<Manifest>,
+    store: S,
+    replica: Replica,
+    book: Book,
+    delivery: Delivery,
+    inbox: Inbox,
+    requests: Requests,
+    links: Links,
+    leader: Option<Leader>,
+    /// The gateway to which items were last forwarded, and the bytes that it may not have received yet.
+    forwarding: Option<(u8, usize)>,
+    /// When this gateway applied the header of each open interval, or started.
+    header_times: BTreeMap<Interval, Instant>,
+    newest_header: Option<Certified<Header>>,
+    /// The newest header that a site has shown and the applied state lacks.
+    unknown_header: Option<Header>,
+    /// Each with its submission time.
+    price_lists: VecDeque<(Signed<PriceList>, Instant)>,
+    /// When price lists and the request for the newest header's signatures are next repeated.
+    repeat_deadline: Instant,
+    last_leader_contact: Instant,
+    announced_distance: u32,
+    step_deadline: Instant,
+    outputs: VecDeque<ServiceOutput>,
+}
+
+impl<S: Store> Pool<S> {
+    /// `id` must be a gateway, and `seed` must differ at every start.
+    pub fn new(
+        now: Instant,
+        manifest: Arc<Manifest>,
+        id: NodeId,
+        secret: &SecretKey,
+        seed: [u8; 32],
+        store: S,
+    ) -> io::Result<Self> {
+        let own_index = id.get_gateway_index().expect("a pool runs at a gateway");
+        let book = Book::open(&store)?;
+        let newest_interval = book
+            .read_newest_header(&store)?
+            .map(|header| header.interval);
+        Ok(Self {
+            own_index,
+            signing_key: secret.derive_signing_key(),
+            replica: Replica::new(
+                now,
+                own_index,
+                Membership::new(&manifest.parameters),
+                seed,
+                &store,
+            )?,
+            delivery: Delivery::new(Schedule::new(&manifest.parameters)),
+            manifest,
+            store,
+            book,
+            inbox: Inbox::default(),
+            requests: Requests::default(),
+            links: Links::default(),
+            leader: None,
+            forwarding: None,
+            header_times: newest_interval
+                .map(|interval| (interval, now))
+                .into_iter()
+                .collect(),
+            newest_header: None,
+            unknown_header: None,
+            price_lists: VecDeque::new(),
+            repeat_deadline: now,
+            last_leader_contact: now,
+            announced_distance: 0,
+            step_deadline: now,
+            outputs: VecDeque::new(),
+        })
+    }
+
+    pub fn get_store(&self) -> &S {
+        &self.store
+    }
+
+    pub fn get_store_mut(&mut self) -> &mut S {
+        &mut self.store
+    }
+
+    pub fn into_store(self) -> S {
+        self.store
+    }
+
+    pub fn get_status(&self, now: Instant) -> PoolStatus {
+        PoolStatus {
+            log: self.replica.get_state(now),
+            has_lost_data: self.has_lost_data(),
+            is_restoring: self.book.progress.is_restoring,
+            next_interval: self.book.progress.cursor.map(|cursor| cursor.interval),
+            applied_index: self.book.progress.applied.index,
+        }
+    }
+
+    /// Takes each new revision. [`ServiceEvent::ManifestChanged`] has only an excerpt.
+    pub fn set_manifest(&mut self, now: Instant, manifest: Arc<Manifest>) {
+        if GatewayKeys::new(&manifest.parameters) != GatewayKeys::new(&self.manifest.parameters) {
+            self.newest_header = None;
+        }
+        self.replica
+            .set_membership(now, Membership::new(&manifest.parameters));
+        self.manifest = manifest;
+        self.step_deadline = now;
+    }
+
+    /// [`Queries::find_price_outcome`] tells whether the log has accepted the list.
+    pub fn submit_prices(
+        &mut self,
+        now: Instant,
+        list: Signed<PriceList>,
+    ) -> Result<(), PriceError> {
+        verify_price_list(&list, &self.manifest.parameters)?;
+        if self.price_lists.len() == MAX_PRICE_LIST_COUNT {
+            self.price_lists.pop_front();
+        }
+        self.price_lists.push_back((list, now));
+        self.repeat_deadline = now;
+        self.step_deadline = now;
+        Ok(())
+    }
+
+    /// Returns `None` if a certificate in the result lacks signatures. The next step requests them.
+    pub fn run_query<T>(
+        &mut self,
+        query: impl FnOnce(&mut Queries<S>) -> io::Result<T>,
+    ) -> io::Result<Option<T>> {
+        let mut queries = Queries {
+            certifier: Certifier::new(&self.store, &self.manifest.parameters),
+            book: &self.book,
+        };
+        let result = query(&mut queries)?;
+        let is_certified = queries.certifier.incomplete_subjects.is_empty();
+        self.links
+            .requested_subjects
+            .extend(queries.certifier.incomplete_subjects);
+        Ok(is_certified.then_some(result))
+    }
+
+    /// Does a bounded amount of work, commits the store, and releases the outputs that depend on it.
+    pub fn run_step(&mut self, now: Instant) -> io::Result<()> {
+        self.replica.handle_timeout(now, &mut self.store)?;
+        let is_repeat_due = now >= self.repeat_deadline;
+        if is_repeat_due {
+            self.repeat_deadline = now + Duration::from_secs(1);
+        }
+        self.apply_committed_entries(now)?;
+        self.check_unknown_header()?;
+        self.pass_to_leader(now, is_repeat_due)?;
+        self.propose_commands(now)?;
+        self.publish_newest_header(is_repeat_due)?;
+        self.sign_requested_subjects(now)?;
+        let (requests, mut context) = self.split_requests(now);
+        requests.answer_waiters(&mut context)?;
+        self.announce_distance(now);
+        while let Some(transmit) = self.replica.poll_transmit() {
+            self.links.send_transmit(transmit);
+        }
+        self.links.flush_batches();
+        self.store.commit()?;
+        self.outputs.extend(self.links.outputs.drain(..));
+        self.step_deadline = self.compute_step_deadline(now);
+        Ok(())
+    }
+
+    pub fn take_output(&mut self) -> Option<ServiceOutput> {
+        self.outputs.pop_front()
+    }
+
+    pub fn poll_timeout(&self) -> Instant {
+        self.step_deadline
+    }
+
+    fn compute_step_deadline(&self, now: Instant) -> Instant {
+        if self.can_apply_entry() {
+            return now;
+        }
+        let cursor = self.book.progress.cursor.filter(|_| self.leader.is_some());
+        let end_time = cursor
+            .map(|cursor| Schedule::new(&self.manifest.parameters).get_end_time(cursor.interval));
+        let interval_end = end_time
+            .and_then(|time| self.delivery.convert_to_instant(time))
+            .filter(|end| *end > now);
+        interval_end.into_iter().fold(
+            self.replica.poll_timeout().min(self.repeat_deadline),
+            Instant::min,
+        )
+    }
+
+    fn get_leader_index(&self, now: Instant) -> Option<u8> {
+        match self.replica.get_state(now) {
+            State::Running { leader } => leader,
+            _ => None,
+        }
+    }
+
+    fn is_caught_up(&self) -> bool {
+        let commit_index = self.replica.get_commit_index();
+        commit_index > 0 && self.book.progress.applied.index >= commit_index
+    }
+
+    fn split_requests(&mut self, now: Instant) -> (&mut Requests, Context<'_, S>) {
+        let progress = &self.book.progress;
+        let is_current = self.get_leader_index(now).is_some()
+            && self.is_caught_up()
+            && progress.cursor.is_some()
+            && !progress.is_restoring;
+        let context = Context {
+            now,
+            store: &self.store,
+            manifest: &self.manifest,
+            newest_header: self.newest_header.as_ref(),
+            is_current,
+            inbox: &mut self.inbox,
+            links: &mut self.links,
+        };
+        (&mut self.requests, context)
+    }
+
+    fn announce_distance(&mut self, now: Instant) {
+        if self.get_leader_index(now).is_some() {
+            self.last_leader_contact = now;
+        }
+        let is_standby = now - self.last_leader_contact >= STANDBY_DELAY;
+        let distance = if is_standby {
+            compute_standby_distance(&self.manifest.parameters)
+        } else {
+            0
+        };
+        if std::mem::replace(&mut self.announced_distance, distance) != distance {
+            self.links.send_to_sites(&Message::Distance(distance));
+        }
+    }
+}
+
+/// Runs the pool inside a simulated node's event loop.
+impl Service for Pool<MemoryStore> {
+    fn get_channel(&self) -> Option<Channel> {
+        Some(Channel::Settlement)
+    }
+
+    fn handle_event(&mut self, now: Instant, event: &ServiceEvent) {
+        self.process_event(now, event)
+            .expect("a memory store is consistent");
+    }
+
+    fn poll_output(&mut self, now: Instant) -> Option<ServiceOutput> {
+        while now >= self.step_deadline {
+            self.run_step(now).expect("a memory store is consistent");
+        }
+        self.take_output()
+    }
+
+    fn poll_timeout(&self) -> Option<Instant> {
+        Some(self.step_deadline)
+    }
+}

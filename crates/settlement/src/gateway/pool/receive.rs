@@ -1,0 +1,146 @@
+//! Dispatches the node's events and the neighbors' messages.
+
+use super::Pool;
+use crate::gateway::certificates::{Subject, store_signature};
+use crate::gateway::inbox::is_genuine_header;
+use crate::gateway::links::{PEER_TAG, PeerMessage};
+use crate::gateway::store::Store;
+use crate::gateway::tables::HEADERS;
+use crate::transport::message::{Message, TRANSPORT_TAG, decode_tagged};
+use crate::{Certified, Header, decode};
+use nexbridge_types::{Instant, NodeId, ServiceEvent};
+use std::io;
+
+impl<S: Store> Pool<S> {
+    /// Takes the events of a service on the settlement channel.
+    pub fn process_event(&mut self, now: Instant, event: &ServiceEvent) -> io::Result<()> {
+        match *event {
+            ServiceEvent::LinkUp {
+                peer,
+                is_new_session,
+            } => self.handle_link_up(now, peer, is_new_session),
+            ServiceEvent::LinkDown { peer } => self.links.set_link_state(peer, false),
+            ServiceEvent::Drained { peer } => {
+                let Some((_, forwarded_length)) = self
+                    .forwarding
+                    .as_mut()
+                    .filter(|(index, _)| peer.get_gateway_index() == Some(*index))
+                else {
+                    return Ok(());
+                };
+                *forwarded_length = 0;
+            }
+            ServiceEvent::Round(ref report) => self.delivery.handle_round(now, report),
+            ServiceEvent::Message { peer, ref payload } => {
+                if let Some(index) = peer.get_gateway_index() {
+                    if let Some(message) = decode_tagged(PEER_TAG, payload) {
+                        self.handle_gateway_message(now, index, message)?;
+                    }
+                } else if let Some(message) = decode_tagged(TRANSPORT_TAG, payload) {
+                    self.handle_site_message(now, peer, message)?;
+                }
+            }
+            _ => return Ok(()),
+        }
+        self.step_deadline = self.step_deadline.min(now);
+        Ok(())
+    }
+
+    fn handle_link_up(&mut self, now: Instant, peer: NodeId, is_new_session: bool) {
+        self.links.set_link_state(peer, true);
+        match peer.get_gateway_index() {
+            Some(index) if is_new_session => {
+                self.replica.handle_new_session(now, index);
+                self.forwarding
+                    .take_if(|(leader_index, _)| *leader_index == index);
+            }
+            Some(_) => {}
+            None => {
+                self.links
+                    .send_to_site(peer, &Message::Distance(self.announced_distance));
+                if let Some(header) = &self.newest_header {
+                    self.links
+                        .send_to_site(peer, &Message::Header(header.clone()));
+                }
+            }
+        }
+    }
+
+    fn handle_site_message(
+        &mut self,
+        now: Instant,
+        peer: NodeId,
+        message: Message,
+    ) -> io::Result<()> {
+        match message {
+            Message::Header(header) => {
+                if self.note_header(&header)? {
+                    self.links
+                        .send_to_gateways(&PeerMessage::UnknownHeader(header));
+                }
+            }
+            Message::Request { id, body, .. } => {
+                if let Some(request) = decode(&body) {
+                    let (requests, mut context) = self.split_requests(now);
+                    requests.handle_request(&mut context, peer, id, request)?;
+                }
+            }
+            Message::Distance(_) | Message::Reply { .. } => {}
+        }
+        Ok(())
+    }
+
+    /// Returns whether `header` is the newest that the applied state lacks.
+    fn note_header(&mut self, header: &Certified<Header>) -> io::Result<bool> {
+        let interval = header.value.interval;
+        let is_unknown = self
+            .unknown_header
+            .is_none_or(|unknown| unknown.interval < interval)
+            && HEADERS.get(&self.store, [interval, 0])? != Some(header.value)
+            && is_genuine_header(&self.manifest, header);
+        if is_unknown {
+            self.unknown_header = Some(header.value);
+        }
+        Ok(is_unknown)
+    }
+
+    fn handle_gateway_message(
+        &mut self,
+        now: Instant,
+        index: u8,
+        message: PeerMessage,
+    ) -> io::Result<()> {
+        match message {
+            PeerMessage::Log(message) => {
+                self.replica
+                    .handle_message(now, index, message, &mut self.store)?
+            }
+            PeerMessage::Items(items) => self.inbox.push_forwarded(&self.manifest, items),
+            PeerMessage::Prices(list) => {
+                if let Some(leader) = &mut self.leader {
+                    leader.push_price_list(list);
+                }
+            }
+            PeerMessage::Signatures(signatures) => {
+                for (subject, signature) in signatures
+                    .into_iter()
+                    .filter(|(_, signature)| signature.signer == index)
+                {
+                    store_signature(&mut self.store, subject, signature)?;
+                    if let Subject::Acknowledgement(site, _) = subject {
+                        self.requests.changed_sites.insert(site);
+                    }
+                }
+            }
+            PeerMessage::SignatureRequest(subjects) => {
+                let signatures = self.sign_subjects(now, &subjects)?;
+                self.links
+                    .send_to_gateway(index, &PeerMessage::Signatures(signatures));
+            }
+            PeerMessage::UnknownHeader(header) => {
+                self.note_header(&header)?;
+            }
+        }
+        Ok(())
+    }
+}

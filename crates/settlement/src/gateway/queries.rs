@@ -1,0 +1,127 @@
+//! What the treasurer and the operator read from a gateway.
+
+use super::book::Book;
+use super::certificates::Certifier;
+use super::command::ReceiptReader;
+use super::prices::{PriceChange, PriceList, PriceOutcome};
+use super::replies::read_acknowledged_receipt;
+use super::store::Store;
+use super::tables::{
+    HEADERS, PERIOD_RECEIPTS, PERIODS, PRICE_CHANGES, RECEIPTS, read_last_receipt,
+};
+use crate::{AcknowledgedReceipt, Certified, Header, Interval, Period, Price};
+use nexbridge_types::NodeId;
+use std::io;
+
+/// See [`super::Pool::run_query`].
+pub struct Queries<'a, S> {
+    pub(super) certifier: Certifier<'a, S>,
+    pub(super) book: &'a Book,
+}
+
+impl<S: Store> Queries<'_, S> {
+    /// Returns the newest header of every period.
+    pub fn list_periods(&mut self) -> io::Result<Vec<Certified<Header>>> {
+        let headers = PERIODS.scan_all(self.certifier.store)?;
+        headers
+            .into_iter()
+            .map(|header| self.certifier.certify(header))
+            .collect()
+    }
+
+    pub fn list_headers(
+        &mut self,
+        first_interval: Interval,
+        max_count: usize,
+    ) -> io::Result<Vec<Certified<Header>>> {
+        let headers = HEADERS.scan(
+            self.certifier.store,
+            [first_interval, 0]..=[u32::MAX; 2],
+            max_count,
+        )?;
+        headers
+            .into_iter()
+            .map(|header| self.certifier.certify(header))
+            .collect()
+    }
+
+    /// Returns the newest acknowledged receipt in `period` of up to `max_count` sites from `first_site`,
+    /// and the site with which to continue.
+    pub fn list_period_receipts(
+        &mut self,
+        period: Period,
+        first_site: NodeId,
+        max_count: usize,
+    ) -> io::Result<(Vec<AcknowledgedReceipt>, Option<NodeId>)> {
+        let store = self.certifier.store;
+        let mut newest = PERIOD_RECEIPTS.scan(
+            store,
+            [period, first_site.0]..=[period, u32::MAX],
+            max_count + 1,
+        )?;
+        let next_site = newest.get(max_count).map(|(site, _)| *site);
+        newest.truncate(max_count);
+        let mut rows = Vec::new();
+        for (site, last_sequence) in newest {
+            for sequence in (0..=last_sequence).rev() {
+                match RECEIPTS.get(store, [sequence, site.0])? {
+                    Some(row) if !row.is_decided => continue,
+                    row => rows.extend(row.filter(|row| row.acknowledgement.period == period)),
+                }
+                break;
+            }
+        }
+        rows.sort_by_key(|row| row.location.log_index);
+        let mut reader = ReceiptReader::default();
+        let mut receipts = Vec::new();
+        for row in &rows {
+            receipts.extend(read_acknowledged_receipt(
+                &mut self.certifier,
+                &mut reader,
+                row,
+            )?);
+        }
+        receipts.sort_by_key(|receipt| receipt.receipt.value.site);
+        Ok((receipts, next_site))
+    }
+
+    /// Returns the newest receipt of `site`, once it is acknowledged.
+    pub fn find_last_receipt(&mut self, site: NodeId) -> io::Result<Option<AcknowledgedReceipt>> {
+        match read_last_receipt(self.certifier.store, site)? {
+            Some(row) => {
+                read_acknowledged_receipt(&mut self.certifier, &mut ReceiptReader::default(), &row)
+            }
+            None => Ok(None),
+        }
+    }
+
+    /// Returns both prices of the first interval without a header, and then up to `max_count` later
+    /// changes. It is empty until the log has started.
+    pub fn list_prices(&self, max_count: usize) -> io::Result<Vec<PriceChange>> {
+        let Some(cursor) = self.book.progress.cursor else {
+            return Ok(Vec::new());
+        };
+        let (store, parameters) = (self.certifier.store, self.certifier.parameters);
+        let defaults = PriceChange {
+            first_interval: cursor.interval,
+            energy_price: Some(Price(parameters.tariff_micros_per_kwh)),
+            throughput_price: Some(Price(parameters.throughput_price_micros_per_kwh)),
+        };
+        let mut changes = vec![
+            self.book
+                .read_prices(store, cursor.interval)?
+                .merge_over(defaults),
+        ];
+        changes.extend(PRICE_CHANGES.scan(
+            store,
+            [cursor.interval + 1, 0]..=[u32::MAX; 2],
+            max_count,
+        )?);
+        Ok(changes)
+    }
+
+    /// Returns `None` while the log may still accept `list`.
+    pub fn find_price_outcome(&self, list: &PriceList) -> io::Result<Option<PriceOutcome>> {
+        self.book.read_price_outcome(self.certifier.store, list)
+    }
+}

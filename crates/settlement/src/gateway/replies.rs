@@ -1,0 +1,162 @@
+//! Builds the reply to a site's request from the applied state.
+
+use super::certificates::Certifier;
+use super::command::ReceiptReader;
+use super::store::Store;
+use super::tables::{CHAINS, HEADERS, RECEIPTS, ReceiptRow, read_last_receipt};
+use crate::transport::message::{MAX_HEADER_BATCH_COUNT, Reply};
+use crate::{AcknowledgedReceipt, Certified, Header, Interval, ReceiptHash, Sequence};
+use nexbridge_types::NodeId;
+use std::io;
+
+/// A request without the content that goes into the log.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Query {
+    Headers {
+        first_interval: Interval,
+    },
+    Receipt {
+        site: NodeId,
+        sequence: Sequence,
+        receipt_hash: ReceiptHash,
+    },
+    Acknowledgement {
+        site: NodeId,
+        sequence: Option<Sequence>,
+    },
+    /// The site holds receipts up to `last_sequence`, and has just returned `restored_sequence`.
+    NextRestore {
+        site: NodeId,
+        last_sequence: Option<Sequence>,
+        restored_sequence: Option<Sequence>,
+    },
+}
+
+impl Query {
+    /// The site whose next decision may answer the query.
+    pub fn get_site(&self) -> Option<NodeId> {
+        match *self {
+            Self::Headers { .. } => None,
+            Self::Receipt { site, .. }
+            | Self::Acknowledgement { site, .. }
+            | Self::NextRestore { site, .. } => Some(site),
+        }
+    }
+}
+
+/// What a reply depends on besides the store.
+pub(super) struct Situation<'a> {
+    pub newest_header: Option<&'a Certified<Header>>,
+    /// Whether the applied state is recent enough to report that something does not exist.
+    pub is_current: bool,
+    /// Whether the queried receipt is on its way into the log.
+    pub is_pending: bool,
+}
+
+/// Returns `None` if the reply has to wait for the log.
+pub(super) fn build_reply(
+    certifier: &mut Certifier<impl Store>,
+    situation: &Situation,
+    query: Query,
+) -> io::Result<Option<Reply>> {
+    let store = certifier.store;
+    match query {
+        Query::Headers { first_interval } => {
+            let mut headers = Vec::from_iter(situation.newest_header.cloned());
+            let batch = HEADERS.scan(
+                store,
+                [first_interval, 0]..=[u32::MAX; 2],
+                MAX_HEADER_BATCH_COUNT,
+            )?;
+            for header in batch.into_iter().filter(|header| {
+                situation
+                    .newest_header
+                    .is_some_and(|newest| header.interval <= newest.value.interval)
+            }) {
+                headers.push(certifier.certify(header)?);
+            }
+            Ok((headers.len() > 1 || situation.is_current).then_some(Reply::Headers(headers)))
+        }
+        Query::Receipt {
+            site,
+            sequence,
+            receipt_hash,
+        } => match read_last_receipt(store, site)? {
+            Some(row) if row.is_decided && row.acknowledgement.receipt_hash == receipt_hash => Ok(
+                Some(Reply::Accepted(certifier.certify(row.acknowledgement)?)),
+            ),
+            Some(row) if row.acknowledgement.sequence >= sequence => {
+                build_receipt_reply(certifier, &row, row.acknowledgement.sequence)
+            }
+            _ => Ok((!situation.is_pending).then_some(Reply::Missing)),
+        },
+        Query::Acknowledgement { site, sequence } => {
+            let Some(chain) = CHAINS.get(store, [site.0, 0])? else {
+                return Ok(situation.is_current.then_some(Reply::Missing));
+            };
+            match RECEIPTS.get(store, [sequence.unwrap_or(chain.last_sequence), site.0])? {
+                Some(row) => build_receipt_reply(certifier, &row, chain.last_sequence),
+                None => Ok(None),
+            }
+        }
+        Query::NextRestore {
+            site,
+            last_sequence,
+            restored_sequence,
+        } => {
+            let is_lacking = |sequence| {
+                Ok::<_, io::Error>(
+                    RECEIPTS
+                        .get(store, [sequence, site.0])?
+                        .is_none_or(|row| !row.is_decided),
+                )
+            };
+            if restored_sequence.map(is_lacking).transpose()? == Some(true) {
+                return Ok(None);
+            }
+            let next = match last_sequence {
+                Some(sequence) if is_lacking(sequence)? => Some(sequence),
+                _ => CHAINS
+                    .get(store, [site.0, 0])?
+                    .and_then(|chain| chain.missing_sequence),
+            };
+            Ok(Some(Reply::NextRestore(next)))
+        }
+    }
+}
+
+fn build_receipt_reply(
+    certifier: &mut Certifier<impl Store>,
+    row: &ReceiptRow,
+    last_sequence: Sequence,
+) -> io::Result<Option<Reply>> {
+    let receipt = read_acknowledged_receipt(certifier, &mut ReceiptReader::default(), row)?;
+    Ok(receipt.map(|receipt| Reply::Acknowledged {
+        receipt: Box::new(receipt),
+        last_sequence,
+    }))
+}
+
+/// Returns `None` while the receipt is undecided, or one of its headers has yet to be restored.
+pub(super) fn read_acknowledged_receipt(
+    certifier: &mut Certifier<impl Store>,
+    reader: &mut ReceiptReader,
+    row: &ReceiptRow,
+) -> io::Result<Option<AcknowledgedReceipt>> {
+    if !row.is_decided {
+        return Ok(None);
+    }
+    let receipt = reader.read_receipt(certifier.store, row.location)?;
+    let mut headers = Vec::new();
+    for interval in receipt.value.intervals.clone() {
+        let Some(header) = HEADERS.get(certifier.store, [interval, 0])? else {
+            return Ok(None);
+        };
+        headers.push(certifier.certify(header)?);
+    }
+    Ok(Some(AcknowledgedReceipt {
+        receipt,
+        headers,
+        acknowledgement: certifier.certify(row.acknowledgement)?,
+    }))
+}
