@@ -20,6 +20,10 @@ const MAX_ZERO_READING_PERCENT: f64 = MAX_CHARGE_OFFSET_PERCENT;
 /// level has changed by the second distance without a change of the reading.
 const MAX_UNCONFIRMED_TRAVEL_PERCENT: f64 = 20.0;
 const MAX_UNCONFIRMED_CHANGE_PERCENT: f64 = 1.5;
+/// An energy register whose step is more than this share of the capacity would make the estimate jump.
+const MAX_ENERGY_STEP_SHARE: f64 = 5e-5;
+const MIN_ERROR_PERCENT: f64 = 0.015;
+const ERROR_PER_STEP: f64 = 0.1;
 /// After a longer gap between readings, the estimate restarts from the reading.
 const MAX_READING_GAP: Duration = Duration::from_secs(10);
 
@@ -59,6 +63,12 @@ impl ChargeFilter {
 
     pub(crate) fn get_level_percent(&self) -> f64 {
         self.level_percent
+    }
+
+    /// Returns a bound of the error within one step of the reading, from its rounding, the time between
+    /// polls and the assumed efficiency.
+    pub(crate) fn get_error_percent(&self) -> f64 {
+        MIN_ERROR_PERCENT + f64::from(self.has_seen_step) * ERROR_PER_STEP * self.step_percent
     }
 
     pub(crate) fn is_reliable(&self) -> bool {
@@ -148,7 +158,7 @@ impl ChargeFilter {
     }
 
     /// Returns the change of the level since the previous reading. It comes from the meter registers,
-    /// or from the metered power if a register has reset, rolled over or glitched.
+    /// or from the metered power if a register is coarse, or has reset, rolled over or glitched.
     fn measure_change_percent(
         &self,
         elapsed: Duration,
@@ -157,10 +167,12 @@ impl ChargeFilter {
     ) -> f64 {
         let hours = elapsed.as_secs_f64() / 3600.0;
         let rating = nameplate.get_rating().0 as f64;
-        let max_energy = rating * (hours + 1.0 / 3600.0) + 1.0;
+        let step = reading.energy_step.0 as f64;
+        let is_fine = step <= (MAX_ENERGY_STEP_SHARE * nameplate.capacity.0 as f64).max(1.0);
+        let max_energy = rating * (hours + 1.0 / 3600.0) + step;
         let measure_energy = |register: Energy, previous: Energy, power: f64| {
             let energy = register.0 as f64 - previous.0 as f64;
-            if (0.0..=max_energy).contains(&energy) {
+            if is_fine && (0.0..=max_energy).contains(&energy) {
                 energy
             } else {
                 power.max(0.0).min(rating) * hours

@@ -12,7 +12,6 @@ mod charge_filter;
 pub mod commission;
 mod controller;
 mod device;
-mod health;
 mod history;
 mod knots;
 mod limits;

@@ -95,6 +95,7 @@ pub(crate) struct PowerRange {
 }
 
 impl PowerRange {
+    #[cfg(test)]
     pub(crate) const UNBOUNDED: Self = Self {
         lowest: f64::NEG_INFINITY,
         highest: f64::INFINITY,
@@ -113,6 +114,25 @@ impl PowerRange {
             lowest: powers.clone().fold(f64::INFINITY, f64::min),
             highest: powers.fold(f64::NEG_INFINITY, f64::max),
         }
+    }
+
+    /// Returns the smallest range that contains both.
+    pub(crate) fn join(self, other: Self) -> Self {
+        Self {
+            lowest: self.lowest.min(other.lowest),
+            highest: self.highest.max(other.highest),
+        }
+    }
+
+    pub(crate) fn widen(self, margin: f64) -> Self {
+        Self {
+            lowest: self.lowest - margin,
+            highest: self.highest + margin,
+        }
+    }
+
+    pub(crate) fn get_width(self) -> f64 {
+        self.highest - self.lowest
     }
 
     pub(crate) fn clamp(self, power: f64) -> f64 {

@@ -11,19 +11,26 @@
 //! The step that ends a shortfall may take another battery to a limit that is not yet known. The sites
 //! therefore report it one offer later, after a poll.
 
+use crate::device::Envelope;
 use crate::history::History;
 use crate::limits::PowerRange;
+use nexbridge_types::inverter::InverterProfile;
 use nexbridge_types::{Instant, Power};
 use std::time::Duration;
 
-/// An inverter with a lag of 50 ms is within 0.01% of a step after this time. What a slower one has
-/// not delivered by then counts as a deviation.
-const SETTLING_TIME: Duration = Duration::from_millis(500);
+/// An inverter with a lag of 50 ms is within 0.01% of a step after this time and its delay. What a
+/// slower one has not delivered by then counts as a deviation.
+const SETTLING_TIME: Duration = Duration::from_millis(450);
+const DEFAULT_DELAY_S: f64 = 0.05;
+/// A deviation within this multiple of the noise from the previous one enters a mean, with this weight.
+const MAX_NOISE_COUNT: f64 = 4.0;
+const NOISY_READING_WEIGHT: f64 = 0.1;
 /// Covers the time from a result to its write.
 const WRITE_MARGIN: Duration = Duration::from_millis(20);
 
 pub(crate) struct MeterAligner {
-    writes: History<f64>,
+    settling_time: Duration,
+    writes: Envelope,
     targets: History<Power>,
     deviation: f64,
     metered_target: Option<Power>,
@@ -34,10 +41,18 @@ pub(crate) struct MeterAligner {
 }
 
 impl MeterAligner {
-    pub(crate) fn new() -> Self {
+    pub(crate) fn new(profile: Option<InverterProfile>) -> Self {
+        let (delay_s, refresh_s) = profile.map_or((DEFAULT_DELAY_S, 0.0), |profile| {
+            (profile.delay_s, profile.refresh_s)
+        });
+        let settling_time = SETTLING_TIME + Duration::from_secs_f64(delay_s);
         Self {
-            writes: History::new(SETTLING_TIME),
-            targets: History::new(SETTLING_TIME),
+            settling_time,
+            writes: Envelope::new(
+                settling_time + Duration::from_secs_f64(refresh_s),
+                f64::INFINITY,
+            ),
+            targets: History::new(settling_time),
             deviation: 0.0,
             metered_target: None,
             target: None,
@@ -63,7 +78,7 @@ impl MeterAligner {
     /// Takes the report from just before a step of the assignment, for the next offer.
     pub(crate) fn hold_report(&mut self, now: Instant, power: f64) {
         self.held_report = Some(power);
-        self.poll_at = Some(now + SETTLING_TIME + WRITE_MARGIN);
+        self.poll_at = Some(now + self.settling_time + WRITE_MARGIN);
     }
 
     pub(crate) fn take_held_report(&mut self) -> Option<f64> {
@@ -79,21 +94,33 @@ impl MeterAligner {
     }
 
     pub(crate) fn handle_write(&mut self, now: Instant, power: f64) {
-        self.writes.push_value(now, power);
+        self.writes.add_write(now, power);
     }
 
-    /// `range` holds the powers that the battery is known to deliver.
-    pub(crate) fn handle_reading(&mut self, now: Instant, metered: f64, range: PowerRange) {
+    /// `range` holds the powers that the battery is known to deliver, and `noise` is the standard
+    /// deviation of `metered`.
+    pub(crate) fn handle_reading(
+        &mut self,
+        now: Instant,
+        metered: f64,
+        range: PowerRange,
+        noise: f64,
+    ) {
         self.poll_at.take_if(|time| *time <= now);
         let targets = self.targets.list_values(now);
         // During a step, the writes explain any power between the old and the new one, even that of a
         // stuck battery. The previous deviation then stands, as far as the reading allows.
         let is_stepping = targets.clone().is_some_and(|targets| targets.count() > 1);
         let presumed = metered - if is_stepping { self.deviation } else { 0.0 };
-        let expected = self.writes.list_values(now).map_or(0.0, |writes| {
-            range.clamp(PowerRange::from_points(writes).clamp(presumed))
-        });
-        self.deviation = metered - expected;
+        let deviation = metered
+            - range.clamp(
+                self.writes
+                    .compute_range(now, Duration::ZERO)
+                    .clamp(presumed),
+            );
+        let is_noise = (deviation - self.deviation).abs() < MAX_NOISE_COUNT * noise;
+        self.deviation +=
+            (deviation - self.deviation) * if is_noise { NOISY_READING_WEIGHT } else { 1.0 };
         self.metered_target = targets.and_then(|mut targets| targets.next());
     }
 
@@ -116,11 +143,11 @@ mod tests {
 
     #[test]
     fn superseded_target_is_reported_as_of_its_end() {
-        let mut aligner = MeterAligner::new();
+        let mut aligner = MeterAligner::new(None);
         let [start, read_at, changed_at, now] =
             [0, 1, 2, 3].map(|second| Instant(second * 1_000_000));
         aligner.handle_target(start, Some(Power(5)));
-        aligner.handle_reading(read_at, 0.0, PowerRange::UNBOUNDED);
+        aligner.handle_reading(read_at, 0.0, PowerRange::UNBOUNDED, 0.0);
         assert_eq!(
             aligner.get_metered_target(read_at),
             Some((Power(5), read_at))
@@ -136,7 +163,7 @@ mod tests {
     #[test]
     fn reading_during_a_step_keeps_a_stuck_battery_visible() {
         for (first_reading, expected_deviation) in [(0.0, 8e4), (-8e4, 0.0)] {
-            let mut aligner = MeterAligner::new();
+            let mut aligner = MeterAligner::new(None);
             for (time_ms, power, metered) in [
                 (0, -8e4, None),
                 (1_000, -8e4, Some(first_reading)),
@@ -147,7 +174,7 @@ mod tests {
                 aligner.handle_target(now, Some(Power(10 * power as i64)));
                 aligner.handle_write(now, power);
                 if let Some(metered) = metered {
-                    aligner.handle_reading(now, metered, PowerRange::UNBOUNDED);
+                    aligner.handle_reading(now, metered, PowerRange::UNBOUNDED, 0.0);
                 }
             }
             assert_eq!(aligner.get_deviation(), expected_deviation);

@@ -3,6 +3,7 @@
 use crate::{BatteryModel, BatteryParameters};
 use nexbridge_battery::{ChargeOffset, REVERT_TIMEOUT, TrueCharge};
 use nexbridge_dispatch::commission::{Check, CommissionOptions, Commissioning};
+use nexbridge_scenario::Scenario;
 use nexbridge_types::inverter::InverterProfile;
 use nexbridge_types::{BatteryReading, Instant, Power, SecretKey};
 use rand::rngs::SmallRng;
@@ -12,15 +13,22 @@ use std::time::Duration;
 /// Each request and each response takes up to this time, so the procedure sees no exact times.
 const MAX_LATENCY: Duration = Duration::from_millis(1);
 
-/// Commissions a half-full copy of the battery up to its rating, as its owner would have done earlier.
-pub fn commission_site(parameters: BatteryParameters) -> Result<InverterProfile, Check> {
+/// Commissions a half-full copy of a site's battery, as its owner would have done before the run.
+/// Returns `None` if the scenario has no commissioning or the battery fails it.
+pub fn commission_site(scenario: &Scenario, site_index: usize) -> Option<InverterProfile> {
+    let site = &scenario.sites[site_index];
+    let share =
+        Some(scenario.settings.commissioning_percent / 100.0).filter(|share| *share > 0.0)?;
+    let parameters = BatteryParameters::from_site(site, scenario.get_inverter(site_index));
     let mut model = BatteryModel::new(BatteryParameters {
         initial_charge: TrueCharge::from_percent(50.0),
         meter_seed: !parameters.meter_seed,
         ..parameters
     });
-    let test_power = Some(parameters.nameplate.get_rating());
-    commission_model(&mut model, test_power, parameters.meter_seed, |_| {})
+    let test_power = Power((share * site.nameplate.get_rating().0 as f64) as i64);
+    commission_model(&mut model, Some(test_power), parameters.meter_seed, |_| {})
+        .inspect_err(|check| log::info!("site {} runs without a profile: {check}", site.id))
+        .ok()
 }
 
 /// `alter_reading` lets a test falsify the registers.

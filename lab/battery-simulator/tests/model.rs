@@ -196,7 +196,7 @@ fn imperfect_inverters_match_a_fixed_step_integration() {
         let (mut meters_wh, mut time) = ([0.0; 2], 0);
         let max_change_w = inverter.ramp_limit_percent_per_s * 7_200.0 * STEP_S;
         for _ in 0..20 {
-            let setpoint = rng.random_range(-400_000..=720_000);
+            let setpoint = rng.random_range(-300_000..=720_000);
             let step_count = rng.random_range(15_001..190_000);
             model.set_power(Instant(time), Power(setpoint));
             for step in 0..step_count {
@@ -224,6 +224,17 @@ fn imperfect_inverters_match_a_fixed_step_integration() {
 }
 
 #[test]
+fn overshoot_stops_at_the_rating() {
+    let mut model = create_model_with_inverter(1_000_000, 50.0, list_inverters()[3]);
+    model.set_power(from_millis(0), Power(-400_000));
+    let powers = (0..2_000).step_by(7).map(|milliseconds| {
+        model.advance(from_millis(milliseconds));
+        model.get_power()
+    });
+    assert_eq!(powers.min(), Some(Power(-400_000)));
+}
+
+#[test]
 fn power_register_holds_a_noisy_sample_until_its_next_refresh() {
     let inverter = Inverter {
         reading_refresh_s: 1.0,
@@ -248,7 +259,10 @@ fn bank_samples_equal_the_sum_of_the_models() {
     let mut rng = ChaCha8Rng::seed_from_u64(1);
     let mut models: Vec<_> = (1..=10)
         .map(|index| {
-            let inverter = list_inverters()[index as usize % 6];
+            let inverter = Inverter {
+                hidden_limit_percent: 40.0,
+                ..list_inverters()[index as usize % 6]
+            };
             create_model_with_inverter(index * index * 30, 50.0, inverter)
         })
         .collect();

@@ -10,14 +10,17 @@ use crate::scheduling::lower_site_priority;
 use crate::{RunOptions, UnexpectedExit};
 use anyhow::{Context, Result};
 use nexbridge_battery::{ChargeOffset, TrueCharge};
+use nexbridge_battery_simulator::commission_site;
 use nexbridge_battery_simulator::{Misbehavior, control};
 use nexbridge_fleet::files::replace_volatile_file;
 use nexbridge_fleet::{
     FleetDirectory, NodeLaunch, ProcessSet, Role, Signal, build_node_command, raise_file_limit,
 };
 use nexbridge_scenario::traces::{OffsetRow, ResourceRow};
-use nexbridge_scenario::{DiskState, Fault, FaultAction, FaultEvent, NodeChange};
+use nexbridge_scenario::{DiskState, Fault, FaultAction, FaultEvent, NodeChange, Scenario};
+use nexbridge_site::profile::get_profile_path;
 use nexbridge_types::NodeId;
+use rayon::prelude::*;
 use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -52,6 +55,22 @@ pub fn build_launch(
     NodeLaunch { listen, role }
 }
 
+/// Every start of a host repeats this, so the file need not be durable.
+fn store_commissioned_profile(
+    fleet: &FleetDirectory,
+    scenario: &Scenario,
+    id: NodeId,
+) -> Result<()> {
+    let profile = (scenario.find_site_index(id)).and_then(|index| commission_site(scenario, index));
+    if let Some(profile) = profile {
+        std::fs::write(
+            get_profile_path(&fleet.get_key_path(id)),
+            serde_json::to_vec(&profile)?,
+        )?;
+    }
+    Ok(())
+}
+
 /// Dropping it kills every process.
 pub struct Host<'a> {
     processes: ProcessSet<NodeId>,
@@ -75,7 +94,7 @@ impl<'a> Host<'a> {
         directory: &'a RunDirectory,
         battery: Option<BatteryProcess>,
         launches: BTreeMap<NodeId, NodeLaunch>,
-        faults: &[Fault],
+        scenario: &Scenario,
     ) -> Result<Self> {
         // Gateways start first, so that the sites need not elect an initiator among themselves.
         let ids: Vec<_> = launches.keys().rev().copied().collect();
@@ -87,13 +106,17 @@ impl<'a> Host<'a> {
             directory,
             launches,
             paused_ids: BTreeSet::new(),
-            skewed_ids: (faults.iter())
+            skewed_ids: (scenario.faults.iter())
                 .filter(|fault| fault.action == FaultAction::ClockSkew)
                 .flat_map(|fault| fault.nodes.iter().copied())
                 .collect(),
             rollback_indexes: BTreeMap::new(),
             meter: ResourceMeter::default(),
         };
+        ids.par_iter().try_for_each({
+            let fleet = &host.fleet;
+            |id| store_commissioned_profile(fleet, scenario, *id)
+        })?;
         host.spawn_nodes(&ids)?;
         Ok(host)
     }

@@ -149,13 +149,7 @@ impl SingleHostRun<'_> {
         let dashboard_url = operator.get_dashboard_url().to_owned();
         let launches = fleet.nodes.into_iter().collect();
         let mut execution = Execution {
-            host: Host::start(
-                options,
-                directory,
-                Some(battery),
-                launches,
-                &scenario.faults,
-            )?,
+            host: Host::start(options, directory, Some(battery), launches, scenario)?,
             operator: Some(operator),
             options,
             scenario,

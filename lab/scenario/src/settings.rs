@@ -27,6 +27,9 @@ pub struct Settings {
     pub gateway_count: u8,
     pub finish: Finish,
     pub epoch_period_ms: u32,
+    /// The share of its rating up to which each inverter is tested before time 0. With 0, the sites run
+    /// without a profile.
+    pub commissioning_percent: f64,
 }
 
 impl Default for Settings {
@@ -43,6 +46,7 @@ impl Default for Settings {
             gateway_count: 3,
             finish: Finish::default(),
             epoch_period_ms: DEFAULT_EPOCH_PERIOD_MS,
+            commissioning_percent: 100.0,
         }
     }
 }
@@ -78,6 +82,12 @@ impl Settings {
                 self.settlement_interval_s.into(),
                 1.0,
                 MAX_TIME_S,
+            ),
+            (
+                "commissioning_percent",
+                self.commissioning_percent,
+                0.0,
+                100.0,
             ),
             ("loss_burst_s", self.loss_burst_s, 0.0, 3_600.0),
             ("duplicate_percent", self.duplicate_percent, 0.0, 100.0),

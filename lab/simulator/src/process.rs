@@ -51,6 +51,11 @@ impl Process {
         if let Some(saved) = directory.clock {
             node.restore_clock(saved);
         }
+        if let Some(controller) = node.get_controller_mut()
+            && let Some(profile) = world.find_profile(manifest.member.id)
+        {
+            controller.get_device_mut().set_profile(profile);
+        }
         node.restore_limits(directory.limits);
         let (role, membership) = match manifest.member.id.get_gateway_index() {
             Some(index) => {

@@ -4,6 +4,7 @@ use crate::clock::TimeBase;
 use crate::mailbox::{Entry, Mailbox};
 use nexbridge_protocol::Masking;
 use nexbridge_scenario::NetworkModel;
+use nexbridge_types::inverter::InverterProfile;
 use nexbridge_types::{Instant, Manifest, NodeId};
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
@@ -55,6 +56,8 @@ pub struct World {
     pub cut_links: Vec<((NodeId, NodeId), Instant)>,
     /// By sequence, how far the wall clock of a gateway was behind when it accepted a replayed setpoint.
     pub replay_clock_lags_ms: BTreeMap<u64, u64>,
+    /// What commissioning measured, by host index. It outlasts every fault of a disk.
+    pub profiles: Vec<Option<InverterProfile>>,
     /// A shard has 2^`shard_bits` consecutive hosts.
     pub shard_bits: u32,
     /// Per shard: one mailbox is read in the current window, while the other is filled.
@@ -79,11 +82,16 @@ impl World {
             network,
             masking,
             lookahead,
+            profiles: Vec::new(),
             cut_links: Vec::new(),
             replay_clock_lags_ms: BTreeMap::new(),
             shard_bits,
             mailboxes: (0..shard_count).map(|_| Default::default()).collect(),
         }
+    }
+
+    pub fn find_profile(&self, id: NodeId) -> Option<InverterProfile> {
+        *self.profiles.get(self.manifest.find_member_index(id)?)?
     }
 
     pub fn is_link_cut(&self, now: Instant, a: NodeId, b: NodeId) -> bool {

@@ -122,6 +122,7 @@ impl Controller {
     pub fn handle_stop(&mut self) {
         self.is_fleet_active = false;
         self.has_restarted = true;
+        self.device.handle_stop();
     }
 
     /// Takes a result that counts this site, for [`Self::compute_assignment`].

@@ -1,18 +1,41 @@
 //! The device side of a site: what its battery can deliver, and what to write so that it does.
 
+mod condition;
+mod envelope;
+mod estimator;
+mod overdrive;
+
+pub(crate) use envelope::Envelope;
+
 use crate::charge_filter::ChargeFilter;
-use crate::health::HealthMonitor;
-use crate::limits::{OwnerLimits, OwnerLimitsError, PowerRange};
+use crate::limits::{OwnerLimits, OwnerLimitsError, PowerRange, get_rating};
 use crate::meter::MeterAligner;
+use estimator::Estimator;
 use nexbridge_types::battery::LearnedLimits;
-use nexbridge_types::inverter::{BatteryCondition, Cause, Derate, InverterProfile};
+use nexbridge_types::inverter::InverterProfile;
 use nexbridge_types::{BatteryReading, Instant, Nameplate, Power};
+use overdrive::{Overdrive, Step};
 use std::time::Duration;
 
 /// A site whose newest reading is older than this leaves service. One poll may fail.
 const READING_TIMEOUT: Duration = Duration::from_millis(2400);
-/// A write never exceeds what the battery can sustain for this time, however old the offer is.
+/// After a longer time between two writes, the inverter may have reverted to 0 W.
+const MAX_WRITE_GAP: Duration = Duration::from_millis(1300);
+/// A write never exceeds what the battery can sustain for this time and the inverter's time to stop,
+/// however old the offer is.
 const WRITE_SUSTAIN_TIME_S: f64 = 2.5;
+/// A step within this share of the power is within the tolerance without overdrive.
+const MIN_OVERDRIVE_STEP_SHARE: f64 = 0.005;
+
+/// The latest write.
+#[derive(Clone, Copy, Default)]
+struct Write {
+    time: Instant,
+    assigned: Power,
+    setpoint: Power,
+    /// The part of `setpoint` that is overdrive.
+    extra: f64,
+}
 
 pub struct Device {
     nameplate: Nameplate,
@@ -20,10 +43,18 @@ pub struct Device {
     profile: Option<InverterProfile>,
     reading: Option<(Instant, BatteryReading)>,
     charge_filter: Option<ChargeFilter>,
-    health: HealthMonitor,
+    estimator: Estimator,
+    /// `None` unless commissioning found a first-order lag.
+    overdrive: Option<Overdrive>,
     pub(crate) meter: MeterAligner,
-    has_setpoint: bool,
-    written: Power,
+    /// The power by which an offer may be rounded.
+    offer_unit: f64,
+    written: Write,
+    /// Whether the next write follows a new setpoint of the fleet.
+    is_step_due: bool,
+    /// Whether a reading has changed the estimates by so much that the write cannot wait for a renewal.
+    is_correction_due: bool,
+    is_stopped: bool,
 }
 
 impl Device {
@@ -34,10 +65,14 @@ impl Device {
             profile: None,
             reading: None,
             charge_filter: None,
-            health: HealthMonitor::new(&nameplate),
-            meter: MeterAligner::new(),
-            has_setpoint: false,
-            written: Power::ZERO,
+            estimator: Estimator::new(&nameplate, None),
+            overdrive: None,
+            meter: MeterAligner::new(None),
+            offer_unit: 1.0,
+            written: Write::default(),
+            is_step_due: false,
+            is_correction_due: false,
+            is_stopped: false,
         }
     }
 
@@ -45,15 +80,24 @@ impl Device {
         &self.nameplate
     }
 
-    /// Replaces the nameplate, and forgets what was learned about the previous battery.
+    /// Replaces the nameplate, and forgets what was learned about the previous battery, except a latch.
     pub(crate) fn set_nameplate(&mut self, nameplate: Nameplate) {
+        let latch = self.get_learned_limits().latch;
         self.nameplate = nameplate;
-        self.health = HealthMonitor::new(&nameplate);
+        self.clear_latch();
+        self.restore_limits(LearnedLimits {
+            latch,
+            ..LearnedLimits::default()
+        });
     }
 
-    /// Takes the result of commissioning, before [`Self::restore_limits`].
+    /// Takes the result of commissioning, before [`Self::restore_limits`]. Panics unless it is valid.
     pub fn set_profile(&mut self, profile: InverterProfile) {
+        assert!(profile.is_valid(), "invalid profile: {profile:?}");
         self.profile = Some(profile);
+        self.estimator = Estimator::new(&self.nameplate, self.profile);
+        self.overdrive = profile.first_order_lag_s.map(Overdrive::new);
+        self.meter = MeterAligner::new(self.profile);
     }
 
     pub fn get_profile(&self) -> Option<InverterProfile> {
@@ -62,16 +106,18 @@ impl Device {
 
     /// Returns what the next process is to pass to [`Self::restore_limits`].
     pub fn get_learned_limits(&self) -> LearnedLimits {
-        self.health.get_learned_limits()
+        self.estimator.get_learned_limits()
     }
 
     pub fn restore_limits(&mut self, limits: LearnedLimits) {
-        self.health.restore_limits(limits);
+        self.estimator.restore_limits(limits);
     }
 
     /// Forgets the learned limits and the latch, after the owner has corrected the device.
     pub fn clear_latch(&mut self) {
-        self.restore_limits(LearnedLimits::default());
+        self.estimator = Estimator::new(&self.nameplate, self.profile);
+        // The next write then starts a new envelope.
+        self.written.time = Instant::default();
     }
 
     pub(crate) fn set_owner_limits(&mut self, limits: OwnerLimits) -> Result<(), OwnerLimitsError> {
@@ -82,7 +128,6 @@ impl Device {
 
     /// Takes the first result of a fleet that has never had a setpoint.
     pub(crate) fn handle_first_start(&mut self) {
-        self.health.handle_first_start();
         if let Some(filter) = &mut self.charge_filter {
             filter.trust_zero();
         }
@@ -90,34 +135,54 @@ impl Device {
 
     /// Takes the arrival of a setpoint, whose step the next write may overdrive.
     pub(crate) fn handle_setpoint(&mut self, _now: Instant) {
-        self.has_setpoint = true;
+        (self.is_step_due, self.is_stopped) = (true, false);
     }
 
-    /// Takes the fleet's tolerance and the power by which an offer may be rounded, both in W.
-    pub(crate) fn set_fleet_scale(&mut self, tolerance: f64, offer_unit: f64) {
-        self.health.set_fleet_scale(tolerance, offer_unit);
+    /// Makes every write 0 W, without a correction or a probe, until the next setpoint.
+    pub(crate) fn handle_stop(&mut self) {
+        self.is_stopped = true;
+    }
+
+    /// Takes the power by which an offer may be rounded, in W.
+    pub(crate) fn set_fleet_scale(&mut self, _tolerance: f64, offer_unit: f64) {
+        self.offer_unit = offer_unit;
     }
 
     /// Takes one poll of the battery. `None` means that it does not answer.
     pub(crate) fn handle_reading(&mut self, now: Instant, reading: Option<BatteryReading>) {
-        let Some(reading) = reading.filter(|reading| reading.charge.get_percent().is_finite())
-        else {
-            self.meter.cancel_poll();
-            return self.health.clear_writes();
+        let reading = reading.filter(|reading| reading.charge.get_percent().is_finite());
+        let metered = reading.map(|reading| reading.power.0 as f64);
+        if let Some(overdrive) = &mut self.overdrive {
+            let setpoint = metered.map(|power| self.estimator.invert_power(power));
+            overdrive.handle_reading(setpoint, self.estimator.get_margin() / 3.0);
+        }
+        let is_continuous =
+            self.get_level_percent(now).is_some() && now - self.written.time <= MAX_WRITE_GAP;
+        match reading.filter(|reading| reading.is_operating && is_continuous) {
+            Some(reading) => {
+                let limits = self.compute_write_limits(now);
+                self.is_correction_due |= self.estimator.handle_reading(now, &reading, limits);
+            }
+            None => self.interrupt_estimator(now, metered.unwrap_or(0.0)),
+        }
+        let Some((reading, metered)) = reading.zip(metered) else {
+            return self.meter.cancel_poll();
         };
-        if !reading.is_operating || self.get_level_percent(now).is_none() {
-            self.health.clear_writes();
-        }
-        let metered = reading.power.0 as f64;
-        if reading.is_operating {
-            (self.health).handle_metered_power(now, metered, reading.power_step.0 as f64);
-        }
         match &mut self.charge_filter {
             Some(filter) => filter.handle_reading(now, reading, &self.nameplate),
             None => self.charge_filter = Some(ChargeFilter::new(now, reading)),
         }
         self.reading = Some((now, reading));
-        (self.meter).handle_reading(now, metered, self.health.get_range());
+        (self.meter).handle_reading(
+            now,
+            metered,
+            self.estimator.get_range(),
+            self.estimator.get_noise(),
+        );
+    }
+
+    fn interrupt_estimator(&mut self, now: Instant, metered: f64) {
+        (self.estimator).handle_interruption(now, self.written.setpoint.0 as f64, metered);
     }
 
     /// Returns the setpoint that makes the battery deliver `assigned`, if one is to be written now.
@@ -129,26 +194,75 @@ impl Device {
         assigned: Power,
         is_renewal_due: bool,
     ) -> Option<Power> {
-        let limits = self.compute_write_limits(now);
-        if self.has_setpoint {
-            self.health.detect_return(now);
+        let (previous, limits) = (self.written, self.compute_write_limits(now));
+        let is_step = std::mem::take(&mut self.is_step_due);
+        // The estimates change slightly with every reading, which alone is not worth a write.
+        let is_review_due = std::mem::take(&mut self.is_correction_due)
+            || assigned != previous.assigned
+            || limits.clamp(previous.setpoint.0 as f64) != previous.setpoint.0 as f64
+            || self.get_next_write_time().is_some_and(|time| time <= now);
+        if !is_review_due && !is_renewal_due {
+            return None;
         }
-        let assigned = assigned.0 as f64;
-        let requested = self.health.prepare_write(now, assigned, limits);
-        self.meter.handle_write(now, limits.clamp(assigned));
-        let power = Power(limits.clamp(requested * self.health.get_gain()) as i64);
-        (std::mem::replace(&mut self.written, power) != power || is_renewal_due).then_some(power)
+        if now - previous.time > MAX_WRITE_GAP {
+            self.interrupt_estimator(
+                now,
+                self.reading
+                    .map_or(0.0, |(_, reading)| reading.power.0 as f64),
+            );
+        }
+        let steady = limits.clamp((self.estimator).compute_setpoint(
+            now,
+            assigned.0 as f64,
+            self.offer_unit,
+        ));
+        if is_step {
+            self.start_overdrive(now, steady, limits);
+        }
+        let extra = (self.overdrive.as_mut()).map_or(0.0, |overdrive| overdrive.poll_extra(now));
+        // Truncation keeps the setpoint within the limits.
+        let setpoint = Power(limits.clamp((steady + extra).round()) as i64);
+        self.meter
+            .handle_write(now, self.predict_power(now, assigned.0 as f64));
+        self.written.assigned = assigned;
+        if setpoint == previous.setpoint && !is_renewal_due {
+            return None;
+        }
+        self.estimator.envelope.add_write(now, setpoint.0 as f64);
+        self.written = Write {
+            time: now,
+            assigned,
+            setpoint,
+            extra: setpoint.0 as f64 - steady,
+        };
+        Some(setpoint)
+    }
+
+    fn start_overdrive(&mut self, now: Instant, setpoint: f64, limits: PowerRange) {
+        let step = Step {
+            from: self.written.setpoint.0 as f64 - self.written.extra,
+            to: setpoint,
+        };
+        let min_size = (MIN_OVERDRIVE_STEP_SHARE * setpoint.abs()).max(self.estimator.get_margin());
+        if let (Some(overdrive), Some((_, reading))) = (&mut self.overdrive, self.reading)
+            && (step.to - step.from).abs() > min_size
+            && !self.estimator.is_stuck()
+        {
+            let limits = limits.clamp_range(self.estimator.get_range());
+            overdrive.start_pulse(now, step, limits, reading.write_interval);
+        }
     }
 
     /// Returns when the device needs a write although its assignment is constant.
     pub(crate) fn get_next_write_time(&self) -> Option<Instant> {
-        None
+        self.overdrive.as_ref()?.get_end_time()
     }
 
     /// Returns when the battery is to be polled, if that is sooner than usual.
     pub(crate) fn get_next_poll_time(&self) -> Option<Instant> {
         let times = [
-            self.health.get_next_poll_time(),
+            self.estimator.get_next_poll_time(),
+            self.overdrive.as_ref().and_then(Overdrive::get_poll_time),
             self.meter.get_next_poll_time(),
         ];
         times.into_iter().flatten().min()
@@ -156,8 +270,7 @@ impl Device {
 
     /// Returns the powers that the battery can deliver for `duration_s` from the charge `level`.
     pub(crate) fn compute_offer_range(&self, level: f64, duration_s: f64) -> PowerRange {
-        let limits = (self.owner_limits).compute_power_range(&self.nameplate, level, duration_s);
-        self.health.get_range().clamp_range(limits)
+        (self.estimator).compute_power_range(self.compute_limits(level, duration_s))
     }
 
     /// Returns the power that the battery is known to deliver for the assignment `assigned`.
@@ -166,15 +279,43 @@ impl Device {
         if self.get_level_percent(now).is_none() {
             return 0.0;
         }
-        (self.health.get_range()).clamp(self.compute_write_limits(now).clamp(assigned))
+        (self
+            .estimator
+            .compute_power_range(self.compute_write_limits(now)))
+        .clamp(assigned)
     }
 
     fn compute_write_limits(&self, now: Instant) -> PowerRange {
-        self.get_level_percent(now)
+        let is_off = self.is_stopped || self.get_learned_limits().latch.is_some();
+        (self.get_level_percent(now).filter(|_| !is_off))
             .map_or(PowerRange::from_point(0.0), |level| {
-                self.owner_limits
-                    .compute_power_range(&self.nameplate, level, WRITE_SUSTAIN_TIME_S)
+                self.compute_limits(level, 0.0)
             })
+    }
+
+    /// Returns the setpoints within the ratings, the device's reported limits and the owner's, that the
+    /// battery can sustain for `duration_s` and until it has stopped.
+    fn compute_limits(&self, level: f64, duration_s: f64) -> PowerRange {
+        let stop_time_s = self.profile.map_or(0.0, |profile| {
+            let ramp_time_s =
+                (profile.ramp_w_per_s).map_or(0.0, |rate| get_rating(&self.nameplate) / rate);
+            profile.delay_s + ramp_time_s / 2.0
+        });
+        let mut nameplate = self.nameplate;
+        if let Some((_, reading)) = self.reading {
+            let lower_rating = |rating: Power, limit: Option<Power>| {
+                limit.map_or(rating, |limit| limit.min(rating))
+            };
+            nameplate.max_charge = lower_rating(nameplate.max_charge, reading.max_charge);
+            nameplate.max_discharge = lower_rating(nameplate.max_discharge, reading.max_discharge);
+        }
+        let duration_s = duration_s.max(WRITE_SUSTAIN_TIME_S + stop_time_s);
+        // The largest offset alone would let the true level reach its limit.
+        let error = (self.charge_filter.as_ref()).map_or(0.0, ChargeFilter::get_error_percent);
+        let mut limits = self.owner_limits;
+        limits.min_charge_percent += error;
+        limits.max_charge_percent -= error;
+        limits.compute_power_range(&nameplate, level, duration_s)
     }
 
     pub(crate) fn get_fresh_reading(&self, now: Instant) -> Option<BatteryReading> {
@@ -207,28 +348,6 @@ impl Device {
 
     /// Whether the battery follows its setpoint in neither direction.
     pub(crate) fn is_stuck(&self) -> bool {
-        self.health.is_stuck()
-    }
-
-    /// Returns what keeps the site from offering its enrolled ratings, for its owner.
-    pub fn get_condition(&self, now: Instant) -> BatteryCondition {
-        let cause = match self.get_fresh_reading(now) {
-            None => Cause::NoReading,
-            Some(reading) if !reading.is_operating => Cause::NotOperating,
-            Some(_) if self.is_stuck() => Cause::IgnoresSetpoint,
-            Some(_) if !self.is_level_reliable() => Cause::UnreliableCharge,
-            Some(_) => {
-                let build_derate = |limit_w: Option<Power>| {
-                    let cause = Cause::HiddenLimit;
-                    limit_w.map(|_| Derate { limit_w, cause })
-                };
-                let limits = self.get_learned_limits();
-                return BatteryCondition::InService {
-                    charge_derate: build_derate(limits.max_charge_w),
-                    discharge_derate: build_derate(limits.max_discharge_w),
-                };
-            }
-        };
-        BatteryCondition::OutOfService { cause }
+        self.estimator.is_stuck()
     }
 }

@@ -2,13 +2,15 @@
 
 use super::Response;
 use nexbridge_types::Instant;
+use std::ops::RangeInclusive;
 
 const SECONDS_PER_HOUR: f64 = 3_600.0;
 pub(crate) const NEVER: Instant = Instant(u64::MAX);
-/// The length of a segment in which the power may change its sign at a time that has no closed form.
-const MAX_REVERSING_SEGMENT_S: f64 = 0.01;
-/// A smaller power of the opposite sign does not end a segment.
-const MIN_REVERSE_POWER_W: f64 = 1.0;
+/// The length of a segment in which the power may change its sign or reach a rating, at a time that has no
+/// closed form.
+const SHORT_SEGMENT_S: f64 = 0.01;
+/// A smaller power beyond zero or a rating does not end a segment.
+const MIN_EXCESS_W: f64 = 1.0;
 
 /// The continuous state at `time`.
 #[derive(Clone)]
@@ -18,6 +20,8 @@ pub(super) struct Dynamics {
     /// The value that the input of `response` approaches at `ramp_w_per_s`, which may be infinite.
     pub target_w: f64,
     pub ramp_w_per_s: f64,
+    /// The ratings, at which the inverter cuts off the overshoot of a second-order lag.
+    pub power_range_w: RangeInclusive<f64>,
     pub capacity_wh: f64,
     pub stored_wh: f64,
     /// Efficiency of each direction: the square root of the round-trip efficiency.
@@ -40,6 +44,11 @@ impl Dynamics {
             self.stored_wh = (self.stored_wh - energy_wh * self.efficiency).min(self.capacity_wh);
         }
         (self.response, self.time) = (next, end);
+        let (lowest_w, highest_w) = self.power_range_w.clone().into_inner();
+        if !self.power_range_w.contains(&next.power_w) {
+            self.response.power_w = next.power_w.clamp(lowest_w, highest_w);
+            self.response.power_w_per_s = 0.0;
+        }
     }
 
     /// Changes the target without a step in the output power.
@@ -106,8 +115,10 @@ impl Dynamics {
             let transient_w = self.response.compute_transient_bound_w();
             let lowest_w = forced_w.min(target_w) - transient_w;
             let highest_w = forced_w.max(target_w) + transient_w;
-            if highest_w.min(-lowest_w) > MIN_REVERSE_POWER_W {
-                seconds = seconds.min(MAX_REVERSING_SEGMENT_S);
+            let excess_w =
+                (highest_w - self.power_range_w.end()).max(self.power_range_w.start() - lowest_w);
+            if highest_w.min(-lowest_w).max(excess_w) > MIN_EXCESS_W {
+                seconds = seconds.min(SHORT_SEGMENT_S);
             }
             let direction_w = if power_w == 0.0 { target_w } else { power_w };
             if direction_w == 0.0 {

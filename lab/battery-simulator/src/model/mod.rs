@@ -107,6 +107,7 @@ impl BatteryModel {
                 time: Instant(0),
                 response: Response::new(inverter.lag_s, inverter.damping_ratio),
                 target_w: 0.0,
+                power_range_w: -nameplate.max_charge.0 as f64..=nameplate.max_discharge.0 as f64,
                 ramp_w_per_s: inverter.ramp_limit_percent_per_s * watts_per_percent,
                 capacity_wh,
                 stored_wh: capacity_wh * (initial_charge.expose_percent() / 100.0),

@@ -182,7 +182,7 @@ impl MultiHostRun<'_> {
             false => (None, Vec::new()),
         };
         let mut execution = Execution {
-            host: Host::start(options, directory, battery, launches, &scenario.faults)?,
+            host: Host::start(options, directory, battery, launches, scenario)?,
             operator,
             options,
             scenario,

@@ -14,7 +14,7 @@ use crate::traffic::Traffic;
 use crate::world::{World, encode_address};
 use anyhow::Result;
 use nexbridge_battery::TrueCharge;
-use nexbridge_battery_simulator::{BatteryBank, BatteryModel, BatteryParameters};
+use nexbridge_battery_simulator::{BatteryBank, BatteryModel, BatteryParameters, commission_site};
 use nexbridge_fleet::{FleetSettings, FleetSpecification};
 use nexbridge_gateway::api::Status;
 use nexbridge_gateway::client::{RENEWAL_INTERVAL, Receipt};
@@ -25,6 +25,7 @@ use nexbridge_types::{Instant, Manifest, NodeId, Setpoint, Signed};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -117,13 +118,21 @@ impl<'a> Simulation<'a> {
         let time_base = TimeBase {
             origin: Instant(0) + STARTUP_DURATION,
         };
-        let world = World::new(
+        let mut world = World::new(
             fleet.manifest,
             time_base,
             NetworkModel::new(settings, &scenario.faults, rng.random()),
             options.masking,
             Duration::from_micros((settings.round_trip_ms * 500.0) as u64).max(MIN_LINK_DELAY),
         );
+        let (indexes, commission) = (0..scenario.sites.len(), |index| {
+            commission_site(scenario, index)
+        });
+        world.profiles = if options.is_parallel {
+            indexes.into_par_iter().map(commission).collect()
+        } else {
+            indexes.map(commission).collect()
+        };
         let shard_length = 1 << world.shard_bits;
         let mut hosts = node_manifests
             .into_iter()

@@ -7,7 +7,9 @@ pub use measurement::Measurement;
 pub use sites::{InitialCharge, SiteParameters, generate_sites};
 
 use nexbridge_battery::ChargeOffset;
-use nexbridge_battery_simulator::{BatteryBank, BatteryModel, Misbehavior};
+use nexbridge_battery_simulator::{
+    BatteryBank, BatteryModel, BatteryParameters, Misbehavior, commission_model,
+};
 use nexbridge_dispatch::{Controller, EpochOutcome, FleetTotals, LANE_COUNT, LaneUnit, Offer};
 use nexbridge_types::{Instant, Power};
 use rand::{Rng, SeedableRng};
@@ -48,6 +50,7 @@ impl Default for MeshTiming {
 
 struct Site {
     controller: Controller,
+    battery: BatteryParameters,
     offset: ChargeOffset,
     /// The offers whose totals have not arrived, oldest first.
     open_offers: VecDeque<Offer>,
@@ -89,7 +92,8 @@ impl Fleet {
     pub fn new(parameters: &[SiteParameters], timing: MeshTiming, seed: u64) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let sites = parameters.iter().map(|site| Site {
-            controller: Controller::new(site.battery.nameplate),
+            controller: create_controller(site.battery),
+            battery: site.battery,
             offset: site.offset,
             open_offers: VecDeque::new(),
             adopted: None,
@@ -266,7 +270,7 @@ impl Fleet {
     }
 
     pub fn restart_site(&mut self, index: usize) {
-        let controller = Controller::new(self.get_battery(index).get_nameplate());
+        let controller = create_controller(self.sites[index].battery);
         let site = &mut self.sites[index];
         (site.controller, site.adopted, site.is_running) = (controller, None, true);
         site.controller.handle_setpoint(self.now);
@@ -326,6 +330,14 @@ impl Site {
         }
         self.open_offers.push_back(offer);
     }
+}
+
+fn create_controller(battery: BatteryParameters) -> Controller {
+    let mut controller = Controller::new(battery.nameplate);
+    if let Ok(profile) = commission_model(&mut BatteryModel::new(battery), None, 1, |_| {}) {
+        controller.get_device_mut().set_profile(profile);
+    }
+    controller
 }
 
 /// Returns a nearly normal variable with a standard deviation of 1.

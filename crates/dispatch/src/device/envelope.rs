@@ -1,0 +1,118 @@
+//! The range of the setpoints that may still affect a reading.
+
+use crate::limits::PowerRange;
+use nexbridge_types::Instant;
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// Writes within this share of the window are merged, which bounds the memory.
+const BUCKET_COUNT: u32 = 16;
+
+struct Bucket {
+    first_at: Instant,
+    last_at: Instant,
+    range: PowerRange,
+    last: f64,
+}
+
+pub(crate) struct Envelope {
+    /// The time in which a reading follows a write, without the time of a ramp.
+    window: Duration,
+    /// A lower bound of the inverter's ramp rate, which may be infinite.
+    ramp_w_per_s: f64,
+    /// The writes within the window, oldest first.
+    buckets: VecDeque<Bucket>,
+    /// Where earlier writes may have left the ramp at `tail_at`. It contracts toward `tail_target`.
+    tail: PowerRange,
+    tail_at: Instant,
+    tail_target: f64,
+}
+
+impl Envelope {
+    pub fn new(window: Duration, ramp_w_per_s: f64) -> Self {
+        Self {
+            window,
+            ramp_w_per_s,
+            buckets: VecDeque::new(),
+            tail: PowerRange::from_point(0.0),
+            tail_at: Instant::default(),
+            tail_target: 0.0,
+        }
+    }
+
+    pub fn add_write(&mut self, now: Instant, power: f64) {
+        self.add_range(now, PowerRange::from_point(power), power);
+    }
+
+    /// Takes an interval up to `now` in which the setpoint may have been anywhere in `range`.
+    pub fn add_range(&mut self, now: Instant, range: PowerRange, last: f64) {
+        match self.buckets.back_mut() {
+            Some(bucket) if now - bucket.first_at < self.window / BUCKET_COUNT => {
+                (bucket.last_at, bucket.range, bucket.last) = (now, bucket.range.join(range), last);
+            }
+            _ => {
+                // A slow response may extend the window.
+                self.retire_buckets(now, self.window);
+                self.buckets.push_back(Bucket {
+                    first_at: now,
+                    last_at: now,
+                    range,
+                    last,
+                });
+            }
+        }
+    }
+
+    /// `latency` is the time by which a write may have been late.
+    pub fn compute_range(&mut self, now: Instant, latency: Duration) -> PowerRange {
+        self.retire_buckets(now, latency.min(self.window));
+        (self.buckets.iter()).fold(self.tail, |range, bucket| range.join(bucket.range))
+    }
+
+    fn retire_buckets(&mut self, now: Instant, latency: Duration) {
+        let start = Instant(
+            now.0
+                .saturating_sub((self.window + latency).as_micros() as u64),
+        );
+        while let Some(bucket) = self.buckets.pop_front_if(|bucket| bucket.last_at <= start) {
+            self.contract_tail(bucket.first_at);
+            self.tail = self.tail.join(bucket.range);
+            (self.tail_at, self.tail_target) = (bucket.last_at, bucket.last);
+        }
+        self.contract_tail(start);
+    }
+
+    fn contract_tail(&mut self, time: Instant) {
+        if time > self.tail_at {
+            let change = self.ramp_w_per_s * (time - self.tail_at).as_secs_f64();
+            self.tail = PowerRange {
+                lowest: (self.tail.lowest + change).min(self.tail_target),
+                highest: (self.tail.highest - change).max(self.tail_target),
+            };
+            self.tail_at = time;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn superseded_write_counts_for_the_window_and_then_ramps_away() {
+        for (ramp_w_per_s, expected) in [
+            (f64::INFINITY, [100.0, 20.0, 20.0]),
+            (10.0, [100.0, 90.0, 20.0]),
+        ] {
+            let mut envelope = Envelope::new(Duration::from_secs(1), ramp_w_per_s);
+            envelope.add_write(Instant(1_000_000), 100.0);
+            envelope.add_write(Instant(30_000_000), 20.0);
+            let highest = [30_999_999, 32_000_000, 40_000_000].map(|time| {
+                envelope
+                    .compute_range(Instant(time), Duration::ZERO)
+                    .highest
+            });
+            assert_eq!(highest, expected);
+        }
+    }
+}

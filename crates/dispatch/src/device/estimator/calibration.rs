@@ -1,0 +1,156 @@
+//! A Kalman filter for the gain and the offset of an inverter, and an estimate of its meter's noise.
+
+use crate::limits::PowerRange;
+use nexbridge_types::inverter::InverterProfile;
+
+/// Standard deviations of an unknown gain, and of an unknown offset as a share of the rating.
+const UNKNOWN_DEVIATIONS: [f64; 2] = [0.05, 0.005];
+/// The same after commissioning, and their drift per reading, in multiples of the relative noise.
+const COMMISSIONED_DEVIATIONS: [f64; 2] = [1.0, 0.15];
+const DRIFT_DEVIATIONS: [f64; 2] = [0.05, 0.0025];
+/// No change of the gain or the offset explains more than this many of `UNKNOWN_DEVIATIONS`.
+const MAX_DEVIATION_COUNT: f64 = 3.0;
+/// The noise is the mean over at most this many differences. A guess counts as the second number.
+const MAX_NOISE_SAMPLE_COUNT: f64 = 256.0;
+const GUESS_SAMPLE_COUNT: f64 = 2.0;
+
+/// The covariance of the gain and of the offset in W.
+#[derive(Clone, Copy)]
+struct Covariance {
+    gain: f64,
+    cross: f64,
+    offset: f64,
+}
+
+impl Covariance {
+    fn from_deviations([gain, offset]: [f64; 2], rating: f64, scale: f64) -> Self {
+        Self {
+            gain: (gain * scale).powi(2),
+            cross: 0.0,
+            offset: (offset * scale * rating).powi(2),
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Estimate {
+    gain: f64,
+    offset: f64,
+    covariance: Covariance,
+}
+
+pub(super) struct Calibration {
+    rating: f64,
+    initial: Estimate,
+    current: Estimate,
+    noise_variance: f64,
+    noise_sample_count: f64,
+}
+
+impl Calibration {
+    pub fn new(rating: f64, profile: &InverterProfile, is_commissioned: bool) -> Self {
+        let (deviations, scale, noise_sample_count) = if is_commissioned {
+            (
+                COMMISSIONED_DEVIATIONS,
+                profile.noise_w / rating,
+                MAX_NOISE_SAMPLE_COUNT / 4.0,
+            )
+        } else {
+            (UNKNOWN_DEVIATIONS, 1.0, GUESS_SAMPLE_COUNT)
+        };
+        let initial = Estimate {
+            gain: profile.gain,
+            offset: profile.offset_w,
+            covariance: Covariance::from_deviations(deviations, rating, scale),
+        };
+        Self {
+            rating,
+            initial,
+            current: initial,
+            noise_variance: profile.noise_w.powi(2),
+            noise_sample_count,
+        }
+    }
+
+    pub fn predict_power(&self, setpoint: f64) -> f64 {
+        self.current.gain * setpoint + self.current.offset
+    }
+
+    pub fn predict_range(&self, setpoints: PowerRange) -> PowerRange {
+        PowerRange {
+            lowest: self.predict_power(setpoints.lowest),
+            highest: self.predict_power(setpoints.highest),
+        }
+    }
+
+    pub fn compute_setpoint(&self, power: f64) -> f64 {
+        (power - self.current.offset) / self.current.gain
+    }
+
+    /// Returns the standard deviation of a reading.
+    pub fn get_noise(&self) -> f64 {
+        self.noise_variance.sqrt()
+    }
+
+    /// Takes the difference between two readings at one setpoint.
+    pub fn add_noise_sample(&mut self, difference: f64) {
+        self.noise_sample_count = (self.noise_sample_count + 1.0).min(MAX_NOISE_SAMPLE_COUNT);
+        // A register that starts by repeating its value has no noise.
+        let is_noiseless = difference == 0.0 && self.noise_sample_count == GUESS_SAMPLE_COUNT + 1.0;
+        let weight = if is_noiseless {
+            1.0
+        } else {
+            self.noise_sample_count.recip()
+        };
+        self.noise_variance += weight * (difference.powi(2) / 2.0 - self.noise_variance);
+    }
+
+    /// Whether any plausible gain and offset yield `power` for `setpoint`.
+    pub fn can_explain(&self, setpoint: f64, power: f64) -> bool {
+        let deviation =
+            (UNKNOWN_DEVIATIONS[0] * setpoint).hypot(UNKNOWN_DEVIATIONS[1] * self.rating);
+        let error = power - (self.initial.gain * setpoint + self.initial.offset);
+        error.abs() <= MAX_DEVIATION_COUNT * deviation.hypot(self.get_noise())
+    }
+
+    /// Makes the next reading outweigh all earlier ones.
+    pub fn reset_covariance(&mut self) {
+        self.current.covariance = Covariance::from_deviations(UNKNOWN_DEVIATIONS, self.rating, 1.0);
+    }
+
+    /// Discards what the readings have changed, because a limit explains them.
+    pub fn restore_estimate(&mut self) {
+        self.current = self.initial;
+    }
+
+    /// `residual` is a reading minus its prediction, and `error` its uncertainty apart from the noise.
+    pub fn update_estimate(&mut self, setpoint: f64, residual: f64, error: f64) {
+        let drift = Covariance::from_deviations(
+            DRIFT_DEVIATIONS,
+            self.rating,
+            self.get_noise() / self.rating,
+        );
+        let Estimate {
+            gain,
+            offset,
+            covariance,
+        } = &mut self.current;
+        let gain_term = covariance.gain * setpoint + covariance.cross;
+        let offset_term = covariance.cross * setpoint + covariance.offset;
+        let variance =
+            (gain_term * setpoint + offset_term).max(0.0) + self.noise_variance + error * error;
+        *gain += gain_term * residual / variance;
+        *offset += offset_term * residual / variance;
+        covariance.gain += drift.gain - gain_term * gain_term / variance;
+        covariance.cross -= gain_term * offset_term / variance;
+        covariance.offset += drift.offset - offset_term * offset_term / variance;
+        // Two readings at nearly equal setpoints can imply any line.
+        let max_count = 2.0 * MAX_DEVIATION_COUNT;
+        let is_plausible = (*gain - self.initial.gain).abs() <= max_count * UNKNOWN_DEVIATIONS[0]
+            && (*offset - self.initial.offset).abs()
+                <= max_count * UNKNOWN_DEVIATIONS[1] * self.rating;
+        if !is_plausible {
+            self.restore_estimate();
+        }
+    }
+}
