@@ -1,0 +1,308 @@
+//! Pools and scripted sites on links without loss, and the checks of every acknowledgement.
+
+use crate::site::Site;
+use nexbridge_settlement::gateway::{MemoryStore, Pool};
+use nexbridge_settlement::*;
+use nexbridge_types::*;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+pub const SITE_COUNT: u32 = 12;
+pub const INTERVAL_S: u64 = 20;
+pub const OPERATOR: SecretKey = SecretKey::from_bytes([255; 32]);
+/// The fleet has existed for this many intervals when the test starts.
+pub const FIRST_INTERVAL: Interval = 1000;
+const TICK: Duration = Duration::from_millis(50);
+
+pub fn get_gateway_id(index: u8) -> NodeId {
+    NodeId::from_gateway_index(index)
+}
+
+pub struct Fleet {
+    pub rng: ChaCha8Rng,
+    pub now: Instant,
+    pub manifest: Manifest,
+    pub secrets: BTreeMap<NodeId, SecretKey>,
+    pub pools: BTreeMap<NodeId, Pool<MemoryStore>>,
+    pub sites: BTreeMap<NodeId, Site>,
+    /// Their links are down, and what they send waits.
+    isolated: BTreeSet<NodeId>,
+    /// This site forwards nothing, and acknowledges nothing.
+    pub black_hole: Option<NodeId>,
+    /// Each with its sender and receiver.
+    messages: Vec<(NodeId, NodeId, Vec<u8>)>,
+    /// Everything that any site has ever seen acknowledged.
+    pub saved: BTreeMap<(NodeId, Sequence), AcknowledgedReceipt>,
+}
+
+impl Fleet {
+    /// Each site of 1 MWh links to the next two of a ring, and each gateway to two sites.
+    pub fn new(seed: u64) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let ids = (0..SITE_COUNT)
+            .map(NodeId)
+            .chain((0..3).map(get_gateway_id));
+        let secrets = BTreeMap::from_iter(ids.map(|id| (id, SecretKey::from_bytes(rng.random()))));
+        let build_member = |(id, secret): (&NodeId, &SecretKey)| {
+            let capacity = Energy(if id.is_gateway() { 0 } else { 1_000_000 });
+            Member::new(
+                *id,
+                secret.derive_public_keys(),
+                None,
+                Nameplate {
+                    capacity,
+                    ..Nameplate::default()
+                },
+            )
+        };
+        let members = Vec::from_iter(secrets.iter().map(build_member));
+        let mut links = Vec::from_iter(
+            (0..SITE_COUNT)
+                .flat_map(|a| [1, 2].map(|step| (NodeId(a), NodeId((a + step) % SITE_COUNT)))),
+        );
+        for index in 0..3 {
+            links.extend(
+                [0, 6].map(|offset| (NodeId(2 * u32::from(index) + offset), get_gateway_id(index))),
+            );
+            links.push((get_gateway_id(index), get_gateway_id((index + 1) % 3)));
+        }
+        let parameters = FleetParameters {
+            revision: 1,
+            operator_keys: vec![OPERATOR.derive_public_keys().signing],
+            gateways: GatewaySet(0b111),
+            gateway_keys: members[SITE_COUNT as usize..]
+                .iter()
+                .map(|member| member.keys.signing)
+                .collect(),
+            site_count: SITE_COUNT,
+            site_diameter: 3,
+            settlement_interval_s: INTERVAL_S as u32,
+            period_interval_count: 4.try_into().ok(),
+            tariff_micros_per_kwh: 100_000,
+            throughput_price_micros_per_kwh: 30_000,
+            ..FleetParameters::default()
+        };
+        let mut fleet = Self {
+            rng,
+            now: Instant(u64::from(FIRST_INTERVAL) * INTERVAL_S * 1_000_000),
+            manifest: Manifest {
+                parameters,
+                members,
+                links,
+                former_members: Vec::new(),
+            },
+            secrets,
+            pools: BTreeMap::new(),
+            sites: BTreeMap::new(),
+            isolated: BTreeSet::new(),
+            black_hole: None,
+            messages: Vec::new(),
+            saved: BTreeMap::new(),
+        };
+        (0..SITE_COUNT).for_each(|id| fleet.wipe_site(NodeId(id)));
+        (0..3).for_each(|index| fleet.restart_gateway(index, MemoryStore::default()));
+        fleet
+    }
+
+    pub fn get_pool(&mut self, index: u8) -> &mut Pool<MemoryStore> {
+        self.pools.get_mut(&get_gateway_id(index)).unwrap()
+    }
+
+    pub fn restart_gateway(&mut self, index: u8, store: MemoryStore) {
+        let id = get_gateway_id(index);
+        let pool = Pool::new(
+            self.now,
+            Arc::new(self.manifest.clone()),
+            id,
+            &self.secrets[&id],
+            self.rng.random(),
+            store,
+        );
+        self.pools.insert(id, pool.unwrap());
+        self.start_sessions(id);
+    }
+
+    pub fn wipe_site(&mut self, id: NodeId) {
+        let manifest = self.manifest.build_node_manifest(id).unwrap();
+        self.sites.insert(
+            id,
+            Site::new(
+                self.now,
+                manifest,
+                self.secrets[&id].clone(),
+                self.rng.random(),
+            ),
+        );
+        self.start_sessions(id);
+    }
+
+    fn start_sessions(&mut self, id: NodeId) {
+        self.messages
+            .retain(|(sender, receiver, _)| ![*sender, *receiver].contains(&id));
+        self.report_links(id, |peer| ServiceEvent::LinkUp {
+            peer,
+            is_new_session: true,
+        });
+        if self.isolated.remove(&id) {
+            self.set_isolated(id, true);
+        }
+        for other in self.isolated.clone() {
+            self.report_links(other, |peer| ServiceEvent::LinkDown { peer });
+        }
+    }
+
+    fn report_links(&mut self, id: NodeId, build_event: impl Fn(NodeId) -> ServiceEvent) {
+        for neighbor in self.manifest.build_node_manifest(id).unwrap().neighbors {
+            self.deliver_event(id, &build_event(neighbor.id));
+            self.deliver_event(neighbor.id, &build_event(id));
+        }
+    }
+
+    pub fn set_isolated(&mut self, id: NodeId, is_isolated: bool) {
+        if is_isolated {
+            self.isolated.insert(id);
+        } else if self.isolated.remove(&id) {
+            self.report_links(id, |peer| ServiceEvent::LinkUp {
+                peer,
+                is_new_session: false,
+            });
+        }
+        for other in self.isolated.clone() {
+            self.report_links(other, |peer| ServiceEvent::LinkDown { peer });
+        }
+    }
+
+    pub fn revise_manifest(&mut self, change: impl FnOnce(&mut Manifest)) {
+        self.manifest.parameters.revision += 1;
+        change(&mut self.manifest);
+        for pool in self.pools.values_mut() {
+            pool.set_manifest(self.now, Arc::new(self.manifest.clone()));
+        }
+        for excerpt in self.manifest.build_node_manifests() {
+            self.deliver_event(
+                excerpt.member.id,
+                &ServiceEvent::ManifestChanged(Box::new(excerpt)),
+            );
+        }
+    }
+
+    fn deliver_event(&mut self, id: NodeId, event: &ServiceEvent) {
+        if let Some(pool) = self.pools.get_mut(&id) {
+            pool.handle_event(self.now, event);
+        } else if let Some(site) = self.sites.get_mut(&id) {
+            site.uplink.handle_event(self.now, event);
+        }
+    }
+
+    pub fn run_for(&mut self, duration_s: u64) {
+        (0..duration_s * 20).for_each(|_| self.run_tick());
+    }
+
+    pub fn run_tick(&mut self) {
+        self.now += TICK;
+        let now = self.now;
+        let is_connected = |a, b| !self.isolated.contains(&a) && !self.isolated.contains(&b);
+        let due = Vec::from_iter(
+            self.messages
+                .extract_if(.., |(sender, receiver, _)| is_connected(*sender, *receiver)),
+        );
+        for (peer, receiver, payload) in due {
+            // The second byte of a distance is 0.
+            if Some(receiver) != self.black_hole || payload[1] == 0 {
+                self.deliver_event(receiver, &ServiceEvent::Message { peer, payload });
+            }
+            self.deliver_event(peer, &ServiceEvent::Drained { peer: receiver });
+        }
+        let mut outputs = Vec::new();
+        for (id, pool) in &mut self.pools {
+            if now.0.is_multiple_of(750_000) && !self.isolated.contains(id) {
+                let report = RoundReport {
+                    fleet_time: Some(FleetTime(now.0 / 1000)),
+                    metered_power: Power(-2_160_000),
+                    site_count: SITE_COUNT,
+                    ..RoundReport::default()
+                };
+                pool.handle_event(now, &ServiceEvent::Round(report));
+            }
+            outputs
+                .extend(std::iter::from_fn(|| pool.poll_output(now)).map(|output| (*id, output)));
+        }
+        let mut acknowledged = Vec::new();
+        for (id, site) in &mut self.sites {
+            acknowledged.extend(site.run_step(now));
+            outputs.extend(
+                std::iter::from_fn(|| site.uplink.poll_output(now)).map(|output| (*id, output)),
+            );
+        }
+        acknowledged
+            .into_iter()
+            .for_each(|receipt| self.check_acknowledged(receipt));
+        for (id, output) in outputs {
+            match output {
+                ServiceOutput::Send { peer, .. }
+                    if self.isolated.contains(&id) || self.isolated.contains(&peer) => {}
+                ServiceOutput::Send { peer, payload }
+                | ServiceOutput::SendReliable { peer, payload } => {
+                    self.messages.push((id, peer, payload))
+                }
+                output => panic!("unexpected {output:?}"),
+            }
+        }
+    }
+
+    fn check_acknowledged(&mut self, receipt: AcknowledgedReceipt) {
+        let acknowledgement = receipt.acknowledgement.value;
+        let first = self
+            .saved
+            .entry((acknowledgement.site, acknowledgement.sequence))
+            .or_insert(receipt);
+        assert_eq!(
+            first.acknowledgement.value, acknowledgement,
+            "a saved receipt has changed"
+        );
+    }
+
+    /// Checks that every site has saved the last finished interval, that both ends of each link agree
+    /// on its counterparty, and the sums. Returns the numbers of matched and unmatched records.
+    #[track_caller]
+    pub fn assert_settled(&self) -> (usize, usize) {
+        let current_interval = (self.now.0 / 1_000_000 / INTERVAL_S) as Interval;
+        for (id, site) in self
+            .sites
+            .iter()
+            .filter(|(id, _)| Some(**id) != self.black_hole && !self.isolated.contains(id))
+        {
+            let last = site.get_last().unwrap();
+            assert_eq!(last.next_interval, current_interval, "site {id}");
+            assert_eq!(site.saved.len(), last.sequence as usize + 1, "site {id}");
+        }
+        let mut matches = BTreeMap::new();
+        let mut sums = BTreeMap::<_, CommitmentSum>::new();
+        for saved in self.saved.values() {
+            let (receipt, acknowledgement) = (&saved.receipt.value, &saved.acknowledgement.value);
+            let sum = sums
+                .entry((receipt.site, acknowledgement.period))
+                .or_default();
+            *sum += receipt.sum_commitments().unwrap();
+            assert_eq!(sum.compress(), acknowledgement.period_sum);
+            for (index, link) in receipt.links.iter().enumerate() {
+                matches.insert(
+                    (receipt.intervals.start, receipt.site, link.peer),
+                    acknowledgement.is_matched(index),
+                );
+            }
+        }
+        for (&(interval, site, peer), is_matched) in &matches {
+            assert_eq!(
+                matches.get(&(interval, peer, site)).unwrap_or(&false),
+                is_matched,
+                "link {site}-{peer} in interval {interval}"
+            );
+        }
+        let matched_count = matches.values().filter(|is_matched| **is_matched).count();
+        (matched_count, matches.len() - matched_count)
+    }
+}

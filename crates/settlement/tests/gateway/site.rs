@@ -1,0 +1,153 @@
+//! A site that files a receipt for every header, with commitments that its neighbors can predict.
+
+use nexbridge_settlement::transport::{Event, Uplink};
+use nexbridge_settlement::*;
+use nexbridge_types::{Instant, NodeId, NodeManifest, SecretKey, Signed};
+use std::collections::BTreeMap;
+
+pub struct Site {
+    pub manifest: NodeManifest,
+    pub secret: SecretKey,
+    pub uplink: Uplink,
+    pub headers: BTreeMap<Interval, Certified<Header>>,
+    pub saved: BTreeMap<Sequence, AcknowledgedReceipt>,
+    pub pending: Option<Signed<Receipt>>,
+    /// Changes the site's commitments, so that its links do not match.
+    pub salt: i64,
+    requested_interval: Option<Interval>,
+}
+
+fn build_commitment(energy_mwh: i64) -> Commitment {
+    Opening::new(
+        Amount {
+            energy_mwh,
+            money_picos: 0,
+        },
+        &[0; 16],
+    )
+    .compute_commitment()
+}
+
+impl Site {
+    pub fn new(now: Instant, manifest: NodeManifest, secret: SecretKey, seed: [u8; 32]) -> Self {
+        let mut uplink = Uplink::new(&manifest, seed);
+        uplink.set_history(now, None, &[]);
+        Self {
+            manifest,
+            secret,
+            uplink,
+            headers: BTreeMap::new(),
+            saved: BTreeMap::new(),
+            pending: None,
+            salt: 0,
+            requested_interval: None,
+        }
+    }
+
+    pub fn get_last(&self) -> Option<&Acknowledgement> {
+        self.saved
+            .values()
+            .last()
+            .map(|saved| &saved.acknowledgement.value)
+    }
+
+    /// Returns the newly acknowledged receipts.
+    pub fn run_step(&mut self, now: Instant) -> Vec<AcknowledgedReceipt> {
+        let mut acknowledged = Vec::new();
+        while let Some(event) = self.uplink.poll_event() {
+            match event {
+                Event::Header(header) => {
+                    let previous = self.headers.insert(header.value.interval, header.clone());
+                    assert!(
+                        previous.is_none_or(|previous| previous.value == header.value),
+                        "a header has changed"
+                    );
+                }
+                Event::Acknowledged { mut receipt, .. } => {
+                    let Receipt {
+                        sequence,
+                        ref intervals,
+                        ..
+                    } = receipt.receipt.value;
+                    if receipt.headers.is_empty() {
+                        receipt.headers = intervals
+                            .clone()
+                            .map(|interval| self.headers[&interval].clone())
+                            .collect();
+                    }
+                    self.pending
+                        .take_if(|pending| pending.value.sequence <= sequence);
+                    self.saved.insert(sequence, *receipt.clone());
+                    let headers =
+                        Vec::from_iter(self.headers.values().rev().take(2).rev().cloned());
+                    self.uplink
+                        .set_history(now, self.saved.keys().last().copied(), &headers);
+                    if let Some(missing) =
+                        (0..sequence).rfind(|sequence| !self.saved.contains_key(sequence))
+                    {
+                        self.uplink.request_acknowledgement(now, Some(missing));
+                    }
+                    acknowledged.push(*receipt);
+                }
+                Event::LoadAcknowledgement(sequence) => self
+                    .uplink
+                    .restore_acknowledgement(now, self.saved[&sequence].clone()),
+                Event::NoReceipt => {}
+            }
+        }
+        if self.pending.is_none()
+            && let Some(receipt) = self.build_receipt(now)
+        {
+            self.uplink.submit_receipt(
+                now,
+                self.pending
+                    .insert(Signed::new(receipt, &self.secret))
+                    .clone(),
+            );
+        }
+        acknowledged
+    }
+
+    fn build_receipt(&mut self, now: Instant) -> Option<Receipt> {
+        let site = self.manifest.member.id;
+        let (sequence, intervals) = match self.get_last() {
+            None => (0, 0..0),
+            Some(last) => (
+                last.sequence + 1,
+                last.next_interval..last.next_interval + 1,
+            ),
+        };
+        if sequence > 0 && !self.headers.contains_key(&intervals.start) {
+            if self.uplink.get_newest_interval() > Some(intervals.start)
+                && self.requested_interval.replace(intervals.start) != Some(intervals.start)
+            {
+                self.uplink.request_headers(now, intervals.start);
+            }
+            return None;
+        }
+        let peers = self
+            .manifest
+            .neighbors
+            .iter()
+            .map(|member| member.id)
+            .filter(|id| !id.is_gateway() && sequence > 0);
+        let build_link = |peer: NodeId| LinkCommitment {
+            peer,
+            commitment: build_commitment(i64::from(site.0 * peer.0 + intervals.start) + self.salt),
+        };
+        Some(Receipt {
+            fleet_id: self.manifest.parameters.fleet_id,
+            site,
+            sequence,
+            links: peers.map(build_link).collect(),
+            intervals,
+            residual: build_commitment(self.salt + i64::from(sequence)),
+            statement: SealedStatement {
+                salt: [0; 16],
+                ciphertext: vec![0; 300],
+            },
+            is_final: false,
+            period_opening: None,
+        })
+    }
+}
