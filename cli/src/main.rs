@@ -8,10 +8,12 @@ extern crate nexbridged;
 mod battery;
 mod demo;
 mod fleet;
+mod history;
 mod privacy;
 mod scenario;
 mod setpoint;
 mod status;
+mod stop;
 
 use clap::Parser;
 use std::process::ExitCode;
@@ -32,8 +34,12 @@ enum Command {
     Battery(battery::Arguments),
     /// Command the fleet's power
     Setpoint(setpoint::Arguments),
+    /// Idle every battery and refuse setpoints, until --release
+    Stop(stop::Arguments),
     /// Show commanded and delivered power, the shortfall and unreachable sites
     Status(status::Arguments),
+    /// Export a gateway's history as CSV
+    History(history::Arguments),
     /// Attack recorded link traffic and check the privacy bounds
     Privacy(privacy::Arguments),
 }
@@ -46,7 +52,9 @@ fn main() -> ExitCode {
         Command::Daemon(command) => command.run(),
         Command::Battery(arguments) => battery::run(arguments),
         Command::Setpoint(arguments) => setpoint::run(arguments),
+        Command::Stop(arguments) => stop::run(arguments),
         Command::Status(arguments) => status::run(arguments),
+        Command::History(arguments) => history::run(arguments),
         Command::Privacy(arguments) => privacy::run(arguments),
     })
 }

@@ -1,19 +1,20 @@
 //! `nexbridge setpoint`.
 
 use anyhow::{Context, Result, ensure};
-use nexbridge_gateway::client::{GatewayClient, Holder, OperatorClient, Submission};
+use nexbridge_gateway::api::RefusalCode;
+use nexbridge_gateway::client::{HoldEnd, OperatorClient, Receipt, Submission};
 use nexbridge_gateway::quantity::{format_quantity, parse_power};
 use nexbridge_gateway::view::MAX_LIFETIME;
 use nexbridge_types::{FleetParameters, GatewaySet, NodeId, Power};
-use nexbridged::gateway::{MAX_HOLD, OperatorArguments, parse_hold};
-use std::io::{BufRead, Read};
+use nexbridged::gateway::{OperatorArguments, parse_hold};
+use std::io::{BufRead, Read, Write};
 use std::process::ExitCode;
-use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::thread;
 use std::time::{Duration, SystemTime};
 
 const MAX_LINE_LENGTH: u64 = 256;
-/// The gateways' rate limit. Of the lines that arrive faster, only the newest is sent.
+/// Of the lines that arrive faster, only the newest is sent.
 const MIN_COMMAND_INTERVAL: Duration = Duration::from_millis(50);
 const QUEUE_LENGTH: usize = 256;
 
@@ -44,37 +45,38 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         !once || (power.is_some() && hold <= MAX_LIFETIME),
         "--once requires a single power and a --hold of at most {MAX_LIFETIME:?}"
     );
-    let (client, operator, parameters) = arguments.operator.create_operator()?;
+    let (operator, parameters) = arguments.operator.create_operator()?;
+    let operator = operator.with_source(&describe_source("setpoint"));
     select_gateways(&operator, &arguments.gateways, &parameters)?;
-    if once && let Some(power) = power {
-        return Ok(print_receipts(
-            &client,
-            &operator,
-            [operator.submit_setpoint(power, hold)],
-            hold,
-            false,
-        ));
-    }
-
-    let (command_sender, commands) = sync_channel(QUEUE_LENGTH);
-    thread::spawn(move || match power {
-        Some(power) => drop(command_sender.send(Ok(power))),
-        None => {
-            drop(read_commands(&command_sender).map_err(|error| command_sender.send(Err(error))))
+    let is_delivered = match power {
+        Some(power) if once => {
+            let (expiry, mut submission) = (
+                SystemTime::now() + hold,
+                operator.submit_setpoint(power, hold),
+            );
+            let receipt = submission.wait_for_replies();
+            print_line(&describe_command(&operator, power, expiry, &receipt));
+            receipt.is_delivered()
         }
-    });
-    let (submission_sender, submissions) = sync_channel(QUEUE_LENGTH);
-    let holder = Holder::new(operator.clone());
-    let holder_thread =
-        thread::spawn(move || hold_commands(holder, hold, commands, submission_sender));
-    let exit_code = print_receipts(&client, &operator, submissions, hold, power.is_none());
-    // With a single value, `print_receipts` may have given up while the thread still holds it.
-    if power.is_none() {
-        holder_thread
-            .join()
-            .expect("the holder thread does not panic")?;
-    }
-    Ok(exit_code)
+        Some(power) => {
+            let (sender, reports) = sync_channel(QUEUE_LENGTH);
+            hold_power(&operator, power, hold, Persistence::IfAcknowledged, sender);
+            print_reports(&operator, reports)
+        }
+        None => follow_standard_input(&operator, hold)?,
+    };
+    Ok(ExitCode::from(u8::from(!is_delivered)))
+}
+
+/// Names the command and its user for the gateways' command logs.
+pub fn describe_source(command_name: &str) -> String {
+    let user = std::env::var("USER").map_or(String::new(), |user| format!(" by {user}"));
+    format!("nexbridge {command_name}{user}")
+}
+
+/// Ignores a failure, because a full disk or a closed pipe must not end a hold.
+pub fn print_line(line: &str) {
+    drop(writeln!(std::io::stdout(), "{line}"));
 }
 
 fn select_gateways(
@@ -93,7 +95,9 @@ fn select_gateways(
     if !ids.is_empty() && gateways != parameters.gateways {
         // The mesh waits for the earlier setpoints that it has seen. This covers one that only
         // the unreachable gateways have received.
-        println!("Waiting {MAX_LIFETIME:?} until setpoints that name all gateways have expired");
+        print_line(&format!(
+            "Waiting {MAX_LIFETIME:?} until setpoints that name all gateways have expired"
+        ));
         thread::sleep(MAX_LIFETIME);
         operator.set_gateways(gateways);
     }
@@ -125,59 +129,127 @@ fn read_commands(commands: &SyncSender<Result<Power>>) -> Result<()> {
     Ok(())
 }
 
-/// Returns when `commands` has ended and the last hold is over.
-fn hold_commands(
-    mut holder: Holder,
-    hold: Duration,
-    commands: Receiver<Result<Power>>,
-    submissions: SyncSender<Submission>,
-) -> Result<()> {
-    loop {
-        match commands.recv_timeout(holder.poll_timeout().unwrap_or(MAX_HOLD)) {
-            Ok(command) => {
-                let power = commands.try_iter().last().unwrap_or(command)?;
-                submissions.send(holder.hold_power(power, hold))?;
-                thread::sleep(MIN_COMMAND_INTERVAL);
-            }
-            Err(RecvTimeoutError::Timeout) => {}
-            Err(RecvTimeoutError::Disconnected) => match holder.poll_timeout() {
-                Some(timeout) => thread::sleep(timeout),
-                None => return Ok(()),
-            },
+/// Returns when the input has ended and the last hold is over, or at an invalid line.
+fn follow_standard_input(operator: &OperatorClient, hold: Duration) -> Result<bool> {
+    let (command_sender, commands) = sync_channel(QUEUE_LENGTH);
+    thread::spawn(move || {
+        drop(read_commands(&command_sender).map_err(|error| command_sender.send(Err(error))))
+    });
+    let (report_sender, reports) = sync_channel(QUEUE_LENGTH);
+    let printer_operator = operator.clone();
+    let printer = thread::spawn(move || print_reports(&printer_operator, reports));
+    for command in &commands {
+        let power = commands.try_iter().last().unwrap_or(command)?;
+        hold_power(
+            operator,
+            power,
+            hold,
+            Persistence::Always,
+            report_sender.clone(),
+        );
+        thread::sleep(MIN_COMMAND_INTERVAL);
+    }
+    drop(report_sender);
+    Ok(printer.join().expect("the printing thread does not panic"))
+}
+
+/// Whether a setpoint that no gateway has acknowledged is held too.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Persistence {
+    IfAcknowledged,
+    /// The newest value of a stream takes effect as soon as a gateway is back.
+    Always,
+}
+
+enum Report {
+    Command(Submission, SystemTime),
+    Renewal(Submission),
+    End(HoldEnd),
+}
+
+/// It does not block, and a full queue drops reports, so that slow output never delays a command.
+fn hold_power(
+    operator: &OperatorClient,
+    power: Power,
+    duration: Duration,
+    persistence: Persistence,
+    reports: SyncSender<(Power, Report)>,
+) {
+    let hold = operator.start_hold(power, duration);
+    let send_report = move |report| drop(reports.try_send((power, report)));
+    let mut submission = hold.submission.clone();
+    send_report(Report::Command(
+        submission.clone(),
+        SystemTime::now() + duration,
+    ));
+    operator.get_client().get_runtime().spawn(async move {
+        let receipt = submission.receive_receipt().await;
+        let is_invalid = receipt.has_refusal(RefusalCode::ExceedsRating);
+        if receipt.is_acknowledged() || (persistence == Persistence::Always && !is_invalid) {
+            let end = hold
+                .renew_until_end(|renewal| send_report(Report::Renewal(renewal)))
+                .await;
+            send_report(Report::End(end));
         }
-        if let Some(renewal) = holder.poll_renewal() {
-            submissions.send(renewal)?;
-        }
+    });
+}
+
+fn describe_command(
+    operator: &OperatorClient,
+    power: Power,
+    expiry: SystemTime,
+    receipt: &Receipt,
+) -> String {
+    let (power, replies) = (
+        format_quantity(power.0, "W"),
+        receipt.describe_replies(operator.get_client()),
+    );
+    if receipt.is_acknowledged() {
+        format!(
+            "{power}, expires {}: {replies}",
+            humantime::format_rfc3339_seconds(expiry)
+        )
+    } else {
+        format!("{power}: {replies}")
     }
 }
 
-/// Prints each command, and each renewal whose replies differ from the previous ones. Succeeds if
-/// the last setpoint was delivered.
-fn print_receipts(
-    client: &GatewayClient,
-    operator: &OperatorClient,
-    submissions: impl IntoIterator<Item = Submission>,
-    hold: Duration,
-    is_stream: bool,
-) -> ExitCode {
+/// Prints each command, and each renewal whose replies differ from the previous ones, until every hold
+/// has ended. Returns whether the last setpoint was delivered.
+fn print_reports(operator: &OperatorClient, reports: Receiver<(Power, Report)>) -> bool {
     let (mut previous_replies, mut is_delivered) = (String::new(), true);
-    for mut submission in submissions {
-        let hold_end = humantime::format_rfc3339_seconds(SystemTime::now() + hold);
-        let receipt = submission.wait_for_replies();
-        let power = format_quantity(receipt.setpoint.power.0, "W");
-        let replies = receipt.describe_replies(client);
-        let is_superseded = receipt.is_renewal && operator.is_superseded();
-        if is_superseded {
-            println!("{power} was superseded by another client's setpoint");
-        } else if !receipt.is_renewal {
-            println!("{power}, expires {hold_end}: {replies}");
-        } else if replies != previous_replies {
-            println!("{power} renewed: {replies}");
+    for (power, report) in reports {
+        let power_text = format_quantity(power.0, "W");
+        match report {
+            Report::Command(mut submission, expiry) => {
+                let receipt = submission.wait_for_replies();
+                print_line(&describe_command(operator, power, expiry, &receipt));
+                previous_replies = receipt.describe_replies(operator.get_client());
+                is_delivered = receipt.is_delivered();
+            }
+            Report::Renewal(mut submission) => {
+                let receipt = submission.wait_for_replies();
+                let replies = receipt.describe_replies(operator.get_client());
+                if replies != previous_replies {
+                    print_line(&format!("{power_text} renewed: {replies}"));
+                }
+                previous_replies = replies;
+                if submission.is_newest() {
+                    is_delivered = receipt.is_delivered();
+                }
+            }
+            Report::End(HoldEnd::Expired | HoldEnd::Replaced) => {}
+            Report::End(HoldEnd::Superseded) => {
+                print_line(&format!(
+                    "{power_text} was superseded by another client's command"
+                ));
+                is_delivered = false;
+            }
+            Report::End(HoldEnd::Stopped) => {
+                print_line(&format!("{power_text} was ended by a stop"));
+                is_delivered = false;
+            }
         }
-        if !is_stream && (is_superseded || !(receipt.is_renewal || receipt.is_acknowledged())) {
-            return ExitCode::FAILURE;
-        }
-        (previous_replies, is_delivered) = (replies, receipt.is_delivered());
     }
-    ExitCode::from(u8::from(!is_delivered))
+    is_delivered
 }

@@ -1,9 +1,11 @@
 //! `nexbridge status`.
 
-use anyhow::{Result, ensure};
-use nexbridge_gateway::api::{BalancingState, OutageCause, OutageList, SettlementProgress, Status};
-use nexbridge_gateway::quantity::format_quantity;
-use nexbridge_ledger::format_time;
+use anyhow::Result;
+use nexbridge_gateway::api::{
+    BalancingState, OutageCause, OutageList, SettlementProgress, Severity, Status,
+};
+use nexbridge_gateway::quantity::{format_quantity, format_time};
+use nexbridge_gateway::view::NEVER_MS;
 use nexbridged::gateway::ConnectionArguments;
 use std::process::ExitCode;
 
@@ -24,15 +26,7 @@ pub struct Arguments {
 
 /// Exits with 1 if no gateway has fresh figures and the gateway majority.
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
-    let client = arguments.connection.create_client()?;
-    let (index, status) = client.fetch_best_status()?;
-    ensure!(
-        !arguments.connection.urls.is_empty()
-            || status.fleet_id == hex::encode(arguments.connection.read_parameters()?.fleet_id),
-        "the gateway at {} belongs to another fleet than `{}`",
-        client.get_url(index),
-        arguments.connection.fleet.display()
-    );
+    let (client, index, status) = arguments.connection.select_gateway()?;
     let (json, lines) = if arguments.unreachable {
         let outages = client.fetch_outages(index)?;
         (
@@ -51,11 +45,14 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             format_status(&status),
         )
     };
-    let text = match arguments.json {
-        true => json,
-        false => [vec![format_heading(&status)], lines].concat().join("\n"),
-    };
-    println!("{text}");
+    if arguments.json {
+        println!("{json}");
+    } else {
+        println!(
+            "{}",
+            [vec![format_heading(&status)], lines].concat().join("\n")
+        );
+    }
     Ok(ExitCode::from(u8::from(!status.holds_command)))
 }
 
@@ -73,24 +70,33 @@ fn format_heading(status: &Status) -> String {
 
 fn format_status(status: &Status) -> Vec<String> {
     let format_power = |power_w: Option<i64>| power_w.map(|power_w| format_quantity(power_w, "W"));
-    let commanded = status
-        .setpoint
-        .as_ref()
-        .map_or("no setpoint".into(), |setpoint| {
-            format!(
-                "{}, valid for {:.1} s",
-                format_quantity(status.commanded_w, "W"),
-                setpoint.expires_in_ms as f64 / 1e3
-            )
-        });
-    let available =
-        format_power(status.available_discharge_w).zip(format_power(status.available_charge_w));
+    let commanded = match (&status.stop, &status.setpoint) {
+        (Some(stop), _) => format!("STOPPED since {}", format_time(stop.issued_at_ms)),
+        (None, Some(setpoint)) => format!(
+            "{}, valid for {:.1} s",
+            format_quantity(status.commanded_w, "W"),
+            setpoint.expires_in_ms as f64 / 1e3
+        ),
+        (None, None) => "no setpoint".into(),
+    };
+    let format_range = |discharge_w, charge_w| {
+        Some(format!(
+            "{} discharge, {} charge",
+            format_power(discharge_w)?,
+            format_power(charge_w)?
+        ))
+    };
+    let sustainable = &status.sustainable;
+    let versions: Vec<_> = (status.versions.iter())
+        .map(|count| format!("{} at {} of the sites", count.version, count.site_count))
+        .chain([format!("{} at this gateway", status.gateway_version)])
+        .collect();
     let unreachable = status
         .unreachable_site_count
         .zip(status.unreachable_capacity_wh);
     let balancing = match status.balancing {
         BalancingState::Unknown => None,
-        BalancingState::Idle => Some("idle until the first setpoint".into()),
+        BalancingState::Idle => Some("idle until the next setpoint".into()),
         BalancingState::Balanced => Some("balanced".into()),
         BalancingState::LimitedByPower => Some(format!(
             "limited by power at {} sites",
@@ -101,9 +107,18 @@ fn format_status(status: &Status) -> Vec<String> {
         ("Commanded", Some(commanded)),
         ("Delivered", format_power(status.delivered_w)),
         ("Shortfall", format_power(status.shortfall_w)),
+        ("Circulating", format_power(status.circulating_w)),
         (
             "Available",
-            available.map(|(discharge, charge)| format!("{discharge} discharge, {charge} charge")),
+            format_range(status.available_discharge_w, status.available_charge_w),
+        ),
+        (
+            "For 15 minutes",
+            format_range(sustainable.discharge_15_min_w, sustainable.charge_15_min_w),
+        ),
+        (
+            "For 60 minutes",
+            format_range(sustainable.discharge_60_min_w, sustainable.charge_60_min_w),
         ),
         (
             "Unreachable",
@@ -115,6 +130,7 @@ fn format_status(status: &Status) -> Vec<String> {
                 )
             }),
         ),
+        ("Uncontrolled", format_power(status.uncontrolled_w)),
         (
             "Out of service",
             status
@@ -134,8 +150,13 @@ fn format_status(status: &Status) -> Vec<String> {
         ),
         ("Balancing", balancing),
         ("Settlement", Some(format_settlement(&status.settlement))),
+        ("Versions", Some(versions.join(", "))),
     ];
-    (rows.into_iter())
+    let alarms = status.alarms.iter().map(|alarm| match alarm.severity {
+        Severity::Critical => ("CRITICAL", Some(alarm.message.clone())),
+        Severity::Warning => ("Warning", Some(alarm.message.clone())),
+    });
+    (alarms.chain(rows))
         .map(|(name, value)| format!("{name:<15} {}", value.as_deref().unwrap_or("unknown")))
         .collect()
 }
@@ -165,6 +186,8 @@ fn format_outages(list: &OutageList) -> Vec<String> {
         lines.push("All sites are reachable and in service".into());
     }
     lines.extend(list.outages.iter().map(|outage| {
+        let has_no_watchdog = outage.uncontrolled_until_ms == Some(NEVER_MS);
+        let note = if has_no_watchdog { ", no watchdog" } else { "" };
         format_row([
             &outage.site_id.to_string(),
             if outage.is_reachable {
@@ -178,7 +201,7 @@ fn format_outages(list: &OutageList) -> Vec<String> {
                 "fault"
             },
             &format_time(outage.since_ms),
-            &format_quantity(outage.capacity_wh, "Wh"),
+            &(format_quantity(outage.capacity_wh, "Wh") + note),
         ])
     }));
     lines

@@ -11,7 +11,7 @@ use std::fs;
 /// Each site delivers at most 1 MW, so the saturated power shows how many follow the setpoint.
 fn assert_saturated_power(fleet: &TestFleet, site_count: u32, key_option: &str) {
     fleet.wait_for_sites(site_count);
-    fleet.run(&format!("setpoint 100MW --once {key_option}"));
+    fleet.run(&format!("setpoint 40MW --once {key_option}"));
     fleet.wait_for_power(i64::from(site_count) * 1_000_000);
 }
 
@@ -101,7 +101,7 @@ fn running_fleet_enrolls_rekeys_and_retires_sites_and_replaces_its_operator() {
     );
 
     // Reversing the power shows that every site accepts the new operator key.
-    fleet.run("setpoint -100MW --once --key new-operator.key");
+    fleet.run("setpoint -40MW --once --key new-operator.key");
     fleet.wait_for_status("all 8 sites charge", |status| {
         status
             .delivered_w
@@ -130,7 +130,7 @@ fn new_ratings_change_the_power_the_fair_share_and_the_outages() {
     let fleet = TestFleet::create(5, "--settlement-interval 6");
     fleet.run("fleet up");
     let mut operator = ProcessSet::new().unwrap();
-    let command = fleet.build_command("setpoint 100MW --hold 10min");
+    let command = fleet.build_command("setpoint 40MW --hold 10min");
     operator.spawn("operator", command).unwrap();
     fleet.wait_for_power(5_000_000);
     fleet.assert_refused(&format!("fleet set-ratings 0 {RATINGS}"), "already has");

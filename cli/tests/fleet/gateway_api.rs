@@ -126,28 +126,32 @@ fn setpoint_is_refused_when_altered_or_replayed_after_a_restart() {
 }
 
 #[test]
-fn connections_beyond_512_are_closed_until_others_end() {
+fn stalled_requests_neither_block_commands_nor_stay_open() {
     let fleet = TestFleet::create(5, "--gateways 1");
     fleet.run("fleet up");
-    // Only a response shows that the gateway has accepted the connection and holds it open.
-    let open_connection = || {
-        let mut stream = TcpStream::connect(("127.0.0.1", fleet.first_port))?;
-        stream.write_all(b"GET /v1/status HTTP/1.1\r\nHost: localhost\r\n\r\n")?;
-        stream.read_exact(&mut [0]).map(|()| stream)
-    };
-    let mut connections = Vec::new();
-    wait_until("512 connections are open", || {
-        let missing_count = 512 - connections.len();
-        connections.extend((0..missing_count).map_while(|_| open_connection().ok()));
-        connections.len() == 512
-    });
-    assert!(open_connection().is_err());
-    drop(connections);
-    fleet.wait_for_sites(5);
+    let stalled_body =
+        "POST /v1/setpoints HTTP/1.1\r\nHost: localhost\r\nContent-Length: 99\r\n\r\n{";
+    for request in ["GET /v1/sta", stalled_body] {
+        let open_connection = |_| {
+            let mut stream = TcpStream::connect(("127.0.0.1", fleet.first_port)).unwrap();
+            stream.write_all(request.as_bytes()).unwrap();
+            stream
+        };
+        let mut connections = Vec::from_iter((0..600).map(open_connection));
+        fleet.run("setpoint 1MW --once");
+        if request == stalled_body {
+            assert_eq!(read_response(connections.pop().unwrap()).0, 408);
+        }
+    }
+    let long_body = " ".repeat(4097);
+    assert_eq!(
+        post_setpoint(&fleet, &long_body),
+        Err((400, RefusalCode::InvalidRequest))
+    );
 }
 
 #[test]
-fn gateway_requires_tls_and_a_token_beyond_loopback() {
+fn gateway_requires_tls_and_a_token_beyond_loopback_and_reloads_its_certificate() {
     let fleet = TestFleet::create(5, "--gateways 1");
     let certified = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
     for (name, content) in [
@@ -187,6 +191,23 @@ fn gateway_requires_tls_and_a_token_beyond_loopback() {
         );
     }
     fleet.assert_refused(&format!("status {token}"), "certificate");
+
+    let mut parameters = rcgen::CertificateParams::new(["127.0.0.1".to_owned()]).unwrap();
+    let expiry = std::time::SystemTime::now() + Duration::from_secs(86_400);
+    parameters.not_after = expiry.into();
+    let key = rcgen::KeyPair::generate().unwrap();
+    let renewed = parameters.self_signed(&key).unwrap().pem();
+    fs::write(fleet.get_path("certificate.pem"), renewed).unwrap();
+    fs::write(fleet.get_path("key.pem"), key.serialize_pem()).unwrap();
+    wait_until(
+        "the gateway uses the new certificate and warns of its expiry",
+        || {
+            let mut command =
+                fleet.build_command(&format!("status --ca-file certificate.pem {token}"));
+            String::from_utf8_lossy(&command.output().unwrap().stdout)
+                .contains("The TLS certificate expires 20")
+        },
+    );
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! A fleet in a temporary working directory, on free loopback ports.
 
-pub use crate::support::wait_until;
+pub use crate::support::{send_signal, wait_until};
 use nexbridge_fleet::FleetDirectory;
 use nexbridge_fleet::host::HostPlan;
 use nexbridge_gateway::api::Status;
@@ -166,6 +166,10 @@ impl TestFleet {
                 status.site_count == site_count && status.reachable_site_count == Some(site_count)
             },
         );
+    }
+
+    pub fn send_signal(&self, name: &str, signal: &str) {
+        send_signal(signal, self.read_process_ids()[name]);
     }
 
     pub fn read_process_ids(&self) -> BTreeMap<String, u32> {

@@ -1,6 +1,7 @@
 //! The commands of the control room and of site owners, on real processes.
 
 mod changes;
+mod commands;
 mod gateway_api;
 mod harness;
 mod init;

@@ -28,7 +28,9 @@ fn setpoint_is_streamed_renewed_superseded_and_expires() {
         Some(1),
         "the stream was superseded"
     );
-    let status = fleet.wait_for_power(5_000_000);
+    let status = fleet.wait_for_status("the fleet falls short", |status| {
+        status.delivered_w > Some(4_950_000) && status.shortfall_w > Some(10_000_000)
+    });
     assert_eq!(
         status.shortfall_w,
         status

@@ -3,6 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use nexbridge_fleet::files::read_fleet_parameters;
 use nexbridge_fleet::{FleetDirectory, read_manifest, read_secret_key};
+use nexbridge_gateway::api::Status;
 use nexbridge_gateway::client::{ClientOptions, GatewayClient, OperatorClient};
 use nexbridge_gateway::server::{
     GatewayOptions, HttpOptions, TlsFiles, URL_FILE_NAME, read_access_token, run_gateway,
@@ -23,7 +24,7 @@ pub struct Arguments {
     /// The full fleet manifest
     #[arg(long, value_name = "FILE")]
     manifest: PathBuf,
-    /// Where events, outages and manifest updates are stored
+    /// Where the history, outages and manifest updates are stored
     #[arg(long, value_name = "DIRECTORY")]
     data: PathBuf,
     /// The UDP address of the mesh links
@@ -32,7 +33,7 @@ pub struct Arguments {
     /// The address of the API and dashboard; beyond loopback it requires TLS and a token
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:8470")]
     http: SocketAddr,
-    /// A PEM certificate chain
+    /// A PEM certificate chain; it is reloaded when it changes
     #[arg(long, value_name = "FILE", requires = "tls_key")]
     tls_certificate: Option<PathBuf>,
     /// The certificate's PEM private key
@@ -117,6 +118,20 @@ impl ConnectionArguments {
         })?)
     }
 
+    /// Returns the index and the status of the gateway that describes the fleet best.
+    pub fn select_gateway(&self) -> Result<(GatewayClient, usize, Status)> {
+        let client = self.create_client()?;
+        let (index, status) = client.fetch_best_status()?;
+        ensure!(
+            !self.urls.is_empty()
+                || status.fleet_id == hex::encode(self.read_parameters()?.fleet_id),
+            "the gateway at {} belongs to another fleet than `{}`",
+            client.get_url(index),
+            self.fleet.display()
+        );
+        Ok((client, index, status))
+    }
+
     pub fn read_parameters(&self) -> Result<FleetParameters> {
         read_fleet_parameters(&FleetDirectory::new(&self.fleet).get_manifest_path())
     }
@@ -147,7 +162,7 @@ impl ConnectionArguments {
     }
 }
 
-/// The options of the commands that sign setpoints.
+/// The options of the commands that sign setpoints and stops.
 #[derive(clap::Args)]
 pub struct OperatorArguments {
     #[command(flatten)]
@@ -158,16 +173,12 @@ pub struct OperatorArguments {
 }
 
 impl OperatorArguments {
-    pub fn create_operator(&self) -> Result<(GatewayClient, OperatorClient, FleetParameters)> {
+    pub fn create_operator(&self) -> Result<(OperatorClient, FleetParameters)> {
         let client = self.connection.create_client()?;
         let parameters = self.connection.read_parameters()?;
         let default_path = FleetDirectory::new(&self.connection.fleet).get_operator_key_path();
         let secret = read_secret_key(self.key.as_ref().unwrap_or(&default_path))?;
-        Ok((
-            client.clone(),
-            OperatorClient::new(client, secret, &parameters),
-            parameters,
-        ))
+        Ok((OperatorClient::new(client, secret, &parameters), parameters))
     }
 }
 

@@ -20,18 +20,30 @@ pub struct Arguments {
     /// How long a setpoint stays in force without a newer one
     #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = parse_hold)]
     hold: Duration,
+    /// The largest difference between a command's time tag and the clock
+    #[arg(long, value_name = "DURATION", default_value = "5s", value_parser = parse_hold)]
+    max_command_age: Duration,
+    /// Refuse a command that has not been selected first
+    #[arg(long)]
+    require_select: bool,
+    /// Serve Prometheus metrics at /metrics on this address, without authentication
+    #[arg(long, value_name = "IP:PORT")]
+    metrics: Option<SocketAddr>,
     #[command(flatten)]
     operator: OperatorArguments,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let (client, operator, _) = arguments.operator.create_operator()?;
+    let (operator, _) = arguments.operator.create_operator()?;
     let options = StationOptions {
         listen: arguments.listen,
         common_address: arguments.common_address,
         allowed_peers: arguments.allow_peer,
         hold: arguments.hold,
+        max_command_age: arguments.max_command_age,
+        requires_selection: arguments.require_select,
+        metrics_address: arguments.metrics,
     };
-    run_station(options, client, operator)?;
+    run_station(options, operator)?;
     Ok(ExitCode::SUCCESS)
 }

@@ -31,11 +31,21 @@ impl Write for StandardOutput {
     }
 }
 
-/// Replaces the standard macro, which panics on a broken pipe.
+/// Ends the process with exit code 2 if the line cannot be written, as on a full disk.
+pub fn write_line(line: std::fmt::Arguments) {
+    if let Err(error) = writeln!(StandardOutput, "{line}") {
+        log::error!("cannot write to standard output: {error}");
+        std::process::exit(2);
+    }
+}
+
+/// Replaces the standard macro, which panics if the write fails.
 #[macro_export]
 macro_rules! println {
-    ($($argument:tt)*) => {{
-        use std::io::Write as _;
-        writeln!($crate::output::StandardOutput, $($argument)*).expect("standard output is writable")
-    }};
+    () => {
+        $crate::output::write_line(format_args!(""))
+    };
+    ($($argument:tt)*) => {
+        $crate::output::write_line(format_args!($($argument)*))
+    };
 }

@@ -3,7 +3,7 @@
 
 use ed25519_dalek::Signature;
 use nexbridge_types::keys::SignerKey;
-use nexbridge_types::{FleetTime, GatewaySet, Power, Setpoint, Signed};
+use nexbridge_types::{FleetTime, GatewaySet, Power, Setpoint, Signed, StopOrder, StopState};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -62,14 +62,66 @@ impl From<SetpointRequest> for Signed<Setpoint> {
     }
 }
 
-/// The gateway has forwarded the setpoint, or had already received it from the mesh.
+/// A stop or its release, and the operator's Ed25519 signature over it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct StopRequest {
+    #[serde(with = "hex")]
+    #[schema(value_type = String, pattern = "^[0-9a-fA-F]{32}$")]
+    pub fleet_id: [u8; 16],
+    /// Must exceed the sequence of every earlier stop and release, and for a release also that of
+    /// every setpoint.
+    pub sequence: u64,
+    /// False for a release.
+    pub is_stopped: bool,
+    pub issued_at_ms: u64,
+    #[serde(with = "hex")]
+    #[schema(value_type = String, pattern = "^[0-9a-fA-F]{64}$")]
+    pub operator_key: [u8; 32],
+    #[serde(with = "hex")]
+    #[schema(value_type = String, pattern = "^[0-9a-fA-F]{128}$")]
+    pub signature: [u8; 64],
+}
+
+impl From<&Signed<StopOrder>> for StopRequest {
+    fn from(Signed { value, signature }: &Signed<StopOrder>) -> Self {
+        Self {
+            fleet_id: value.fleet_id,
+            sequence: value.state.sequence,
+            is_stopped: value.state.is_stopped,
+            issued_at_ms: value.issued_at.0,
+            operator_key: value.operator_key.0,
+            signature: signature.to_bytes(),
+        }
+    }
+}
+
+impl From<StopRequest> for Signed<StopOrder> {
+    fn from(request: StopRequest) -> Self {
+        Self {
+            value: StopOrder {
+                fleet_id: request.fleet_id,
+                state: StopState {
+                    sequence: request.sequence,
+                    is_stopped: request.is_stopped,
+                },
+                issued_at: FleetTime(request.issued_at_ms),
+                operator_key: SignerKey(request.operator_key),
+            },
+            signature: Signature::from_bytes(&request.signature),
+        }
+    }
+}
+
+/// The gateway has forwarded the command, or had already received it from the mesh.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Acknowledgement {
     pub gateway: String,
     pub sequence: u64,
     pub fleet_time_ms: u64,
+    /// 0 for a stop or a release, which does not expire.
     pub expires_in_ms: u64,
-    /// Whether the gateway's component has the majority that delivering this setpoint requires.
+    /// Whether the gateway's component has the gateway majority, without which no setpoint is delivered.
     pub holds_command: bool,
 }
 
@@ -86,7 +138,13 @@ pub enum RefusalCode {
     StaleSequence,
     /// `issued_at_ms` is too far from `fleet_time_ms`.
     StaleTime,
+    /// The power is more than ten times the fleet's rating.
+    ExceedsRating,
+    /// The fleet is stopped, and takes no setpoint until the release.
+    Stopped,
     RateLimited,
+    /// The request's body did not arrive in time.
+    Timeout,
     Unavailable,
 }
 
@@ -100,6 +158,19 @@ pub struct Refusal {
     pub highest_sequence: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub fleet_time_ms: Option<u64>,
+}
+
+impl RefusalCode {
+    /// The name in JSON.
+    pub fn get_name(self) -> String {
+        get_variant_name(self)
+    }
+}
+
+/// Returns the JSON string of a variant without fields.
+pub(crate) fn get_variant_name(variant: impl Serialize) -> String {
+    let name = serde_json::json!(variant);
+    name.as_str().expect("the variant has no fields").into()
 }
 
 impl Refusal {
@@ -119,7 +190,8 @@ pub enum BalancingState {
     /// There are no fresh figures, no site is in service, or sites have only just entered service.
     #[default]
     Unknown,
-    /// The batteries do not balance before the first setpoint.
+    /// The batteries do not balance before the first setpoint, nor from a stop until the first
+    /// setpoint after its release.
     Idle,
     Balanced,
     /// Some sites are outside the band and approach it as fast as their power allows.
@@ -132,6 +204,46 @@ pub struct ActiveSetpoint {
     pub sequence: u64,
     pub expires_in_ms: u64,
     pub gateways: Vec<String>,
+}
+
+/// The stop that is in force.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ActiveStop {
+    pub sequence: u64,
+    pub issued_at_ms: u64,
+    /// Hexadecimal.
+    pub operator_key: String,
+}
+
+/// The constant power that the sites in service could deliver for the whole period, as magnitudes with
+/// three significant digits. Each figure is null unless a recent round has summed it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SustainablePower {
+    pub discharge_15_min_w: Option<i64>,
+    pub charge_15_min_w: Option<i64>,
+    pub discharge_60_min_w: Option<i64>,
+    pub charge_60_min_w: Option<i64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct VersionCount {
+    pub version: String,
+    pub site_count: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Severity {
+    /// The fleet does not follow commands, or the gateway cannot tell.
+    Critical,
+    Warning,
+}
+
+/// A condition that needs the operator's attention.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Alarm {
+    pub severity: Severity,
+    pub message: String,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -152,6 +264,7 @@ pub struct SettlementProgress {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Status {
     pub gateway: String,
+    pub gateway_version: String,
     /// Hexadecimal.
     pub fleet_id: String,
     pub fleet_time_ms: u64,
@@ -162,6 +275,9 @@ pub struct Status {
     pub age_s: Option<f64>,
     /// Whether the figures are fresh and this gateway's component has the gateway majority.
     pub holds_command: bool,
+    /// The most severe first.
+    pub alarms: Vec<Alarm>,
+    pub stop: Option<ActiveStop>,
     pub setpoint: Option<ActiveSetpoint>,
     /// The highest sequence that the gateway has seen, expired or not.
     pub highest_sequence: u64,
@@ -169,19 +285,26 @@ pub struct Status {
     pub commanded_w: i64,
     /// Summed metered power of the reachable sites.
     pub delivered_w: Option<i64>,
-    /// `commanded_w` minus `delivered_w`.
+    /// The unclamped command that was in force when `delivered_w` was measured, minus `delivered_w`.
     pub shortfall_w: Option<i64>,
-    /// Whether the shortfall has exceeded 1% of the command, and 0.01% of the fleet's rating, for 10 s.
+    /// Whether the shortfall has exceeded 1% of the command, and the meters' noise, for 10 s.
     pub is_shortfall_persistent: bool,
+    /// The power that flows from some sites into others, as while they balance.
+    pub circulating_w: Option<i64>,
+    /// What the fleet can deliver now, for at least 10 s, with three significant digits.
     pub available_discharge_w: Option<i64>,
     /// A magnitude.
     pub available_charge_w: Option<i64>,
+    pub sustainable: SustainablePower,
     /// Sites in the manifest.
     pub site_count: u32,
     pub total_capacity_wh: i64,
     pub reachable_site_count: Option<u32>,
     pub unreachable_site_count: Option<u32>,
     pub unreachable_capacity_wh: Option<i64>,
+    /// The ratings of the unreachable sites whose batteries may still follow their last setpoint,
+    /// because they have no watchdog or it has not expired. Null until the sites are identified.
+    pub uncontrolled_w: Option<i64>,
     /// Capacity that is reachable but drained or without a working battery.
     pub out_of_service_capacity_wh: Option<i64>,
     pub gateway_count: u32,
@@ -189,6 +312,8 @@ pub struct Status {
     pub balancing: BalancingState,
     pub unbalanced_site_count: Option<u32>,
     pub settlement: SettlementProgress,
+    /// The software of the reachable sites when they were last listed, oldest first.
+    pub versions: Vec<VersionCount>,
 }
 
 impl Status {
@@ -202,16 +327,15 @@ impl Status {
         let get_sequence = |status: &Self| Some(status.setpoint.as_ref()?.sequence);
         let newest = (statuses.iter())
             .filter(|status| !best.holds_command && get_sequence(status) > get_sequence(best))
-            .max_by_key(|status| get_sequence(status))
-            .unwrap_or(best);
-        let status = Self {
-            setpoint: newest.setpoint.clone(),
-            highest_sequence: best.highest_sequence.max(newest.highest_sequence),
-            commanded_w: newest.commanded_w,
-            shortfall_w: (best.delivered_w)
-                .map(|power_w| newest.commanded_w.saturating_sub(power_w)),
-            ..best.clone()
-        };
+            .max_by_key(|status| get_sequence(status));
+        let mut status = best.clone();
+        if let Some(newest) = newest.filter(|_| best.stop.is_none()) {
+            status.setpoint.clone_from(&newest.setpoint);
+            status.highest_sequence = best.highest_sequence.max(newest.highest_sequence);
+            status.commanded_w = newest.commanded_w;
+            status.shortfall_w =
+                (best.delivered_w).map(|power_w| newest.commanded_w.saturating_sub(power_w));
+        }
         Some((index, status))
     }
 }
@@ -233,6 +357,10 @@ pub struct Outage {
     pub cause: OutageCause,
     /// When this gateway first observed the site in this state.
     pub since_ms: u64,
+    /// Until then the unreachable site's battery may follow its last setpoint. The year 9999 means
+    /// that it has no watchdog.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub uncontrolled_until_ms: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -249,7 +377,12 @@ pub struct OutageList {
 #[serde(rename_all = "snake_case")]
 pub enum EventKind {
     GatewayStarted,
+    GatewayUnreachable,
+    GatewayReachable,
+    CertificateLoaded,
     ManifestChanged,
+    Stopped,
+    Released,
     SetpointChanged,
     SetpointExpired,
     FiguresStale,
@@ -275,13 +408,40 @@ pub struct Event {
     pub site_ids: Vec<u32>,
 }
 
-/// Commanded and delivered power at one time.
+/// The means of commanded and delivered power over one step of the history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct PowerSample {
     pub time_ms: u64,
     pub commanded_w: i64,
-    /// Null while the figures were not fresh.
+    /// Null if the gateway had no fresh figures or did not hold the command.
     pub delivered_w: Option<i64>,
+}
+
+/// How well the fleet followed its commands during one hour.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct HourlyScore {
+    /// The start of the hour.
+    pub time_ms: u64,
+    /// 1 minus `deviation_wh` over `commanded_wh`, and at least 0. Null without a command.
+    pub score: Option<f64>,
+    /// The integral of the command's magnitude.
+    pub commanded_wh: i64,
+    /// The integral of the shortfall's magnitude. Without figures, the whole command counts.
+    pub deviation_wh: i64,
+    /// The seconds for which the gateway ran.
+    pub recorded_s: u32,
+    /// Those of them without figures.
+    pub unmeasured_s: u32,
+}
+
+/// A table of the stored history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum HistoryTable {
+    Power,
+    Commands,
+    Events,
+    Scores,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

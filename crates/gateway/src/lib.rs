@@ -6,6 +6,7 @@
 
 pub mod api;
 pub mod client;
+mod http_server;
 pub mod quantity;
 pub mod server;
 pub mod station;

@@ -1,4 +1,4 @@
-//! Power and energy as operators type and read them.
+//! Power, energy and times as operators type and read them.
 
 use nexbridge_types::Power;
 use nexbridge_types::setpoint::MAX_SETPOINT_POWER;
@@ -61,6 +61,21 @@ pub fn format_quantity(value: i64, unit: &str) -> String {
     format!("{} {prefix}{unit}", (value / scale * 1e3).round() / 1e3)
 }
 
+/// Formats milliseconds since the Unix epoch, as in `2027-01-08T03:49:51Z`.
+pub fn format_time(time_ms: u64) -> String {
+    let time = (i64::try_from(time_ms).ok())
+        .and_then(|time_ms| jiff::Timestamp::from_millisecond(time_ms).ok());
+    format!("{:.0}", time.unwrap_or(jiff::Timestamp::MAX))
+}
+
+/// Parses an ISO 8601 date or time into milliseconds since the Unix epoch. Without an offset it is UTC.
+pub fn parse_time(text: &str) -> Result<i64, String> {
+    let parse_as_utc = |_| jiff::tz::Offset::UTC.to_timestamp(text.parse()?);
+    let timestamp = text.parse().or_else(parse_as_utc);
+    (timestamp.map(jiff::Timestamp::as_millisecond))
+        .map_err(|_| "expected a date or time such as 2027-01-31 or 2027-01-31T08:00+01:00".into())
+}
+
 #[cfg(test)]
 mod tests {
     use super::ParsePowerError::*;
@@ -94,6 +109,15 @@ mod tests {
         ] {
             assert_eq!(parse_power(text), Err(expected_error));
         }
+    }
+
+    #[test]
+    fn times_are_utc_unless_they_have_an_offset() {
+        for text in ["2027-01-15", "2027-01-15 00:00", "2027-01-15T01:00+01:00"] {
+            assert_eq!(parse_time(text), Ok(1_799_971_200_000), "{text}");
+        }
+        assert!(parse_time("01/02/2027").is_err());
+        assert_eq!(format_time(1_799_971_200_000), "2027-01-15T00:00:00Z");
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! A gateway's schedule of censuses, and the check of their results.
 
 use crate::census::Census;
-use crate::message::{Query, SiteState, Summary};
+use crate::message::{Query, SiteReport, SiteState, Summary};
 use nexbridge_types::{Energy, FleetParameters, FleetTime, Instant, NodeId, RoundReport};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -23,7 +23,7 @@ pub struct CensusResult {
     pub interval: Option<u64>,
     pub summary: Summary,
     /// Every reachable site, and the offline sites that were drained. `None` means unchanged.
-    pub sites: Option<BTreeMap<NodeId, SiteState>>,
+    pub sites: Option<BTreeMap<NodeId, SiteReport>>,
     /// When the totals first differed from the previous list. `None` for the first list.
     pub changed_at: Option<FleetTime>,
 }
@@ -49,6 +49,10 @@ pub(super) struct Collector {
     newest_start: (Instant, Option<u64>),
     /// The lowest site count of the rounds since then.
     lowest_site_count: u32,
+    /// Whether one of those rounds had fewer sites than its predecessor.
+    has_lost_site: bool,
+    /// What the previous listing collected.
+    collected_sites: BTreeMap<NodeId, SiteReport>,
     fleet_time: FleetTime,
     /// The first of the consecutive rounds that had neither a site nor a fleet time.
     empty_since: Option<Instant>,
@@ -67,6 +71,8 @@ impl Collector {
             listed_digest: None,
             newest_start: (Instant(0), None),
             lowest_site_count: 0,
+            has_lost_site: false,
+            collected_sites: BTreeMap::new(),
             fleet_time: FleetTime(0),
             empty_since: None,
         }
@@ -100,6 +106,7 @@ impl Collector {
             report.reachable_capacity,
             report.in_service_capacity,
         );
+        self.has_lost_site |= report.site_count < self.totals.0;
         let is_sampled = (totals.0, totals.1) != (self.totals.0, self.totals.1)
             || self.outdated_since.is_some()
             || previous_time.0 / SERVICE_SAMPLE_PERIOD_MS
@@ -128,6 +135,7 @@ impl Collector {
             self.listing_cause = self.outdated_since.take();
             self.newest_start = (now, interval);
             self.lowest_site_count = report.site_count;
+            self.has_lost_site = false;
             Query {
                 gateway_index: self.gateway_index,
                 started_at: self.fleet_time,
@@ -163,23 +171,30 @@ impl Collector {
         };
         if census.query.is_listing {
             let mut sites = BTreeMap::new();
-            for (id, state) in std::mem::take(&mut census.entries) {
-                let known_state = sites.entry(id).or_insert(state);
-                *known_state = state.max(*known_state);
+            for (id, report) in std::mem::take(&mut census.entries) {
+                let known_report = sites.entry(id).or_insert(report);
+                *known_report = report.max(*known_report);
             }
             // A crash during the census loses the subtree's entries, and those sites are not down.
             let listed_count = sites
                 .values()
-                .filter(|state| **state != SiteState::OfflineDrained)
+                .filter(|report| report.state != SiteState::OfflineDrained)
                 .count();
             if listed_count < self.lowest_site_count as usize {
                 return;
+            }
+            // Sites that crashed after they were listed can hide such a loss from the count.
+            let previous_sites = std::mem::replace(&mut self.collected_sites, sites.clone());
+            if self.has_lost_site {
+                for (id, report) in previous_sites {
+                    sites.entry(id).or_insert(report);
+                }
             }
             let cause = self.listing_cause.take();
             result.changed_at = self.listed_digest.and(cause).map(|(_, time)| time);
             result.sites = Some(sites);
             self.listed_digest = Some(summary.digest);
-            if listed_count != self.totals.0 as usize {
+            if self.has_lost_site || listed_count != self.totals.0 as usize {
                 self.mark_outdated(now);
             }
         } else if self.listed_digest != Some(summary.digest) {

@@ -1,4 +1,4 @@
-//! Tells gateways which sites are reachable, drained or behind with settlement.
+//! Tells gateways which sites are reachable, drained or behind with settlement, and what they run.
 //!
 //! A gateway takes a *census*: a query floods the mesh, and replies are merged along the flood's
 //! spanning tree (Chang's echo algorithm). A periodic census returns a constant-size summary with
@@ -16,5 +16,5 @@ mod service;
 mod tests;
 
 pub use collector::{CensusHandler, CensusResult};
-pub use message::{SiteState, Summary};
+pub use message::{SiteDetails, SiteReport, SiteState, SoftwareVersion, Summary};
 pub use service::{MembershipService, SiteStateHandle};

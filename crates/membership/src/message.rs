@@ -3,8 +3,8 @@
 use nexbridge_types::{FleetTime, NodeId};
 use serde::{Deserialize, Serialize};
 
-/// An entry takes at most 6 bytes, so a page and its header fit `MAX_MESSAGE_LENGTH`.
-pub(super) const PAGE_ENTRY_COUNT: usize = 175;
+/// An entry takes at most 14 bytes, so a page and its header fit `MAX_MESSAGE_LENGTH`.
+pub(super) const PAGE_ENTRY_COUNT: usize = 75;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum SiteState {
@@ -17,13 +17,50 @@ pub enum SiteState {
     Drained,
 }
 
-pub(super) type Entry = (NodeId, SiteState);
+/// Major, minor and patch number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SoftwareVersion(pub [u8; 3]);
+
+impl SoftwareVersion {
+    pub fn get_current() -> Self {
+        let numbers = [
+            env!("CARGO_PKG_VERSION_MAJOR"),
+            env!("CARGO_PKG_VERSION_MINOR"),
+            env!("CARGO_PKG_VERSION_PATCH"),
+        ];
+        Self(numbers.map(|number| number.parse().expect("version numbers are below 256")))
+    }
+}
+
+impl std::fmt::Display for SoftwareVersion {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let [major, minor, patch] = self.0;
+        write!(formatter, "{major}.{minor}.{patch}")
+    }
+}
+
+/// What a running site says about itself, apart from its state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SiteDetails {
+    pub version: SoftwareVersion,
+    /// The time without writes after which the battery idles. `None` if it keeps its last setpoint.
+    pub watchdog_timeout_s: Option<u16>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SiteReport {
+    pub state: SiteState,
+    /// `None` in a neighbor's report.
+    pub details: Option<SiteDetails>,
+}
+
+pub(super) type Entry = (NodeId, SiteReport);
 
 /// The constant-size aggregate of a set of sites.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {
     pub site_count: u32,
-    /// The wrapping sum of the hashes of the sites' ids and states.
+    /// The wrapping sum of the hashes of the sites' ids and reports.
     pub digest: u64,
     /// Sites that have saved the query's `interval` on all of their links.
     pub saved_site_count: u32,
@@ -56,8 +93,9 @@ impl Summary {
     }
 }
 
-fn hash_entry((id, state): Entry) -> u64 {
-    let hash = blake3::hash(&(u64::from(id.0) << 8 | state as u64).to_le_bytes());
+fn hash_entry(entry: Entry) -> u64 {
+    let bytes = postcard::to_stdvec(&entry).expect("encoding into a Vec is infallible");
+    let hash = blake3::hash(&bytes);
     u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
 }
 

@@ -2,14 +2,15 @@
 
 use crate::census::{CENSUS_TIMEOUT, Census, Outbox};
 use crate::collector::{CensusHandler, Collector};
-use crate::message::{Body, Message, Query, SiteState, Summary};
+use crate::message::{
+    Body, Message, Query, SiteDetails, SiteReport, SiteState, SoftwareVersion, Summary,
+};
 use nexbridge_types::node_id::MAX_GATEWAY_COUNT;
 use nexbridge_types::{
     Channel, FleetParameters, Instant, NodeId, RoundReport, Service, ServiceEvent, ServiceOutput,
 };
 use std::collections::BTreeMap;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 /// A census waits this long for a link that has gone down, which bridges bursts of loss.
@@ -18,27 +19,37 @@ const LINK_DOWN_TIMEOUT: Duration = Duration::from_secs(2);
 const NOTICE_COUNT: u8 = 3;
 const NOTICE_INTERVAL: Duration = Duration::from_millis(200);
 
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 struct SharedSiteState {
-    is_drained: AtomicBool,
-    /// The newest saved interval plus 1, or 0 for none.
-    saved_interval_count: AtomicU64,
+    is_drained: bool,
+    saved_interval: Option<u64>,
+    watchdog_timeout_s: Option<u16>,
 }
 
 /// Sets what a site reports about itself, from any thread.
 #[derive(Clone, Default)]
-pub struct SiteStateHandle(Arc<SharedSiteState>);
+pub struct SiteStateHandle(Arc<Mutex<SharedSiteState>>);
 
 impl SiteStateHandle {
+    fn lock_state(&self) -> MutexGuard<'_, SharedSiteState> {
+        self.0.lock().expect("no holder of the lock panics")
+    }
+
     /// Marks the site as drained for maintenance. Its neighbors remember that while it is offline.
     pub fn set_drained(&self, is_drained: bool) {
-        self.0.is_drained.store(is_drained, Ordering::Relaxed);
+        self.lock_state().is_drained = is_drained;
     }
 
     /// Sets the newest interval that the site has saved on all of its links.
     pub fn set_saved_interval(&self, interval: Option<u64>) {
-        let count = interval.map_or(0, |interval| interval.saturating_add(1));
-        self.0.saved_interval_count.store(count, Ordering::Relaxed);
+        self.lock_state().saved_interval = interval;
+    }
+
+    /// Sets the time without writes after which the battery idles. With `None`, the default, status
+    /// counts the site's rating as power that may still flow while the site is unreachable.
+    pub fn set_watchdog_timeout(&self, timeout: Option<Duration>) {
+        self.lock_state().watchdog_timeout_s =
+            timeout.and_then(|timeout| u16::try_from(timeout.as_millis().div_ceil(1000)).ok());
     }
 }
 
@@ -121,19 +132,23 @@ impl MembershipService {
                 (false, true) => SiteState::InService,
                 (false, false) => SiteState::OutOfService,
             };
-            let saved_interval = self
-                .shared_state
-                .0
-                .saved_interval_count
-                .load(Ordering::Relaxed)
-                .checked_sub(1);
-            summary = Summary::from_site((self.id, state), saved_interval, &query);
-            entries.extend(query.is_listing.then_some((self.id, state)));
+            let shared_state = *self.shared_state.lock_state();
+            let details = Some(SiteDetails {
+                version: SoftwareVersion::get_current(),
+                watchdog_timeout_s: shared_state.watchdog_timeout_s,
+            });
+            let entry = (self.id, SiteReport { state, details });
+            summary = Summary::from_site(entry, shared_state.saved_interval, &query);
+            entries.extend(query.is_listing.then_some(entry));
         }
         let offline_drained_peers = (self.neighbors.iter()).filter(|(_, neighbor)| {
             query.is_listing && neighbor.is_drained && neighbor.down_since.is_some()
         });
-        entries.extend(offline_drained_peers.map(|(peer, _)| (*peer, SiteState::OfflineDrained)));
+        let offline_report = SiteReport {
+            state: SiteState::OfflineDrained,
+            details: None,
+        };
+        entries.extend(offline_drained_peers.map(|(peer, _)| (*peer, offline_report)));
         let mut census = Census::new(query, now + time_to_live, parent, summary, entries);
         census.start(now, iter_connected_peers(&self.neighbors), &mut self.outbox);
         self.censuses.insert(query.gateway_index, census);
@@ -186,7 +201,7 @@ impl MembershipService {
     }
 
     fn queue_notices(&mut self, now: Instant) {
-        let is_drained = self.shared_state.0.is_drained.load(Ordering::Relaxed);
+        let is_drained = self.shared_state.lock_state().is_drained;
         if is_drained != self.is_drained {
             self.is_drained = is_drained;
             self.pending_notices = Some((now, NOTICE_COUNT));

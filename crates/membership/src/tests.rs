@@ -200,7 +200,8 @@ impl Mesh {
         let results = self.results[usize::from(gateway_index)].lock().unwrap();
         results
             .iter()
-            .filter_map(|result| result.sites.clone())
+            .filter_map(|result| result.sites.as_ref())
+            .map(|sites| sites.iter().map(|(id, site)| (*id, site.state)).collect())
             .collect()
     }
 

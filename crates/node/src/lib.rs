@@ -9,9 +9,11 @@ mod runtime;
 mod service_manager;
 mod socket;
 mod state_file;
+mod stop;
 
 pub use clock::{read_clock, read_wall_clock};
 pub use data_directory::lock_data_directory;
 pub use event_loop::{EventLoop, Machine, Peripherals, Socket};
 pub use handle::{QueueError, RuntimeHandle};
 pub use runtime::{Runtime, RuntimeOptions};
+pub use stop::StopHandle;

@@ -4,6 +4,7 @@ use crate::handle::Job;
 use crate::machine::LocalMachine;
 use crate::service_manager::ServiceManager;
 use crate::socket::MeshSocket;
+use crate::stop::{StopHandle, StopService};
 use crate::{EventLoop, Peripherals, RuntimeHandle, read_clock, read_wall_clock};
 use mio::{Events, Interest, Poll, Token, Waker};
 use nexbridge_battery::{BatteryDriver, BlockingDriver, ChargeOffset, DeviceStatus, DriverOptions};
@@ -49,6 +50,7 @@ pub struct Runtime {
     services: Vec<Box<dyn Service>>,
     signals: Signals,
     handle: RuntimeHandle,
+    stop_handle: StopHandle,
     jobs: Receiver<Job>,
     drain_handler: Option<Box<dyn FnOnce()>>,
     /// Set while the site drains before it stops.
@@ -70,7 +72,9 @@ impl Runtime {
         let mut seed = [0; 32];
         getrandom::fill(&mut seed)?;
         let now = read_clock();
-        let mut services: Vec<Box<dyn Service>> = Vec::new();
+        let stop_handle = StopHandle::open(&data_directory);
+        let stop_service = StopService::new(stop_handle.clone(), manifest.parameters.clone());
+        let mut services: Vec<Box<dyn Service>> = vec![Box::new(stop_service)];
         if EventLog::is_enabled() {
             services.push(Box::new(EventLog {
                 id: manifest.member.id,
@@ -106,6 +110,7 @@ impl Runtime {
             services,
             signals,
             handle,
+            stop_handle,
             jobs,
             drain_handler: None,
             drain_deadline: None,
@@ -118,6 +123,10 @@ impl Runtime {
 
     pub fn get_handle(&self) -> RuntimeHandle {
         self.handle.clone()
+    }
+
+    pub fn get_stop_handle(&self) -> StopHandle {
+        self.stop_handle.clone()
     }
 
     /// Makes the first SIGTERM call `handler` and drain the site before the loop ends, so that

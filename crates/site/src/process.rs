@@ -79,9 +79,12 @@ pub fn run_site(options: SiteOptions) -> Result<()> {
     runtime.add_service(Box::new(ledger));
     runtime.add_service(Box::new(membership));
     runtime.add_service(Box::new(observer.clone()));
-    let battery_observer = observer.clone();
+    let (battery_observer, watchdog_state) = (observer.clone(), site_state.clone());
     runtime.set_battery_observer(move |now, node, status| {
         let condition = get_device(node).get_condition(now);
+        if status.problem.is_none() {
+            watchdog_state.set_watchdog_timeout(status.watchdog);
+        }
         let enrolled = &node.get_manifest().member.nameplate;
         battery_observer.update_battery_report(BatteryReport::new(condition, status, enrolled));
     });

@@ -172,10 +172,10 @@ impl Operator {
             let is_held = || {
                 let statuses = self.gateways.fetch_all_statuses().into_iter().flatten();
                 (statuses.filter_map(|status| status.setpoint))
-                    .any(|setpoint| setpoint.sequence >= receipt.setpoint.sequence)
+                    .any(|setpoint| setpoint.sequence >= receipt.sequence)
             };
             if needs_renewal(&receipt, is_held) {
-                submission = self.client.renew_setpoint(SETPOINT_LIFETIME);
+                submission = submission.renew_setpoint(SETPOINT_LIFETIME);
             }
         }
     }

@@ -164,11 +164,11 @@ impl Host {
         }) = self.process.as_mut().filter(|_| !self.is_paused)
         {
             let local_now = clock.read(now);
-            let times = (local_now, self.clock.read(now, time_base).wall_time);
+            let wall_time = self.clock.read(now, time_base).wall_time;
             let reply = (gateway.view).submit_setpoint(
                 local_now,
                 &mut event_loop.node,
-                times,
+                wall_time,
                 setpoint.clone(),
             );
             log::trace!(
@@ -372,12 +372,9 @@ impl Host {
         state.set_saved_interval(saved_interval.map(u64::from));
         if let Role::Gateway(gateway, settlement) = &mut process.role {
             let wall_time = self.clock.read(now, world.time_base).wall_time;
-            gateway.view.synchronize_node(
-                local_now,
-                &process.event_loop.node,
-                local_now,
-                (wall_time, local_now),
-            );
+            gateway
+                .view
+                .synchronize_node(local_now, &process.event_loop.node, wall_time);
             directory.watermark = gateway.view.get_watermark();
             directory.held_checkpoints = settlement.get_snapshot().get_bytes();
         }

@@ -1,59 +1,72 @@
-//! Holds a command by renewing it, so that it expires soon after its client has gone.
+//! Holds a setpoint by renewing it, so that it expires soon after its client has gone.
 
 use super::{OperatorClient, Submission};
-use nexbridge_types::Power;
-use std::time::{Duration, Instant};
+use crate::api::RefusalCode;
+use nexbridge_types::{Instant, Power};
+use std::time::Duration;
 
 const RENEWED_LIFETIME: Duration = Duration::from_secs(10);
 /// Two renewals in a row may fail without the command expiring.
 pub const RENEWAL_INTERVAL: Duration = Duration::from_secs(3);
 
-pub struct Holder {
-    operator: OperatorClient,
-    /// The time of the next renewal and the end of the hold.
-    schedule: Option<(Instant, Instant)>,
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum HoldEnd {
+    Expired,
+    /// By a later command of the same client.
+    Replaced,
+    /// By another client's command.
+    Superseded,
+    Stopped,
 }
 
-impl Holder {
-    pub fn new(operator: OperatorClient) -> Self {
-        Self {
-            operator,
-            schedule: None,
+/// A setpoint that lasts at most 10 s unless [`Hold::renew_until_end`] runs.
+pub struct Hold {
+    pub submission: Submission,
+    ends_at: Instant,
+}
+
+impl OperatorClient {
+    /// Issues `power`, which is to be held for `duration`. It does not block.
+    pub fn start_hold(&self, power: Power, duration: Duration) -> Hold {
+        Hold {
+            ends_at: self.read_clock() + duration,
+            submission: self.submit_setpoint(power, duration.min(RENEWED_LIFETIME)),
         }
     }
+}
 
-    /// Issues `power` and holds it for `duration`, in place of the current command.
-    pub fn hold_power(&mut self, power: Power, duration: Duration) -> Submission {
-        let now = Instant::now();
-        self.schedule = Some((now + RENEWAL_INTERVAL, now + duration));
-        self.operator
-            .submit_setpoint(power, duration.min(RENEWED_LIFETIME))
-    }
-
-    /// Stops renewing, which lets the command expire.
-    pub fn release_power(&mut self) {
-        self.schedule = None;
-    }
-
-    /// The time until `poll_renewal` must be called, or `None` if nothing is held.
-    pub fn poll_timeout(&self) -> Option<Duration> {
-        self.schedule
-            .map(|(renew_at, end)| renew_at.min(end) - Instant::now())
-    }
-
-    /// Renews the command if that is due. The hold ends early if another client has taken over.
-    pub fn poll_renewal(&mut self) -> Option<Submission> {
-        let now = Instant::now();
-        self.schedule
-            .take_if(|(_, end)| now >= *end || self.operator.is_superseded());
-        let (renew_at, end) = self
-            .schedule
-            .as_mut()
-            .filter(|(renew_at, _)| now >= *renew_at)?;
-        *renew_at = now + RENEWAL_INTERVAL;
-        Some(
-            self.operator
-                .renew_setpoint((*end - now).min(RENEWED_LIFETIME)),
-        )
+impl Hold {
+    /// Passes each renewal to `handle_renewal`, which must not block. No renewal is valid beyond the end
+    /// of the hold, on a clock that counts a suspend.
+    pub async fn renew_until_end(self, mut handle_renewal: impl FnMut(Submission)) -> HoldEnd {
+        let (mut newest, mut is_renewal) = (self.submission, false);
+        let operator = newest.operator.clone();
+        loop {
+            let receipt = newest.receive_receipt().await;
+            if receipt.has_refusal(RefusalCode::Stopped) {
+                return HoldEnd::Stopped;
+            }
+            let is_replaced = || operator.lock_issuer().oldest_held_command > newest.command_number;
+            if receipt.has_refusal(RefusalCode::StaleSequence) && !receipt.is_delivered() {
+                return if newest.is_newest() {
+                    HoldEnd::Superseded
+                } else {
+                    HoldEnd::Replaced
+                };
+            }
+            if is_renewal {
+                handle_renewal(newest.clone());
+            }
+            let wake_at = self.ends_at.min(newest.submitted_at + RENEWAL_INTERVAL);
+            tokio::time::sleep(wake_at - operator.read_clock()).await;
+            let now = operator.read_clock();
+            if is_replaced() {
+                return HoldEnd::Replaced;
+            } else if now >= self.ends_at {
+                return HoldEnd::Expired;
+            }
+            newest = newest.renew_until(self.ends_at.min(now + RENEWED_LIFETIME));
+            is_renewal = true;
+        }
     }
 }

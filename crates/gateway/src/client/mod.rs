@@ -1,23 +1,31 @@
 //! Blocking clients of the HTTP API. Do not call them from an asynchronous task.
 
-pub(crate) mod clock;
 mod hold;
+mod issuer;
 mod operator;
+mod receipt;
+#[cfg(test)]
+mod tests;
 
-pub use hold::{Holder, RENEWAL_INTERVAL};
-pub use operator::{OperatorClient, Receipt, Submission};
+pub use hold::{Hold, HoldEnd, RENEWAL_INTERVAL};
+pub use operator::{OperatorClient, Submission};
+pub use receipt::{Outcome, Receipt};
 
-use crate::api::{Event, ManifestReceipt, OutageList, Refusal, Status};
+use crate::api::{
+    Event, HistoryTable, ManifestReceipt, OutageList, Refusal, Status, get_variant_name,
+};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use reqwest::{Certificate, Method, RequestBuilder, Url};
 use serde::de::DeserializeOwned;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::runtime::Runtime;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 const MANIFEST_UPDATE_TIMEOUT: Duration = Duration::from_secs(30);
+const EXPORT_TIMEOUT: Duration = Duration::from_secs(3_600);
 
 #[derive(Clone, Default)]
 pub struct ClientOptions {
@@ -32,6 +40,10 @@ pub struct ClientOptions {
 pub enum ClientError {
     #[error("{0}")]
     InvalidOptions(String),
+    /// The request was never sent.
+    #[error("cannot connect: {0}")]
+    Unreachable(String),
+    /// The gateway may have acted on the request.
     #[error("no answer: {0}")]
     Transport(String),
     #[error("refused: {0}")]
@@ -48,7 +60,11 @@ fn describe_root_cause(error: &(dyn std::error::Error + 'static)) -> String {
 
 impl From<reqwest::Error> for ClientError {
     fn from(error: reqwest::Error) -> Self {
-        Self::Transport(describe_root_cause(&error))
+        if error.is_connect() {
+            Self::Unreachable(describe_root_cause(&error))
+        } else {
+            Self::Transport(describe_root_cause(&error))
+        }
     }
 }
 
@@ -79,10 +95,14 @@ impl Endpoint {
 }
 
 async fn send_request<T: DeserializeOwned>(request: RequestBuilder) -> Result<T, ClientError> {
+    Ok(fetch_response(request).await?.json().await?)
+}
+
+async fn fetch_response(request: RequestBuilder) -> Result<reqwest::Response, ClientError> {
     let response = request.send().await?;
     let status = response.status();
     if status.is_success() {
-        return Ok(response.json().await?);
+        return Ok(response);
     }
     Err(response.json().await.map_or_else(
         |_| ClientError::Transport(format!("HTTP status {status}")),
@@ -161,6 +181,11 @@ impl GatewayClient {
         })
     }
 
+    /// The runtime of the client's requests, on which a hold or a station can run too.
+    pub fn get_runtime(&self) -> &tokio::runtime::Handle {
+        self.runtime.handle()
+    }
+
     pub fn get_gateway_count(&self) -> usize {
         self.endpoints.len()
     }
@@ -183,28 +208,30 @@ impl GatewayClient {
     /// Returns the index and status of the first gateway that answers and holds the command. If
     /// none does, it returns the choice of [`Status::select_best`].
     pub fn fetch_best_status(&self) -> Result<(usize, Status), ClientError> {
-        self.runtime.block_on(async {
-            // Spawned requests outlive this call, which keeps their connections in the pool.
-            let mut replies: FuturesUnordered<_> = (self.endpoints.iter().cloned().enumerate())
-                .map(|(index, endpoint)| {
-                    tokio::spawn(async move {
-                        (index, endpoint.fetch_json::<Status>("v1/status").await)
-                    })
-                })
-                .collect();
-            let (mut statuses, mut failures) = (Vec::new(), Vec::new());
-            while let Some(Ok((index, reply))) = replies.next().await {
-                match reply {
-                    Ok(status) if status.holds_command => return Ok((index, status)),
-                    Ok(status) => statuses.push((index, status)),
-                    Err(error) => failures.push(format!("{} ({error})", self.get_url(index))),
-                }
+        self.runtime.block_on(self.request_best_status())
+    }
+
+    pub(crate) async fn request_best_status(&self) -> Result<(usize, Status), ClientError> {
+        // Spawned requests outlive this call, which keeps their connections in the pool.
+        let mut replies: FuturesUnordered<_> = (self.endpoints.iter().cloned().enumerate())
+            .map(|(index, endpoint)| {
+                tokio::spawn(
+                    async move { (index, endpoint.fetch_json::<Status>("v1/status").await) },
+                )
+            })
+            .collect();
+        let (mut statuses, mut failures) = (Vec::new(), Vec::new());
+        while let Some(Ok((index, reply))) = replies.next().await {
+            match reply {
+                Ok(status) if status.holds_command => return Ok((index, status)),
+                Ok(status) => statuses.push((index, status)),
+                Err(error) => failures.push(format!("{} ({error})", self.get_url(index))),
             }
-            let (indexes, statuses): (Vec<_>, Vec<_>) = statuses.into_iter().unzip();
-            Status::select_best(&statuses)
-                .map(|(position, status)| (indexes[position], status))
-                .ok_or_else(|| ClientError::NoGateway(failures.join(", ")))
-        })
+        }
+        let (indexes, statuses): (Vec<_>, Vec<_>) = statuses.into_iter().unzip();
+        Status::select_best(&statuses)
+            .map(|(position, status)| (indexes[position], status))
+            .ok_or_else(|| ClientError::NoGateway(failures.join(", ")))
     }
 
     pub fn fetch_outages(&self, gateway_index: usize) -> Result<OutageList, ClientError> {
@@ -221,6 +248,26 @@ impl GatewayClient {
         let path = format!("v1/events/history?limit={limit}");
         self.runtime
             .block_on(self.endpoints[gateway_index].fetch_json(&path))
+    }
+
+    /// Writes the rows of `table` whose times are in `range_ms` as CSV.
+    pub fn export_history(
+        &self,
+        gateway_index: usize,
+        table: HistoryTable,
+        range_ms: Range<i64>,
+        output: &mut impl std::io::Write,
+    ) -> anyhow::Result<()> {
+        let (table, Range { start, end }) = (get_variant_name(table), range_ms);
+        let path = format!("v1/history.csv?table={table}&from_ms={start}&to_ms={end}");
+        let request = self.endpoints[gateway_index].build_request(Method::GET, &path);
+        self.runtime.block_on(async {
+            let mut response = fetch_response(request.timeout(EXPORT_TIMEOUT)).await?;
+            while let Some(chunk) = response.chunk().await.map_err(ClientError::from)? {
+                output.write_all(&chunk)?;
+            }
+            Ok(output.flush()?)
+        })
     }
 
     /// Submits an encoded manifest update and returns the newest revision that the gateway has stored.

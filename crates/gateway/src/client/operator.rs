@@ -1,287 +1,302 @@
-//! Signs setpoints and sends each to all gateways in parallel.
+//! The command path: signs a command and sends it to all gateways in parallel. `nexbridge setpoint`,
+//! `nexbridge stop` and the IEC 104 station all use it. See `journal/command-path.md`.
+//!
+//! Each command is a task of its own, so none waits for an earlier one.
 
-use super::clock::{ClockSample, read_wall_clock};
-use super::{ClientError, Endpoint, GatewayClient, send_request};
-use crate::api::{Acknowledgement, RefusalCode, SetpointRequest};
+use super::issuer::{Command, Issuer, SignedRequest};
+use super::{ClientError, Endpoint, GatewayClient, Receipt, send_request};
+use crate::api::{Acknowledgement, RefusalCode};
+use crate::view::MAX_COMMAND_AGE;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use nexbridge_types::{FleetParameters, FleetTime, GatewaySet, Power, SecretKey, Setpoint, Signed};
-use reqwest::Method;
+use nexbridge_types::{FleetParameters, GatewaySet, Instant, Power, SecretKey};
+use reqwest::{Method, header};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use tokio::sync::watch;
 
-/// A command advances the sequence by at least this and a renewal by 1, so that the renewals of a
-/// superseded client never overtake a newer command.
-const COMMAND_SEQUENCE_STRIDE: u64 = 1_000_000;
-/// The first attempt, and one correction each for the sequence and the clock.
-const MAX_ATTEMPT_COUNT: usize = 3;
-/// A setpoint is signed again if the gateways' clocks turn out to differ from it by more than this.
-const MAX_CLOCK_ERROR_MS: u64 = 250;
+/// After this time no gateway accepts the request, even with a clock that is slightly behind.
+const COMMAND_TIMEOUT: Duration = MAX_COMMAND_AGE.saturating_add(Duration::from_millis(500));
+const MAX_RETRY_COUNT: u32 = 6;
+const RATE_LIMIT_DELAY: Duration = Duration::from_millis(10);
 const REPLY_WINDOW: Duration = Duration::from_millis(300);
 
-/// The gateways' answers to one setpoint.
-#[derive(Clone, Debug)]
-pub struct Receipt {
-    pub setpoint: Setpoint,
-    /// In the order of `ClientOptions::urls`. `None` while a gateway has not answered.
-    pub replies: Vec<Option<Result<Acknowledgement, ClientError>>>,
-    pub is_renewal: bool,
-}
-
-impl Receipt {
-    pub fn iter_acknowledgements(&self) -> impl Iterator<Item = &Acknowledgement> {
-        self.replies.iter().flatten().flatten()
-    }
-
-    pub fn is_acknowledged(&self) -> bool {
-        self.iter_acknowledgements().next().is_some()
-    }
-
-    /// Names the gateways that have acknowledged the setpoint, and why the others have not.
-    pub fn describe_replies(&self, client: &GatewayClient) -> String {
-        let names: Vec<_> = self
-            .iter_acknowledgements()
-            .map(|reply| reply.gateway.as_str())
-            .collect();
-        let mut parts = vec![match (self.is_delivered(), self.is_acknowledged()) {
-            (true, _) => format!("acknowledged by {}", names.join(", ")),
-            (false, true) => format!(
-                "acknowledged by {}, but NOT DELIVERED for lack of a gateway majority",
-                names.join(", ")
-            ),
-            (false, false) => "NOT ACKNOWLEDGED".into(),
-        }];
-        for (index, reply) in self.replies.iter().enumerate() {
-            match reply {
-                Some(Ok(_)) => {}
-                Some(Err(error)) => parts.push(format!("{} {error}", client.get_url(index))),
-                None => parts.push(format!("{} no answer yet", client.get_url(index))),
-            }
-        }
-        parts.join("; ")
-    }
-
-    /// Whether a gateway whose component holds the command has acknowledged the setpoint.
-    pub fn is_delivered(&self) -> bool {
-        self.iter_acknowledgements()
-            .any(|acknowledgement| acknowledgement.holds_command)
-    }
-}
-
-/// A setpoint in flight. Dropping it does not cancel the requests.
+/// A command in flight. Dropping it does not cancel the requests.
+#[derive(Clone)]
 pub struct Submission {
+    pub(super) operator: OperatorClient,
+    pub(super) command: Command,
+    /// A renewal has the number of its command.
+    pub(super) command_number: u64,
+    pub(super) submitted_at: Instant,
     receipts: watch::Receiver<Receipt>,
-    submitted_at: Instant,
-    client: GatewayClient,
 }
 
 impl Submission {
-    /// Blocks until the setpoint is delivered, or every gateway has answered or timed out.
-    pub fn wait_for_delivery(&mut self) -> Receipt {
+    /// Resolves once the command is delivered, or every gateway has answered or timed out.
+    pub async fn receive_receipt(&mut self) -> Receipt {
         // An error means that the sending task has finished, so the receipt is final.
-        drop(
-            self.client
-                .runtime
-                .block_on(self.receipts.wait_for(Receipt::is_delivered)),
-        );
+        drop(self.receipts.wait_for(Receipt::is_delivered).await);
         self.receipts.borrow().clone()
     }
 
-    /// Like `wait_for_delivery`, and also waits for the other gateways until 300 ms after the submission.
+    /// Blocks like `receive_receipt`, and also waits for the other gateways until 300 ms after the submission.
     pub fn wait_for_replies(&mut self) -> Receipt {
-        self.wait_for_delivery();
-        let deadline = (self.submitted_at + REPLY_WINDOW).into();
-        let all_replies = async {
-            drop(tokio::time::timeout_at(deadline, self.receipts.wait_for(|_| false)).await)
-        };
-        self.client.runtime.block_on(all_replies);
+        let runtime = self.operator.client.runtime.clone();
+        runtime.block_on(async {
+            self.receive_receipt().await;
+            let window = self.submitted_at + REPLY_WINDOW - self.operator.read_clock();
+            drop(tokio::time::timeout(window, self.receipts.wait_for(|_| false)).await);
+        });
         self.receipts.borrow().clone()
     }
-}
 
-struct Issuer {
-    secret: SecretKey,
-    /// The newest setpoint that this client has signed.
-    newest: Setpoint,
-    /// The highest sequence that any gateway has reported.
-    highest_sequence: u64,
-    gateway_clocks: Vec<Option<ClockSample>>,
-}
-
-impl Issuer {
-    /// The median of the gateways' clocks, or the local wall clock before the first answer.
-    fn estimate_fleet_time(&self) -> FleetTime {
-        let mut times: Vec<_> = self
-            .gateway_clocks
-            .iter()
-            .flatten()
-            .map(ClockSample::get_time)
-            .collect();
-        times.sort();
-        (times.get(times.len() / 2).copied())
-            .unwrap_or_else(|| ClockSample::from_wall_clock().get_time())
+    /// Whether its client has issued no command since.
+    pub fn is_newest(&self) -> bool {
+        self.operator.lock_issuer().command_count == self.command_number
     }
 
-    fn sign_next(&mut self, is_renewal: bool) -> Signed<Setpoint> {
-        self.newest.sequence = if is_renewal {
-            self.newest.sequence.saturating_add(1)
-        } else {
-            // The fraction of the second separates two clients that correct at the same time.
-            let wall_time = read_wall_clock();
-            (self.newest.sequence.max(self.highest_sequence))
-                .saturating_add(COMMAND_SEQUENCE_STRIDE + u64::from(wall_time.subsec_micros()))
-                .max(wall_time.as_micros() as u64)
-        };
-        self.newest.issued_at = self.estimate_fleet_time();
-        Signed::new(self.newest.clone(), &self.secret)
+    /// Makes the setpoint valid for `lifetime` from now. The gateways refuse that once any client has
+    /// issued a newer command.
+    ///
+    /// # Panics
+    /// If the command is not a setpoint.
+    pub fn renew_setpoint(&self, lifetime: Duration) -> Self {
+        self.renew_until(self.operator.read_clock() + lifetime)
     }
 
-    /// Learns the gateway's clock and sequence from `reply`, and returns whether `sent` must be
-    /// signed again.
-    fn handle_reply(
-        &mut self,
-        gateway_index: usize,
-        reply: &Result<Acknowledgement, ClientError>,
-        sent: &Setpoint,
-        is_renewal: bool,
-    ) -> bool {
-        let (time_ms, sequence, code) = match reply {
-            Ok(acknowledgement) => (Some(acknowledgement.fleet_time_ms), None, None),
-            Err(ClientError::Refused(refusal)) => (
-                refusal.fleet_time_ms,
-                refusal.highest_sequence,
-                Some(refusal.code),
-            ),
-            Err(_) => return false,
+    pub(super) fn renew_until(&self, expires_at: Instant) -> Self {
+        let Command::Setpoint { power, .. } = self.command else {
+            panic!("{:?} does not expire", self.command);
         };
-        if let Some(time_ms) = time_ms {
-            self.gateway_clocks[gateway_index] = Some(ClockSample::new(FleetTime(time_ms)));
-        }
-        self.highest_sequence = self.highest_sequence.max(sequence.unwrap_or(0));
-        let is_correctable = match code {
-            Some(RefusalCode::StaleSequence) => !is_renewal,
-            Some(RefusalCode::StaleTime) => {
-                self.estimate_fleet_time().0.abs_diff(sent.issued_at.0) > MAX_CLOCK_ERROR_MS
-            }
-            _ => false,
-        };
-        is_correctable && sent.sequence == self.newest.sequence
+        let command = Command::Setpoint { power, expires_at };
+        self.operator.start_submission(command, Some(self))
     }
 }
 
-/// Issues setpoints. It keeps no file: the sequence starts from the wall clock, and a refusal
-/// corrects both the sequence and the clock. Clones share the sequence.
+/// Issues commands. Clones share the sequence.
 #[derive(Clone)]
 pub struct OperatorClient {
-    client: GatewayClient,
+    pub(super) client: GatewayClient,
     issuer: Arc<Mutex<Issuer>>,
-}
-
-fn lock_issuer(issuer: &Mutex<Issuer>) -> MutexGuard<'_, Issuer> {
-    issuer.lock().expect("no holder of the issuer lock panics")
+    source: Arc<str>,
+    /// It must count a suspend.
+    pub(super) clock: fn() -> Instant,
 }
 
 impl OperatorClient {
     pub fn new(client: GatewayClient, secret: SecretKey, parameters: &FleetParameters) -> Self {
-        let issuer = Issuer {
-            newest: Setpoint {
-                fleet_id: parameters.fleet_id,
-                sequence: 0,
-                power: Power::ZERO,
-                issued_at: FleetTime(0),
-                lifetime_ms: 0,
-                gateways: parameters.gateways,
-                operator_key: secret.derive_public_keys().signing,
-            },
-            secret,
-            highest_sequence: 0,
-            gateway_clocks: vec![None; client.endpoints.len()],
-        };
+        let issuer = Issuer::new(secret, parameters, client.endpoints.len());
         Self {
             client,
             issuer: Arc::new(Mutex::new(issuer)),
+            source: "nexbridge".into(),
+            clock: nexbridge_node::read_clock,
         }
+    }
+
+    /// Returns a clone whose commands name `source` in the gateways' command logs.
+    pub fn with_source(&self, source: &str) -> Self {
+        Self {
+            source: source.escape_default().to_string().into(),
+            ..self.clone()
+        }
+    }
+
+    pub fn get_client(&self) -> &GatewayClient {
+        &self.client
     }
 
     /// Names the gateways whose majority delivers later setpoints. The default is all of them.
     pub fn set_gateways(&self, gateways: GatewaySet) {
-        lock_issuer(&self.issuer).newest.gateways = gateways;
+        self.lock_issuer().gateways = gateways;
     }
 
-    /// Issues a new command, which supersedes every earlier one. It does not block.
+    /// Issues a setpoint, which supersedes every earlier one. It does not block.
     pub fn submit_setpoint(&self, power: Power, lifetime: Duration) -> Submission {
-        self.start_submission(Some(power), lifetime)
+        let expires_at = self.read_clock() + lifetime;
+        self.start_submission(Command::Setpoint { power, expires_at }, None)
     }
 
-    /// Extends this client's newest command, unless another client has superseded it.
-    pub fn renew_setpoint(&self, lifetime: Duration) -> Submission {
-        self.start_submission(None, lifetime)
+    /// Idles every battery, and makes the gateways refuse setpoints until the release.
+    pub fn submit_stop(&self) -> Submission {
+        self.start_submission(Command::Stop, None)
     }
 
-    /// Whether a gateway has reported a newer setpoint of another client.
-    pub fn is_superseded(&self) -> bool {
-        let issuer = lock_issuer(&self.issuer);
-        issuer.highest_sequence > issuer.newest.sequence
+    pub fn submit_release(&self) -> Submission {
+        self.start_submission(Command::Release, None)
     }
 
-    fn start_submission(&self, new_power: Option<Power>, lifetime: Duration) -> Submission {
-        let is_renewal = new_power.is_none();
-        let signed = {
-            let mut issuer = lock_issuer(&self.issuer);
-            issuer.newest.power = new_power.unwrap_or(issuer.newest.power);
-            issuer.newest.lifetime_ms = lifetime.as_millis().try_into().unwrap_or(u32::MAX);
-            issuer.sign_next(is_renewal)
+    pub(super) fn read_clock(&self) -> Instant {
+        (self.clock)()
+    }
+
+    pub(super) fn lock_issuer(&self) -> MutexGuard<'_, Issuer> {
+        (self.issuer.lock()).expect("no holder of the issuer lock panics")
+    }
+
+    fn start_submission(&self, command: Command, renewed: Option<&Submission>) -> Submission {
+        let now = self.read_clock();
+        let mut issuer = self.lock_issuer();
+        let (command_number, sequence) = match renewed {
+            Some(renewed) => (
+                renewed.command_number,
+                renewed.receipts.borrow().sequence.saturating_add(1),
+            ),
+            None => {
+                issuer.command_count += 1;
+                (issuer.command_count, issuer.allocate_sequence(0))
+            }
         };
-        let endpoints = self.client.endpoints.clone();
-        let (sender, receipts) = watch::channel(build_receipt(&signed, &endpoints, is_renewal));
-        let task =
-            send_with_corrections(endpoints, self.issuer.clone(), signed, is_renewal, sender);
-        self.client.runtime.spawn(task);
-        Submission {
+        let request = issuer.sign_command(now, command, sequence);
+        drop(issuer);
+        let (sender, receipts) = watch::channel(Receipt {
+            sequence,
+            replies: vec![None; self.client.endpoints.len()],
+            has_unresolved_attempt: false,
+        });
+        let submission = Submission {
+            operator: self.clone(),
+            command,
+            command_number,
+            submitted_at: now,
             receipts,
-            submitted_at: Instant::now(),
-            client: self.client.clone(),
-        }
+        };
+        let transmission = Transmission {
+            endpoints: self.client.endpoints.clone(),
+            issuer: self.issuer.clone(),
+            source: self.source.clone(),
+            clock: self.clock,
+            command,
+            command_number,
+            is_renewal: renewed.is_some(),
+            retry_deadline: now + MAX_COMMAND_AGE,
+            receipts: sender,
+        };
+        self.client.runtime.spawn(transmission.run(request));
+        submission
     }
 }
 
-fn build_receipt(signed: &Signed<Setpoint>, endpoints: &[Endpoint], is_renewal: bool) -> Receipt {
-    Receipt {
-        setpoint: signed.value.clone(),
-        replies: vec![None; endpoints.len()],
-        is_renewal,
-    }
-}
-
-async fn send_with_corrections(
+/// The task that sends one command. It holds no reference to the runtime that runs it.
+struct Transmission {
     endpoints: Arc<[Endpoint]>,
     issuer: Arc<Mutex<Issuer>>,
-    mut signed: Signed<Setpoint>,
+    source: Arc<str>,
+    clock: fn() -> Instant,
+    command: Command,
+    command_number: u64,
     is_renewal: bool,
+    retry_deadline: Instant,
     receipts: watch::Sender<Receipt>,
-) {
-    'attempts: for attempt in 1..=MAX_ATTEMPT_COUNT {
-        let body = SetpointRequest::from(&signed);
-        let mut replies: FuturesUnordered<_> = (endpoints.iter().enumerate())
-            .map(|(index, endpoint)| {
-                let request = endpoint
-                    .build_request(Method::POST, "v1/setpoints")
-                    .json(&body);
-                async move { (index, send_request(request).await) }
-            })
+}
+
+impl Transmission {
+    fn lock_issuer(&self) -> MutexGuard<'_, Issuer> {
+        (self.issuer.lock()).expect("no holder of the issuer lock panics")
+    }
+
+    async fn run(self, mut request: SignedRequest) {
+        let mut retry_count = 0;
+        while let Some(code) = self.send_attempt(&request, retry_count).await {
+            if code == RefusalCode::RateLimited {
+                tokio::time::sleep(RATE_LIMIT_DELAY).await;
+            }
+            retry_count += 1;
+            let Some(corrected) = self.sign_again(&request, retry_count) else {
+                break;
+            };
+            request = corrected;
+        }
+        // A mistyped power leaves the previous command in force.
+        if !self
+            .receipts
+            .borrow()
+            .has_refusal(RefusalCode::ExceedsRating)
+        {
+            self.end_earlier_holds();
+        }
+    }
+
+    /// Collects the replies. Returns early with the code of a refusal that calls for another attempt.
+    async fn send_attempt(&self, request: &SignedRequest, retry_count: u32) -> Option<RefusalCode> {
+        let mut replies: FuturesUnordered<_> = (self.endpoints.iter().enumerate())
+            .map(async |(index, endpoint)| (index, self.post_request(endpoint, request).await))
             .collect();
         while let Some((index, reply)) = replies.next().await {
-            let mut issuer = lock_issuer(&issuer);
-            if issuer.handle_reply(index, &reply, &signed.value, is_renewal)
-                && attempt < MAX_ATTEMPT_COUNT
-            {
-                signed = issuer.sign_next(is_renewal);
-                receipts.send_replace(build_receipt(&signed, &endpoints, is_renewal));
-                continue 'attempts;
+            let now = (self.clock)();
+            let code = self.lock_issuer().handle_reply(now, index, &reply, request);
+            if reply.is_ok() {
+                self.end_earlier_holds();
             }
-            receipts.send_modify(|receipt| receipt.replies[index] = Some(reply));
+            let code = code.filter(|code| {
+                retry_count < MAX_RETRY_COUNT
+                    && !(self.is_renewal && *code == RefusalCode::StaleSequence)
+                    && self.may_retry(now, &self.lock_issuer())
+            });
+            (self.receipts).send_modify(|receipt| receipt.replies[index] = Some(reply));
+            if code.is_some() {
+                return code;
+            }
         }
-        return;
+        None
+    }
+
+    /// Another attempt has a higher sequence, with which it could overtake a newer command. A stop
+    /// cannot, because only a release supersedes it.
+    fn may_retry(&self, now: Instant, issuer: &Issuer) -> bool {
+        let is_newest =
+            self.command_number == issuer.command_count || matches!(self.command, Command::Stop);
+        now < self.retry_deadline
+            && (is_newest || self.is_renewal)
+            && !self.receipts.borrow().is_delivered()
+    }
+
+    fn sign_again(&self, previous: &SignedRequest, retry_count: u32) -> Option<SignedRequest> {
+        let (now, mut issuer) = ((self.clock)(), self.lock_issuer());
+        if !self.may_retry(now, &issuer) {
+            return None;
+        }
+        let sequence = if self.is_renewal {
+            previous.sequence.saturating_add(1)
+        } else {
+            issuer.allocate_sequence(retry_count)
+        };
+        self.receipts.send_modify(|receipt| {
+            receipt.has_unresolved_attempt = receipt.get_outcome() != super::Outcome::Refused;
+            receipt.sequence = sequence;
+            receipt.replies.fill(None);
+        });
+        Some(issuer.sign_command(now, self.command, sequence))
+    }
+
+    fn end_earlier_holds(&self) {
+        let mut issuer = self.lock_issuer();
+        issuer.oldest_held_command = issuer.oldest_held_command.max(self.command_number);
+    }
+
+    /// A gateway may close an idle connection while a request is on its way, so a broken request is
+    /// repeated once. Repeating is harmless.
+    async fn post_request(
+        &self,
+        endpoint: &Endpoint,
+        request: &SignedRequest,
+    ) -> Result<Acknowledgement, ClientError> {
+        let send = || {
+            let builder = (endpoint.build_request(Method::POST, request.path))
+                .header(header::CONTENT_TYPE, "application/json")
+                .header(header::USER_AGENT, &*self.source)
+                .timeout(COMMAND_TIMEOUT);
+            send_request(builder.body(request.body.clone()))
+        };
+        let send_twice = async {
+            match send().await {
+                // The first request may have been accepted, so only an acknowledgement resolves it.
+                Err(error @ ClientError::Transport(_)) => send().await.or(Err(error)),
+                reply => reply,
+            }
+        };
+        let reply = tokio::time::timeout(COMMAND_TIMEOUT, send_twice).await;
+        reply.unwrap_or_else(|_| Err(ClientError::Transport("operation timed out".into())))
     }
 }

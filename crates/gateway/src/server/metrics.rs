@@ -3,8 +3,8 @@
 use crate::api::{BalancingState, RefusalCode, Status};
 use nexbridge_protocol::Counters;
 use prometheus::{
-    Gauge, Histogram, HistogramOpts, IntCounter, IntCounterVec, Opts, Registry, Result,
-    TextEncoder, exponential_buckets,
+    Gauge, Histogram, HistogramOpts, IntCounter, IntCounterVec, IntGaugeVec, Opts, Registry,
+    Result, TextEncoder, exponential_buckets,
 };
 use std::time::Duration;
 
@@ -46,16 +46,35 @@ impl RequestMetrics {
     }
 
     fn get_outcome_counter(&self, refusal_code: Option<RefusalCode>) -> IntCounter {
-        let code = serde_json::json!(refusal_code);
-        self.outcomes
-            .with_label_values(&[code.as_str().unwrap_or("accepted")])
+        let outcome = refusal_code.map_or("accepted".into(), RefusalCode::get_name);
+        self.outcomes.with_label_values(&[outcome])
     }
 
-    pub fn encode(&self, status: &Status, counters: &Counters) -> Result<String> {
+    pub fn encode(
+        &self,
+        status: &Status,
+        counters: &Counters,
+        certificate_expiry_ms: Option<u64>,
+    ) -> Result<String> {
         let registry = Registry::new_custom(Some("nexbridge".into()), None)?;
         registry.register(Box::new(self.outcomes.clone()))?;
         registry.register(Box::new(self.durations.clone()))?;
-        for (name, help, value) in list_gauges(status) {
+        let versions = IntGaugeVec::new(
+            Opts::new("sites_by_version", "Reachable sites by software version"),
+            &["version"],
+        )?;
+        for count in &status.versions {
+            versions
+                .with_label_values(&[&count.version])
+                .set(count.site_count.into());
+        }
+        registry.register(Box::new(versions))?;
+        let certificate_gauge = (
+            "tls_certificate_expiry_timestamp_seconds",
+            "When the TLS certificate in use expires",
+            certificate_expiry_ms.map(|time_ms| (time_ms / 1000) as f64),
+        );
+        for (name, help, value) in list_gauges(status).into_iter().chain([certificate_gauge]) {
             if let Some(value) = value {
                 let gauge = Gauge::new(name, help)?;
                 gauge.set(value);
@@ -115,7 +134,7 @@ fn list_gauges(status: &Status) -> Vec<(&'static str, &'static str, Option<f64>)
         ),
         (
             "shortfall_watts",
-            "Commanded minus delivered power",
+            "The command at the time of the measurement minus delivered power",
             from_power(status.shortfall_w),
         ),
         (
@@ -132,6 +151,41 @@ fn list_gauges(status: &Status) -> Vec<(&'static str, &'static str, Option<f64>)
             "available_charge_watts",
             "Highest deliverable charge power",
             from_power(status.available_charge_w),
+        ),
+        (
+            "stopped",
+            "1 from a stop until its release",
+            from_flag(status.stop.is_some()),
+        ),
+        (
+            "circulating_power_watts",
+            "Power that flows from some sites into others",
+            from_power(status.circulating_w),
+        ),
+        (
+            "uncontrolled_power_watts",
+            "Power that may still flow at unreachable sites",
+            from_power(status.uncontrolled_w),
+        ),
+        (
+            "sustainable_quarter_hour_discharge_watts",
+            "Discharge power that the fleet can sustain for 15 minutes",
+            from_power(status.sustainable.discharge_15_min_w),
+        ),
+        (
+            "sustainable_quarter_hour_charge_watts",
+            "Charge power that the fleet can sustain for 15 minutes",
+            from_power(status.sustainable.charge_15_min_w),
+        ),
+        (
+            "sustainable_full_hour_discharge_watts",
+            "Discharge power that the fleet can sustain for 60 minutes",
+            from_power(status.sustainable.discharge_60_min_w),
+        ),
+        (
+            "sustainable_full_hour_charge_watts",
+            "Charge power that the fleet can sustain for 60 minutes",
+            from_power(status.sustainable.charge_60_min_w),
         ),
         (
             "sites",

@@ -1,26 +1,31 @@
 //! The gateway process: the mesh node on the calling thread, HTTP on a second and storage on a third.
 
 mod access;
+mod commands;
 mod dashboard;
+mod history;
 mod listener;
 mod metrics;
 mod monitor;
 mod routes;
 mod state;
 mod storage;
+mod tls;
+mod writer;
 
 pub use access::read_access_token;
-pub use listener::{HttpOptions, TlsFiles};
+pub use listener::HttpOptions;
 pub use storage::URL_FILE_NAME;
+pub use tls::TlsFiles;
 
 use crate::view::FleetView;
 use anyhow::{Context, Result};
 use listener::Listener;
 use nexbridge_fleet::update::{ManifestService, ManifestStore};
 use nexbridge_membership::MembershipService;
-use nexbridge_node::{Runtime, RuntimeOptions, read_wall_clock};
+use nexbridge_node::{Runtime, RuntimeOptions, read_clock, read_wall_clock};
 use nexbridge_settlement_v1::{CheckpointSnapshot, GatewaySettlement};
-use nexbridge_types::{Instant, Manifest, NodeId, SecretKey};
+use nexbridge_types::{Manifest, NodeId, SecretKey};
 use state::{GatewayState, RoundObserver, StorageRequest};
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -29,8 +34,8 @@ use storage::Storage;
 
 const STORAGE_QUEUE_LENGTH: usize = 1024;
 const NOTIFICATION_QUEUE_LENGTH: usize = 64;
-/// For outage lists, history reads and manifest updates.
-const MAX_BLOCKING_THREAD_COUNT: usize = 2;
+/// For outage lists, history reads, stop orders and manifest updates.
+const MAX_BLOCKING_THREAD_COUNT: usize = 4;
 
 pub struct GatewayOptions {
     pub secret: SecretKey,
@@ -59,9 +64,8 @@ pub fn run_gateway(options: GatewayOptions) -> Result<()> {
     let manifest = manifests.get_node_manifest();
     let parameters = manifest.parameters.clone();
     let wall_time = read_wall_clock(options.clock_offset_path.as_deref());
-    let started_at = std::time::Instant::now();
     let view = FleetView::new(
-        Instant(0),
+        read_clock(),
         wall_time,
         &manifest,
         storage.read_watermark(),
@@ -80,15 +84,18 @@ pub fn run_gateway(options: GatewayOptions) -> Result<()> {
 
     let (storage_requests, storage_queue) = mpsc::sync_channel(STORAGE_QUEUE_LENGTH);
     let state = Arc::new(GatewayState {
-        started_at,
         clock_offset_path: options.clock_offset_path,
         view: Mutex::new(view),
-        power_samples: Mutex::default(),
+        recent_commands: Mutex::default(),
         counters: Mutex::default(),
         node: runtime.get_handle(),
+        stop: runtime.get_stop_handle(),
+        certificate: listener.certificate.clone(),
         manifests: manifests.clone(),
         checkpoints: CheckpointSnapshot::new(storage.read_checkpoints()),
         storage,
+        history: history::HistoryReader::new(&options.data_directory),
+        is_history_failing: false.into(),
         storage_requests,
         notifications: tokio::sync::broadcast::Sender::new(NOTIFICATION_QUEUE_LENGTH),
         metrics: metrics::RequestMetrics::new()?,
@@ -112,11 +119,17 @@ pub fn run_gateway(options: GatewayOptions) -> Result<()> {
         "gateway {id} serves its API and dashboard at {}",
         listener.url
     );
-    monitor::synchronize_node(&state);
+    let writer = writer::Writer::new(&state);
+    state
+        .lock_view()
+        .set_stop_order(read_clock(), state.stop.get_order());
+    if let Some(certificate) = listener.certificate.clone() {
+        http_runtime.spawn(monitor::monitor_certificate(state.clone(), certificate));
+    }
     http_runtime.spawn(monitor::monitor_fleet(state.clone()));
     http_runtime.spawn(listener.serve(state.clone()));
     std::thread::scope(|scope| {
-        scope.spawn(|| state.process_storage_requests(storage_queue));
+        scope.spawn(|| writer.process_requests(storage_queue));
         let outcome = runtime.run();
         http_runtime.shutdown_background();
         state

@@ -1,54 +1,71 @@
-//! The gateway's periodic work: the wall clock, events, the power history and the status stream.
+//! The gateway's periodic work: the node's state, events, the history, the status stream and the
+//! TLS certificate.
 
+use super::history::Record;
 use super::state::{GatewayState, Notification};
-use crate::api::PowerSample;
+use super::tls::Certificate;
+use crate::api::{Event, EventKind};
+use crate::quantity::format_time;
+use nexbridge_node::read_clock;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::MissedTickBehavior;
 
 const PERIOD: Duration = Duration::from_millis(500);
-/// Five minutes.
-const MAX_POWER_SAMPLE_COUNT: usize = 600;
-
-/// Copies the node's state and the wall clock into the view.
-pub(super) fn synchronize_node(state: &Arc<GatewayState>) {
-    let wall_clock = (state.read_wall_clock(), state.read_clock());
-    let job_state = state.clone();
-    // If the node's queue is full, the next period repeats the job.
-    let _ = state.node.submit(move |node, now| {
-        job_state
-            .lock_view()
-            .synchronize_node(job_state.read_clock(), node, now, wall_clock);
-        *job_state.lock_counters() = node.get_counters();
-    });
-}
+const CERTIFICATE_PERIOD: Duration = Duration::from_secs(2);
+const EXPIRY_WARNING_PERIOD: Duration = Duration::from_secs(86_400);
 
 pub(super) async fn monitor_fleet(state: Arc<GatewayState>) {
     let mut ticks = tokio::time::interval(PERIOD);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
     loop {
         ticks.tick().await;
-        synchronize_node(&state);
-        let events = state.lock_view().detect_events(state.read_clock());
-        let status = state.build_status();
-        let mut power_samples = state.lock_power_samples();
-        if power_samples.len() == MAX_POWER_SAMPLE_COUNT {
-            power_samples.pop_front();
-        }
-        power_samples.push_back(PowerSample {
-            time_ms: status.fleet_time_ms,
-            commanded_w: status.commanded_w,
-            delivered_w: status.delivered_w.filter(|_| status.is_fresh),
+        // If the node's queue is full, the next period repeats the job.
+        let synchronization = state.run_on_node(|state, node, now| {
+            let wall_time = state.read_wall_clock();
+            state.lock_view().synchronize_node(now, node, wall_time);
+            *state.lock_counters() = node.get_counters();
+            Ok(())
         });
-        drop(power_samples);
+        drop(tokio::time::timeout(PERIOD, synchronization).await);
+        let events = state.lock_view().detect_events(read_clock());
         events
             .into_iter()
             .for_each(|event| state.record_event(event));
-        state.request_save();
-        drop(
-            state
-                .notifications
-                .send(Notification::Status(Arc::new(status))),
-        );
+        let status = state.build_status();
+        state.append_record(Record::Status(Box::new(status.clone())));
+        // Sending fails only when there is no subscriber.
+        drop((state.notifications).send(Notification::Status(Arc::new(status))));
+    }
+}
+
+pub(super) async fn monitor_certificate(state: Arc<GatewayState>, certificate: Arc<Certificate>) {
+    let (mut previous_error, mut next_warning_at) = (None, read_clock());
+    loop {
+        if read_clock() >= next_warning_at
+            && let Some(alarm) = state.find_certificate_alarm()
+        {
+            log::warn!("{}", alarm.message);
+            next_warning_at = read_clock() + EXPIRY_WARNING_PERIOD;
+        }
+        tokio::time::sleep(CERTIFICATE_PERIOD).await;
+        let task_certificate = certificate.clone();
+        let outcome = tokio::task::spawn_blocking(move || task_certificate.reload_files()).await;
+        let outcome = outcome.unwrap_or_else(|error| Err(error.into()));
+        if let Ok(true) = outcome {
+            let expiry = format_time(certificate.get_expiry_ms());
+            state.record_event(Event {
+                time_ms: state.build_status().fleet_time_ms,
+                kind: EventKind::CertificateLoaded,
+                message: format!("Loaded a TLS certificate that expires {expiry}"),
+                site_ids: Vec::new(),
+            });
+            next_warning_at = read_clock();
+        }
+        let error = outcome.err().map(|error| format!("{error:#}"));
+        if let Some(message) = error.as_ref().filter(|_| error != previous_error) {
+            log::warn!("{message}; the previous certificate stays in use");
+        }
+        previous_error = error;
     }
 }

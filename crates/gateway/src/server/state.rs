@@ -1,20 +1,26 @@
 //! The state that the node's thread, the HTTP handlers and the storage thread share.
 
+use super::commands::RecentCommands;
+use super::history::{HistoryReader, Record};
 use super::metrics::RequestMetrics;
 use super::storage::Storage;
-use crate::api::{Event, EventKind, PowerSample, Status};
+use super::tls::Certificate;
+use crate::api::{Alarm, Event, EventKind, Refusal, RefusalCode, Severity, Status};
+use crate::quantity::format_time;
 use crate::view::FleetView;
 use nexbridge_fleet::update::ManifestStore;
 use nexbridge_membership::CensusResult;
-use nexbridge_node::RuntimeHandle;
-use nexbridge_protocol::Counters;
+use nexbridge_node::{RuntimeHandle, StopHandle, read_clock};
+use nexbridge_protocol::{Counters, Node};
 use nexbridge_settlement_v1::CheckpointSnapshot;
 use nexbridge_types::{Channel, FleetTime, Instant, Service, ServiceEvent, ServiceOutput};
-use std::collections::VecDeque;
 use std::path::PathBuf;
-use std::sync::mpsc::{Receiver, SyncSender};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::SyncSender;
 use std::sync::{Arc, Mutex, MutexGuard};
-use tokio::sync::broadcast;
+use tokio::sync::{broadcast, oneshot};
+
+const CERTIFICATE_WARNING_MS: u64 = 14 * 86_400_000;
 
 /// An item of the server-sent event stream.
 #[derive(Clone)]
@@ -24,23 +30,25 @@ pub(super) enum Notification {
 }
 
 pub(super) enum StorageRequest {
-    AppendEvent(Event),
+    Append(Record),
     /// Stores the watermark, the outages and the checkpoints if they have changed. Every request implies this.
     SaveState,
     Stop,
 }
 
 pub(super) struct GatewayState {
-    /// The origin of the view's clock.
-    pub started_at: std::time::Instant,
     pub clock_offset_path: Option<PathBuf>,
     pub view: Mutex<FleetView>,
-    pub power_samples: Mutex<VecDeque<PowerSample>>,
+    pub recent_commands: Mutex<RecentCommands>,
     pub counters: Mutex<Counters>,
     pub node: RuntimeHandle,
+    pub stop: StopHandle,
+    pub certificate: Option<Arc<Certificate>>,
     pub manifests: ManifestStore,
     pub checkpoints: CheckpointSnapshot,
     pub storage: Storage,
+    pub history: HistoryReader,
+    pub is_history_failing: AtomicBool,
     pub storage_requests: SyncSender<StorageRequest>,
     pub notifications: broadcast::Sender<Notification>,
     pub metrics: RequestMetrics,
@@ -51,28 +59,58 @@ impl GatewayState {
         self.view.lock().expect("no holder of the view lock panics")
     }
 
-    pub fn lock_power_samples(&self) -> MutexGuard<'_, VecDeque<PowerSample>> {
-        self.power_samples
-            .lock()
-            .expect("no holder of the sample lock panics")
-    }
-
     pub fn lock_counters(&self) -> MutexGuard<'_, Counters> {
         self.counters
             .lock()
             .expect("no holder of the counter lock panics")
     }
 
-    pub fn read_clock(&self) -> Instant {
-        Instant(0) + self.started_at.elapsed()
-    }
-
     pub fn read_wall_clock(&self) -> FleetTime {
         nexbridge_node::read_wall_clock(self.clock_offset_path.as_deref())
     }
 
+    /// Runs `job` on the node's thread, after the view has taken the newest stop order.
+    pub async fn run_on_node<T: Send + 'static>(
+        self: &Arc<Self>,
+        job: impl FnOnce(&Self, &mut Node, Instant) -> Result<T, Refusal> + Send + 'static,
+    ) -> Result<T, Refusal> {
+        let (sender, receiver) = oneshot::channel();
+        let state = self.clone();
+        // A job that cannot be queued drops `sender`, which fails `receiver`.
+        let _ = self.node.submit(move |node, now| {
+            state
+                .lock_view()
+                .set_stop_order(now, state.stop.get_order());
+            drop(sender.send(job(&state, node, now)));
+        });
+        let message = "the node is overloaded or stopping";
+        (receiver.await).map_err(|_| Refusal::new(RefusalCode::Unavailable, message))?
+    }
+
     pub fn build_status(&self) -> Status {
-        self.lock_view().build_status(self.read_clock())
+        let mut status = self.lock_view().build_status(read_clock());
+        status.alarms.extend(self.find_certificate_alarm());
+        if self.is_history_failing.load(Ordering::Relaxed) {
+            status.alarms.push(Alarm {
+                severity: Severity::Warning,
+                message: "The history cannot be stored; see the gateway's log".into(),
+            });
+        }
+        status
+    }
+
+    pub fn find_certificate_alarm(&self) -> Option<Alarm> {
+        let expires_at_ms = self.certificate.as_ref()?.get_expiry_ms();
+        let now_ms = self.read_wall_clock().0;
+        let verb = if expires_at_ms < now_ms {
+            "expired"
+        } else {
+            "expires"
+        };
+        (expires_at_ms < now_ms + CERTIFICATE_WARNING_MS).then(|| Alarm {
+            severity: Severity::Warning,
+            message: format!("The TLS certificate {verb} {}", format_time(expires_at_ms)),
+        })
     }
 
     pub fn record_event(&self, event: Event) {
@@ -84,11 +122,16 @@ impl GatewayState {
             self.notifications
                 .send(Notification::Log(Arc::new(event.clone()))),
         );
-        if let Err(error) = self
-            .storage_requests
-            .try_send(StorageRequest::AppendEvent(event))
+        self.append_record(Record::Event(event));
+    }
+
+    pub fn append_record(&self, record: Record) {
+        if (self.storage_requests)
+            .try_send(StorageRequest::Append(record))
+            .is_err()
+            && !self.is_history_failing.swap(true, Ordering::Relaxed)
         {
-            log::warn!("an event is not stored: {error}");
+            log::error!("the disk is too slow for the history, so records are dropped");
         }
     }
 
@@ -104,55 +147,10 @@ impl GatewayState {
             .expect("a gateway has the full manifest");
         let events = self
             .lock_view()
-            .handle_census(self.read_clock(), result, &manifest);
+            .handle_census(read_clock(), result, &manifest);
         events
             .into_iter()
             .for_each(|event| self.record_event(event));
-    }
-
-    /// The body of the storage thread. A failed write is repeated with the next request.
-    pub fn process_storage_requests(&self, requests: Receiver<StorageRequest>) {
-        let log_error = |error: &anyhow::Error| log::error!("{error:#}");
-        let (mut stored_watermark, mut stored_version) = (None, 0);
-        let mut stored_checkpoints = Vec::new();
-        for request in requests {
-            let view = self.lock_view();
-            let (watermark, (outages, version)) = (view.get_watermark(), view.get_outages());
-            let outages = (version != stored_version).then(|| outages.to_vec());
-            drop(view);
-            if watermark != stored_watermark
-                && self
-                    .storage
-                    .write_watermark(watermark)
-                    .inspect_err(log_error)
-                    .is_ok()
-            {
-                stored_watermark = watermark;
-            }
-            if outages.is_some_and(|outages| {
-                self.storage
-                    .write_outages(&outages)
-                    .inspect_err(log_error)
-                    .is_ok()
-            }) {
-                stored_version = version;
-            }
-            let checkpoints = self.checkpoints.get_bytes();
-            if checkpoints != stored_checkpoints
-                && (self.storage.write_checkpoints(&checkpoints))
-                    .inspect_err(log_error)
-                    .is_ok()
-            {
-                stored_checkpoints = checkpoints;
-            }
-            match request {
-                StorageRequest::AppendEvent(event) => {
-                    drop(self.storage.append_events(&[event]).inspect_err(log_error))
-                }
-                StorageRequest::SaveState => {}
-                StorageRequest::Stop => return,
-            }
-        }
     }
 }
 
@@ -164,8 +162,8 @@ impl Service for RoundObserver {
         None
     }
 
-    fn handle_event(&mut self, _now: Instant, event: &ServiceEvent) {
-        self.0.lock_view().handle_event(self.0.read_clock(), event);
+    fn handle_event(&mut self, now: Instant, event: &ServiceEvent) {
+        self.0.lock_view().handle_event(now, event);
     }
 
     fn poll_output(&mut self, _now: Instant) -> Option<ServiceOutput> {

@@ -1,28 +1,32 @@
-//! The checks on a submitted setpoint that only a gateway can make: its time, its rate, and its
-//! sequence against the gateway's earlier runs.
+//! The checks on a submitted command that only a gateway can make: its time, its size, its rate, and
+//! its sequence against the gateway's earlier runs.
 //!
-//! The watermark is stored after forwarding. A crash in between is covered by refusing setpoints
+//! The watermark is stored after forwarding. A crash in between is covered by refusing commands
 //! that were issued before the gateway started. See `journal/setpoint-replay-protection.md`.
 
 use crate::api::{Refusal, RefusalCode};
+use crate::quantity::format_quantity;
 use nexbridge_types::keys::SignerKey;
-use nexbridge_types::{FleetParameters, FleetTime, Instant, Setpoint};
+use nexbridge_types::{FleetParameters, FleetTime, Instant, Power, Setpoint, StopOrder, StopState};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 /// Bounds how long gateways that are cut off can deliver a setpoint that the others have not seen.
 pub const MAX_LIFETIME: Duration = Duration::from_secs(30);
-/// A setpoint may be as old as its lifetime, or as this if that is longer.
-const MIN_AGE_LIMIT_MS: u32 = 2_000;
+/// A client waits longer than this for an answer, so no gateway accepts a command after its client
+/// has given up, however long the request has waited in a socket.
+pub const MAX_COMMAND_AGE: Duration = Duration::from_secs(2);
 const MAX_FUTURE_MS: u64 = 5_000;
-/// Every accepted setpoint floods the mesh, so the rate is limited to 20 a second.
-const RATE_INTERVAL: Duration = Duration::from_millis(50);
-const BURST_COUNT: u32 = 40;
+/// A smaller excess is a command for everything that the fleet has. A larger one is a wrong unit.
+const MAX_RATING_MULTIPLE: i64 = 10;
+/// Every accepted setpoint floods the mesh, so the rate is limited to 100 a second.
+const RATE_INTERVAL: Duration = Duration::from_millis(10);
+const BURST_COUNT: u32 = 100;
 /// The limit on `sequence` is twice the fleet time in nanoseconds. It grows, so that no accepted
 /// sequence can block the fleet for good.
 const MAX_SEQUENCE_PER_MS: u64 = 2_000_000;
 
-/// The highest sequence seen, and the key that signed it.
+/// The highest sequence of a setpoint, and the key that signed it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Watermark {
     sequence: u64,
@@ -32,6 +36,7 @@ pub struct Watermark {
 
 pub(super) struct Admission {
     pub watermark: Option<Watermark>,
+    pub stop: StopState,
     started_at: Instant,
     /// The theoretical arrival time of the generic cell rate algorithm.
     next_arrival: Instant,
@@ -41,12 +46,18 @@ impl Admission {
     pub fn new(watermark: Option<Watermark>, now: Instant) -> Self {
         Self {
             watermark,
+            stop: StopState::default(),
             started_at: now,
             next_arrival: now,
         }
     }
 
+    /// Of setpoints and stop orders.
     pub fn get_highest_sequence(&self) -> u64 {
+        self.get_setpoint_sequence().max(self.stop.sequence)
+    }
+
+    fn get_setpoint_sequence(&self) -> u64 {
         self.watermark.map_or(0, |watermark| watermark.sequence)
     }
 
@@ -58,7 +69,7 @@ impl Admission {
                 .contains(&SignerKey(watermark.operator_key))
         });
         if let Some(setpoint) =
-            newest.filter(|setpoint| setpoint.sequence > self.get_highest_sequence())
+            newest.filter(|setpoint| setpoint.sequence > self.get_setpoint_sequence())
         {
             self.watermark = Some(Watermark {
                 sequence: setpoint.sequence,
@@ -71,28 +82,69 @@ impl Admission {
     pub fn admit_setpoint(
         &mut self,
         setpoint: &Setpoint,
+        total_rating: Power,
         now: Instant,
         time: FleetTime,
     ) -> Result<(), Refusal> {
-        let Setpoint {
-            sequence,
-            issued_at: FleetTime(issued_at_ms),
-            ..
-        } = *setpoint;
-        let highest_sequence = self.get_highest_sequence();
-        let max_age_ms = u64::from(setpoint.lifetime_ms.max(MIN_AGE_LIMIT_MS));
-        let uptime_ms = (now - self.started_at).as_millis() as u64;
-        let earliest_ms = time.0.saturating_sub(max_age_ms.min(uptime_ms));
-        let latest_ms = time.0 + MAX_FUTURE_MS;
-        let max_sequence = time.0.saturating_mul(MAX_SEQUENCE_PER_MS);
         let (lifetime_ms, max_lifetime_ms) =
             (setpoint.lifetime_ms, MAX_LIFETIME.as_millis() as u32);
-        let (code, message) = if lifetime_ms > max_lifetime_ms {
-            (
-                RefusalCode::InvalidRequest,
-                format!("lifetime_ms is {lifetime_ms}, expected at most {max_lifetime_ms}"),
-            )
-        } else if sequence <= highest_sequence {
+        if lifetime_ms > max_lifetime_ms {
+            let message =
+                format!("lifetime_ms is {lifetime_ms}, expected at most {max_lifetime_ms}");
+            return Err(Refusal::new(RefusalCode::InvalidRequest, message));
+        }
+        if setpoint.power.0.saturating_abs() > total_rating.0.saturating_mul(MAX_RATING_MULTIPLE) {
+            let message = format!(
+                "{} is more than {MAX_RATING_MULTIPLE} times the fleet's rating of {}",
+                format_quantity(setpoint.power.0, "W"),
+                format_quantity(total_rating.0, "W")
+            );
+            return Err(Refusal::new(RefusalCode::ExceedsRating, message));
+        }
+        if self.stop.is_stopped {
+            let message = "the fleet is stopped; `nexbridge stop --release` releases it";
+            return Err(Refusal::new(RefusalCode::Stopped, message));
+        }
+        let is_newer = setpoint.sequence > self.get_highest_sequence();
+        self.check_freshness(setpoint.sequence, is_newer, setpoint.issued_at, now, time)?;
+        if self.next_arrival - now >= RATE_INTERVAL * BURST_COUNT {
+            let message = format!(
+                "the limit is one setpoint per {RATE_INTERVAL:?}, in bursts of {BURST_COUNT}"
+            );
+            return Err(Refusal::new(RefusalCode::RateLimited, message));
+        }
+        self.next_arrival = self.next_arrival.max(now) + RATE_INTERVAL;
+        Ok(())
+    }
+
+    /// Checks an order whose signature is valid. Neither the setpoints' sequence nor their rate can
+    /// keep a stop out. A release must follow every setpoint, so that it revives none.
+    pub fn admit_stop_order(
+        &self,
+        order: &StopOrder,
+        now: Instant,
+        time: FleetTime,
+    ) -> Result<(), Refusal> {
+        let state = order.state;
+        let is_newer =
+            state > self.stop && (state.is_stopped || state.sequence > self.get_highest_sequence());
+        self.check_freshness(state.sequence, is_newer, order.issued_at, now, time)
+    }
+
+    /// Its refusals carry what the client needs to sign again.
+    fn check_freshness(
+        &self,
+        sequence: u64,
+        is_newer: bool,
+        FleetTime(issued_at_ms): FleetTime,
+        now: Instant,
+        time: FleetTime,
+    ) -> Result<(), Refusal> {
+        let highest_sequence = self.get_highest_sequence();
+        let max_age_ms = MAX_COMMAND_AGE.min(now - self.started_at).as_millis() as u64;
+        let (earliest_ms, latest_ms) = (time.0.saturating_sub(max_age_ms), time.0 + MAX_FUTURE_MS);
+        let max_sequence = time.0.saturating_mul(MAX_SEQUENCE_PER_MS);
+        let (code, message) = if !is_newer {
             (
                 RefusalCode::StaleSequence,
                 format!(
@@ -109,15 +161,7 @@ impl Admission {
                 RefusalCode::InvalidRequest,
                 format!("sequence {sequence} exceeds the limit of {max_sequence}"),
             )
-        } else if self.next_arrival - now >= RATE_INTERVAL * BURST_COUNT {
-            (
-                RefusalCode::RateLimited,
-                format!(
-                    "the limit is one setpoint per {RATE_INTERVAL:?}, in bursts of {BURST_COUNT}"
-                ),
-            )
         } else {
-            self.next_arrival = self.next_arrival.max(now) + RATE_INTERVAL;
             return Ok(());
         };
         Err(Refusal {
@@ -134,6 +178,7 @@ mod tests {
     use nexbridge_fixtures::{build_manifest, build_setpoint};
 
     const TIME: FleetTime = FleetTime(1_000_000);
+    const RATING: Power = Power(53_000_000);
 
     fn find_refusal(
         admission: &mut Admission,
@@ -143,7 +188,7 @@ mod tests {
     ) -> Option<RefusalCode> {
         let now = admission.started_at + Duration::from_secs(uptime_s);
         admission
-            .admit_setpoint(&build_setpoint(sequence, issued_at_ms), now, TIME)
+            .admit_setpoint(&build_setpoint(sequence, issued_at_ms), RATING, now, TIME)
             .err()
             .map(|refusal| refusal.code)
     }
@@ -152,10 +197,10 @@ mod tests {
     fn issued_at_must_be_recent_and_after_the_start() {
         let mut admission = Admission::new(None, Instant(0));
         for (uptime_s, issued_at_ms, is_accepted) in [
-            (2, 997_999, false),
-            (2, 998_000, true),
-            (100, 989_999, false),
-            (100, 990_000, true),
+            (1, 998_999, false),
+            (1, 999_000, true),
+            (100, 997_999, false),
+            (100, 998_000, true),
             (100, 1_005_000, true),
             (100, 1_005_001, false),
         ] {
@@ -169,15 +214,55 @@ mod tests {
     }
 
     #[test]
-    fn lifetime_above_30_seconds_is_refused() {
-        for (lifetime_ms, is_accepted) in [(30_000, true), (30_001, false)] {
+    fn long_lifetime_and_power_far_beyond_the_rating_are_refused() {
+        for (lifetime_ms, power_w, expected_code) in [
+            (30_000, -530_000_000, None),
+            (30_001, 0, Some(RefusalCode::InvalidRequest)),
+            (30_000, -530_000_001, Some(RefusalCode::ExceedsRating)),
+            (30_000, 180_000_000_000, Some(RefusalCode::ExceedsRating)),
+            (30_000, i64::MIN, Some(RefusalCode::ExceedsRating)),
+        ] {
             let setpoint = Setpoint {
                 lifetime_ms,
+                power: Power(power_w),
                 ..build_setpoint(1, TIME.0)
             };
-            let outcome =
-                Admission::new(None, Instant(0)).admit_setpoint(&setpoint, Instant(0), TIME);
-            assert_eq!(outcome.is_ok(), is_accepted);
+            let mut admission = Admission::new(None, Instant(0));
+            let outcome = admission.admit_setpoint(&setpoint, RATING, Instant(0), TIME);
+            assert_eq!(outcome.err().map(|refusal| refusal.code), expected_code);
+        }
+    }
+
+    #[test]
+    fn stop_outranks_every_setpoint_and_a_release_must_follow_them() {
+        let parameters = build_manifest(0).parameters;
+        let mut admission = Admission::new(None, Instant(0));
+        admission.update_watermark(Some(&build_setpoint(9, 0)), &parameters);
+        for (sequence, is_stopped, is_accepted, setpoint_refusal) in [
+            (3, true, true, Some(RefusalCode::Stopped)),
+            (9, false, false, Some(RefusalCode::Stopped)),
+            (10, false, true, None),
+            (9, true, false, None),
+            (30, false, true, Some(RefusalCode::StaleSequence)),
+        ] {
+            let order = StopOrder {
+                fleet_id: parameters.fleet_id,
+                state: StopState {
+                    sequence,
+                    is_stopped,
+                },
+                issued_at: TIME,
+                operator_key: parameters.operator_keys[0],
+            };
+            let outcome = admission.admit_stop_order(&order, Instant(0), TIME);
+            assert_eq!(outcome.is_ok(), is_accepted, "{:?}", order.state);
+            if is_accepted {
+                admission.stop = order.state;
+            }
+            assert_eq!(
+                find_refusal(&mut admission, 0, 20, TIME.0),
+                setpoint_refusal
+            );
         }
     }
 
@@ -204,12 +289,12 @@ mod tests {
     fn only_admitted_setpoints_count_toward_the_rate() {
         let mut admission = Admission::new(None, Instant(0));
         let mut count_admitted = |uptime_s, sequence| {
-            (0..100)
+            (0..300)
                 .filter(|_| find_refusal(&mut admission, uptime_s, sequence, TIME.0).is_none())
                 .count()
         };
         assert_eq!(count_admitted(0, 0), 0);
-        assert_eq!(count_admitted(0, 1), 40);
-        assert_eq!(count_admitted(1, 1), 20);
+        assert_eq!(count_admitted(0, 1), 100);
+        assert_eq!(count_admitted(1, 1), 100);
     }
 }

@@ -2,24 +2,24 @@
 
 mod admission;
 mod alarms;
+mod commands;
+mod events;
 mod roster;
+mod status;
 
-pub use admission::{MAX_LIFETIME, Watermark};
+pub use admission::{MAX_COMMAND_AGE, MAX_LIFETIME, Watermark};
+pub use roster::NEVER_MS;
 
-use crate::api::{
-    Acknowledgement, ActiveSetpoint, BalancingState, Event, Outage, OutageList, Refusal,
-    RefusalCode, SettlementProgress, Status,
-};
+use crate::api::{Acknowledgement, Event, Outage, Refusal, RefusalCode, SettlementProgress};
 use admission::Admission;
-use alarms::Alarms;
-use nexbridge_dispatch::LaneUnit;
+use commands::CommandTimeline;
+use events::EventDetector;
 use nexbridge_membership::CensusResult;
 use nexbridge_protocol::{Node, SetpointError};
-use nexbridge_types::manifest::Finish;
-use nexbridge_types::node_id::MAX_GATEWAY_COUNT;
+use nexbridge_types::service::SustainedPeriod;
 use nexbridge_types::{
-    FleetParameters, FleetTime, GatewaySet, Instant, Manifest, NodeId, NodeManifest, RoundReport,
-    ServiceEvent, Setpoint, Signed,
+    FleetParameters, FleetTime, GatewaySet, Instant, Manifest, NodeId, NodeManifest, Power,
+    RoundReport, ServiceEvent, Setpoint, Signed, StopOrder,
 };
 use roster::Roster;
 use std::time::Duration;
@@ -32,6 +32,8 @@ struct Round {
     received_at: Instant,
     /// When a result first counted sites that its predecessor did not. They had no mean level until then.
     grown_at: Instant,
+    /// The command that was in force when the sites read their meters.
+    measured_command: Power,
     /// Whether the node has stopped using the result.
     is_expired: bool,
 }
@@ -47,18 +49,21 @@ impl Round {
     }
 }
 
-/// Every `now` is on one monotonic clock. `node_now` is the same moment on the node's clock, which
-/// may have another origin.
+/// Every `now` is on the node's clock.
 pub struct FleetView {
     id: NodeId,
     parameters: FleetParameters,
     /// A reading of the fleet clock, and when it was taken.
     clock: (FleetTime, Instant),
     round: Option<Round>,
-    /// The newest setpoint and its expiry.
+    /// By `SustainedPeriod`, with the time of its round.
+    sustainable_powers: [Option<(Power, Instant)>; SustainedPeriod::ALL.len()],
+    /// The newest setpoint and its expiry, unless a stop order voids it.
     setpoint: Option<(Setpoint, Instant)>,
+    stop_order: Option<StopOrder>,
+    timeline: CommandTimeline,
     admission: Admission,
-    alarms: Alarms,
+    event_detector: EventDetector,
     roster: Roster,
     settlement: SettlementProgress,
 }
@@ -78,13 +83,13 @@ impl FleetView {
             parameters: manifest.parameters.clone(),
             clock: (wall_time, now),
             round: None,
+            sustainable_powers: Default::default(),
             setpoint: None,
+            stop_order: None,
+            timeline: CommandTimeline::default(),
             admission: Admission::new(watermark, now),
-            alarms: Alarms::default(),
-            roster: Roster {
-                outages,
-                ..Roster::default()
-            },
+            event_detector: EventDetector::default(),
+            roster: Roster::new(outages),
             settlement: SettlementProgress::default(),
         }
     }
@@ -110,7 +115,12 @@ impl FleetView {
                         previous.report.in_service_capacity >= report.in_service_capacity
                     })
                     .map_or(now, |previous| previous.grown_at);
+                let started_at = Instant(now.0.saturating_sub(report.age.as_micros() as u64));
+                self.sustainable_powers[report.sustained_period as usize] =
+                    Some((report.sustainable_power, now));
                 *round = Some(Round {
+                    measured_command: (self.timeline)
+                        .find_measured_command(started_at, report.metered_power),
                     grown_at,
                     report,
                     received_at: now,
@@ -145,52 +155,59 @@ impl FleetView {
         })
     }
 
-    /// Reads the node's state. `wall_clock` stands in until it has the fleet time. Call it at least once
-    /// a second.
-    pub fn synchronize_node(
-        &mut self,
-        now: Instant,
-        node: &Node,
-        node_now: Instant,
-        wall_clock: (FleetTime, Instant),
-    ) {
-        self.clock = wall_clock;
-        self.read_node(now, node, node_now);
+    /// Copies the state that no service event reports. `wall_time` stands in until the node has the
+    /// fleet time. Call it at least once a second.
+    pub fn synchronize_node(&mut self, now: Instant, node: &Node, wall_time: FleetTime) {
+        self.clock = (node.get_fleet_time(now).unwrap_or(wall_time), now);
+        let newest = node.get_setpoint(now);
+        let newest = newest.map(|held| (held.setpoint.value, now + held.remaining_lifetime));
+        (self.admission)
+            .update_watermark(newest.as_ref().map(|newest| &newest.0), &self.parameters);
+        self.set_setpoint(now, newest);
     }
 
-    /// Copies the state that no service event reports.
-    fn read_node(&mut self, now: Instant, node: &Node, node_now: Instant) {
-        self.clock = node
-            .get_fleet_time(node_now)
-            .map_or(self.clock, |time| (time, now));
-        self.setpoint = (node.get_setpoint(node_now))
-            .map(|status| (status.setpoint.value, now + status.remaining_lifetime));
-        self.admission.update_watermark(
-            self.setpoint.as_ref().map(|(setpoint, _)| setpoint),
-            &self.parameters,
-        );
+    fn set_setpoint(&mut self, now: Instant, newest: Option<(Setpoint, Instant)>) {
+        let stop = self.admission.stop;
+        self.setpoint = newest.filter(|(setpoint, _)| stop.permits_setpoint(setpoint.sequence));
+        match &self.setpoint {
+            Some((setpoint, expires_at)) if now < *expires_at => {
+                let lifetime_us = u64::from(setpoint.lifetime_ms) * 1000;
+                let start = Instant(expires_at.0.saturating_sub(lifetime_us));
+                (self.timeline).record_setpoint(
+                    setpoint.sequence,
+                    setpoint.power,
+                    start,
+                    *expires_at,
+                );
+            }
+            _ => self.timeline.end_command(now),
+        }
     }
 
-    /// Gives an operator's setpoint to the node, unless it is stale or exceeds the rate limit.
-    /// `wall_time` is the wall clock at `now`: an earlier reading may predate a correction of the clock.
+    /// Takes the node's newest stop order. Call it before every submission and synchronization.
+    pub fn set_stop_order(&mut self, now: Instant, order: Option<StopOrder>) {
+        self.admission.stop = order.as_ref().map(|order| order.state).unwrap_or_default();
+        self.stop_order = order;
+        let setpoint = self.setpoint.take();
+        self.set_setpoint(now, setpoint);
+    }
+
+    /// Gives an operator's setpoint to the node, unless `Admission` refuses it. `wall_time` is the
+    /// wall clock at `now`: an earlier reading may predate a correction of the clock.
     pub fn submit_setpoint(
         &mut self,
         now: Instant,
         node: &mut Node,
-        (node_now, wall_time): (Instant, FleetTime),
+        wall_time: FleetTime,
         signed: Signed<Setpoint>,
     ) -> Result<Acknowledgement, Refusal> {
         let setpoint = signed.value.clone();
-        self.synchronize_node(now, node, node_now, (wall_time, now));
-        let time = self.get_fleet_time(now);
+        self.synchronize_node(now, node, wall_time);
         // The mesh often delivers another gateway's copy before the operator's own request arrives.
-        if self
-            .setpoint
-            .as_ref()
-            .is_none_or(|(newest, _)| *newest != setpoint)
-        {
-            self.admission.admit_setpoint(&setpoint, now, time)?;
-            node.submit_setpoint(node_now, signed).map_err(|error| {
+        if (self.setpoint.as_ref()).is_none_or(|(newest, end)| *newest != setpoint || now >= *end) {
+            let (rating, time) = (self.parameters.total_rating, self.get_fleet_time(now));
+            (self.admission).admit_setpoint(&setpoint, rating, now, time)?;
+            node.submit_setpoint(now, signed).map_err(|error| {
                 let code = match error {
                     SetpointError::OutOfRange => RefusalCode::InvalidRequest,
                     SetpointError::Stale { .. } => RefusalCode::StaleSequence,
@@ -198,27 +215,54 @@ impl FleetView {
                 };
                 Refusal::new(code, error.to_string())
             })?;
-            self.read_node(now, node, node_now);
+            self.synchronize_node(now, node, wall_time);
         }
+        let lifetime = (self.setpoint.as_ref()).map_or(Duration::ZERO, |(_, end)| *end - now);
         Ok(Acknowledgement {
-            gateway: self.id.to_string(),
-            sequence: setpoint.sequence,
-            fleet_time_ms: time.0,
-            expires_in_ms: (self.setpoint.as_ref())
-                .map_or(0, |(_, expires_at)| (*expires_at - now).as_millis() as u64),
-            holds_command: (self.get_fresh_report(now))
-                .is_some_and(|report| report.gateways.is_majority_of(setpoint.gateways)),
+            expires_in_ms: lifetime.as_millis() as u64,
+            ..self.build_acknowledgement(now, setpoint.sequence, setpoint.gateways)
         })
+    }
+
+    /// Checks an order whose signature is valid. On success, the caller gives it to the node.
+    pub fn admit_stop_order(
+        &mut self,
+        now: Instant,
+        node: &Node,
+        wall_time: FleetTime,
+        order: &StopOrder,
+    ) -> Result<Acknowledgement, Refusal> {
+        self.synchronize_node(now, node, wall_time);
+        if order.state != self.admission.stop {
+            (self.admission).admit_stop_order(order, now, self.get_fleet_time(now))?;
+            self.set_stop_order(now, Some(order.clone()));
+        }
+        Ok(self.build_acknowledgement(now, order.state.sequence, self.parameters.gateways))
+    }
+
+    fn build_acknowledgement(
+        &self,
+        now: Instant,
+        sequence: u64,
+        voters: GatewaySet,
+    ) -> Acknowledgement {
+        Acknowledgement {
+            gateway: self.id.to_string(),
+            sequence,
+            fleet_time_ms: self.get_fleet_time(now).0,
+            expires_in_ms: 0,
+            holds_command: (self.get_fresh_report(now))
+                .is_some_and(|report| report.gateways.is_majority_of(voters)),
+        }
     }
 
     /// Returns the changes of the status since the previous call.
     pub fn detect_events(&mut self, now: Instant) -> Vec<Event> {
         let status = self.build_status(now);
-        self.alarms
-            .detect_events(now, &status, self.parameters.total_rating)
+        (self.event_detector).detect_events(now, &status, &self.parameters)
     }
 
-    fn get_fleet_time(&self, now: Instant) -> FleetTime {
+    pub fn get_fleet_time(&self, now: Instant) -> FleetTime {
         let (time, read_at) = self.clock;
         FleetTime(time.0.saturating_add((now - read_at).as_millis() as u64))
     }
@@ -232,114 +276,6 @@ impl FleetView {
             })
             .map(|round| &round.report)
     }
-
-    pub fn build_status(&self, now: Instant) -> Status {
-        let report = self.round.as_ref().map(|round| &round.report);
-        let fresh_report = self.get_fresh_report(now);
-        let setpoint = self
-            .setpoint
-            .as_ref()
-            .filter(|(_, expires_at)| now < *expires_at);
-        let commanded_w = setpoint.map_or(0, |(setpoint, _)| setpoint.power.0);
-        Status {
-            gateway: self.id.to_string(),
-            fleet_id: hex::encode(self.parameters.fleet_id),
-            fleet_time_ms: self.get_fleet_time(now).0,
-            manifest_revision: self.parameters.revision,
-            is_fresh: fresh_report.is_some(),
-            age_s: (self.round.as_ref()).map(|round| round.get_age(now).as_millis() as f64 / 1e3),
-            holds_command: fresh_report.is_some_and(|report| report.holds_command),
-            setpoint: setpoint.map(|(setpoint, expires_at)| ActiveSetpoint {
-                sequence: setpoint.sequence,
-                expires_in_ms: (*expires_at - now).as_millis() as u64,
-                gateways: list_gateway_names(setpoint.gateways),
-            }),
-            highest_sequence: self.admission.get_highest_sequence(),
-            commanded_w,
-            delivered_w: report.map(|report| report.metered_power.0),
-            shortfall_w: report.map(|report| commanded_w - report.metered_power.0),
-            is_shortfall_persistent: self.alarms.is_shortfall_persistent,
-            available_discharge_w: report.map(|report| report.available_discharge.0),
-            available_charge_w: report.map(|report| report.available_charge.0),
-            site_count: self.parameters.site_count,
-            total_capacity_wh: self.parameters.total_capacity.0,
-            reachable_site_count: report.map(|report| report.site_count),
-            unreachable_site_count: report.map(|report| self.count_unreachable_sites(report)),
-            unreachable_capacity_wh: report.map(|report| self.compute_unreachable_capacity(report)),
-            out_of_service_capacity_wh: report.map(|report| {
-                (report.reachable_capacity - report.in_service_capacity)
-                    .0
-                    .max(0)
-            }),
-            gateway_count: self.parameters.gateways.0.count_ones(),
-            reachable_gateways: report
-                .map_or(Vec::new(), |report| list_gateway_names(report.gateways)),
-            balancing: match fresh_report.filter(|report| report.in_service_capacity.0 > 0) {
-                None => BalancingState::Unknown,
-                Some(_) if self.setpoint.is_none() => BalancingState::Idle,
-                Some(report) if report.unbalanced_site_count > 0 => BalancingState::LimitedByPower,
-                Some(_) if self.round.as_ref().is_some_and(Round::has_mean_level) => {
-                    BalancingState::Balanced
-                }
-                Some(_) => BalancingState::Unknown,
-            },
-            unbalanced_site_count: report.map(|report| report.unbalanced_site_count),
-            settlement: SettlementProgress {
-                interval_s: self.parameters.settlement_interval_s,
-                ..self.settlement.clone()
-            },
-        }
-    }
-
-    /// Lists at most `limit` outages.
-    pub fn build_outage_list(&self, now: Instant, limit: usize) -> OutageList {
-        OutageList {
-            is_current: self
-                .get_fresh_report(now)
-                .is_some_and(|report| self.find_listed_capacity(report).is_some()),
-            outage_count: self.roster.outages.len(),
-            outages: self.roster.outages.iter().take(limit).cloned().collect(),
-        }
-    }
-
-    fn count_unreachable_sites(&self, report: &RoundReport) -> u32 {
-        self.parameters.site_count.saturating_sub(report.site_count)
-    }
-
-    /// The sums of `Finish::Gather` are exact. Those of `Finish::Diffuse` are estimates, which a
-    /// matching census replaces.
-    fn compute_unreachable_capacity(&self, report: &RoundReport) -> i64 {
-        match self.count_unreachable_sites(report) {
-            0 => 0,
-            _ => self.find_listed_capacity(report).unwrap_or(
-                (self.parameters.total_capacity - report.reachable_capacity)
-                    .0
-                    .max(0),
-            ),
-        }
-    }
-
-    /// Returns the roster's unreachable capacity if the roster agrees with `report`.
-    fn find_listed_capacity(&self, report: &RoundReport) -> Option<i64> {
-        let (site_count, capacity_wh) = self.roster.unreachable?;
-        let max_error_wh = match self.parameters.finish {
-            Finish::Gather => 0,
-            Finish::Diffuse => {
-                u64::from(report.site_count) << LaneUnit::from_parameters(&self.parameters).exponent
-            }
-        };
-        let difference_wh =
-            capacity_wh.abs_diff((self.parameters.total_capacity - report.reachable_capacity).0);
-        (site_count == self.count_unreachable_sites(report) && difference_wh <= max_error_wh)
-            .then_some(capacity_wh)
-    }
-}
-
-fn list_gateway_names(gateways: GatewaySet) -> Vec<String> {
-    let indexes = (0..MAX_GATEWAY_COUNT).filter(|index| gateways.0 >> index & 1 == 1);
-    indexes
-        .map(|index| NodeId::from_gateway_index(index).to_string())
-        .collect()
 }
 
 #[cfg(test)]

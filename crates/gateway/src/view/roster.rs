@@ -1,12 +1,14 @@
 //! The sites that are not in service, since when, and why.
 
-use crate::api::{Event, EventKind, Outage, OutageCause};
-use nexbridge_membership::SiteState;
+use crate::api::{Event, EventKind, Outage, OutageCause, VersionCount};
+use nexbridge_membership::{SiteDetails, SiteReport, SiteState};
 use nexbridge_types::{FleetTime, Manifest, NodeId};
 use std::collections::BTreeMap;
 
 /// Ids beyond this count appear in an event's `site_ids` but not in its message.
 const MAX_MESSAGE_ID_COUNT: usize = 8;
+/// The end of the year 9999.
+pub const NEVER_MS: u64 = 253_402_300_799_000;
 
 #[derive(Default)]
 pub(super) struct Roster {
@@ -16,16 +18,38 @@ pub(super) struct Roster {
     pub version: u64,
     /// The count and capacity of the unreachable sites, once a census has listed them.
     pub unreachable: Option<(u32, i64)>,
+    pub versions: Vec<VersionCount>,
+    /// As of the newest list that had the site.
+    details: BTreeMap<NodeId, SiteDetails>,
+    /// The rating of each site with an `uncontrolled_until_ms`, and that time.
+    uncontrolled: Vec<(i64, u64)>,
 }
 
 impl Roster {
+    pub fn new(outages: Vec<Outage>) -> Self {
+        Self {
+            outages,
+            ..Self::default()
+        }
+    }
+
+    /// Sums the ratings of the unreachable sites whose batteries may still deliver power at `time`.
+    pub fn compute_uncontrolled_power(&self, time: FleetTime) -> i64 {
+        let sites = self.uncontrolled.iter();
+        (sites.filter(|(_, until_ms)| time.0 < *until_ms))
+            .map(|(rating_w, _)| rating_w)
+            .sum()
+    }
+
     /// Replaces the outages with those that `sites` implies, and returns the changes.
     pub fn apply_list(
         &mut self,
         manifest: &Manifest,
-        sites: &BTreeMap<NodeId, SiteState>,
+        sites: &BTreeMap<NodeId, SiteReport>,
         time: FleetTime,
     ) -> Vec<Event> {
+        self.update_details(sites);
+        self.uncontrolled.clear();
         let mut outages = Vec::new();
         let mut changes: BTreeMap<EventKind, Vec<u32>> = BTreeMap::new();
         for member in manifest
@@ -39,7 +63,7 @@ impl Roster {
                 .binary_search_by_key(&site_id, |outage| outage.site_id)
                 .ok())
             .map(|index| &self.outages[index]);
-            let state = classify_site(sites.get(&member.id).copied(), previous);
+            let state = classify_site(sites.get(&member.id).map(|site| site.state), previous);
             let unchanged =
                 previous.filter(|outage| state == Some((outage.is_reachable, outage.cause)));
             if unchanged.is_none() && (state.is_some() || previous.is_some()) {
@@ -48,13 +72,27 @@ impl Roster {
                     .or_default()
                     .push(site_id);
             }
-            outages.extend(state.map(|(is_reachable, cause)| Outage {
+            let Some((is_reachable, cause)) = state else {
+                continue;
+            };
+            let uncontrolled_until_ms = match unchanged {
+                Some(outage) => outage.uncontrolled_until_ms,
+                None if is_reachable || cause == OutageCause::Maintenance => None,
+                None => self.details.get(&member.id).map(|details| {
+                    (details.watchdog_timeout_s)
+                        .map_or(NEVER_MS, |timeout_s| time.0 + u64::from(timeout_s) * 1000)
+                }),
+            };
+            let rating_w = member.nameplate.get_rating().0;
+            (self.uncontrolled).extend(uncontrolled_until_ms.map(|until_ms| (rating_w, until_ms)));
+            outages.push(Outage {
                 site_id,
                 capacity_wh: member.nameplate.capacity.0,
                 is_reachable,
                 cause,
                 since_ms: unchanged.map_or(time.0, |outage| outage.since_ms),
-            }));
+                uncontrolled_until_ms,
+            });
         }
         let unreachable = outages.iter().filter(|outage| !outage.is_reachable);
         self.unreachable = Some(unreachable.fold((0, 0), |(count, capacity), outage| {
@@ -66,6 +104,21 @@ impl Roster {
             .into_iter()
             .map(|(kind, site_ids)| build_event(kind, site_ids, time))
             .collect()
+    }
+
+    fn update_details(&mut self, sites: &BTreeMap<NodeId, SiteReport>) {
+        let mut counts = BTreeMap::new();
+        for (id, details) in (sites.iter()).filter_map(|(id, site)| Some((*id, site.details?))) {
+            self.details.insert(id, details);
+            *counts.entry(details.version).or_default() += 1;
+        }
+        let versions = counts
+            .into_iter()
+            .map(|(version, site_count)| VersionCount {
+                version: version.to_string(),
+                site_count,
+            });
+        self.versions = versions.collect();
     }
 }
 
@@ -133,6 +186,33 @@ mod tests {
     use SiteState::*;
     use nexbridge_fixtures::{SITE_CAPACITY_WH, build_manifest};
 
+    /// Site 0 has no watchdog, site 1 one of 60 s, and site 2 an older version.
+    fn build_report(id: NodeId, state: SiteState) -> SiteReport {
+        let details = Some(SiteDetails {
+            version: nexbridge_membership::SoftwareVersion([1, if id.0 == 2 { 9 } else { 10 }, 0]),
+            watchdog_timeout_s: [None, Some(60), Some(2)][id.0 as usize],
+        });
+        SiteReport { state, details }
+    }
+
+    #[test]
+    fn power_may_flow_at_a_lost_site_until_its_watchdog_expires() {
+        let rating_w = build_manifest(3).members[0].nameplate.get_rating().0;
+        let mut roster = Roster::default();
+        apply_states(&mut roster, [Some(InService); 3], 0);
+        let versions = (roster.versions.iter()).map(|count| (&*count.version, count.site_count));
+        assert_eq!(Vec::from_iter(versions), [("1.9.0", 1), ("1.10.0", 2)]);
+        apply_states(&mut roster, [None; 3], 10_000);
+        let mut restarted = Roster::new(roster.outages.clone());
+        apply_states(&mut restarted, [None; 3], 11_000);
+        for (time_ms, site_count) in [(11_000, 3), (12_000, 2), (70_000, 1)] {
+            for roster in [&roster, &restarted] {
+                let power_w = roster.compute_uncontrolled_power(FleetTime(time_ms));
+                assert_eq!(power_w, site_count * rating_w, "at {time_ms} ms");
+            }
+        }
+    }
+
     fn apply_states(
         roster: &mut Roster,
         states: [Option<SiteState>; 3],
@@ -141,7 +221,7 @@ mod tests {
         let sites = (0..)
             .map(NodeId)
             .zip(states)
-            .filter_map(|(id, state)| Some((id, state?)))
+            .filter_map(|(id, state)| Some((id, build_report(id, state?))))
             .collect();
         let events = roster.apply_list(&build_manifest(3), &sites, FleetTime(time_ms));
         events.into_iter().map(|event| event.message).collect()

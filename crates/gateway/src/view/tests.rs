@@ -1,4 +1,5 @@
 use super::*;
+use crate::api::{BalancingState, Severity, Status};
 use nexbridge_fixtures::{OPERATOR_SECRET, SITE_CAPACITY_WH, build_manifest, build_setpoint};
 use nexbridge_types::{Energy, Power};
 
@@ -23,18 +24,65 @@ fn build_view(site_count: u32, now: Instant) -> FleetView {
     view
 }
 
+/// Repeats the view's round with another metered power, 0.4 s after its start.
+fn handle_round(view: &mut FleetView, time_s: u64, metered_w: i64) -> Status {
+    let report = RoundReport {
+        metered_power: Power(metered_w),
+        gross_power: Power(metered_w.abs() + 12_000_000),
+        ..view.round.as_ref().unwrap().report
+    };
+    let now = Instant(time_s * 1_000_000);
+    view.handle_event(now, &ServiceEvent::Round(report));
+    view.build_status(now)
+}
+
 #[test]
-fn shortfall_is_the_unclamped_command_minus_metered_power() {
-    let now = Instant(0);
-    let mut view = build_view(4_000, now);
+fn shortfall_is_the_unclamped_command_at_the_measurement_minus_metered_power() {
+    let mut view = build_view(4_000, Instant(0));
     let setpoint = Setpoint {
         power: Power(9_000_000_000),
+        lifetime_ms: 30_000,
         ..build_setpoint(1, 0)
     };
-    view.setpoint = Some((setpoint, now + Duration::from_secs(1)));
-    assert_eq!(view.build_status(now).shortfall_w, Some(5_000_000_000));
-    let status = view.build_status(now + Duration::from_secs(1));
-    assert_eq!((status.commanded_w, status.setpoint), (0, None));
+    view.set_setpoint(Instant(10_000_000), Some((setpoint, Instant(40_000_000))));
+    for (time_s, metered_w, commanded_w, shortfall_w) in [
+        (11, 0, 9_000_000_000, 0),
+        (12, 4_000_000_000, 9_000_000_000, 5_000_000_000),
+        (40, 4_000_000_000, 0, 5_000_000_000),
+        (42, 0, 0, 0),
+    ] {
+        let status = handle_round(&mut view, time_s, metered_w);
+        assert_eq!(
+            (status.commanded_w, status.shortfall_w),
+            (commanded_w, Some(shortfall_w))
+        );
+        assert_eq!(status.circulating_w, Some(6_000_000));
+    }
+}
+
+#[test]
+fn dead_fleet_and_persistent_shortfall_are_critical() {
+    let get_first_alarm = |status: Status| {
+        let alarm = &status.alarms[0];
+        (alarm.severity, alarm.message.clone())
+    };
+    assert_eq!(
+        get_first_alarm(build_view(0, Instant(0)).build_status(Instant(0))),
+        (Severity::Critical, "No site is reachable".into())
+    );
+    let mut view = build_view(3_999, Instant(0));
+    for (time_s, severity, message) in [
+        (1, Severity::Warning, "Unreachable sites: 1 of 4000"),
+        (11, Severity::Critical, "Shortfall of 460 MW"),
+    ] {
+        let now = Instant(time_s * 1_000_000);
+        handle_round(&mut view, time_s, -460_000_000);
+        view.detect_events(now);
+        assert_eq!(
+            get_first_alarm(view.build_status(now)),
+            (severity, message.into())
+        );
+    }
 }
 
 #[test]
@@ -101,14 +149,14 @@ fn a_late_result_is_stale_unless_the_mesh_is_consistently_slow() {
 
 #[test]
 fn replay_is_refused_as_soon_as_a_slow_wall_clock_is_corrected() {
-    let manifest = build_manifest(0)
+    let manifest = build_manifest(1)
         .build_node_manifest(NodeId::from_gateway_index(0))
         .unwrap();
     let (started_at, now) = (Instant(0), Instant(25_000));
     let mut node = Node::new(started_at, manifest.clone(), &OPERATOR_SECRET, [0; 32]).unwrap();
     let mut view = FleetView::new(started_at, FleetTime(99_000), &manifest, None, Vec::new());
     let replay = Signed::new(build_setpoint(1, 100_000), &OPERATOR_SECRET);
-    let reply = view.submit_setpoint(now, &mut node, (now, FleetTime(102_025)), replay);
+    let reply = view.submit_setpoint(now, &mut node, FleetTime(102_025), replay);
     assert_eq!(reply.unwrap_err().code, RefusalCode::StaleTime);
 }
 

@@ -358,9 +358,9 @@ impl<'a> Simulation<'a> {
                     })
                     .collect();
                 self.operator.receipt = Some(Receipt {
-                    setpoint: setpoint.value,
+                    sequence: setpoint.value.sequence,
                     replies,
-                    is_renewal: false,
+                    has_unresolved_attempt: false,
                 });
                 self.operator.renew_at = now + RENEWAL_INTERVAL;
             }

@@ -1,0 +1,52 @@
+//! `nexbridge history`.
+
+use anyhow::{Context, Result, ensure};
+use nexbridge_gateway::api::HistoryTable;
+use nexbridge_gateway::quantity::parse_time;
+use nexbridged::gateway::ConnectionArguments;
+use nexbridged::output::StandardOutput;
+use std::process::ExitCode;
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Table {
+    /// Command, delivery and shortfall, once a second
+    Power,
+    /// Each command with its key, source and outcome
+    Commands,
+    /// Outages, shortfalls, stops and other events
+    Events,
+    /// The performance score of each hour
+    Scores,
+}
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    table: Table,
+    /// The first time, such as 2027-01-01 or 2027-01-01T08:00+01:00; UTC without an offset
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    from: Option<i64>,
+    /// The time before which the rows end
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    to: Option<i64>,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+pub fn run(arguments: Arguments) -> Result<ExitCode> {
+    let range_ms = arguments.from.unwrap_or(0)..arguments.to.unwrap_or(i64::MAX);
+    ensure!(
+        !range_ms.is_empty(),
+        "--to is exclusive, so it must be later than --from"
+    );
+    let table = match arguments.table {
+        Table::Power => HistoryTable::Power,
+        Table::Commands => HistoryTable::Commands,
+        Table::Events => HistoryTable::Events,
+        Table::Scores => HistoryTable::Scores,
+    };
+    let (client, index, status) = arguments.connection.select_gateway()?;
+    log::info!("exporting the history of gateway {}", status.gateway);
+    (client.export_history(index, table, range_ms, &mut StandardOutput))
+        .context("the export is incomplete")?;
+    Ok(ExitCode::SUCCESS)
+}

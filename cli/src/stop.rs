@@ -1,0 +1,44 @@
+//! `nexbridge stop`.
+
+use crate::setpoint::{describe_source, print_line};
+use anyhow::Result;
+use nexbridged::gateway::OperatorArguments;
+use std::process::ExitCode;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// End the stop. The batteries stay idle until the next setpoint
+    #[arg(long)]
+    release: bool,
+    #[command(flatten)]
+    operator: OperatorArguments,
+}
+
+/// Exits with 1 unless a gateway with the majority has acknowledged the order.
+pub fn run(arguments: Arguments) -> Result<ExitCode> {
+    let (operator, _) = arguments.operator.create_operator()?;
+    let operator = operator.with_source(&describe_source("stop"));
+    let (name, mut submission) = if arguments.release {
+        ("Release", operator.submit_release())
+    } else {
+        ("Stop", operator.submit_stop())
+    };
+    let (receipt, client) = (submission.wait_for_replies(), operator.get_client());
+    if receipt.is_acknowledged() && !receipt.is_delivered() {
+        // Unlike a setpoint, the order needs no majority.
+        print_line(&format!(
+            "{name}: accepted, but no gateway has a majority, so it may reach only part of the fleet"
+        ));
+    } else {
+        print_line(&format!("{name}: {}", receipt.describe_replies(client)));
+    }
+    if receipt.is_acknowledged()
+        && let Ok((_, status)) = client.fetch_best_status()
+        && let Some(site_count @ 1..) = status.unreachable_site_count
+    {
+        print_line(&format!(
+            "Unreachable sites, which receive it when they reconnect: {site_count}"
+        ));
+    }
+    Ok(ExitCode::from(u8::from(!receipt.is_delivered())))
+}

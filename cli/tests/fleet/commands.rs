@@ -1,0 +1,171 @@
+//! The command path under contention and faults, the stop, and the history.
+
+use crate::harness::{TestFleet, assert_contains, wait_until};
+use nexbridge_gateway::api::Status;
+use std::fs::{self, File};
+use std::io::Write;
+use std::process::Stdio;
+use std::time::Duration;
+
+fn is_idle(status: &Status) -> bool {
+    (status.delivered_w, status.circulating_w) == (Some(0), Some(0))
+}
+
+#[test]
+fn stop_ends_balancing_outranks_clients_and_outlasts_a_restart_without_disks() {
+    let fleet = TestFleet::create(5, "");
+    let sites_path = fleet.get_directory().get_sites_path();
+    let sites = fs::read_to_string(&sites_path).unwrap();
+    fs::write(&sites_path, sites.replacen(",50", ",80", 1)).unwrap();
+    fleet.run("fleet up");
+    let mut command = fleet.build_command("setpoint 0MW --hold 10min");
+    let holder = command.stdout(Stdio::piped()).spawn().unwrap();
+    fleet.wait_for_status("power circulates", |status| {
+        status.circulating_w > Some(500_000)
+    });
+
+    assert_contains(&fleet.run("stop"), &["Stop: delivered"]);
+    fleet.wait_for_status("every battery idles", is_idle);
+    let output = holder.wait_with_output().unwrap();
+    assert_eq!(output.status.code(), Some(1));
+    assert_contains(
+        &String::from_utf8_lossy(&output.stdout),
+        &["0 W was ended by a stop"],
+    );
+    assert_contains(
+        &fleet.run_expecting("setpoint 1MW", 1),
+        &["REFUSED", "the fleet is stopped"],
+    );
+    assert_contains(&fleet.run("status"), &["Commanded       STOPPED since 20"]);
+
+    // Only site 4 remembers the stop.
+    wait_until("site 4 has stored the stop", || {
+        fleet.get_path("fleet/data/4/stop.bin").exists()
+    });
+    fleet.run("fleet down");
+    for name in ["0", "1", "2", "3", "g0", "g1", "g2"] {
+        fs::remove_dir_all(fleet.get_path(&format!("fleet/data/{name}"))).unwrap();
+    }
+    fleet.run("fleet up");
+    fleet.wait_for_status("the gateways know the stop", |status| {
+        status.stop.is_some() && is_idle(status)
+    });
+    fleet.run_expecting("setpoint 1MW --once", 1);
+
+    assert_contains(&fleet.run("stop --release"), &["Release: delivered"]);
+    fleet.wait_for_status("the stop is released", |status| {
+        status.stop.is_none() && is_idle(status)
+    });
+    fleet.run("setpoint 1MW --once");
+    fleet.wait_for_power(1_000_000);
+}
+
+#[test]
+fn single_command_is_delivered_while_two_clients_stream() {
+    let fleet = TestFleet::create(5, "");
+    fleet.run("fleet up");
+    let mut streams = [(); 2].map(|()| {
+        let mut command = fleet.build_command("setpoint - --hold 1");
+        command
+            .stdin(Stdio::piped())
+            .stdout(Stdio::null())
+            .spawn()
+            .unwrap()
+    });
+    std::thread::scope(|scope| {
+        let commands = scope.spawn(|| (0..40).for_each(|_| drop(fleet.run("setpoint 0MW --once"))));
+        while !commands.is_finished() {
+            for stream in &mut streams {
+                writeln!(stream.stdin.as_mut().unwrap(), "1MW").unwrap();
+            }
+            std::thread::sleep(Duration::from_millis(25));
+        }
+    });
+    for mut stream in streams {
+        stream.wait().unwrap();
+    }
+}
+
+#[test]
+fn every_command_gets_a_true_answer_and_the_history_outlasts_a_restart() {
+    let fleet = TestFleet::create(5, "--gateways 1");
+    fleet.run("fleet up");
+    assert_contains(
+        &fleet.run_expecting("setpoint 180GW", 1),
+        &["180 GW: REFUSED", "10 times the fleet's rating of 5 MW"],
+    );
+
+    let mut command = fleet.build_command("setpoint 3MW --hold 10min");
+    command
+        .env("USER", "=alice")
+        .stdout(File::create("/dev/full").unwrap());
+    let mut holder = command.spawn().unwrap();
+    let sequence = fleet.wait_for_power(3_000_000).highest_sequence;
+    fleet.wait_for_status("the hold outlasts its failed output", |status| {
+        status.highest_sequence > sequence
+    });
+    fleet.run("setpoint 2MW --once");
+    assert_eq!(holder.wait().unwrap().code(), Some(1));
+
+    fleet.send_signal("g0", "STOP");
+    assert_contains(
+        &fleet.run_expecting("setpoint -4MW --once", 1),
+        &["OUTCOME UNKNOWN"],
+    );
+    fleet.send_signal("g0", "CONT");
+    assert_ne!(
+        fleet
+            .wait_for_status("g0 has resumed", |_| true)
+            .commanded_w,
+        -4_000_000
+    );
+
+    let gateway =
+        "gateway --key fleet/keys/g0.key --manifest fleet/fleet.manifest --data fleet/data/g0";
+    fleet.assert_refused(
+        &format!("{gateway} --listen 127.0.0.1:0 --http 127.0.0.1:0"),
+        "uses the data directory",
+    );
+    fleet.run("fleet down");
+    assert_contains(
+        &fleet.run_expecting("setpoint 1MW", 1),
+        &["REFUSED", "cannot connect"],
+    );
+    fleet.run("fleet up");
+
+    let operator_key =
+        nexbridge_fleet::read_secret_key(&fleet.get_directory().get_operator_key_path());
+    let key = hex::encode(operator_key.unwrap().derive_public_keys().signing.0);
+    let commands = fleet.run("history commands --from 2020-01-01");
+    assert_contains(
+        &commands,
+        &[
+            "time,sequence,kind,power_w,operator_key,source,outcome\n",
+            &format!("setpoint,180000000000,{key},127.0.0.1 nexbridge setpoint,exceeds_rating\n"),
+        ],
+    );
+    let held_row =
+        format!("setpoint,3000000,{key},127.0.0.1 nexbridge setpoint by =alice,delivered\n");
+    assert_eq!(commands.matches(&held_row).count(), 1, "{commands}");
+    let delivered_w = |line: &str| line.split(',').nth(2)?.parse::<i64>().ok();
+    let power = fleet.run("history power");
+    assert!(
+        power
+            .lines()
+            .filter_map(delivered_w)
+            .any(|power_w| power_w > 2_900_000),
+        "{power}"
+    );
+    assert_contains(
+        &fleet.run("history scores"),
+        &["time,score,", ":00:00.000Z,"],
+    );
+    wait_until("the recovery is an event", || {
+        fleet
+            .run("history events")
+            .matches("The fleet follows commands")
+            .count()
+            >= 2
+    });
+    assert!(!fleet.run("history power --to 2020-01-01").contains("Z,"));
+}

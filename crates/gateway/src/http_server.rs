@@ -1,0 +1,111 @@
+//! Serves HTTP on a bounded number of connections, so that no client can lock another one out.
+
+use axum::Router;
+use axum::extract::{ConnectInfo, Request};
+use hyper::service::Service;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::AbortHandle;
+use tokio_rustls::TlsAcceptor;
+
+/// Leaves half of the usual limit of 1,024 file descriptors to storage and the node.
+const MAX_CONNECTION_COUNT: usize = 512;
+/// Closes idle connections too. It exceeds the 90 s for which the client library keeps one.
+const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_HEADER_LENGTH: usize = 16 * 1024;
+/// Keeps the loop from spinning while `accept` fails, as without a free file descriptor.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// When the connection was accepted, or last had a response.
+#[derive(Default)]
+struct LastUse(AtomicU64);
+
+impl LastUse {
+    fn update(&self) {
+        self.0
+            .store(nexbridge_node::read_clock().0, Ordering::Relaxed);
+    }
+}
+
+pub(crate) async fn accept_connection(listener: &TcpListener) -> (TcpStream, SocketAddr) {
+    loop {
+        match listener.accept().await {
+            Ok((stream, peer)) if stream.set_nodelay(true).is_ok() => return (stream, peer),
+            Ok(_) => {}
+            Err(_) => tokio::time::sleep(ACCEPT_RETRY_DELAY).await,
+        }
+    }
+}
+
+/// A connection beyond the limit closes the one that has gone longest without a response. Handlers get
+/// the peer's address as `ConnectInfo`. `get_acceptor` returns `None` for plain HTTP.
+pub(crate) async fn serve_http(
+    listener: TcpListener,
+    router: Router,
+    get_acceptor: impl Fn() -> Option<TlsAcceptor>,
+) {
+    let mut connections: Vec<(Arc<LastUse>, AbortHandle)> = Vec::new();
+    loop {
+        let (stream, peer) = accept_connection(&listener).await;
+        connections.retain(|(_, task)| !task.is_finished());
+        if connections.len() >= MAX_CONNECTION_COUNT {
+            let oldest_index = (0..connections.len())
+                .min_by_key(|index| connections[*index].0.0.load(Ordering::Relaxed))
+                .expect("the limit is positive");
+            connections.swap_remove(oldest_index).1.abort();
+            // The aborted task closes its socket only when it is next polled.
+            tokio::task::yield_now().await;
+        }
+        let last_use = Arc::new(LastUse::default());
+        last_use.update();
+        let (acceptor, router, task_last_use) = (get_acceptor(), router.clone(), last_use.clone());
+        let task = tokio::spawn(async move {
+            let Some(acceptor) = acceptor else {
+                return serve_connection(stream, peer, router, task_last_use).await;
+            };
+            if let Ok(Ok(stream)) =
+                tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await
+            {
+                serve_connection(stream, peer, router, task_last_use).await;
+            }
+        });
+        connections.push((last_use, task.abort_handle()));
+    }
+}
+
+async fn serve_connection(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    peer: SocketAddr,
+    router: Router,
+    last_use: Arc<LastUse>,
+) {
+    let service = TowerToHyperService::new(router);
+    let handle_request = |mut request: Request<hyper::body::Incoming>| {
+        request.extensions_mut().insert(ConnectInfo(peer));
+        let (response, last_use) = (service.call(request), last_use.clone());
+        async move {
+            let response = response.await;
+            last_use.update();
+            response
+        }
+    };
+    let outcome = hyper::server::conn::http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(HEADER_TIMEOUT)
+        .max_buf_size(MAX_HEADER_LENGTH)
+        .serve_connection(
+            TokioIo::new(stream),
+            hyper::service::service_fn(handle_request),
+        )
+        .await;
+    if let Err(error) = outcome {
+        log::debug!("the connection from {peer} has failed: {error}");
+    }
+}

@@ -1,0 +1,203 @@
+//! The routes that take commands, and the command log.
+
+use super::history::{CommandRecord, Record};
+use super::routes::{SharedState, read_body};
+use super::state::GatewayState;
+use crate::api::{Acknowledgement, Refusal, RefusalCode, SetpointRequest, StopRequest};
+use axum::Json;
+use axum::extract::{ConnectInfo, Request, State};
+use axum::http::header;
+use nexbridge_types::keys::SignerKey;
+use nexbridge_types::signed::Signable;
+use nexbridge_types::{Setpoint, Signed, StopOrder};
+use serde::de::DeserializeOwned;
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+const MAX_BODY_LENGTH: usize = 4096;
+const BODY_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_USER_AGENT_LENGTH: usize = 100;
+const RECENT_COMMAND_COUNT: usize = 64;
+
+/// Keeps repeated requests and the renewals of a hold out of the command log.
+#[derive(Default)]
+pub(super) struct RecentCommands(VecDeque<CommandRecord>);
+
+impl RecentCommands {
+    /// Returns whether `command` is new, or has another outcome than the one that it repeats or renews.
+    fn insert_command(&mut self, command: &CommandRecord) -> bool {
+        let index = self.0.iter().position(|recent| {
+            matches!(command.sequence.checked_sub(recent.sequence), Some(0 | 1))
+                && (recent.kind, recent.power_w) == (command.kind, command.power_w)
+                && (recent.operator_key, &recent.outcome)
+                    == (command.operator_key, &command.outcome)
+        });
+        let previous = index.and_then(|index| self.0.remove(index));
+        self.0.truncate(RECENT_COMMAND_COUNT - 1);
+        self.0.push_front(command.clone());
+        previous.is_none()
+    }
+}
+
+/// Submit a signed setpoint
+#[utoipa::path(post, path = "/v1/setpoints", request_body = SetpointRequest, responses(
+    (status = 200, description = "Forwarded to the mesh", body = Acknowledgement),
+    (status = 400, description = "Malformed, larger than 4,096 bytes, out of range, or far beyond the fleet's rating", body = Refusal),
+    (status = 403, description = "Not signed by one of the fleet's operator keys", body = Refusal),
+    (status = 408, description = "The body took more than 5 s", body = Refusal),
+    (status = 409, description = "Stale sequence or time, or the fleet is stopped", body = Refusal),
+    (status = 429, description = "More than 100 setpoints a second", body = Refusal),
+    (status = 503, description = "The node is overloaded or stopping", body = Refusal),
+))]
+pub(super) async fn submit_setpoint(
+    State(state): SharedState,
+    request: Request,
+) -> Result<Json<Acknowledgement>, Refusal> {
+    let received_at = Instant::now();
+    let outcome = forward_setpoint(&state, request).await;
+    let refusal_code = outcome.as_ref().err().map(|refusal| refusal.code);
+    (state.metrics).record_setpoint(refusal_code, received_at.elapsed());
+    outcome.map(Json)
+}
+
+async fn forward_setpoint(
+    state: &Arc<GatewayState>,
+    request: Request,
+) -> Result<Acknowledgement, Refusal> {
+    let source = describe_source(&request);
+    let signed = Signed::<Setpoint>::from(read_json::<SetpointRequest>(request).await?);
+    let setpoint = signed.value.clone();
+    verify_command(state, &signed, setpoint.fleet_id, setpoint.operator_key)?;
+    let submission = state.run_on_node(move |state, node, now| {
+        let wall_time = state.read_wall_clock();
+        (state.lock_view()).submit_setpoint(now, node, wall_time, signed)
+    });
+    let outcome = submission.await;
+    let record = CommandRecord {
+        time_ms: 0,
+        sequence: setpoint.sequence,
+        kind: "setpoint",
+        power_w: Some(setpoint.power.0),
+        operator_key: setpoint.operator_key.0,
+        source,
+        outcome: describe_outcome(&outcome),
+    };
+    log_command(state, record);
+    outcome
+}
+
+/// Submit a signed stop or its release
+///
+/// A stop idles every battery and makes the gateways refuse setpoints. It does not expire.
+#[utoipa::path(post, path = "/v1/stop", request_body = StopRequest, responses(
+    (status = 200, description = "Forwarded to the mesh and stored", body = Acknowledgement),
+    (status = 400, description = "Malformed, or larger than 4,096 bytes", body = Refusal),
+    (status = 403, description = "Not signed by one of the fleet's operator keys", body = Refusal),
+    (status = 408, description = "The body took more than 5 s", body = Refusal),
+    (status = 409, description = "Stale sequence or time", body = Refusal),
+    (status = 503, description = "The node is overloaded or stopping", body = Refusal),
+))]
+pub(super) async fn submit_stop_order(
+    State(state): SharedState,
+    request: Request,
+) -> Result<Json<Acknowledgement>, Refusal> {
+    let source = describe_source(&request);
+    let signed = Signed::<StopOrder>::from(read_json::<StopRequest>(request).await?);
+    let order = signed.value.clone();
+    verify_command(&state, &signed, order.fleet_id, order.operator_key)?;
+    let submission = state.run_on_node(move |state, node, now| {
+        let mut view = state.lock_view();
+        let acknowledgement =
+            view.admit_stop_order(now, node, state.read_wall_clock(), &signed.value)?;
+        state.stop.merge_order(signed);
+        Ok(acknowledgement)
+    });
+    let outcome = submission.await;
+    let record = CommandRecord {
+        time_ms: 0,
+        sequence: order.state.sequence,
+        kind: if order.state.is_stopped {
+            "stop"
+        } else {
+            "release"
+        },
+        power_w: None,
+        operator_key: order.operator_key.0,
+        source,
+        outcome: describe_outcome(&outcome),
+    };
+    log_command(&state, record);
+    if outcome.is_ok() {
+        // The order is already flooding, so only the answer waits for the disk.
+        let stop = state.stop.clone();
+        drop(tokio::task::spawn_blocking(move || stop.store_order()).await);
+    }
+    outcome.map(Json)
+}
+
+async fn read_json<T: DeserializeOwned>(request: Request) -> Result<T, Refusal> {
+    let body = read_body(request, MAX_BODY_LENGTH, BODY_TIMEOUT).await?;
+    serde_json::from_slice(&body).map_err(|error| {
+        Refusal::new(
+            RefusalCode::InvalidRequest,
+            format!("invalid JSON body: {error}"),
+        )
+    })
+}
+
+/// Keeps forgeries away from the node's thread, the rate limit and the command log.
+fn verify_command<T: Signable>(
+    state: &GatewayState,
+    signed: &Signed<T>,
+    fleet_id: [u8; 16],
+    key: SignerKey,
+) -> Result<(), Refusal> {
+    let is_authorized = {
+        let view = state.lock_view();
+        let parameters = view.get_parameters();
+        parameters.fleet_id == fleet_id && parameters.operator_keys.contains(&key)
+    };
+    let message = if !is_authorized {
+        "fleet_id or operator_key is not in this gateway's manifest"
+    } else if !signed.is_signed_by(&key) {
+        "the signature does not match operator_key"
+    } else {
+        return Ok(());
+    };
+    Err(Refusal::new(RefusalCode::Forbidden, message))
+}
+
+fn describe_source(request: &Request) -> String {
+    let peer = request.extensions().get::<ConnectInfo<SocketAddr>>();
+    let address = peer.expect("the server adds the peer").ip().to_canonical();
+    let user_agent = request.headers().get(header::USER_AGENT);
+    let user_agent = user_agent
+        .and_then(|value| value.to_str().ok())
+        .unwrap_or("");
+    format!("{address} {user_agent:.MAX_USER_AGENT_LENGTH$}")
+        .trim_end()
+        .into()
+}
+
+fn describe_outcome(outcome: &Result<Acknowledgement, Refusal>) -> String {
+    match outcome {
+        Ok(acknowledgement) if acknowledgement.holds_command => "delivered".into(),
+        Ok(_) => "accepted_without_majority".into(),
+        Err(refusal) => refusal.code.get_name(),
+    }
+}
+
+fn log_command(state: &GatewayState, mut record: CommandRecord) {
+    record.time_ms = state
+        .lock_view()
+        .get_fleet_time(nexbridge_node::read_clock())
+        .0;
+    let mut recent = (state.recent_commands.lock()).expect("no holder of the lock panics");
+    if recent.insert_command(&record) {
+        state.append_record(Record::Command(record));
+    } else {
+        state.request_save();
+    }
+}

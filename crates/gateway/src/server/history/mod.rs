@@ -1,0 +1,346 @@
+//! The gateway's history in SQLite: power once a second, commands, events and hourly scores.
+//! See `journal/gateway-history.md`.
+
+pub(super) mod routes;
+
+use crate::api::{
+    Event, EventKind, HistoryTable, HourlyScore, PowerSample, Status, get_variant_name,
+};
+use anyhow::{Context, Result};
+use rusqlite::types::ValueRef;
+use rusqlite::{Connection, ErrorCode, OpenFlags, params};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+const FILE_NAME: &str = "history.sqlite";
+/// The logs of release 0.1.0, oldest first.
+const LEGACY_EVENT_FILE_NAMES: [&str; 2] = ["events.1.jsonl", "events.jsonl"];
+const HOUR_MS: u64 = 3_600_000;
+/// No 13 months have more than 397 days.
+const RETENTION_MS: u64 = 400 * 24 * HOUR_MS;
+/// Per table and call. It bounds the pause, and the damage of a clock that jumps years ahead.
+const MAX_DELETED_ROW_COUNT: u32 = 4;
+const EXPORT_PAGE_ROW_COUNT: usize = 2_000;
+
+/// Every table has an indexed `time_ms` and a rowid, which orders the rows of one millisecond.
+const SCHEMA: &str = "
+    PRAGMA journal_mode = WAL;
+    PRAGMA synchronous = FULL;
+    CREATE TABLE IF NOT EXISTS power (
+        time_ms INTEGER PRIMARY KEY, commanded_w INTEGER NOT NULL, delivered_w INTEGER,
+        shortfall_w INTEGER, circulating_w INTEGER, unreachable_site_count INTEGER);
+    CREATE TABLE IF NOT EXISTS scores (
+        time_ms INTEGER PRIMARY KEY, commanded_j INTEGER NOT NULL, deviation_j INTEGER NOT NULL,
+        recorded_s INTEGER NOT NULL, unmeasured_s INTEGER NOT NULL);
+    CREATE TABLE IF NOT EXISTS events (
+        time_ms INTEGER NOT NULL, kind TEXT NOT NULL, message TEXT NOT NULL, site_ids TEXT NOT NULL);
+    CREATE INDEX IF NOT EXISTS events_by_time ON events (time_ms);
+    CREATE INDEX IF NOT EXISTS events_without_setpoints ON events (time_ms)
+        WHERE kind != 'setpoint_changed';
+    CREATE TABLE IF NOT EXISTS commands (
+        time_ms INTEGER NOT NULL, sequence INTEGER NOT NULL, kind TEXT NOT NULL, power_w INTEGER,
+        operator_key BLOB NOT NULL, source TEXT NOT NULL, outcome TEXT NOT NULL);
+    CREATE INDEX IF NOT EXISTS commands_by_time ON commands (time_ms);
+    CREATE VIEW IF NOT EXISTS hourly_scores AS SELECT
+        time_ms, time_ms AS rowid,
+        round(max(0, 1 - 1.0 * deviation_j / nullif(commanded_j, 0)), 4) AS score,
+        commanded_j / 3600 AS commanded_wh, deviation_j / 3600 AS deviation_wh, recorded_s, unmeasured_s
+        FROM scores;
+";
+
+#[derive(Clone, Debug)]
+pub(super) struct CommandRecord {
+    pub time_ms: u64,
+    pub sequence: u64,
+    /// `setpoint`, `stop` or `release`.
+    pub kind: &'static str,
+    pub power_w: Option<i64>,
+    pub operator_key: [u8; 32],
+    /// The client's address, then its own description.
+    pub source: String,
+    pub outcome: String,
+}
+
+pub(super) enum Record {
+    /// The first status of each second is kept.
+    Status(Box<Status>),
+    Command(CommandRecord),
+    Event(Event),
+}
+
+pub(super) struct HistoryWriter(Connection);
+
+impl HistoryWriter {
+    /// Sets a damaged file aside, because a gateway must take commands without its history.
+    pub fn open(directory: &Path) -> Result<Self> {
+        let path = directory.join(FILE_NAME);
+        let open_database = || {
+            let connection = Connection::open(&path)?;
+            connection.execute_batch(SCHEMA).map(|()| connection)
+        };
+        let mut connection = open_database();
+        if let Err(error) = &connection
+            && let Some(ErrorCode::NotADatabase | ErrorCode::DatabaseCorrupt) =
+                error.sqlite_error_code()
+        {
+            let time_ms = nexbridge_node::read_wall_clock(None).0;
+            let damaged_path = path.with_extension(format!("damaged-{time_ms}"));
+            log::error!(
+                "moving {} to {}: {error}",
+                path.display(),
+                damaged_path.display()
+            );
+            std::fs::rename(&path, damaged_path)?;
+            connection = open_database();
+        }
+        let mut writer =
+            Self(connection.with_context(|| format!("cannot open {}", path.display()))?);
+        writer.import_legacy_events(directory)?;
+        Ok(writer)
+    }
+
+    /// The files stay. Once the table has a row, they have been imported.
+    fn import_legacy_events(&mut self, directory: &Path) -> Result<()> {
+        if self.0.prepare("SELECT 1 FROM events")?.exists([])? {
+            return Ok(());
+        }
+        let mut records = Vec::new();
+        for path in LEGACY_EVENT_FILE_NAMES.map(|name| directory.join(name)) {
+            if path.exists() {
+                let content = std::fs::read(&path)?;
+                // A power loss may have torn a line.
+                let lines = content.split(|byte| *byte == b'\n');
+                let events = lines.filter_map(|line| serde_json::from_slice(line).ok());
+                records.extend(events.map(Record::Event));
+            }
+        }
+        self.append_records(&records)
+    }
+
+    /// Stores all of `records` or none.
+    pub fn append_records(&mut self, records: &[Record]) -> Result<()> {
+        let transaction = self.0.transaction()?;
+        for record in records {
+            match record {
+                Record::Status(status) => insert_status(&transaction, status)?,
+                Record::Command(command) => insert_command(&transaction, command)?,
+                Record::Event(event) => insert_event(&transaction, event)?,
+            }
+        }
+        transaction.commit().context("cannot store the history")
+    }
+}
+
+/// A gateway outside the majority sees only its own component, so its figures are not the fleet's.
+fn insert_status(connection: &Connection, status: &Status) -> Result<()> {
+    let time_ms = status.fleet_time_ms / 1000 * 1000;
+    let measured = Some(status).filter(|status| status.holds_command);
+    let shortfall_w = measured.and_then(|status| status.shortfall_w);
+    let delivered_w = measured.and_then(|status| status.delivered_w);
+    let mut insert =
+        connection.prepare_cached("INSERT OR IGNORE INTO power VALUES (?, ?, ?, ?, ?, ?)")?;
+    let row_count = insert.execute(params![
+        time_ms as i64,
+        status.commanded_w,
+        delivered_w,
+        shortfall_w,
+        measured.and_then(|status| status.circulating_w),
+        measured.and_then(|status| status.unreachable_site_count),
+    ])?;
+    if row_count == 0 {
+        return Ok(());
+    }
+    let command_w = (shortfall_w.zip(delivered_w))
+        .map_or(status.commanded_w, |(shortfall_w, delivered_w)| {
+            shortfall_w + delivered_w
+        });
+    let mut upsert = connection.prepare_cached(
+        "INSERT INTO scores VALUES (?1, ?2, ?3, 1, ?4) ON CONFLICT DO UPDATE SET
+            commanded_j = commanded_j + ?2, deviation_j = deviation_j + ?3,
+            recorded_s = recorded_s + 1, unmeasured_s = unmeasured_s + ?4",
+    )?;
+    upsert.execute(params![
+        (time_ms / HOUR_MS * HOUR_MS) as i64,
+        command_w.abs(),
+        shortfall_w.unwrap_or(command_w).abs(),
+        shortfall_w.is_none(),
+    ])?;
+    for table in ["power", "scores", "events", "commands"] {
+        let mut delete = connection.prepare_cached(&format!(
+            "DELETE FROM {table} WHERE rowid IN
+                (SELECT rowid FROM {table} WHERE time_ms < ? LIMIT {MAX_DELETED_ROW_COUNT})"
+        ))?;
+        delete.execute([time_ms.saturating_sub(RETENTION_MS) as i64])?;
+    }
+    Ok(())
+}
+
+fn insert_command(connection: &Connection, command: &CommandRecord) -> Result<()> {
+    let mut insert =
+        connection.prepare_cached("INSERT INTO commands VALUES (?, ?, ?, ?, ?, ?, ?)")?;
+    insert.execute(params![
+        command.time_ms as i64,
+        i64::try_from(command.sequence).unwrap_or(i64::MAX),
+        command.kind,
+        command.power_w,
+        command.operator_key,
+        command.source,
+        command.outcome,
+    ])?;
+    Ok(())
+}
+
+fn insert_event(connection: &Connection, event: &Event) -> Result<()> {
+    let site_ids: Vec<_> = event.site_ids.iter().map(u32::to_string).collect();
+    let mut insert = connection.prepare_cached("INSERT INTO events VALUES (?, ?, ?, ?)")?;
+    let kind = get_variant_name(event.kind);
+    insert.execute(params![
+        event.time_ms as i64,
+        kind,
+        event.message,
+        site_ids.join(" ")
+    ])?;
+    Ok(())
+}
+
+/// The position of an export: the `time_ms` and rowid after which the next page starts.
+#[derive(Clone, Copy)]
+pub(super) struct ExportCursor(i64, i64);
+
+/// Opens a connection per query, so readers wait neither for the writer nor for each other.
+#[derive(Clone)]
+pub(super) struct HistoryReader(PathBuf);
+
+impl HistoryReader {
+    pub fn new(directory: &Path) -> Self {
+        Self(directory.join(FILE_NAME))
+    }
+
+    fn connect(&self) -> Result<Connection> {
+        Connection::open_with_flags(&self.0, OpenFlags::SQLITE_OPEN_READ_ONLY)
+            .context("cannot open the history")
+    }
+
+    /// Returns the newest `limit` events, oldest first.
+    pub fn read_events(&self, limit: u32, includes_setpoints: bool) -> Result<Vec<Event>> {
+        let filter = if includes_setpoints {
+            ""
+        } else {
+            "WHERE kind != 'setpoint_changed'"
+        };
+        let connection = self.connect()?;
+        let mut query = connection.prepare(&format!(
+            "SELECT * FROM events {filter} ORDER BY time_ms DESC, rowid DESC LIMIT ?"
+        ))?;
+        let rows = query.query_and_then([limit], |row| -> Result<Event> {
+            let site_ids: String = row.get(3)?;
+            Ok(Event {
+                time_ms: row.get::<_, i64>(0)? as u64,
+                kind: serde_json::from_value::<EventKind>(row.get::<_, String>(1)?.into())?,
+                message: row.get(2)?,
+                site_ids: site_ids
+                    .split_whitespace()
+                    .map(str::parse)
+                    .collect::<Result<_, _>>()?,
+            })
+        })?;
+        let mut events = rows.collect::<Result<Vec<_>>>()?;
+        events.reverse();
+        Ok(events)
+    }
+
+    /// Returns one sample for each multiple of `step_ms` that has rows.
+    pub fn read_power(&self, range_ms: Range<u64>, step_ms: u64) -> Result<Vec<PowerSample>> {
+        let connection = self.connect()?;
+        let mut query = connection.prepare(
+            "SELECT time_ms / ?3 * ?3, avg(commanded_w), avg(delivered_w) FROM power
+                WHERE time_ms >= ?1 AND time_ms < ?2 GROUP BY 1 ORDER BY 1",
+        )?;
+        let values = [range_ms.start, range_ms.end, step_ms].map(|value| value as i64);
+        let rows = query.query_map(values, |row| {
+            Ok(PowerSample {
+                time_ms: row.get::<_, i64>(0)? as u64,
+                commanded_w: row.get::<_, f64>(1)? as i64,
+                delivered_w: row.get::<_, Option<f64>>(2)?.map(|power_w| power_w as i64),
+            })
+        })?;
+        Ok(rows.collect::<Result<_, _>>()?)
+    }
+
+    /// Returns the newest `limit` hours, oldest first.
+    pub fn read_scores(&self, limit: u32) -> Result<Vec<HourlyScore>> {
+        let connection = self.connect()?;
+        let mut query = connection.prepare(
+            "SELECT * FROM (SELECT * FROM hourly_scores ORDER BY time_ms DESC LIMIT ?) ORDER BY time_ms",
+        )?;
+        let rows = query.query_map([limit], |row| {
+            Ok(HourlyScore {
+                time_ms: row.get::<_, i64>("time_ms")? as u64,
+                score: row.get("score")?,
+                commanded_wh: row.get("commanded_wh")?,
+                deviation_wh: row.get("deviation_wh")?,
+                recorded_s: row.get("recorded_s")?,
+                unmeasured_s: row.get("unmeasured_s")?,
+            })
+        })?;
+        Ok(rows.collect::<Result<_, _>>()?)
+    }
+
+    /// Returns one page of CSV, with the header if `cursor` is `None`, and the cursor of the next page.
+    /// No text cell starts with a client's text, so a spreadsheet takes none for a formula.
+    pub fn export_page(
+        &self,
+        table: HistoryTable,
+        range_ms: &Range<i64>,
+        cursor: Option<ExportCursor>,
+    ) -> Result<(Vec<u8>, Option<ExportCursor>)> {
+        let (source, columns) = match table {
+            HistoryTable::Power => (
+                "power",
+                "commanded_w,delivered_w,shortfall_w,circulating_w,unreachable_site_count",
+            ),
+            HistoryTable::Commands => (
+                "commands",
+                "sequence,kind,power_w,operator_key,source,outcome",
+            ),
+            HistoryTable::Events => ("events", "kind,message,site_ids"),
+            HistoryTable::Scores => (
+                "hourly_scores",
+                "score,commanded_wh,deviation_wh,recorded_s,unmeasured_s",
+            ),
+        };
+        let mut writer = csv::Writer::from_writer(Vec::new());
+        if cursor.is_none() {
+            writer.write_record(["time"].into_iter().chain(columns.split(',')))?;
+        }
+        let connection = self.connect()?;
+        let mut query = connection.prepare(&format!(
+            "SELECT time_ms, rowid, strftime('%Y-%m-%dT%H:%M:%fZ', time_ms / 1000.0, 'unixepoch'), {columns}
+                FROM {source} WHERE time_ms >= ?1 AND (time_ms > ?1 OR rowid > ?2) AND time_ms < ?3
+                ORDER BY time_ms, rowid LIMIT {EXPORT_PAGE_ROW_COUNT}"
+        ))?;
+        let column_count = query.column_count();
+        let mut position = cursor.unwrap_or(ExportCursor(range_ms.start, i64::MIN));
+        let mut rows = query.query([position.0, position.1, range_ms.end])?;
+        let mut row_count = 0;
+        while let Some(row) = rows.next()? {
+            position = ExportCursor(row.get(0)?, row.get(1)?);
+            for index in 2..column_count {
+                match row.get_ref(index)? {
+                    ValueRef::Null => writer.write_field(""),
+                    ValueRef::Integer(value) => writer.write_field(value.to_string()),
+                    ValueRef::Real(value) => writer.write_field(value.to_string()),
+                    ValueRef::Text(text) => writer.write_field(text),
+                    ValueRef::Blob(bytes) => writer.write_field(hex::encode(bytes)),
+                }?;
+            }
+            writer.write_record(None::<&[u8]>)?;
+            row_count += 1;
+        }
+        let next = (row_count == EXPORT_PAGE_ROW_COUNT).then_some(position);
+        Ok((writer.into_inner()?, next))
+    }
+}
+
+#[cfg(test)]
+mod tests;

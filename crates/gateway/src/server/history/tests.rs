@@ -1,0 +1,149 @@
+use super::*;
+
+const START_MS: u64 = 1_800_000_000_000;
+
+fn build_status(time_ms: u64, commanded_w: i64, delivered_w: Option<i64>) -> Record {
+    Record::Status(Box::new(Status {
+        fleet_time_ms: time_ms,
+        holds_command: delivered_w.is_some(),
+        commanded_w,
+        delivered_w: delivered_w.or(Some(7)),
+        shortfall_w: Some(commanded_w - delivered_w.unwrap_or(7)),
+        ..Status::default()
+    }))
+}
+
+fn build_event(time_ms: u64) -> Event {
+    Event {
+        time_ms,
+        kind: EventKind::SitesUnreachable,
+        message: "2 sites are unreachable: 1, 2".into(),
+        site_ids: vec![1, 2],
+    }
+}
+
+fn export_table(directory: &Path, table: HistoryTable) -> Vec<String> {
+    let (mut content, mut cursor) = (Vec::new(), None);
+    loop {
+        let reader = HistoryReader::new(directory);
+        let (page, next) = reader.export_page(table, &(0..i64::MAX), cursor).unwrap();
+        content.extend(page);
+        cursor = next;
+        if cursor.is_none() {
+            return String::from_utf8(content)
+                .unwrap()
+                .lines()
+                .map(String::from)
+                .collect();
+        }
+    }
+}
+
+#[test]
+fn score_counts_each_second_once_and_unmeasured_commands_as_undelivered() {
+    let directory = tempfile::tempdir().unwrap();
+    let records: Vec<_> = (0..2 * 3_600 + 20)
+        .map(|index| match index / 2 {
+            ..1_800 => (index, 1_000, Some(1_000)),
+            1_800..3_240 => (index, -1_000, Some(-750)),
+            3_240..3_600 => (index, 1_000, None),
+            _ => (index, 0, Some(0)),
+        })
+        .map(|(index, commanded_w, delivered_w)| {
+            build_status(START_MS + index * 500, commanded_w, delivered_w)
+        })
+        .collect();
+    for half in records.chunks(3_611) {
+        HistoryWriter::open(directory.path())
+            .unwrap()
+            .append_records(half)
+            .unwrap();
+    }
+    assert_eq!(
+        export_table(directory.path(), HistoryTable::Scores),
+        [
+            "time,score,commanded_wh,deviation_wh,recorded_s,unmeasured_s",
+            "2027-01-15T08:00:00.000Z,0.8,1000,200,3600,360",
+            "2027-01-15T09:00:00.000Z,,0,0,10,0",
+        ]
+    );
+    let lines = export_table(directory.path(), HistoryTable::Power);
+    assert_eq!(lines.len(), 1 + 3_610);
+    assert_eq!(lines[3_600], "2027-01-15T08:59:59.000Z,1000,,,,");
+    let reader = HistoryReader::new(directory.path());
+    assert_eq!(reader.read_scores(2).unwrap()[0].score, Some(0.8));
+    let samples = reader
+        .read_power(START_MS..START_MS + HOUR_MS, HOUR_MS / 2)
+        .unwrap();
+    let powers_w = samples
+        .iter()
+        .map(|sample| (sample.commanded_w, sample.delivered_w));
+    assert_eq!(
+        Vec::from_iter(powers_w),
+        [(1_000, Some(1_000)), (-600, Some(-750))]
+    );
+}
+
+#[test]
+fn rows_are_kept_for_13_months_and_then_deleted() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut writer = HistoryWriter::open(directory.path()).unwrap();
+    writer
+        .append_records(&[Record::Event(build_event(START_MS))])
+        .unwrap();
+    for (day_count, expected_count) in [(0, 1), (397, 1), (401, 0)] {
+        let status = build_status(START_MS + day_count * 24 * HOUR_MS, 0, None);
+        writer.append_records(&[status]).unwrap();
+        for table in [
+            HistoryTable::Events,
+            HistoryTable::Power,
+            HistoryTable::Scores,
+        ] {
+            let lines = export_table(directory.path(), table);
+            let first_rows = lines.iter().filter(|line| line.starts_with("2027-01-15"));
+            assert_eq!(
+                first_rows.count(),
+                expected_count,
+                "{table:?} on day {day_count}"
+            );
+        }
+    }
+}
+
+#[test]
+fn export_has_every_row_of_one_millisecond_once() {
+    let directory = tempfile::tempdir().unwrap();
+    let records = Vec::from_iter((0..4_500).map(|_| Record::Event(build_event(START_MS))));
+    HistoryWriter::open(directory.path())
+        .unwrap()
+        .append_records(&records)
+        .unwrap();
+    assert_eq!(
+        export_table(directory.path(), HistoryTable::Events).len(),
+        1 + 4_500
+    );
+}
+
+#[test]
+fn events_of_the_first_release_are_imported_once_and_a_damaged_file_is_set_aside() {
+    let directory = tempfile::tempdir().unwrap();
+    let encode_event = |time_ms| serde_json::to_string(&build_event(time_ms)).unwrap();
+    for (name, content) in [
+        ("events.1.jsonl", encode_event(1)),
+        (
+            "events.jsonl",
+            format!("{{\"time_ms\":2,\"ki\n{}\n", encode_event(3)),
+        ),
+        (FILE_NAME, "not a database".repeat(100)),
+    ] {
+        std::fs::write(directory.path().join(name), content).unwrap();
+    }
+    for _ in 0..2 {
+        HistoryWriter::open(directory.path()).unwrap();
+        let events = HistoryReader::new(directory.path()).read_events(10, false);
+        assert_eq!(events.unwrap(), [build_event(1), build_event(3)]);
+    }
+    let names = std::fs::read_dir(directory.path()).unwrap();
+    let mut names = names.map(|entry| entry.unwrap().file_name().into_string().unwrap());
+    assert!(names.any(|name| name.starts_with("history.damaged-")));
+}

@@ -1,0 +1,153 @@
+//! Drives the link and the session of one TCP connection, and executes its commands.
+
+use super::Station;
+use super::asdu::{Asdu, cause};
+use super::link::Link;
+use super::points::{Point, encode_points};
+use super::session::{Action, Command, Session};
+use crate::client::{OperatorClient, Outcome, Receipt};
+use crate::quantity::format_quantity;
+use anyhow::{Context, Result, ensure};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesOrdered;
+use nexbridge_node::{read_clock, read_wall_clock};
+use std::net::SocketAddr;
+use std::time::Duration;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+const TICK_PERIOD: Duration = Duration::from_millis(250);
+/// After a longer pause of the process, the commands in the socket are of unknown age.
+const MAX_PAUSE: Duration = Duration::from_secs(3);
+const WRITE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Only gateways that do not answer let this many accumulate. A master that exceeds it is disconnected,
+/// because a command must never wait.
+const MAX_PENDING_COMMAND_COUNT: usize = 128;
+
+/// Returns when the master closes the connection. Its commands stay in force until their holds end.
+pub(super) async fn serve_connection(
+    station: &Station,
+    mut stream: TcpStream,
+    peer: SocketAddr,
+) -> Result<()> {
+    let operator = station
+        .operator
+        .with_source(&format!("nexbridge iec104 for {}", peer.ip()));
+    let (mut link, mut session) = (Link::new(read_clock()), Session::new(&station.options));
+    let mut snapshots = station.snapshots.subscribe();
+    let mut confirmations = FuturesOrdered::new();
+    // As of the `start_count` of the link, so that each STARTDT, as in a switchover, sends every point.
+    let mut sent_points: (u64, Vec<Point>) = (0, Vec::new());
+    let mut buffer = [0; 2048];
+    let mut active_at = read_clock();
+    loop {
+        let mut received_length = 0;
+        tokio::select! {
+            length = stream.read(&mut buffer) => match length? {
+                0 => return Ok(()),
+                length => received_length = length,
+            },
+            Some(replies) = confirmations.next() => queue_asdus(&mut link, replies),
+            _ = snapshots.changed() => {}
+            () = tokio::time::sleep(TICK_PERIOD) => {}
+        }
+        let now = read_clock();
+        let pause = now - std::mem::replace(&mut active_at, now);
+        ensure!(pause <= MAX_PAUSE, "the station was paused for {pause:.1?}");
+
+        let points = snapshots.borrow_and_update().list_points();
+        for bytes in link.handle_bytes(now, &buffer[..received_length])? {
+            let request = Asdu::decode(&bytes).context("an ASDU is shorter than its header")?;
+            match session.handle_request(now, read_wall_clock(None).0 as i64, request, &points) {
+                Action::Reply(replies) => queue_asdus(&mut link, replies),
+                Action::Refuse(reply, reason) => {
+                    log::warn!("refused a request from {peer}: {reason}");
+                    station.metrics.invalid_requests.inc();
+                    link.queue_asdu(reply.encode());
+                }
+                Action::Execute(command, request) => {
+                    confirmations.push_back(execute_command(station, &operator, command, request));
+                    ensure!(
+                        confirmations.len() <= MAX_PENDING_COMMAND_COUNT,
+                        "{MAX_PENDING_COMMAND_COUNT} commands are waiting for the gateways"
+                    );
+                }
+            }
+        }
+        if link.is_writable() {
+            let is_sent =
+                |point: &Point| sent_points.0 == link.start_count && sent_points.1.contains(point);
+            let changed: Vec<_> = points
+                .iter()
+                .filter(|point| !is_sent(point))
+                .cloned()
+                .collect();
+            let common_address = station.options.common_address;
+            queue_asdus(
+                &mut link,
+                encode_points(&changed, cause::SPONTANEOUS, 0, common_address),
+            );
+            sent_points = (link.start_count, points);
+        }
+        let output = link.poll_output(now)?;
+        (tokio::time::timeout(WRITE_TIMEOUT, stream.write_all(&output)).await)
+            .context("the master does not read")??;
+    }
+}
+
+fn queue_asdus(link: &mut Link, asdus: Vec<Asdu>) {
+    asdus.iter().for_each(|asdu| link.queue_asdu(asdu.encode()));
+}
+
+/// Sends `command` at once. It then runs without the connection, and the future gives its replies.
+fn execute_command(
+    station: &Station,
+    operator: &OperatorClient,
+    command: Command,
+    request: Asdu,
+) -> impl Future<Output = Vec<Asdu>> + use<> {
+    let (mut submission, hold, name) = match command {
+        Command::Stop => (operator.submit_stop(), None, "stop".into()),
+        Command::Setpoint(power) => {
+            let hold = operator.start_hold(power, station.options.hold);
+            (
+                hold.submission.clone(),
+                Some(hold),
+                format_quantity(power.0, "W"),
+            )
+        }
+    };
+    let (client, metrics) = (operator.get_client().clone(), station.metrics.clone());
+    let snapshots = station.snapshots.clone();
+    let task = tokio::spawn(async move {
+        let receipt = submission.receive_receipt().await;
+        let outcome = receipt.get_outcome();
+        let level = if outcome == Outcome::Delivered {
+            log::Level::Debug
+        } else {
+            log::Level::Warn
+        };
+        log::log!(level, "{name}: {}", receipt.describe_replies(&client));
+        metrics.count_outcome(outcome);
+        if submission.is_newest() {
+            snapshots.send_modify(|snapshot| snapshot.outcome = Some(outcome));
+        }
+        // A command that is confirmed negatively is never renewed.
+        if let Some(hold) = hold.filter(|_| receipt.is_acknowledged()) {
+            tokio::spawn(hold.renew_until_end(drop));
+        }
+        build_confirmations(&request, &receipt)
+    });
+    async { task.await.expect("the command's task does not panic") }
+}
+
+/// The confirmation says whether a gateway has accepted the command, and the termination whether the
+/// fleet has received it.
+fn build_confirmations(request: &Asdu, receipt: &Receipt) -> Vec<Asdu> {
+    let mut replies =
+        vec![request.build_reply(cause::ACTIVATION_CONFIRMATION, !receipt.is_acknowledged())];
+    if receipt.is_acknowledged() {
+        replies.push(request.build_reply(cause::ACTIVATION_TERMINATION, !receipt.is_delivered()));
+    }
+    replies
+}

@@ -1,0 +1,260 @@
+//! The application layer of one connection: it answers requests and validates commands. It has no I/O.
+
+use super::StationOptions;
+use super::asdu::{Asdu, cause, decode_time, type_id};
+use super::points::{Point, WATTS_PER_MEGAWATT, encode_points};
+use crate::quantity::convert_to_power;
+use anyhow::{Context, Result, bail, ensure};
+use nexbridge_types::{Instant, Power};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+const GLOBAL_COMMON_ADDRESS: u16 = 0xffff;
+const SETPOINT_ADDRESS: u32 = 1;
+const STOP_ADDRESS: u32 = 11;
+const SELECT_FLAG: u8 = 0x80;
+const SELECTION_TIMEOUT: Duration = Duration::from_secs(10);
+const TIME_LENGTH: usize = 7;
+/// The station interrogation and those of groups 1 to 16. Each is also the cause of its answers.
+const INTERROGATION_QUALIFIERS: std::ops::RangeInclusive<u8> = 20..=36;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Command {
+    Setpoint(Power),
+    Stop,
+}
+
+#[derive(Debug, PartialEq)]
+pub(super) enum Action {
+    Reply(Vec<Asdu>),
+    /// With the reason, for the log.
+    Refuse(Asdu, String),
+    /// The caller confirms the request once it knows the outcome.
+    Execute(Command, Asdu),
+}
+
+#[derive(Clone, Copy)]
+enum Selection {
+    Active {
+        command: Command,
+        expires_at: Instant,
+    },
+    Cancelled,
+}
+
+pub(super) struct Session<'a> {
+    options: &'a StationOptions,
+    /// By object address. The next execution there consumes it.
+    selections: BTreeMap<u32, Selection>,
+    /// The master's clock minus the wall clock, from its newest clock synchronization.
+    clock_offset_ms: i64,
+}
+
+impl<'a> Session<'a> {
+    pub fn new(options: &'a StationOptions) -> Self {
+        Self {
+            options,
+            selections: BTreeMap::new(),
+            clock_offset_ms: 0,
+        }
+    }
+
+    pub fn handle_request(
+        &mut self,
+        now: Instant,
+        wall_time_ms: i64,
+        mut request: Asdu,
+        points: &[Point],
+    ) -> Action {
+        use type_id::*;
+        let own_address = self.options.common_address;
+        // The answer to a global request carries the station's own address. A command is never global.
+        if request.common_address == GLOBAL_COMMON_ADDRESS
+            && matches!(request.type_id, C_IC_NA_1 | C_CS_NA_1)
+        {
+            request.common_address = own_address;
+        }
+        let refuse =
+            |cause, reason: String| Action::Refuse(request.build_reply(cause, true), reason);
+        let (expected_address, element_length) = match request.type_id {
+            C_SE_NC_1 => (Some(SETPOINT_ADDRESS), 5),
+            C_SE_TC_1 => (Some(SETPOINT_ADDRESS), 5 + TIME_LENGTH),
+            C_SC_NA_1 => (Some(STOP_ADDRESS), 1),
+            C_SC_TA_1 => (Some(STOP_ADDRESS), 1 + TIME_LENGTH),
+            C_IC_NA_1 => (Some(0), 1),
+            C_CS_NA_1 => (Some(0), TIME_LENGTH),
+            C_TS_TA_1 => (Some(0), 2 + TIME_LENGTH),
+            C_RD_NA_1 => (None, 0),
+            other => {
+                return refuse(
+                    cause::UNKNOWN_TYPE,
+                    format!("type {other} is not supported"),
+                );
+            }
+        };
+        let is_command = expected_address.is_some_and(|address| address != 0);
+        let is_cause_valid = match request.cause {
+            cause::REQUEST => request.type_id == C_RD_NA_1,
+            cause::ACTIVATION => request.type_id != C_RD_NA_1,
+            cause::DEACTIVATION => is_command,
+            _ => false,
+        };
+        if request.common_address != own_address {
+            let reason = format!(
+                "the common address is {}, expected {own_address}",
+                request.common_address
+            );
+            return refuse(cause::UNKNOWN_COMMON_ADDRESS, reason);
+        } else if !is_cause_valid {
+            return refuse(
+                cause::UNKNOWN_CAUSE,
+                format!("the cause of transmission is {}", request.cause),
+            );
+        }
+        let confirmation_cause = match request.cause {
+            cause::DEACTIVATION => cause::DEACTIVATION_CONFIRMATION,
+            _ => cause::ACTIVATION_CONFIRMATION,
+        };
+        let object = request.get_single_object();
+        let Some((address, elements)) =
+            object.filter(|(_, elements)| elements.len() == element_length)
+        else {
+            return refuse(
+                confirmation_cause,
+                format!("expected one object of {element_length} bytes"),
+            );
+        };
+        let point = points.iter().find(|point| point.address == address);
+        if expected_address.map_or(point.is_none(), |expected| address != expected) {
+            let reason = format!("type {} has no object {address}", request.type_id);
+            return refuse(cause::UNKNOWN_OBJECT_ADDRESS, reason);
+        }
+        let confirmation = request.build_reply(confirmation_cause, false);
+        let encode =
+            |points: &[Point], cause| encode_points(points, cause, request.originator, own_address);
+        match request.type_id {
+            C_RD_NA_1 => Action::Reply(encode(point.cloned().as_slice(), cause::REQUEST)),
+            C_IC_NA_1 if INTERROGATION_QUALIFIERS.contains(&elements[0]) => {
+                let termination = request.build_reply(cause::ACTIVATION_TERMINATION, false);
+                Action::Reply(
+                    [
+                        vec![confirmation],
+                        encode(points, elements[0]),
+                        vec![termination],
+                    ]
+                    .concat(),
+                )
+            }
+            C_IC_NA_1 => refuse(
+                confirmation_cause,
+                format!("the qualifier is {}", elements[0]),
+            ),
+            C_CS_NA_1 => match decode_time(elements) {
+                Some(time_ms) => {
+                    self.clock_offset_ms = time_ms - wall_time_ms;
+                    Action::Reply(vec![confirmation])
+                }
+                None => refuse(confirmation_cause, "the time is invalid".into()),
+            },
+            C_TS_TA_1 => Action::Reply(vec![confirmation]),
+            _ => match self.handle_command(now, wall_time_ms, &request, address, elements) {
+                Ok(Some(command)) => Action::Execute(command, request),
+                Ok(None) => Action::Reply(vec![confirmation]),
+                Err(error) => {
+                    // The next execution must not count as a direct one after a selection has failed.
+                    if is_selection(address, elements) {
+                        self.selections.insert(address, Selection::Cancelled);
+                    }
+                    refuse(confirmation_cause, error.to_string())
+                }
+            },
+        }
+    }
+
+    /// Returns the command to execute, or `None` for a selection or its cancellation.
+    fn handle_command(
+        &mut self,
+        now: Instant,
+        wall_time_ms: i64,
+        request: &Asdu,
+        address: u32,
+        elements: &[u8],
+    ) -> Result<Option<Command>> {
+        let selection = self.selections.remove(&address);
+        if request.cause == cause::DEACTIVATION {
+            ensure!(selection.is_some(), "nothing is selected");
+            self.selections.insert(address, Selection::Cancelled);
+            return Ok(None);
+        }
+        ensure!(!request.is_test, "the test flag is set");
+        let (command, time_tag) = decode_command(address, elements)?;
+        if !time_tag.is_empty() {
+            let time_ms = decode_time(time_tag).context("the time tag is invalid")?;
+            let age_ms = wall_time_ms + self.clock_offset_ms - time_ms;
+            let max_age = self.options.max_command_age;
+            ensure!(
+                u128::from(age_ms.unsigned_abs()) <= max_age.as_millis(),
+                "the command is {age_ms} ms old, but --max-command-age is {max_age:?}"
+            );
+        }
+        if is_selection(address, elements) {
+            let expires_at = now + SELECTION_TIMEOUT;
+            (self.selections).insert(
+                address,
+                Selection::Active {
+                    command,
+                    expires_at,
+                },
+            );
+            return Ok(None);
+        }
+        match selection {
+            None => ensure!(
+                !self.options.requires_selection,
+                "--require-select forbids a direct execution"
+            ),
+            Some(Selection::Cancelled) => bail!("the selection was cancelled"),
+            Some(Selection::Active {
+                command: selected,
+                expires_at,
+            }) => {
+                ensure!(
+                    now < expires_at,
+                    "the selection is older than {SELECTION_TIMEOUT:?}"
+                );
+                ensure!(
+                    selected == command,
+                    "the value differs from the selected one"
+                );
+            }
+        }
+        Ok(Some(command))
+    }
+}
+
+fn get_qualifier_index(address: u32) -> usize {
+    if address == SETPOINT_ADDRESS { 4 } else { 0 }
+}
+
+fn is_selection(address: u32, elements: &[u8]) -> bool {
+    elements[get_qualifier_index(address)] & SELECT_FLAG != 0
+}
+
+/// Also returns the time tag, which is empty for a type without one.
+fn decode_command(address: u32, elements: &[u8]) -> Result<(Command, &[u8])> {
+    let time_tag = &elements[get_qualifier_index(address) + 1..];
+    if address == STOP_ADDRESS {
+        ensure!(
+            elements[0] & 1 == 1,
+            "only `nexbridge stop --release` releases a stop"
+        );
+        return Ok((Command::Stop, time_tag));
+    }
+    let value = f32::from_le_bytes(*elements.first_chunk().expect("the length has been checked"));
+    let power = convert_to_power(f64::from(value) * WATTS_PER_MEGAWATT)
+        .with_context(|| format!("{value} MW is out of range"))?;
+    Ok((Command::Setpoint(power), time_tag))
+}
+
+#[cfg(test)]
+mod tests;

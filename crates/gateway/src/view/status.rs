@@ -1,0 +1,181 @@
+//! The status and the outage list that follow from a view.
+
+use super::alarms::list_alarms;
+use super::{FleetView, Round};
+use crate::api::{
+    ActiveSetpoint, ActiveStop, BalancingState, OutageList, SettlementProgress, Status,
+    SustainablePower,
+};
+use nexbridge_dispatch::LaneUnit;
+use nexbridge_membership::SoftwareVersion;
+use nexbridge_types::manifest::Finish;
+use nexbridge_types::service::SustainedPeriod;
+use nexbridge_types::{GatewaySet, Instant, NodeId, Power, RoundReport};
+use std::time::Duration;
+
+/// Every fourth round sums a sustainable power, and some rounds fail.
+const MAX_SUSTAINABLE_POWER_AGE: Duration = Duration::from_secs(15);
+/// Finer figures of what the fleet can deliver would show each owner's limits.
+const SIGNIFICANT_DIGIT_COUNT: u32 = 3;
+
+impl FleetView {
+    pub fn build_status(&self, now: Instant) -> Status {
+        let report = self.round.as_ref().map(|round| &round.report);
+        let fresh_report = self.get_fresh_report(now);
+        let setpoint = self
+            .setpoint
+            .as_ref()
+            .filter(|(_, expires_at)| now < *expires_at);
+        let commanded_w = setpoint.map_or(0, |(setpoint, _)| setpoint.power.0);
+        let stop = (self.stop_order.as_ref()).filter(|order| order.state.is_stopped);
+        let mut status = Status {
+            gateway: self.id.to_string(),
+            gateway_version: SoftwareVersion::get_current().to_string(),
+            fleet_id: hex::encode(self.parameters.fleet_id),
+            fleet_time_ms: self.get_fleet_time(now).0,
+            manifest_revision: self.parameters.revision,
+            is_fresh: fresh_report.is_some(),
+            age_s: (self.round.as_ref()).map(|round| round.get_age(now).as_millis() as f64 / 1e3),
+            holds_command: fresh_report.is_some_and(|report| report.holds_command),
+            alarms: Vec::new(),
+            stop: stop.map(|order| ActiveStop {
+                sequence: order.state.sequence,
+                issued_at_ms: order.issued_at.0,
+                operator_key: hex::encode(order.operator_key.0),
+            }),
+            setpoint: setpoint.map(|(setpoint, expires_at)| ActiveSetpoint {
+                sequence: setpoint.sequence,
+                expires_in_ms: (*expires_at - now).as_millis() as u64,
+                gateways: list_gateway_names(setpoint.gateways),
+            }),
+            highest_sequence: self.admission.get_highest_sequence(),
+            commanded_w,
+            delivered_w: report.map(|report| report.metered_power.0),
+            shortfall_w: (self.round.as_ref())
+                .map(|round| (round.measured_command - round.report.metered_power).0),
+            is_shortfall_persistent: self.event_detector.is_shortfall_persistent,
+            circulating_w: report
+                .map(|report| (report.gross_power.0 - report.metered_power.0.abs()).max(0) / 2),
+            available_discharge_w: report.map(|report| round_power(report.available_discharge)),
+            available_charge_w: report.map(|report| round_power(report.available_charge)),
+            sustainable: SustainablePower {
+                discharge_15_min_w: self
+                    .get_sustainable_power(now, SustainedPeriod::Discharge15Minutes),
+                charge_15_min_w: self.get_sustainable_power(now, SustainedPeriod::Charge15Minutes),
+                discharge_60_min_w: self
+                    .get_sustainable_power(now, SustainedPeriod::Discharge60Minutes),
+                charge_60_min_w: self.get_sustainable_power(now, SustainedPeriod::Charge60Minutes),
+            },
+            site_count: self.parameters.site_count,
+            total_capacity_wh: self.parameters.total_capacity.0,
+            reachable_site_count: report.map(|report| report.site_count),
+            unreachable_site_count: report.map(|report| self.count_unreachable_sites(report)),
+            unreachable_capacity_wh: report.map(|report| self.compute_unreachable_capacity(report)),
+            uncontrolled_w: report.and_then(|report| self.compute_uncontrolled_power(now, report)),
+            out_of_service_capacity_wh: report.map(|report| {
+                (report.reachable_capacity - report.in_service_capacity)
+                    .0
+                    .max(0)
+            }),
+            gateway_count: self.parameters.gateways.0.count_ones(),
+            reachable_gateways: report
+                .map_or(Vec::new(), |report| list_gateway_names(report.gateways)),
+            balancing: match fresh_report.filter(|report| report.in_service_capacity.0 > 0) {
+                None => BalancingState::Unknown,
+                Some(_) if self.setpoint.is_none() => BalancingState::Idle,
+                Some(report) if report.unbalanced_site_count > 0 => BalancingState::LimitedByPower,
+                Some(_) if self.round.as_ref().is_some_and(Round::has_mean_level) => {
+                    BalancingState::Balanced
+                }
+                Some(_) => BalancingState::Unknown,
+            },
+            unbalanced_site_count: report.map(|report| report.unbalanced_site_count),
+            settlement: SettlementProgress {
+                interval_s: self.parameters.settlement_interval_s,
+                ..self.settlement.clone()
+            },
+            versions: self.roster.versions.clone(),
+        };
+        status.alarms = list_alarms(&status);
+        status
+    }
+
+    /// The sites' noise, or a fault since the figure's round, may put the sum above the available power.
+    fn get_sustainable_power(&self, now: Instant, period: SustainedPeriod) -> Option<i64> {
+        let report = self.get_fresh_report(now)?;
+        let (power, received_at) = self.sustainable_powers[period as usize]?;
+        let available = if period.is_discharge() {
+            report.available_discharge
+        } else {
+            report.available_charge
+        };
+        (now - received_at <= MAX_SUSTAINABLE_POWER_AGE).then(|| round_power(power.min(available)))
+    }
+
+    fn compute_uncontrolled_power(&self, now: Instant, report: &RoundReport) -> Option<i64> {
+        if self.count_unreachable_sites(report) == 0 {
+            return Some(0);
+        }
+        self.find_listed_capacity(report)?;
+        Some(
+            self.roster
+                .compute_uncontrolled_power(self.get_fleet_time(now)),
+        )
+    }
+
+    /// Lists at most `limit` outages.
+    pub fn build_outage_list(&self, now: Instant, limit: usize) -> OutageList {
+        OutageList {
+            is_current: self
+                .get_fresh_report(now)
+                .is_some_and(|report| self.find_listed_capacity(report).is_some()),
+            outage_count: self.roster.outages.len(),
+            outages: self.roster.outages.iter().take(limit).cloned().collect(),
+        }
+    }
+
+    fn count_unreachable_sites(&self, report: &RoundReport) -> u32 {
+        self.parameters.site_count.saturating_sub(report.site_count)
+    }
+
+    /// The sums of `Finish::Gather` are exact. Those of `Finish::Diffuse` are estimates, which a
+    /// matching census replaces.
+    fn compute_unreachable_capacity(&self, report: &RoundReport) -> i64 {
+        match self.count_unreachable_sites(report) {
+            0 => 0,
+            _ => self.find_listed_capacity(report).unwrap_or(
+                (self.parameters.total_capacity - report.reachable_capacity)
+                    .0
+                    .max(0),
+            ),
+        }
+    }
+
+    /// Returns the roster's unreachable capacity if the roster agrees with `report`.
+    fn find_listed_capacity(&self, report: &RoundReport) -> Option<i64> {
+        let (site_count, capacity_wh) = self.roster.unreachable?;
+        let max_error_wh = match self.parameters.finish {
+            Finish::Gather => 0,
+            Finish::Diffuse => {
+                u64::from(report.site_count) << LaneUnit::from_parameters(&self.parameters).exponent
+            }
+        };
+        let difference_wh =
+            capacity_wh.abs_diff((self.parameters.total_capacity - report.reachable_capacity).0);
+        (site_count == self.count_unreachable_sites(report) && difference_wh <= max_error_wh)
+            .then_some(capacity_wh)
+    }
+}
+
+fn list_gateway_names(gateways: GatewaySet) -> Vec<String> {
+    gateways
+        .iterate_indexes()
+        .map(|index| NodeId::from_gateway_index(index).to_string())
+        .collect()
+}
+
+fn round_power(Power(power_w): Power) -> i64 {
+    let digit_count = power_w.unsigned_abs().checked_ilog10().unwrap_or(0) + 1;
+    let step_w = 10_i64.pow(digit_count.saturating_sub(SIGNIFICANT_DIGIT_COUNT));
+    (power_w as f64 / step_w as f64).round() as i64 * step_w
+}
