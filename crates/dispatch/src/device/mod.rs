@@ -4,6 +4,8 @@ mod condition;
 mod envelope;
 mod estimator;
 mod overdrive;
+#[cfg(test)]
+mod tests;
 
 pub(crate) use envelope::Envelope;
 

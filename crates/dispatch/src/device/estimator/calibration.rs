@@ -45,6 +45,7 @@ pub(super) struct Calibration {
     current: Estimate,
     noise_variance: f64,
     noise_sample_count: f64,
+    previous_difference: f64,
 }
 
 impl Calibration {
@@ -69,6 +70,7 @@ impl Calibration {
             current: initial,
             noise_variance: profile.noise_w.powi(2),
             noise_sample_count,
+            previous_difference: 0.0,
         }
     }
 
@@ -92,8 +94,14 @@ impl Calibration {
         self.noise_variance.sqrt()
     }
 
-    /// Takes the difference between two readings at one setpoint.
-    pub fn add_noise_sample(&mut self, difference: f64) {
+    /// Takes the difference between two readings at one setpoint, of which `step` may be rounding. One
+    /// beyond `margin` is a movement, unless it reverses the previous one: then the estimate is too low.
+    pub fn add_noise_sample(&mut self, difference: f64, step: f64, margin: f64) {
+        let previous = std::mem::replace(&mut self.previous_difference, difference);
+        if difference.abs() > margin && (previous * difference >= 0.0 || previous.abs() <= margin) {
+            return;
+        }
+        let difference = difference.clamp(-margin, margin);
         self.noise_sample_count = (self.noise_sample_count + 1.0).min(MAX_NOISE_SAMPLE_COUNT);
         // A register that starts by repeating its value has no noise.
         let is_noiseless = difference == 0.0 && self.noise_sample_count == GUESS_SAMPLE_COUNT + 1.0;
@@ -102,7 +110,8 @@ impl Calibration {
         } else {
             self.noise_sample_count.recip()
         };
-        self.noise_variance += weight * (difference.powi(2) / 2.0 - self.noise_variance);
+        self.noise_variance +=
+            weight * ((difference.powi(2) - step * step).max(0.0) / 2.0 - self.noise_variance);
     }
 
     /// Whether any plausible gain and offset yield `power` for `setpoint`.

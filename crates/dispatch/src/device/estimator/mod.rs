@@ -17,14 +17,14 @@ use calibration::Calibration;
 use nexbridge_types::battery::LearnedLimits;
 use nexbridge_types::inverter::{Cause, InverterProfile};
 use nexbridge_types::{BatteryReading, Instant, Nameplate};
-use outlier::{CONFIRMATION_TIME, Observation, Outlier, OutlierDetector};
+use outlier::{Observation, Outlier, OutlierDetector};
 use range::{Direction, LimitEstimator};
 use std::time::Duration;
 
 /// What a site assumes without commissioning. The noise is a share of the rating.
 const DEFAULT_NOISE_SHARE: f64 = 0.003;
 const DEFAULT_REFRESH_S: f64 = 3.0;
-const DEFAULT_SETTLING_TIME_S: f64 = 4.5;
+const DEFAULT_SETTLING_TIME_S: f64 = 5.5;
 /// The envelope assumes this share of the measured ramp rate, and an overshoot of this share of its width.
 const RAMP_RATE_SHARE: f64 = 0.7;
 const MAX_OVERSHOOT_SHARE: f64 = 0.15;
@@ -35,10 +35,6 @@ const MARGIN_STEP_COUNT: f64 = 1.25;
 const MIN_MARGIN_SHARE: f64 = 0.0002;
 /// A larger register step, as a share of the rating, is taken for a glitch. It would cause a large probe.
 const MAX_STEP_SHARE: f64 = 0.01;
-/// The mean of the residuals is an outlier beyond this multiple of the noise, which is six of its own
-/// standard deviations.
-const RESIDUAL_WEIGHT: f64 = 0.125;
-const MAX_MEAN_RESIDUAL_NOISE_COUNT: f64 = 1.55;
 const PROBE_MARGIN_COUNT: f64 = 2.0;
 /// A stuck battery is probed with this share of the rating in one of this many turns, because it may only
 /// have a deadband, of up to the last share.
@@ -75,8 +71,9 @@ pub(super) struct Estimator {
     register_step: f64,
     /// The newest reading that was a sample of its own, with its setpoint if that had settled.
     sample: Option<(Observation, Option<f64>)>,
+    /// The time and the power of the newest reading.
     read_at: Instant,
-    mean_residual: f64,
+    read_power: f64,
     /// The newest reading that was no outlier.
     explained_power: f64,
     trial: Option<Trial>,
@@ -116,7 +113,7 @@ impl Estimator {
             register_step: 1.0,
             sample: None,
             read_at: Instant::default(),
-            mean_residual: 0.0,
+            read_power: 0.0,
             explained_power: 0.0,
             trial: None,
             verdict: None,
@@ -193,8 +190,13 @@ impl Estimator {
                 self.limits.get_limit(direction)?.0 as f64,
             );
             let limit = self.get_range().get_limit(sign);
+            let probe = first.max(limit) + PROBE_MARGIN_COUNT * self.get_margin();
+            // The setpoint stays while the limit is provisional, so that the readings show its final value.
+            let held = (self.verdict.filter(|_| self.is_verdict_recent())).map_or(0.0, |verdict| {
+                sign * self.calibration.predict_power(verdict.setpoint)
+            });
             (sign * assigned >= limit - offer_unit - self.get_noise())
-                .then(|| sign * (first.max(limit) + PROBE_MARGIN_COUNT * self.get_margin()))
+                .then(|| sign * probe.max(held))
         });
         self.invert_power(probe.unwrap_or(assigned))
     }
@@ -273,9 +275,17 @@ impl Estimator {
         if (1.0..=self.rating * MAX_STEP_SHARE).contains(&(reading.power_step.0 as f64)) {
             self.register_step = reading.power_step.0 as f64;
         }
-        self.read_at = now;
         let (power, margin) = (reading.power.0 as f64, self.get_margin());
-        let setpoints = self.envelope.compute_range(now, reading.write_interval);
+        // The settling time allows for a sample that is one period old. One that has changed since the
+        // previous poll is no older than that poll.
+        let mut envelope_time = now;
+        if power != self.read_power {
+            envelope_time = now.max(self.read_at + Duration::from_secs_f64(self.profile.refresh_s));
+        }
+        (self.read_at, self.read_power) = (now, power);
+        let setpoints = self
+            .envelope
+            .compute_range(envelope_time, reading.write_interval);
         let mut unlimited = self.calibration.predict_range(setpoints);
         if setpoints.clamp(0.0).abs() < self.deadband {
             unlimited = unlimited.join(PowerRange::from_point(0.0));
@@ -287,72 +297,72 @@ impl Estimator {
             power,
             residual: power - expected.clamp(power),
         };
-        let outlier = match self.outliers.classify_reading(observation, margin) {
-            // The power may still be falling toward the limit that has just been found.
-            Some(_)
-                if self.is_verdict_recent()
-                    && power * observation.residual <= 0.0
-                    && !self.is_stuck() =>
-            {
-                Some(Outlier::Growing)
+        let is_unlimited = self.get_range().lowest < unlimited.lowest
+            && unlimited.highest < self.get_range().highest;
+        let is_settled = is_unlimited && unlimited.get_width() < margin / 4.0;
+        let is_new_sample = self.record_sample(observation, is_settled.then_some(setpoints.lowest));
+        let mut outlier = self.outliers.classify_reading(observation, margin);
+        if outlier.is_none() {
+            self.explained_power = power;
+            if is_new_sample && is_unlimited {
+                outlier = self.refine_calibration(observation, setpoints);
+            } else if is_new_sample {
+                self.refine_limit(power, unlimited);
             }
-            None => {
-                self.explained_power = power;
-                self.refine_estimates(observation, setpoints, unlimited)
-                    .then_some(Outlier::Steady)
-            }
-            outlier => outlier,
-        };
+        } else if self.is_verdict_recent() {
+            // The power may still be moving toward the limit that has just been found.
+            outlier = Some(Outlier::Growing);
+        }
         let Some(outlier @ (Outlier::Growing | Outlier::Steady)) = outlier else {
             return false;
         };
         self.handle_outlier(observation, outlier, setpoints, write_limits);
-        (self.sample, self.mean_residual) = (None, 0.0);
         true
     }
 
-    /// Takes a reading that is no outlier by itself. Returns whether the mean of such readings is one.
-    fn refine_estimates(
+    /// Returns whether the register was refreshed since the previous sample, and estimates its noise.
+    fn record_sample(&mut self, reading: Observation, settled_setpoint: Option<f64>) -> bool {
+        let is_stale = |(sample, _): (Observation, _)| {
+            sample.power == reading.power
+                && reading.time - sample.time < self.outliers.get_sample_interval()
+        };
+        if self.sample.is_some_and(is_stale) {
+            return false;
+        }
+        let margin = self.get_margin();
+        if let Some((previous, previous_setpoint)) =
+            self.sample.replace((reading, settled_setpoint))
+            && (previous_setpoint.zip(settled_setpoint))
+                .is_some_and(|(left, right)| (left - right).abs() < margin / 4.0)
+        {
+            let difference = reading.power - previous.power;
+            (self.calibration).add_noise_sample(difference, self.register_step, margin);
+        }
+        true
+    }
+
+    /// Takes a sample that is no outlier by itself, but may be one together with the previous ones.
+    fn refine_calibration(
         &mut self,
         reading: Observation,
         setpoints: PowerRange,
-        unlimited: PowerRange,
-    ) -> bool {
-        let refresh = Duration::from_secs_f64(self.profile.refresh_s) + CONFIRMATION_TIME;
-        if (self.sample).is_some_and(|(sample, _)| {
-            sample.power == reading.power && reading.time - sample.time < refresh
-        }) {
-            return false;
-        }
+    ) -> Option<Outlier> {
+        // The setpoint and the reading are both rounded.
+        let rounding = (self.register_step - self.get_noise()).max(0.0);
+        let residual = reading.residual - reading.residual.clamp(-rounding, rounding);
         let setpoint = setpoints.lowest.midpoint(setpoints.highest);
-        let (range, width) = (self.get_range(), unlimited.get_width());
-        let is_unlimited = range.lowest < unlimited.lowest && unlimited.highest < range.highest;
-        let settled_setpoint =
-            Some(setpoint).filter(|_| is_unlimited && width < self.get_margin() / 4.0);
-        let previous = self.sample.replace((reading, settled_setpoint));
-        if let Some((previous, Some(previous_setpoint))) = previous
-            && settled_setpoint.is_some()
-            && (setpoint - previous_setpoint).abs() < self.get_margin() / 4.0
-        {
-            self.calibration
-                .add_noise_sample(shrink(reading.power - previous.power, self.register_step));
-        }
-        if is_unlimited {
-            // The setpoint and the reading are both rounded.
-            let rounding = (self.register_step - self.get_noise()).max(0.0);
-            let residual = shrink(reading.residual, rounding);
-            (self.calibration).update_estimate(setpoint, residual, width + self.register_step);
-            self.mean_residual += RESIDUAL_WEIGHT * (residual - self.mean_residual);
-        } else if self.is_stuck() || unlimited.lowest >= range.highest {
-            self.limits
-                .average_limit(Direction::Discharge, reading.power);
+        let error = setpoints.get_width() + self.register_step;
+        self.calibration.update_estimate(setpoint, residual, error);
+        (self.outliers).accumulate_residual(residual / self.get_noise().max(self.register_step))
+    }
+
+    fn refine_limit(&mut self, power: f64, unlimited: PowerRange) {
+        let range = self.get_range();
+        if self.is_stuck() || unlimited.lowest >= range.highest {
+            self.limits.average_limit(Direction::Discharge, power);
         } else if unlimited.highest <= range.lowest {
-            self.limits.average_limit(Direction::Charge, reading.power);
+            self.limits.average_limit(Direction::Charge, power);
         }
-        let max_mean = MAX_MEAN_RESIDUAL_NOISE_COUNT * self.get_noise() + self.register_step;
-        is_unlimited
-            && self.mean_residual.abs() > max_mean
-            && self.mean_residual * reading.residual > 0.0
     }
 
     fn handle_outlier(
@@ -363,19 +373,24 @@ impl Estimator {
         write_limits: PowerRange,
     ) {
         let (margin, power) = (self.get_margin(), reading.power);
-        // The setpoint would have to move in `direction` to correct the power.
-        let direction = Direction::from_sign(-reading.residual);
-        let sign = direction.get_sign();
-        let setpoint = setpoints.clamp(-sign * f64::INFINITY);
+        let unlimited = self.calibration.predict_range(setpoints);
         let has_left_range = (power - self.get_range().clamp(power)).abs() > margin;
-        let follows_setpoint = [setpoints.lowest, setpoints.highest]
-            .into_iter()
-            .any(|setpoint| {
-                (power - self.calibration.predict_power(setpoint)).abs() < setpoint.abs() / 2.0
-            });
-        if has_left_range && self.latch.is_none() && (follows_setpoint || !self.is_stuck()) {
+        let is_lifted = if self.is_stuck() {
+            [setpoints.lowest, setpoints.highest]
+                .into_iter()
+                .any(|setpoint| {
+                    (power - self.calibration.predict_power(setpoint)).abs() < setpoint.abs() / 2.0
+                })
+        } else {
+            !self.is_verdict_recent() || (power - unlimited.clamp(power)).abs() <= margin
+        };
+        if has_left_range && is_lifted && self.latch.is_none() {
             return self.lift_limit(reading);
         }
+        // The setpoint would have to move in `direction` to correct the power.
+        let direction = Direction::from_sign(unlimited.lowest.midpoint(unlimited.highest) - power);
+        let sign = direction.get_sign();
+        let setpoint = setpoints.clamp(-sign * f64::INFINITY);
         self.trial.take_if(|trial| {
             trial.reading.residual * reading.residual < 0.0
                 || reading.time - trial.reading.time > TRIAL_TIMEOUT
@@ -434,7 +449,6 @@ impl Estimator {
         let (margin, sign) = (self.get_margin(), -reading.power.signum());
         let largest = sign * setpoints.clamp(sign * f64::INFINITY);
         let is_reversed = reading.power.abs() > margin
-            && reading.residual * sign < 0.0
             && (sign * self.explained_power - sign * reading.power) > margin
             && reading.power.abs() < (1.0 + MAX_OVERSHOOT_SHARE) * largest + margin;
         if is_reversed && !self.is_verdict_recent() {
@@ -444,9 +458,4 @@ impl Estimator {
             }
         }
     }
-}
-
-/// Moves `value` toward zero by up to `amount`.
-fn shrink(value: f64, amount: f64) -> f64 {
-    value - value.clamp(-amount, amount)
 }

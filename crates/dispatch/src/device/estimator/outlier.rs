@@ -4,7 +4,11 @@ use nexbridge_types::Instant;
 use std::time::Duration;
 
 /// The least time between two readings that confirm each other.
-pub(super) const CONFIRMATION_TIME: Duration = Duration::from_millis(150);
+const CONFIRMATION_TIME: Duration = Duration::from_millis(150);
+/// The allowance and the threshold of a cumulative sum test (Page, 1954), in standard deviations. It finds
+/// a bias of 2.5 in about six samples, and noise alone triggers it about once in a hundred million.
+const SUM_ALLOWANCE: f64 = 1.25;
+const SUM_THRESHOLD: f64 = 7.0;
 
 #[derive(Clone, Copy)]
 pub(super) struct Observation {
@@ -31,6 +35,8 @@ pub(super) struct OutlierDetector {
     anchor: Option<Observation>,
     /// The previous reading that was a sample of its own, if it was an outlier.
     pending: Option<Observation>,
+    /// The cumulative sums of the negative and of the positive residuals.
+    sums: [f64; 2],
 }
 
 impl OutlierDetector {
@@ -39,6 +45,7 @@ impl OutlierDetector {
             sample_interval: refresh + CONFIRMATION_TIME,
             anchor: None,
             pending: None,
+            sums: [0.0; 2],
         }
     }
 
@@ -47,7 +54,22 @@ impl OutlierDetector {
     }
 
     pub fn clear(&mut self) {
-        (self.anchor, self.pending) = (None, None);
+        (self.anchor, self.pending, self.sums) = (None, None, [0.0; 2]);
+    }
+
+    pub fn get_sample_interval(&self) -> Duration {
+        self.sample_interval
+    }
+
+    /// Takes a residual within the margin, in standard deviations.
+    pub fn accumulate_residual(&mut self, residual: f64) -> Option<Outlier> {
+        for (sum, term) in self.sums.iter_mut().zip([-residual, residual]) {
+            *sum = (*sum + term - SUM_ALLOWANCE).max(0.0);
+        }
+        (self.sums.iter().any(|sum| *sum > SUM_THRESHOLD)).then(|| {
+            self.sums = [0.0; 2];
+            Outlier::Steady
+        })
     }
 
     /// Returns `None` if the residual is within `margin`.
@@ -68,8 +90,11 @@ impl OutlierDetector {
         if reading.time - pending.time < CONFIRMATION_TIME || reading.power == pending.power {
             return Some(Outlier::Unconfirmed);
         }
-        self.pending = Some(reading);
         let growth = reading.residual.abs() - pending.residual.abs();
+        if growth.abs() <= margin && reading.time - pending.time < self.sample_interval {
+            return Some(Outlier::Unconfirmed);
+        }
+        self.pending = Some(reading);
         Some(if growth < -margin {
             Outlier::Unconfirmed
         } else if growth > margin {

@@ -115,7 +115,13 @@ impl LimitEstimator {
             magnitude * ratio
         };
         self.limits[index] = Limit::new(magnitude);
-        if self.is_stuck || presumed < self.limits[other_index].mean && ratio > 0.0 {
+        let other = self.limits[other_index];
+        let bound = if other.is_presumed {
+            self.commissioned[other_index]
+        } else {
+            other.mean
+        };
+        if self.is_stuck || presumed < bound && ratio > 0.0 {
             self.limits[other_index] = Limit {
                 is_presumed: true,
                 ..Limit::new(presumed)

@@ -1,0 +1,97 @@
+use super::*;
+
+const COMMAND: f64 = 0.03;
+/// The time in which a lag of 50 ms comes within 1% of the command after a reversal.
+const UNAIDED_TIME_S: f64 = 0.265;
+
+/// Returns the response time and the overshoot, as a share of the command, of each of `count` reversals.
+fn measure_reversals(bench: &mut Bench, count: usize) -> Vec<(f64, f64)> {
+    bench.set_share(-COMMAND);
+    bench.run(2.0);
+    let results = [1.0, -1.0].into_iter().cycle().take(count).map(|sign| {
+        bench.set_share(sign * COMMAND);
+        let mut overshoot = 0_f64;
+        let time_s = bench.measure_time_until(2.0, |bench| {
+            let error = sign * bench.get_power() / (COMMAND * RATING) - 1.0;
+            overshoot = overshoot.max(error);
+            error.abs() <= 0.01
+        });
+        (time_s, overshoot)
+    });
+    results.collect()
+}
+
+#[test]
+fn reversal_takes_a_third_of_the_time_with_a_profile_and_without_overshoot() {
+    for (time_s, overshoot) in measure_reversals(&mut Bench::commission(Inverter::IDEAL), 6) {
+        assert!(
+            time_s < 0.085 && overshoot < 0.01,
+            "{time_s} s, overshoot {overshoot}"
+        );
+    }
+    let mut bench = Bench::new(build_parameters(Inverter::IDEAL, 1), None);
+    let (time_s, overshoot) = measure_reversals(&mut bench, 1)[0];
+    assert!((time_s - UNAIDED_TIME_S).abs() < 0.002 && overshoot < 1e-4);
+}
+
+#[test]
+fn wrong_lag_is_never_slower_than_no_overdrive_and_its_overshoot_ends() {
+    for lag_s in [0.02, 0.035, 0.045, 0.055, 0.07] {
+        let parameters = build_parameters(
+            Inverter {
+                lag_s,
+                ..Inverter::IDEAL
+            },
+            1,
+        );
+        let mut bench = Bench::new(parameters, Some(measure_profile(Inverter::IDEAL)));
+        let results = measure_reversals(&mut bench, 12);
+        println!("lag {lag_s} s: {results:.3?}");
+        assert!(results.iter().all(|(_, overshoot)| *overshoot < 0.5));
+        for (time_s, overshoot) in &results[8..] {
+            assert!(
+                *time_s < UNAIDED_TIME_S * lag_s / 0.05 && *overshoot < 0.01,
+                "lag {lag_s} s"
+            );
+        }
+    }
+}
+
+#[test]
+fn late_timer_disables_overdrive_until_it_is_punctual_again() {
+    let mut bench = Bench::commission(Inverter::IDEAL);
+    bench.timer_lateness = Duration::from_millis(30);
+    for (time_s, overshoot) in measure_reversals(&mut bench, 4) {
+        assert!(
+            (time_s - UNAIDED_TIME_S).abs() < 0.002 && overshoot < 1e-4,
+            "{time_s} s"
+        );
+    }
+    bench.timer_lateness = Duration::ZERO;
+    let (time_s, _) = measure_reversals(&mut bench, 30)[29];
+    assert!(time_s < 0.1, "{time_s} s");
+}
+
+#[test]
+fn device_that_takes_writes_slowly_gets_no_pulse() {
+    let mut bench = Bench::commission(Inverter::IDEAL);
+    bench.alter_reading = |reading| reading.write_interval = Duration::from_millis(100);
+    bench.run(2.0);
+    let (time_s, _) = measure_reversals(&mut bench, 1)[0];
+    assert!((time_s - UNAIDED_TIME_S).abs() < 0.002);
+}
+
+#[test]
+fn crash_between_the_two_writes_leaves_a_bounded_excess_until_the_revert() {
+    for (share, expected_peak) in [(0.4, 0.5), (0.9, 1.0)] {
+        let mut bench = Bench::commission(Inverter::IDEAL);
+        bench.set_share(share);
+        bench.run(0.01);
+        let revert_at = bench.written_at + nexbridge_battery::REVERT_TIMEOUT;
+        bench.model.advance(revert_at);
+        assert!((bench.get_power() / RATING - expected_peak).abs() < 1e-4);
+        bench.model.advance(revert_at + Duration::from_secs(1));
+        assert_eq!(bench.get_power(), 0.0);
+        assert_eq!(bench.model.get_violations(), Default::default());
+    }
+}
