@@ -16,6 +16,7 @@
 //! good never finishes; the caller starts a new one.
 
 mod epoch;
+pub mod gather;
 mod mask;
 mod mass;
 mod message;

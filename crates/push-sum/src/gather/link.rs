@@ -1,0 +1,139 @@
+//! One end of one link in a gather: versions, acknowledgements and the reset.
+
+use super::{Expectation, GatherMessage, LinkState, Reset, Role, Sum};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Link<const N: usize> {
+    seed: u64,
+    /// The version of the last state that was sent, or 0.
+    version: u16,
+    acknowledged_version: u16,
+    /// Whether the node's state has changed since `version`.
+    is_changed: bool,
+    pub is_unsent: bool,
+    /// Whether the offer needs an acknowledgement, as every later version does.
+    is_offer_acknowledged: bool,
+    peer: Option<LinkState<Sum<N>>>,
+    /// What this end sends once it no longer counts the link.
+    reset: Option<Reset>,
+}
+
+impl<const N: usize> Link<N> {
+    pub fn new(seed: u64, is_up: bool, is_offer_acknowledged: bool) -> Self {
+        Self {
+            seed,
+            version: 0,
+            acknowledged_version: 0,
+            is_changed: true,
+            is_unsent: is_up,
+            is_offer_acknowledged,
+            peer: None,
+            reset: (!is_up).then_some(Reset::Link),
+        }
+    }
+
+    pub fn is_counted(&self) -> bool {
+        self.reset.is_none()
+    }
+
+    /// The peer's newest state, while the link is counted.
+    pub fn get_peer(&self) -> Option<&LinkState<Sum<N>>> {
+        self.peer.as_ref()
+    }
+
+    pub fn derive_mask(&self) -> Option<Sum<N>> {
+        Some(Sum::derive_mask(self.seed, self.peer?.seed))
+    }
+
+    pub fn mark_changed(&mut self) {
+        if self.version == u16::MAX {
+            self.reset(Reset::Link);
+        } else if self.is_counted() {
+            self.is_changed = true;
+            self.is_unsent = true;
+        }
+    }
+
+    pub fn reset(&mut self, reset: Reset) {
+        if self.is_counted() {
+            self.reset = Some(reset);
+            self.peer = None;
+            self.is_unsent = true;
+        }
+    }
+
+    pub fn handle_message(&mut self, message: &GatherMessage<Sum<N>>) {
+        match *message {
+            GatherMessage::Reset(reset) => {
+                self.is_unsent |= reset != Reset::Acknowledgement;
+                self.reset = Some(Reset::Acknowledgement);
+                self.peer = None;
+            }
+            GatherMessage::State(_) if !self.is_counted() => self.is_unsent = true,
+            // Another seed comes from another process of the peer.
+            GatherMessage::State(state)
+                if self.peer.is_some_and(|peer| peer.seed != state.seed) =>
+            {
+                self.reset(Reset::Link);
+            }
+            GatherMessage::State(state) => {
+                self.acknowledged_version =
+                    self.acknowledged_version.max(state.acknowledged_version);
+                if state.version > self.get_received_version() {
+                    self.is_unsent |= state.needs_acknowledgement;
+                    // Acknowledgements are left out, so that equal states compare equal.
+                    self.peer = Some(LinkState {
+                        acknowledged_version: 0,
+                        needs_acknowledgement: false,
+                        ..state
+                    });
+                }
+            }
+        }
+    }
+
+    pub fn poll_message(
+        &mut self,
+        height: u16,
+        role: Role<Sum<N>>,
+    ) -> Option<GatherMessage<Sum<N>>> {
+        if !std::mem::take(&mut self.is_unsent) {
+            return None;
+        }
+        if let Some(reset) = self.reset {
+            return Some(GatherMessage::Reset(reset));
+        }
+        self.version += u16::from(std::mem::take(&mut self.is_changed));
+        Some(GatherMessage::State(LinkState {
+            version: self.version,
+            acknowledged_version: self.get_received_version(),
+            needs_acknowledgement: self.needs_acknowledgement(),
+            seed: self.seed,
+            height,
+            role,
+        }))
+    }
+
+    pub fn get_expectation(&self) -> Option<Expectation> {
+        match (self.reset, &self.peer) {
+            // A peer that has never been sent the seed cannot count the link.
+            (Some(reset), _) => {
+                (reset != Reset::Acknowledgement && self.version > 0).then_some(Expectation::Reply)
+            }
+            (None, None) => Some(Expectation::Reply),
+            (None, Some(_)) if self.needs_acknowledgement() => Some(Expectation::Reply),
+            (None, Some(peer)) => {
+                (peer.role == Role::PendingChild).then_some(Expectation::ChildSum)
+            }
+        }
+    }
+
+    fn get_received_version(&self) -> u16 {
+        self.peer.map_or(0, |peer| peer.version)
+    }
+
+    /// A peer that lacks the offer asks for it, so offers that cross need no further datagram.
+    fn needs_acknowledgement(&self) -> bool {
+        self.acknowledged_version < self.version && (self.version > 1 || self.is_offer_acknowledged)
+    }
+}

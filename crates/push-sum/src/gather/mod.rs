@@ -1,0 +1,263 @@
+//! An exact masked sum over a spanning tree that repairs itself.
+//!
+//! A [`Gather`] is one node's part in one epoch. The caller moves its messages, repeats them on a timer
+//! while it has an [`Expectation`], and reports links that fail.
+//!
+//! 1. A node that joins sends an *offer* with a random seed on every link. The two seeds of a link give
+//!    a mask, which one end adds and the other subtracts (Gupta, Katz and Chopra, arXiv 1809.01794).
+//! 2. A node's parent is a neighbor of lower height. Once it has every offer and every child's sum, it
+//!    reports their sum with its input and its masks to the parent, and again whenever that changes.
+//! 3. Either end may *reset* a link at any time. Both then drop its mask, and a child selects another
+//!    parent.
+//! 4. The initiator has the total when the check lane of its own sum is zero.
+//!
+//! **Why the total is exact.** The initiator's sum expands into a tree of reports. A zero check lane
+//! means that every link's mask occurs equally often with each sign. Suppose that some nodes have `m` > 1
+//! reports in the tree, and none has more. The newest of those reports went to a parent over a link that
+//! all `m` reports of its sender count, since resets are final. So that parent has `m` reports too, one
+//! of which is newer: a contradiction. Every input is therefore in the total at most once.
+//!
+//! **Who is counted.** For the same reason, if a node is in the total, so is the peer of every link that
+//! it has not reset. That knowledge spreads from the initiator; no node can derive it alone.
+
+mod link;
+mod message;
+mod sum;
+
+pub use message::{GatherMessage, LinkState, Reset, Role};
+pub use sum::Sum;
+
+use link::Link;
+use rand::Rng;
+
+/// A node stops looking for a parent at this many hops above its first height. In an island, heights
+/// would otherwise count to infinity.
+const MAX_DETOUR: u16 = 16;
+
+/// What a node waits for on a link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Expectation {
+    /// The sum of a child, which may itself be waiting.
+    ChildSum,
+    /// A message that the peer can send at once.
+    Reply,
+}
+
+/// The state of a node's links. Bit `i` of a set stands for link `i`.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LinkSets {
+    pub link_count: usize,
+    pub up: u64,
+    /// The links whose peers are presumed to be reachable. A node reveals its input to its only
+    /// counted neighbor only if it has no other such link.
+    pub live: u64,
+    /// Whether silence is more likely a burst of loss than a crash. Offers are then acknowledged,
+    /// so that both ends of a link time out together.
+    pub has_loss_bursts: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Gather<const N: usize> {
+    input: [i32; N],
+    links: Vec<Link<N>>,
+    live_links: u64,
+    is_initiator: bool,
+    has_withdrawn_peer: bool,
+    /// `None` until the first offer arrives.
+    first_height: Option<u16>,
+    height: u16,
+    parent: Option<usize>,
+    /// The newest complete sum of the subtree since the parent was selected.
+    sum: Option<Sum<N>>,
+}
+
+impl<const N: usize> Gather<N> {
+    /// A node other than the initiator must be given the offer that makes it join before it is polled.
+    pub fn new(input: [i32; N], links: LinkSets, is_initiator: bool, rng: &mut impl Rng) -> Self {
+        assert!(links.link_count <= 64, "a node has at most 64 links");
+        let build_link = |index| {
+            Link::new(
+                rng.random(),
+                links.up >> index & 1 != 0,
+                links.has_loss_bursts,
+            )
+        };
+        let mut gather = Self {
+            input,
+            links: (0..links.link_count).map(build_link).collect(),
+            live_links: links.live,
+            is_initiator,
+            has_withdrawn_peer: false,
+            first_height: is_initiator.then_some(0),
+            height: 0,
+            parent: None,
+            sum: None,
+        };
+        gather.advance();
+        gather
+    }
+
+    pub fn handle_message(&mut self, link_index: usize, message: &GatherMessage<Sum<N>>) {
+        let link = &mut self.links[link_index];
+        let previous = (link.is_counted(), link.get_peer().map(|peer| peer.version));
+        link.handle_message(message);
+        if previous != (link.is_counted(), link.get_peer().map(|peer| peer.version)) {
+            self.has_withdrawn_peer |= *message == GatherMessage::Reset(Reset::Withdrawal);
+            self.advance();
+        }
+    }
+
+    /// Stops counting a link. `live_links` replaces [`LinkSets::live`].
+    pub fn reset_link(&mut self, link_index: usize, live_links: u64) {
+        self.live_links = live_links;
+        self.links[link_index].reset(Reset::Link);
+        self.advance();
+    }
+
+    /// Makes [`Self::poll_message`] return the link's state again, for a retransmission or a reply.
+    pub fn repeat_message(&mut self, link_index: usize) {
+        self.links[link_index].is_unsent = true;
+    }
+
+    pub fn poll_message(&mut self, link_index: usize) -> Option<GatherMessage<Sum<N>>> {
+        if !self.links[link_index].is_unsent {
+            return None;
+        }
+        let role = if self.parent == Some(link_index) {
+            self.sum.map_or(Role::PendingChild, Role::Child)
+        } else {
+            Role::Neighbor
+        };
+        // Without a height, a node is nobody's parent.
+        let height = self.first_height.map_or(u16::MAX, |_| self.height);
+        self.links[link_index].poll_message(height, role)
+    }
+
+    /// The links for which [`Self::poll_message`] has a message.
+    pub fn get_unsent_links(&self) -> u64 {
+        self.select_links(|link| link.is_unsent)
+    }
+
+    /// The links that this node has not reset. If the total counts this node, it counts their peers.
+    pub fn get_counted_links(&self) -> u64 {
+        self.select_links(Link::is_counted)
+    }
+
+    pub fn get_expectation(&self, link_index: usize) -> Option<Expectation> {
+        self.links[link_index].get_expectation()
+    }
+
+    pub fn has_peer_joined(&self, link_index: usize) -> bool {
+        self.links[link_index].get_peer().is_some()
+    }
+
+    /// The index of the link toward the initiator.
+    pub fn get_parent(&self) -> Option<usize> {
+        self.parent
+    }
+
+    /// The exact sum of the inputs of the counted nodes. Only the initiator ever has it, and it is final.
+    pub fn get_total(&self) -> Option<[i32; N]> {
+        let sum = self.sum.filter(|sum| self.is_initiator && sum.check == 0)?;
+        Some(sum.lanes)
+    }
+
+    /// The newest masked sum of this node's subtree.
+    pub fn get_sum(&self) -> Option<Sum<N>> {
+        self.sum
+    }
+
+    pub fn iterate_child_sums(&self) -> impl Iterator<Item = Sum<N>> {
+        self.links
+            .iter()
+            .filter_map(|link| match link.get_peer()?.role {
+                Role::Child(sum) => Some(sum),
+                Role::Neighbor | Role::PendingChild => None,
+            })
+    }
+
+    /// Mass sent minus mass received on a counted link, once the peer's offer has arrived. After the
+    /// last message, the two ends hold opposite values, and a node's values sum to its input (at the
+    /// initiator, to its input minus the total).
+    pub fn compute_net_transfer(&self, link_index: usize) -> Option<Sum<N>> {
+        let link = &self.links[link_index];
+        let mut transfer = -link.derive_mask()?;
+        if let Role::Child(sum) = link.get_peer()?.role {
+            transfer = transfer + -sum;
+        }
+        if let Some(sum) = self.sum.filter(|_| self.parent == Some(link_index)) {
+            transfer = transfer + sum;
+        }
+        Some(transfer)
+    }
+
+    fn select_links(&self, is_selected: impl Fn(&Link<N>) -> bool) -> u64 {
+        (self.links.iter().rev()).fold(0, |links, link| links << 1 | u64::from(is_selected(link)))
+    }
+
+    fn advance(&mut self) {
+        if self.get_total().is_some() {
+            return;
+        }
+        let counted_links = self.get_counted_links();
+        if counted_links.count_ones() == 1 && self.live_links & !counted_links != 0 {
+            // The one peer knows the only mask. A node that waits loses this epoch, whereas a chain of
+            // withdrawals could yield a total that omits most of a ring.
+            if !self.is_initiator && !self.has_withdrawn_peer {
+                self.links[counted_links.trailing_zeros() as usize].reset(Reset::Withdrawal);
+            }
+            return;
+        }
+        if !self.is_initiator {
+            self.select_parent();
+        }
+        if let Some(sum) = self.compute_sum().filter(|sum| self.sum != Some(*sum)) {
+            self.sum = Some(sum);
+            if let Some(parent) = self.parent {
+                self.links[parent].mark_changed();
+            }
+        }
+    }
+
+    /// Keeps the parent while it is lower than this node, and otherwise selects the lowest neighbor.
+    fn select_parent(&mut self) {
+        let get_peer_height = |index: usize| Some(self.links[index].get_peer()?.height);
+        if (self.parent.and_then(get_peer_height)).is_some_and(|height| height < self.height) {
+            return;
+        }
+        let max_height = self
+            .first_height
+            .map_or(u16::MAX, |height| height.saturating_add(MAX_DETOUR));
+        let lowest = (0..self.links.len())
+            .filter_map(|index| Some((get_peer_height(index)?, self.parent != Some(index), index)))
+            .min()
+            .filter(|(height, ..)| *height < max_height);
+        let parent = lowest.map(|(.., index)| index);
+        if parent != self.parent {
+            for index in [self.parent, parent].into_iter().flatten() {
+                self.links[index].mark_changed();
+            }
+            self.parent = parent;
+            self.sum = None;
+        }
+        if let Some((parent_height, ..)) = lowest.filter(|(height, ..)| *height >= self.height) {
+            self.height = parent_height + 1;
+            self.first_height.get_or_insert(self.height);
+            self.links.iter_mut().for_each(Link::mark_changed);
+        }
+    }
+
+    /// Returns `None` while the node has no route, or waits for an offer or a child.
+    fn compute_sum(&self) -> Option<Sum<N>> {
+        let counted_links = self.links.iter().filter(|link| link.is_counted());
+        let is_complete = (counted_links.clone()).all(|link| {
+            link.get_peer()
+                .is_some_and(|peer| peer.role != Role::PendingChild)
+        });
+        (is_complete && (self.is_initiator || self.parent.is_some())).then(|| {
+            let masks = counted_links.filter_map(Link::derive_mask);
+            (masks.chain(self.iterate_child_sums()))
+                .fold(Sum::from_input(self.input), |sum, term| sum + term)
+        })
+    }
+}
