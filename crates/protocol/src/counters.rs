@@ -20,8 +20,6 @@ pub struct Counters {
     pub epochs_initiated: u64,
     pub epochs_joined: u64,
     pub results_adopted: u64,
-    /// Results that were discarded because the check lane showed missing or unmixed mass.
-    pub check_lane_failures: u64,
     /// Service messages that were discarded because their link was down or its queue was full.
     pub dropped_messages: u64,
     pub pauses: u64,

@@ -18,6 +18,6 @@ pub use event_log::EventLog;
 pub use fleet_clock::{AnnouncedTime, Ballot, Ballots, ClockReading, SavedClock, TimeRank};
 pub use flood::{SetpointError, SetpointStatus, SetpointVerifier, verify_setpoint};
 pub use node::{Direction, KeyMismatchError, LinkStatus, Node, PlaintextTap, Transmit};
-pub use rounds::lanes::{self, Masking};
+pub use rounds::lanes;
 pub use rounds::{EpochTap, EpochTapEvent};
 pub use wire::MAX_DATAGRAM_LENGTH;

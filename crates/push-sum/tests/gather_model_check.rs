@@ -4,11 +4,12 @@
 //! That covers loss, duplication, reordering and crashes. Any node may also time out on any link at
 //! any time, up to a bound on the number of timeouts.
 
-use nexbridge_push_sum::gather::{Gather, GatherMessage, LinkSets, LinkState, Role, Sum};
+use nexbridge_push_sum::gather::{Gather, GatherMessage, LinkSets, Reset, Role, Sum};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use stateright::{Checker, Model, Property};
 
+type SmallGather = Gather<1, 5>;
 type Message = GatherMessage<Sum<1>>;
 
 struct MeshModel {
@@ -20,10 +21,14 @@ struct MeshModel {
 
 #[derive(Clone, Debug, PartialEq, Hash)]
 struct State {
-    gathers: Vec<Option<Gather<1>>>,
+    gathers: Vec<Option<SmallGather>>,
     /// Per recipient and link index: the messages that can still change the recipient.
     messages: Vec<Vec<Vec<Message>>>,
     timeout_count: u8,
+    /// Per node: the links on which it has reported a sum.
+    report_links: Vec<u8>,
+    /// Whether a report was a node's input under the mask of the link that carried it, and no other.
+    is_input_exposed: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -46,7 +51,7 @@ impl MeshModel {
         u64::from(self.are_links_live) * ((1 << self.neighbors[node].len()) - 1)
     }
 
-    fn join_gather(&self, node: usize) -> Gather<1> {
+    fn join_gather(&self, node: usize, is_initiator: bool) -> SmallGather {
         let links = LinkSets {
             link_count: self.neighbors[node].len(),
             up: u64::MAX,
@@ -54,7 +59,14 @@ impl MeshModel {
             has_loss_bursts: false,
         };
         let mut rng = ChaCha8Rng::seed_from_u64(node as u64);
-        Gather::new([get_input(node)], links, node == 0, &mut rng)
+        Gather::new([get_input(node)], links, is_initiator, &mut rng)
+    }
+
+    fn get_seed(&self, node: usize, link_index: usize) -> u64 {
+        match self.join_gather(node, true).poll_message(link_index) {
+            Some(GatherMessage::State(offer)) => offer.seed,
+            _ => unreachable!("an initiator sends an offer on every link"),
+        }
     }
 
     fn send_messages(&self, state: &mut State, node: usize) {
@@ -63,20 +75,27 @@ impl MeshModel {
             let Some(mut message) = gather.poll_message(link_index) else {
                 continue;
             };
+            let peer_link_index = self.neighbors[peer]
+                .iter()
+                .position(|other| *other == node)
+                .unwrap();
             // Acknowledgements only stop retransmissions, which this network does not need.
-            if let GatherMessage::State(link_state) = &mut message {
-                *link_state = LinkState {
-                    acknowledged_version: 0,
-                    needs_acknowledgement: false,
-                    ..*link_state
-                };
+            match &mut message {
+                GatherMessage::Reset(Reset::Acknowledgement) => continue,
+                GatherMessage::Reset(_) => {}
+                GatherMessage::State(link_state) => {
+                    link_state.acknowledged_version = 0;
+                    link_state.needs_acknowledgement = false;
+                    if let Role::Child(sum) = link_state.role {
+                        let mask =
+                            Sum::derive_mask(self.get_seed(peer, peer_link_index), link_state.seed);
+                        state.is_input_exposed |= (sum + mask).lanes == [get_input(node)];
+                        state.report_links[node] |= 1 << link_index;
+                    }
+                }
             }
-            let peer_link_index = self.neighbors[peer].iter().position(|other| *other == node);
-            let messages = &mut state.messages[peer][peer_link_index.unwrap()];
-            let is_reset = |message: &Message| matches!(message, GatherMessage::Reset(_));
-            let is_repeat = (messages.iter())
-                .any(|sent| *sent == message || (is_reset(sent) && is_reset(&message)));
-            if !is_repeat {
+            let messages = &mut state.messages[peer][peer_link_index];
+            if !messages.contains(&message) {
                 messages.push(message);
             }
         }
@@ -107,40 +126,20 @@ impl MeshModel {
             && (counted_nodes.flat_map(|node| self.iterate_counted_peers(state, node)))
                 .all(is_counted)
     }
+}
 
-    /// Whether a report is a node's input under the mask of the link that carries it, and no other.
-    fn is_input_exposed(&self, state: &State) -> bool {
-        let get_seed = |messages: &[Message]| {
-            messages.iter().find_map(|message| match message {
-                GatherMessage::State(link_state) => Some(link_state.seed),
-                GatherMessage::Reset(_) => None,
-            })
-        };
-        (0..self.neighbors.len()).any(|node| {
-            self.neighbors[node]
-                .iter()
-                .enumerate()
-                .any(|(link_index, &peer)| {
-                    let peer_link_index =
-                        self.neighbors[peer].iter().position(|other| *other == node);
-                    let Some(seed) = get_seed(&state.messages[peer][peer_link_index.unwrap()])
-                    else {
-                        return false;
-                    };
-                    state.messages[node][link_index]
-                        .iter()
-                        .any(|message| match *message {
-                            GatherMessage::State(LinkState {
-                                role: Role::Child(sum),
-                                seed: peer_seed,
-                                ..
-                            }) => {
-                                (sum + Sum::derive_mask(seed, peer_seed)).lanes == [get_input(peer)]
-                            }
-                            _ => false,
-                        })
-                })
-        })
+/// Removes the messages that the recipient now ignores, which keeps the state space small.
+fn remove_ignored_messages(state: &mut State) {
+    for (gather, links) in state.gathers.iter().zip(&mut state.messages) {
+        let Some(gather) = gather else { continue };
+        for (link_index, messages) in links.iter_mut().enumerate() {
+            messages.retain(|message| {
+                let mut recipient = gather.clone();
+                recipient.handle_message(link_index, message);
+                recipient.poll_message(link_index);
+                recipient != *gather
+            });
+        }
     }
 }
 
@@ -154,8 +153,10 @@ impl Model for MeshModel {
             gathers: vec![None; self.neighbors.len()],
             messages: self.neighbors.iter().map(build_inboxes).collect(),
             timeout_count: 0,
+            report_links: vec![0; self.neighbors.len()],
+            is_input_exposed: false,
         };
-        state.gathers[0] = Some(self.join_gather(0));
+        state.gathers[0] = Some(self.join_gather(0, true));
         self.send_messages(&mut state, 0);
         vec![state]
     }
@@ -186,7 +187,7 @@ impl Model for MeshModel {
         match action {
             Action::Deliver(.., message) => {
                 if matches!(message, GatherMessage::State(_)) {
-                    gather.get_or_insert_with(|| self.join_gather(node));
+                    gather.get_or_insert_with(|| self.join_gather(node, false));
                 }
                 gather.as_mut()?.handle_message(link_index, &message);
             }
@@ -195,6 +196,7 @@ impl Model for MeshModel {
                 .reset_link(link_index, self.get_live_links(node)),
         }
         self.send_messages(&mut state, node);
+        remove_ignored_messages(&mut state);
         if state == *before {
             return None;
         }
@@ -217,7 +219,7 @@ impl Model for MeshModel {
         if self.are_links_live {
             properties.push(Property::always(
                 "no input is exposed",
-                |model: &Self, state| !model.is_input_exposed(state),
+                |_, state: &State| !state.is_input_exposed,
             ));
         } else {
             properties.extend([
@@ -225,30 +227,16 @@ impl Model for MeshModel {
                     "the gather finishes if messages keep arriving",
                     |model: &Self, state| get_total(state).is_some() || model.can_progress(state),
                 ),
-                Property::sometimes("an input is exposed on a last link", Self::is_input_exposed),
-                Property::sometimes(
-                    "a node reports again to another parent",
-                    |model: &Self, state: &State| {
-                        let has_report = |messages: &Vec<Message>| {
-                            (messages.iter()).any(|message| {
-                                matches!(
-                                    message,
-                                    GatherMessage::State(LinkState {
-                                        role: Role::Child(_),
-                                        ..
-                                    })
-                                )
-                            })
-                        };
-                        let report_count = state
-                            .messages
+                Property::sometimes("an input is exposed on a last link", |_, state: &State| {
+                    state.is_input_exposed
+                }),
+                Property::sometimes("a node reports to two parents", |_, state: &State| {
+                    get_total(state).is_some()
+                        && state
+                            .report_links
                             .iter()
-                            .flatten()
-                            .filter(|messages| has_report(messages))
-                            .count();
-                        get_total(state).is_some() && report_count >= model.neighbors.len()
-                    },
-                ),
+                            .any(|links| links.count_ones() > 1)
+                }),
             ]);
         }
         properties

@@ -1,11 +1,12 @@
 //! Decodes the file that `site --capture` writes.
 
 use anyhow::{Context, Result};
-use nexbridge_protocol::lanes::get_wire_layout;
+use nexbridge_protocol::lanes::EpochMessage;
 use nexbridge_protocol::wire::DatagramError;
 use nexbridge_protocol::wire::datagram::LinkHeader;
 use nexbridge_protocol::wire::frame::{EpochFrame, Frame};
 use nexbridge_push_sum::Message;
+use nexbridge_push_sum::gather::{GatherMessage, Role};
 use nexbridge_settlement_v1::{decode_epoch_message, format_message};
 use nexbridge_site::capture::CapturedDatagram;
 use nexbridge_types::Channel;
@@ -113,7 +114,26 @@ fn describe_epoch_frame(frame: &EpochFrame) -> Value {
         "rank": frame.id.rank.0,
         "sequence": frame.id.sequence,
         "announcement": announcement,
-        "message": describe_message(&frame.message, get_wire_layout(frame.finish).1),
+        "is_recipient_counted": frame.is_recipient_counted,
+        "message": describe_gather_message(&frame.message),
+    })
+}
+
+fn describe_gather_message(message: &EpochMessage) -> Value {
+    let GatherMessage::State(state) = message else {
+        return json!({ "type": "reset" });
+    };
+    let sum = match &state.role {
+        Role::Child(sum) => Some(json!({ "lanes": sum.lanes[..], "check": sum.check })),
+        Role::Neighbor | Role::PendingChild => None,
+    };
+    json!({
+        "type": "state",
+        "version": state.version,
+        "seed": state.seed,
+        "height": state.height,
+        "is_to_parent": state.role != Role::Neighbor,
+        "sum": sum,
     })
 }
 

@@ -4,7 +4,7 @@ use crate::experiment::observe_fleet;
 use crate::record::FleetRecord;
 use crate::regression::FOLD_COUNT;
 use anyhow::{Context, Result, ensure};
-use nexbridge_protocol::Masking;
+use nexbridge_simulator::Masking;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;

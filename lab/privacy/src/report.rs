@@ -7,7 +7,7 @@ use crate::experiment::list_window_ends_s;
 use crate::plan::{AuditPlan, Shard};
 use crate::record::FleetRecord;
 use anyhow::Result;
-use nexbridge_protocol::Masking;
+use nexbridge_simulator::Masking;
 use rayon::prelude::*;
 use serde::Serialize;
 use std::fmt;
@@ -303,7 +303,7 @@ mod tests {
         let failures = report.list_failures().join("\n");
         for expected in [
             "\"one link\" breaks a bound",
-            "\"mean of offers\" breaks a bound",
+            "\"mean of reports\" breaks a bound",
             "\"unmeasured\" breaks a bound",
             "the key holder fails to break \"control\"",
         ] {

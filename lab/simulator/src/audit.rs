@@ -1,19 +1,19 @@
 //! Invariants that only full knowledge reveals: exact sums, and the age and order of setpoints.
 
 use crate::operator::get_submission_time;
+use crate::sum_audit::EpochRecord;
 use crate::world::World;
-use nexbridge_dispatch::LANE_COUNT;
-use nexbridge_protocol::wire::announcement::{EpochId, EpochResult};
+use nexbridge_protocol::wire::announcement::EpochId;
 use nexbridge_protocol::{EpochTap, EpochTapEvent, SetpointStatus};
-use nexbridge_types::{GatewaySet, Instant, NodeId};
+use nexbridge_types::{Instant, NodeId};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-/// An epoch is judged once it has had no event for this long. Nodes close theirs much sooner.
-const EPOCH_RETENTION: Duration = Duration::from_secs(120);
+/// An epoch is judged once it has had no event for this long. Nodes close theirs sooner.
+const EPOCH_RETENTION: Duration = Duration::from_secs(30);
 /// Twice the number of epochs that a node keeps open.
-const COUNTED_HISTORY_LENGTH: usize = 64;
+const JOINED_HISTORY_LENGTH: usize = 64;
 /// Delay that a node cannot measure: jitter, and a pause that is too short to be detected.
 const MAX_LIFETIME_ERROR_MS: u64 = 2_000;
 const MAX_VIOLATION_COUNT: usize = 20;
@@ -22,43 +22,6 @@ type EpochKey = (u32, u32);
 
 fn build_key(id: EpochId) -> EpochKey {
     (id.rank.0, id.sequence)
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-struct Sum {
-    /// Wider than the protocol's lanes, so that an overflow there is a difference here.
-    lanes: [i64; LANE_COUNT],
-    gateways: GatewaySet,
-}
-
-impl Sum {
-    fn from_result(result: &EpochResult) -> Self {
-        Self {
-            lanes: result.totals.lanes.map(i64::from),
-            gateways: result.gateways,
-        }
-    }
-
-    fn add(&mut self, other: Self) {
-        self.lanes = std::array::from_fn(|lane| self.lanes[lane] + other.lanes[lane]);
-        self.gateways.0 |= other.gateways.0;
-    }
-}
-
-#[derive(Default)]
-struct EpochRecord {
-    inputs: Sum,
-    /// The distinct results that nodes have adopted.
-    results: Vec<Sum>,
-    updated_at: Instant,
-}
-
-impl EpochRecord {
-    fn add_result(&mut self, result: Sum) {
-        if !self.results.contains(&result) {
-            self.results.push(result);
-        }
-    }
 }
 
 /// What some hosts have observed. Each shard fills one, and the simulation merges them.
@@ -81,13 +44,7 @@ impl Audit {
     /// Moves the observations of `other` into `self`.
     pub fn merge(&mut self, now: Instant, other: &mut Self) {
         for (key, partial) in std::mem::take(&mut other.epochs) {
-            let record = self.epochs.entry(key).or_default();
-            record.inputs.add(partial.inputs);
-            record.updated_at = now;
-            partial
-                .results
-                .into_iter()
-                .for_each(|result| record.add_result(result));
+            self.epochs.entry(key).or_default().merge(now, partial);
         }
         other
             .violations
@@ -100,24 +57,11 @@ impl Audit {
         let is_old =
             |_: &EpochKey, record: &mut EpochRecord| now - record.updated_at > EPOCH_RETENTION;
         let records: Vec<_> = self.epochs.extract_if(.., is_old).collect();
-        for (
-            key,
-            EpochRecord {
-                inputs, results, ..
-            },
-        ) in records
-        {
-            self.audited_result_count += results.len() as u64;
-            for result in results.into_iter().filter(|result| *result != inputs) {
+        for (key, record) in records {
+            self.audited_result_count += record.get_result_count();
+            if let Err(message) = record.verify_results() {
                 self.wrong_result_count += 1;
-                let wrong_count = (0..LANE_COUNT)
-                    .filter(|lane| result.lanes[*lane] != inputs.lanes[*lane])
-                    .count();
-                self.record_violation(format!(
-                    "exact_sum: the result of epoch {key:?} differs from the counted inputs in {wrong_count} lanes; \
-                     it has {:?}, expected {:?}",
-                    result.gateways, inputs.gateways
-                ));
+                self.record_violation(format!("{message} in epoch {key:?}"));
             }
         }
     }
@@ -127,66 +71,34 @@ impl Audit {
 #[derive(Default)]
 pub struct HostAudit {
     events: Arc<Mutex<Vec<EpochTapEvent>>>,
-    /// The newest epochs in which a process of this host was counted, with that process's number.
-    counted_epochs: VecDeque<(EpochKey, u32)>,
-    process_number: u32,
+    /// The newest epochs that any process of this host has joined.
+    joined_epochs: VecDeque<EpochKey>,
     applied_sequence: u64,
-    check_lane_failure_count: u64,
 }
 
 impl HostAudit {
     pub fn start_process(&mut self) -> EpochTap {
-        (self.process_number, self.applied_sequence) = (self.process_number + 1, 0);
-        self.check_lane_failure_count = 0;
+        self.applied_sequence = 0;
         let events = self.events.clone();
         Box::new(move |event| lock_events(&events).push(event))
     }
 
-    pub fn has_new_check_lane_failure(&mut self, failure_count: u64) -> bool {
-        std::mem::replace(&mut self.check_lane_failure_count, failure_count) < failure_count
-    }
-
-    /// Sums are audited only if `is_exact`, which `Finish::Diffuse` is not.
-    pub fn collect_events(&mut self, id: NodeId, time_s: f64, is_exact: bool, audit: &mut Audit) {
+    pub fn collect_events(&mut self, id: NodeId, time_s: f64, audit: &mut Audit) {
         for event in lock_events(&self.events).drain(..) {
-            match event {
-                EpochTapEvent::Counted {
-                    id: epoch_id,
-                    offer,
-                } => {
-                    let key = build_key(epoch_id);
-                    if self
-                        .counted_epochs
-                        .iter()
-                        .any(|(counted, _)| *counted == key)
-                    {
-                        audit.record_violation(format!("counted_once: node {id} is counted again in epoch {key:?} at {time_s} s"));
-                    }
-                    self.counted_epochs.truncate(COUNTED_HISTORY_LENGTH - 1);
-                    self.counted_epochs.push_front((key, self.process_number));
-                    let input = Sum {
-                        lanes: offer.lanes.map(i64::from),
-                        gateways: GatewaySet::from_iter([id]),
-                    };
-                    audit.epochs.entry(key).or_default().inputs.add(input);
+            let (EpochTapEvent::Joined { id: epoch_id, .. }
+            | EpochTapEvent::Summed { id: epoch_id, .. }
+            | EpochTapEvent::Adopted { id: epoch_id, .. }) = event;
+            let key = build_key(epoch_id);
+            if matches!(event, EpochTapEvent::Joined { .. }) {
+                if self.joined_epochs.contains(&key) {
+                    audit.record_violation(format!(
+                        "counted_once: node {id} joins epoch {key:?} again at {time_s} s"
+                    ));
                 }
-                EpochTapEvent::Adopted {
-                    id: epoch_id,
-                    result,
-                } => {
-                    let key = build_key(epoch_id);
-                    if !self.counted_epochs.contains(&(key, self.process_number)) {
-                        audit.record_violation(format!("adopter_counted: node {id} adopts epoch {key:?} at {time_s} s without being counted"));
-                    }
-                    if is_exact {
-                        audit
-                            .epochs
-                            .entry(key)
-                            .or_default()
-                            .add_result(Sum::from_result(&result));
-                    }
-                }
+                self.joined_epochs.truncate(JOINED_HISTORY_LENGTH - 1);
+                self.joined_epochs.push_front(key);
             }
+            audit.epochs.entry(key).or_default().add_event(id, event);
         }
     }
 

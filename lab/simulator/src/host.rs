@@ -15,7 +15,6 @@ use nexbridge_gateway::api::{Acknowledgement, Status};
 use nexbridge_node::Peripherals;
 use nexbridge_protocol::{Direction, EventLog};
 use nexbridge_scenario::NodeChange;
-use nexbridge_types::manifest::Finish;
 use nexbridge_types::{Instant, NodeId, NodeManifest, SecretKey, Service, Setpoint, Signed};
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -341,16 +340,7 @@ impl Host {
             self.audit
                 .check_setpoint(self.id, now, &status, world, environment.audit);
         }
-        let is_exact = world.manifest.parameters.finish == Finish::Gather;
-        self.audit
-            .collect_events(self.id, time_s, is_exact, environment.audit);
-        let failure_count = process.event_loop.node.get_counters().check_lane_failures;
-        if self.audit.has_new_check_lane_failure(failure_count) && is_exact {
-            environment.audit.record_violation(format!(
-                "check_lane: node {} gathers a total that lacks mass at {time_s} s",
-                self.id
-            ));
-        }
+        (self.audit).collect_events(self.id, time_s, environment.audit);
         if self.id.is_gateway() {
             deadline = deadline.min(process.next_background_poll_at);
         }

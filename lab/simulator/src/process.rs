@@ -1,5 +1,6 @@
 //! The volatile state of one site or gateway process, which a kill discards.
 
+use crate::Masking;
 use crate::clock::MonotonicClock;
 use crate::gateway::Gateway;
 use crate::peripherals::{DriverState, SimulatedMachine};
@@ -8,7 +9,7 @@ use crate::world::World;
 use nexbridge_gateway::view::FleetView;
 use nexbridge_membership::MembershipService;
 use nexbridge_node::{EventLoop, Machine};
-use nexbridge_protocol::{Masking, Node};
+use nexbridge_protocol::Node;
 use nexbridge_settlement_v1::{CheckpointSnapshot, GatewaySettlement, Masks, MemoryService};
 use nexbridge_types::{Instant, NodeManifest, SecretKey};
 use rand::Rng;
@@ -46,7 +47,6 @@ impl Process {
         let local_now = clock.read(now);
         let mut node = Node::new(local_now, manifest.clone(), secret, rng.random())
             .expect("the manifest was generated from this secret");
-        node.set_masking(world.masking);
         node.set_setpoint_verifier(verify_setpoint_memoized);
         if let Some(saved) = directory.clock {
             node.restore_clock(saved);

@@ -2,7 +2,6 @@
 
 use crate::clock::TimeBase;
 use crate::mailbox::{Entry, Mailbox};
-use nexbridge_protocol::Masking;
 use nexbridge_scenario::NetworkModel;
 use nexbridge_types::inverter::InverterProfile;
 use nexbridge_types::{Instant, Manifest, NodeId};
@@ -121,4 +120,14 @@ impl World {
     fn get_mailbox(&self, shard_index: usize, window_index: u64) -> &SharedMailbox {
         &self.mailboxes[shard_index][(window_index % 2) as usize]
     }
+}
+
+/// Which noise the sites add to settlement. The weaker kinds let the privacy audit show that its
+/// estimators break them. Dispatch is always masked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Masking {
+    Full,
+    /// Only the textbook noise, which a node adds to its own mass and later retracts.
+    NodeOnly,
+    Unmasked,
 }

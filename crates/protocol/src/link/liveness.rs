@@ -11,15 +11,18 @@ use std::time::Duration;
 const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(60);
 const MIN_RETRY_MARGIN: Duration = Duration::from_millis(20);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(1);
-/// At 2% loss each way, six requests all fail with probability 4e-9.
-const REQUESTS_PER_TIMEOUT: u32 = 6;
-/// On a slow or congested link, repeated requests overlap instead of each waiting for its reply, so
-/// that detecting a failure takes about three reply timeouts instead of seven.
+/// At 2% loss each way, five requests all fail with probability 1e-7. A false verdict only takes the
+/// link out of one epoch.
+const REQUESTS_PER_TIMEOUT: u32 = 5;
+/// Repeated requests overlap instead of each waiting for its reply, so that detecting a failure takes
+/// 3.3 reply timeouts instead of 6.
 const OVERLAPPING_REQUEST_COUNT: u32 = 3;
-const MIN_OVERLAPPING_INTERVAL: Duration = Duration::from_millis(70);
-const MIN_LINK_TIMEOUT: Duration = Duration::from_millis(350);
-/// A down link is probed at this interval, which bounds the time to notice that a partition has healed.
-const PROBE_INTERVAL: Duration = Duration::from_millis(300);
+/// From the first request. On a fast link, this outlasts the stalls of a busy host.
+const MIN_LINK_TIMEOUT: Duration = Duration::from_millis(160);
+/// A down link is probed at most this far apart, which bounds the time to notice that a partition has healed.
+const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(300);
+/// For this long, a down link may merely be starting or in a burst of loss.
+pub const MAX_INTERRUPTION: Duration = Duration::from_secs(2);
 const SEND_HISTORY_LENGTH: u64 = 8;
 
 #[derive(Clone, Copy)]
@@ -29,8 +32,21 @@ struct Request {
     retry_count: u32,
 }
 
+/// How soon the peer's next frame is expected.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Wait {
+    Reply,
+    /// The frame depends on other nodes, so the peer is only polled.
+    Poll,
+}
+
 pub struct Liveness {
     is_up: bool,
+    /// When the link last went down.
+    down_at: Instant,
+    /// Whether that was by a timeout, and not by a start or a pause of either process.
+    has_timed_out: bool,
+    wait: Option<Wait>,
     next_counter: u64,
     send_times: [Instant; SEND_HISTORY_LENGTH as usize],
     /// The oldest request that no datagram has acknowledged.
@@ -46,9 +62,12 @@ pub struct Liveness {
 }
 
 impl Liveness {
-    pub fn new() -> Self {
+    pub fn new(now: Instant) -> Self {
         Self {
             is_up: false,
+            down_at: now,
+            has_timed_out: false,
+            wait: None,
             next_counter: 0,
             send_times: Default::default(),
             request: None,
@@ -85,8 +104,26 @@ impl Liveness {
     }
 
     /// Marks the link down until the peer acknowledges a datagram that has yet to be sent.
-    pub fn reset(&mut self) {
-        (self.is_up, self.request, self.is_request_due) = (false, None, true);
+    pub fn reset(&mut self, now: Instant) {
+        self.mark_down(now, false);
+        self.request = None;
+        self.is_request_due = true;
+    }
+
+    /// Whether the link's last outage was a timeout that began within [`MAX_INTERRUPTION`].
+    pub fn has_recent_timeout(&self, now: Instant) -> bool {
+        self.has_timed_out && now - self.down_at < MAX_INTERRUPTION
+    }
+
+    /// Whether the link is down only because this process or the peer has just started or resumed.
+    pub fn is_starting(&self, now: Instant) -> bool {
+        !self.is_up && !self.has_timed_out && now - self.down_at < MAX_INTERRUPTION
+    }
+
+    fn mark_down(&mut self, now: Instant, has_timed_out: bool) {
+        self.is_up = false;
+        self.down_at = now;
+        self.has_timed_out = has_timed_out;
     }
 
     /// Tests the link with a request, unless one is outstanding.
@@ -106,22 +143,25 @@ impl Liveness {
                 sent_at: now,
                 retry_count: 0,
             });
-            self.retry_at = Some(now + self.get_retry_interval());
+            self.retry_at = Some(now + self.get_request_interval(now));
         }
         (counter, is_request)
     }
 
     /// Arms or clears the retransmission timer. `has_just_sent` restarts a running timer, but only
     /// once, so that a steady stream of new frames cannot postpone it for ever.
-    pub fn set_awaiting_reply(&mut self, now: Instant, is_awaiting: bool, has_just_sent: bool) {
-        if !self.is_up || self.request.is_some() {
+    pub fn set_wait(&mut self, now: Instant, wait: Option<Wait>, has_just_sent: bool) {
+        if !self.is_up || self.request.is_some() || self.is_request_due {
             return;
         }
-        if !is_awaiting {
-            self.retry_at = None;
-        } else if self.retry_at.is_none() || (has_just_sent && !self.is_timer_restarted) {
-            self.is_timer_restarted = self.retry_at.is_some();
-            self.retry_at = Some(now + self.get_retry_interval());
+        let is_new_wait =
+            std::mem::replace(&mut self.wait, wait) != wait || self.retry_at.is_none();
+        if is_new_wait || (has_just_sent && !self.is_timer_restarted) {
+            self.is_timer_restarted = !is_new_wait;
+            self.retry_at = wait.map(|wait| match wait {
+                Wait::Reply => now + self.get_reply_timeout(),
+                Wait::Poll => now + self.get_reply_timeout() * 2,
+            });
         }
     }
 
@@ -145,7 +185,6 @@ impl Liveness {
             .request
             .take_if(|request| counter >= request.counter)
             .is_some()
-            && !self.is_up
         {
             (self.is_up, self.is_request_due, self.retry_at) = (true, false, None);
         }
@@ -161,8 +200,11 @@ impl Liveness {
         if let Some(request) = &mut self.request {
             // Counting retries keeps a stall of this process from looking like a silent peer.
             request.retry_count += 1;
-            self.is_up &= request.retry_count < REQUESTS_PER_TIMEOUT
-                || now - request.sent_at < MIN_LINK_TIMEOUT;
+            let is_silent = request.retry_count >= REQUESTS_PER_TIMEOUT
+                && now - request.sent_at >= MIN_LINK_TIMEOUT;
+            if self.is_up && is_silent {
+                self.mark_down(now, true);
+            }
         }
         true
     }
@@ -179,14 +221,19 @@ impl Liveness {
         self.round_trip = (self.round_trip * 7 + sample) / 8;
     }
 
-    fn get_retry_interval(&self) -> Duration {
+    /// The time from a request to the next one, or to the verdict.
+    fn get_request_interval(&self, now: Instant) -> Duration {
         let timeout = self.get_reply_timeout();
-        match self.request {
-            Some(request) if !self.is_up && request.retry_count >= 2 => timeout.max(PROBE_INTERVAL),
-            Some(_) => (timeout / OVERLAPPING_REQUEST_COUNT)
-                .max(MIN_OVERLAPPING_INTERVAL)
-                .min(timeout),
-            None => timeout,
+        let retry_count = self.request.map_or(0, |request| request.retry_count);
+        if !self.is_up {
+            // Most outages are short bursts, so the first probes are the closest.
+            ((now - self.down_at) / 4)
+                .min(MAX_PROBE_INTERVAL)
+                .max(timeout)
+        } else if retry_count + 1 < REQUESTS_PER_TIMEOUT {
+            timeout / OVERLAPPING_REQUEST_COUNT
+        } else {
+            timeout
         }
     }
 }

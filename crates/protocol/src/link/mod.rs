@@ -7,7 +7,7 @@ mod replay;
 mod stream;
 
 pub use handshake::Identity;
-pub use liveness::Liveness;
+pub use liveness::{Liveness, Wait};
 pub use stream::{BacklogOverflow, Stream};
 
 use crate::wire::DatagramError;
@@ -64,7 +64,7 @@ pub struct Link {
 impl Link {
     pub fn new(now: Instant, identity: &Identity, peer: Member, rng: &mut impl Rng) -> Self {
         Self {
-            liveness: Liveness::new(),
+            liveness: Liveness::new(now),
             peer_clock: PeerClock::default(),
             address: peer.address,
             handshaker: Handshaker::new(identity, peer.keys.link, rng.random()),
@@ -228,7 +228,7 @@ impl Link {
             self.pending
                 .take_if(|pending| pending.session.peer_incarnation != incarnation);
             self.window = ReplayWindow::default();
-            self.liveness.reset();
+            self.liveness.reset(now);
             self.peer_clock = PeerClock::default();
             self.has_peer_restarted = true;
         }

@@ -12,8 +12,8 @@ use crate::command::Command;
 use crate::flood::SetpointVerifier;
 use crate::link::{Identity, Liveness};
 use crate::rounds::{Context, Rounds};
-use crate::{ClockReading, Counters, EpochTap, Masking, SavedClock, SetpointError, SetpointStatus};
-use neighbor::Neighbor;
+use crate::{ClockReading, Counters, EpochTap, SavedClock, SetpointError, SetpointStatus};
+use neighbor::{Neighbor, build_link_sets};
 use nexbridge_dispatch::{Controller, StatusNoise};
 use nexbridge_types::battery::LearnedLimits;
 use nexbridge_types::{
@@ -27,6 +27,9 @@ use std::time::Duration;
 
 /// A node that runs this long after its timer was due has been paused.
 const PAUSE_THRESHOLD: Duration = Duration::from_secs(1);
+
+/// For this long after a link has recovered from a timeout, a node expects further bursts of loss.
+const LOSS_BURST_MEMORY: Duration = Duration::from_secs(60);
 
 #[derive(Debug, thiserror::Error)]
 #[error("the secret key does not match the public keys that the manifest lists for node {0}")]
@@ -67,6 +70,7 @@ pub struct Node {
     /// Each link's timeout as of its last visit by `poll_transmit`.
     link_timeouts: Vec<Instant>,
     last_active_at: Instant,
+    loss_bursts_expected_until: Instant,
     counters: Counters,
     rng: ChaCha12Rng,
     tap: Option<PlaintextTap>,
@@ -103,6 +107,7 @@ impl Node {
             pending_links: 0,
             link_timeouts: Vec::new(),
             last_active_at: now,
+            loss_bursts_expected_until: now,
             counters: Counters::default(),
             rng,
             tap: None,
@@ -146,10 +151,6 @@ impl Node {
         self.command.controller.as_mut()
     }
 
-    pub fn set_masking(&mut self, masking: Masking) {
-        self.rounds.masking = masking;
-    }
-
     /// Lets a simulator memoize [`crate::verify_setpoint`] across its nodes.
     pub fn set_setpoint_verifier(&mut self, verifier: SetpointVerifier) {
         self.command.flood.verifier = verifier;
@@ -160,7 +161,7 @@ impl Node {
     }
 
     pub fn set_epoch_tap(&mut self, tap: EpochTap) {
-        self.rounds.tap = Some(tap);
+        self.rounds.epochs.tap = Some(tap);
     }
 
     /// Verifies the operator's setpoint and floods it.
@@ -242,10 +243,8 @@ impl Node {
                 .handle_timeout(now, &self.identity, &mut self.rng)
             {
                 self.update_link_state(now, link_index);
-                if self.up_links[link_index] {
-                    self.counters.retransmissions += 1;
-                    self.repeat_awaited_frames(now, link_index);
-                }
+                self.counters.retransmissions += u64::from(self.up_links[link_index]);
+                self.repeat_awaited_frames(now, link_index);
             }
         }
         // If a partition keeps the epoch away, the links then time out during the election, not after it.
@@ -284,7 +283,7 @@ impl Node {
             self.command.drop_result(now);
             self.collect_round_event();
             for link_index in 0..self.neighbors.len() {
-                self.neighbors[link_index].link.liveness.reset();
+                self.neighbors[link_index].link.liveness.reset(now);
                 self.update_link_state(now, link_index);
             }
         }
@@ -302,6 +301,9 @@ impl Node {
             return;
         }
         if is_up {
+            if neighbor.link.liveness.has_recent_timeout(now) {
+                self.loss_bursts_expected_until = now + LOSS_BURST_MEMORY;
+            }
             let is_new_session = std::mem::take(&mut neighbor.is_new_session);
             self.events.push_back((
                 None,
@@ -354,7 +356,9 @@ impl Node {
                 .copied()
                 .unwrap_or_default()
         };
+        let has_loss_bursts = now < self.loss_bursts_expected_until;
         let mut context = Context {
+            get_link_sets: &|| build_link_sets(now, &self.neighbors, has_loss_bursts),
             get_reply_timeout: &get_reply_timeout,
             now,
             parameters: &self.manifest.parameters,

@@ -4,6 +4,7 @@ use crate::flood::PeerFloodState;
 use crate::link::{Link, Stream};
 use crate::wire::frame::{Frame, MESSAGE_OVERHEAD};
 use crate::wire::stream::{MAX_STREAM_ACKNOWLEDGEMENT_LENGTH, SEGMENT_OVERHEAD};
+use nexbridge_push_sum::gather::LinkSets;
 use nexbridge_types::service::PIGGYBACK_COUNT;
 use nexbridge_types::{Channel, Instant};
 use std::collections::VecDeque;
@@ -117,5 +118,30 @@ impl Neighbor {
             }
             piggyback.unsent_copy_count > 0
         });
+    }
+}
+
+pub fn build_link_sets(now: Instant, neighbors: &[Neighbor], has_loss_bursts: bool) -> LinkSets {
+    let (mut up, mut interrupted) = (0u64, 0u64);
+    for (index, Neighbor { link, .. }) in neighbors.iter().enumerate() {
+        let liveness = &link.liveness;
+        if liveness.is_up() {
+            up |= 1 << index;
+        } else if liveness.is_starting(now) || (has_loss_bursts && liveness.has_recent_timeout(now))
+        {
+            interrupted |= 1 << index;
+        }
+    }
+    // If a single interrupted link were live, a ring would lose every epoch that meets a burst.
+    let live = if interrupted.count_ones() > 1 {
+        up | interrupted
+    } else {
+        up
+    };
+    LinkSets {
+        link_count: neighbors.len(),
+        up,
+        live,
+        has_loss_bursts,
     }
 }

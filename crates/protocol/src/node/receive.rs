@@ -64,8 +64,15 @@ impl Node {
             is_request,
             ..
         } = LinkHeader::decode(&mut plaintext)?;
-        while !plaintext.is_empty() && self.up_links[link_index] {
+        while !plaintext.is_empty() {
             let mut frame = Frame::decode(&mut plaintext)?;
+            // A datagram on a down link may have waited for any time, so it only advances open gathers.
+            if !self.up_links[link_index] {
+                match &mut frame {
+                    Frame::Epoch(frame) => frame.announcement = None,
+                    _ => continue,
+                }
+            }
             if let Frame::Epoch(frame) = &mut frame
                 && let Some(announcement) = &mut frame.announcement
             {

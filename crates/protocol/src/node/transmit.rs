@@ -1,9 +1,11 @@
 //! Packs each link's pending frames into datagrams.
 
 use super::{Direction, Node};
+use crate::link::Wait;
 use crate::wire::MAX_DATAGRAM_LENGTH;
 use crate::wire::datagram::{LinkHeader, MAX_PLAINTEXT_LENGTH};
 use crate::wire::frame::{Frame, MAX_CONTROL_FRAME_LENGTH};
+use nexbridge_push_sum::gather::Expectation;
 use nexbridge_types::{Instant, NodeId};
 use std::net::SocketAddr;
 
@@ -52,6 +54,9 @@ impl Node {
         let mut output = &mut plaintext[LinkHeader::LENGTH..];
         if self.up_links[link_index] {
             self.write_frames(now, link_index, &mut output);
+        } else {
+            // One direction may still work, and the peer needs this node's resets.
+            self.write_epoch_frames(now, link_index, &mut output);
         }
         let neighbor = &mut self.neighbors[link_index];
         if output.len() == MAX_PLAINTEXT_LENGTH - LinkHeader::LENGTH
@@ -78,19 +83,31 @@ impl Node {
         if let Some(frame) = self.command.flood.poll_frame(arrival, &mut neighbor.flood) {
             frame.encode(output);
         }
+        self.write_epoch_frames(now, link_index, output);
+        let neighbor = &mut self.neighbors[link_index];
+        neighbor.write_segments(now, output);
+        let expectation = self.rounds.epochs.get_expectation(link_index);
+        let wait = if expectation == Some(Expectation::Reply)
+            || neighbor.has_unacknowledged_segments()
+            || self.command.flood.is_awaiting_reply(&neighbor.flood)
+        {
+            Some(Wait::Reply)
+        } else {
+            // Polling a child that has crashed would not save the epoch: its other neighbors notice
+            // the crash only in the next one.
+            expectation
+                .filter(|_| now < self.loss_bursts_expected_until)
+                .map(|_| Wait::Poll)
+        };
+        (neighbor.link.liveness).set_wait(now, wait, output.len() < capacity);
+        neighbor.write_unacknowledged_frames(output);
+    }
+
+    fn write_epoch_frames(&mut self, now: Instant, link_index: usize, output: &mut &mut [u8]) {
         while output.len() >= MAX_CONTROL_FRAME_LENGTH
             && let Some(frame) = self.rounds.epochs.poll_frame(now, link_index)
         {
             Frame::Epoch(frame).encode(output);
         }
-        neighbor.write_segments(now, output);
-        let is_awaiting = neighbor.has_unacknowledged_segments()
-            || self.command.flood.is_awaiting_reply(&neighbor.flood)
-            || self.rounds.epochs.is_awaiting_reply(link_index);
-        neighbor
-            .link
-            .liveness
-            .set_awaiting_reply(now, is_awaiting, output.len() < capacity);
-        neighbor.write_unacknowledged_frames(output);
     }
 }

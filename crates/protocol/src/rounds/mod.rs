@@ -20,9 +20,9 @@ use crate::wire::announcement::{Announcement, EpochId, EpochResult};
 use crate::wire::frame::EpochFrame;
 use debounce::Debounce;
 use election::{Admission, Election};
-use lanes::{DispatchEpoch, Masking};
+use lanes::DispatchEpoch;
 use nexbridge_dispatch::{LaneUnit, Offer};
-use nexbridge_types::manifest::Finish;
+use nexbridge_push_sum::gather::LinkSets;
 use nexbridge_types::{FleetParameters, FleetTime, Instant, NodeId};
 use open_epoch::OpenEpoch;
 use rand_chacha::ChaCha12Rng;
@@ -41,6 +41,7 @@ pub struct Context<'a> {
     /// Per link: the neighbor, and whether the link is up.
     pub peers: &'a [NodeId],
     pub up_links: &'a [bool],
+    pub get_link_sets: &'a dyn Fn() -> LinkSets,
     /// Returns the median reply timeout of the links that are up.
     pub get_reply_timeout: &'a dyn Fn() -> Duration,
     pub command: &'a mut Command,
@@ -50,10 +51,16 @@ pub struct Context<'a> {
 
 /// What a simulator needs in order to recompute every result from the inputs.
 pub enum EpochTapEvent {
-    /// The node has a route, so the epoch's total must include `offer`.
-    Counted {
+    Joined {
         id: EpochId,
         offer: Offer,
+    },
+    /// The node has added its offer to sums of its children. The check lane identifies a sum, and is
+    /// zero in the total.
+    Summed {
+        id: EpochId,
+        check: u64,
+        child_checks: Vec<u64>,
     },
     Adopted {
         id: EpochId,
@@ -64,14 +71,14 @@ pub enum EpochTapEvent {
 pub type EpochTap = Box<dyn FnMut(EpochTapEvent) + Send>;
 
 pub struct Rounds {
-    pub tap: Option<EpochTap>,
     pub epochs: OpenEpochs,
-    pub masking: Masking,
     id: NodeId,
     election: Election,
     pub clock: FleetClock,
     /// The newest result of this node's own term, which its next epoch announces.
     own_result: Option<EpochResult>,
+    /// An announced result that is not yet known to count this node, with its announcement's time and period.
+    unconfirmed_result: Option<(EpochId, EpochResult, (Instant, Duration))>,
     debounce: Debounce,
     stability: Stability,
 }
@@ -84,12 +91,11 @@ impl Rounds {
     pub fn new(now: Instant, id: NodeId, parameters: &FleetParameters) -> Self {
         Self {
             epochs: OpenEpochs::default(),
-            masking: Masking::default(),
-            tap: None,
             id,
             election: Election::new(now, id, get_period(parameters)),
             clock: FleetClock::default(),
             own_result: None,
+            unconfirmed_result: None,
             debounce: Debounce::default(),
             stability: Stability::default(),
         }
@@ -120,7 +126,7 @@ impl Rounds {
 
     /// Forgets every open epoch, because the rest of the fleet has moved on.
     pub fn handle_pause(&mut self, now: Instant, parameters: &FleetParameters) {
-        self.epochs = OpenEpochs::default();
+        self.epochs.clear();
         self.election
             .wait_for_initiator(now, get_period(parameters));
     }
@@ -151,7 +157,7 @@ impl Rounds {
             time: self.clock.start_epoch(context.now, context.rng),
             result: self.own_result,
         };
-        self.open_epoch(context, id, context.parameters.finish, announcement);
+        self.open_epoch(context, id, announcement);
         self.collect_results(context);
     }
 
@@ -162,6 +168,7 @@ impl Rounds {
         frame: &EpochFrame,
         is_request: bool,
     ) {
+        self.epochs.handle_confirmation(link_index, frame);
         if let Some(announcement) = &frame.announcement {
             match self.epochs.find_mut(frame.id) {
                 Some(epoch) => {
@@ -173,34 +180,19 @@ impl Rounds {
                 None => self.consider_epoch(context, link_index, frame, *announcement),
             }
         }
-        if let Some(epoch) = self
-            .epochs
-            .find_mut(frame.id)
-            .filter(|epoch| !epoch.is_detached && epoch.finish == frame.finish)
+        self.epochs.handle_frame(link_index, frame, is_request);
+        if let Some((id, result, time)) = self
+            .unconfirmed_result
+            .take_if(|(id, ..)| self.epochs.is_counted(*id))
         {
-            let was_counted = epoch.engine.is_counted();
-            epoch
-                .engine
-                .handle_message(link_index, &frame.message, context.rng);
-            if let Some(tap) = self
-                .tap
-                .as_mut()
-                .filter(|_| !was_counted && epoch.engine.is_counted())
-            {
-                tap(EpochTapEvent::Counted {
-                    id: frame.id,
-                    offer: epoch.offer,
-                });
-            }
-            if is_request {
-                epoch.engine.repeat_message(link_index);
-            }
-            self.collect_results(context);
+            self.adopt_result(context, id, result, time);
         }
+        self.collect_results(context);
     }
 
     pub fn handle_link_failure(&mut self, context: &mut Context, link_index: usize) {
-        self.epochs.handle_link_failure(link_index, context.rng);
+        self.epochs
+            .handle_link_failure(link_index, (context.get_link_sets)());
         self.collect_results(context);
     }
 
@@ -257,28 +249,20 @@ impl Rounds {
                     self.debounce.expect_epoch(now + period);
                 }
                 context.counters.epochs_joined += 1;
-                self.open_epoch(context, frame.id, frame.finish, announcement);
+                self.open_epoch(context, frame.id, announcement);
             }
             // A decline omits the site from the result, but a site that uses another result than the
             // announced one would interrupt it.
             Admission::Overtaken if announced_id.is_some() && announced_id == adopted_id => {
                 self.election.record_overtaken_epoch(now, frame.id);
                 context.counters.epochs_joined += 1;
-                self.open_epoch(context, frame.id, frame.finish, announcement);
+                self.open_epoch(context, frame.id, announcement);
             }
-            Admission::Overtaken | Admission::Decline => {
-                self.epochs.decline(link_index, frame.id, frame.finish)
-            }
+            Admission::Overtaken | Admission::Decline => self.epochs.decline(link_index, frame.id),
         }
     }
 
-    fn open_epoch(
-        &mut self,
-        context: &mut Context,
-        id: EpochId,
-        finish: Finish,
-        mut announcement: Announcement,
-    ) {
+    fn open_epoch(&mut self, context: &mut Context, id: EpochId, mut announcement: Announcement) {
         let is_initiator = self.election.is_initiator();
         let started_at = announcement.estimate_start(context.now);
         let is_time_supplied = !is_initiator
@@ -296,20 +280,11 @@ impl Rounds {
                 .command
                 .build_offer(context.now, id, announcement.unit, context.parameters);
         let result_use = context.command.get_result_use();
-        let input = lanes::build_input(finish, self.id, &offer, is_initiator, result_use);
-        let engine = DispatchEpoch::new(
-            lanes::build_settings(finish, self.masking),
-            input,
-            context.up_links,
-            is_initiator,
-            context.rng,
-        );
-        if let Some(tap) = self.tap.as_mut().filter(|_| is_initiator) {
-            tap(EpochTapEvent::Counted { id, offer });
-        }
+        let input = lanes::build_input(self.id, &offer, result_use);
+        let engine =
+            DispatchEpoch::new(input, (context.get_link_sets)(), is_initiator, context.rng);
         self.epochs.push(OpenEpoch {
             id,
-            finish,
             announcement,
             started_at,
             earliest_started_at: announcement.compute_earliest_start(context.now),

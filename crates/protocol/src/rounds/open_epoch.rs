@@ -4,11 +4,9 @@ use super::lanes::DispatchEpoch;
 use crate::wire::announcement::{Announcement, EpochId};
 use nexbridge_dispatch::Offer;
 use nexbridge_types::Instant;
-use nexbridge_types::manifest::Finish;
 
 pub struct OpenEpoch {
     pub id: EpochId,
-    pub finish: Finish,
     pub announcement: Announcement,
     pub started_at: Instant,
     pub earliest_started_at: Instant,

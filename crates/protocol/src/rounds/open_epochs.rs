@@ -1,22 +1,31 @@
-//! The epochs that a node has joined and whose results it has yet to see, oldest first.
+//! The epochs that a node has joined and whose results it has yet to see, and the frames of their gathers.
 
 use super::open_epoch::OpenEpoch;
+use super::{EpochTap, EpochTapEvent};
 use crate::wire::announcement::{Announcement, EpochId};
 use crate::wire::frame::EpochFrame;
-use nexbridge_push_sum::Message;
+use nexbridge_push_sum::gather::{Expectation, GatherMessage, LinkSets, Reset};
 use nexbridge_types::Instant;
-use nexbridge_types::manifest::Finish;
-use rand::Rng;
 use std::collections::VecDeque;
 
 /// At the default period this lets an epoch take 24 s, several times what a mesh of diameter 80 needs.
 const MAX_OPEN_EPOCH_COUNT: usize = 32;
 const MAX_DECLINE_COUNT: usize = 64;
 
+/// The knowledge that an epoch's total counts this node, and so the peers of `counted_links`.
+struct Confirmation {
+    id: EpochId,
+    counted_links: u64,
+}
+
 #[derive(Default)]
 pub struct OpenEpochs {
+    pub tap: Option<EpochTap>,
+    /// Oldest first.
     epochs: VecDeque<OpenEpoch>,
-    unsent_declines: Vec<(usize, EpochId, Finish)>,
+    /// Newest first. They outlive their epochs, since later epochs may announce the same result.
+    confirmations: VecDeque<Confirmation>,
+    unsent_declines: Vec<(usize, EpochId)>,
 }
 
 impl OpenEpochs {
@@ -25,10 +34,18 @@ impl OpenEpochs {
         if self.epochs.len() == MAX_OPEN_EPOCH_COUNT {
             self.epochs.pop_front();
         }
+        if let Some(tap) = &mut self.tap {
+            tap(EpochTapEvent::Joined {
+                id: epoch.id,
+                offer: epoch.offer,
+            });
+        }
         let successor_index = (self.epochs.iter()).position(|other| {
             other.id.rank == epoch.id.rank && other.id.sequence > epoch.id.sequence
         });
-        (self.epochs).insert(successor_index.unwrap_or(self.epochs.len()), epoch);
+        let index = successor_index.unwrap_or(self.epochs.len());
+        self.epochs.insert(index, epoch);
+        self.handle_step(index, None);
     }
 
     pub fn find_mut(&mut self, id: EpochId) -> Option<&mut OpenEpoch> {
@@ -43,86 +60,215 @@ impl OpenEpochs {
         self.epochs.retain(is_kept);
     }
 
-    /// Closes every epoch that was joined before `id`.
-    pub fn close_before(&mut self, id: EpochId) {
-        let index = self
-            .epochs
-            .iter()
-            .position(|epoch| epoch.id == id)
-            .unwrap_or(0);
-        self.epochs.drain(..index);
+    pub fn clear(&mut self) {
+        self.epochs.clear();
     }
 
+    /// Closes every epoch that was joined before `id`.
+    pub fn close_before(&mut self, id: EpochId) {
+        self.epochs.drain(..self.find_index(id).unwrap_or(0));
+    }
+
+    /// Ends this node's part in every gather, because its link indexes have changed.
     pub fn detach_all(&mut self) {
         self.iterate_attached()
             .for_each(|epoch| epoch.is_detached = true);
+        for confirmation in &mut self.confirmations {
+            confirmation.counted_links = 0;
+        }
         self.unsent_declines.clear();
     }
 
-    pub fn decline(&mut self, link_index: usize, id: EpochId, finish: Finish) {
-        if self.unsent_declines.len() < MAX_DECLINE_COUNT {
-            self.unsent_declines.push((link_index, id, finish));
+    /// Whether the total of epoch `id` is known to count this node. The proof normally arrives with the
+    /// announcement of that total, but it may take other links and follow a few hops later.
+    pub fn is_counted(&self, id: EpochId) -> bool {
+        self.find_confirmation(id).is_some()
+    }
+
+    /// Tells a peer not to wait for this node in an epoch that is not open here.
+    pub fn decline(&mut self, link_index: usize, id: EpochId) {
+        let decline = (link_index, id);
+        if self.unsent_declines.len() < MAX_DECLINE_COUNT
+            && !self.unsent_declines.contains(&decline)
+        {
+            self.unsent_declines.push(decline);
         }
     }
 
-    pub fn handle_link_failure(&mut self, link_index: usize, rng: &mut impl Rng) {
-        self.iterate_attached()
-            .for_each(|epoch| epoch.engine.handle_link_failure(link_index, rng));
-        self.unsent_declines
-            .retain(|(index, ..)| *index != link_index);
+    /// Takes a frame's proof that this node is counted. Call it before acting on the announcement.
+    pub fn handle_confirmation(&mut self, link_index: usize, frame: &EpochFrame) {
+        if !frame.is_recipient_counted {
+            return;
+        }
+        let result_id = match self.find_index(frame.id) {
+            Some(index) => get_result_id(&self.epochs[index]),
+            None => (frame.announcement.as_ref())
+                .and_then(|announcement| announcement.get_result_id(frame.id)),
+        };
+        let Some(id) = result_id.filter(|id| !self.is_counted(*id)) else {
+            return;
+        };
+        let Some(index) = self.find_index(id) else {
+            return;
+        };
+        let links = self.confirm_epoch(index) & !(1 << link_index);
+        // Offers that have announced this result went out without the proof.
+        for epoch in self
+            .iterate_attached()
+            .filter(|epoch| get_result_id(epoch) == Some(id))
+        {
+            for index in (0..u64::BITS as usize).filter(|index| links >> index & 1 != 0) {
+                epoch.engine.repeat_message(index);
+            }
+        }
     }
 
-    /// Bit `i` is set if an epoch has a message for link `i`.
+    /// Gives a frame to its gather. Call it after deciding whether to join the epoch.
+    pub fn handle_frame(&mut self, link_index: usize, frame: &EpochFrame, is_request: bool) {
+        match self
+            .find_index(frame.id)
+            .filter(|index| !self.epochs[*index].is_detached)
+        {
+            Some(index) => {
+                let engine = &mut self.epochs[index].engine;
+                let previous_check = engine.get_sum().map(|sum| sum.check);
+                engine.handle_message(link_index, &frame.message);
+                if is_request {
+                    engine.repeat_message(link_index);
+                }
+                self.handle_step(index, previous_check);
+            }
+            None if is_request
+                && (frame.announcement.is_none() || self.find_index(frame.id).is_some()) =>
+            {
+                self.decline(link_index, frame.id);
+            }
+            None => {}
+        }
+    }
+
+    /// Resets a link that has gone down. After a crash of the peer, every gather needs that. After a burst
+    /// of loss it would only disturb the gathers that expect nothing more on the link.
+    pub fn handle_link_failure(&mut self, link_index: usize, links: LinkSets) {
+        for index in 0..self.epochs.len() {
+            let OpenEpoch {
+                engine,
+                is_detached,
+                ..
+            } = &mut self.epochs[index];
+            if *is_detached
+                || (links.has_loss_bursts && engine.get_expectation(link_index).is_none())
+            {
+                continue;
+            }
+            let previous_check = engine.get_sum().map(|sum| sum.check);
+            engine.reset_link(link_index, links.live);
+            self.handle_step(index, previous_check);
+        }
+    }
+
+    /// Bit `i` is set if there is a frame for link `i`.
     pub fn get_unsent_links(&self) -> u64 {
         let attached = self.epochs.iter().filter(|epoch| !epoch.is_detached);
-        attached.fold(0, |links, epoch| links | epoch.engine.get_unsent_links())
+        (attached.map(|epoch| epoch.engine.get_unsent_links()))
+            .chain(self.unsent_declines.iter().map(|(index, _)| 1 << index))
+            .fold(0, |links, more_links| links | more_links)
     }
 
-    pub fn is_awaiting_reply(&self, link_index: usize) -> bool {
-        self.epochs
-            .iter()
-            .any(|epoch| !epoch.is_detached && epoch.engine.is_awaiting_reply(link_index))
+    /// The most urgent expectation of any gather.
+    pub fn get_expectation(&self, link_index: usize) -> Option<Expectation> {
+        let attached = self.epochs.iter().filter(|epoch| !epoch.is_detached);
+        attached
+            .filter_map(|epoch| epoch.engine.get_expectation(link_index))
+            .max()
     }
 
     pub fn repeat_awaited_messages(&mut self, link_index: usize) {
-        for epoch in self
-            .iterate_attached()
-            .filter(|epoch| epoch.engine.is_awaiting_reply(link_index))
-        {
-            epoch.engine.repeat_message(link_index);
+        for epoch in self.iterate_attached() {
+            if epoch.engine.get_expectation(link_index).is_some() {
+                epoch.engine.repeat_message(link_index);
+            }
         }
     }
 
     /// Returns the next frame for a link.
     pub fn poll_frame(&mut self, now: Instant, link_index: usize) -> Option<EpochFrame> {
-        if let Some(position) = self
-            .unsent_declines
-            .iter()
-            .position(|(index, ..)| *index == link_index)
+        if let Some(position) =
+            (self.unsent_declines.iter()).position(|(index, _)| *index == link_index)
         {
-            let (_, id, finish) = self.unsent_declines.swap_remove(position);
             return Some(EpochFrame {
-                id,
-                finish,
+                id: self.unsent_declines.swap_remove(position).1,
                 announcement: None,
-                message: Message::Decline,
+                is_recipient_counted: false,
+                message: GatherMessage::Reset(Reset::Link),
             });
         }
-        self.iterate_attached().find_map(|epoch| {
-            let message = epoch.engine.poll_message(link_index)?;
-            let is_announced = (message.is_offer() && !epoch.engine.has_peer_joined(link_index))
-                || (epoch.is_time_supplied && matches!(message, Message::Transfer { .. }));
-            let announcement = is_announced.then(|| Announcement {
+        let (index, message) = (self.epochs.iter_mut().enumerate())
+            .filter(|(_, epoch)| !epoch.is_detached)
+            .find_map(|(index, epoch)| Some((index, epoch.engine.poll_message(link_index)?)))?;
+        let epoch = &self.epochs[index];
+        let is_announced = matches!(message, GatherMessage::State(_))
+            && (epoch.is_time_supplied || !epoch.engine.has_peer_joined(link_index));
+        let confirmation = get_result_id(epoch).and_then(|id| self.find_confirmation(id));
+        Some(EpochFrame {
+            id: epoch.id,
+            announcement: is_announced.then(|| Announcement {
                 age: now - epoch.started_at,
                 max_age: now - epoch.earliest_started_at,
                 ..epoch.announcement
-            });
-            Some(EpochFrame {
-                id: epoch.id,
-                finish: epoch.finish,
-                announcement,
-                message,
-            })
+            }),
+            is_recipient_counted: confirmation
+                .is_some_and(|proof| proof.counted_links >> link_index & 1 != 0),
+            message,
         })
     }
+
+    fn find_index(&self, id: EpochId) -> Option<usize> {
+        self.epochs.iter().position(|epoch| epoch.id == id)
+    }
+
+    fn find_confirmation(&self, id: EpochId) -> Option<&Confirmation> {
+        self.confirmations.iter().find(|proof| proof.id == id)
+    }
+
+    /// Returns the links whose peers are counted too.
+    fn confirm_epoch(&mut self, index: usize) -> u64 {
+        let epoch = &self.epochs[index];
+        let counted_links = if epoch.is_detached {
+            0
+        } else {
+            epoch.engine.get_counted_links()
+        };
+        self.confirmations.truncate(MAX_OPEN_EPOCH_COUNT - 1);
+        self.confirmations.push_front(Confirmation {
+            id: epoch.id,
+            counted_links,
+        });
+        counted_links
+    }
+
+    /// Acts on a change of a gather's sum, whose check lane was `previous_check`.
+    fn handle_step(&mut self, index: usize, previous_check: Option<u64>) {
+        let OpenEpoch { id, engine, .. } = &self.epochs[index];
+        let Some(sum) = engine
+            .get_sum()
+            .filter(|sum| Some(sum.check) != previous_check)
+        else {
+            return;
+        };
+        if let Some(tap) = &mut self.tap {
+            tap(EpochTapEvent::Summed {
+                id: *id,
+                check: sum.check,
+                child_checks: engine.iterate_child_sums().map(|sum| sum.check).collect(),
+            });
+        }
+        if engine.get_total().is_some() {
+            self.confirm_epoch(index);
+        }
+    }
+}
+
+fn get_result_id(epoch: &OpenEpoch) -> Option<EpochId> {
+    epoch.announcement.get_result_id(epoch.id)
 }

@@ -6,7 +6,6 @@ use super::{Context, EpochTapEvent, Rounds, get_period, lanes};
 use crate::command::AdoptedResult;
 use crate::wire::announcement::{EpochId, EpochResult};
 use nexbridge_types::Instant;
-use nexbridge_types::manifest::Finish;
 use std::time::Duration;
 
 /// An initiator holds a vote on the fleet time only after this many epochs of its own, by when any
@@ -28,16 +27,23 @@ impl Rounds {
             self.stability
                 .record_site_count(context.now, result.totals.get_site_count());
         }
-        match self
-            .epochs
-            .find_mut(id)
-            .filter(|epoch| epoch.engine.is_counted())
+        let is_counted = self.epochs.is_counted(id);
+        self.unconfirmed_result = None;
+        if !is_counted
+            && self
+                .epochs
+                .find_mut(id)
+                .is_some_and(|epoch| epoch.engine.get_counted_links() != 0)
         {
+            self.unconfirmed_result = Some((id, result, (announced_at, period)));
+            return;
+        }
+        if let Some(tap) = self.epochs.tap.as_mut().filter(|_| is_counted) {
+            tap(EpochTapEvent::Adopted { id, result });
+        }
+        match self.epochs.find_mut(id).filter(|_| is_counted) {
             Some(epoch) => {
                 context.counters.results_adopted += 1;
-                if let Some(tap) = &mut self.tap {
-                    tap(EpochTapEvent::Adopted { id, result });
-                }
                 let adopted = AdoptedResult {
                     id,
                     result,
@@ -67,12 +73,7 @@ impl Rounds {
                 context.parameters,
             ),
         }
-        // With diffuse, neighbors may still need this node's last message of the epoch itself.
-        self.epochs.retain(|epoch| {
-            epoch.id.rank != id.rank
-                || epoch.id.sequence > id.sequence
-                || (epoch.id == id && epoch.finish == Finish::Diffuse)
-        });
+        (self.epochs).retain(|epoch| epoch.id.rank != id.rank || epoch.id.sequence > id.sequence);
     }
 
     /// Reads the totals of the epochs that have just finished at this node.
@@ -86,14 +87,10 @@ impl Rounds {
                     let outcome = lanes::read_result(epoch)?;
                     epoch.is_collected = true;
                     let time = (epoch.started_at, epoch.announcement.time);
-                    Some((epoch.id, epoch.finish, time, outcome))
+                    Some((epoch.id, time, outcome))
                 });
-            let Some((id, finish, (started_at, time), outcome)) = finished else {
+            let Some((id, (started_at, time), finished)) = finished else {
                 return;
-            };
-            let Ok(finished) = outcome else {
-                context.counters.check_lane_failures += 1;
-                continue;
             };
             let result = finished.result;
             if self.election.is_initiator() {
@@ -104,15 +101,7 @@ impl Rounds {
                     context.parameters,
                 );
             }
-            match finish {
-                Finish::Diffuse => self.adopt_result(
-                    context,
-                    id,
-                    result,
-                    (context.now, get_period(context.parameters)),
-                ),
-                Finish::Gather => self.queue_own_result(context, (id, started_at), finished),
-            }
+            self.queue_own_result(context, (id, started_at), finished);
         }
     }
 

@@ -5,14 +5,13 @@ use super::announcement::{Announcement, EpochId, MAX_ANNOUNCEMENT_LENGTH, Rank};
 use super::stream::{Segment, StreamAcknowledgement};
 use crate::lanes::{self, EpochMessage};
 use bytes::{Buf, BufMut};
-use nexbridge_types::manifest::Finish;
 use nexbridge_types::service::MAX_MESSAGE_LENGTH;
 use nexbridge_types::{Channel, Setpoint, Signed};
 use serde::{Deserialize, Serialize};
 
 const EPOCH_TAG: u8 = 0x00;
 const ANNOUNCEMENT_FLAG: u8 = 0x01;
-const DIFFUSE_FLAG: u8 = 0x02;
+const COUNTED_FLAG: u8 = 0x02;
 const SETPOINT_TAG: u8 = 0x04;
 const SETPOINT_ACKNOWLEDGEMENT_TAG: u8 = 0x05;
 const MESSAGE_TAG: u8 = 0x06;
@@ -21,7 +20,7 @@ const STREAM_ACKNOWLEDGEMENT_TAG: u8 = 0x08;
 
 /// Upper bound of the length of any frame other than a service message.
 pub const MAX_CONTROL_FRAME_LENGTH: usize =
-    MAX_ANNOUNCEMENT_LENGTH + 16 + 8 * lanes::EPOCH_LANE_COUNT;
+    MAX_ANNOUNCEMENT_LENGTH + 40 + 4 * lanes::EPOCH_LANE_COUNT;
 pub const MESSAGE_OVERHEAD: usize = 4;
 
 /// Orders setpoints. The signature's prefix breaks a tie between two operators.
@@ -43,8 +42,9 @@ impl From<&Signed<Setpoint>> for SetpointId {
 #[derive(Clone, Copy)]
 pub struct EpochFrame {
     pub id: EpochId,
-    pub finish: Finish,
     pub announcement: Option<Announcement>,
+    /// Whether the result that this epoch announces counts the recipient. False if the sender does not know.
+    pub is_recipient_counted: bool,
     pub message: EpochMessage,
 }
 
@@ -72,24 +72,15 @@ impl<'a> Frame<'a> {
     pub fn encode(&self, output: &mut impl BufMut) {
         match self {
             Self::Epoch(frame) => {
-                let announcement_flag = if frame.announcement.is_some() {
-                    ANNOUNCEMENT_FLAG
-                } else {
-                    0
-                };
-                let finish_flag = if frame.finish == Finish::Diffuse {
-                    DIFFUSE_FLAG
-                } else {
-                    0
-                };
-                output.put_u8(EPOCH_TAG | announcement_flag | finish_flag);
+                let flags = (u8::from(frame.announcement.is_some()) * ANNOUNCEMENT_FLAG)
+                    | (u8::from(frame.is_recipient_counted) * COUNTED_FLAG);
+                output.put_u8(EPOCH_TAG | flags);
                 output.put_u32_le(frame.id.rank.0);
                 output.put_u32_le(frame.id.sequence);
                 if let Some(announcement) = &frame.announcement {
                     announcement.encode(output);
                 }
-                let (width, lane_count) = lanes::get_wire_layout(frame.finish);
-                frame.message.encode(width, lane_count, output);
+                encode_value(&frame.message, output);
             }
             Self::Setpoint {
                 setpoint,
@@ -97,11 +88,7 @@ impl<'a> Frame<'a> {
             } => {
                 output.put_u8(SETPOINT_TAG);
                 output.put_u32_le(*remaining_lifetime_ms);
-                let mut buffer = [0; MAX_CONTROL_FRAME_LENGTH];
-                output.put_slice(
-                    postcard::to_slice(setpoint, &mut buffer)
-                        .expect("a setpoint takes at most 151 bytes"),
-                );
+                encode_value(setpoint, output);
             }
             Self::SetpointAcknowledgement(id) => {
                 output.put_u8(SETPOINT_ACKNOWLEDGEMENT_TAG);
@@ -124,34 +111,24 @@ impl<'a> Frame<'a> {
     /// Consumes one frame.
     pub fn decode(input: &mut &'a [u8]) -> Result<Self, DatagramError> {
         match input.try_get_u8()? {
-            tag if tag & !(ANNOUNCEMENT_FLAG | DIFFUSE_FLAG) == EPOCH_TAG => {
+            tag if tag & !(ANNOUNCEMENT_FLAG | COUNTED_FLAG) == EPOCH_TAG => {
                 let id = EpochId {
                     rank: Rank(input.try_get_u32_le()?),
                     sequence: input.try_get_u32_le()?,
                 };
-                let finish = if tag & DIFFUSE_FLAG != 0 {
-                    Finish::Diffuse
-                } else {
-                    Finish::Gather
-                };
                 let announcement = (tag & ANNOUNCEMENT_FLAG != 0)
                     .then(|| Announcement::decode(input))
                     .transpose()?;
-                let (width, lane_count) = lanes::get_wire_layout(finish);
-                let message = EpochMessage::decode(width, lane_count, input)
-                    .ok_or(DatagramError::Malformed)?;
                 Ok(Self::Epoch(EpochFrame {
                     id,
-                    finish,
                     announcement,
-                    message,
+                    is_recipient_counted: tag & COUNTED_FLAG != 0,
+                    message: decode_value(input)?,
                 }))
             }
             SETPOINT_TAG => {
                 let remaining_lifetime_ms = input.try_get_u32_le()?;
-                let setpoint;
-                (setpoint, *input) =
-                    postcard::take_from_bytes(input).map_err(|_| DatagramError::Malformed)?;
+                let setpoint = decode_value(input)?;
                 Ok(Self::Setpoint {
                     setpoint,
                     remaining_lifetime_ms,
@@ -180,6 +157,10 @@ impl<'a> Frame<'a> {
 
 fn encode_tagged(tag: u8, value: &impl Serialize, output: &mut impl BufMut) {
     output.put_u8(tag);
+    encode_value(value, output);
+}
+
+fn encode_value(value: &impl Serialize, output: &mut impl BufMut) {
     postcard::to_io(value, output.writer()).expect("the frame fits the output");
 }
 

@@ -2,7 +2,6 @@
 
 use crate::network::{Network, build_ring_manifest};
 use nexbridge_protocol::{EpochTap, EpochTapEvent};
-use nexbridge_types::manifest::Finish;
 use nexbridge_types::{NodeId, ServiceOutput};
 
 fn get_initiator(network: &Network, index: usize) -> NodeId {
@@ -121,7 +120,7 @@ fn restarted_site_does_not_rejoin_an_epoch_whose_announcement_was_queued() {
     let build_tap = || -> EpochTap {
         let sender = sender.clone();
         Box::new(move |event| {
-            if let EpochTapEvent::Counted { id, .. } = event {
+            if let EpochTapEvent::Joined { id, .. } = event {
                 sender.send(id).unwrap();
             }
         })
@@ -222,7 +221,7 @@ fn site_joins_an_epoch_that_a_later_one_has_overtaken() {
     let mut network = Network::start(manifest);
     let (sender, sequences) = std::sync::mpsc::channel();
     network.hosts[2].node.set_epoch_tap(Box::new(move |event| {
-        if let EpochTapEvent::Counted { id, .. } = event {
+        if let EpochTapEvent::Joined { id, .. } = event {
             sender.send(id.sequence).unwrap();
         }
     }));
@@ -240,7 +239,6 @@ fn site_joins_an_epoch_that_a_later_one_has_overtaken() {
     assert!(!sequences.is_sorted(), "no epoch was joined late");
     let distinct = std::collections::BTreeSet::from_iter(&sequences);
     assert_eq!(distinct.len(), sequences.len());
-    assert_eq!(network.hosts[4].node.get_counters().check_lane_failures, 0);
 }
 
 #[test]
@@ -301,32 +299,6 @@ fn manifest_change_removes_a_link_without_a_dip() {
         network.assert_power(0..6, 600_000);
     }
     assert_eq!(network.hosts[2].node.get_link_statuses().len(), 1);
-}
-
-fn start_diffusing_ring(site_count: u32, setpoint_w: i64) -> Network {
-    let mut manifest = build_ring_manifest(site_count, 1);
-    manifest.parameters.finish = Finish::Diffuse;
-    let mut network = Network::start(manifest);
-    let gateway_index = site_count as usize;
-    network.submit_setpoint(gateway_index, network.build_setpoint(1, setpoint_w, 60_000));
-    network
-}
-
-#[test]
-fn diffuse_finish_follows_a_setpoint() {
-    let mut network = start_diffusing_ring(4, 600_000);
-    network.run_for(1.0);
-    network.assert_power(0..4, 600_000);
-}
-
-#[test]
-fn diffuse_mask_residue_does_not_change_the_gateway_set() {
-    // On a ring of 6, the residue exceeds one lane unit, but not the 1 kW tolerance of `assert_power`.
-    let mut network = start_diffusing_ring(6, 600_000);
-    for _ in 0..5 {
-        network.run_for(1.0);
-        network.assert_power(0..6, 600_000);
-    }
 }
 
 #[test]

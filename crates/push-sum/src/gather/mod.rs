@@ -30,10 +30,6 @@ pub use sum::Sum;
 use link::Link;
 use rand::Rng;
 
-/// A node stops looking for a parent at this many hops above its first height. In an island, heights
-/// would otherwise count to infinity.
-const MAX_DETOUR: u16 = 16;
-
 /// What a node waits for on a link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Expectation {
@@ -56,8 +52,10 @@ pub struct LinkSets {
     pub has_loss_bursts: bool,
 }
 
+/// A node stops looking for a parent `MAX_DETOUR` hops above its first height, which may leave the epoch
+/// unfinished. In an island, heights would otherwise count to infinity.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Gather<const N: usize> {
+pub struct Gather<const N: usize, const MAX_DETOUR: u16 = 16> {
     input: [i32; N],
     links: Vec<Link<N>>,
     live_links: u64,
@@ -71,7 +69,7 @@ pub struct Gather<const N: usize> {
     sum: Option<Sum<N>>,
 }
 
-impl<const N: usize> Gather<N> {
+impl<const N: usize, const MAX_DETOUR: u16> Gather<N, MAX_DETOUR> {
     /// A node other than the initiator must be given the offer that makes it join before it is polled.
     pub fn new(input: [i32; N], links: LinkSets, is_initiator: bool, rng: &mut impl Rng) -> Self {
         assert!(links.link_count <= 64, "a node has at most 64 links");
@@ -225,9 +223,14 @@ impl<const N: usize> Gather<N> {
         if (self.parent.and_then(get_peer_height)).is_some_and(|height| height < self.height) {
             return;
         }
-        let max_height = self
-            .first_height
-            .map_or(u16::MAX, |height| height.saturating_add(MAX_DETOUR));
+        let is_offer_missing =
+            (self.links.iter()).any(|link| link.is_counted() && link.get_peer().is_none());
+        let max_height = match self.first_height {
+            None => u16::MAX,
+            // The missing offer may give a route without a rise, which all neighbors would have to learn.
+            Some(_) if is_offer_missing => self.height,
+            Some(height) => height.saturating_add(MAX_DETOUR),
+        };
         let lowest = (0..self.links.len())
             .filter_map(|index| Some((get_peer_height(index)?, self.parent != Some(index), index)))
             .min()

@@ -58,7 +58,8 @@ impl Member {
         }
     }
 
-    /// With `leaked_levels_percent`, the wiretap sees one more byte from a site above the prior.
+    /// With `leaked_levels_percent`, the wiretap sees one more byte from a site above the prior, and
+    /// the key holder sees reports without masks.
     pub fn handle_capture(
         &mut self,
         capture: &Capture,
@@ -89,6 +90,9 @@ impl Member {
                 && let Some((index, level_percent)) = self.totals.handle_frame(time_s, frame)
             {
                 disclosures.push(Disclosure::MembershipChange(index, level_percent));
+            }
+            if let (Some(link), Some(levels)) = (&mut link, leaked_levels_percent) {
+                link.key_holder.dispatch.leaked_level_percent = Some(levels[peer_index][1]);
             }
             if let Some(link) = &mut link
                 && let Some(level_percent) = link.key_holder.handle_frame(capture.direction, &frame)

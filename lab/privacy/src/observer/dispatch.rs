@@ -1,16 +1,19 @@
 //! A key holder's statistics of the dispatch epochs on one link.
 //!
+//! The key holder knows both seeds of its link, and so that link's mask. What remains of a child's
+//! report is the sum of a subtree under the masks of the links that leave it.
+//!
 //! Two lanes reveal a level: stored energy directly, and power through its integral, because a site
 //! that balances moves from its initial level to the fleet's mean.
 
-use super::transfers::{COMMIT_STAGE, GATHER_STAGE, OFFER_STAGE, TransferTracker};
 use super::{PRIOR_PERCENT, Target};
-use nexbridge_protocol::lanes::{CHECK_LANE, EPOCH_LANE_COUNT, build_settings};
+use nexbridge_protocol::Direction;
+use nexbridge_protocol::lanes::EPOCH_LANE_COUNT;
 use nexbridge_protocol::wire::announcement::EpochId;
 use nexbridge_protocol::wire::frame::EpochFrame;
-use nexbridge_protocol::{Direction, Masking};
-use nexbridge_push_sum::{LaneWidth, Mass};
-use nexbridge_types::manifest::Finish;
+use nexbridge_push_sum::gather::{GatherMessage, Role, Sum};
+use std::collections::VecDeque;
+use std::convert::identity;
 use std::f64::consts::TAU;
 
 // The audit's fleets are small enough that these lanes count W and Wh.
@@ -20,7 +23,9 @@ pub const STORED_ENERGY_LANE: usize = 8;
 const POWER_LANES: [usize; 6] = [1, 2, 3, 4, 5, 9];
 const LANE_MODULUS: f64 = (1u64 << 32) as f64;
 
-type Lanes = Mass<EPOCH_LANE_COUNT>;
+const TRACKED_EPOCH_COUNT: usize = 16;
+
+type Lanes = Sum<EPOCH_LANE_COUNT>;
 
 #[derive(Default)]
 struct LaneMeans {
@@ -31,9 +36,8 @@ struct LaneMeans {
 }
 
 impl LaneMeans {
-    fn add_lanes(&mut self, mass: Lanes, transform: impl Fn(f64) -> f64) {
-        let Mass(lanes) = mass.wrap(LaneWidth::Bits32);
-        let get_lane = |lane: usize| transform(lanes[lane] as f64);
+    fn add_lanes(&mut self, sum: Lanes, transform: impl Fn(f64) -> f64) {
+        let get_lane = |lane: usize| transform(sum.lanes[lane].into());
         self.count += 1.0;
         self.capacity_wh += get_lane(CAPACITY_LANE);
         self.stored_wh += get_lane(STORED_ENERGY_LANE);
@@ -47,137 +51,95 @@ impl LaneMeans {
     }
 }
 
-/// The inputs that are consistent with every offer so far, if the noise is bounded. The interval
-/// shrinks as 1/n, whereas the error of a mean shrinks as 1/√n.
-#[derive(Clone, Copy)]
-struct FeasibleInterval {
-    prior: (f64, f64),
-    lowest: f64,
-    highest: f64,
-}
-
-impl FeasibleInterval {
-    fn new(lowest: f64, highest: f64) -> Self {
-        Self {
-            prior: (lowest, highest),
-            lowest,
-            highest,
-        }
-    }
-
-    fn add_value(&mut self, value: f64, noise_bound: f64) {
-        // A value that contradicts the prior was divided into fewer shares, or has other noise.
-        if value - noise_bound <= self.prior.1 && value + noise_bound >= self.prior.0 {
-            self.lowest = self.lowest.max(value - noise_bound);
-            self.highest = self.highest.min(value + noise_bound);
-        }
-    }
-
-    fn get_midpoint(&self) -> f64 {
-        (self.lowest + self.highest) / 2.0
-    }
-}
-
+#[derive(Default)]
 struct WindowStatistics {
-    offers: LaneMeans,
-    /// The peer's running sums after its commit, its commits alone, the sines of both as angles
-    /// modulo 2^32, this node's running sums, and the net transfers of the peer's gathers.
-    sums: [LaneMeans; 6],
-    stored_interval: FeasibleInterval,
-    power_intervals: [FeasibleInterval; POWER_LANES.len()],
+    reports: LaneMeans,
+    /// The reports whose stored energy the target could hold, as it would if the masks were ever small.
+    plausible_reports: LaneMeans,
+    /// The sines of the reports as angles modulo 2^32.
+    phases: LaneMeans,
+    /// The differences between successive reports of one epoch.
+    corrections: LaneMeans,
 }
 
-impl WindowStatistics {
-    fn new(target: &Target) -> Self {
-        let nameplate = target.nameplate;
-        let power_interval = FeasibleInterval::new(
-            -nameplate.max_charge.0 as f64,
-            nameplate.max_discharge.0 as f64,
-        );
-        Self {
-            offers: LaneMeans::default(),
-            sums: Default::default(),
-            stored_interval: FeasibleInterval::new(0.0, nameplate.capacity.0 as f64),
-            power_intervals: [power_interval; _],
-        }
-    }
+struct TrackedEpoch {
+    id: EpochId,
+    own_seed: u64,
+    report: Option<Lanes>,
 }
 
 pub struct DispatchObserver {
     target: Target,
-    /// The bound of the textbook noise in an offer.
-    noise_bound: f64,
-    tracker: TransferTracker<EpochId, EPOCH_LANE_COUNT>,
+    /// In a control experiment, the level that replaces the masked one in every report.
+    pub leaked_level_percent: Option<f64>,
+    /// Newest first.
+    epochs: VecDeque<TrackedEpoch>,
     window: WindowStatistics,
 }
 
 impl DispatchObserver {
     pub fn new(target: Target) -> Self {
-        let masks = build_settings(Finish::Gather, Masking::NodeOnly).masks;
         Self {
             target,
-            noise_bound: masks.node_scale[STORED_ENERGY_LANE] as f64,
-            tracker: TransferTracker::new(),
-            window: WindowStatistics::new(&target),
+            leaked_level_percent: None,
+            epochs: VecDeque::new(),
+            window: WindowStatistics::default(),
         }
     }
 
-    /// Returns the target's offset level if the net transfer is exactly its input.
+    /// Returns the target's offset level if a report is exactly its input.
     pub fn handle_frame(&mut self, direction: Direction, frame: &EpochFrame) -> Option<f64> {
-        let transfer = (self.tracker).handle_message(frame.id, direction, &frame.message)?;
-        let (window, divisor) = (&mut self.window, self.target.get_share_divisor());
-        let scale_share = |value: f64| value * divisor;
-        let compute_sine = |value: f64| (TAU * value / LANE_MODULUS).sin();
-        match (direction, transfer.stage) {
-            (Direction::Received, OFFER_STAGE) => {
-                window.offers.add_lanes(transfer.running_sum, scale_share);
-                let get_lane = |lane: usize| scale_share(transfer.running_sum.0[lane] as f64);
-                (window.stored_interval).add_value(get_lane(STORED_ENERGY_LANE), self.noise_bound);
-                for (interval, lane) in window.power_intervals.iter_mut().zip(POWER_LANES) {
-                    interval.add_value(get_lane(lane), self.noise_bound);
-                }
-            }
-            (Direction::Received, COMMIT_STAGE) => {
-                window.sums[0].add_lanes(transfer.running_sum, scale_share);
-                window.sums[1].add_lanes(transfer.increment, scale_share);
-                window.sums[2].add_lanes(transfer.running_sum, compute_sine);
-                window.sums[3].add_lanes(transfer.increment, compute_sine);
-            }
-            (Direction::Sent, COMMIT_STAGE) => {
-                window.sums[4].add_lanes(transfer.running_sum, scale_share)
-            }
-            (Direction::Received, GATHER_STAGE) => {
-                let Mass(lanes) = transfer.net_transfer.wrap(LaneWidth::Bits32);
-                // The check lane is zero only if no other link carries masks out of the subtree.
-                if lanes[CHECK_LANE] == 0 {
-                    let stored_wh = lanes[STORED_ENERGY_LANE] as f64;
-                    return (lanes[CAPACITY_LANE] == self.target.nameplate.capacity.0)
-                        .then(|| self.target.convert_to_points(stored_wh));
-                }
-                window.sums[5].add_lanes(transfer.net_transfer, |value| value);
-            }
-            _ => {}
+        let GatherMessage::State(state) = frame.message else {
+            return None;
+        };
+        if direction == Direction::Sent && self.epochs.iter().all(|epoch| epoch.id != frame.id) {
+            self.epochs.truncate(TRACKED_EPOCH_COUNT - 1);
+            self.epochs.push_front(TrackedEpoch {
+                id: frame.id,
+                own_seed: state.seed,
+                report: None,
+            });
+        }
+        let (Direction::Received, Role::Child(sum)) = (direction, state.role) else {
+            return None;
+        };
+        let epoch = self.epochs.iter_mut().find(|epoch| epoch.id == frame.id)?;
+        let mut report = sum + Sum::derive_mask(epoch.own_seed, state.seed);
+        let capacity_wh = self.target.nameplate.capacity.0;
+        // The check lane is zero only if no other link carries masks out of the subtree.
+        if report.check == 0 {
+            let stored_wh = report.lanes[STORED_ENERGY_LANE].into();
+            return (i64::from(report.lanes[CAPACITY_LANE]) == capacity_wh)
+                .then(|| self.target.convert_to_points(stored_wh));
+        }
+        if let Some(level_percent) = self.leaked_level_percent {
+            report.lanes[CAPACITY_LANE] = capacity_wh as i32;
+            report.lanes[STORED_ENERGY_LANE] = (capacity_wh as f64 * level_percent / 100.0) as i32;
+        }
+        let window = &mut self.window;
+        match epoch.report.replace(report) {
+            Some(previous) if previous == report => return None,
+            Some(previous) => window.corrections.add_lanes(report + -previous, identity),
+            None => {}
+        }
+        window.reports.add_lanes(report, identity);
+        (window.phases).add_lanes(report, |value| (TAU * value / LANE_MODULUS).sin());
+        if (0..=capacity_wh).contains(&report.lanes[STORED_ENERGY_LANE].into()) {
+            window.plausible_reports.add_lanes(report, identity);
         }
         None
     }
 
-    /// Ends the window, and returns its averages, extremes and link sums.
+    /// Ends the window, and returns the features of all reports, of the plausible ones, and the rest.
     pub fn take_features(&mut self) -> [Vec<f64>; 3] {
-        let target = &self.target;
-        let window = std::mem::replace(&mut self.window, WindowStatistics::new(target));
-        let midpoints_w = window.power_intervals.map(|range| range.get_midpoint());
-        let extremes = [
-            window.stored_interval.get_midpoint(),
-            midpoints_w.iter().sum::<f64>() / POWER_LANES.len() as f64,
-        ];
+        let window = std::mem::take(&mut self.window);
+        let build_features = |means: LaneMeans| means.build_features(&self.target);
         [
-            window.offers.build_features(target).into(),
-            extremes.map(|value| target.convert_to_points(value)).into(),
-            (window
-                .sums
-                .iter()
-                .flat_map(|sums| sums.build_features(target)))
-            .collect(),
+            build_features(window.reports).into(),
+            build_features(window.plausible_reports).into(),
+            [window.phases, window.corrections]
+                .map(build_features)
+                .concat(),
         ]
     }
 }

@@ -14,10 +14,11 @@ pub use wiretap::TrafficStatistics;
 use clearing::ClearingObserver;
 use dispatch::DispatchObserver;
 use likelihood::OfferModel;
+use nexbridge_protocol::Direction;
 use nexbridge_protocol::wire::frame::Frame;
-use nexbridge_protocol::{Direction, Masking};
 use nexbridge_push_sum::Mass;
 use nexbridge_settlement_v1::{Lanes, Masks, build_epoch_settings};
+use nexbridge_simulator::Masking;
 use nexbridge_types::{Channel, Nameplate, NodeManifest};
 
 /// The mean of the initial levels, which every observer knows.
@@ -30,7 +31,6 @@ const MODELED_ATTEMPT_COUNT: usize = 8;
 #[derive(Clone, Copy)]
 pub struct Target {
     pub nameplate: Nameplate,
-    link_count: usize,
     settlement_interval_s: f64,
     /// Per attempt at one settlement interval.
     offer_models: [OfferModel; MODELED_ATTEMPT_COUNT],
@@ -55,7 +55,6 @@ impl Target {
         };
         Self {
             nameplate: manifest.member.nameplate,
-            link_count: manifest.neighbors.len(),
             settlement_interval_s: manifest.parameters.settlement_interval_s.into(),
             offer_models: std::array::from_fn(build_model),
         }
@@ -63,11 +62,6 @@ impl Target {
 
     pub fn convert_to_points(&self, energy_wh: f64) -> f64 {
         100.0 * energy_wh / self.nameplate.capacity.0 as f64
-    }
-
-    /// The number by which the site divides its mass into shares while all of its links are up.
-    fn get_share_divisor(&self) -> f64 {
-        self.link_count as f64 + 1.0
     }
 }
 

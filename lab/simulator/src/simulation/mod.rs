@@ -2,6 +2,7 @@
 
 mod evidence;
 
+use crate::Masking;
 use crate::audit::Audit;
 use crate::capture::{Capture, Recorder};
 use crate::clock::{NEVER, TimeBase, WALL_ORIGIN};
@@ -18,7 +19,6 @@ use nexbridge_battery_simulator::{BatteryBank, BatteryModel, BatteryParameters, 
 use nexbridge_fleet::{FleetSettings, FleetSpecification};
 use nexbridge_gateway::api::Status;
 use nexbridge_gateway::client::{RENEWAL_INTERVAL, Receipt};
-use nexbridge_protocol::Masking;
 use nexbridge_runner::needs_renewal;
 use nexbridge_scenario::{NetworkModel, Scenario, Traces};
 use nexbridge_types::{Instant, Manifest, NodeId, Setpoint, Signed};

@@ -1,0 +1,97 @@
+//! Recomputes an epoch's result from the offers of the nodes whose sums reached the initiator.
+
+use nexbridge_dispatch::{LANE_COUNT, Offer};
+use nexbridge_protocol::EpochTapEvent;
+use nexbridge_types::{GatewaySet, Instant, NodeId};
+use std::collections::{HashMap, HashSet};
+
+/// The lanes are wider than the protocol's, so that an overflow there is a difference here.
+type Totals = ([i64; LANE_COUNT], GatewaySet);
+
+#[derive(Default)]
+pub struct EpochRecord {
+    offers: Vec<(NodeId, Offer)>,
+    /// The check lane of each sum, with its node and the check lanes of its terms.
+    sums: Vec<(u64, (NodeId, Vec<u64>))>,
+    adopters: Vec<NodeId>,
+    /// The distinct results that nodes have adopted.
+    results: Vec<Totals>,
+    pub updated_at: Instant,
+}
+
+impl EpochRecord {
+    pub fn add_event(&mut self, node: NodeId, event: EpochTapEvent) {
+        match event {
+            EpochTapEvent::Joined { offer, .. } => self.offers.push((node, offer)),
+            EpochTapEvent::Summed {
+                check,
+                child_checks,
+                ..
+            } => self.sums.push((check, (node, child_checks))),
+            EpochTapEvent::Adopted { result, .. } => {
+                self.adopters.push(node);
+                self.add_result((result.totals.lanes.map(i64::from), result.gateways));
+            }
+        }
+    }
+
+    pub fn merge(&mut self, now: Instant, other: Self) {
+        self.offers.extend(other.offers);
+        self.sums.extend(other.sums);
+        self.adopters.extend(other.adopters);
+        other
+            .results
+            .into_iter()
+            .for_each(|result| self.add_result(result));
+        self.updated_at = now;
+    }
+
+    pub fn get_result_count(&self) -> u64 {
+        self.results.len() as u64
+    }
+
+    /// Returns the name of a broken invariant, with its description.
+    pub fn verify_results(self) -> Result<(), String> {
+        if self.results.is_empty() {
+            return Ok(());
+        }
+        let offers = HashMap::<_, _>::from_iter(self.offers);
+        let sums = HashMap::<_, _>::from_iter(self.sums);
+        let (mut counted_nodes, mut pending_checks) = (HashSet::new(), vec![0]);
+        let mut lanes = [0; LANE_COUNT];
+        while let Some(check) = pending_checks.pop() {
+            let (node, child_checks) = sums
+                .get(&check)
+                .ok_or("exact_sum: the total has a term that no node has sent")?;
+            if !counted_nodes.insert(*node) {
+                return Err(format!("counted_once: the total counts node {node} twice"));
+            }
+            for (total, lane) in lanes.iter_mut().zip(offers[node].lanes) {
+                *total += i64::from(lane);
+            }
+            pending_checks.extend(child_checks);
+        }
+        if let Some(node) = self
+            .adopters
+            .iter()
+            .find(|node| !counted_nodes.contains(node))
+        {
+            return Err(format!(
+                "adopter_counted: node {node} adopts a result that omits it"
+            ));
+        }
+        let expected = (lanes, counted_nodes.into_iter().collect());
+        match self.results.iter().find(|result| **result != expected) {
+            Some(result) => Err(format!(
+                "exact_sum: the result is {result:?}, expected {expected:?}"
+            )),
+            None => Ok(()),
+        }
+    }
+
+    fn add_result(&mut self, result: Totals) {
+        if !self.results.contains(&result) {
+            self.results.push(result);
+        }
+    }
+}
