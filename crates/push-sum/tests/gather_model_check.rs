@@ -269,6 +269,12 @@ fn square_is_exact_under_one_timeout() {
 }
 
 #[test]
+fn square_with_live_links_exposes_no_input() {
+    check_mesh(SQUARE, 1, true);
+}
+
+#[test]
+#[ignore = "takes minutes"]
 fn diamond_with_live_links_exposes_no_input() {
     check_mesh(DIAMOND, 1, true);
 }

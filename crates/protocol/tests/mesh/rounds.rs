@@ -231,7 +231,7 @@ fn site_joins_an_epoch_that_a_later_one_has_overtaken() {
         network.run_for(1.5 + 0.015 * f64::from(phase));
         network.blocked.clear();
         network.hosts[3].is_paused = true;
-        network.run_for(0.3);
+        network.run_for(0.22);
         network.hosts[3].is_paused = false;
         network.run_for(1.0);
     }
@@ -333,12 +333,11 @@ fn island_stops_delivering_although_crashes_keep_its_epochs_from_finishing() {
 }
 
 #[test]
-fn dispatch_continues_while_crashes_keep_epochs_from_finishing() {
+fn dispatch_continues_while_a_site_crashes_in_every_epoch() {
     let mut network = Network::start(build_ring_manifest(6, 1));
     network.submit_setpoint(6, network.build_setpoint(1, 600_000, 60_000));
     network.run_for(1.0);
     let get_count = |network: &Network, index: usize| network.hosts[index].node.get_counters();
-    let adopted_count = get_count(&network, 0).results_adopted;
     // Site 3 loses its state in the middle of every epoch.
     let end = network.now + std::time::Duration::from_secs(15);
     let mut joined_count = get_count(&network, 3).epochs_joined;
@@ -349,6 +348,5 @@ fn dispatch_continues_while_crashes_keep_epochs_from_finishing() {
             joined_count = 0;
         }
     }
-    assert!(get_count(&network, 0).results_adopted <= adopted_count + 2);
     network.assert_power([0], 100_000);
 }

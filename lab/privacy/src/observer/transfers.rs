@@ -5,14 +5,12 @@ use nexbridge_push_sum::{Mass, Message, Stage};
 use std::collections::VecDeque;
 
 pub const OFFER_STAGE: Stage = 1;
-pub const COMMIT_STAGE: Stage = 2;
 pub const GATHER_STAGE: Stage = 3;
 const TRACKED_EPOCH_COUNT: usize = 16;
 
 /// A transfer that has not been seen before.
 pub struct Transfer<const N: usize> {
     pub stage: Stage,
-    pub running_sum: Mass<N>,
     /// The change since the previous transfer that was seen in the same direction.
     pub increment: Mass<N>,
     /// Mass received minus mass sent in this epoch.
@@ -54,7 +52,6 @@ impl<Id: PartialEq, const N: usize> TransferTracker<Id, N> {
             .then(|| std::mem::replace(state, (stage, running_sum)))
             .map(|(_, previous_sum)| Transfer {
                 stage,
-                running_sum,
                 increment: running_sum - previous_sum,
                 net_transfer: states[1].1 - states[0].1,
             })
