@@ -2,16 +2,28 @@
 
 use nexbridge_dispatch::{LANE_COUNT, Offer};
 use nexbridge_protocol::EpochTapEvent;
+use nexbridge_protocol::lanes::EpochSum;
 use nexbridge_types::{GatewaySet, Instant, NodeId};
 use std::collections::{HashMap, HashSet};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 /// The lanes are wider than the protocol's, so that an overflow there is a difference here.
 type Totals = ([i64; LANE_COUNT], GatewaySet);
 
+const TOTAL_KEY: u64 = 0;
+
+/// Equal sums have the same nodes, so a hash identifies them.
+fn compute_key(sum: &EpochSum) -> u64 {
+    if sum.check == 0 {
+        return TOTAL_KEY;
+    }
+    BuildHasherDefault::<DefaultHasher>::default().hash_one(sum)
+}
+
 #[derive(Default)]
 pub struct EpochRecord {
     offers: Vec<(NodeId, Offer)>,
-    /// The check lane of each sum, with its node and the check lanes of its terms.
+    /// The key of each sum, with its node and the keys of its terms.
     sums: Vec<(u64, (NodeId, Vec<u64>))>,
     adopters: Vec<NodeId>,
     /// The distinct results that nodes have adopted.
@@ -24,10 +36,11 @@ impl EpochRecord {
         match event {
             EpochTapEvent::Joined { offer, .. } => self.offers.push((node, offer)),
             EpochTapEvent::Summed {
-                check,
-                child_checks,
-                ..
-            } => self.sums.push((check, (node, child_checks))),
+                sum, child_sums, ..
+            } => {
+                let child_keys = child_sums.iter().map(compute_key).collect();
+                self.sums.push((compute_key(&sum), (node, child_keys)));
+            }
             EpochTapEvent::Adopted { result, .. } => {
                 self.adopters.push(node);
                 self.add_result((result.totals.lanes.map(i64::from), result.gateways));
@@ -57,11 +70,11 @@ impl EpochRecord {
         }
         let offers = HashMap::<_, _>::from_iter(self.offers);
         let sums = HashMap::<_, _>::from_iter(self.sums);
-        let (mut counted_nodes, mut pending_checks) = (HashSet::new(), vec![0]);
+        let (mut counted_nodes, mut pending_keys) = (HashSet::new(), vec![TOTAL_KEY]);
         let mut lanes = [0; LANE_COUNT];
-        while let Some(check) = pending_checks.pop() {
-            let (node, child_checks) = sums
-                .get(&check)
+        while let Some(key) = pending_keys.pop() {
+            let (node, child_keys) = sums
+                .get(&key)
                 .ok_or("exact_sum: the total has a term that no node has sent")?;
             if !counted_nodes.insert(*node) {
                 return Err(format!("counted_once: the total counts node {node} twice"));
@@ -69,7 +82,7 @@ impl EpochRecord {
             for (total, lane) in lanes.iter_mut().zip(offers[node].lanes) {
                 *total += i64::from(lane);
             }
-            pending_checks.extend(child_checks);
+            pending_keys.extend(child_keys);
         }
         if let Some(node) = self
             .adopters

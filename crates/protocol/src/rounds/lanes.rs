@@ -17,7 +17,8 @@ pub const EPOCH_LANE_COUNT: usize = LANE_COUNT + 1;
 const WITHHOLDING_SHIFT: u32 = 20;
 
 pub type DispatchEpoch = Gather<EPOCH_LANE_COUNT>;
-pub type EpochMessage = GatherMessage<Sum<EPOCH_LANE_COUNT>>;
+pub type EpochSum = Sum<EPOCH_LANE_COUNT>;
+pub type EpochMessage = GatherMessage<EpochSum>;
 
 pub(crate) fn build_input(
     id: NodeId,

@@ -55,12 +55,11 @@ pub enum EpochTapEvent {
         id: EpochId,
         offer: Offer,
     },
-    /// The node has added its offer to sums of its children. The check lane identifies a sum, and is
-    /// zero in the total.
+    /// The node has added its offer to sums of its children. The check lane is zero only in the total.
     Summed {
         id: EpochId,
-        check: u64,
-        child_checks: Vec<u64>,
+        sum: lanes::EpochSum,
+        child_sums: Vec<lanes::EpochSum>,
     },
     Adopted {
         id: EpochId,

@@ -1,5 +1,6 @@
 //! The epochs that a node has joined and whose results it has yet to see, and the frames of their gathers.
 
+use super::lanes::EpochSum;
 use super::open_epoch::OpenEpoch;
 use super::{EpochTap, EpochTapEvent};
 use crate::wire::announcement::{Announcement, EpochId};
@@ -131,12 +132,12 @@ impl OpenEpochs {
         {
             Some(index) => {
                 let engine = &mut self.epochs[index].engine;
-                let previous_check = engine.get_sum().map(|sum| sum.check);
+                let previous_sum = engine.get_sum();
                 engine.handle_message(link_index, &frame.message);
                 if is_request {
                     engine.repeat_message(link_index);
                 }
-                self.handle_step(index, previous_check);
+                self.handle_step(index, previous_sum);
             }
             None if is_request
                 && (frame.announcement.is_none() || self.find_index(frame.id).is_some()) =>
@@ -161,9 +162,9 @@ impl OpenEpochs {
             {
                 continue;
             }
-            let previous_check = engine.get_sum().map(|sum| sum.check);
+            let previous_sum = engine.get_sum();
             engine.reset_link(link_index, links.live);
-            self.handle_step(index, previous_check);
+            self.handle_step(index, previous_sum);
         }
     }
 
@@ -247,20 +248,17 @@ impl OpenEpochs {
         counted_links
     }
 
-    /// Acts on a change of a gather's sum, whose check lane was `previous_check`.
-    fn handle_step(&mut self, index: usize, previous_check: Option<u64>) {
+    /// Acts on a change of a gather's sum from `previous_sum`.
+    fn handle_step(&mut self, index: usize, previous_sum: Option<EpochSum>) {
         let OpenEpoch { id, engine, .. } = &self.epochs[index];
-        let Some(sum) = engine
-            .get_sum()
-            .filter(|sum| Some(sum.check) != previous_check)
-        else {
+        let Some(sum) = engine.get_sum().filter(|sum| Some(*sum) != previous_sum) else {
             return;
         };
         if let Some(tap) = &mut self.tap {
             tap(EpochTapEvent::Summed {
                 id: *id,
-                check: sum.check,
-                child_checks: engine.iterate_child_sums().map(|sum| sum.check).collect(),
+                sum,
+                child_sums: engine.iterate_child_sums().collect(),
             });
         }
         if engine.get_total().is_some() {

@@ -348,5 +348,5 @@ fn dispatch_continues_while_a_site_crashes_in_every_epoch() {
             joined_count = 0;
         }
     }
-    network.assert_power([0], 100_000);
+    network.assert_power([0, 1, 2, 4, 5], 600_000);
 }

@@ -7,6 +7,7 @@ pub(super) struct Link<const N: usize> {
     seed: u64,
     /// The version of the last state that was sent, or 0.
     version: u16,
+    sent_height: u16,
     acknowledged_version: u16,
     /// Whether the node's state has changed since `version`.
     is_changed: bool,
@@ -23,6 +24,7 @@ impl<const N: usize> Link<N> {
         Self {
             seed,
             version: 0,
+            sent_height: 0,
             acknowledged_version: 0,
             is_changed: true,
             is_unsent: is_up,
@@ -51,6 +53,16 @@ impl<const N: usize> Link<N> {
         } else if self.is_counted() {
             self.is_changed = true;
             self.is_unsent = true;
+        }
+    }
+
+    /// Sends a new height only to a child that is no longer above it. Every message that needs an
+    /// acknowledgement risks a further reset, and other peers learn the height if they become children.
+    pub fn update_child(&mut self, height: u16) {
+        let is_displaced =
+            |peer: &LinkState<_>| peer.role != Role::Neighbor && peer.height <= height;
+        if self.sent_height != height && self.peer.as_ref().is_some_and(is_displaced) {
+            self.mark_changed();
         }
     }
 
@@ -103,13 +115,16 @@ impl<const N: usize> Link<N> {
         if let Some(reset) = self.reset {
             return Some(GatherMessage::Reset(reset));
         }
-        self.version += u16::from(std::mem::take(&mut self.is_changed));
+        if std::mem::take(&mut self.is_changed) {
+            self.version += 1;
+            self.sent_height = height;
+        }
         Some(GatherMessage::State(LinkState {
             version: self.version,
             acknowledged_version: self.get_received_version(),
             needs_acknowledgement: self.needs_acknowledgement(),
             seed: self.seed,
-            height,
+            height: self.sent_height,
             role,
         }))
     }

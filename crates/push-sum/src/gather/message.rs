@@ -20,7 +20,7 @@ pub struct LinkState<S> {
     /// The sender's half of the secret from which the link's mask derives.
     #[serde(with = "postcard::fixint::le")]
     pub seed: u64,
-    /// At least the sender's number of hops to the initiator. It never decreases.
+    /// It never decreases, and falls along the route to the initiator.
     pub height: u16,
     pub role: Role<S>,
 }

@@ -30,6 +30,9 @@ pub use sum::Sum;
 use link::Link;
 use rand::Rng;
 
+/// A node joins this far above its parent, so that the parent can rise without displacing it.
+const FIRST_HEIGHT_STEP: u16 = 8;
+
 /// What a node waits for on a link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Expectation {
@@ -52,24 +55,24 @@ pub struct LinkSets {
     pub has_loss_bursts: bool,
 }
 
-/// A node stops looking for a parent `MAX_DETOUR` hops above its first height, which may leave the epoch
+/// A node stops looking for a parent after `MAX_RISE_COUNT` rises of its height, which may leave the epoch
 /// unfinished. In an island, heights would otherwise count to infinity.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Gather<const N: usize, const MAX_DETOUR: u16 = 16> {
+pub struct Gather<const N: usize, const MAX_RISE_COUNT: u8 = 16> {
     input: [i32; N],
     links: Vec<Link<N>>,
     live_links: u64,
     is_initiator: bool,
     has_withdrawn_peer: bool,
     /// `None` until the first offer arrives.
-    first_height: Option<u16>,
-    height: u16,
+    height: Option<u16>,
+    rise_count: u8,
     parent: Option<usize>,
     /// The newest complete sum of the subtree since the parent was selected.
     sum: Option<Sum<N>>,
 }
 
-impl<const N: usize, const MAX_DETOUR: u16> Gather<N, MAX_DETOUR> {
+impl<const N: usize, const MAX_RISE_COUNT: u8> Gather<N, MAX_RISE_COUNT> {
     /// A node other than the initiator must be given the offer that makes it join before it is polled.
     pub fn new(input: [i32; N], links: LinkSets, is_initiator: bool, rng: &mut impl Rng) -> Self {
         assert!(links.link_count <= 64, "a node has at most 64 links");
@@ -86,8 +89,8 @@ impl<const N: usize, const MAX_DETOUR: u16> Gather<N, MAX_DETOUR> {
             live_links: links.live,
             is_initiator,
             has_withdrawn_peer: false,
-            first_height: is_initiator.then_some(0),
-            height: 0,
+            height: is_initiator.then_some(0),
+            rise_count: 0,
             parent: None,
             sum: None,
         };
@@ -127,7 +130,7 @@ impl<const N: usize, const MAX_DETOUR: u16> Gather<N, MAX_DETOUR> {
             Role::Neighbor
         };
         // Without a height, a node is nobody's parent.
-        let height = self.first_height.map_or(u16::MAX, |_| self.height);
+        let height = self.height.unwrap_or(u16::MAX);
         self.links[link_index].poll_message(height, role)
     }
 
@@ -208,6 +211,10 @@ impl<const N: usize, const MAX_DETOUR: u16> Gather<N, MAX_DETOUR> {
         }
         if !self.is_initiator {
             self.select_parent();
+            let height = self.height.unwrap_or(u16::MAX);
+            self.links
+                .iter_mut()
+                .for_each(|link| link.update_child(height));
         }
         if let Some(sum) = self.compute_sum().filter(|sum| self.sum != Some(*sum)) {
             self.sum = Some(sum);
@@ -220,21 +227,30 @@ impl<const N: usize, const MAX_DETOUR: u16> Gather<N, MAX_DETOUR> {
     /// Keeps the parent while it is lower than this node, and otherwise selects the lowest neighbor.
     fn select_parent(&mut self) {
         let get_peer_height = |index: usize| Some(self.links[index].get_peer()?.height);
-        if (self.parent.and_then(get_peer_height)).is_some_and(|height| height < self.height) {
+        let is_lower = |height: u16| Some(height) < self.height;
+        if (self.parent.and_then(get_peer_height)).is_some_and(is_lower) {
             return;
         }
+        // A missing offer may yet give a route without a rise.
         let is_offer_missing =
             (self.links.iter()).any(|link| link.is_counted() && link.get_peer().is_none());
-        let max_height = match self.first_height {
-            None => u16::MAX,
-            // The missing offer may give a route without a rise, which all neighbors would have to learn.
-            Some(_) if is_offer_missing => self.height,
-            Some(height) => height.saturating_add(MAX_DETOUR),
-        };
+        let may_rise =
+            self.height.is_none() || (!is_offer_missing && self.rise_count < MAX_RISE_COUNT);
         let lowest = (0..self.links.len())
             .filter_map(|index| Some((get_peer_height(index)?, self.parent != Some(index), index)))
             .min()
-            .filter(|(height, ..)| *height < max_height);
+            .filter(|&(height, ..)| {
+                is_lower(height) || (may_rise && height < u16::MAX - FIRST_HEIGHT_STEP)
+            });
+        if let Some((parent_height, ..)) = lowest.filter(|(height, ..)| !is_lower(*height)) {
+            if self.height.is_none() {
+                self.height = Some(parent_height + FIRST_HEIGHT_STEP);
+                self.links.iter_mut().for_each(Link::mark_changed);
+            } else {
+                self.height = Some(parent_height + 1);
+                self.rise_count += 1;
+            }
+        }
         let parent = lowest.map(|(.., index)| index);
         if parent != self.parent {
             for index in [self.parent, parent].into_iter().flatten() {
@@ -242,11 +258,6 @@ impl<const N: usize, const MAX_DETOUR: u16> Gather<N, MAX_DETOUR> {
             }
             self.parent = parent;
             self.sum = None;
-        }
-        if let Some((parent_height, ..)) = lowest.filter(|(height, ..)| *height >= self.height) {
-            self.height = parent_height + 1;
-            self.first_height.get_or_insert(self.height);
-            self.links.iter_mut().for_each(Link::mark_changed);
         }
     }
 
