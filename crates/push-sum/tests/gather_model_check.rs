@@ -47,17 +47,19 @@ fn get_total(state: &State) -> Option<i32> {
 }
 
 impl MeshModel {
-    fn get_live_links(&self, node: usize) -> u64 {
-        u64::from(self.are_links_live) * ((1 << self.neighbors[node].len()) - 1)
+    fn build_link_sets(&self, node: usize) -> LinkSets {
+        let link_count = self.neighbors[node].len();
+        let up = (1 << link_count) - 1;
+        LinkSets {
+            link_count,
+            up,
+            live: if self.are_links_live { up } else { 0 },
+            has_loss_bursts: false,
+        }
     }
 
     fn join_gather(&self, node: usize, is_initiator: bool) -> SmallGather {
-        let links = LinkSets {
-            link_count: self.neighbors[node].len(),
-            up: u64::MAX,
-            live: self.get_live_links(node),
-            has_loss_bursts: false,
-        };
+        let links = self.build_link_sets(node);
         let mut rng = ChaCha8Rng::seed_from_u64(node as u64);
         Gather::new([get_input(node)], links, is_initiator, &mut rng)
     }
@@ -193,7 +195,7 @@ impl Model for MeshModel {
             }
             Action::TimeOut(..) => gather
                 .as_mut()?
-                .reset_link(link_index, self.get_live_links(node)),
+                .handle_link_failure(link_index, self.build_link_sets(node)),
         }
         self.send_messages(&mut state, node);
         remove_ignored_messages(&mut state);
@@ -274,7 +276,6 @@ fn square_with_live_links_exposes_no_input() {
 }
 
 #[test]
-#[ignore = "takes minutes"]
 fn diamond_with_live_links_exposes_no_input() {
     check_mesh(DIAMOND, 1, true);
 }

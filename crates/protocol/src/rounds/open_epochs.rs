@@ -148,8 +148,6 @@ impl OpenEpochs {
         }
     }
 
-    /// Resets a link that has gone down. After a crash of the peer, every gather needs that. After a burst
-    /// of loss it would only disturb the gathers that expect nothing more on the link.
     pub fn handle_link_failure(&mut self, link_index: usize, links: LinkSets) {
         for index in 0..self.epochs.len() {
             let OpenEpoch {
@@ -157,13 +155,11 @@ impl OpenEpochs {
                 is_detached,
                 ..
             } = &mut self.epochs[index];
-            if *is_detached
-                || (links.has_loss_bursts && engine.get_expectation(link_index).is_none())
-            {
+            if *is_detached {
                 continue;
             }
             let previous_sum = engine.get_sum();
-            engine.reset_link(link_index, links.live);
+            engine.handle_link_failure(link_index, links);
             self.handle_step(index, previous_sum);
         }
     }

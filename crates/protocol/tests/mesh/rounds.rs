@@ -217,7 +217,7 @@ fn island_idles_only_while_it_keeps_splitting_and_resumes_without_a_step() {
 #[test]
 fn site_joins_an_epoch_that_a_later_one_has_overtaken() {
     let mut manifest = build_ring_manifest(4, 1);
-    manifest.parameters.epoch_period_ms = 200;
+    manifest.parameters.epoch_period_ms = 110;
     let mut network = Network::start(manifest);
     let (sender, sequences) = std::sync::mpsc::channel();
     network.hosts[2].node.set_epoch_tap(Box::new(move |event| {
@@ -225,15 +225,12 @@ fn site_joins_an_epoch_that_a_later_one_has_overtaken() {
             sender.send(id.sequence).unwrap();
         }
     }));
-    // While the link from site 1 is down, an epoch waits at site 3, and the next one takes that link.
-    for phase in 0..20 {
-        network.blocked = vec![(1, 2), (2, 1)];
-        network.run_for(1.5 + 0.015 * f64::from(phase));
+    // The offers of one epoch are lost, and those of the next arrive before their retransmission.
+    for phase in 0..40 {
+        network.blocked = vec![(1, 2), (3, 2)];
+        network.run_for(0.1);
         network.blocked.clear();
-        network.hosts[3].is_paused = true;
-        network.run_for(0.22);
-        network.hosts[3].is_paused = false;
-        network.run_for(1.0);
+        network.run_for(1.0 + 0.005 * f64::from(phase));
     }
     let sequences = Vec::from_iter(sequences.try_iter());
     assert!(!sequences.is_sorted(), "no epoch was joined late");

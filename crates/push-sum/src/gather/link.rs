@@ -8,6 +8,8 @@ pub(super) struct Link<const N: usize> {
     /// The version of the last state that was sent, or 0.
     version: u16,
     sent_height: u16,
+    /// The first version that carried a sum.
+    first_sum_version: Option<u16>,
     acknowledged_version: u16,
     /// Whether the node's state has changed since `version`.
     is_changed: bool,
@@ -25,6 +27,7 @@ impl<const N: usize> Link<N> {
             seed,
             version: 0,
             sent_height: 0,
+            first_sum_version: None,
             acknowledged_version: 0,
             is_changed: true,
             is_unsent: is_up,
@@ -41,6 +44,16 @@ impl<const N: usize> Link<N> {
     /// The peer's newest state, while the link is counted.
     pub fn get_peer(&self) -> Option<&LinkState<Sum<N>>> {
         self.peer.as_ref()
+    }
+
+    /// Whether the peer's part of this node's sum is known and unlikely to change.
+    pub fn is_ready(&self) -> bool {
+        (self.peer).is_some_and(|peer| peer.role != Role::PendingChild)
+            && (self.acknowledged_version > 0 || !self.is_offer_acknowledged)
+    }
+
+    pub fn has_delivered_sum(&self) -> bool {
+        (self.first_sum_version).is_some_and(|version| version <= self.acknowledged_version)
     }
 
     pub fn derive_mask(&self) -> Option<Sum<N>> {
@@ -118,6 +131,9 @@ impl<const N: usize> Link<N> {
         if std::mem::take(&mut self.is_changed) {
             self.version += 1;
             self.sent_height = height;
+            if matches!(role, Role::Child(_)) {
+                self.first_sum_version.get_or_insert(self.version);
+            }
         }
         Some(GatherMessage::State(LinkState {
             version: self.version,

@@ -30,8 +30,8 @@ pub use sum::Sum;
 use link::Link;
 use rand::Rng;
 
-/// A node joins this far above its parent, so that the parent can rise without displacing it.
-const FIRST_HEIGHT_STEP: u16 = 8;
+/// A node joins this far above its parent, so that the parent's first rise seldom displaces it.
+const HEIGHT_STEP: u16 = 8;
 
 /// What a node waits for on a link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -50,8 +50,8 @@ pub struct LinkSets {
     /// The links whose peers are presumed to be reachable. A node reveals its input to its only
     /// counted neighbor only if it has no other such link.
     pub live: u64,
-    /// Whether silence is more likely a burst of loss than a crash. Offers are then acknowledged,
-    /// so that both ends of a link time out together.
+    /// Whether silence is more likely a burst of loss than a crash. A node then has its offers acknowledged
+    /// before it reports, so that both ends of a link time out together and before their sums have left.
     pub has_loss_bursts: bool,
 }
 
@@ -100,18 +100,30 @@ impl<const N: usize, const MAX_RISE_COUNT: u8> Gather<N, MAX_RISE_COUNT> {
 
     pub fn handle_message(&mut self, link_index: usize, message: &GatherMessage<Sum<N>>) {
         let link = &mut self.links[link_index];
-        let previous = (link.is_counted(), link.get_peer().map(|peer| peer.version));
+        let get_progress = |link: &Link<N>| {
+            (
+                link.is_counted(),
+                link.is_ready(),
+                link.get_peer().map(|peer| peer.version),
+            )
+        };
+        let previous = get_progress(link);
         link.handle_message(message);
-        if previous != (link.is_counted(), link.get_peer().map(|peer| peer.version)) {
+        if previous != get_progress(link) {
             self.has_withdrawn_peer |= *message == GatherMessage::Reset(Reset::Withdrawal);
             self.advance();
         }
     }
 
-    /// Stops counting a link. `live_links` replaces [`LinkSets::live`].
-    pub fn reset_link(&mut self, link_index: usize, live_links: u64) {
-        self.live_links = live_links;
-        self.links[link_index].reset(Reset::Link);
+    /// Resets a link that has gone down. A burst of loss is instead waited out on a link that has done its
+    /// part, because a reset causes two more reports, and each hop of those may meet another burst.
+    pub fn handle_link_failure(&mut self, link_index: usize, links: LinkSets) {
+        self.live_links = links.live;
+        let link = &mut self.links[link_index];
+        if !links.has_loss_bursts || (link.get_expectation().is_some() && !link.has_delivered_sum())
+        {
+            link.reset(Reset::Link);
+        }
         self.advance();
     }
 
@@ -240,14 +252,15 @@ impl<const N: usize, const MAX_RISE_COUNT: u8> Gather<N, MAX_RISE_COUNT> {
             .filter_map(|index| Some((get_peer_height(index)?, self.parent != Some(index), index)))
             .min()
             .filter(|&(height, ..)| {
-                is_lower(height) || (may_rise && height < u16::MAX - FIRST_HEIGHT_STEP)
+                is_lower(height) || (may_rise && height < u16::MAX - HEIGHT_STEP)
             });
         if let Some((parent_height, ..)) = lowest.filter(|(height, ..)| !is_lower(*height)) {
             if self.height.is_none() {
-                self.height = Some(parent_height + FIRST_HEIGHT_STEP);
+                self.height = Some(parent_height + HEIGHT_STEP);
                 self.links.iter_mut().for_each(Link::mark_changed);
             } else {
-                self.height = Some(parent_height + 1);
+                let step = if self.rise_count == 0 { 1 } else { HEIGHT_STEP };
+                self.height = Some(parent_height + step);
                 self.rise_count += 1;
             }
         }
@@ -264,10 +277,7 @@ impl<const N: usize, const MAX_RISE_COUNT: u8> Gather<N, MAX_RISE_COUNT> {
     /// Returns `None` while the node has no route, or waits for an offer or a child.
     fn compute_sum(&self) -> Option<Sum<N>> {
         let counted_links = self.links.iter().filter(|link| link.is_counted());
-        let is_complete = (counted_links.clone()).all(|link| {
-            link.get_peer()
-                .is_some_and(|peer| peer.role != Role::PendingChild)
-        });
+        let is_complete = counted_links.clone().all(Link::is_ready);
         (is_complete && (self.is_initiator || self.parent.is_some())).then(|| {
             let masks = counted_links.filter_map(Link::derive_mask);
             (masks.chain(self.iterate_child_sums()))
