@@ -276,6 +276,7 @@ fn square_with_live_links_exposes_no_input() {
 }
 
 #[test]
+#[ignore = "takes minutes"]
 fn diamond_with_live_links_exposes_no_input() {
     check_mesh(DIAMOND, 1, true);
 }

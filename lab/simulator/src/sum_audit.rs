@@ -14,9 +14,6 @@ const TOTAL_KEY: u64 = 0;
 
 /// Equal sums have the same nodes, so a hash identifies them.
 fn compute_key(sum: &EpochSum) -> u64 {
-    if sum.check == 0 {
-        return TOTAL_KEY;
-    }
     BuildHasherDefault::<DefaultHasher>::default().hash_one(sum)
 }
 
@@ -36,10 +33,18 @@ impl EpochRecord {
         match event {
             EpochTapEvent::Joined { offer, .. } => self.offers.push((node, offer)),
             EpochTapEvent::Summed {
-                sum, child_sums, ..
+                sum,
+                is_total,
+                child_sums,
+                ..
             } => {
                 let child_keys = child_sums.iter().map(compute_key).collect();
-                self.sums.push((compute_key(&sum), (node, child_keys)));
+                let key = if is_total {
+                    TOTAL_KEY
+                } else {
+                    compute_key(&sum)
+                };
+                self.sums.push((key, (node, child_keys)));
             }
             EpochTapEvent::Adopted { result, .. } => {
                 self.adopters.push(node);

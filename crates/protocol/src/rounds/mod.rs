@@ -55,10 +55,11 @@ pub enum EpochTapEvent {
         id: EpochId,
         offer: Offer,
     },
-    /// The node has added its offer to sums of its children. The check lane is zero only in the total.
+    /// The node has added its offer to sums of its children.
     Summed {
         id: EpochId,
         sum: lanes::EpochSum,
+        is_total: bool,
         child_sums: Vec<lanes::EpochSum>,
     },
     Adopted {

@@ -254,6 +254,7 @@ impl OpenEpochs {
             tap(EpochTapEvent::Summed {
                 id: *id,
                 sum,
+                is_total: engine.get_total().is_some(),
                 child_sums: engine.iterate_child_sums().collect(),
             });
         }

@@ -217,7 +217,7 @@ fn island_idles_only_while_it_keeps_splitting_and_resumes_without_a_step() {
 #[test]
 fn site_joins_an_epoch_that_a_later_one_has_overtaken() {
     let mut manifest = build_ring_manifest(4, 1);
-    manifest.parameters.epoch_period_ms = 110;
+    manifest.parameters.epoch_period_ms = 200;
     let mut network = Network::start(manifest);
     let (sender, sequences) = std::sync::mpsc::channel();
     network.hosts[2].node.set_epoch_tap(Box::new(move |event| {
@@ -228,7 +228,7 @@ fn site_joins_an_epoch_that_a_later_one_has_overtaken() {
     // The offers of one epoch are lost, and those of the next arrive before their retransmission.
     for phase in 0..40 {
         network.blocked = vec![(1, 2), (3, 2)];
-        network.run_for(0.1);
+        network.run_for(0.24);
         network.blocked.clear();
         network.run_for(1.0 + 0.005 * f64::from(phase));
     }
