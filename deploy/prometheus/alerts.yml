@@ -44,3 +44,29 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: Gateway {{ $labels.instance }} has received setpoints without a valid signature.
+
+      - alert: NexbridgeStopped
+        expr: max by (job) (nexbridge_stopped) == 1
+        labels: { severity: critical }
+        annotations:
+          summary: The fleet is stopped, and refuses setpoints until the release.
+
+      - alert: NexbridgeUncontrolledPower
+        expr: max by (job) (nexbridge_uncontrolled_power_watts and nexbridge_holds_command == 1) > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: Up to {{ $value | humanize }}W may flow at unreachable sites without a watchdog.
+
+      - alert: NexbridgeCertificateExpiring
+        expr: nexbridge_tls_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: The TLS certificate of {{ $labels.instance }} expires within 14 days.
+
+      - alert: NexbridgeStationCommandsFailing
+        expr: increase(nexbridge_iec104_commands_total{outcome="unknown"}[5m]) > 0 or nexbridge_iec104_gateway_reachable == 0
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: The IEC 104 station {{ $labels.instance }} cannot deliver the grid operator's commands.

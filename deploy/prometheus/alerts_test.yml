@@ -45,3 +45,20 @@ tests:
           - { labels: '{alertname="NexbridgeCapacityUnreachable"}', value: 1 }
           - { labels: '{alertname="NexbridgeSettlementDelayed"}', value: 1 }
           - { labels: '{alertname="NexbridgeSetpointsForbidden"}', value: 1 }
+
+  - name: a stop, uncontrolled power, an old certificate and a station without gateways raise alerts
+    interval: 1m
+    input_series:
+      - { series: 'nexbridge_holds_command{job="nexbridge",instance="g0"}', values: 1x10 }
+      - { series: 'nexbridge_stopped{job="nexbridge",instance="g0"}', values: 1x10 }
+      - { series: 'nexbridge_uncontrolled_power_watts{job="nexbridge",instance="g0"}', values: 1000x10 }
+      - { series: 'nexbridge_tls_certificate_expiry_timestamp_seconds{job="nexbridge",instance="g0"}', values: 86400x10 }
+      - { series: 'nexbridge_iec104_gateway_reachable{job="nexbridge-iec104"}', values: 0x10 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="NexbridgeStopped"}', value: 1 }
+          - { labels: '{alertname="NexbridgeUncontrolledPower"}', value: 1 }
+          - { labels: '{alertname="NexbridgeCertificateExpiring"}', value: 1 }
+          - { labels: '{alertname="NexbridgeStationCommandsFailing"}', value: 1 }

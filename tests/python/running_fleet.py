@@ -44,7 +44,7 @@ def find_free_ports() -> int:
 
 @dataclass
 class Fleet:
-    """SITE_COUNT sites of 2 MWh, 1 MW discharge and 0.5 MW charge, and one gateway."""
+    """SITE_COUNT sites of 2 MWh, 1 MW discharge and 0.5 MW charge, and their gateways."""
 
     directory: Path
     first_port: int
@@ -94,14 +94,14 @@ class Fleet:
 
 
 @contextmanager
-def run_fleet(directory: Path) -> Iterator[Fleet]:
+def run_fleet(directory: Path, gateway_count: int = 1) -> Iterator[Fleet]:
     rows = (f"{site_id},2000,500,1000,50,90\n" for site_id in range(SITE_COUNT))
     (directory / "sites.csv").write_text(SITES_HEADER + "".join(rows))
     port = find_free_ports()
     fleet = Fleet(directory, port)
     fleet.run_command(
-        f"fleet init --sites sites.csv --gateways 1 --mesh-port {port} "
-        f"--http-port {port} --battery-port {port + 1}"
+        f"fleet init --sites sites.csv --gateways {gateway_count} --mesh-port {port} "
+        f"--http-port {port} --battery-port {port + gateway_count}"
     )
     try:
         fleet.run_command("fleet up")

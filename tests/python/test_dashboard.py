@@ -1,8 +1,9 @@
-"""Tests the dashboard of a running fleet in Chromium."""
+"""Tests the dashboard of a running fleet, and the scenario report, in Chromium."""
 
 import re
 import shutil
 import signal
+import subprocess
 from collections.abc import Iterator
 from contextlib import ExitStack
 from pathlib import Path
@@ -10,7 +11,13 @@ from pathlib import Path
 import pytest
 from playwright.sync_api import Page, expect, sync_playwright
 
-from running_fleet import TIMEOUT_S, run_fleet
+from running_fleet import BINARY, SITE_COUNT, TIMEOUT_S, Fleet, run_fleet
+
+# Lists the elements that extend beyond the screen, or that scroll sideways.
+FIND_OVERFLOW = """[...document.querySelectorAll("html, table, .scroll, section, svg")]
+    .filter((element) => element.getBoundingClientRect().right > innerWidth
+        || element.scrollWidth > element.clientWidth + 1)
+    .map((element) => element.outerHTML.slice(0, 80))"""
 
 
 @pytest.fixture
@@ -18,23 +25,43 @@ def page() -> Iterator[Page]:
     executable_path = shutil.which("chromium")
     assert executable_path is not None, "chromium is not on PATH"
     expect.set_options(timeout=TIMEOUT_S * 1000)
+    errors: list[str] = []
     with sync_playwright() as playwright:
-        arguments = ["--disable-gpu", "--disable-quic"]
-        yield playwright.chromium.launch(
-            executable_path=executable_path, args=arguments
-        ).new_page()
+        browser = playwright.chromium.launch(
+            executable_path=executable_path, args=["--disable-gpu", "--disable-quic"]
+        )
+        page = browser.new_context().new_page()
+        page.on("pageerror", lambda error: errors.append(error.message))
+        yield page
+    assert errors == []
 
 
-def test_dashboard_shows_power_outages_and_a_lost_gateway(
+def expect_state(page: Page, severity: str, text: str) -> None:
+    expect(page.get_by_role("status")).to_contain_text(text)
+    expect(page.get_by_role("status")).to_have_class(severity)
+
+
+def assert_fits_phone(page: Page) -> None:
+    page.set_viewport_size({"width": 360, "height": 740})
+    assert page.evaluate(FIND_OVERFLOW) == []
+
+
+def signal_sites(fleet: Fleet, signal_number: int) -> None:
+    for site_id in range(SITE_COUNT):
+        fleet.send_signal(str(site_id), signal_number)
+
+
+def test_seventh_tab_shows_power_outages_a_shortfall_and_a_stop(
     page: Page, tmp_path: Path
 ) -> None:
-    errors: list[str] = []
-    page.on("pageerror", lambda error: errors.append(error.message))
     with run_fleet(tmp_path) as fleet, ExitStack() as commands:
+        for _ in range(6):
+            page.context.new_page().goto(fleet.url)
         page.goto(fleet.url)
-        expect(page.get_by_role("status")).to_have_text("Holds the command")
+        expect_state(page, "good", "Holds the command")
         expect(page.locator("#commanded .value")).to_have_text("None")
         expect(page.locator("#balancing .value")).to_have_text("Idle")
+        expect(page.locator("#discharge .detail")).to_contain_text("MW for 60 min")
 
         commands.enter_context(fleet.start_command("setpoint 10MW --hold 10min"))
         fleet.run_command("site drain --data fleet/data/1")
@@ -52,17 +79,72 @@ def test_dashboard_shows_power_outages_and_a_lost_gateway(
             "unreachable": "1 of 6",
         }.items():
             expect(page.locator(f"#{tile} .value")).to_have_text(expected_value)
-        expect(page.locator("#chart .delivered")).to_have_attribute(
-            "d", re.compile(r"^M[\d.,ML-]+$")
-        )
+        expect_state(page, "critical", "Shortfall of")
         expect(page.locator("#events")).to_contain_text("Site 4 is unreachable")
-        page.reload()
-        expect(page.locator("#events")).to_contain_text("Site 4 is unreachable")
+        expect(page.locator("#scores tr").first).to_contain_text(re.compile(r":000\.\d"))
         assert "%" not in page.inner_text("body")
-        fleet.send_signal("4", signal.SIGCONT)
+        assert_fits_phone(page)
 
-        fleet.send_signal("g0", signal.SIGSTOP)
-        expect(page.get_by_role("status")).to_have_text("No connection to the gateway")
-        fleet.send_signal("g0", signal.SIGCONT)
-        expect(page.get_by_role("status")).to_have_text("Holds the command")
-    assert errors == []
+        commands.close()
+        expect(page.locator("#events")).to_contain_text(
+            "The command of 10 MW ended without being met"
+        )
+        assert "matches the command" not in page.inner_text("#events")
+        fleet.send_signal("4", signal.SIGCONT)
+        fleet.run_command("stop")
+        expect_state(page, "critical", "Stopped by the operator")
+        expect(page.locator("#commanded .value")).to_have_text("Stopped")
+
+
+def test_lost_gateways_and_sites_are_shown_and_the_chart_outlasts_a_restart(
+    page: Page, tmp_path: Path
+) -> None:
+    with run_fleet(tmp_path, gateway_count=3) as fleet:
+        page.goto(fleet.url)
+        fleet.run_command("setpoint 3MW --once")
+        expect(page.locator("#chart")).to_contain_text("3 MW")
+        fleet.send_signal("g2", signal.SIGSTOP)
+        expect_state(page, "warning", "Reachable gateways: 2 of 3")
+        expect(page.locator("#events")).to_contain_text("Gateway g2 is unreachable")
+        fleet.send_signal("g2", signal.SIGCONT)
+
+        signal_sites(fleet, signal.SIGSTOP)
+        expect_state(page, "critical", "No site is reachable")
+        signal_sites(fleet, signal.SIGCONT)
+
+        fleet.run_command("fleet down")
+        expect_state(page, "critical", "No connection to the gateway")
+        expect(page.locator(".stale-note")).to_have_text([re.compile("^Stale")] * 5)
+        assert not re.search(r"\d", page.inner_text("header") + page.inner_text(".tiles"))
+        assert page.inner_text("#outage-note") == ""
+
+        fleet.run_command("fleet up")
+        expect_state(page, "good", "Holds the command")
+        expect(page.locator(".stale")).to_have_count(0)
+        expect(page.locator("#events")).to_contain_text(
+            re.compile("The fleet follows commands.*g0 started.*g0 started")
+        )
+        expect(page.locator("#chart")).to_contain_text("3 MW")
+
+
+def test_report_names_faulted_nodes_marks_the_failure_and_fits_a_phone(
+    page: Page, tmp_path: Path
+) -> None:
+    def run_scenario_command(arguments: str) -> int:
+        command = [BINARY, "scenario", *arguments.split()]
+        return subprocess.run(command, cwd=tmp_path, check=False).returncode
+
+    assert run_scenario_command("generate input --sites 8 --duration 30") == 0
+    (tmp_path / "input/faults.csv").write_text(
+        "time_s,action,sites,duration_s,value\n5,kill,3 5-6 g0,2,\n"
+    )
+    run_scenario_command("simulate input --output output")
+    power_path = tmp_path / "output/power.csv"
+    power_path.write_text(
+        re.sub(r"(?m)^(2[5-8](?:\.\d+)?),.*$", r"\1,9000000", power_path.read_text())
+    )
+    assert run_scenario_command("check input --output output") == 1
+    page.goto((tmp_path / "output/report.html").as_uri())
+    expect(page.get_by_role("cell", name="3 5-6 g0")).to_be_visible()
+    expect(page.locator("svg .violation").first).to_contain_text(re.compile("P1.* 25"))
+    assert_fits_phone(page)

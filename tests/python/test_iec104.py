@@ -1,8 +1,14 @@
-"""Tests the IEC 60870-5-104 station with the independent c104 client."""
+"""Tests the IEC 60870-5-104 station against lib60870, through its c104 binding."""
 
+import datetime
 import signal
 import socket
+import subprocess
+import time
+import urllib.request
 from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
@@ -12,18 +18,43 @@ import pytest
 from running_fleet import HOST, PORT_COUNT, Fleet, run_fleet, wait_until
 
 GLOBAL_COMMON_ADDRESS = 0xFFFF
-SETPOINT, UNKNOWN_SETPOINT = 1, 2
+SETPOINT, UNKNOWN_SETPOINT, STOP = 1, 2, 11
 DELIVERED, AVAILABLE_DISCHARGE, AVAILABLE_CHARGE, COMMANDED, SHORTFALL, UNREACHABLE = (
     range(101, 107)
 )
-HOLDS_COMMAND = 201
-Points = dict[int, Any]
+CIRCULATING, DISCHARGE_15_MIN, OUTCOME = 107, 108, 112
+HOLDS_COMMAND, IS_STOPPED = 201, 202
+OUTCOME_UNKNOWN = 3
+# Beyond the station's t3 of 20 s, so that it tests the connection.
+STANDBY_DURATION_S = 22
 
 
-@pytest.fixture
-def fleet(tmp_path: Path) -> Iterator[Fleet]:
-    with run_fleet(tmp_path) as fleet:
-        yield fleet
+@dataclass
+class Master:
+    connection: Any
+    points: dict[int, Any]
+
+    def start_transfer(self) -> None:
+        self.connection.unmute()
+        wait_until("the client is unmuted", lambda: not self.connection.is_muted)
+
+    def stop_transfer(self) -> None:
+        self.connection.mute()
+        wait_until("the client is muted", lambda: self.connection.is_muted)
+
+    def send_command(self, address: int, value: float) -> bool:
+        self.points[address].value = value
+        return bool(self.points[address].transmit(cause=c104.Cot.ACTIVATION))
+
+    def wait_for_values(self, expected_values: dict[int, float]) -> None:
+        wait_until(
+            f"the points are {expected_values}",
+            lambda: all(
+                self.points[address].quality.is_good()
+                and abs(self.points[address].value - value) < 0.02
+                for address, value in expected_values.items()
+            ),
+        )
 
 
 def is_listening(port: int) -> bool:
@@ -31,82 +62,125 @@ def is_listening(port: int) -> bool:
         return probe.connect_ex((HOST, port)) == 0
 
 
+def get_station_port(fleet: Fleet) -> int:
+    return fleet.first_port + PORT_COUNT - 1
+
+
 @pytest.fixture
-def points(fleet: Fleet) -> Iterator[Points]:
-    port = fleet.first_port + PORT_COUNT - 1
+def fleet(tmp_path: Path) -> Iterator[Fleet]:
+    with run_fleet(tmp_path) as fleet:
+        port = get_station_port(fleet)
+        options = f"--listen {HOST}:{port} --metrics {HOST}:{port - 1} --hold 10min"
+        with fleet.start_command(f"iec104 {options}"):
+            # The client backs off for many seconds after a refused connection.
+            wait_until("the station listens", lambda: is_listening(port))
+            yield fleet
+
+
+@contextmanager
+def connect_master(fleet: Fleet, setpoint_type: c104.Type) -> Iterator[Master]:
+    """The connection is on standby until `start_transfer`."""
     client = c104.Client(command_timeout_ms=10_000)
-    connection = client.add_connection(ip=HOST, port=port, init=c104.Init.MUTED)
+    connection = client.add_connection(
+        ip=HOST, port=get_station_port(fleet), init=c104.Init.MUTED
+    )
     assert connection is not None
+    # Only the station then tests an idle connection.
+    connection.protocol_parameters.keep_alive_interval = 200
     station = connection.add_station(common_address=1)
     assert station is not None
     types = {
-        SETPOINT: c104.Type.C_SE_NC_1,
-        UNKNOWN_SETPOINT: c104.Type.C_SE_NC_1,
-        **dict.fromkeys(range(DELIVERED, UNREACHABLE + 1), c104.Type.M_ME_NC_1),
-        HOLDS_COMMAND: c104.Type.M_SP_NA_1,
+        **dict.fromkeys([SETPOINT, UNKNOWN_SETPOINT], setpoint_type),
+        STOP: c104.Type.C_SC_NA_1,
+        **dict.fromkeys(range(DELIVERED, OUTCOME + 1), c104.Type.M_ME_NC_1),
+        **dict.fromkeys([HOLDS_COMMAND, IS_STOPPED], c104.Type.M_SP_NA_1),
     }
-    points: Points = {
+    points = {
         address: station.add_point(io_address=address, type=kind)
         for address, kind in types.items()
     }
-    with fleet.start_command(f"iec104 --listen {HOST}:{port} --hold 10min"):
-        try:
-            # The client backs off for many seconds after a refused connection.
-            wait_until("the station listens", lambda: is_listening(port))
-            client.start()
-            # The client's own initialization sometimes never sends STARTDT.
-            wait_until("the client is connected", lambda: connection.is_connected)
-            connection.unmute()
-            wait_until("the client is unmuted", lambda: not connection.is_muted)
-            connection.interrogation(GLOBAL_COMMON_ADDRESS, wait_for_response=False)
-            wait_until(
-                "the station holds the command", lambda: points[HOLDS_COMMAND].value
-            )
-            yield points
-        finally:
-            client.stop()
+    client.start()
+    try:
+        wait_until("the client is connected", lambda: connection.is_connected)
+        yield Master(connection, points)
+    finally:
+        client.stop()
 
 
-def send_setpoint(point: Any, power_mw: float) -> bool:
-    point.value = power_mw
-    return bool(point.transmit(cause=c104.Cot.ACTIVATION))
+def fetch_metrics(fleet: Fleet) -> str:
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with opener.open(f"http://{HOST}:{get_station_port(fleet) - 1}/metrics") as response:
+        return str(response.read().decode())
 
 
-def wait_for_values(points: Points, expected_values: dict[int, float]) -> None:
-    wait_until(
-        f"the points are {expected_values}",
-        lambda: all(
-            points[address].quality.is_good()
-            and abs(points[address].value - value) < 0.02
-            for address, value in expected_values.items()
-        ),
-    )
+def test_commands_are_delivered_measured_refused_and_stopped(fleet: Fleet) -> None:
+    with connect_master(fleet, c104.Type.C_SE_NC_1) as master:
+        master.start_transfer()
+        assert master.connection.interrogation(1)
+        master.connection.interrogation(GLOBAL_COMMON_ADDRESS, wait_for_response=False)
+        master.wait_for_values(
+            {HOLDS_COMMAND: True, AVAILABLE_DISCHARGE: 6, AVAILABLE_CHARGE: 3}
+        )
+        assert master.send_command(SETPOINT, 2.5)
+        master.wait_for_values({COMMANDED: 2.5, DELIVERED: 2.5, CIRCULATING: 0})
+        wait_until(
+            "the sustainable power is the rating",
+            lambda: master.points[DISCHARGE_15_MIN].value > 5.8,
+        )
+        assert master.points[DELIVERED].read()
+        master.points[SETPOINT].command_mode = c104.CommandMode.SELECT_AND_EXECUTE
+        assert master.send_command(SETPOINT, -4.0)
+        master.wait_for_values({COMMANDED: -4, DELIVERED: -3, SHORTFALL: -1})
+
+        assert not master.send_command(UNKNOWN_SETPOINT, 1.0)
+        for power_mw in [1e30, 180_000.0]:
+            assert not master.send_command(SETPOINT, power_mw)
+        assert fleet.fetch_status()["commanded_w"] == -4_000_000
+
+        fleet.send_signal("2", signal.SIGSTOP)
+        master.wait_for_values({UNREACHABLE: 1, DELIVERED: -2.5})
+        fleet.send_signal("2", signal.SIGCONT)
+
+        fleet.send_signal("g0", signal.SIGSTOP)
+        assert not master.send_command(SETPOINT, 1.0)
+        master.wait_for_values({HOLDS_COMMAND: False, OUTCOME: OUTCOME_UNKNOWN})
+        outdated = c104.Quality.Invalid | c104.Quality.NonTopical
+        assert master.points[DELIVERED].quality == outdated
+        fleet.send_signal("g0", signal.SIGCONT)
+        master.wait_for_values({HOLDS_COMMAND: True})
+        assert fleet.fetch_status()["commanded_w"] != 1_000_000
+
+        assert master.send_command(STOP, True)
+        master.wait_for_values({IS_STOPPED: True, DELIVERED: 0})
+        assert not master.send_command(SETPOINT, 1.0)
+        assert not master.send_command(STOP, False)
+    metrics = fetch_metrics(fleet)
+    subprocess.run(["promtool", "check", "metrics"], input=metrics.encode(), check=True)
+    for outcome, count in [("delivered", 3), ("refused", 2), ("unknown", 1)]:
+        assert f'nexbridge_iec104_commands_total{{outcome="{outcome}"}} {count}' in metrics
 
 
-def test_setpoints_are_delivered_and_measured(fleet: Fleet, points: Points) -> None:
-    assert send_setpoint(points[SETPOINT], 2.5)
-    wait_for_values(
-        points,
-        {COMMANDED: 2.5, DELIVERED: 2.5, AVAILABLE_DISCHARGE: 6, AVAILABLE_CHARGE: 3},
-    )
-    points[SETPOINT].command_mode = c104.CommandMode.SELECT_AND_EXECUTE
-    assert send_setpoint(points[SETPOINT], -4.0)
-    wait_for_values(points, {COMMANDED: -4, DELIVERED: -3, SHORTFALL: -1})
+def test_master_switches_over_and_back_with_time_tagged_commands(fleet: Fleet) -> None:
+    with (
+        connect_master(fleet, c104.Type.C_SE_TC_1) as main,
+        connect_master(fleet, c104.Type.C_SE_TC_1) as standby,
+    ):
+        main.start_transfer()
+        main.wait_for_values({HOLDS_COMMAND: True})
+        assert main.send_command(SETPOINT, 1.0)
+        time.sleep(STANDBY_DURATION_S)
+        for previous, current, power_mw in [(main, standby, 2.0), (standby, main, 3.0)]:
+            previous.stop_transfer()
+            current.start_transfer()
+            current.wait_for_values({DELIVERED: power_mw - 1})
+            assert current.connection.clock_sync(1)
+            assert current.send_command(SETPOINT, power_mw)
+            current.wait_for_values({DELIVERED: power_mw})
 
-    assert not send_setpoint(points[UNKNOWN_SETPOINT], 1.0)
-    assert not send_setpoint(points[SETPOINT], 1e30)
-    assert fleet.fetch_status()["commanded_w"] == -4_000_000
-
-    fleet.send_signal("2", signal.SIGSTOP)
-    wait_for_values(points, {UNREACHABLE: 1, DELIVERED: -2.5})
-    fleet.send_signal("2", signal.SIGCONT)
-
-    fleet.send_signal("g0", signal.SIGSTOP)
-    wait_until(
-        "the values are invalid",
-        lambda: (
-            not (points[DELIVERED].quality.is_good() or points[HOLDS_COMMAND].value)
-        ),
-    )
-    assert not send_setpoint(points[SETPOINT], 1.0)
-    fleet.send_signal("g0", signal.SIGCONT)
+        issued_at = datetime.datetime.now().astimezone() - datetime.timedelta(seconds=42)
+        main.points[SETPOINT].info = c104.ShortCmd(target=5.0, recorded_at=issued_at)
+        assert not main.points[SETPOINT].transmit(cause=c104.Cot.ACTIVATION)
+        assert fleet.fetch_status()["commanded_w"] == 3_000_000
+        metrics = fetch_metrics(fleet)
+        assert "nexbridge_iec104_connections 2" in metrics
+        assert "nexbridge_iec104_failed_connections_total 0" in metrics

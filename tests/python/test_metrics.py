@@ -41,6 +41,11 @@ def test_metrics_are_valid_and_cover_the_alert_rules(tmp_path: Path) -> None:
     rule_names = set(
         re.findall(r"nexbridge_\w+", (DEPLOY_DIRECTORY / "alerts.yml").read_text())
     )
-    # The settlement gauges are absent until an interval is due.
+    # These need a due interval, a TLS certificate and a station.
     missing_names = rule_names - {name.partition("{")[0] for name in samples}
-    assert missing_names <= {"nexbridge_settlement_lag_intervals"}
+    assert missing_names <= {
+        "nexbridge_settlement_lag_intervals",
+        "nexbridge_tls_certificate_expiry_timestamp_seconds",
+        "nexbridge_iec104_commands_total",
+        "nexbridge_iec104_gateway_reachable",
+    }

@@ -1,23 +1,102 @@
-"""Builds the tarball, and runs its binary outside the checkout."""
+"""Builds the tarball, and runs its binaries and units outside the checkout."""
 
+import re
+import socket
 import subprocess
+from contextlib import ExitStack
 from pathlib import Path
 
-from running_fleet import TIMEOUT_S
+import pytest
+
+from running_fleet import HOST, SITES_HEADER, TIMEOUT_S, find_free_ports
 
 BUILD_SCRIPT = Path(__file__).parents[2] / "packaging/build-packages"
 
 
-def test_packaged_demo_writes_a_report_in_any_directory(tmp_path: Path) -> None:
-    subprocess.run([BUILD_SCRIPT, tmp_path], check=True)
-    [tarball] = tmp_path.glob("*.tar.gz")
+@pytest.fixture(scope="module")
+def prefix(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    directory = tmp_path_factory.mktemp("package")
+    subprocess.run([BUILD_SCRIPT, directory], check=True)
+    [tarball] = directory.glob("*.tar.gz")
     command = ["tar", "--extract", "--strip-components", "1", "--file", tarball.name]
-    subprocess.run(command, cwd=tmp_path, check=True)
+    subprocess.run(command, cwd=directory, check=True)
+    return directory
+
+
+def run_service(command: str, directory: Path) -> None:
+    """Runs `command` as systemd would, until it is ready and has served the watchdog."""
+    address = directory / "notify"
+    address.unlink(missing_ok=True)
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as manager:
+        manager.bind(str(address))
+        manager.settimeout(TIMEOUT_S)
+        environment = {"NOTIFY_SOCKET": str(address), "WATCHDOG_USEC": "300000"}
+        script = f"WATCHDOG_PID=$$ exec {command}"
+        with subprocess.Popen(script, shell=True, cwd=directory, env=environment) as process:
+            try:
+                messages = [manager.recv(100).strip() for _ in range(3)]
+                assert messages == [b"READY=1", b"WATCHDOG=1", b"WATCHDOG=1"]
+            finally:
+                process.kill()
+
+
+def test_packaged_demo_writes_a_report_in_any_directory(prefix: Path) -> None:
     command = ["bin/nexbridge", "demo", "--sites", "8", "--duration", "5"]
     command += ["--output", "results"]
-    subprocess.run(command, cwd=tmp_path, env={}, timeout=2 * TIMEOUT_S, check=True)
-    assert "<svg" in (tmp_path / "results/report.html").read_text()
-    documents = tmp_path / "share/doc/nexbridge"
+    subprocess.run(command, cwd=prefix, env={}, timeout=2 * TIMEOUT_S, check=True)
+    assert "<svg" in (prefix / "results/report.html").read_text()
+    documents = prefix / "share/doc/nexbridge"
     assert (documents / "docs/site-owner.md").is_file()
     assert (documents / "docs/images/dashboard.png").is_file()
     assert (documents / "deploy/prometheus/alerts.yml").is_file()
+
+
+def test_packaged_units_are_valid(prefix: Path, tmp_path: Path) -> None:
+    units = list((prefix / "lib/systemd/system").iterdir())
+    assert len(units) == 3
+    for unit in units:
+        text = re.sub("=(-?)nexbridged", rf"=\1{prefix}/bin/nexbridged", unit.read_text())
+        (tmp_path / unit.name).write_text(text)
+        command = ["systemd-analyze", "verify", str(tmp_path / unit.name)]
+        result = subprocess.run(command, capture_output=True, text=True, check=True)
+        assert "nexbridge" not in result.stderr
+
+
+def test_units_start_the_daemon_report_readiness_and_idle_a_crashed_site(
+    prefix: Path, tmp_path: Path
+) -> None:
+    rows = "".join(f"{site_id},2000,500,1000,50,90\n" for site_id in range(6))
+    (tmp_path / "sites.csv").write_text(SITES_HEADER + rows)
+    port, bundle = find_free_ports(), tmp_path / "fleet/hosts" / HOST
+    initialization = (
+        f"{prefix}/bin/nexbridge fleet init --sites sites.csv --gateways 1 --hosts {HOST} "
+        f"--mesh-port {port} --http-port {port} --battery-port {port + 1} "
+        f"--install-directory {bundle} --install-program {prefix}/bin/nexbridge"
+    )
+    subprocess.run(initialization.split(), cwd=tmp_path, check=True)
+
+    def read_command(unit_name: str, key: str, instance: str) -> str:
+        text = (bundle / f"systemd/nexbridge@{unit_name}.service").read_text()
+        [command] = re.findall(f"(?m)^{key}=-?(.*)$", text)
+        return str(command.replace("%i", instance))
+
+    with ExitStack() as services:
+        battery_command = read_command("battery", "ExecStart", "battery").split()
+        battery = services.enter_context(subprocess.Popen(battery_command))
+        services.callback(battery.kill)
+        station = f"iec104 --listen {HOST}:{port + 9} --url http://{HOST}:{port}"
+        for command in [
+            read_command("", "ExecStart", "g0"),
+            read_command("", "ExecStart", "0"),
+            f"{prefix}/bin/nexbridged {station}",
+        ]:
+            assert command.startswith(f"{prefix}/bin/nexbridged ")
+            run_service(command, tmp_path)
+        for instance, result, expected_output in [
+            ("0", "signal", b"wrote 0 W\n"),
+            ("0", "success", b""),
+            ("g0", "signal", b""),
+        ]:
+            cleanup = read_command("", "ExecStopPost", instance).split()
+            output = subprocess.check_output(cleanup, env={"SERVICE_RESULT": result})
+            assert output == expected_output

@@ -1,7 +1,7 @@
 //! `nexbridge fleet up`, `down`, `restart` and `exec`.
 
 use super::DirectoryArgument;
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use nexbridge_fleet::host::{
     HostPlan, READY_MESSAGE, detach_from_terminal, find_supervisor, remove_retired_nodes,
     restart_processes, run_supervisor, start_supervisor, stop_supervisor, wait_until,
@@ -50,7 +50,7 @@ pub enum Command {
         #[arg(long, value_name = "SECONDS", default_value = "3", value_parser = clap::value_parser!(u64).range(1..))]
         pause: u64,
     },
-    /// Run one process of launch.json in the foreground, as the systemd units do
+    /// Run one process of launch.json in the foreground
     Exec {
         #[command(flatten)]
         directory: DirectoryArgument,
@@ -127,16 +127,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
             pause,
         } => restart_nodes(&directory.open()?, nodes, Duration::from_secs(pause)),
         Command::Exec { directory, name } => {
-            let directory = directory.open()?;
-            let entry =
-                (HostPlan::load(&directory)?.processes.remove(&name)).with_context(|| {
-                    format!(
-                        "{} has no process `{name}`",
-                        directory.get_plan_path().display()
-                    )
-                })?;
-            Err(entry
-                .build_command(&program, &directory, &name)?
+            Err(HostPlan::load_command(&program, &directory.open()?, &name)?
                 .exec()
                 .into())
         }

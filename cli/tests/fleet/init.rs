@@ -95,7 +95,16 @@ fn check_fails_on_a_bad_mesh_and_passes_on_its_own_proposal() {
 
 #[test]
 fn each_host_bundle_has_only_its_own_keys_and_valid_units() {
-    let program = env!("CARGO_BIN_EXE_nexbridge");
+    // `systemd-analyze` checks that the programs exist.
+    let installation = tempfile::tempdir().unwrap();
+    for name in ["nexbridge", "nexbridged"] {
+        std::os::unix::fs::symlink(
+            env!("CARGO_BIN_EXE_nexbridge"),
+            installation.path().join(name),
+        )
+        .unwrap();
+    }
+    let program = installation.path().join("nexbridge").display().to_string();
     let hosts = ["127.0.0.2", "127.0.0.3", "127.0.0.4"];
     let fleet = TestFleet::create(
         30,
@@ -146,7 +155,12 @@ fn each_host_bundle_has_only_its_own_keys_and_valid_units() {
     }
     // The command of the units reaches the node's own checks.
     fs::remove_file(fleet.get_path("fleet/hosts/127.0.0.2/keys/g0.key")).unwrap();
-    fleet.assert_refused("fleet exec fleet/hosts/127.0.0.2 --process g0", "g0.key");
+    for command in ["launch", "fleet exec"] {
+        fleet.assert_refused(
+            &format!("{command} fleet/hosts/127.0.0.2 --process g0"),
+            "g0.key",
+        );
+    }
 }
 
 #[test]

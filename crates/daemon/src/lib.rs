@@ -8,6 +8,7 @@ pub mod output;
 
 pub mod gateway;
 mod iec104;
+mod launch;
 mod ledger;
 pub mod ratings;
 mod site;
@@ -22,6 +23,8 @@ pub enum Command {
     Gateway(gateway::Arguments),
     /// Accept a grid operator's setpoints over IEC 60870-5-104
     Iec104(iec104::Arguments),
+    /// Run one node of a host bundle, as its systemd unit does
+    Launch(launch::Arguments),
     /// Read, export or verify settlement ledgers
     Ledger(ledger::Arguments),
 }
@@ -32,6 +35,7 @@ impl Command {
             Self::Site(arguments) => site::run(*arguments),
             Self::Gateway(arguments) => gateway::run(arguments),
             Self::Iec104(arguments) => iec104::run(arguments),
+            Self::Launch(arguments) => launch::run(arguments),
             Self::Ledger(arguments) => ledger::run(arguments),
         }
     }

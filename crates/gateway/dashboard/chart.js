@@ -2,10 +2,10 @@ import { formatQuantity, formatTime } from "./format.js";
 
 /** @typedef {{time_ms: number, commanded_w: number, delivered_w: number | null}} PowerSample */
 
-export const WINDOW_MS = 300_000;
-const MIN_WINDOW_MS = 60_000;
-/** A line is interrupted between samples that are further apart than this. */
-const MAX_GAP_MS = 2_000;
+/** The gateway returns about this many samples, at least a second apart. */
+const MAX_SAMPLE_COUNT = 600;
+const TIME_STEPS_S = [15, 30, 60, 120, 300, 600, 900, 1800, 3600, 7200, 10_800, 21_600, 43_200, 86_400];
+const MIN_LABEL_SPACING = 90;
 const MARGIN = { left: 70, right: 12, top: 12, bottom: 24 };
 
 /**
@@ -38,13 +38,15 @@ function computePowerTicks(values) {
 /**
  * @param {Element} svg
  * @param {PowerSample[]} samples Oldest first.
+ * @param {number} spanMs
  */
-export function drawChart(svg, samples) {
-  if (samples.length === 0) return;
+export function drawChart(svg, samples, spanMs) {
+  if (samples.length === 0) return svg.replaceChildren();
   const right = svg.clientWidth - MARGIN.right;
   const bottom = svg.clientHeight - MARGIN.bottom;
   const endMs = samples[samples.length - 1].time_ms;
-  const spanMs = Math.max(MIN_WINDOW_MS, endMs - samples[0].time_ms);
+  // A line is interrupted where the gateway recorded nothing.
+  const maxGapMs = 2.5 * Math.max(1000, spanMs / MAX_SAMPLE_COUNT);
   const ticks = computePowerTicks(samples.flatMap((sample) => [sample.commanded_w, sample.delivered_w ?? 0]));
   const powerRange = ticks[ticks.length - 1] - ticks[0];
   const getX = (/** @type {number} */ timeMs) => right - ((endMs - timeMs) / spanMs) * (right - MARGIN.left);
@@ -54,7 +56,8 @@ export function drawChart(svg, samples) {
     createShape("path", { d: `M${MARGIN.left},${getY(tick)}H${right}` }),
     createShape("text", { x: MARGIN.left - 8, y: getY(tick) + 4, "text-anchor": "end" }, formatQuantity(tick, "W")),
   ]);
-  const stepMs = 15_000 * 2 ** Math.max(0, Math.ceil(Math.log2((spanMs / 15_000) * (120 / right))));
+  const minStepS = ((spanMs / 1000) * MIN_LABEL_SPACING) / (right - MARGIN.left);
+  const stepMs = 1000 * (TIME_STEPS_S.find((stepS) => stepS >= minStepS) ?? spanMs / 1000);
   for (let timeMs = Math.ceil((endMs - spanMs) / stepMs) * stepMs; getX(timeMs) < right - 20; timeMs += stepMs) {
     const position = { x: getX(timeMs), y: bottom + 20, "text-anchor": "middle" };
     shapes.push(createShape("text", position, formatTime(timeMs).slice(11)));
@@ -65,7 +68,7 @@ export function drawChart(svg, samples) {
     for (const sample of samples) {
       const powerW = sample[`${series}_w`];
       if (powerW === null) continue;
-      path += `${sample.time_ms - previousMs > MAX_GAP_MS ? "M" : "L"}${getX(sample.time_ms)},${getY(powerW)}`;
+      path += `${sample.time_ms - previousMs > maxGapMs ? "M" : "L"}${getX(sample.time_ms)},${getY(powerW)}`;
       previousMs = sample.time_ms;
     }
     shapes.push(createShape("path", { class: series, d: path }));

@@ -23,3 +23,9 @@ export function formatQuantity(value, unit) {
 export function formatTime(timeMs) {
   return new Date(timeMs).toISOString().slice(0, 19).replace("T", " ");
 }
+
+/** @param {number} durationMs */
+export function formatDuration(durationMs) {
+  const seconds = Math.floor(durationMs / 1000);
+  return seconds < 120 ? `${seconds} s` : `${Math.floor(seconds / 60)} min`;
+}

@@ -33,8 +33,9 @@ pub fn read_text(path: &Path) -> Result<String, FileError> {
     Ok(text.replace("\r\n", "\n").replace('\r', "\n"))
 }
 
-/// Converts `Capacity (kWh)` to `capacity_kwh`.
+/// Converts `Capacity (kWh)` to `capacity_kwh`, and `Initial SoC (%)` to `initial_soc_percent`.
 pub fn normalize_name(name: &str) -> String {
+    let name = name.replace('%', " percent ");
     let words = name.split(|character: char| !character.is_alphanumeric());
     let words: Vec<_> = words.filter(|word| !word.is_empty()).collect();
     words.join("_").to_lowercase()

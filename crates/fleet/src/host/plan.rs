@@ -125,6 +125,20 @@ impl HostPlan {
         parse().with_context(|| format!("cannot read {}", path.display()))
     }
 
+    /// Returns the command line of the process `name` in the plan of `directory`.
+    pub fn load_command(program: &Path, directory: &FleetDirectory, name: &str) -> Result<Command> {
+        let entry = Self::load(directory)?
+            .processes
+            .remove(name)
+            .with_context(|| {
+                format!(
+                    "{} has no process `{name}`",
+                    directory.get_plan_path().display()
+                )
+            })?;
+        entry.build_command(program, directory, name)
+    }
+
     pub fn save(&self, directory: &FleetDirectory) -> Result<()> {
         replace_file(
             &directory.get_plan_path(),

@@ -1,15 +1,16 @@
 //! The systemd units of a host bundle.
 
-use super::HostPlan;
+use super::{BATTERY_PROCESS_NAME, HostPlan};
 use crate::FleetDirectory;
 use anyhow::{Result, ensure};
 use std::fs;
 use std::path::PathBuf;
 
-/// Where a bundle and the binary are installed on every host.
+/// Where a bundle and the binaries are installed on every host.
 #[derive(Clone, Debug)]
 pub struct Installation {
     pub directory: PathBuf,
+    /// `nexbridge`, beside which `nexbridged` is.
     pub program: PathBuf,
 }
 
@@ -28,14 +29,22 @@ impl Installation {
         Ok(())
     }
 
-    /// Writes a template service, whose instances are the plan's processes, and a target for all.
+    /// Writes a template service, whose instances are the plan's nodes, and a target for all. The battery
+    /// simulator is not part of `nexbridged`, so it has a unit of its own.
     pub(crate) fn write_units(&self, bundle: &FleetDirectory, plan: &HostPlan) -> Result<()> {
         let (directory, program) = (self.directory.display(), self.program.display());
-        let service = format!(
-            include_str!("nexbridge@.service.in"),
-            directory = directory,
-            program = program
-        );
+        let daemon = self.program.with_file_name("nexbridged");
+        let launch = format!("{} launch {directory} --process %i", daemon.display());
+        let build_service = |start: &str| {
+            format!(
+                include_str!("nexbridge@.service.in"),
+                directory = directory,
+                start = start
+            )
+        };
+        let service = build_service(&format!(
+            "Type=notify\nWatchdogSec=10\nExecStart={launch}\nExecStopPost=-{launch} --after-exit"
+        ));
         let dependencies: String = (plan.processes.keys())
             .map(|name| format!("Wants=nexbridge@{name}.service\n"))
             .collect();
@@ -44,6 +53,12 @@ impl Installation {
         );
         bundle.create_subdirectories(&["systemd"])?;
         fs::write(bundle.root.join("systemd/nexbridge@.service"), service)?;
+        if plan.processes.contains_key(BATTERY_PROCESS_NAME) {
+            let path = format!("systemd/nexbridge@{BATTERY_PROCESS_NAME}.service");
+            let start =
+                format!("Type=exec\nExecStart={program} fleet exec {directory} --process %i");
+            fs::write(bundle.root.join(path), build_service(&start))?;
+        }
         Ok(fs::write(
             bundle.root.join("systemd/nexbridge.target"),
             target,

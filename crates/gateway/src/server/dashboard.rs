@@ -6,7 +6,7 @@ use axum::routing::get;
 
 const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; img-src data:; frame-ancestors 'none'";
 /// Path, content type and content.
-const ASSETS: [(&str, &str, &str); 5] = [
+const ASSETS: [(&str, &str, &str); 7] = [
     ("/", "text/html", include_str!("../../dashboard/index.html")),
     (
         "/dashboard.css",
@@ -27,6 +27,16 @@ const ASSETS: [(&str, &str, &str); 5] = [
         "/format.js",
         "text/javascript",
         include_str!("../../dashboard/format.js"),
+    ),
+    (
+        "/poll.js",
+        "text/javascript",
+        include_str!("../../dashboard/poll.js"),
+    ),
+    (
+        "/status.js",
+        "text/javascript",
+        include_str!("../../dashboard/status.js"),
     ),
 ];
 

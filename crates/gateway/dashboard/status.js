@@ -1,0 +1,129 @@
+import { formatQuantity, formatTime } from "./format.js";
+import { getElement } from "./poll.js";
+
+/**
+ * The fields of the API's status that this page reads.
+ * @typedef {object} Status
+ * @property {string} gateway
+ * @property {boolean} is_fresh
+ * @property {number | null} age_s
+ * @property {{severity: Severity, message: string}[]} alarms
+ * @property {{issued_at_ms: number} | null} stop
+ * @property {{expires_in_ms: number} | null} setpoint
+ * @property {number} commanded_w
+ * @property {number | null} delivered_w
+ * @property {number | null} shortfall_w
+ * @property {boolean} is_shortfall_persistent
+ * @property {number | null} circulating_w
+ * @property {number | null} available_discharge_w
+ * @property {number | null} available_charge_w
+ * @property {Record<string, number | null>} sustainable
+ * @property {number} site_count
+ * @property {number | null} unreachable_site_count
+ * @property {number | null} unreachable_capacity_wh
+ * @property {number} gateway_count
+ * @property {string[]} reachable_gateways
+ * @property {"unknown" | "idle" | "balanced" | "limited_by_power"} balancing
+ * @property {number | null} unbalanced_site_count
+ * @property {{due_interval: number | null, saved_site_count: number, counted_site_count: number}} settlement
+ * @property {{version: string, site_count: number}[]} versions
+ */
+/** @typedef {"" | "good" | "warning" | "critical"} Severity */
+
+const formatPower = (/** @type {number | null} */ powerW) => formatQuantity(powerW, "W");
+
+/**
+ * Replaces the text only if it differs, so that a screen reader announces changes only.
+ * @param {string} text
+ * @param {Severity} severity
+ */
+function showState(text, severity) {
+  const state = getElement("#state");
+  if (state.textContent !== text) state.textContent = text;
+  state.className = severity;
+  document.title = severity === "good" ? "Nexbridge fleet" : `${text} · Nexbridge fleet`;
+}
+
+/**
+ * @param {string} id
+ * @param {string} value
+ * @param {string} detail
+ * @param {Severity} severity
+ */
+function showTile(id, value, detail, severity = "") {
+  Object.assign(getElement(`#${id} .value`), { textContent: value, className: `value ${severity}` });
+  getElement(`#${id} .detail`).textContent = detail;
+}
+
+/**
+ * Without a status, or without fresh figures in it, no measured figure stays on the page.
+ * @param {Status | null} status
+ */
+export function showStatus(status) {
+  if (!status?.is_fresh) {
+    for (const tile of document.querySelectorAll(".tiles section")) showTile(tile.id, "–", "Unknown");
+  }
+  if (status === null) {
+    showState("No connection to the gateway", "critical");
+    getElement("#source").textContent = "";
+    return;
+  }
+  const messages = status.alarms.map((alarm) => alarm.message);
+  showState(messages.join(" · ") || "Holds the command", status.alarms[0]?.severity ?? "good");
+  getElement("#source").textContent = [
+    `Gateway ${status.gateway}`,
+    ...(status.is_fresh ? [`${status.reachable_gateways.length} of ${status.gateway_count} gateways reachable`] : []),
+    status.age_s === null ? "no round has finished" : `figures ${status.age_s.toFixed(1)} s old`,
+  ].join(" · ");
+  showCommand(status);
+  if (status.is_fresh) {
+    showPower(status);
+    showSites(status);
+  }
+}
+
+/** @param {Status} status */
+function showCommand({ stop, setpoint, commanded_w: commandedW }) {
+  if (stop !== null) showTile("commanded", "Stopped", `Since ${formatTime(stop.issued_at_ms)} UTC`, "critical");
+  else if (setpoint === null) showTile("commanded", "None", "No unexpired setpoint");
+  else showTile("commanded", formatPower(commandedW), `Valid for ${Math.ceil(setpoint.expires_in_ms / 1000)} s`);
+}
+
+/** @param {Status} status */
+function showPower(status) {
+  const circulation = `${formatPower(status.circulating_w)} circulates between sites`;
+  showTile("delivered", formatPower(status.delivered_w), circulation);
+  const shortfall = formatPower(status.shortfall_w);
+  if (status.is_shortfall_persistent) showTile("shortfall", shortfall, "Beyond tolerance for over 10 s", "critical");
+  else showTile("shortfall", shortfall, "At the time of the measurement");
+  for (const direction of /** @type {const} */ (["discharge", "charge"])) {
+    const periods = [15, 60].map(
+      (minutes) => `${formatPower(status.sustainable[`${direction}_${minutes}_min_w`])} for ${minutes} min`,
+    );
+    showTile(direction, formatPower(status[`available_${direction}_w`]), periods.join("\n"));
+  }
+}
+
+/** @param {Status} status */
+function showSites(status) {
+  showTile(
+    "unreachable",
+    `${status.unreachable_site_count} of ${status.site_count}`,
+    `${formatQuantity(status.unreachable_capacity_wh, "Wh")} of capacity`,
+    status.unreachable_site_count ? "warning" : "",
+  );
+  if (status.balancing === "unknown") showTile("balancing", "–", "Unknown");
+  else if (status.balancing === "idle") showTile("balancing", "Idle", "Starts with the next setpoint");
+  else if (status.balancing === "balanced") showTile("balancing", "Balanced", "All sites are within the band");
+  else showTile("balancing", "Power-limited", `Sites still converging: ${status.unbalanced_site_count}`, "warning");
+  const { due_interval: interval, saved_site_count: savedCount } = status.settlement;
+  if (interval === null) {
+    showTile("settlement", "–", "No interval is due yet");
+  } else {
+    // Every member owes its share, so an unreachable site counts as one that has not saved.
+    const severity = savedCount < status.site_count ? "warning" : "";
+    showTile("settlement", `${savedCount} of ${status.site_count}`, `sites have saved interval ${interval}`, severity);
+  }
+  const counts = status.versions.map((count) => `${count.version}: ${count.site_count} of the sites`);
+  showTile("versions", status.versions.length > 1 ? "Mixed" : (status.versions[0]?.version ?? "–"), counts.join("\n"));
+}
