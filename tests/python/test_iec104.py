@@ -109,7 +109,9 @@ def connect_master(fleet: Fleet, setpoint_type: c104.Type) -> Iterator[Master]:
 
 def fetch_metrics(fleet: Fleet) -> str:
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    with opener.open(f"http://{HOST}:{get_station_port(fleet) - 1}/metrics") as response:
+    with opener.open(
+        f"http://{HOST}:{get_station_port(fleet) - 1}/metrics"
+    ) as response:
         return str(response.read().decode())
 
 
@@ -157,7 +159,9 @@ def test_commands_are_delivered_measured_refused_and_stopped(fleet: Fleet) -> No
     metrics = fetch_metrics(fleet)
     subprocess.run(["promtool", "check", "metrics"], input=metrics.encode(), check=True)
     for outcome, count in [("delivered", 3), ("refused", 2), ("unknown", 1)]:
-        assert f'nexbridge_iec104_commands_total{{outcome="{outcome}"}} {count}' in metrics
+        assert (
+            f'nexbridge_iec104_commands_total{{outcome="{outcome}"}} {count}' in metrics
+        )
 
 
 def test_master_switches_over_and_back_with_time_tagged_commands(fleet: Fleet) -> None:
@@ -177,7 +181,9 @@ def test_master_switches_over_and_back_with_time_tagged_commands(fleet: Fleet) -
             assert current.send_command(SETPOINT, power_mw)
             current.wait_for_values({DELIVERED: power_mw})
 
-        issued_at = datetime.datetime.now().astimezone() - datetime.timedelta(seconds=42)
+        issued_at = datetime.datetime.now().astimezone() - datetime.timedelta(
+            seconds=42
+        )
         main.points[SETPOINT].info = c104.ShortCmd(target=5.0, recorded_at=issued_at)
         assert not main.points[SETPOINT].transmit(cause=c104.Cot.ACTIVATION)
         assert fleet.fetch_status()["commanded_w"] == 3_000_000

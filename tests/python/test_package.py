@@ -32,7 +32,9 @@ def run_service(command: str, directory: Path) -> None:
         manager.settimeout(TIMEOUT_S)
         environment = {"NOTIFY_SOCKET": str(address), "WATCHDOG_USEC": "300000"}
         script = f"WATCHDOG_PID=$$ exec {command}"
-        with subprocess.Popen(script, shell=True, cwd=directory, env=environment) as process:
+        with subprocess.Popen(
+            script, shell=True, cwd=directory, env=environment
+        ) as process:
             try:
                 messages = [manager.recv(100).strip() for _ in range(3)]
                 assert messages == [b"READY=1", b"WATCHDOG=1", b"WATCHDOG=1"]
@@ -55,7 +57,9 @@ def test_packaged_units_are_valid(prefix: Path, tmp_path: Path) -> None:
     units = list((prefix / "lib/systemd/system").iterdir())
     assert len(units) == 3
     for unit in units:
-        text = re.sub("=(-?)nexbridged", rf"=\1{prefix}/bin/nexbridged", unit.read_text())
+        text = re.sub(
+            "=(-?)nexbridged", rf"=\1{prefix}/bin/nexbridged", unit.read_text()
+        )
         (tmp_path / unit.name).write_text(text)
         command = ["systemd-analyze", "verify", str(tmp_path / unit.name)]
         result = subprocess.run(command, capture_output=True, text=True, check=True)

@@ -1,7 +1,7 @@
 //! `report.json` and the self-contained `report.html`.
 
 use crate::check::{BAND_POINTS, Report, Run, check_run};
-use crate::{Scenario, Traces};
+use crate::{Fault, Scenario, Traces};
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 use nexbridge_tables::error::{FileError, WithPath};
 use std::fs;
@@ -15,6 +15,7 @@ const VERTICAL_MARGIN: f64 = 24.0;
 /// A longer series is reduced to the extremes of this many consecutive chunks.
 const MAX_CHUNK_COUNT: usize = 2000;
 const MAX_LISTED_FAULT_COUNT: usize = 100;
+const MAX_NODE_LIST_LENGTH: usize = 200;
 
 /// Checks the promises, and writes `report.json` and `report.html` to `output_directory`.
 pub fn write_report(
@@ -59,7 +60,7 @@ fn render_page(run: &Run, report: &Report) -> Markup {
                 h2 { "Figures" }
                 table { @for (label, value) in report.figures.format_rows() { tr { th { (label) } td { (value) } } } }
                 h2 { "Rules" }
-                table {
+                table.rules {
                     tr { th { "Promise" } th { "Rule" } th { "Verdict" } th { "Checks" } th { "Reason" } }
                     @for promise in &report.promises {
                         @for rule in &promise.rules {
@@ -77,13 +78,25 @@ fn render_page(run: &Run, report: &Report) -> Markup {
                         @for fault in faults.iter().take(MAX_LISTED_FAULT_COUNT) {
                             tr {
                                 td { (format!("{:.2}", fault.time_s)) } td { (format!("{:.2}", fault.get_end_s().min(run.duration_s))) }
-                                td { (fault.action) } td { (fault.nodes.len()) } td { @if let Some(value) = fault.value { (value) } }
+                                td { (fault.action) } td { (describe_nodes(fault)) } td { @if let Some(value) = fault.value { (value) } }
                             }
                         }
                     }
                 }
             }
         }
+    }
+}
+
+/// `faults.csv` has the rest of a long list.
+fn describe_nodes(fault: &Fault) -> String {
+    let list = fault.format_nodes();
+    match list
+        .get(..MAX_NODE_LIST_LENGTH)
+        .and_then(|start| start.rsplit_once(' '))
+    {
+        Some((start, _)) => format!("{start} … ({} nodes)", fault.nodes.len()),
+        None => list,
     }
 }
 
@@ -212,7 +225,7 @@ fn render_plot(run: &Run, title: &str, series: &[Series]) -> Markup {
             g.fault {
                 @for fault in run.traces.faults.iter().take(MAX_CHUNK_COUNT * 5) {
                     rect x=(get_x(fault.time_s)) width=(round(get_x(fault.get_end_s()) - get_x(fault.time_s)).max(0.1)) height=(get_y(lowest)) {
-                        title { (fault.action) ", node count " (fault.nodes.len()) }
+                        title { (fault.action) " of " (describe_nodes(fault)) }
                     }
                 }
             }

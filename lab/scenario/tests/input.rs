@@ -57,6 +57,7 @@ fn spreadsheet_variants_give_the_same_sites() {
         clean.replace('\n', ",\n"),
         clean.replace(',', " , "),
         clean.replace("capacity_kwh", "Capacity (kWh)"),
+        clean.replace("initial_soc_percent", "Initial SoC (%)"),
         clean.replace("1500", "\"1,500\"").replace(",90", ",90%"),
         clean
             .replace("1500", "1500 kWh")

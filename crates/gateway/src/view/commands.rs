@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 /// A round sums meter readings that are up to this much older than its start.
-const MAX_READING_AGE: Duration = Duration::from_millis(1500);
+pub(super) const MAX_READING_AGE: Duration = Duration::from_millis(1500);
 /// Longer than any result is used.
 const RETENTION: Duration = Duration::from_secs(60);
 

@@ -12,7 +12,7 @@ pub use roster::NEVER_MS;
 
 use crate::api::{Acknowledgement, Event, Outage, Refusal, RefusalCode, SettlementProgress};
 use admission::Admission;
-use commands::CommandTimeline;
+use commands::{CommandTimeline, MAX_READING_AGE};
 use events::EventDetector;
 use nexbridge_membership::CensusResult;
 use nexbridge_protocol::{Node, SetpointError};
@@ -32,8 +32,11 @@ struct Round {
     received_at: Instant,
     /// When a result first counted sites that its predecessor did not. They had no mean level until then.
     grown_at: Instant,
-    /// The command that was in force when the sites read their meters.
-    measured_command: Power,
+    /// Since when every round has been fresh and has held the command.
+    held_since: Option<Instant>,
+    /// The command that was in force when the sites read their meters. `None` if the gateway did not
+    /// hold the command throughout, and so may have missed one.
+    measured_command: Option<Power>,
     /// Whether the node has stopped using the result.
     is_expired: bool,
 }
@@ -109,30 +112,38 @@ impl FleetView {
 
     pub fn handle_event(&mut self, now: Instant, event: &ServiceEvent) {
         match (event, &mut self.round) {
-            (&ServiceEvent::Round(report), round) => {
-                let grown_at = (round.as_ref())
-                    .filter(|previous| {
-                        previous.report.in_service_capacity >= report.in_service_capacity
-                    })
-                    .map_or(now, |previous| previous.grown_at);
-                let started_at = Instant(now.0.saturating_sub(report.age.as_micros() as u64));
-                self.sustainable_powers[report.sustained_period as usize] =
-                    Some((report.sustainable_power, now));
-                *round = Some(Round {
-                    measured_command: (self.timeline)
-                        .find_measured_command(started_at, report.metered_power),
-                    grown_at,
-                    report,
-                    received_at: now,
-                    is_expired: false,
-                })
-            }
+            (&ServiceEvent::Round(report), _) => self.handle_round(now, report),
             (ServiceEvent::RoundExpired, Some(round)) => round.is_expired = true,
             (ServiceEvent::ManifestChanged(manifest), _) => {
                 self.parameters = manifest.parameters.clone()
             }
             _ => {}
         }
+    }
+
+    fn handle_round(&mut self, now: Instant, report: RoundReport) {
+        let previous = self.round.as_ref();
+        let grown_at = previous
+            .filter(|previous| previous.report.in_service_capacity >= report.in_service_capacity)
+            .map_or(now, |previous| previous.grown_at);
+        let held_since = (previous.and_then(|previous| previous.held_since))
+            .filter(|_| self.get_fresh_report(now).is_some())
+            .or(Some(now))
+            .filter(|_| report.holds_command);
+        let started_at = Instant(now.0.saturating_sub(report.age.as_micros() as u64));
+        let measured_command = held_since
+            .filter(|since| *since + MAX_READING_AGE <= started_at)
+            .map(|_| (self.timeline).find_measured_command(started_at, report.metered_power));
+        self.sustainable_powers[report.sustained_period as usize] =
+            Some((report.sustainable_power, now));
+        self.round = Some(Round {
+            report,
+            received_at: now,
+            grown_at,
+            held_since,
+            measured_command,
+            is_expired: false,
+        });
     }
 
     /// Returns the changes of site states as events.

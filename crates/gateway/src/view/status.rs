@@ -51,21 +51,20 @@ impl FleetView {
             highest_sequence: self.admission.get_highest_sequence(),
             commanded_w,
             delivered_w: report.map(|report| report.metered_power.0),
-            shortfall_w: (self.round.as_ref())
-                .map(|round| (round.measured_command - round.report.metered_power).0),
+            shortfall_w: (self.round.as_ref()).map(|round| {
+                round
+                    .measured_command
+                    .map_or(commanded_w, |command| command.0)
+                    - round.report.metered_power.0
+            }),
             is_shortfall_persistent: self.event_detector.is_shortfall_persistent,
             circulating_w: report
                 .map(|report| (report.gross_power.0 - report.metered_power.0.abs()).max(0) / 2),
             available_discharge_w: report.map(|report| round_power(report.available_discharge)),
             available_charge_w: report.map(|report| round_power(report.available_charge)),
-            sustainable: SustainablePower {
-                discharge_15_min_w: self
-                    .get_sustainable_power(now, SustainedPeriod::Discharge15Minutes),
-                charge_15_min_w: self.get_sustainable_power(now, SustainedPeriod::Charge15Minutes),
-                discharge_60_min_w: self
-                    .get_sustainable_power(now, SustainedPeriod::Discharge60Minutes),
-                charge_60_min_w: self.get_sustainable_power(now, SustainedPeriod::Charge60Minutes),
-            },
+            sustainable: fresh_report.map_or_else(SustainablePower::default, |report| {
+                self.build_sustainable_power(now, report)
+            }),
             site_count: self.parameters.site_count,
             total_capacity_wh: self.parameters.total_capacity.0,
             reachable_site_count: report.map(|report| report.site_count),
@@ -100,16 +99,27 @@ impl FleetView {
         status
     }
 
-    /// The sites' noise, or a fault since the figure's round, may put the sum above the available power.
-    fn get_sustainable_power(&self, now: Instant, period: SustainedPeriod) -> Option<i64> {
-        let report = self.get_fresh_report(now)?;
-        let (power, received_at) = self.sustainable_powers[period as usize]?;
-        let available = if period.is_discharge() {
-            report.available_discharge
-        } else {
-            report.available_charge
+    /// The sites' noise, or a fault since a figure's round, may put it above that of a shorter period.
+    fn build_sustainable_power(&self, now: Instant, report: &RoundReport) -> SustainablePower {
+        let get_power_w = |period: SustainedPeriod, limit_w: Option<i64>| {
+            let (power, received_at) = self.sustainable_powers[period as usize]?;
+            let power_w = round_power(power.min(Power(limit_w?)));
+            (now - received_at <= MAX_SUSTAINABLE_POWER_AGE).then_some(power_w)
         };
-        (now - received_at <= MAX_SUSTAINABLE_POWER_AGE).then(|| round_power(power.min(available)))
+        let discharge_w = get_power_w(
+            SustainedPeriod::Discharge15Minutes,
+            Some(report.available_discharge.0),
+        );
+        let charge_w = get_power_w(
+            SustainedPeriod::Charge15Minutes,
+            Some(report.available_charge.0),
+        );
+        SustainablePower {
+            discharge_15_min_w: discharge_w,
+            charge_15_min_w: charge_w,
+            discharge_60_min_w: get_power_w(SustainedPeriod::Discharge60Minutes, discharge_w),
+            charge_60_min_w: get_power_w(SustainedPeriod::Charge60Minutes, charge_w),
+        }
     }
 
     fn compute_uncontrolled_power(&self, now: Instant, report: &RoundReport) -> Option<i64> {

@@ -24,7 +24,7 @@ fn build_view(site_count: u32, now: Instant) -> FleetView {
     view
 }
 
-/// Repeats the view's round with another metered power, 0.4 s after its start.
+/// Repeats the view's round once a second up to `time_s`, with another metered power.
 fn handle_round(view: &mut FleetView, time_s: u64, metered_w: i64) -> Status {
     let report = RoundReport {
         metered_power: Power(metered_w),
@@ -32,7 +32,9 @@ fn handle_round(view: &mut FleetView, time_s: u64, metered_w: i64) -> Status {
         ..view.round.as_ref().unwrap().report
     };
     let now = Instant(time_s * 1_000_000);
-    view.handle_event(now, &ServiceEvent::Round(report));
+    for second in view.round.as_ref().unwrap().received_at.0 / 1_000_000 + 1..=time_s {
+        view.handle_event(Instant(second * 1_000_000), &ServiceEvent::Round(report));
+    }
     view.build_status(now)
 }
 
@@ -58,6 +60,20 @@ fn shortfall_is_the_unclamped_command_at_the_measurement_minus_metered_power() {
         );
         assert_eq!(status.circulating_w, Some(6_000_000));
     }
+}
+
+#[test]
+fn gateway_that_may_have_missed_a_setpoint_reports_the_shortfall_of_the_current_one() {
+    let mut view = build_view(4_000, Instant(0));
+    handle_round(&mut view, 10, 0);
+    view.handle_event(Instant(10_000_000), &ServiceEvent::RoundExpired);
+    let setpoint = Setpoint {
+        power: Power(9),
+        lifetime_ms: 30_000,
+        ..build_setpoint(1, 0)
+    };
+    view.set_setpoint(Instant(11_000_000), Some((setpoint, Instant(41_000_000))));
+    assert_eq!(handle_round(&mut view, 11, 0).shortfall_w, Some(9));
 }
 
 #[test]

@@ -5,6 +5,7 @@ use super::{DISPATCH_DEADLINE_S, Rule, Run};
 use crate::Site;
 use crate::traces::StatusRow;
 
+const ROW_PERIOD_S: f64 = 1.0;
 const MAX_ROW_GAP_S: f64 = 5.0;
 /// The inputs of a figure may predate its stated age by this much.
 const AGE_MARGIN_S: f64 = 2.0;
@@ -17,10 +18,10 @@ pub(super) fn check_status(run: &Run) -> Rule {
     let mut last_exact_s = 0.0;
     let max_rounding_w = run.scenario.sites.iter().map(compute_max_rounding_w).sum();
     let rows = super::run::slice_by_time(&run.traces.status, 0.0, run.duration_s, |row| row.time_s);
-    for row in rows {
+    for (index, row) in rows.iter().enumerate() {
         check_gap(run, previous_s, row.time_s, &mut rule);
         previous_s = row.time_s;
-        let outcome = check_row(run, row, max_rounding_w, &mut last_exact_s);
+        let outcome = check_row(run, row, &rows[..index], max_rounding_w, &mut last_exact_s);
         rule.expect(outcome.is_ok(), || {
             format!("status at {:.2} s: {}", row.time_s, outcome.unwrap_err())
         });
@@ -61,6 +62,7 @@ macro_rules! ensure {
 fn check_row(
     run: &Run,
     row: &StatusRow,
+    earlier_rows: &[StatusRow],
     max_rounding_w: f64,
     last_exact_s: &mut f64,
 ) -> Result<(), String> {
@@ -108,8 +110,14 @@ fn check_row(
     );
     let oldest_s = time_s - age_s - AGE_MARGIN_S;
     let implied_command_w = delivered_w.saturating_add(shortfall_w);
+    // A fault can keep a setpoint from every gateway. The command that they reported then stays in force.
+    let was_reported = (earlier_rows.iter().rev())
+        .take_while(|earlier| !is_stable && earlier.time_s >= oldest_s - ROW_PERIOD_S)
+        .any(|earlier| earlier.commanded_w == Some(implied_command_w));
     ensure!(
-        implied_command_w == commanded_w || is_commanded(implied_command_w, oldest_s),
+        implied_command_w == commanded_w
+            || was_reported
+            || is_commanded(implied_command_w, oldest_s),
         "shortfall_w is {shortfall_w}, but commanded_w is {commanded_w} and delivered_w is {delivered_w}"
     );
     let sites = &run.scenario.sites;
