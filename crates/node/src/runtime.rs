@@ -11,6 +11,8 @@ use nexbridge_battery::{BatteryDriver, BlockingDriver, ChargeOffset, DeviceStatu
 use nexbridge_protocol::{EventLog, Node};
 use nexbridge_types::inverter::InverterProfile;
 use nexbridge_types::{Instant, NodeManifest, SecretKey, Service};
+use rand::TryRngCore;
+use rand::rngs::OsRng;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM};
 use signal_hook_mio::v1_0::Signals;
 use std::io::{self, ErrorKind};
@@ -69,8 +71,6 @@ impl Runtime {
             clock_offset_path,
         }: RuntimeOptions,
     ) -> io::Result<Self> {
-        let mut seed = [0; 32];
-        getrandom::fill(&mut seed)?;
         let now = read_clock();
         let stop_handle = StopHandle::open(&data_directory);
         let stop_service = StopService::new(stop_handle.clone(), manifest.parameters.clone());
@@ -81,7 +81,8 @@ impl Runtime {
                 origin: (now, read_wall_clock(None).0 as f64 / 1e3),
             }));
         }
-        let mut node = Node::new(now, manifest, &secret, seed).map_err(io::Error::other)?;
+        let mut node =
+            Node::new(now, manifest, &secret, OsRng.unwrap_err()).map_err(io::Error::other)?;
         if let (Some(controller), Some(profile)) = (node.get_controller_mut(), profile) {
             controller.get_device_mut().set_profile(profile);
         }

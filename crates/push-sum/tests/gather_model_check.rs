@@ -53,6 +53,7 @@ impl MeshModel {
         LinkSets {
             link_count,
             up,
+            interrupted: 0,
             live: if self.are_links_live { up } else { 0 },
             has_loss_bursts: false,
         }

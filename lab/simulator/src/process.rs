@@ -12,7 +12,8 @@ use nexbridge_node::{EventLoop, Machine};
 use nexbridge_protocol::Node;
 use nexbridge_settlement_v1::{CheckpointSnapshot, GatewaySettlement, Masks, MemoryService};
 use nexbridge_types::{Instant, NodeManifest, SecretKey};
-use rand::Rng;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use std::time::Duration;
 
 /// Each process draws the duration of its ledger commits from this range.
@@ -45,8 +46,13 @@ impl Process {
         let directory = &*machine.directory;
         let clock = MonotonicClock::new(now, rng);
         let local_now = clock.read(now);
-        let mut node = Node::new(local_now, manifest.clone(), secret, rng.random())
-            .expect("the manifest was generated from this secret");
+        let mut node = Node::new(
+            local_now,
+            manifest.clone(),
+            secret,
+            ChaCha8Rng::from_rng(rng),
+        )
+        .expect("the manifest was generated from this secret");
         node.set_setpoint_verifier(verify_setpoint_memoized);
         if let Some(saved) = directory.clock {
             node.restore_clock(saved);

@@ -169,7 +169,13 @@ fn replay_is_refused_as_soon_as_a_slow_wall_clock_is_corrected() {
         .build_node_manifest(NodeId::from_gateway_index(0))
         .unwrap();
     let (started_at, now) = (Instant(0), Instant(25_000));
-    let mut node = Node::new(started_at, manifest.clone(), &OPERATOR_SECRET, [0; 32]).unwrap();
+    let mut node = Node::new(
+        started_at,
+        manifest.clone(),
+        &OPERATOR_SECRET,
+        <rand::rngs::StdRng as rand::SeedableRng>::seed_from_u64(0),
+    )
+    .unwrap();
     let mut view = FleetView::new(started_at, FleetTime(99_000), &manifest, None, Vec::new());
     let replay = Signed::new(build_setpoint(1, 100_000), &OPERATOR_SECRET);
     let reply = view.submit_setpoint(now, &mut node, FleetTime(102_025), replay);

@@ -6,7 +6,9 @@ use crate::wire::datagram::{HEADER_LENGTH, Header, Kind, TAG_LENGTH};
 use curve25519_dalek::MontgomeryPoint;
 use nexbridge_types::NodeId;
 use rand::Rng;
-use snow::resolvers::{DefaultResolver, FallbackResolver, RingResolver};
+use snow::params::{CipherChoice, DHChoice, HashChoice};
+use snow::resolvers::{CryptoResolver, DefaultResolver, FallbackResolver, RingResolver};
+use snow::types::{Cipher, Dh, Hash, Random};
 use snow::{Builder, HandshakeState, StatelessTransportState};
 
 const NOISE_PATTERN: &str = "Noise_KK_25519_ChaChaPoly_SHA256";
@@ -30,6 +32,38 @@ pub struct Session {
 pub struct Initiation {
     state: Box<HandshakeState>,
     pub datagram: HandshakeDatagram,
+}
+
+/// Gives `snow` the caller's entropy for exactly one ephemeral key.
+struct KeyEntropy(Option<[u8; 32]>);
+
+impl Random for KeyEntropy {
+    fn try_fill_bytes(&mut self, destination: &mut [u8]) -> Result<(), snow::Error> {
+        let bytes = self
+            .0
+            .take()
+            .filter(|bytes| bytes.len() == destination.len());
+        destination.copy_from_slice(&bytes.ok_or(snow::Error::Rng)?);
+        Ok(())
+    }
+}
+
+impl CryptoResolver for KeyEntropy {
+    fn resolve_rng(&self) -> Option<Box<dyn Random>> {
+        Some(Box::new(Self(self.0)))
+    }
+
+    fn resolve_dh(&self, _: &DHChoice) -> Option<Box<dyn Dh>> {
+        None
+    }
+
+    fn resolve_hash(&self, _: &HashChoice) -> Option<Box<dyn Hash>> {
+        None
+    }
+
+    fn resolve_cipher(&self, _: &CipherChoice) -> Option<Box<dyn Cipher>> {
+        None
+    }
 }
 
 pub struct Handshaker {
@@ -111,15 +145,15 @@ impl Handshaker {
         is_initiator: bool,
         rng: &mut impl Rng,
     ) -> Result<HandshakeState, snow::Error> {
-        let resolver = FallbackResolver::new(Box::new(RingResolver), Box::new(DefaultResolver));
-        // Each handshake draws a fresh key from the node's generator, which keeps a simulation
-        // reproducible. A real process seeds that generator from the operating system.
-        let ephemeral_secret: [u8; 32] = rng.random();
+        let primitives = FallbackResolver::new(Box::new(RingResolver), Box::new(DefaultResolver));
+        let resolver = FallbackResolver::new(
+            Box::new(KeyEntropy(Some(rng.random()))),
+            Box::new(primitives),
+        );
         let builder = Builder::with_resolver(NOISE_PATTERN.parse()?, Box::new(resolver))
             .prologue(&identity.fleet_id)?
             .local_private_key(&identity.link_secret)?
-            .remote_public_key(&self.peer_key)?
-            .fixed_ephemeral_key_for_testing_only(&ephemeral_secret);
+            .remote_public_key(&self.peer_key)?;
         if is_initiator {
             builder.build_initiator()
         } else {

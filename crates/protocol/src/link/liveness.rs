@@ -22,7 +22,7 @@ const MIN_LINK_TIMEOUT: Duration = Duration::from_millis(160);
 /// A down link is probed at most this far apart, which bounds the time to notice that a partition has healed.
 const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(300);
 /// For this long, a down link may merely be starting or in a burst of loss.
-pub const MAX_INTERRUPTION: Duration = Duration::from_secs(2);
+const MAX_INTERRUPTION: Duration = Duration::from_millis(1300);
 const SEND_HISTORY_LENGTH: u64 = 8;
 
 #[derive(Clone, Copy)]

@@ -42,7 +42,7 @@ impl Node {
                     now,
                     &self.identity,
                     member.clone(),
-                    &mut self.rng,
+                    &mut self.entropy,
                 )),
             };
             neighbor.link.peer = member.clone();

@@ -20,7 +20,7 @@ use nexbridge_types::{
     BatteryReading, Channel, FleetTime, Instant, NodeId, NodeManifest, Power, SecretKey,
     ServiceEvent, Setpoint, Signed,
 };
-use rand::SeedableRng;
+use rand::{CryptoRng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -72,23 +72,27 @@ pub struct Node {
     last_active_at: Instant,
     loss_bursts_expected_until: Instant,
     counters: Counters,
+    /// For session keys.
+    entropy: Box<dyn CryptoRng + Send>,
+    /// For masks and lotteries.
     rng: ChaCha12Rng,
     tap: Option<PlaintextTap>,
 }
 
 impl Node {
-    /// `seed` must be fresh entropy at every start: session keys and masks derive from it.
+    /// Every handshake draws its ephemeral key from `entropy`. Outside a simulation that must be the
+    /// operating system's generator, so that no state of this process reveals an earlier session.
     pub fn new(
         now: Instant,
         manifest: NodeManifest,
         secret: &SecretKey,
-        seed: [u8; 32],
+        mut entropy: impl CryptoRng + Send + 'static,
     ) -> Result<Self, KeyMismatchError> {
         let id = manifest.member.id;
         if secret.derive_public_keys() != manifest.member.keys {
             return Err(KeyMismatchError(id));
         }
-        let rng = ChaCha12Rng::from_seed(seed);
+        let rng = ChaCha12Rng::from_rng(&mut entropy);
         let mut node = Self {
             identity: Identity {
                 id,
@@ -109,6 +113,7 @@ impl Node {
             last_active_at: now,
             loss_bursts_expected_until: now,
             counters: Counters::default(),
+            entropy: Box::new(entropy),
             rng,
             tap: None,
             manifest,
@@ -238,11 +243,17 @@ impl Node {
                 continue;
             }
             self.pending_links |= 1 << link_index;
-            if self.neighbors[link_index]
-                .link
-                .handle_timeout(now, &self.identity, &mut self.rng)
-            {
+            if self.neighbors[link_index].link.handle_timeout(
+                now,
+                &self.identity,
+                &mut self.entropy,
+            ) {
                 self.update_link_state(now, link_index);
+                // A probe has timed out, so an interruption may have become a lasting failure.
+                let liveness = &self.neighbors[link_index].link.liveness;
+                if !liveness.is_up() && !liveness.has_recent_timeout(now) {
+                    self.report_link_failure(now, link_index);
+                }
                 self.counters.retransmissions += u64::from(self.up_links[link_index]);
                 self.repeat_awaited_frames(now, link_index);
             }
@@ -296,7 +307,11 @@ impl Node {
         let (peer, is_up) = (neighbor.link.peer.id, neighbor.link.liveness.is_up());
         if neighbor.link.take_peer_restart() {
             neighbor.start_session();
+            if !self.up_links[link_index] {
+                self.report_link_failure(now, link_index);
+            }
         }
+        let neighbor = &mut self.neighbors[link_index];
         if std::mem::replace(&mut self.up_links[link_index], is_up) == is_up {
             return;
         }
@@ -318,10 +333,14 @@ impl Node {
             neighbor.discard_unreliable_messages();
             self.events
                 .push_back((None, ServiceEvent::LinkDown { peer }));
-            self.run_rounds(now, |rounds, context| {
-                rounds.handle_link_failure(context, link_index)
-            });
+            self.report_link_failure(now, link_index);
         }
+    }
+
+    fn report_link_failure(&mut self, now: Instant, link_index: usize) {
+        self.run_rounds(now, |rounds, context| {
+            rounds.handle_link_failure(context, link_index)
+        });
     }
 
     fn handle_new_setpoint(&mut self, now: Instant) {
@@ -369,6 +388,10 @@ impl Node {
             rng: &mut self.rng,
         };
         step(&mut self.rounds, &mut context);
+        // Replacing the generator's key after each use erases the seeds of earlier masks.
+        if self.rng.get_word_pos() > 0 {
+            self.rng = ChaCha12Rng::from_rng(&mut self.rng);
+        }
         self.pending_links |= self.rounds.epochs.get_unsent_links();
         self.collect_round_event();
     }

@@ -122,26 +122,31 @@ impl Neighbor {
 }
 
 pub fn build_link_sets(now: Instant, neighbors: &[Neighbor], has_loss_bursts: bool) -> LinkSets {
-    let (mut up, mut interrupted) = (0u64, 0u64);
+    let (mut up, mut interrupted, mut starting) = (0u64, 0u64, 0u64);
     for (index, Neighbor { link, .. }) in neighbors.iter().enumerate() {
-        let liveness = &link.liveness;
-        if liveness.is_up() {
+        if link.liveness.is_up() {
             up |= 1 << index;
-        } else if liveness.is_starting(now) || (has_loss_bursts && liveness.has_recent_timeout(now))
-        {
+        } else if link.liveness.has_recent_timeout(now) {
             interrupted |= 1 << index;
+        } else if link.liveness.is_starting(now) {
+            starting |= 1 << index;
         }
     }
-    // If a single interrupted link were live, a ring would lose every epoch that meets a burst.
-    let live = if interrupted.count_ones() > 1 {
-        up | interrupted
+    let returning = if has_loss_bursts {
+        starting | interrupted
     } else {
-        up
+        starting
     };
     LinkSets {
         link_count: neighbors.len(),
         up,
-        live,
+        interrupted,
+        // If a single returning link were live, a ring would lose every epoch that meets a burst.
+        live: if returning.count_ones() > 1 {
+            up | returning
+        } else {
+            up
+        },
         has_loss_bursts,
     }
 }

@@ -50,7 +50,7 @@ impl Node {
             &self.identity,
             (source, header.kind, datagram),
             &mut buffer,
-            &mut self.rng,
+            &mut self.entropy,
         );
         self.update_link_state(now, link_index);
         let Some(mut plaintext) = outcome? else {

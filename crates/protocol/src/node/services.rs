@@ -83,7 +83,7 @@ impl Node {
             log::warn!("restarting the session with node {peer}: its {channel:?} backlog is full");
             self.counters.dropped_messages += 1;
             let member = neighbor.link.peer.clone();
-            *neighbor = Neighbor::new(Link::new(now, &self.identity, member, &mut self.rng));
+            *neighbor = Neighbor::new(Link::new(now, &self.identity, member, &mut self.entropy));
             self.update_link_state(now, link_index);
         }
     }

@@ -2,6 +2,7 @@
 
 mod fleet_time;
 mod links;
+mod masks;
 mod network;
 mod rounds;
 mod setpoints;

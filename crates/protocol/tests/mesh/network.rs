@@ -3,6 +3,8 @@
 use nexbridge_protocol::{ClockReading, MAX_DATAGRAM_LENGTH, Node, SavedClock};
 use nexbridge_types::manifest::Finish;
 use nexbridge_types::*;
+use rand::SeedableRng;
+use rand_chacha::ChaCha12Rng;
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -172,7 +174,7 @@ impl Network {
             self.now,
             manifest,
             &build_secret(index),
-            [self.start_count; 32],
+            ChaCha12Rng::from_seed([self.start_count; 32]),
         )
         .unwrap();
         if let Some(saved) = self.machines[index].saved_clock {

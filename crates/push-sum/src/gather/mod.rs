@@ -47,10 +47,12 @@ pub enum Expectation {
 pub struct LinkSets {
     pub link_count: usize,
     pub up: u64,
+    /// The links that have timed out so recently that a burst of loss may be the cause.
+    pub interrupted: u64,
     /// The links whose peers are presumed to be reachable. A node reveals its input to its only
     /// counted neighbor only if it has no other such link.
     pub live: u64,
-    /// Whether silence is more likely a burst of loss than a crash. A node then has its offers acknowledged
+    /// Whether links have recently lost datagrams in bursts. A node then has its offers acknowledged
     /// before it reports, so that both ends of a link time out together and before their sums have left.
     pub has_loss_bursts: bool,
 }
@@ -115,13 +117,13 @@ impl<const N: usize, const MAX_RISE_COUNT: u8> Gather<N, MAX_RISE_COUNT> {
         }
     }
 
-    /// Resets a link that has gone down. A burst of loss is instead waited out on a link that has done its
-    /// part, because a reset causes two more reports, and each hop of those may meet another burst.
+    /// Resets a link that has gone down. An interruption is instead waited out on a link that has done its
+    /// part, because a reset causes two more reports, and each hop of those may meet another burst of loss.
     pub fn handle_link_failure(&mut self, link_index: usize, links: LinkSets) {
         self.live_links = links.live;
         let link = &mut self.links[link_index];
-        if !links.has_loss_bursts || (link.get_expectation().is_some() && !link.has_delivered_sum())
-        {
+        let is_awaited = link.get_expectation().is_some() && !link.has_delivered_sum();
+        if is_awaited || links.interrupted >> link_index & 1 == 0 {
             link.reset(Reset::Link);
         }
         self.advance();

@@ -112,7 +112,13 @@ impl Fleet {
             )));
         }
         Host {
-            node: Node::new(self.now, manifest.clone(), secret, rng.random()).unwrap(),
+            node: Node::new(
+                self.now,
+                manifest.clone(),
+                secret,
+                ChaCha8Rng::from_rng(rng),
+            )
+            .unwrap(),
             services,
             disk,
             power: Power::ZERO,
