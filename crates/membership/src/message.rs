@@ -3,8 +3,8 @@
 use nexbridge_types::{FleetTime, NodeId};
 use serde::{Deserialize, Serialize};
 
-/// An entry takes at most 14 bytes, so a page and its header fit `MAX_MESSAGE_LENGTH`.
-pub(super) const PAGE_ENTRY_COUNT: usize = 75;
+/// An entry takes at most 14 bytes, so a page and its header fit `MAX_RELIABLE_MESSAGE_LENGTH`.
+pub(super) const PAGE_ENTRY_COUNT: usize = 1 << 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum SiteState {
@@ -112,7 +112,6 @@ pub(super) struct Query {
 /// Part of the result of a subtree.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Page {
-    pub offset: u32,
     pub entries: Vec<Entry>,
     /// Present on the last page only.
     pub summary: Option<Summary>,
@@ -125,8 +124,6 @@ pub(super) enum Body {
     Request {
         query: Query,
         time_to_live_ms: u16,
-        /// `None` in the initial flood. Otherwise the sender demands the page at this offset.
-        offset: Option<u32>,
     },
     Reply {
         query: Query,

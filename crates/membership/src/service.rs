@@ -15,9 +15,6 @@ use std::time::Duration;
 
 /// A census waits this long for a link that has gone down, which bridges bursts of loss.
 const LINK_DOWN_TIMEOUT: Duration = Duration::from_secs(2);
-/// Notices are repeated instead of acknowledged. Every census message carries the state too.
-const NOTICE_COUNT: u8 = 3;
-const NOTICE_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Default)]
 struct SharedSiteState {
@@ -59,13 +56,22 @@ struct Neighbor {
     is_drained: bool,
 }
 
+impl Neighbor {
+    /// The time from which censuses leave out this neighbor, while its link is down.
+    fn get_loss_time(&self) -> Option<Instant> {
+        self.down_since.map(|since| since + LINK_DOWN_TIMEOUT)
+    }
+
+    fn is_lost(&self, now: Instant) -> bool {
+        self.get_loss_time().is_some_and(|time| now >= time)
+    }
+}
+
 pub struct MembershipService {
     id: NodeId,
     shared_state: SiteStateHandle,
     is_drained: bool,
     is_in_service: bool,
-    /// The time of the next notice and the number that remain.
-    pending_notices: Option<(Instant, u8)>,
     /// The neighbors whose link has been up at least once.
     neighbors: BTreeMap<NodeId, Neighbor>,
     /// By gateway index.
@@ -83,7 +89,6 @@ impl MembershipService {
             shared_state: SiteStateHandle::default(),
             is_drained: false,
             is_in_service: false,
-            pending_notices: None,
             neighbors: BTreeMap::new(),
             censuses: BTreeMap::new(),
             collector: None,
@@ -150,7 +155,9 @@ impl MembershipService {
         };
         entries.extend(offline_drained_peers.map(|(peer, _)| (*peer, offline_report)));
         let mut census = Census::new(query, now + time_to_live, parent, summary, entries);
-        census.start(now, iter_connected_peers(&self.neighbors), &mut self.outbox);
+        let peers = (self.neighbors.iter())
+            .filter_map(|(peer, neighbor)| (!neighbor.is_lost(now)).then_some(*peer));
+        census.start(now, peers, &mut self.outbox);
         self.censuses.insert(query.gateway_index, census);
     }
 
@@ -161,10 +168,9 @@ impl MembershipService {
             Body::Request {
                 query,
                 time_to_live_ms,
-                offset,
             } => match self.censuses.get_mut(&query.gateway_index) {
                 Some(census) if census.query == query => {
-                    census.handle_request(peer, offset, &mut self.outbox)
+                    census.handle_request(peer, &mut self.outbox)
                 }
                 Some(census) if census.query.started_at >= query.started_at => {}
                 _ => {
@@ -180,13 +186,13 @@ impl MembershipService {
                 if let Some(census) = self.censuses.get_mut(&query.gateway_index)
                     && census.query == query
                 {
-                    census.handle_page(now, peer, page, &mut self.outbox);
+                    census.handle_page(peer, page, &mut self.outbox);
                 }
             }
         }
     }
 
-    fn handle_link_up(&mut self, now: Instant, peer: NodeId, is_new_session: bool) {
+    fn handle_link_up(&mut self, peer: NodeId, is_new_session: bool) {
         let neighbor = self.neighbors.entry(peer).or_default();
         neighbor.down_since = None;
         if is_new_session {
@@ -194,36 +200,27 @@ impl MembershipService {
             for census in self.censuses.values_mut() {
                 census.handle_peer_restart(peer, &mut self.outbox);
             }
-        }
-        if self.is_drained {
-            self.pending_notices = Some((now, NOTICE_COUNT));
+            if self.is_drained {
+                self.outbox.push_back((peer, Body::Notice));
+            }
         }
     }
 
-    fn queue_notices(&mut self, now: Instant) {
+    fn queue_notices(&mut self) {
         let is_drained = self.shared_state.lock_state().is_drained;
-        if is_drained != self.is_drained {
-            self.is_drained = is_drained;
-            self.pending_notices = Some((now, NOTICE_COUNT));
-        }
-        if let Some((_, count)) = self.pending_notices.take_if(|(due_at, _)| *due_at <= now) {
-            self.pending_notices = (count > 1).then_some((now + NOTICE_INTERVAL, count - 1));
-            self.outbox
-                .extend(iter_connected_peers(&self.neighbors).map(|peer| (peer, Body::Notice)));
+        if std::mem::replace(&mut self.is_drained, is_drained) != is_drained {
+            (self.outbox).extend(self.neighbors.keys().map(|peer| (*peer, Body::Notice)));
         }
     }
 
     fn advance_censuses(&mut self, now: Instant) {
         self.censuses.retain(|_, census| now < census.expires_at);
-        let is_lost = |peer| {
-            (self.neighbors.get(&peer)).is_none_or(|neighbor| {
-                neighbor
-                    .down_since
-                    .is_some_and(|since| now - since >= LINK_DOWN_TIMEOUT)
-            })
-        };
+        let is_lost =
+            |peer: &NodeId| (self.neighbors.get(peer)).is_none_or(|neighbor| neighbor.is_lost(now));
         for census in self.censuses.values_mut() {
-            census.handle_timeout(now, is_lost, &mut self.outbox);
+            for peer in Vec::from_iter(census.pending_peers.iter().copied().filter(is_lost)) {
+                census.stop_waiting_for(peer, &mut self.outbox);
+            }
         }
         if let Some(collector) = &mut self.collector
             && let Some(census) = self.censuses.get_mut(&collector.gateway_index)
@@ -233,12 +230,6 @@ impl MembershipService {
             self.censuses.remove(&collector.gateway_index);
         }
     }
-}
-
-fn iter_connected_peers(neighbors: &BTreeMap<NodeId, Neighbor>) -> impl Iterator<Item = NodeId> {
-    (neighbors.iter())
-        .filter(|(_, neighbor)| neighbor.down_since.is_none())
-        .map(|(peer, _)| *peer)
 }
 
 impl Service for MembershipService {
@@ -251,7 +242,7 @@ impl Service for MembershipService {
             ServiceEvent::LinkUp {
                 peer,
                 is_new_session,
-            } => self.handle_link_up(now, *peer, *is_new_session),
+            } => self.handle_link_up(*peer, *is_new_session),
             ServiceEvent::LinkDown { peer } => {
                 self.neighbors
                     .entry(*peer)
@@ -278,7 +269,7 @@ impl Service for MembershipService {
 
     fn poll_output(&mut self, now: Instant) -> Option<ServiceOutput> {
         if self.outbox.is_empty() {
-            self.queue_notices(now);
+            self.queue_notices();
             self.advance_censuses(now);
         }
         let (peer, body) = self.outbox.pop_front()?;
@@ -287,13 +278,16 @@ impl Service for MembershipService {
             body,
         };
         let payload = postcard::to_stdvec(&message).expect("encoding into a Vec is infallible");
-        Some(ServiceOutput::Send { peer, payload })
+        Some(ServiceOutput::SendReliable { peer, payload })
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
-        let retries = self.censuses.values().filter_map(Census::poll_timeout);
-        retries
-            .chain(self.pending_notices.map(|(due_at, _)| due_at))
+        let pending_peers = self
+            .censuses
+            .values()
+            .flat_map(|census| &census.pending_peers);
+        pending_peers
+            .filter_map(|peer| self.neighbors.get(peer)?.get_loss_time())
             .min()
     }
 }

@@ -1,7 +1,6 @@
-//! Censuses on a simulated mesh with 2% loss and 20 to 30 ms of delay each way.
+//! Censuses on a simulated mesh whose links deliver in order after 30 ms, or once they work again.
 
 use super::*;
-use nexbridge_types::service::MAX_MESSAGE_LENGTH;
 use nexbridge_types::{
     Energy, FleetTime, Instant, NodeId, RoundReport, Service, ServiceEvent, ServiceOutput,
 };
@@ -13,8 +12,8 @@ use std::time::Duration;
 
 const GATEWAY_COUNT: u8 = 3;
 const STEP: Duration = Duration::from_millis(10);
-/// IP and UDP headers, and an allowance for the link's header and tag.
-const DATAGRAM_OVERHEAD: usize = 28 + 32;
+/// IP and UDP headers, and an allowance for the link's header and tag, in a message and its acknowledgement.
+const DATAGRAM_OVERHEAD: usize = 2 * (28 + 40);
 
 struct SimulatedNode {
     service: MembershipService,
@@ -115,6 +114,9 @@ impl Mesh {
         let is_new_session = self.nodes[&id].side.is_none();
         if is_new_session {
             self.nodes.get_mut(&id).unwrap().service = self.create_service(id);
+            for messages in &mut self.in_flight {
+                messages.retain(|(sender, receiver, _)| *sender != id && *receiver != id);
+            }
         }
         self.nodes.get_mut(&id).unwrap().side = side;
         for neighbor in self.nodes[&id].peers.clone() {
@@ -170,22 +172,25 @@ impl Mesh {
                 self.deliver_rounds();
             }
             self.in_flight.push_back(Vec::new());
+            let mut delayed = Vec::new();
             for (peer, id, payload) in self.in_flight.pop_front().unwrap() {
-                if self.is_link_working(peer, id) && !self.rng.random_bool(0.02) {
+                if self.is_link_working(peer, id) {
                     self.deliver_event(id, ServiceEvent::Message { peer, payload });
+                } else {
+                    delayed.push((peer, id, payload));
                 }
             }
+            self.in_flight[0].splice(..0, delayed);
             for (id, node) in self
                 .nodes
                 .iter_mut()
                 .filter(|(_, node)| node.side.is_some())
             {
-                while let Some(ServiceOutput::Send { peer, payload }) =
+                while let Some(ServiceOutput::SendReliable { peer, payload }) =
                     node.service.poll_output(self.now)
                 {
-                    assert!(payload.len() <= MAX_MESSAGE_LENGTH);
                     node.sent_byte_count += payload.len() + DATAGRAM_OVERHEAD;
-                    self.in_flight[self.rng.random_range(1..=2)].push((*id, peer, payload));
+                    self.in_flight[2].push((*id, peer, payload));
                 }
                 assert!(
                     node.service

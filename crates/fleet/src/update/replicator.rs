@@ -1,20 +1,17 @@
 //! Replicates the log of updates between neighbors. No I/O: storage is requested through `Job`s.
 //!
-//! A node announces its revision to each neighbor that is not known to have it, until the neighbor
-//! acknowledges it. The neighbor downloads one revision at a time, in chunks. Nodes with equal
-//! revisions send nothing, and a fleet at its first revision has never sent anything.
+//! A node announces each new revision to its neighbors, and downloads one missing revision at a time
+//! from one of them. A fleet at its first revision has never sent anything.
 
 use super::delta::MAX_UPDATE_LENGTH;
-use super::message::{CHUNK_LENGTH, Message, encode_message};
+use super::message::{Message, encode_message};
 use crate::build::FIRST_REVISION;
 use nexbridge_types::{Instant, NodeId, NodeManifest, PublicKeys, ServiceOutput};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-const RETRY_INTERVAL: Duration = Duration::from_millis(400);
-/// The interval between announcements doubles up to this many times, to 25.6 s.
-const MAX_BACKOFF_EXPONENT: u32 = 6;
-const MAX_REQUEST_COUNT: u32 = 5;
+/// After this long without the requested update, another peer is asked.
+const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(3);
 /// Time before a peer is used again after it has timed out or sent an invalid update.
 const SOURCE_PENALTY: Duration = Duration::from_secs(3);
 /// Longest time that a link outlives its removal. It may be the peer's only path to the update.
@@ -44,13 +41,11 @@ pub(super) enum JobResult {
 #[derive(Default)]
 struct Peer {
     is_up: bool,
-    /// A lower bound of the peer's revision.
+    /// The revision that the peer has announced in this session.
     revision: u64,
-    announce_at: Instant,
-    announce_count: u32,
-    owes_acknowledgement: bool,
-    /// The revision and chunk index that the peer waits for.
-    request: Option<(u64, u8)>,
+    /// The revision that it has been told in this session.
+    announced_revision: u64,
+    requested_revision: Option<u64>,
     usable_at: Instant,
 }
 
@@ -58,9 +53,7 @@ enum Download {
     Idle,
     Fetching {
         source: NodeId,
-        content: Vec<u8>,
-        request_at: Instant,
-        request_count: u32,
+        deadline: Instant,
     },
     /// `content` is `None` once it has been passed to a job.
     Storing {
@@ -105,12 +98,14 @@ impl Replicator {
 
     pub fn handle_link_change(&mut self, id: NodeId, is_up: bool, is_new_session: bool) {
         if let Some(peer) = self.peers.get_mut(&id) {
-            peer.is_up = is_up;
-            peer.restart_announcements();
             if is_new_session {
                 // The peer may have lost its disk.
-                peer.revision = 0;
+                *peer = Peer {
+                    usable_at: peer.usable_at,
+                    ..Peer::default()
+                };
             }
+            peer.is_up = is_up;
         }
     }
 
@@ -120,41 +115,25 @@ impl Replicator {
             return;
         };
         match message {
-            Message::Announce { revision } => {
-                peer.revision = peer.revision.max(revision);
-                peer.owes_acknowledgement = revision <= self.revision;
-            }
-            Message::Acknowledge { revision } => peer.revision = peer.revision.max(revision),
-            Message::Request { revision, index } => {
+            Message::Announce { revision } => peer.revision = revision,
+            Message::Request { revision } => {
                 if (FIRST_REVISION + 1..=self.revision).contains(&revision) {
-                    peer.request = Some((revision, index));
+                    peer.requested_revision = Some(revision);
                 }
             }
-            Message::Chunk {
-                revision,
-                index,
-                data,
-            } => {
-                if let Download::Fetching {
-                    source,
-                    content,
-                    request_at,
-                    request_count,
-                } = &mut self.download
-                    && (*source, revision) == (id, self.revision + 1)
-                    && usize::from(index) * CHUNK_LENGTH == content.len()
-                {
-                    content.extend_from_slice(data);
-                    (*request_at, *request_count) = (now, 0);
-                    if content.len() > MAX_UPDATE_LENGTH {
-                        self.abandon_download(now, id);
-                    } else if data.len() != CHUNK_LENGTH {
-                        let content = Some(std::mem::take(content));
-                        self.download = Download::Storing {
-                            source: id,
-                            content,
-                        };
-                    }
+            Message::Update { revision, content } => {
+                let is_source =
+                    matches!(self.download, Download::Fetching { source, .. } if source == id);
+                if !is_source || revision != self.revision + 1 {
+                    return;
+                }
+                if content.len() > MAX_UPDATE_LENGTH {
+                    self.abandon_download(now, id);
+                } else {
+                    self.download = Download::Storing {
+                        source: id,
+                        content: Some(content.to_vec()),
+                    };
                 }
             }
         }
@@ -165,10 +144,6 @@ impl Replicator {
         self.revision = revision;
         if matches!(self.download, Download::Fetching { .. }) {
             self.download = Download::Idle;
-        }
-        for peer in self.peers.values_mut() {
-            peer.restart_announcements();
-            peer.owes_acknowledgement = peer.is_up && peer.revision == revision;
         }
         if manifest.parameters.revision > self.applied.parameters.revision {
             let deadline = self
@@ -212,7 +187,8 @@ impl Replicator {
                 _,
             ) => {
                 for peer in self.peers.values_mut() {
-                    peer.request.take_if(|request| request.0 == revision);
+                    peer.requested_revision
+                        .take_if(|requested| *requested == revision);
                 }
             }
         }
@@ -221,7 +197,6 @@ impl Replicator {
     fn abandon_download(&mut self, now: Instant, source: NodeId) {
         self.download = Download::Idle;
         if let Some(peer) = self.peers.get_mut(&source) {
-            peer.revision = 0;
             peer.usable_at = now + SOURCE_PENALTY;
         }
     }
@@ -236,7 +211,10 @@ impl Replicator {
                 content: content.take()?,
             },
             _ => Job::Load {
-                revision: self.peers.values().find_map(|peer| peer.request)?.0,
+                revision: self
+                    .peers
+                    .values()
+                    .find_map(|peer| peer.requested_revision)?,
             },
         };
         self.is_job_running = true;
@@ -244,30 +222,18 @@ impl Replicator {
     }
 
     pub fn poll_output(&mut self, now: Instant) -> Option<ServiceOutput> {
-        (self.poll_chunk())
+        (self.poll_update())
             .or_else(|| self.poll_request(now))
-            .or_else(|| self.poll_announcement(now))
+            .or_else(|| self.poll_announcement())
             .or_else(|| self.poll_application(now))
     }
 
-    fn poll_chunk(&mut self) -> Option<ServiceOutput> {
-        let (loaded_revision, content) = self.loaded.as_ref()?;
+    fn poll_update(&mut self) -> Option<ServiceOutput> {
+        let (revision, ref content) = *self.loaded.as_ref()?;
         let output = self.peers.iter_mut().find_map(|(&id, peer)| {
-            let (revision, index) = peer
-                .request
-                .take_if(|request| request.0 == *loaded_revision)?;
-            let data = content
-                .chunks(CHUNK_LENGTH)
-                .nth(index.into())
-                .unwrap_or_default();
-            Some(encode_message(
-                id,
-                &Message::Chunk {
-                    revision,
-                    index,
-                    data,
-                },
-            ))
+            peer.requested_revision
+                .take_if(|requested| *requested == revision)?;
+            Some(encode_message(id, &Message::Update { revision, content }))
         });
         if output.is_none() {
             self.loaded = None;
@@ -286,62 +252,29 @@ impl Replicator {
     }
 
     fn poll_request(&mut self, now: Instant) -> Option<ServiceOutput> {
-        if let Download::Fetching {
-            source,
-            request_at,
-            request_count: MAX_REQUEST_COUNT,
-            ..
-        } = self.download
-            && request_at <= now
-        {
-            self.abandon_download(now, source);
-        }
-        if matches!(self.download, Download::Idle) {
-            let (source, _) = self.select_source().filter(|source| source.1 <= now)?;
-            self.download = Download::Fetching {
-                source,
-                content: Vec::new(),
-                request_at: now,
-                request_count: 0,
-            };
-        }
-        match &mut self.download {
-            Download::Fetching {
-                source,
-                content,
-                request_at,
-                request_count,
-            } if *request_at <= now => {
-                *request_at = now + RETRY_INTERVAL;
-                *request_count += 1;
-                let index = (content.len() / CHUNK_LENGTH) as u8;
-                Some(encode_message(
-                    *source,
-                    &Message::Request {
-                        revision: self.revision + 1,
-                        index,
-                    },
-                ))
+        match self.download {
+            Download::Idle => {}
+            Download::Fetching { source, deadline } if deadline <= now => {
+                self.abandon_download(now, source)
             }
-            _ => None,
+            Download::Fetching { .. } | Download::Storing { .. } => return None,
         }
+        let (source, _) = self.select_source().filter(|source| source.1 <= now)?;
+        self.download = Download::Fetching {
+            source,
+            deadline: now + DOWNLOAD_TIMEOUT,
+        };
+        let revision = self.revision + 1;
+        Some(encode_message(source, &Message::Request { revision }))
     }
 
-    fn poll_announcement(&mut self, now: Instant) -> Option<ServiceOutput> {
+    fn poll_announcement(&mut self) -> Option<ServiceOutput> {
         let revision = self.revision;
-        self.peers.iter_mut().find_map(|(&id, peer)| {
-            let message = if peer.is_behind(revision) && peer.announce_at <= now {
-                peer.announce_at = now + RETRY_INTERVAL * (1 << peer.announce_count);
-                peer.announce_count = MAX_BACKOFF_EXPONENT.min(peer.announce_count + 1);
-                Message::Announce { revision }
-            } else if peer.owes_acknowledgement {
-                Message::Acknowledge { revision }
-            } else {
-                return None;
-            };
-            peer.owes_acknowledgement = false;
-            Some(encode_message(id, &message))
-        })
+        let (&id, peer) = (self.peers.iter_mut()).find(|(_, peer)| {
+            peer.is_up && peer.announced_revision.max(FIRST_REVISION) < revision
+        })?;
+        peer.announced_revision = revision;
+        Some(encode_message(id, &Message::Announce { revision }))
     }
 
     fn poll_application(&mut self, now: Instant) -> Option<ServiceOutput> {
@@ -364,27 +297,14 @@ impl Replicator {
     pub fn poll_timeout(&self) -> Option<Instant> {
         let download_timeout = match self.download {
             Download::Idle => self.select_source().map(|source| source.1),
-            Download::Fetching { request_at, .. } => Some(request_at),
+            Download::Fetching { deadline, .. } => Some(deadline),
             Download::Storing { .. } => None,
         };
-        (self
-            .peers
-            .values()
-            .filter(|peer| peer.is_behind(self.revision)))
-        .map(|peer| peer.announce_at)
-        .chain(download_timeout)
-        .chain(self.pending.as_ref().map(|pending| pending.1))
-        .min()
-    }
-}
-
-impl Peer {
-    fn is_behind(&self, own_revision: u64) -> bool {
-        self.is_up && self.revision.max(FIRST_REVISION) < own_revision
-    }
-
-    fn restart_announcements(&mut self) {
-        (self.announce_at, self.announce_count) = (Instant::default(), 0);
+        let application_timeout = self.pending.as_ref().map(|pending| pending.1);
+        download_timeout
+            .into_iter()
+            .chain(application_timeout)
+            .min()
     }
 }
 

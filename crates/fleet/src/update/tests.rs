@@ -1,4 +1,4 @@
-//! Replication on virtual time, with real stores and a lossy, reordering network.
+//! Replication on virtual time, with real stores and links that deliver in order after a random delay.
 
 use super::ManifestStore;
 use super::replicator::Replicator;
@@ -7,7 +7,6 @@ use crate::authority::Authority;
 use crate::change::Change;
 use crate::test_fleet::{assert_error, build_specification, create_authority, generate_member};
 use crate::{FleetDirectory, read_manifest, read_node_manifest};
-use nexbridge_types::service::MAX_MESSAGE_LENGTH;
 use nexbridge_types::{Instant, NodeId, NodeManifest, ServiceOutput};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -114,7 +113,7 @@ impl TestMesh {
         self.links = links;
     }
 
-    /// Loses 20% of the messages. Polls a node only when the `Service` contract requires it.
+    /// Polls a node only when the `Service` contract requires it.
     fn run_for(&mut self, duration_s: u64) {
         for step in 0..duration_s * 20 {
             self.now += Duration::from_millis(50);
@@ -146,12 +145,14 @@ impl TestMesh {
                     continue;
                 }
                 for (peer, payload) in node.drain_messages(now) {
-                    assert!(payload.len() <= MAX_MESSAGE_LENGTH);
                     self.sent_count += 1;
-                    if self.rng.random_bool(0.8) {
-                        let delay = Duration::from_millis(self.rng.random_range(0..200));
-                        self.in_flight.push((now + delay, id, peer, payload));
-                    }
+                    let delay = Duration::from_millis(self.rng.random_range(0..1000));
+                    let earlier = (self.in_flight.iter())
+                        .filter(|message| (message.1, message.2) == (id, peer));
+                    let arrival = earlier
+                        .map(|message| message.0)
+                        .fold(now + delay, Instant::max);
+                    self.in_flight.push((arrival, id, peer, payload));
                 }
             }
         }
@@ -190,9 +191,7 @@ impl TestNode {
             }
             while let Some(output) = self.replicator.poll_output(now) {
                 match output {
-                    ServiceOutput::Send { peer, payload }
-                    | ServiceOutput::SendReliable { peer, payload }
-                    | ServiceOutput::Piggyback { peer, payload } => messages.push((peer, payload)),
+                    ServiceOutput::SendReliable { peer, payload } => messages.push((peer, payload)),
                     ServiceOutput::ApplyManifest(manifest) => self.applied = *manifest,
                     other => panic!("the replicator has no output {other:?}"),
                 }
@@ -221,7 +220,6 @@ fn updates_reach_running_offline_wiped_and_new_sites_and_then_traffic_stops() {
         assert_eq!(mesh.sent_count, 0);
 
         mesh.nodes.remove(&NodeId(5));
-        // Enough operator keys to make the later updates longer than one chunk.
         let operator_keys =
             (0..8).map(|_| Change::AddOperator(generate_member(NodeId(0)).keys.signing));
         let changes = [
