@@ -14,7 +14,8 @@ pub const DEFAULT_GATEWAY_COUNT: u8 = 3;
 pub const FIRST_REVISION: u64 = 1;
 /// A gateway links to one site in 8, within these bounds.
 const MIN_ENTRY_SITE_COUNT: usize = 4;
-const MAX_ENTRY_SITE_COUNT: usize = 16;
+/// With 15 other gateways, this leaves a gateway within the 64 links that a node may have.
+const MAX_ENTRY_SITE_COUNT: usize = 48;
 
 /// The freely chosen fields of `FleetParameters`, where they are described.
 #[derive(Clone, Copy, Debug)]
@@ -133,7 +134,12 @@ fn select_entry_sites(
     gateway_link_counts: &mut [u8],
 ) -> Vec<usize> {
     let site_count = graph.ids.len();
-    let target_count = (site_count / 8).clamp(MIN_ENTRY_SITE_COUNT, MAX_ENTRY_SITE_COUNT);
+    // A small fleet needs entry sites to survive faults, and a large one to save hops: see
+    // journal/setpoint-flood.md.
+    let target_count = (site_count / 8)
+        .min(16)
+        .max(site_count / 80)
+        .clamp(MIN_ENTRY_SITE_COUNT, MAX_ENTRY_SITE_COUNT);
     let mut distances = vec![UNREACHABLE; site_count];
     for &vertex in existing {
         graph.add_source(&mut distances, vertex);
