@@ -24,11 +24,8 @@ pub use driver::{
 pub use error::DeviceError;
 pub use interface::{Battery, BatteryEvent};
 pub use measurement::{Identity, Measurement, Ratings};
+pub use nexbridge_types::battery::REVERT_TIMEOUT;
 pub use point::Point;
-
-use std::time::Duration;
 
 /// Modbus allows unit ids from 1 to 247.
 pub const UNITS_PER_PORT: usize = 247;
-/// Time after the last setpoint write at which the inverter returns to 0 W by itself.
-pub const REVERT_TIMEOUT: Duration = Duration::from_secs(2);

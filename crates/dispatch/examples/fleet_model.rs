@@ -36,9 +36,6 @@ struct Options {
     switch_deviation_s: f64,
     #[arg(long, default_value_t = MeshTiming::default().straggler_probability)]
     straggler_probability: f64,
-    /// Switch to each result at once.
-    #[arg(long)]
-    no_blending: bool,
     #[arg(long, default_value_t = 1)]
     seeds: u64,
 }
@@ -71,7 +68,6 @@ fn main() -> anyhow::Result<()> {
         delay_epoch_count: options.delay_epochs,
         switch_deviation_s: options.switch_deviation_s,
         straggler_probability: options.straggler_probability,
-        is_blending: !options.no_blending,
     };
     println!(
         "seed central_s allowed_s entry_s balance_s throughput_ratio peak_error late_setpoints setpoints p99_response_s max_response_s violations"

@@ -7,7 +7,6 @@
 //! A [`Controller`] builds one site's offers. `docs/dispatch.md` describes the control law.
 
 mod balance;
-mod blend;
 mod charge_filter;
 pub mod commission;
 mod controller;
@@ -17,14 +16,17 @@ mod knots;
 mod limits;
 mod meter;
 mod offer;
+mod schedule;
 mod slew;
+mod timing;
 mod tracker;
 
-pub use blend::EpochOutcome;
-pub use controller::{Controller, StatusNoise};
+pub use controller::{Controller, OfferRequest, StatusNoise};
 pub use device::Device;
 pub use limits::{OwnerLimits, OwnerLimitsError};
 pub use offer::{FleetTotals, LANE_COUNT, LaneUnit, Offer, SITE_COUNT_LANE, UNBALANCED_COUNT_LANE};
+pub use schedule::Lease;
+pub use timing::LeaseTiming;
 
 /// A power of 1 W per Wh of capacity moves the charge level by one point in this time.
 const SECONDS_PER_POINT_AT_1C: f64 = 36.0;

@@ -31,8 +31,8 @@ pub(crate) const TIME_UNIT_S: f64 = 4.0;
 /// The value of a demand of one tolerance floor in `SLEW_DEMAND_LANE`.
 pub(crate) const SLEW_DEMAND_SCALE: f64 = 16_384.0;
 
-/// The value in `SLEW_DEMAND_LANE` of a site that has not yet seen a setpoint.
-pub(crate) const IDLE_SLEW_DEMAND: i32 = -1;
+/// Sites that have yet to apply a new manifest may exceed its totals by this factor.
+const REVISION_MARGIN: f64 = 1.25;
 
 /// Power in W at each knot, non-decreasing.
 pub(crate) type Curve = [f64; KNOT_COUNT];
@@ -111,6 +111,11 @@ impl Offer {
         Power(unit.decode(self.lanes[METERED_POWER_LANE]))
     }
 
+    /// False for [`Self::EMPTY`].
+    pub fn is_counted(&self) -> bool {
+        self.lanes[SITE_COUNT_LANE] > 0
+    }
+
     pub fn is_in_service(&self) -> bool {
         self.lanes[IN_SERVICE_CAPACITY_LANE] > 0
     }
@@ -124,6 +129,32 @@ pub struct FleetTotals {
 }
 
 impl FleetTotals {
+    /// Whether honest sites with the ratings of `parameters` can have made offers that sum to these totals.
+    pub fn is_plausible(&self, parameters: &FleetParameters) -> bool {
+        let decode_lane = |lane: usize| self.unit.decode(self.lanes[lane]) as f64;
+        // Each site rounds its capacity by up to one unit.
+        let rounding = self.unit.decode(self.lanes[SITE_COUNT_LANE]) as f64;
+        let max_power = REVISION_MARGIN * parameters.total_rating.0 as f64;
+        let max_capacity = REVISION_MARGIN * parameters.total_capacity.0 as f64 + rounding;
+        let max_site_count = (REVISION_MARGIN * f64::from(parameters.site_count)).ceil();
+        let curve = self.get_curve();
+        curve.is_sorted()
+            && curve.iter().all(|power| power.abs() <= max_power)
+            && (0.0..=max_capacity).contains(&decode_lane(IN_SERVICE_CAPACITY_LANE))
+            && decode_lane(STORED_ENERGY_LANE).abs() <= max_capacity
+            && (0.0..=max_site_count).contains(&f64::from(self.lanes[SITE_COUNT_LANE]))
+    }
+
+    /// Equal for the totals of the same sites, and almost never otherwise unless their capacities are equal.
+    pub fn get_membership_digest(&self) -> [i32; 3] {
+        [
+            SITE_COUNT_LANE,
+            REACHABLE_CAPACITY_LANE,
+            REACHABLE_REMAINDER_LANE,
+        ]
+        .map(|lane| self.lanes[lane])
+    }
+
     /// Returns the power of the site that made `offer`, for a fleet power of `target`.
     pub fn compute_site_power(&self, offer: &Offer, target: Power) -> Power {
         let curve = self.unit.decode_curve(&offer.lanes);
@@ -134,12 +165,6 @@ impl FleetTotals {
     pub(crate) fn clamp_power(&self, target: Power) -> Power {
         let get_knot = |knot: usize| Power(self.unit.decode(self.lanes[knot]));
         target.max(get_knot(0)).min(get_knot(KNOT_COUNT - 1))
-    }
-
-    /// Returns the share of the fleet's power range that `offer` contributes.
-    pub(crate) fn compute_range_share(&self, offer: &Offer) -> f64 {
-        let get_width = |lanes: &[i32]| f64::from(lanes[KNOT_COUNT - 1]) - f64::from(lanes[0]);
-        get_width(&offer.lanes) / get_width(&self.lanes).max(1.0)
     }
 
     /// Returns the fields of a report that derive from the totals, for a fleet power of `target`.
@@ -211,11 +236,6 @@ impl FleetTotals {
     /// Returns the root of the summed squares of the sites' slew demands, in tolerance floors.
     pub(crate) fn get_slew_demand(&self) -> f64 {
         (f64::from(self.lanes[SLEW_DEMAND_LANE].max(0)) / SLEW_DEMAND_SCALE).sqrt()
-    }
-
-    /// Whether the offers predate the first setpoint. In a mixed epoch, the sites still agree on it.
-    pub(crate) fn is_idle(&self) -> bool {
-        self.lanes[SLEW_DEMAND_LANE] < 0
     }
 
     /// Returns at least 1 Wh.

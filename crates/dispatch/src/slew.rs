@@ -4,8 +4,8 @@
 //! but during the switch the fleet's power is off by a random sum of them, whose deviation is
 //! proportional to the root of their summed squares. The sites share a budget for that root.
 
-use crate::blend::MIN_RAMP_DEMAND;
 use crate::offer::{ClearingPoint, Curve, FleetTotals, KNOT_COUNT};
+use crate::timing::LeaseTiming;
 use nexbridge_types::Power;
 
 /// The tolerance of the fleet's power, as a share of that power and of the fleet's rating.
@@ -18,9 +18,17 @@ const SHARED_BUDGET: f64 = 0.48;
 /// The largest change of one site per epoch, in tolerances. A late site causes that error by itself.
 const MAX_SITE_CHANGE: f64 = 0.4;
 /// The same for a site that exceeds its share of the budget to meet the balance deadline.
-const MAX_FORCED_CHANGE: f64 = 0.8;
+const MAX_FORCED_CHANGE: f64 = 0.6;
 /// A site uses a demand only once it has announced it in this many offers, so that the totals count it.
 const ANNOUNCEMENT_COUNT: usize = 4;
+/// The budgets presume one step per epoch, and the disagreement about its instant in a mesh of this size
+/// and latency. Fewer hops reduce that disagreement, and slower ones increase it.
+const NOMINAL_SITE_COUNT: f64 = 200.0;
+const NOMINAL_LATENCY_S: f64 = 1.0;
+const SIZE_GAIN_EXPONENT: f64 = 0.4;
+const MAX_SIZE_GAIN: f64 = 4.0;
+/// The root of the summed squares of the changes that the sites have yet to write, in tolerances.
+const DEFERRED_WRITE_BUDGET: f64 = 0.02;
 
 /// The part of the slew budget that the totals and the fleet's target power determine.
 pub(crate) struct SlewBudget {
@@ -36,8 +44,7 @@ pub(crate) struct SlewBudget {
 }
 
 impl SlewBudget {
-    /// `gain` scales the shared budget for the way in which the sites switch.
-    pub(crate) fn new(totals: &FleetTotals, target: Power, gain: f64) -> Self {
+    pub(crate) fn new(totals: &FleetTotals, target: Power, timing: LeaseTiming) -> Self {
         let fleet_curve = totals.get_curve();
         let clearing_point = totals.find_clearing_point(target);
         // An empty fleet offers no discharge power, so its charge power stands in for the rating.
@@ -52,8 +59,13 @@ impl SlewBudget {
             tolerance_floor,
             site_count: f64::from(totals.get_site_count().max(1)),
             fleet_demand: totals.get_slew_demand(),
-            gain,
+            gain: compute_gain(timing, totals.get_site_count().max(1)),
         }
+    }
+
+    /// Returns the change in W that a site may defer until its next renewal.
+    pub(crate) fn compute_write_deadband(&self) -> f64 {
+        DEFERRED_WRITE_BUDGET * self.tolerance_floor / self.site_count.sqrt()
     }
 
     /// Returns the magnitude of the mean level's speed, in points per second.
@@ -102,17 +114,24 @@ impl SlewBudget {
     }
 }
 
+/// Returns the factor by which the steps of a ramp and the precision of their instants scale the budgets.
+fn compute_gain(timing: LeaseTiming, site_count: u32) -> f64 {
+    let step_count = (timing.period).div_duration_f64(timing.get_step_interval(site_count));
+    let size_gain = (NOMINAL_SITE_COUNT / f64::from(site_count))
+        .powf(SIZE_GAIN_EXPONENT)
+        .clamp(1.0, MAX_SIZE_GAIN);
+    step_count * size_gain / (timing.latency.as_secs_f64() / NOMINAL_LATENCY_S).max(1.0)
+}
+
 #[derive(Default)]
 pub(crate) struct SlewLimiter {
     /// The demands of the latest offers in tolerance floors, newest first.
     demands: [f64; ANNOUNCEMENT_COUNT],
-    /// The least demand to announce, so that the totals show that the latest change needs a ramp.
-    min_announced_demand: f64,
 }
 
 impl SlewLimiter {
     pub(crate) fn get_demand(&self) -> f64 {
-        self.demands[0].max(self.min_announced_demand)
+        self.demands[0]
     }
 
     /// Moves `curve` toward `desired` by one epoch's allowance. The site's claim on the shared budget
@@ -143,14 +162,6 @@ impl SlewLimiter {
         let fixed = FIXED_BUDGET / budget.site_count.sqrt();
         let allowance =
             (shared.min(MAX_SITE_CHANGE) * budget.gain).max(fixed * budget.gain.min(1.0));
-        let min_change = budget.clearing_point.interpolate(&min_changes);
-        let change = lag.min(min_change.max(allowance * budget.tolerance));
-        let needs_ramp = change / budget.tolerance_floor > 2.0 * MIN_RAMP_DEMAND;
-        self.min_announced_demand = if needs_ramp {
-            1.5 * MIN_RAMP_DEMAND
-        } else {
-            0.0
-        };
         for knot in 0..KNOT_COUNT {
             let max_change = min_changes[knot].max(allowance * budget.get_knot_tolerance(knot));
             curve[knot] += (desired[knot] - curve[knot]).clamp(-max_change, max_change);

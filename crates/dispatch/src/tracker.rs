@@ -8,6 +8,7 @@ use crate::balance::{BalanceInput, INNER_BAND_PERCENT};
 use crate::offer::{CENTER_KNOT, Curve, KNOT_COUNT};
 use crate::slew::{SlewBudget, SlewLimiter};
 use nexbridge_types::Instant;
+use std::cmp::Ordering;
 use std::time::Duration;
 
 /// A curve that lags for this long within the band is ramped to the desired one within
@@ -18,10 +19,9 @@ const LAG_RAMP_TIME_S: f64 = 40.0;
 /// in any case.
 const DRAIN_RAMP_TIME: Duration = Duration::from_secs(6);
 const MAX_DRAIN_RAMP_TIME: Duration = Duration::from_secs(48);
-/// In fleets up to this size, a returning site reaches its desired curve within this many offers. The
-/// fleet is still within its recovery time then, which a ramp under the slew limit would outlast.
-const MAX_SMALL_FLEET_SITE_COUNT: u32 = 50;
-const JOIN_OFFER_COUNT: f64 = 4.0;
+/// A curve that starts from zero reaches the desired one in this time if the tolerance allows.
+/// The slew limit alone would miss the balance deadline.
+const START_RAMP_TIME_S: f64 = 6.0;
 /// The least claim on the slew budget, as a share of the rating per second.
 const MIN_NEEDED_RATE: f64 = 0.008;
 
@@ -41,8 +41,8 @@ pub(crate) struct CurveTracker {
     limiter: SlewLimiter,
     /// False until the first offer since a restart or a battery outage.
     has_started: bool,
-    /// The site count of the totals at the previous offer.
-    site_count: u32,
+    /// Whether the curve has advanced since it was last at zero.
+    has_advanced: bool,
     /// Since when the curve has lagged while the site was within the band.
     lagging_since: Option<Instant>,
     /// The rate of the forced ramp in W/s, or zero.
@@ -61,15 +61,17 @@ impl CurveTracker {
         self.has_started
     }
 
-    /// Sets `curve` to `desired` while no slew limit applies.
-    pub(crate) fn skip_ramp(&mut self, curve: &mut Curve, desired: Curve) {
-        (*curve, self.has_started) = (desired, true);
-    }
-
-    /// Sets `curve` to zero and ends any forced ramp. The next change is within the slew limit.
-    pub(crate) fn stop_curve(&mut self, curve: &mut Curve) {
-        *self = Self::default();
-        self.skip_ramp(curve, [0.0; KNOT_COUNT]);
+    /// Sets `curve` to the part of `desired` that has the sign of the command, and ends any forced ramp.
+    pub(crate) fn restart_curve(&mut self, curve: &mut Curve, desired: Curve) {
+        *self = Self {
+            has_started: true,
+            ..Self::default()
+        };
+        *curve = std::array::from_fn(|knot| match knot.cmp(&CENTER_KNOT) {
+            Ordering::Less => desired[knot].min(0.0),
+            Ordering::Equal => 0.0,
+            Ordering::Greater => desired[knot].max(0.0),
+        });
     }
 
     pub(crate) fn advance_curve(
@@ -99,21 +101,9 @@ impl CurveTracker {
                 budget,
             );
         }
-        // The curve from a smaller component can move a site out of the band around the new mean.
-        let has_merged =
-            std::mem::replace(&mut self.site_count, input.site_count) < input.site_count;
-        let is_leaving_band = power * input.distance < 0.0
-            && input.distance.abs() > input.compute_max_stop_distance();
-        let is_joining =
-            !std::mem::replace(&mut self.has_started, true) || has_merged && is_leaving_band;
-        if is_joining && input.site_count <= MAX_SMALL_FLEET_SITE_COUNT {
-            let change = (desired_power - power).abs() / JOIN_OFFER_COUNT;
-            // A ramp that would break the tolerance anyway gives way to a step, which ends sooner.
-            self.forced_rate = if change <= budget.compute_max_forced_change() {
-                change / period_s
-            } else {
-                2.0 * goal.rating / period_s
-            };
+        if !std::mem::replace(&mut self.has_advanced, true) {
+            self.forced_rate = ((desired_power - power).abs() / START_RAMP_TIME_S)
+                .min(budget.compute_max_forced_change() / period_s);
         }
         let needed_rate = input
             .compute_needed_rate(power)
@@ -170,13 +160,10 @@ impl CurveTracker {
     }
 }
 
-/// Returns the rate in W/s that keeps a site of a small fleet in time at the clearing point.
+/// Returns the rate in W/s that keeps a site in time at the clearing point.
 /// That is far from the center knot when the sites above and below the mean differ in power.
 fn compute_cleared_rate(curve: &Curve, goal: &Goal, budget: &SlewBudget) -> f64 {
     let input = goal.input;
-    if input.site_count > MAX_SMALL_FLEET_SITE_COUNT {
-        return 0.0;
-    }
     let [power, desired_power] =
         [curve, &goal.curve].map(|curve| budget.compute_relative_power(curve, input.capacity));
     (input.compute_stopping_rate(power, desired_power, input.compute_safe_distance()))
@@ -188,6 +175,7 @@ mod tests {
     use super::*;
     use crate::limits::PowerRange;
     use crate::offer::*;
+    use crate::timing::LeaseTiming;
     use nexbridge_types::Power;
 
     const RATING_W: f64 = 2e6;
@@ -198,12 +186,12 @@ mod tests {
         lanes[..KNOT_COUNT].copy_from_slice(&[-6, -6, -6, -5, -1, 4, 6].map(|mw| mw * 1_000_000));
         (lanes[SITE_COUNT_LANE], lanes[IN_SERVICE_CAPACITY_LANE]) = (3, 6_000_000);
         let unit = LaneUnit { exponent: 0 };
-        SlewBudget::new(&FleetTotals { lanes, unit }, target, 20.0)
+        let timing = LeaseTiming::new(Duration::from_millis(750), Duration::from_secs(3));
+        SlewBudget::new(&FleetTotals { lanes, unit }, target, timing)
     }
 
     /// Returns the change of the center knot in the last of the offers, which have one target each.
-    /// The component had `previous_site_count` sites before them.
-    fn measure_last_change(mut curve: Curve, targets: &[Power], previous_site_count: u32) -> f64 {
+    fn measure_last_change(mut curve: Curve, targets: &[Power]) -> f64 {
         let input = BalanceInput {
             capacity: 2e6,
             mean_capacity: 2e6,
@@ -228,7 +216,7 @@ mod tests {
         };
         let mut tracker = CurveTracker {
             has_started: true,
-            site_count: previous_site_count,
+            has_advanced: true,
             ..CurveTracker::default()
         };
         let changes = targets.iter().map(|target| {
@@ -248,23 +236,12 @@ mod tests {
             (not_cleared, &[Power::ZERO][..]),
             ([0.0; KNOT_COUNT], &[Power(-5_000_000), Power::ZERO]),
         ] {
-            let change = measure_last_change(curve, targets, 3);
+            let change = measure_last_change(curve, targets);
             assert!(
                 (change - max_change).abs() < 1.0,
                 "{change} W, expected {max_change} W"
             );
         }
-        assert!(
-            measure_last_change([-RATING_W; KNOT_COUNT], &[Power::ZERO], 3) > 10.0 * max_change
-        );
-    }
-
-    #[test]
-    fn site_reverses_at_once_if_a_merge_finds_it_moving_out_of_the_band() {
-        let outward = [-RATING_W / 4.0; KNOT_COUNT];
-        for (previous_site_count, expected) in [(2, true), (3, false)] {
-            let change = measure_last_change(outward, &[Power::ZERO], previous_site_count);
-            assert_eq!(outward[CENTER_KNOT] + change > 0.0, expected, "{change} W");
-        }
+        assert!(measure_last_change([-RATING_W; KNOT_COUNT], &[Power::ZERO]) > 10.0 * max_change);
     }
 }

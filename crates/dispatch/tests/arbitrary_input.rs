@@ -1,7 +1,11 @@
 //! Totals come from the network and readings from a device, so either may hold any value.
 
-use nexbridge_dispatch::{Controller, EpochOutcome, FleetTotals, LANE_COUNT, LaneUnit};
-use nexbridge_types::{BatteryReading, Energy, Instant, Nameplate, OffsetCharge, Power};
+use nexbridge_dispatch::{
+    Controller, FleetTotals, LANE_COUNT, LaneUnit, Lease, LeaseTiming, OfferRequest,
+};
+use nexbridge_types::{
+    BatteryReading, Energy, GatewaySet, Instant, Nameplate, OffsetCharge, Power,
+};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use std::time::Duration;
@@ -43,13 +47,14 @@ proptest! {
             for _ in 0..repeat_count {
                 now += period;
                 controller.handle_reading(now, Some(reading));
-                let offer = controller.build_offer(now, totals.unit, Some(&totals), Power(target));
-                controller.handle_outcome(now, EpochOutcome { totals, offer, age: period, announced_at: now, epoch_period: period, is_unstable: false });
+                let timing = LeaseTiming::new(period, period * repeat_count.pow(3) as u32);
+                let request = OfferRequest { unit: totals.unit, timing, started_at: now, continuity_until: now, is_permitted: true };
+                let offer = controller.build_offer(now, request, Power(target));
+                controller.handle_lease(now, Lease { announced_at: now, start: now, timing, is_interrupted: repeat_count == 1, totals, offer, gateways: GatewaySet(1), holds_command: true });
                 totals.build_report(Power(target));
-                controller.get_next_write_time(now);
-                let assigned = controller.compute_assignment(now, Power(target));
-                let written = controller.handle_assignment(now, assigned);
+                let written = controller.poll_write(now, Power(target)).expect("a renewal is due");
                 prop_assert!((-max_charge..=max_discharge).contains(&written));
+                prop_assert!(controller.get_next_write_time() > now);
             }
         }
     }

@@ -1,62 +1,43 @@
-//! Turns the newest setpoint and the newest result into the power of this node's battery.
+//! Turns the newest setpoint and the leases into the power of this node's battery.
 
 use crate::flood::Flood;
-use crate::wire::announcement::{EpochId, EpochResult};
-use nexbridge_dispatch::{Controller, EpochOutcome, LaneUnit, Offer};
+use crate::wire::announcement::EpochId;
+use nexbridge_dispatch::{Controller, Lease, LeaseTiming, Offer, OfferRequest};
 use nexbridge_types::service::SustainedPeriod;
 use nexbridge_types::{
-    BatteryReading, FleetParameters, FleetTime, GatewaySet, Instant, NodeId, Power, RoundReport,
-    ServiceEvent, StopState,
+    BatteryReading, FleetParameters, GatewaySet, Instant, Power, RoundReport, ServiceEvent,
+    StopState,
 };
-use std::time::Duration;
 
-/// A result is used for this long plus twice the age at which it arrived, which scales with the mesh.
-const BASE_RESULT_LIFETIME: Duration = Duration::from_secs(6);
-const MAX_RESULT_LIFETIME: Duration = Duration::from_secs(30);
-/// A site that joins another site's epochs uses a gateway's result for at most this time after the next
-/// gateway epoch was due. That is 1 s longer than an island whose epochs finish takes to idle. A mesh
-/// whose results are older than three periods adds the excess.
-const ISLAND_RESULT_TIMEOUT: Duration = Duration::from_millis(2150);
-/// The age that counts toward the lifetime grows by at most this per result, so that one stalled
-/// epoch cannot extend its own authority.
-const MAX_AGE_GROWTH: Duration = Duration::from_millis(500);
-/// Well inside the inverter's revert timer of 2 s.
-const MAX_WRITE_INTERVAL: Duration = Duration::from_millis(1200);
-
-/// A result that counts this node, with the offer that the node made in its epoch.
-pub struct AdoptedResult {
-    pub id: EpochId,
-    pub result: EpochResult,
-    pub offer: Offer,
-    pub started_at: Instant,
-    /// The start of the epoch that carried the result, and the period that it declared.
+/// What rounds need to know about a lease, whether or not it counts this node.
+#[derive(Clone, Copy)]
+pub struct HeldLease {
+    pub result_id: EpochId,
     pub announced_at: Instant,
-    pub period: Duration,
-    pub initiator: NodeId,
-    pub parent: Option<NodeId>,
+    pub timing: LeaseTiming,
+    pub site_count: u32,
+    pub gateways: GatewaySet,
+    /// As of the lease's arrival.
+    pub has_quorum: bool,
 }
 
-/// The result that a site follows, as of its latest offer.
-#[derive(Clone, Copy)]
-pub struct ResultUse {
-    pub id: EpochId,
-    /// Whether a limit keeps the site from delivering its assignment. It is private to the site.
-    pub is_withholding: bool,
+impl HeldLease {
+    pub fn get_end(&self) -> Instant {
+        self.announced_at + self.timing.get_length()
+    }
 }
 
 pub struct Command {
     pub flood: Flood,
     /// `None` at a gateway.
     pub controller: Option<Controller>,
-    adopted: Option<(AdoptedResult, Instant)>,
-    /// The newest result seen, adopted or not.
-    newest_result_id: Option<EpochId>,
-    usual_age: Duration,
-    gateway_epoch_due_at: Instant,
-    write_at: Instant,
-    written_power: Power,
-    /// Set by a battery reading or a result, either of which may change the power or the next write time.
-    is_review_due: bool,
+    /// Keeps the site out of service.
+    pub is_power_held: bool,
+    newest_lease: Option<HeldLease>,
+    /// The result of the newest [`ServiceEvent::Round`], and when leases stop counting this node.
+    reported_result: Option<(EpochId, Instant)>,
+    /// When the power must next be computed, apart from the controller's own times.
+    review_at: Option<Instant>,
     unsent_event: Option<ServiceEvent>,
     /// The target of the newest assignment, and of the newest [`ServiceEvent::Target`].
     followed_target: Power,
@@ -64,187 +45,124 @@ pub struct Command {
 }
 
 impl Command {
-    pub fn new(now: Instant, controller: Option<Controller>) -> Self {
+    pub fn new(controller: Option<Controller>) -> Self {
         Self {
             flood: Flood::default(),
             controller,
-            adopted: None,
-            newest_result_id: None,
-            usual_age: Duration::MAX,
-            gateway_epoch_due_at: now,
-            write_at: now,
-            written_power: Power::ZERO,
-            is_review_due: false,
+            is_power_held: false,
+            newest_lease: None,
+            reported_result: None,
+            review_at: None,
             unsent_event: None,
             followed_target: Power::ZERO,
             announced_target: Power::ZERO,
         }
     }
 
-    /// The result in use.
-    pub fn get_result(&self) -> Option<&EpochResult> {
-        self.get_adopted_result().map(|adopted| &adopted.result)
+    /// The lease may have ended.
+    pub fn get_newest_lease(&self) -> Option<HeldLease> {
+        self.newest_lease
     }
 
-    pub fn get_adopted_result(&self) -> Option<&AdoptedResult> {
-        self.adopted.as_ref().map(|(adopted, _)| adopted)
+    /// Whether a lease counts this node.
+    pub fn is_in_round(&self) -> bool {
+        self.reported_result.is_some()
     }
 
-    /// `None` at a gateway, and at a site without a result.
-    pub fn get_result_use(&self) -> Option<ResultUse> {
-        Some(ResultUse {
-            id: self.get_adopted_result()?.id,
-            is_withholding: !self.controller.as_ref()?.is_delivering(),
-        })
-    }
-
-    pub fn is_new_result(&self, id: EpochId) -> bool {
-        self.newest_result_id
-            .is_none_or(|newest| newest.rank != id.rank || newest.sequence < id.sequence)
-    }
-
-    pub fn adopt_result(
+    /// Takes a lease of the result `result_id`. If that counts this node, `report` has the fields that
+    /// derive from its epoch. Returns whether the result is a new one that counts the node.
+    pub fn handle_lease(
         &mut self,
         now: Instant,
-        adopted: AdoptedResult,
-        fleet_time: Option<FleetTime>,
-        parameters: &FleetParameters,
-    ) {
-        let (age, gateways) = (now - adopted.started_at, adopted.result.gateways);
-        self.usual_age = compute_usual_age(self.usual_age, age);
-        self.unsent_event = Some(ServiceEvent::Round(RoundReport {
-            fleet_time,
-            age,
-            usual_age: self.usual_age,
-            initiator: Some(adopted.initiator),
-            parent: adopted.parent,
-            gateways,
-            holds_command: self.flood.has_quorum(now, gateways, parameters),
-            is_in_service: adopted.offer.is_in_service(),
-            own_metered_power: adopted.offer.get_metered_power(adopted.result.totals.unit),
-            commanded_power: self.flood.get_commanded_power(now),
-            sustained_period: SustainedPeriod::from_epoch_sequence(adopted.id.sequence),
-            ..adopted
-                .result
-                .totals
-                .build_report(self.get_target(now, gateways, parameters))
-        }));
+        result_id: EpochId,
+        lease: Lease,
+        report: Option<RoundReport>,
+    ) -> bool {
+        let held = self.newest_lease.filter(|held| now < held.get_end());
+        let is_newest = held.is_none_or(|held| held.announced_at <= lease.announced_at);
+        // A result that omits the node stops it only if the result's sites have taken over its share.
+        let takes_over = held.is_none_or(|held| {
+            held.result_id.rank == result_id.rank || held.has_quorum && lease.holds_command
+        });
+        if report.is_none() && !(is_newest && takes_over) {
+            return false;
+        }
         if let Some(controller) = &mut self.controller {
-            let outcome = EpochOutcome {
-                totals: adopted.result.totals,
-                offer: adopted.offer,
-                age,
-                announced_at: adopted.announced_at,
-                epoch_period: adopted.period,
-                is_unstable: adopted.result.is_unstable,
-            };
-            if adopted.result.is_interrupted {
-                controller.handle_interruption(now, &outcome.totals);
+            controller.handle_lease(now, lease);
+        }
+        self.request_write(now);
+        if !is_newest {
+            return false;
+        }
+        self.newest_lease = Some(HeldLease {
+            result_id,
+            announced_at: lease.announced_at,
+            timing: lease.timing,
+            site_count: lease.totals.get_site_count(),
+            gateways: lease.gateways,
+            has_quorum: lease.holds_command,
+        });
+        let Some(report) = report else {
+            if let Some((_, expires_at)) = &mut self.reported_result {
+                *expires_at = lease.start.min(*expires_at);
             }
-            controller.handle_outcome(now, outcome);
+            return false;
+        };
+        let previous = self.reported_result.replace((result_id, lease.get_end()));
+        let is_new = previous.is_none_or(|(id, _)| id != result_id);
+        if is_new {
+            let commanded_power = self.flood.get_commanded_power(now);
+            let target = lease.get_target(commanded_power.unwrap_or_default());
+            self.unsent_event = Some(ServiceEvent::Round(RoundReport {
+                fleet_time: report.fleet_time,
+                age: report.age,
+                initiator: report.initiator,
+                parent: report.parent,
+                usual_age: lease.timing.latency + lease.timing.period,
+                gateways: lease.gateways,
+                holds_command: lease.holds_command,
+                is_in_service: lease.offer.is_in_service(),
+                own_metered_power: lease.offer.get_metered_power(lease.totals.unit),
+                commanded_power,
+                sustained_period: SustainedPeriod::from_epoch_sequence(result_id.sequence),
+                ..lease.totals.build_report(target)
+            }));
         }
-        self.newest_result_id = Some(adopted.id);
-        self.adopted = Some((
-            adopted,
-            now + (BASE_RESULT_LIFETIME + self.usual_age * 2).min(MAX_RESULT_LIFETIME),
-        ));
-        self.is_review_due = true;
+        is_new
     }
 
-    /// Handles a result that does not count this node. If it supersedes the adopted one, other sites
-    /// have taken over this site's share. An island's result supersedes nothing outside the island.
-    pub fn handle_foreign_result(
-        &mut self,
-        now: Instant,
-        (id, result): (EpochId, EpochResult),
-        (announced_at, epoch_period): (Instant, Duration),
-        parameters: &FleetParameters,
-    ) {
-        self.newest_result_id = Some(id);
-        let is_same_term = self
-            .adopted
-            .as_ref()
-            .is_some_and(|(adopted, _)| adopted.id.rank == id.rank);
-        if is_same_term || self.flood.has_quorum(now, result.gateways, parameters) {
-            self.drop_result(now);
+    /// Idles the site until its next lease.
+    pub fn discard_leases(&mut self, now: Instant) {
+        self.newest_lease = None;
+        if let Some(controller) = &mut self.controller {
+            controller.discard_leases();
         }
-        if let (Some(controller), None) = (&mut self.controller, &self.adopted) {
-            let outcome = EpochOutcome {
-                totals: result.totals,
-                offer: Offer::EMPTY,
-                age: now - announced_at,
-                announced_at,
-                epoch_period,
-                is_unstable: result.is_unstable,
-            };
-            controller.handle_exclusion(now, outcome);
-        }
+        self.end_round(now);
     }
 
-    /// Keeps the adopted result in use while no epoch finishes, if an epoch that started at
-    /// `started_at` shows that this node is still connected to a majority of the gateways.
-    pub fn renew_result(
-        &mut self,
-        started_at: Instant,
-        gateways: GatewaySet,
-        parameters: &FleetParameters,
-    ) {
-        if let Some((adopted, expires_at)) = &mut self.adopted
-            && self.flood.has_quorum(started_at, gateways, parameters)
-        {
-            let limit = adopted.announced_at + MAX_RESULT_LIFETIME;
-            *expires_at = (started_at + BASE_RESULT_LIFETIME)
-                .min(limit)
-                .max(*expires_at);
-        }
-    }
-
-    /// Takes every epoch that the node joins. A site initiates only while it reaches no gateway, so its
-    /// epochs end the use of a gateway's result even if they never finish.
-    pub fn handle_epoch(&mut self, now: Instant, initiator: NodeId, period: Duration) {
-        if initiator.is_gateway() {
-            self.gateway_epoch_due_at = now + period;
-        } else if let Some((adopted, expires_at)) = &mut self.adopted
-            && adopted.initiator.is_gateway()
-        {
-            let margin = ISLAND_RESULT_TIMEOUT + self.usual_age.saturating_sub(period * 3);
-            *expires_at = (*expires_at).min(now.max(self.gateway_epoch_due_at + margin));
-        }
-    }
-
-    pub fn drop_result(&mut self, now: Instant) {
-        if self.adopted.take().is_some() {
-            self.controller
-                .iter_mut()
-                .for_each(Controller::discard_outcomes);
+    fn end_round(&mut self, now: Instant) {
+        if self.reported_result.take().is_some() {
             self.unsent_event = Some(ServiceEvent::RoundExpired);
-            self.request_write(now);
         }
+        self.request_write(now);
     }
 
     pub fn build_offer(
         &mut self,
         now: Instant,
         id: EpochId,
-        unit: LaneUnit,
+        mut request: OfferRequest,
         parameters: &FleetParameters,
     ) -> Offer {
-        let result = self.adopted.as_ref().map(|(adopted, _)| &adopted.result);
-        let target = result.map_or(Power::ZERO, |result| {
-            self.get_target(now, result.gateways, parameters)
-        });
-        let totals = result.map(|result| &result.totals);
-        self.controller.as_mut().map_or(Offer::EMPTY, |controller| {
-            let mut offer = controller.build_offer(now, unit, totals, target);
-            controller.write_status_lanes(
-                now,
-                &mut offer,
-                unit,
-                id.sequence,
-                parameters.site_count,
-            );
-            offer
-        })
+        let Some(controller) = &mut self.controller else {
+            return Offer::EMPTY;
+        };
+        request.is_permitted &= !self.is_power_held;
+        let command = self.flood.get_commanded_power(now).unwrap_or_default();
+        let mut offer = controller.build_offer(now, request, command);
+        let site_count = parameters.site_count;
+        controller.write_status_lanes(now, &mut offer, request.unit, id.sequence, site_count);
+        offer
     }
 
     /// Must follow every setpoint that `flood` accepts.
@@ -265,34 +183,31 @@ impl Command {
     }
 
     pub fn handle_reading(&mut self, now: Instant, reading: Option<BatteryReading>) {
-        self.controller
-            .iter_mut()
-            .for_each(|controller| controller.handle_reading(now, reading));
-        self.is_review_due = true;
+        if let Some(controller) = &mut self.controller {
+            controller.handle_reading(now, reading);
+        }
+        self.request_write(now);
     }
 
+    /// Makes the next [`Self::poll_power`] compute the power.
     pub fn request_write(&mut self, now: Instant) {
-        self.write_at = now;
+        self.review_at = Some(now);
     }
 
     pub fn handle_timeout(&mut self, now: Instant) {
-        if self
-            .adopted
-            .as_ref()
-            .is_some_and(|(_, expires_at)| now >= *expires_at)
-        {
-            self.drop_result(now);
+        if (self.reported_result).is_some_and(|(_, expires_at)| now >= expires_at) {
+            self.end_round(now);
         }
     }
 
+    fn get_write_time(&self) -> Option<Instant> {
+        let write_at = self.controller.as_ref()?.get_next_write_time();
+        Some(self.review_at.map_or(write_at, |time| time.min(write_at)))
+    }
+
     pub fn poll_timeout(&self) -> Option<Instant> {
-        let write_at = self.controller.as_ref().map(|_| self.write_at);
-        self.adopted
-            .as_ref()
-            .map(|(_, expires_at)| *expires_at)
-            .into_iter()
-            .chain(write_at)
-            .min()
+        let expires_at = self.reported_result.map(|(_, expires_at)| expires_at);
+        expires_at.into_iter().chain(self.get_write_time()).min()
     }
 
     pub fn poll_event(&mut self) -> Option<ServiceEvent> {
@@ -304,59 +219,17 @@ impl Command {
     }
 
     pub fn poll_power(&mut self, now: Instant, parameters: &FleetParameters) -> Option<Power> {
-        let is_write_due = now >= self.write_at;
-        if !std::mem::take(&mut self.is_review_due) && !is_write_due {
+        if now < self.get_write_time()? {
             return None;
         }
-        let target = (self.adopted.as_ref())
-            .filter(|_| self.flood.has_setpoint())
-            .map(|(adopted, _)| self.get_target(now, adopted.result.gateways, parameters));
+        self.review_at = self.flood.get_next_expiry(now);
+        let command = self.flood.get_commanded_power(now).unwrap_or_default();
+        let is_quorum = |gateways| self.flood.has_quorum(now, gateways, parameters);
+        let holds_command = self.reported_result.is_some()
+            && (self.newest_lease).is_some_and(|lease| is_quorum(lease.gateways));
+        self.followed_target = if holds_command { command } else { Power::ZERO };
         let controller = self.controller.as_mut()?;
-        self.followed_target = target.unwrap_or_default();
-        let power = target.map_or(Power::ZERO, |target| {
-            controller.compute_assignment(now, target)
-        });
-        let power = controller.handle_assignment(now, power);
-        let ramp_write_at = target.and(controller.get_next_write_time(now));
-        if std::mem::replace(&mut self.written_power, power) == power && !is_write_due {
-            self.write_at = ramp_write_at.into_iter().fold(self.write_at, Instant::min);
-            return None;
-        }
-        self.write_at = [self.flood.get_next_expiry(now), ramp_write_at]
-            .into_iter()
-            .flatten()
-            .fold(now + MAX_WRITE_INTERVAL, Instant::min);
-        Some(power)
-    }
-
-    /// The component's power: the command if it holds one, and otherwise zero.
-    fn get_target(
-        &self,
-        now: Instant,
-        gateways: GatewaySet,
-        parameters: &FleetParameters,
-    ) -> Power {
-        self.flood
-            .get_commanded_power(now)
-            .filter(|_| self.flood.has_quorum(now, gateways, parameters))
-            .unwrap_or_default()
-    }
-}
-
-fn compute_usual_age(previous: Duration, age: Duration) -> Duration {
-    age.min(previous.saturating_add(MAX_AGE_GROWTH))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn usual_age_falls_at_once_and_grows_by_half_a_second_per_result() {
-        let mut usual_age = Duration::MAX;
-        for (age_ms, expected_ms) in [(800, 800), (9000, 1300), (9000, 1800), (700, 700)] {
-            usual_age = compute_usual_age(usual_age, Duration::from_millis(age_ms));
-            assert_eq!(usual_age, Duration::from_millis(expected_ms));
-        }
+        controller.update_quorums(is_quorum);
+        controller.poll_write(now, command)
     }
 }

@@ -15,11 +15,15 @@ pub struct Counters {
     /// With another wire format version.
     pub incompatible_datagrams: u64,
     pub rejected_setpoints: u64,
+    /// With a wrong signature, or with a claim that the manifest rules out.
+    pub rejected_announcements: u64,
     pub retransmissions: u64,
     pub link_failures: u64,
     pub epochs_initiated: u64,
     pub epochs_joined: u64,
     pub results_adopted: u64,
+    /// Totals of this node's epochs that the manifest's ratings rule out.
+    pub implausible_results: u64,
     /// Service messages that were discarded because their link was down or its queue was full.
     pub dropped_messages: u64,
     pub pauses: u64,

@@ -15,7 +15,7 @@ pub mod wire;
 
 pub use counters::Counters;
 pub use event_log::EventLog;
-pub use fleet_clock::{AnnouncedTime, Ballot, Ballots, ClockReading, SavedClock, TimeRank};
+pub use fleet_clock::{ClockReading, SavedClock, TimeHint, TimeSource};
 pub use flood::{SetpointError, SetpointStatus, SetpointVerifier, verify_setpoint};
 pub use node::{Direction, KeyMismatchError, LinkStatus, Node, PlaintextTap, Transmit};
 pub use rounds::lanes;

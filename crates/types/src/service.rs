@@ -66,12 +66,11 @@ impl SustainedPeriod {
 /// The totals of one finished dispatch epoch, as one node sees them. It contains no charge level.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct RoundReport {
-    /// `None` until the component has agreed on a time.
+    /// `None` until the node has had a time that a gateway signed.
     pub fleet_time: Option<FleetTime>,
     /// Time since the epoch started, which is the age of the totals.
     pub age: Duration,
-    /// `age`, except that it grows only slowly, so that the late result of a stalled epoch does not
-    /// extend its own lifetime.
+    /// The age at which results usually arrive on this mesh.
     pub usual_age: Duration,
     /// The node that starts the component's epochs. It changes only after a fault.
     pub initiator: Option<NodeId>,
@@ -136,8 +135,7 @@ pub enum ServiceEvent {
     /// The component's power that this site dispatches for has changed. It is not clamped to the
     /// component's limits.
     Target(Power),
-    /// The fleet time according to this node alone, about once a second while it has no result. It may
-    /// come from a wrong wall clock.
+    /// The fleet time that gateways have signed, about once a second while the node has no result.
     TimeEstimate(FleetTime),
     /// About once a second at a site. `None` if the battery does not answer.
     Battery(Option<BatteryReading>),

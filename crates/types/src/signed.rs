@@ -1,8 +1,20 @@
 //! Ed25519 signatures over the postcard encoding of a value.
 
 use crate::keys::{SecretKey, SignerKey};
-use ed25519_dalek::{Signature, Signer, VerifyingKey};
+use ed25519_dalek::{Signer, VerifyingKey};
 use serde::{Deserialize, Serialize};
+use std::cell::RefCell;
+use std::collections::VecDeque;
+
+pub use ed25519_dalek::Signature;
+
+const MEMO_LENGTH: usize = 16;
+
+thread_local! {
+    /// The newest valid signatures with their signers and messages. A simulator thread runs thousands of
+    /// nodes that all verify the same ones.
+    static VERIFIED: RefCell<VecDeque<(Signature, SignerKey, Vec<u8>)>> = const { RefCell::new(VecDeque::new()) };
+}
 
 /// A value that can be signed. `DOMAIN` prefixes the signed bytes and names the format version.
 pub trait Signable: Serialize {
@@ -27,8 +39,19 @@ impl<T: Signable> Signed<T> {
     }
 
     pub fn is_signed_by(&self, signer: &SignerKey) -> bool {
-        VerifyingKey::from_bytes(&signer.0)
-            .and_then(|key| key.verify_strict(&self.value.to_signed_bytes(), &self.signature))
-            .is_ok()
+        let entry = (self.signature, *signer, self.value.to_signed_bytes());
+        VERIFIED.with_borrow_mut(|verified| {
+            if verified.contains(&entry) {
+                return true;
+            }
+            let is_valid = VerifyingKey::from_bytes(&signer.0)
+                .and_then(|key| key.verify_strict(&entry.2, &self.signature))
+                .is_ok();
+            if is_valid {
+                verified.truncate(MEMO_LENGTH - 1);
+                verified.push_front(entry);
+            }
+            is_valid
+        })
     }
 }

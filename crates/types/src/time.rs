@@ -22,6 +22,15 @@ impl AddAssign<Duration> for Instant {
     }
 }
 
+/// Saturates at the origin.
+impl Sub<Duration> for Instant {
+    type Output = Self;
+
+    fn sub(self, duration: Duration) -> Self {
+        Self(self.0.saturating_sub(duration.as_micros() as u64))
+    }
+}
+
 /// Saturates at zero.
 impl Sub for Instant {
     type Output = Duration;
@@ -33,7 +42,7 @@ impl Sub for Instant {
 
 /// Milliseconds since the Unix epoch on the clock that the mesh distributes.
 ///
-/// A vote of the wall clocks initializes it, and every node extrapolates it monotonically, so a step
+/// Gateways sign it, and every node extrapolates it monotonically, so a step
 /// of any wall clock does not affect it.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,

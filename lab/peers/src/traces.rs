@@ -7,6 +7,9 @@ use nexbridge_types::{Instant, NodeId, Power};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+/// The peers write about once a second.
+pub(crate) const REVERT_TIMEOUT: Duration = Duration::from_secs(2);
+
 /// One write of a power setpoint to a battery.
 #[derive(Clone, Copy)]
 pub(crate) struct BatteryWrite {
@@ -23,7 +26,9 @@ pub(crate) fn build_traces(
     setpoints: Vec<SetpointRow>,
 ) -> Traces {
     let sites = &scenario.sites;
-    let models = sites.iter().map(|site| BatteryModel::new(site.into()));
+    let models = sites
+        .iter()
+        .map(|site| BatteryModel::new(site.into()).with_revert_timeout(REVERT_TIMEOUT));
     let mut bank = BatteryBank::new(models.collect());
     bank.start_sampling(origin);
     writes.sort_by_key(|write| write.time);

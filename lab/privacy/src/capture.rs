@@ -66,6 +66,7 @@ fn describe_frame(frame: &Frame) -> Value {
             "power_w": setpoint.value.power.0,
             "remaining_lifetime_ms": remaining_lifetime_ms,
         }),
+        Frame::TimeHint(hint) => json!({ "type": "time_hint", "fleet_time_ms": hint.time.0 }),
         Frame::SetpointAcknowledgement(id) => {
             json!({ "type": "setpoint_acknowledgement", "sequence": id.sequence })
         }
@@ -97,11 +98,11 @@ fn describe_frame(frame: &Frame) -> Value {
 fn describe_epoch_frame(frame: &EpochFrame) -> Value {
     let announcement = frame.announcement.map(|announcement| {
         json!({
-            "initiator": announcement.initiator.to_string(),
-            "lane_exponent": announcement.unit.exponent,
+            "initiator": announcement.statement.initiator.to_string(),
+            "lane_exponent": announcement.statement.unit_exponent,
             "age_ms": announcement.age.as_millis(),
-            "fleet_time_ms": announcement.time.get_time().map(|time| time.0),
-            "result": announcement.result.map(|result| json!({
+            "fleet_time_ms": announcement.statement.time.map(|time| time.0),
+            "result": announcement.statement.get_lease().map(|lease| lease.result).map(|result| json!({
                 "sequence": result.sequence,
                 "gateways": result.gateways.0,
                 "lane_exponent": result.totals.unit.exponent,

@@ -1,11 +1,12 @@
 //! The curve and the balance lanes of a site's offers.
 
-use super::Controller;
+use super::{Controller, OfferRequest};
 use crate::balance::{BalanceInput, INNER_BAND_PERCENT};
 use crate::knots::build_curve;
 use crate::limits::get_rating;
 use crate::offer::*;
 use crate::slew::SlewBudget;
+use crate::timing::LeaseTiming;
 use crate::tracker::Goal;
 use nexbridge_types::Instant;
 
@@ -22,10 +23,11 @@ impl Controller {
         &self,
         now: Instant,
         level: f64,
+        timing: LeaseTiming,
         totals: Option<&FleetTotals>,
         budget: Option<&SlewBudget>,
     ) -> BalanceInput {
-        let period_s = self.blender.get_epoch_period().as_secs_f64();
+        let period_s = timing.period.as_secs_f64();
         let compute_rate = |rating| {
             budget.map_or(1.0, |budget| budget.compute_dependable_change(rating)) / period_s
         };
@@ -50,11 +52,12 @@ impl Controller {
         &mut self,
         now: Instant,
         level: f64,
+        request: &OfferRequest,
         input: &BalanceInput,
         budget: Option<&SlewBudget>,
     ) {
         let range = self.device.compute_offer_range(level, OUTER_SUSTAIN_TIME_S);
-        if !self.balancer.is_active() || !self.is_fleet_active || self.curve == [0.0; KNOT_COUNT] {
+        if !self.balancer.is_active() || self.curve[CENTER_KNOT] == 0.0 {
             self.balancing_since = now;
         }
         let is_leaving = self.drain_started_at.is_some();
@@ -67,24 +70,31 @@ impl Controller {
                 f64::from(self.device.is_level_suspect()) * SENSOR_TEST_SHARE * range.lowest;
             curve.map(|power| range.clamp(power + test_power))
         };
+        let is_continuous = self.is_fleet_active
+            && (self.schedule.get_newest_lease(request.continuity_until)).is_some();
         match budget {
+            // A curve that starts from 0 W has no balancing flow, so however few sites hear its lease or
+            // its setpoint, their sum is between zero and the command.
+            _ if !is_continuous && (budget.is_some() || self.tracker.has_started()) => {
+                self.tracker.restart_curve(&mut self.curve, desired);
+            }
             // Without totals the site knows neither the mean nor the budget, and keeps its curve.
             None if !is_leaving => {}
             // A mean that omits the returning sites could start their fast ramp in the wrong direction.
-            _ if !is_leaving && !self.tracker.has_started() && !self.blender.is_in_service() => {}
-            Some(budget) if self.is_fleet_active => {
+            _ if !is_leaving && !self.tracker.has_started() && !self.is_in_service(now) => {}
+            Some(budget) if self.tracker.has_started() => {
                 let goal = Goal {
                     curve: desired,
                     input,
                     rating: get_rating(self.device.get_nameplate()),
-                    period: self.blender.get_epoch_period(),
+                    period: request.timing.period,
                     has_overshot: self.balancer.has_overshot(),
                     drain_started_at: self.drain_started_at,
                 };
                 self.tracker
                     .advance_curve(now, &mut self.curve, &goal, budget)
             }
-            _ => self.tracker.skip_ramp(&mut self.curve, desired),
+            _ => self.tracker.restart_curve(&mut self.curve, desired),
         }
         // Limits bind at once, and the fleet can call on all of the site's power at once.
         if !is_leaving {

@@ -3,19 +3,21 @@
 mod curve;
 mod report;
 mod status;
+mod write;
 
 pub use status::StatusNoise;
 
 use crate::balance::Balancer;
-use crate::blend::{Blender, EpochOutcome};
 use crate::device::Device;
 use crate::limits::{OwnerLimits, OwnerLimitsError};
 use crate::offer::*;
+use crate::schedule::{Lease, Schedule};
 use crate::slew::SlewBudget;
+use crate::timing::LeaseTiming;
 use crate::tracker::CurveTracker;
 use curve::write_balance_lanes;
 use nexbridge_types::battery::LearnedLimits;
-use nexbridge_types::{BatteryReading, Instant, Nameplate, Power};
+use nexbridge_types::{BatteryReading, GatewaySet, Instant, Nameplate, Power};
 use std::time::Duration;
 
 /// After this time without power in its offers or assignments, a draining site is drained.
@@ -25,14 +27,21 @@ pub struct Controller {
     device: Device,
     balancer: Balancer,
     tracker: CurveTracker,
-    blender: Blender,
+    schedule: Schedule,
+    /// The command and the assignment of the newest call of [`Self::poll_write`].
+    command: Power,
+    assigned: Power,
+    /// The largest change of the assignment, in W, that needs no write of its own.
+    write_deadband: f64,
+    write_at: Instant,
+    renew_at: Instant,
+    /// The start of the newest lease that has made the meter hold a report.
+    report_held_from: Instant,
     /// The curve of the previous offer.
     curve: Curve,
     offered_at: Instant,
-    /// The totals and the target of the previous offer, while its result is in use.
-    reported_for: Option<(FleetTotals, Power)>,
     balancing_since: Instant,
-    /// False until the first setpoint. An idle fleet delivers nothing, so its curves need no slew limit.
+    /// False until the first setpoint. An idle fleet delivers nothing.
     is_fleet_active: bool,
     /// If true, an idle fleet may be one that has lost its setpoint in a blackout.
     has_restarted: bool,
@@ -44,16 +53,33 @@ pub struct Controller {
     status_noise: StatusNoise,
 }
 
+/// What a site knows about the epoch for which it builds an offer.
+#[derive(Clone, Copy)]
+pub struct OfferRequest {
+    pub unit: LaneUnit,
+    pub timing: LeaseTiming,
+    pub started_at: Instant,
+    /// The site's leases must last until then, or the result of the epoch will start from 0 W.
+    pub continuity_until: Instant,
+    /// False keeps the site out of service.
+    pub is_permitted: bool,
+}
+
 impl Controller {
     pub fn new(nameplate: Nameplate) -> Self {
         Self {
             device: Device::new(nameplate),
             balancer: Balancer::default(),
             tracker: CurveTracker::default(),
-            blender: Blender::default(),
+            schedule: Schedule::default(),
+            command: Power::ZERO,
+            assigned: Power::ZERO,
+            write_deadband: 0.0,
+            write_at: Instant::default(),
+            renew_at: Instant::default(),
+            report_held_from: Instant::default(),
             curve: [0.0; KNOT_COUNT],
             offered_at: Instant::default(),
-            reported_for: None,
             balancing_since: Instant::default(),
             is_fleet_active: false,
             has_restarted: false,
@@ -125,40 +151,34 @@ impl Controller {
         self.device.handle_stop();
     }
 
-    /// Takes a result that counts this site, for [`Self::compute_assignment`].
-    pub fn handle_outcome(&mut self, now: Instant, outcome: EpochOutcome) {
-        if !self.is_fleet_active && !self.has_restarted {
+    pub fn handle_lease(&mut self, now: Instant, lease: Lease) {
+        if !self.is_fleet_active && !self.has_restarted && lease.offer.is_counted() {
             self.device.handle_first_start();
         }
-        self.blender.handle_outcome(now, outcome);
+        if lease.is_interrupted {
+            self.hold_report(now, &lease);
+        }
+        self.schedule.insert_lease(now, lease);
     }
 
-    /// Makes the next result apply at once, because the earlier ones no longer sum to the target.
-    pub fn discard_outcomes(&mut self) {
-        self.reported_for = None;
-        self.blender.clear_ramps();
+    /// Makes the site idle until its next lease.
+    pub fn discard_leases(&mut self) {
+        self.schedule.clear();
     }
 
-    /// Takes a result that does not count this site, and whose offer is [`Offer::EMPTY`]. If the next
-    /// result counts the site again, it ramps up from zero while the other sites ramp down.
-    pub fn handle_exclusion(&mut self, now: Instant, outcome: EpochOutcome) {
-        self.discard_outcomes();
-        self.blender.handle_outcome(now, outcome);
+    /// Must follow every change of which gateways are a quorum.
+    pub fn update_quorums(&mut self, is_quorum: impl Fn(GatewaySet) -> bool) {
+        self.schedule.update_quorums(is_quorum);
     }
 
-    /// Returns the site's share of the fleet power `target`, which ramps between successive results.
-    pub fn compute_assignment(&mut self, now: Instant, target: Power) -> Power {
-        self.device.meter.handle_target(now, Some(target));
-        self.blender.compute_power(now, target)
+    /// The newest lease, if it counts this site and has not ended.
+    fn get_counted_lease(&self, now: Instant) -> Option<&Lease> {
+        (self.schedule.get_newest_lease(now)).filter(|lease| lease.offer.is_counted())
     }
 
-    /// Returns when the assignment is next to be computed and written, apart from renewals.
-    pub fn get_next_write_time(&self, now: Instant) -> Option<Instant> {
-        let times = [
-            self.blender.get_next_write_time(now),
-            self.device.get_next_write_time(),
-        ];
-        times.into_iter().flatten().min()
+    /// Whether the newest lease counts the site's capacity, and so its level in the mean.
+    fn is_in_service(&self, now: Instant) -> bool {
+        (self.get_counted_lease(now)).is_some_and(|lease| lease.offer.is_in_service())
     }
 
     /// Returns when the battery is to be polled, if that is sooner than usual. A reading or a result changes it.
@@ -171,33 +191,12 @@ impl Controller {
         self.device.handle_reading(now, reading);
     }
 
-    /// Takes the power that the mesh assigns to the site, and returns the setpoint to write to the
-    /// battery, if any. There always is one if `is_renewal_due`.
-    pub fn poll_write(
-        &mut self,
-        now: Instant,
-        assigned: Power,
-        is_renewal_due: bool,
-    ) -> Option<Power> {
-        if assigned != Power::ZERO {
-            self.active_at = now;
-        }
-        self.device.poll_write(now, assigned, is_renewal_due)
-    }
-
-    /// [`Self::poll_write`] for a caller that writes in any case.
-    pub fn handle_assignment(&mut self, now: Instant, assigned: Power) -> Power {
-        (self.poll_write(now, assigned, true)).expect("a renewal is always written")
-    }
-
-    /// Builds the input to a new epoch. `totals` is the newest result and `target` the current fleet power.
-    pub fn build_offer(
-        &mut self,
-        now: Instant,
-        unit: LaneUnit,
-        totals: Option<&FleetTotals>,
-        target: Power,
-    ) -> Offer {
+    /// Builds the input to a new epoch. `command` is as for [`Self::poll_write`].
+    pub fn build_offer(&mut self, now: Instant, request: OfferRequest, command: Power) -> Offer {
+        let OfferRequest { unit, timing, .. } = request;
+        let lease = self.get_counted_lease(now).copied();
+        let totals = lease.as_ref().map(|lease| &lease.totals);
+        let target = lease.map_or(Power::ZERO, |lease| lease.get_target(command));
         // A site that has lost track of its charge leaves like a drained one.
         let is_leaving = self.is_drain_requested || !self.device.is_level_reliable();
         self.drain_started_at = is_leaving.then(|| self.drain_started_at.unwrap_or(now));
@@ -209,29 +208,26 @@ impl Controller {
             lanes[REACHABLE_CAPACITY_LANE],
             lanes[REACHABLE_REMAINDER_LANE],
         ) = unit.encode_capacity(capacity);
-        lanes[METERED_POWER_LANE] = unit.encode(self.report_power(now, totals, target));
-        let gain = self.blender.compute_budget_gain();
-        let budget = totals.map(|totals| SlewBudget::new(totals, target, gain));
-        if let Some(level) = self.device.get_level_percent(now) {
+        lanes[METERED_POWER_LANE] =
+            unit.encode(self.report_power(now, request.started_at, command));
+        let budget = totals.map(|totals| SlewBudget::new(totals, target, timing));
+        if let Some(level) = (self.device.get_level_percent(now)).filter(|_| request.is_permitted) {
             if let Some((totals, budget)) = totals.zip(budget.as_ref()) {
                 // In a saturated fleet, a probe that the battery follows only lessens the shortfall.
                 let shortfall = (target - totals.clamp_power(target)).0.abs() as f64;
                 let tolerance = budget.get_tolerance() + shortfall;
                 self.device
                     .set_fleet_scale(tolerance, unit.decode(1) as f64);
+                self.write_deadband = budget.compute_write_deadband();
             }
-            let mut input = self.build_balance_input(now, level, totals, budget.as_ref());
+            let mut input = self.build_balance_input(now, level, timing, totals, budget.as_ref());
             // A false 0% would pull the mean away from every other site, so the site claims the mean.
             let is_suspect = self.device.is_level_suspect();
             let claimed_level = match is_suspect {
                 true => level - std::mem::take(&mut input.distance),
                 false => level,
             };
-            // The offers of an idling component are zero too, so that it resumes under the slew limit.
-            if self.is_fleet_active && input.site_count > 1 && self.blender.is_idling(target) {
-                self.tracker.stop_curve(&mut self.curve);
-            }
-            self.update_curve(now, level, &input, budget.as_ref());
+            self.update_curve(now, level, &request, &input, budget.as_ref());
             lanes[SLEW_DEMAND_LANE] =
                 (self.tracker.get_demand().powi(2) * SLEW_DEMAND_SCALE).round() as i32;
             if !self.has_left() && !self.device.is_stuck() && (totals.is_some() || !is_suspect) {
@@ -241,9 +237,6 @@ impl Controller {
         } else {
             (self.curve, self.tracker) = ([0.0; KNOT_COUNT], CurveTracker::default());
         }
-        if !self.is_fleet_active {
-            lanes[SLEW_DEMAND_LANE] = IDLE_SLEW_DEMAND;
-        }
         for (lane, power) in lanes.iter_mut().zip(self.curve) {
             *lane = unit.encode(power);
         }
@@ -252,9 +245,9 @@ impl Controller {
         }
         self.offered_at = now;
         let offer = Offer { lanes };
-        let withheld = self.compute_withheld_power(now, target);
+        let withheld = self.compute_withheld_power(now, command);
         // Many sites may leave service at once, each with an insignificant power.
-        let is_leaving_service = self.blender.is_in_service() && !offer.is_in_service();
+        let is_leaving_service = self.is_in_service(now) && !offer.is_in_service();
         self.is_delivering = withheld == 0.0
             || !(is_leaving_service
                 || budget.is_some_and(|budget| budget.is_significant(withheld)));
@@ -262,14 +255,14 @@ impl Controller {
     }
 
     /// Whether the site delivered its assignment at the latest offer. If not, the fleet is short until
-    /// the result of that offer applies, so [`Self::handle_interruption`] must precede it at every site.
+    /// the result of that offer applies, whose lease must therefore be interrupted.
     pub fn is_delivering(&self) -> bool {
         self.is_delivering
     }
 
     /// Returns the part of the site's assignment that a known limit keeps it from delivering.
-    fn compute_withheld_power(&self, now: Instant, target: Power) -> f64 {
-        let assigned = self.blender.compute_power(now, target).0 as f64;
+    fn compute_withheld_power(&self, now: Instant, command: Power) -> f64 {
+        let assigned = self.compute_assignment(now, command).0 as f64;
         assigned - self.device.predict_power(now, assigned)
     }
 }

@@ -125,9 +125,6 @@ fn tiny_fleets_hold_zero_while_they_brake() {
         .flat_map(|count| (0..10).map(move |seed| (count, seed)))
     {
         let mut fleet = create_fleet(&generate_sites(site_count, &[], &NEAR_BAND, seed));
-        // The first setpoint starts the balancing flows with a step.
-        fleet.run_setpoint(Power::ZERO);
-        fleet.measurement.setpoints.clear();
         hold_command(&mut fleet, Power::ZERO, 600);
         assert_within_tolerance(&fleet);
     }

@@ -1,89 +1,52 @@
-//! The fleet time, which the initiator announces and every node extrapolates.
+//! The fleet time, which a gateway signs in its announcements and every node extrapolates.
 //!
-//! A step of fleet time books energy to other intervals, so a node prefers, in this order, the time
-//! that other nodes carry, the time that it saved during the same boot, and a vote of the wall clocks.
-//! See `journal/fleet-time.md`.
+//! A step of fleet time books energy to other intervals, so a starting gateway prefers, in this order,
+//! the time that it saved during the same boot, another gateway's, and the median of its neighbors'
+//! clocks. See `journal/fleet-time.md`.
 
+mod hints;
 mod saved;
-mod vote;
 
+pub use hints::{TimeHint, TimeSource};
 pub use saved::{ClockReading, SavedClock};
-pub use vote::{Ballot, Ballots};
 
-use nexbridge_types::{FleetParameters, FleetTime, Instant};
-use rand::Rng;
+use hints::Hints;
+use nexbridge_dispatch::LeaseTiming;
+use nexbridge_types::{FleetTime, Instant, NodeId};
 use std::time::Duration;
 
 /// A gateway that is the initiator corrects fleet time toward its wall clock by at most 1 part in this.
 const SLEW_DIVISOR: i64 = 5_000;
 /// A wall clock that is further from fleet time is taken to be wrong, and corrects nothing.
 const MAX_SLEWED_ERROR_US: u64 = 300_000_000;
-/// A smaller backward correction is noise in the delay estimate, and the clock waits it out.
-const MAX_HELD_CORRECTION_MS: u64 = 1_000;
-/// Two fleet times that are at most this far apart are the same time.
-const TOLERANCE_US: u64 = 250_000;
-/// A time that a peer returns keeps its rank if the round trip is this close to its estimate.
-const MAX_ROUND_TRIP_ERROR_US: u64 = 100_000;
-/// A follower corrects 1 part in this of its difference from each announcement.
+/// A smaller difference is noise in the delay estimate. The clock follows it gradually, and its reported
+/// time waits it out.
+const MIN_STEP_MS: u64 = 1_000;
+/// Half the round trip of a slow link.
+const MAX_HINT_DELAY_MS: u64 = 250;
+/// A follower corrects 1 part in this of such a difference per announcement.
 const SMOOTHING_DIVISOR: i64 = 4;
-/// A node that takes over sooner after it has taken a peer's time has that time confirmed first, since
-/// several datagrams that agree may all have been queued during one pause.
-const CONFIRMATION_PERIOD: Duration = Duration::from_secs(5);
 
-/// Decides between two fleet times that differ. The higher rank wins, and the initiator's at a tie.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub enum TimeRank {
-    /// From datagrams that may have been queued during a pause.
-    #[default]
-    Unconfirmed = 1,
-    /// From a vote in a component with a minority of the sites.
-    Voted,
-    /// From a clock that was saved during the same boot.
-    Restored,
-    /// Once shared by a majority of the sites.
-    Carried,
-    /// Shared by a majority of the sites in the newest epoch.
-    Majority,
-}
-
-impl TimeRank {
-    pub const ALL: [Self; 5] = [
-        Self::Unconfirmed,
-        Self::Voted,
-        Self::Restored,
-        Self::Carried,
-        Self::Majority,
-    ];
-}
-
-/// The fleet time at the start of an epoch.
+/// How the time of a gateway's announcement relates to what a node knows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum AnnouncedTime {
-    Known(FleetTime, TimeRank),
-    /// Neither the sender nor any node that it has heard from in this epoch has a time.
-    Unknown(Ballots),
-}
-
-impl AnnouncedTime {
-    pub fn get_time(&self) -> Option<FleetTime> {
-        match *self {
-            Self::Known(time, _) => Some(time),
-            Self::Unknown(_) => None,
-        }
-    }
+pub enum Recency {
+    /// A gateway has signed a much later time, so the announcement is a replay.
+    Outdated,
+    Current,
+    /// The node's clock is behind. The later of two fleet times prevails.
+    Ahead,
 }
 
 #[derive(Default)]
 pub struct FleetClock {
     /// Fleet time minus monotonic time, in microseconds.
     offset_us: Option<i64>,
-    rank: TimeRank,
+    /// The latest time that a gateway has signed, or that the clock was restored to.
+    latest_signed: FleetTime,
     latest_reported: FleetTime,
     reading: Option<(Instant, ClockReading)>,
     saved: Option<SavedClock>,
-    first_vote_at: Option<Instant>,
-    /// When the clock was last set from a peer.
-    adopted_at: Option<Instant>,
+    hints: Hints,
 }
 
 impl FleetClock {
@@ -95,7 +58,7 @@ impl FleetClock {
     /// Like `get_time`, but successive values do not decrease, short of a step.
     pub fn report_time(&mut self, now: Instant) -> Option<FleetTime> {
         let time = self.get_time(now)?;
-        if time > self.latest_reported || self.latest_reported.0 - time.0 > MAX_HELD_CORRECTION_MS {
+        if time > self.latest_reported || self.latest_reported.0 - time.0 > MIN_STEP_MS {
             self.latest_reported = time;
         }
         Some(self.latest_reported)
@@ -115,8 +78,8 @@ impl FleetClock {
     ) -> Option<SavedClock> {
         let previous = self.reading.replace((now, reading));
         let Some(offset_us) = &mut self.offset_us else {
-            let time = self.saved?.continue_time(&reading)?;
-            self.set_time(now, time, TimeRank::Restored);
+            self.latest_signed = self.saved?.continue_time(&reading)?;
+            self.offset_us = Some(compute_offset_us(now, self.latest_signed));
             return None;
         };
         let error_us = compute_offset_us(now, reading.wall_time) - *offset_us;
@@ -131,188 +94,98 @@ impl FleetClock {
             fleet_time: self.get_time(now)?,
             reading,
         };
-        let is_due = self.rank > TimeRank::Unconfirmed
-            && self.saved.is_none_or(|saved| saved.is_outdated(&current));
+        let is_due = self.saved.is_none_or(|saved| saved.is_outdated(&current));
         is_due.then(|| *self.saved.insert(current))
     }
 
-    /// Must precede the first epoch of each term of this node.
-    pub fn start_term(&mut self, now: Instant) {
-        if self
-            .adopted_at
-            .is_some_and(|time| now - time < CONFIRMATION_PERIOD)
-        {
-            self.rank = TimeRank::Unconfirmed;
-        }
-    }
-
-    /// Returns the time for an epoch that this node initiates.
-    pub fn start_epoch(&self, started_at: Instant, rng: &mut impl Rng) -> AnnouncedTime {
-        self.get_ranked_time(started_at).unwrap_or_else(|| {
-            let mut ballots = Ballots::default();
-            self.cast_ballot(started_at, &mut ballots, rng);
-            AnnouncedTime::Unknown(ballots)
-        })
-    }
-
-    /// Takes the time of an epoch that this node joins. Returns whether it has instead put its own time
-    /// or its ballot into `announced`, which must then reach the initiator.
-    pub fn join_epoch(
-        &mut self,
-        started_at: Instant,
-        announced: &mut AnnouncedTime,
-        rng: &mut impl Rng,
-    ) -> bool {
-        match (&mut *announced, self.offset_us) {
-            (AnnouncedTime::Unknown(ballots), None) => {
-                self.cast_ballot(started_at, ballots, rng);
-                return true;
-            }
-            (AnnouncedTime::Unknown(_), Some(_)) => {}
-            (AnnouncedTime::Known(_, TimeRank::Unconfirmed), Some(_))
-                if self.rank > TimeRank::Unconfirmed => {}
-            (&mut AnnouncedTime::Known(time, rank), offset_us) => {
-                if let (Some(offset_us), Some(error_us)) =
-                    (offset_us, self.find_small_error_us(started_at, time))
-                {
-                    self.offset_us = Some(offset_us + error_us / SMOOTHING_DIVISOR);
-                    self.rank = self.rank.min(TimeRank::Carried).max(rank);
-                    return false;
-                }
-                if offset_us.is_none() || rank >= self.rank {
-                    self.set_time(started_at, time, TimeRank::Unconfirmed);
-                    self.adopted_at = Some(started_at);
-                    return false;
-                }
-            }
-        }
-        *announced = self.get_ranked_time(started_at).unwrap_or(*announced);
-        true
-    }
-
-    /// Merges a peer's version of an open epoch's time into this node's. Each comes with the start of
-    /// the epoch that its holder estimates. Returns whether `announced` must now reach the initiator.
-    pub fn merge_peer_time(
-        &mut self,
-        (started_at, announced): (Instant, &mut AnnouncedTime),
-        (peer_started_at, peer_time): (Instant, &AnnouncedTime),
-    ) -> bool {
-        let (time, rank) = match (&mut *announced, *peer_time) {
-            (AnnouncedTime::Unknown(ballots), AnnouncedTime::Unknown(peer_ballots)) => {
-                ballots.merge(&peer_ballots);
-                return true;
-            }
-            (AnnouncedTime::Unknown(_), AnnouncedTime::Known(time, rank)) => (time, rank),
-            (AnnouncedTime::Known(_, own_rank), AnnouncedTime::Known(time, rank))
-                if rank > *own_rank =>
-            {
-                (time, rank)
-            }
-            (AnnouncedTime::Known(..), _) => return false,
-        };
-        // The estimates differ by the error of the delay estimates in both directions.
-        let is_accurate = started_at.0.abs_diff(peer_started_at.0) <= MAX_ROUND_TRIP_ERROR_US;
-        let rank = if is_accurate {
-            rank
+    /// Judges the `time` that an announcement states. Announcements overtake each other by less than a lease.
+    pub fn classify_time(&self, now: Instant, time: FleetTime, timing: LeaseTiming) -> Recency {
+        let window_ms = timing.get_length().as_millis() as u64;
+        if time.0.saturating_add(window_ms) < self.latest_signed.0 {
+            Recency::Outdated
+        } else if (self.get_time(now)).is_some_and(|own| own.0 + window_ms < time.0) {
+            Recency::Ahead
         } else {
-            TimeRank::Unconfirmed
-        };
-        if self.offset_us.is_none() || rank > self.rank {
-            self.adopted_at = Some(started_at);
-            self.set_time(
-                Instant(started_at.0.midpoint(peer_started_at.0)),
-                time,
-                rank,
-            );
+            Recency::Current
         }
-        *announced = self.get_ranked_time(started_at).unwrap_or(*announced);
-        true
     }
 
-    /// Takes an epoch of this node's own that has finished with `site_count` sites. Until the term
-    /// `is_established`, another initiator may still compete, and a better time may still arrive.
-    pub fn finish_epoch(
+    /// Takes the signed `time` of an epoch that the node joins, and returns the start of that epoch. Peers
+    /// state `age` without a signature, so it counts only as far as the latency or this clock explains it.
+    pub fn handle_signed_time(
         &mut self,
-        (started_at, announced): (Instant, &AnnouncedTime),
-        site_count: u32,
-        is_established: bool,
-        parameters: &FleetParameters,
-    ) {
-        let is_majority = site_count > parameters.site_count / 2;
-        if let (AnnouncedTime::Unknown(ballots), None) = (announced, self.offset_us)
-            && site_count > 0
-            && is_established
-        {
-            let waited = started_at - *self.first_vote_at.get_or_insert(started_at);
-            let node_count =
-                parameters.site_count as usize + parameters.gateways.0.count_ones() as usize;
-            let own_time = self.estimate_time(started_at);
-            if let Some(time) = ballots.decide_time(own_time, node_count, is_majority, waited) {
-                self.set_time(started_at, time, TimeRank::Voted);
+        now: Instant,
+        time: FleetTime,
+        age: Duration,
+        timing: LeaseTiming,
+    ) -> Instant {
+        let explained_age = timing.latency.max(timing.period);
+        let own_age =
+            (self.get_time(now)).map(|own| Duration::from_millis(own.0.saturating_sub(time.0)));
+        let started_at = now - age.min(explained_age.max(own_age.unwrap_or_default()));
+        let sample_us = compute_offset_us(started_at, time);
+        self.offset_us = match self.offset_us {
+            None => (age <= explained_age).then_some(sample_us),
+            Some(offset_us) if offset_us.abs_diff(sample_us) > MIN_STEP_MS * 1_000 => {
+                Some(sample_us)
             }
-        }
-        self.rank = match is_majority {
-            true if is_established || self.rank > TimeRank::Unconfirmed => TimeRank::Majority,
-            _ => self.rank.min(TimeRank::Carried),
+            Some(offset_us) => Some(offset_us + (sample_us - offset_us) / SMOOTHING_DIVISOR),
         };
+        self.latest_signed = self.latest_signed.max(time);
+        started_at
     }
 
-    fn get_ranked_time(&self, instant: Instant) -> Option<AnnouncedTime> {
-        Some(AnnouncedTime::Known(self.get_time(instant)?, self.rank))
-    }
-
-    fn cast_ballot(&self, started_at: Instant, ballots: &mut Ballots, rng: &mut impl Rng) {
-        if let Some(time) = self.estimate_time(started_at) {
-            ballots.insert(Ballot::new(time, rng));
+    /// Returns what this node tells a gateway that is its neighbor.
+    pub fn build_hint(&self, now: Instant) -> Option<TimeHint> {
+        if let Some(time) = self.get_time(now) {
+            let source = TimeSource::Fleet;
+            return Some(TimeHint { time, source });
         }
-    }
-
-    fn set_time(&mut self, instant: Instant, time: FleetTime, rank: TimeRank) {
-        (self.offset_us, self.rank) = (Some(compute_offset_us(instant, time)), rank);
-    }
-
-    /// Returns `time` minus this clock's time at `instant`, if that is within the tolerance.
-    fn find_small_error_us(&self, instant: Instant, time: FleetTime) -> Option<i64> {
-        Some(compute_offset_us(instant, time) - self.offset_us?)
-            .filter(|error_us| error_us.unsigned_abs() <= TOLERANCE_US)
-    }
-
-    /// Returns the fleet time that this node's wall clock suggests, unless it is known to be wrong.
-    pub fn estimate_time(&self, instant: Instant) -> Option<FleetTime> {
         let (read_at, reading) = self.reading?;
-        let time = match self.saved {
-            Some(saved) => saved.estimate_time(&reading)?,
-            None => reading.wall_time,
+        let (time, source) = match self.saved {
+            None => (reading.wall_time, TimeSource::WallClock),
+            Some(saved) => match saved.estimate_time(&reading) {
+                Some(time) => (time, TimeSource::WallClock),
+                None => (saved.fleet_time, TimeSource::Saved),
+            },
         };
-        Some(apply_offset(instant, compute_offset_us(read_at, time)))
+        let time = apply_offset(now, compute_offset_us(read_at, time));
+        Some(TimeHint { time, source })
+    }
+
+    pub fn handle_hint(&mut self, now: Instant, peer: NodeId, hint: TimeHint) {
+        self.hints.insert_hint(now, peer, hint);
+    }
+
+    /// Returns the time for a gateway to sign, if it has one. Sites ignore a gateway whose time is behind
+    /// theirs, so it catches up with a majority of its neighbors.
+    pub fn decide_time(&mut self, now: Instant, neighbor_count: usize) -> Option<FleetTime> {
+        let new_time = match self.get_time(now) {
+            None => {
+                let own = self.build_hint(now)?;
+                let median = self.hints.decide_time(now, own, neighbor_count)?;
+                // No link delay has affected the gateway's own clock.
+                let is_own_right = own.time.0.abs_diff(median.0) <= MAX_HINT_DELAY_MS;
+                Some(if is_own_right { own.time } else { median })
+            }
+            Some(own) => (self.hints.find_majority_time(now, neighbor_count))
+                .filter(|time| time.0 > own.0 + MIN_STEP_MS),
+        };
+        if let Some(time) = new_time {
+            self.offset_us = Some(compute_offset_us(now, time));
+        }
+        self.latest_signed = self.get_time(now)?;
+        Some(self.latest_signed)
     }
 }
 
 /// Uses the middle of the millisecond, so that handing the clock on does not bias it.
 fn compute_offset_us(instant: Instant, time: FleetTime) -> i64 {
-    time.0 as i64 * 1_000 + 500 - instant.0 as i64
+    // The year 10889. The bound keeps arithmetic on any hint from overflowing.
+    const MAX_TIME_MS: u64 = 1 << 48;
+    time.0.min(MAX_TIME_MS) as i64 * 1_000 + 500 - instant.0 as i64
 }
 
 fn apply_offset(instant: Instant, offset_us: i64) -> FleetTime {
     FleetTime((instant.0 as i64 + offset_us).max(0) as u64 / 1_000)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use rand::SeedableRng;
-
-    #[test]
-    fn announcements_from_one_queue_do_not_confirm_the_time_of_a_new_initiator() {
-        let rng = &mut rand_chacha::ChaCha12Rng::seed_from_u64(0);
-        for (delay_s, expected_rank) in [(0, TimeRank::Unconfirmed), (6, TimeRank::Majority)] {
-            let (mut clock, read_at) = (FleetClock::default(), Instant(10_000_000));
-            for time_ms in [50_000, 50_010] {
-                let mut announced = AnnouncedTime::Known(FleetTime(time_ms), TimeRank::Majority);
-                clock.join_epoch(read_at, &mut announced, rng);
-            }
-            clock.start_term(read_at + Duration::from_secs(delay_s));
-            assert_eq!(clock.rank, expected_rank);
-        }
-    }
 }

@@ -102,9 +102,8 @@ impl Node {
             neighbors: Vec::new(),
             peers: Vec::new(),
             up_links: Vec::new(),
-            rounds: Rounds::new(now, id, &manifest.parameters),
+            rounds: Rounds::new(now, id, secret, &manifest.parameters),
             command: Command::new(
-                now,
                 (!id.is_gateway()).then(|| Controller::new(manifest.member.nameplate)),
             ),
             events: VecDeque::new(),
@@ -201,8 +200,8 @@ impl Node {
         reading: ClockReading,
     ) -> Option<SavedClock> {
         let saved = self.rounds.handle_clock_reading(now, reading);
-        if self.command.get_result().is_none()
-            && let Some(time) = self.rounds.estimate_fleet_time(now)
+        if !self.command.is_in_round()
+            && let Some(time) = self.rounds.clock.report_time(now)
         {
             (self.events).push_back((None, ServiceEvent::TimeEstimate(time)));
         }
@@ -291,7 +290,7 @@ impl Node {
         if now - last_active_at > PAUSE_THRESHOLD && now - self.poll_timeout() > PAUSE_THRESHOLD {
             self.counters.pauses += 1;
             self.rounds.handle_pause(now, &self.manifest.parameters);
-            self.command.drop_result(now);
+            self.command.discard_leases(now);
             self.collect_round_event();
             for link_index in 0..self.neighbors.len() {
                 self.neighbors[link_index].link.liveness.reset(now);
@@ -382,7 +381,6 @@ impl Node {
             now,
             parameters: &self.manifest.parameters,
             peers: &self.peers,
-            up_links: &self.up_links,
             command: &mut self.command,
             counters: &mut self.counters,
             rng: &mut self.rng,

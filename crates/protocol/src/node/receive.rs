@@ -126,6 +126,7 @@ impl Node {
             Frame::SetpointAcknowledgement(id) => self.neighbors[link_index]
                 .flood
                 .handle_acknowledgement(id, false),
+            Frame::TimeHint(hint) => self.rounds.clock.handle_hint(now, peer, hint),
             Frame::Message { channel, payload } => {
                 let event = ServiceEvent::Message {
                     peer,

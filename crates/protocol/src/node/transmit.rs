@@ -64,6 +64,12 @@ impl Node {
         {
             return None;
         }
+        if neighbor.link.peer.id.is_gateway()
+            && output.len() >= MAX_CONTROL_FRAME_LENGTH
+            && let Some(hint) = self.rounds.build_time_hint(now)
+        {
+            Frame::TimeHint(hint).encode(&mut output);
+        }
         neighbor.write_piggybacks(&mut output);
         let link = &mut neighbor.link;
         let length = MAX_PLAINTEXT_LENGTH - output.len();

@@ -1,46 +1,43 @@
-//! The stream of dispatch epochs: starting them, joining them and adopting their results.
+//! The stream of dispatch epochs: which ones a node joins, and with what input.
 //!
 //! The initiator starts an epoch once per period, whether or not earlier ones have finished. Its
-//! announcement carries the newest result, so results need no datagrams of their own.
+//! announcement carries a lease of an earlier result, so results need no datagrams of their own.
 
-mod debounce;
 mod election;
+mod initiator;
+mod issuer;
 pub mod lanes;
+mod leases;
 mod open_epoch;
 mod open_epochs;
-mod results;
-mod stability;
+mod terms;
 
 pub use open_epochs::OpenEpochs;
 
 use crate::Counters;
 use crate::command::Command;
-use crate::fleet_clock::{ClockReading, FleetClock, SavedClock};
-use crate::wire::announcement::{Announcement, EpochId, EpochResult};
+use crate::fleet_clock::{ClockReading, FleetClock, Recency, SavedClock, TimeHint};
+use crate::wire::announcement::{Announcement, EpochId, EpochResult, Rank};
 use crate::wire::frame::EpochFrame;
-use debounce::Debounce;
-use election::{Admission, Election};
-use lanes::DispatchEpoch;
-use nexbridge_dispatch::{LaneUnit, Offer};
+use election::{Election, Priority};
+use issuer::Issuer;
+use lanes::{DispatchEpoch, Input};
+use leases::PendingLease;
+use nexbridge_dispatch::{Offer, OfferRequest};
 use nexbridge_push_sum::gather::LinkSets;
-use nexbridge_types::{FleetParameters, FleetTime, Instant, NodeId};
+use nexbridge_types::{FleetParameters, Instant, NodeId, SecretKey};
 use open_epoch::OpenEpoch;
 use rand_chacha::ChaCha12Rng;
-use stability::Stability;
+use std::collections::VecDeque;
 use std::time::Duration;
-
-/// The initiator stretches its period so that about this many epochs are unfinished at most. Without
-/// that, an overloaded fleet starts epochs faster than it finishes them and never recovers.
-const TARGET_UNFINISHED_EPOCH_COUNT: u32 = 3;
-const MAX_STRETCHED_PERIOD: Duration = Duration::from_secs(3);
+use terms::{Participation, TermHistory};
 
 /// The parts of a node that rounds read and change.
 pub struct Context<'a> {
     pub now: Instant,
     pub parameters: &'a FleetParameters,
-    /// Per link: the neighbor, and whether the link is up.
+    /// By link index.
     pub peers: &'a [NodeId],
-    pub up_links: &'a [bool],
     pub get_link_sets: &'a dyn Fn() -> LinkSets,
     /// Returns the median reply timeout of the links that are up.
     pub get_reply_timeout: &'a dyn Fn() -> Duration,
@@ -72,15 +69,17 @@ pub type EpochTap = Box<dyn FnMut(EpochTapEvent) + Send>;
 
 pub struct Rounds {
     pub epochs: OpenEpochs,
-    id: NodeId,
-    election: Election,
     pub clock: FleetClock,
-    /// The newest result of this node's own term, which its next epoch announces.
-    own_result: Option<EpochResult>,
-    /// An announced result that is not yet known to count this node, with its announcement's time and period.
-    unconfirmed_result: Option<(EpochId, EpochResult, (Instant, Duration))>,
-    debounce: Debounce,
-    stability: Stability,
+    id: NodeId,
+    /// Signs a gateway's announcements. `None` at a site.
+    secret: Option<SecretKey>,
+    election: Election,
+    /// They are separate, so that no site can evict a gateway's term by starting many of its own.
+    gateway_terms: TermHistory,
+    site_terms: TermHistory,
+    /// That of this node's newest term.
+    issuer: Issuer,
+    pending_leases: VecDeque<PendingLease>,
 }
 
 fn get_period(parameters: &FleetParameters) -> Duration {
@@ -88,16 +87,17 @@ fn get_period(parameters: &FleetParameters) -> Duration {
 }
 
 impl Rounds {
-    pub fn new(now: Instant, id: NodeId, parameters: &FleetParameters) -> Self {
+    pub fn new(now: Instant, id: NodeId, secret: &SecretKey, parameters: &FleetParameters) -> Self {
         Self {
             epochs: OpenEpochs::default(),
             id,
             election: Election::new(now, id, get_period(parameters)),
             clock: FleetClock::default(),
-            own_result: None,
-            unconfirmed_result: None,
-            debounce: Debounce::default(),
-            stability: Stability::default(),
+            secret: id.is_gateway().then(|| secret.clone()),
+            gateway_terms: TermHistory::new(now),
+            site_terms: TermHistory::new(now),
+            issuer: Issuer::new(id.is_gateway(), None),
+            pending_leases: VecDeque::new(),
         }
     }
 
@@ -115,50 +115,24 @@ impl Rounds {
         now: Instant,
         reading: ClockReading,
     ) -> Option<SavedClock> {
-        let is_reference = self.id.is_gateway() && self.election.is_initiator();
+        let is_reference = self.id.is_gateway() && self.election.get_own_rank().is_some();
         self.clock.handle_reading(now, reading, is_reference)
     }
 
-    /// The fleet time, or else what the wall clock suggests.
-    pub fn estimate_fleet_time(&self, now: Instant) -> Option<FleetTime> {
-        (self.clock.get_time(now)).or_else(|| self.clock.estimate_time(now))
+    /// Returns what to tell a neighboring gateway, which may lack the time if no gateway starts epochs.
+    pub fn build_time_hint(&self, now: Instant) -> Option<TimeHint> {
+        if self.election.is_in_gateway_term(now) {
+            return None;
+        }
+        self.clock.build_hint(now)
     }
 
     /// Forgets every open epoch, because the rest of the fleet has moved on.
     pub fn handle_pause(&mut self, now: Instant, parameters: &FleetParameters) {
         self.epochs.clear();
+        self.pending_leases.clear();
         self.election
             .wait_for_initiator(now, get_period(parameters));
-    }
-
-    pub fn handle_timeout(&mut self, context: &mut Context) {
-        let up_link_count = context.up_links.iter().filter(|is_up| **is_up).count();
-        let period = self.compute_own_period(context);
-        let Some(id) = self
-            .election
-            .poll_start(context.now, up_link_count, period, context.rng)
-        else {
-            return;
-        };
-        context.counters.epochs_initiated += 1;
-        if id.sequence == 0 {
-            self.clock.start_term(context.now);
-        }
-        self.own_result.take_if(|_| id.sequence == 0);
-        let links = context.peers.iter().zip(context.up_links);
-        let live_peers = links.filter_map(|(peer, is_up)| is_up.then_some(*peer));
-        let announcement = Announcement {
-            initiator: self.id,
-            linked_gateways: live_peers.chain([self.id]).collect(),
-            unit: LaneUnit::from_parameters(context.parameters),
-            age: Duration::ZERO,
-            max_age: Duration::ZERO,
-            period_ms: u16::try_from(period.as_millis()).unwrap_or(u16::MAX),
-            time: self.clock.start_epoch(context.now, context.rng),
-            result: self.own_result,
-        };
-        self.open_epoch(context, id, announcement);
-        self.collect_results(context);
     }
 
     pub fn handle_frame(
@@ -169,25 +143,14 @@ impl Rounds {
         is_request: bool,
     ) {
         self.epochs.handle_confirmation(link_index, frame);
-        if let Some(announcement) = &frame.announcement {
-            match self.epochs.find_mut(frame.id) {
-                Some(epoch) => {
-                    epoch.is_time_supplied |= self.clock.merge_peer_time(
-                        (epoch.started_at, &mut epoch.announcement.time),
-                        (announcement.estimate_start(context.now), &announcement.time),
-                    );
-                }
-                None => self.consider_epoch(context, link_index, frame, *announcement),
-            }
+        if let Some(announcement) = frame.announcement
+            && self.epochs.find_mut(frame.id).is_none()
+        {
+            self.consider_epoch(context, link_index, frame.id, announcement);
         }
         self.epochs.handle_frame(link_index, frame, is_request);
-        if let Some((id, result, time)) = self
-            .unconfirmed_result
-            .take_if(|(id, ..)| self.epochs.is_counted(*id))
-        {
-            self.adopt_result(context, id, result, time);
-        }
         self.collect_results(context);
+        self.review_pending_leases(context);
     }
 
     pub fn handle_link_failure(&mut self, context: &mut Context, link_index: usize) {
@@ -196,105 +159,117 @@ impl Rounds {
         self.collect_results(context);
     }
 
-    fn compute_own_period(&mut self, context: &Context) -> Duration {
-        let own_rank = self
-            .election
-            .get_current_rank()
-            .filter(|_| self.election.is_initiator());
-        let own_epochs = self
-            .epochs
-            .iterate_attached()
-            .filter(|epoch| Some(epoch.id.rank) == own_rank);
-        let oldest_unfinished = own_epochs
-            .rev()
-            .take_while(|epoch| !epoch.is_collected)
-            .last();
-        let latency =
-            oldest_unfinished.map_or(Duration::ZERO, |epoch| context.now - epoch.started_at);
-        (latency / TARGET_UNFINISHED_EPOCH_COUNT)
-            .min(MAX_STRETCHED_PERIOD)
-            .max(get_period(context.parameters))
+    fn get_terms_mut(&mut self, rank: Rank) -> &mut TermHistory {
+        if rank.is_gateway_term() {
+            &mut self.gateway_terms
+        } else {
+            &mut self.site_terms
+        }
     }
 
+    /// Decides on an epoch that is not open at this node.
     fn consider_epoch(
         &mut self,
         context: &mut Context,
         link_index: usize,
-        frame: &EpochFrame,
+        id: EpochId,
         announcement: Announcement,
     ) {
-        let (now, period) = (context.now, announcement.get_period());
-        let earliest_start = announcement.compute_earliest_start(now);
-        let announced_id = announcement.get_result_id(frame.id);
-        let adopted_id = (context.command.get_adopted_result()).map(|adopted| adopted.id);
-        match self.election.admit_epoch(now, frame.id, earliest_start) {
-            Admission::Ignore => {}
-            Admission::Join => {
-                if let Some(rank) = self
-                    .election
-                    .get_current_rank()
-                    .filter(|rank| frame.id.rank < *rank)
-                {
-                    self.epochs.retain(|epoch| epoch.id.rank != rank);
-                }
-                self.election.follow_epoch(
-                    now,
-                    frame.id,
-                    period,
-                    (context.get_reply_timeout)(),
-                    context.rng,
-                );
-                // A term without a result, such as one that a split has just caused, confirms no membership.
-                if announcement.result.is_some() {
-                    self.debounce.expect_epoch(now + period);
-                }
-                context.counters.epochs_joined += 1;
-                self.open_epoch(context, frame.id, announcement);
-            }
-            // A decline omits the site from the result, but a site that uses another result than the
-            // announced one would interrupt it.
-            Admission::Overtaken if announced_id.is_some() && announced_id == adopted_id => {
-                self.election.record_overtaken_epoch(now, frame.id);
-                context.counters.epochs_joined += 1;
-                self.open_epoch(context, frame.id, announcement);
-            }
-            Admission::Overtaken | Admission::Decline => self.epochs.decline(link_index, frame.id),
+        let (now, parameters, statement) =
+            (context.now, context.parameters, &announcement.statement);
+        let timing = statement.get_timing(parameters);
+        let priority = Priority::new(id.rank, statement, parameters);
+        let recency = (statement.time).map_or(Recency::Current, |time| {
+            self.clock.classify_time(now, time, timing)
+        });
+        let is_accepted =
+            recency == Recency::Ahead || self.election.accepts_priority(now, priority);
+        // The last leases of a displaced term must reach all of its sites, so that they end together.
+        let is_lease_term = (context.command.get_newest_lease())
+            .is_some_and(|held| held.result_id.rank == id.rank && now < held.get_end());
+        let terms = self.get_terms_mut(id.rank);
+        let participation = terms.get_participation(id);
+        let is_covered = terms.covers_start(announcement.compute_earliest_start(now));
+        if participation == Participation::Joined
+            || recency == Recency::Outdated
+            || !(is_accepted || is_lease_term)
+        {
+            return;
         }
+        if !is_covered {
+            return self.epochs.decline(link_index, id);
+        }
+        if self.election.get_own_rank() == Some(id.rank) || !announcement.is_valid(id, parameters) {
+            context.counters.rejected_announcements += 1;
+            return;
+        }
+        if is_accepted && participation == Participation::New {
+            let reply_timeout = (context.get_reply_timeout)();
+            (self.election).follow_epoch(now, priority, timing, reply_timeout, context.rng);
+            let lease_rank = (context.command.get_newest_lease()).map(|held| held.result_id.rank);
+            (self.epochs)
+                .retain(|epoch| epoch.id.rank == id.rank || Some(epoch.id.rank) == lease_rank);
+        }
+        let started_at = match statement.time {
+            Some(time) => (self.clock).handle_signed_time(now, time, announcement.age, timing),
+            None => now - announcement.age,
+        };
+        context.counters.epochs_joined += 1;
+        self.open_epoch(context, id, announcement, started_at);
     }
 
-    fn open_epoch(&mut self, context: &mut Context, id: EpochId, mut announcement: Announcement) {
-        let is_initiator = self.election.is_initiator();
-        let started_at = announcement.estimate_start(context.now);
-        let is_time_supplied = !is_initiator
-            && (self.clock).join_epoch(started_at, &mut announcement.time, context.rng);
-        let period = announcement.get_period();
-        if let Some((result_id, result)) = announcement.get_result_id(id).zip(announcement.result) {
-            self.adopt_result(context, result_id, result, (started_at, period));
-        }
-        context
-            .command
-            .renew_result(started_at, announcement.linked_gateways, context.parameters);
-        (context.command).handle_epoch(context.now, announcement.initiator, period);
-        let offer =
-            context
-                .command
-                .build_offer(context.now, id, announcement.unit, context.parameters);
-        let result_use = context.command.get_result_use();
-        let input = lanes::build_input(self.id, &offer, result_use);
-        let engine =
-            DispatchEpoch::new(input, (context.get_link_sets)(), is_initiator, context.rng);
+    fn open_epoch(
+        &mut self,
+        context: &mut Context,
+        id: EpochId,
+        announcement: Announcement,
+        started_at: Instant,
+    ) {
+        let (now, parameters, statement) =
+            (context.now, context.parameters, &announcement.statement);
+        let is_initiator = self.election.get_own_rank() == Some(id.rank);
+        self.get_terms_mut(id.rank).record_epoch(now, id);
+        self.receive_lease(context, id, &announcement, started_at);
+        let timing = statement.get_timing(parameters);
+        let request = OfferRequest {
+            unit: statement.get_unit(),
+            timing,
+            started_at,
+            // A term without a result cannot renew the site's lease before this epoch has finished.
+            continuity_until: match statement.get_lease() {
+                Some(_) => now,
+                None => started_at + timing.latency + timing.get_lead(),
+            },
+            is_permitted: self.clock.get_time(now).is_some(),
+        };
+        let offer = context.command.build_offer(now, id, request, parameters);
+        let held = (context.command.get_newest_lease()).filter(|held| now < held.get_end());
+        let basis_id = announcement.get_basis_id(id);
+        let input = Input {
+            id: self.id,
+            offer,
+            follows_basis: basis_id.zip(held).is_some_and(|(basis_id, held)| {
+                basis_id.rank == held.result_id.rank && self.epochs.find_mut(basis_id).is_some()
+            }),
+            is_withholding: (context.command.controller.as_ref())
+                .is_some_and(|controller| !controller.is_delivering()),
+        };
+        let engine = DispatchEpoch::new(
+            input.to_lanes(),
+            (context.get_link_sets)(),
+            is_initiator,
+            context.rng,
+        );
         self.epochs.push(OpenEpoch {
             id,
             announcement,
             started_at,
-            earliest_started_at: announcement.compute_earliest_start(context.now),
+            earliest_started_at: announcement.compute_earliest_start(now),
             offer,
-            previous_result: (context.command.get_adopted_result())
-                .map(|adopted| (adopted.id, adopted.result.totals.get_site_count())),
+            basis: held.map(|held| (held.result_id, held.site_count)),
             engine,
             is_detached: false,
             is_collected: false,
-            is_time_supplied,
         });
     }
 }

@@ -11,14 +11,11 @@ pub struct OpenEpoch {
     pub started_at: Instant,
     pub earliest_started_at: Instant,
     pub offer: Offer,
-    /// The id and the site count of the result that this node used when it joined.
-    pub previous_result: Option<(EpochId, u32)>,
+    /// At the initiator, the id and the site count of the basis.
+    pub basis: Option<(EpochId, u32)>,
     pub engine: DispatchEpoch,
     /// Set when the node's links have changed, after which the engine's link indexes are void.
     pub is_detached: bool,
     /// Whether this node has read the totals from its own engine.
     pub is_collected: bool,
-    /// Whether this node changed the announcement's time or ballots. Every transfer then carries the
-    /// announcement, so that the change reaches the initiator with the gather.
-    pub is_time_supplied: bool,
 }

@@ -1,179 +1,241 @@
-//! The announcement of an epoch, and the result that it carries.
+//! The announcement of an epoch, and the lease that it carries.
 
 use super::DatagramError;
-use crate::fleet_clock::{AnnouncedTime, Ballot, Ballots, TimeRank};
-use bytes::{Buf, BufMut};
-use nexbridge_dispatch::{FleetTotals, LANE_COUNT, LaneUnit};
-use nexbridge_types::{FleetTime, GatewaySet, Instant, NodeId};
+use bytes::BufMut;
+use nexbridge_dispatch::{FleetTotals, LANE_COUNT, LaneUnit, LeaseTiming};
+use nexbridge_types::signed::{Signable, Signature};
+use nexbridge_types::{FleetParameters, FleetTime, GatewaySet, Instant, NodeId, SecretKey, Signed};
+use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
-const RESULT_FLAG: u8 = 0x01;
-const UNSTABLE_FLAG: u8 = 0x40;
-const INTERRUPTED_FLAG: u8 = 0x80;
-const TIME_LENGTH: usize = 6;
-
 /// Upper bound of the encoded length.
-pub const MAX_ANNOUNCEMENT_LENGTH: usize = 220;
+pub const MAX_ANNOUNCEMENT_LENGTH: usize = 124 + 4 * LANE_COUNT;
 
-/// Identifies one node's term as initiator. The lower rank wins when two terms meet.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+/// Identifies one node's term as initiator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Rank(pub u32);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+impl Rank {
+    const SITE_FLAG: u32 = 1 << 31;
+
+    pub fn new(initiator: NodeId, lottery: u32) -> Self {
+        if initiator.is_gateway() {
+            Self(lottery & !Self::SITE_FLAG)
+        } else {
+            Self(lottery | Self::SITE_FLAG)
+        }
+    }
+
+    pub fn is_gateway_term(self) -> bool {
+        self.0 & Self::SITE_FLAG == 0
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EpochId {
     pub rank: Rank,
     pub sequence: u32,
 }
 
 /// The totals of a finished epoch of the same term as the announcement that carries them.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct EpochResult {
     pub sequence: u32,
     pub gateways: GatewaySet,
+    #[serde(with = "fixed_length_totals")]
     pub totals: FleetTotals,
-    /// Whether the sites' powers no longer summed to the previous result, so that this one applies at once.
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct AnnouncedLease {
+    pub result: EpochResult,
+    /// From the start of the announced epoch. Its length is fixed, because it follows `is_interrupted`.
+    #[serde(with = "postcard::fixint::le")]
+    pub start_ms: u16,
+    /// Whether the sites' powers no longer sum to the previous lease's target.
     pub is_interrupted: bool,
-    /// Whether the initiator has seen the membership change repeatedly in the last seconds.
-    pub is_unstable: bool,
+}
+
+/// The result whose sites an epoch counts separately, to tell whether any of them is missing.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Basis {
+    None,
+    /// That of an earlier term, until this term has a result.
+    Inherited(EpochId),
+    Lease(AnnouncedLease),
+}
+
+/// What an initiator states. No other node changes it.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Statement {
+    pub initiator: NodeId,
+    pub unit_exponent: u8,
+    /// The fleet time at the start of the epoch. Only a gateway states one.
+    pub time: Option<FleetTime>,
+    /// The measured duration of an epoch.
+    pub latency_ms: u16,
+    pub basis: Basis,
+}
+
+#[derive(Serialize)]
+struct SignedContent {
+    fleet_id: [u8; 16],
+    id: EpochId,
+    statement: Statement,
+}
+
+impl Signable for SignedContent {
+    const DOMAIN: &'static str = "nexbridge announcement v1\0";
 }
 
 /// What a node needs in order to join an epoch.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Announcement {
-    pub initiator: NodeId,
-    /// The initiator and its neighbors over working links, as far as they are gateways.
-    pub linked_gateways: GatewaySet,
-    pub unit: LaneUnit,
-    /// Time since the start of the epoch. The sender rounds it to 1 ms, and the receiver adds the transit time.
+    pub statement: Statement,
+    /// Only a gateway signs.
+    pub signature: Option<Signature>,
+    /// Time since the start of the epoch. The receiver adds the transit time.
+    #[serde(with = "milliseconds")]
     pub age: Duration,
     /// An upper bound of the true age, whatever the delays of each hop and direction.
+    #[serde(with = "milliseconds")]
     pub max_age: Duration,
-    /// The longest time until the initiator's next epoch.
-    pub period_ms: u16,
-    pub time: AnnouncedTime,
-    pub result: Option<EpochResult>,
+}
+
+impl Statement {
+    pub fn get_unit(&self) -> LaneUnit {
+        LaneUnit {
+            exponent: self.unit_exponent,
+        }
+    }
+
+    pub fn get_lease(&self) -> Option<AnnouncedLease> {
+        match self.basis {
+            Basis::Lease(lease) => Some(lease),
+            Basis::None | Basis::Inherited(_) => None,
+        }
+    }
+
+    pub(crate) fn get_timing(&self, parameters: &FleetParameters) -> LeaseTiming {
+        build_timing(parameters, Duration::from_millis(self.latency_ms.into()))
+    }
+}
+
+pub(crate) fn build_timing(parameters: &FleetParameters, latency: Duration) -> LeaseTiming {
+    LeaseTiming::new(
+        Duration::from_millis(parameters.epoch_period_ms.into()),
+        latency,
+    )
 }
 
 impl Announcement {
-    /// Returns the start of the epoch, for an announcement that arrives `now`.
-    pub(crate) fn estimate_start(&self, now: Instant) -> Instant {
-        Instant(now.0.saturating_sub(self.age.as_micros() as u64))
+    /// `secret` is that of the initiator, if it is a gateway.
+    pub fn new(
+        id: EpochId,
+        statement: Statement,
+        parameters: &FleetParameters,
+        secret: Option<&SecretKey>,
+    ) -> Self {
+        let content = SignedContent {
+            fleet_id: parameters.fleet_id,
+            id,
+            statement,
+        };
+        Self {
+            statement,
+            signature: secret.map(|secret| Signed::new(content, secret).signature),
+            age: Duration::ZERO,
+            max_age: Duration::ZERO,
+        }
     }
 
-    /// Returns a lower bound of that start.
+    /// Whether a gateway of the manifest has signed the announcement of the epoch `id`, or else it claims
+    /// nothing that takes a gateway and nothing that the manifest rules out.
+    pub(crate) fn is_valid(&self, id: EpochId, parameters: &FleetParameters) -> bool {
+        let statement = self.statement;
+        let result = statement.get_lease().map(|lease| lease.result);
+        if !id.rank.is_gateway_term() {
+            let unit = LaneUnit::from_parameters(parameters);
+            return !statement.initiator.is_gateway()
+                && statement.time.is_none()
+                && statement.get_unit() == unit
+                && result.is_none_or(|result| {
+                    result.totals.unit == unit && result.totals.is_plausible(parameters)
+                });
+        }
+        let index = statement.initiator.get_gateway_index();
+        let key = index.and_then(|index| parameters.get_gateway_key(index));
+        let value = SignedContent {
+            fleet_id: parameters.fleet_id,
+            id,
+            statement,
+        };
+        (self.signature.zip(key))
+            .is_some_and(|(signature, key)| Signed { value, signature }.is_signed_by(&key))
+    }
+
+    /// Returns a lower bound of the start of the epoch, for an announcement that arrives `now`.
     pub(crate) fn compute_earliest_start(&self, now: Instant) -> Instant {
-        Instant(now.0.saturating_sub(self.max_age.as_micros() as u64))
+        now - self.max_age
     }
 
-    pub(crate) fn get_period(&self) -> Duration {
-        Duration::from_millis(self.period_ms.into())
-    }
-
-    /// Returns the id of the epoch that produced `result`, for an announcement of the epoch `id`.
+    /// Returns the id of the epoch that produced the leased result, for an announcement of the epoch `id`.
     pub(crate) fn get_result_id(&self, id: EpochId) -> Option<EpochId> {
-        let sequence = self.result?.sequence;
+        let sequence = self.statement.get_lease()?.result.sequence;
         Some(EpochId { sequence, ..id })
     }
 
-    pub(super) fn encode(&self, output: &mut impl BufMut) {
-        output.put_u32_le(self.initiator.0);
-        output.put_u8(self.unit.exponent);
-        output.put_u16_le(self.linked_gateways.0);
-        output.put_u16_le(u16::try_from((self.age.as_micros() + 500) / 1000).unwrap_or(u16::MAX));
-        output
-            .put_u16_le(u16::try_from(self.max_age.as_micros().div_ceil(1000)).unwrap_or(u16::MAX));
-        output.put_u16_le(self.period_ms);
-        let result_flags = self.result.map_or(0, |result| {
-            RESULT_FLAG
-                | (u8::from(result.is_interrupted) * INTERRUPTED_FLAG)
-                | (u8::from(result.is_unstable) * UNSTABLE_FLAG)
-        });
-        match &self.time {
-            AnnouncedTime::Known(time, rank) => {
-                output.put_u8((*rank as u8) << 1 | result_flags);
-                output.put_uint_le(time.0, TIME_LENGTH);
-            }
-            AnnouncedTime::Unknown(ballots) => {
-                output.put_u8(result_flags);
-                output.put_u8(ballots.as_slice().len() as u8);
-                for ballot in ballots.as_slice() {
-                    output.put_u64_le(ballot.0);
-                }
-            }
-        }
-        if let Some(result) = &self.result {
-            output.put_u32_le(result.sequence);
-            output.put_u16_le(result.gateways.0);
-            output.put_u8(result.totals.unit.exponent);
-            for lane in result.totals.lanes {
-                output.put_i32_le(lane);
-            }
+    pub(crate) fn get_basis_id(&self, id: EpochId) -> Option<EpochId> {
+        match self.statement.basis {
+            Basis::Inherited(basis_id) => Some(basis_id),
+            Basis::None | Basis::Lease(_) => self.get_result_id(id),
         }
     }
 
+    pub(super) fn encode(&self, output: &mut impl BufMut) {
+        let mut buffer = [0; MAX_ANNOUNCEMENT_LENGTH];
+        let bytes = postcard::to_slice(self, &mut buffer);
+        output.put_slice(bytes.expect("MAX_ANNOUNCEMENT_LENGTH bounds every field"));
+    }
+
     pub(super) fn decode(input: &mut &[u8]) -> Result<Self, DatagramError> {
-        let (initiator, unit) = (NodeId(input.try_get_u32_le()?), decode_unit(input)?);
-        let linked_gateways = GatewaySet(input.try_get_u16_le()?);
-        let (age_ms, max_age_ms) = (input.try_get_u16_le()?, input.try_get_u16_le()?);
-        let period_ms = input.try_get_u16_le()?;
-        let flags = input.try_get_u8()?;
-        let time = decode_time((flags & !(INTERRUPTED_FLAG | UNSTABLE_FLAG)) >> 1, input)?;
-        let result = match flags & RESULT_FLAG {
-            0 => None,
-            _ => {
-                let (sequence, gateways) =
-                    (input.try_get_u32_le()?, GatewaySet(input.try_get_u16_le()?));
-                let mut totals = FleetTotals {
-                    unit: decode_unit(input)?,
-                    lanes: [0; LANE_COUNT],
-                };
-                for lane in &mut totals.lanes {
-                    *lane = input.try_get_i32_le()?;
-                }
-                Some(EpochResult {
-                    sequence,
-                    gateways,
-                    totals,
-                    is_interrupted: flags & INTERRUPTED_FLAG != 0,
-                    is_unstable: flags & UNSTABLE_FLAG != 0,
-                })
-            }
-        };
-        Ok(Self {
-            initiator,
-            linked_gateways,
-            unit,
-            age: Duration::from_millis(age_ms.into()),
-            max_age: Duration::from_millis(max_age_ms.into()),
-            period_ms,
-            time,
-            result,
+        let (announcement, rest) =
+            postcard::take_from_bytes(input).map_err(|_| DatagramError::Malformed)?;
+        *input = rest;
+        Ok(announcement)
+    }
+}
+
+/// The length of a variable-length integer would show a wiretap the magnitude of each total.
+mod fixed_length_totals {
+    use super::*;
+    use serde::{Deserializer, Serializer};
+
+    pub fn serialize<S: Serializer>(totals: &FleetTotals, output: S) -> Result<S::Ok, S::Error> {
+        (totals.unit.exponent, totals.lanes.map(i32::to_le_bytes)).serialize(output)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(input: D) -> Result<FleetTotals, D::Error> {
+        let (exponent, lanes) = <(u8, [[u8; 4]; LANE_COUNT])>::deserialize(input)?;
+        Ok(FleetTotals {
+            lanes: lanes.map(i32::from_le_bytes),
+            unit: LaneUnit { exponent },
         })
     }
 }
 
-fn decode_time(rank_number: u8, input: &mut &[u8]) -> Result<AnnouncedTime, DatagramError> {
-    if rank_number != 0 {
-        let rank = (TimeRank::ALL.into_iter())
-            .find(|rank| *rank as u8 == rank_number)
-            .ok_or(DatagramError::Malformed)?;
-        return Ok(AnnouncedTime::Known(
-            FleetTime(input.try_get_uint_le(TIME_LENGTH)?),
-            rank,
-        ));
-    }
-    let (count, mut ballots) = (input.try_get_u8()?, Ballots::default());
-    for _ in 0..count {
-        ballots.insert(Ballot(input.try_get_u64_le()?));
-    }
-    (ballots.as_slice().len() == usize::from(count))
-        .then_some(AnnouncedTime::Unknown(ballots))
-        .ok_or(DatagramError::Malformed)
-}
+/// Rounds to the nearest value and saturates.
+mod milliseconds {
+    use super::*;
+    use serde::{Deserializer, Serializer};
 
-fn decode_unit(input: &mut &[u8]) -> Result<LaneUnit, DatagramError> {
-    let exponent = input.try_get_u8()?;
-    (exponent <= LaneUnit::MAX_EXPONENT)
-        .then_some(LaneUnit { exponent })
-        .ok_or(DatagramError::Malformed)
+    pub fn serialize<S: Serializer>(duration: &Duration, output: S) -> Result<S::Ok, S::Error> {
+        let count = u16::try_from((duration.as_micros() + 500) / 1_000).unwrap_or(u16::MAX);
+        count.to_le_bytes().serialize(output)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(input: D) -> Result<Duration, D::Error> {
+        let count = u16::from_le_bytes(Deserialize::deserialize(input)?);
+        Ok(Duration::from_millis(count.into()))
+    }
 }

@@ -3,6 +3,7 @@
 use super::DatagramError;
 use super::announcement::{Announcement, EpochId, MAX_ANNOUNCEMENT_LENGTH, Rank};
 use super::stream::{Segment, StreamAcknowledgement};
+use crate::TimeHint;
 use crate::lanes::{self, EpochMessage};
 use bytes::{Buf, BufMut};
 use nexbridge_types::service::MAX_MESSAGE_LENGTH;
@@ -17,6 +18,7 @@ const SETPOINT_ACKNOWLEDGEMENT_TAG: u8 = 0x05;
 const MESSAGE_TAG: u8 = 0x06;
 const SEGMENT_TAG: u8 = 0x07;
 const STREAM_ACKNOWLEDGEMENT_TAG: u8 = 0x08;
+const TIME_HINT_TAG: u8 = 0x10;
 
 /// Upper bound of the length of any frame other than a service message.
 pub const MAX_CONTROL_FRAME_LENGTH: usize =
@@ -66,6 +68,8 @@ pub enum Frame<'a> {
     },
     Segment(Segment<'a>),
     StreamAcknowledgement(StreamAcknowledgement),
+    /// Only a gateway uses it.
+    TimeHint(TimeHint),
 }
 
 impl<'a> Frame<'a> {
@@ -101,6 +105,7 @@ impl<'a> Frame<'a> {
                 output.put_u16_le(payload.len() as u16);
                 output.put_slice(payload);
             }
+            Self::TimeHint(hint) => encode_tagged(TIME_HINT_TAG, hint, output),
             Self::Segment(segment) => encode_tagged(SEGMENT_TAG, segment, output),
             Self::StreamAcknowledgement(acknowledgement) => {
                 encode_tagged(STREAM_ACKNOWLEDGEMENT_TAG, acknowledgement, output)
@@ -149,6 +154,7 @@ impl<'a> Frame<'a> {
                 }
             }
             SEGMENT_TAG => decode_value(input).map(Self::Segment),
+            TIME_HINT_TAG => decode_value(input).map(Self::TimeHint),
             STREAM_ACKNOWLEDGEMENT_TAG => decode_value(input).map(Self::StreamAcknowledgement),
             _ => Err(DatagramError::Malformed),
         }

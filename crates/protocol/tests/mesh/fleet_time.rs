@@ -1,10 +1,20 @@
 //! Fleet time across restarts, reboots and merges, with wrong wall clocks.
 
 use crate::network::{Network, WALL_ORIGIN_MS, build_ring_manifest};
-use nexbridge_types::manifest::Finish;
+use nexbridge_types::NodeId;
 use std::ops::Range;
 
 const DAY_MS: i64 = 86_400_000;
+
+/// Starts a ring in which gateway `g<i>` links to the three sites from `i` on.
+fn start_ring(site_count: u32, gateway_count: u8) -> Network {
+    let mut manifest = build_ring_manifest(site_count, gateway_count);
+    for index in 0..gateway_count {
+        let site_ids = [1, 2].map(|offset| NodeId(u32::from(index) + offset));
+        (manifest.links).extend(site_ids.map(|id| (id, NodeId::from_gateway_index(index))));
+    }
+    Network::start(manifest)
+}
 
 /// Returns the host's fleet time minus the true time.
 fn get_error_ms(network: &Network, index: usize) -> Option<i64> {
@@ -58,18 +68,14 @@ fn restart_of_every_process_keeps_the_time_although_every_wall_clock_steps() {
 }
 
 #[test]
-fn sites_outvote_the_gateways_after_a_blackout() {
-    for (site_count, finish) in [
-        (8, Finish::Gather),
-        (30, Finish::Gather),
-        (6, Finish::Diffuse),
-    ] {
-        let mut manifest = build_ring_manifest(site_count as u32, 3);
-        manifest.parameters.finish = finish;
-        let mut network = Network::start(manifest);
-        set_wall_offsets(&mut network, site_count..site_count + 3, DAY_MS);
-        reboot_hosts(&mut network, 0..site_count + 3);
-        assert_error(&mut network, 10, 0..site_count + 3, 0);
+fn neighbors_outvote_the_wall_clocks_of_the_gateways_and_of_one_site_after_a_blackout() {
+    for offset_ms in [DAY_MS, -DAY_MS] {
+        for wrong_indexes in [8..11, 2..3] {
+            let mut network = start_ring(8, 3);
+            set_wall_offsets(&mut network, wrong_indexes, offset_ms);
+            reboot_hosts(&mut network, 0..11);
+            assert_error(&mut network, 10, 0..11, 0);
+        }
     }
 }
 
@@ -86,90 +92,60 @@ fn wall_clocks_that_were_wrong_before_a_blackout_vote_with_their_saved_offsets()
 
 #[test]
 fn wall_clocks_that_a_blackout_has_reset_do_not_vote() {
-    let mut network = Network::start(build_ring_manifest(6, 3));
-    set_wall_offsets(&mut network, 0..9, -DAY_MS);
-    reboot_hosts(&mut network, 0..9);
-    network.run_for(15.0);
-    assert_no_time(&network, 0..9);
-    set_wall_offsets(&mut network, 3..6, 0);
-    assert_error(&mut network, 3, 0..9, 0);
+    let mut network = start_ring(6, 1);
+    set_wall_offsets(&mut network, 1..7, -DAY_MS);
+    reboot_hosts(&mut network, 0..7);
+    assert_error(&mut network, 6, 0..7, 0);
 }
 
 #[test]
-fn gateway_and_one_site_wait_for_more_clocks() {
-    let mut network = Network::start(build_ring_manifest(6, 1));
-    for index in [0, 6] {
-        network.machines[index].wall_offset_ms = DAY_MS;
-    }
-    network.partition(&[0, 6]);
-    reboot_hosts(&mut network, [0, 6]);
+fn sites_take_no_time_from_each_other_or_from_their_wall_clocks() {
+    let mut network = start_ring(6, 1);
+    network.partition(&[6]);
+    reboot_hosts(&mut network, [3, 6]);
     network.run_for(20.0);
-    assert_no_time(&network, 0..1);
+    assert_no_time(&network, 3..4);
+    assert_no_time(&network, 6..7);
+    assert_eq!(network.get_site_count(3), Some(6));
+    assert!(!network.hosts[3].observer.round.unwrap().is_in_service);
     network.blocked.clear();
-    assert_error(&mut network, 5, 0..7, 0);
+    assert_error(&mut network, 10, 0..7, 0);
+    assert!(network.hosts[3].observer.round.unwrap().is_in_service);
 }
 
 #[test]
-fn wall_clocks_that_never_agree_give_their_median_after_the_timeout() {
-    let mut network = Network::start(build_ring_manifest(4, 1));
-    for (index, machine) in network.machines.iter_mut().enumerate() {
-        machine.wall_offset_ms = 60_000 * index as i64;
-    }
-    reboot_hosts(&mut network, 0..5);
-    network.run_for(235.0);
-    assert_no_time(&network, 0..5);
-    assert_error(&mut network, 15, 0..5, 120_000);
-}
-
-#[test]
-fn carried_time_prevails_over_a_minority_vote_under_a_gateway() {
-    // The four rebooted sites are a minority. So are the other four, which never lose the time.
-    let mut network = Network::start(build_ring_manifest(8, 1));
-    let rebooted_indexes = [0, 1, 2, 3, 8];
-    for index in rebooted_indexes {
-        network.machines[index].wall_offset_ms = DAY_MS;
-    }
-    network.partition(&rebooted_indexes);
-    reboot_hosts(&mut network, rebooted_indexes);
-    network.run_for(8.0);
-    assert_no_time(&network, 0..4);
-    assert_error(&mut network, 10, 0..4, DAY_MS);
-    network.blocked.clear();
-    assert_error(&mut network, 5, 4..8, 0);
-    assert_error(&mut network, 1, 0..9, 0);
-}
-
-#[test]
-fn rebooted_gateway_gets_the_time_from_distant_sites() {
-    let mut network = Network::start(build_ring_manifest(8, 1));
+fn rebooted_gateway_prefers_the_carried_time_of_its_neighbors_to_every_wall_clock() {
+    let mut network = start_ring(8, 1);
     set_wall_offsets(&mut network, 0..9, DAY_MS);
-    // The nearest site with a time is three links from the gateway.
-    let rebooted_indexes = [8, 7, 0, 1];
-    network.partition(&rebooted_indexes);
-    reboot_hosts(&mut network, rebooted_indexes);
-    while network.hosts[8].node.get_counters().epochs_initiated == 0 {
-        network.run_for(0.005);
-    }
-    network.blocked.clear();
+    reboot_hosts(&mut network, [8, 0]);
     assert_error(&mut network, 10, 0..9, 0);
 }
 
 #[test]
-fn announcement_that_was_queued_during_a_pause_does_not_step_the_fleet() {
-    let mut network = Network::start(build_ring_manifest(6, 1));
-    network.hosts[6].is_paused = true;
-    network.run_for(4.0);
-    reboot_hosts(&mut network, [6]);
-    while !network.hosts[6].node.get_link_statuses()[0].is_up {
-        network.run_for(0.005);
+fn gateway_whose_time_is_behind_catches_up_and_sets_no_site_back() {
+    let mut network = start_ring(6, 1);
+    for index in [0, 6] {
+        network.machines[index].wall_offset_ms = -DAY_MS;
+        network.machines[index].saved_clock = None;
     }
-    // The gateway then reads a site's announcement late, and takes over at once.
-    network.hosts[6].is_paused = true;
-    network.run_for(0.95);
-    network.hosts[6].is_paused = false;
-    network.run_for(0.005);
-    assert!(get_error_ms(&network, 6).unwrap().abs() < 50);
-    assert_error(&mut network, 6, 0..7, 0);
+    network.partition(&[0, 6]);
+    reboot_hosts(&mut network, [0, 6]);
+    network.run_for(5.0);
+    assert_error(&mut network, 1, 6..7, -DAY_MS);
+    network.blocked.clear();
+    assert_error(&mut network, 5, 1..6, 0);
+    assert_error(&mut network, 1, 0..7, 0);
+}
+
+#[test]
+fn announcement_that_was_queued_during_a_pause_does_not_step_the_clock() {
+    let mut network = start_ring(6, 1);
+    for _ in 0..4 {
+        network.hosts[3].is_paused = true;
+        network.run_for(1.2);
+        network.hosts[3].is_paused = false;
+        assert_error(&mut network, 1, 0..7, 0);
+    }
 }
 
 #[test]

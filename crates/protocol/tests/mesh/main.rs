@@ -1,6 +1,7 @@
 //! A few nodes on an in-memory network that the tests control datagram by datagram.
 
 mod fleet_time;
+mod leases;
 mod links;
 mod masks;
 mod network;

@@ -60,6 +60,7 @@ pub struct Host {
     pub address: SocketAddr,
     pub observer: Observer,
     pub power: Power,
+    pub written_at: Instant,
     pub is_paused: bool,
     inbox: VecDeque<(Instant, SocketAddr, Vec<u8>)>,
 }
@@ -129,6 +130,9 @@ pub fn build_ring_manifest(site_count: u32, gateway_count: u8) -> Manifest {
         authority_key: operator_key,
         operator_keys: vec![operator_key],
         gateways: ids.iter().copied().collect(),
+        gateway_keys: (site_count as usize..ids.len())
+            .map(|index| build_secret(index).derive_public_keys().signing)
+            .collect(),
         site_count,
         total_capacity: Energy(nameplate.capacity.0 * i64::from(site_count)),
         total_rating: Power(SITE_RATING.0 * i64::from(site_count)),
@@ -186,6 +190,7 @@ impl Network {
             address,
             observer: Observer::default(),
             power: Power::ZERO,
+            written_at: self.now,
             is_paused: false,
             inbox: VecDeque::new(),
         }
@@ -288,7 +293,10 @@ impl Network {
         }
         host.node
             .drive_services(now, &mut [&mut host.observer as &mut dyn Service]);
-        host.power = host.node.poll_power(now).unwrap_or(host.power);
+        if let Some(power) = host.node.poll_power(now) {
+            host.power = power;
+            host.written_at = now;
+        }
         let (source, mut buffer) = (host.address, [0; MAX_DATAGRAM_LENGTH]);
         while let Some(transmit) = self.hosts[index].node.poll_transmit(now, &mut buffer) {
             let recipient = self

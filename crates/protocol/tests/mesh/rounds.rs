@@ -17,7 +17,6 @@ fn get_clock_offset(network: &Network) -> i64 {
     network.hosts[4].node.get_fleet_time(network.now).unwrap().0 as i64
         - network.now.0 as i64 / 1000
 }
-use std::sync::mpsc::Receiver;
 
 #[test]
 fn one_way_links_exclude_only_the_site_behind_them() {
@@ -36,81 +35,6 @@ fn one_way_links_exclude_only_the_site_behind_them() {
             [Some(6); 3]
         );
     }
-}
-
-#[test]
-fn loss_burst_that_cuts_off_sites_or_the_gateway_causes_no_dip() {
-    for cut_indexes in [&[3][..], &[2, 3], &[6]] {
-        let mut network = Network::start(build_ring_manifest(6, 1));
-        network.submit_setpoint(6, network.build_setpoint(1, 600_000, 60_000));
-        network.run_for(1.0);
-        // Successive bursts begin at different phases of the epoch period.
-        for step in 0..8 * 410 {
-            match step % 410 {
-                0 => network.partition(cut_indexes),
-                100 => network.blocked.clear(),
-                _ => {}
-            }
-            network.run_for(0.01);
-            network.assert_power(0..6, 600_000);
-            network.assert_power([3], 100_000);
-        }
-    }
-}
-
-#[test]
-fn both_sides_of_a_lasting_split_confirm_it_after_the_debounce_time() {
-    let mut network = Network::start(build_ring_manifest(6, 1));
-    network.submit_setpoint(6, network.build_setpoint(1, 600_000, 60_000));
-    network.run_for(1.0);
-    network.partition(&[2, 3]);
-    network.run_for(2.3);
-    network.assert_power([2, 3], 0);
-    network.assert_power([0, 1, 4, 5], 600_000);
-}
-
-/// Runs `network` until 0.2 s after site 0 has adopted an uninterrupted result of `site_count` sites.
-/// Returns the site count and the `is_interrupted` flag of each later result.
-fn observe_results(network: &mut Network, site_count: u32) -> Receiver<(u32, bool)> {
-    let (sender, results) = std::sync::mpsc::channel();
-    network.hosts[0].node.set_epoch_tap(Box::new(move |event| {
-        if let EpochTapEvent::Adopted { result, .. } = event {
-            let site_count = result.totals.get_site_count();
-            sender.send((site_count, result.is_interrupted)).unwrap();
-        }
-    }));
-    while results.try_recv() != Ok((site_count, false)) {
-        network.run_for(0.005);
-    }
-    network.run_for(0.2);
-    results
-}
-
-#[test]
-fn first_result_of_a_new_initiator_is_interrupted_only_if_a_site_has_restarted() {
-    for has_restart in [false, true] {
-        let mut network = Network::start(build_ring_manifest(6, 3));
-        let results = observe_results(&mut network, 6);
-        let initiator = (6..9)
-            .max_by_key(|index| network.hosts[*index].node.get_counters().epochs_initiated)
-            .unwrap();
-        network.hosts[initiator].is_paused = true;
-        if has_restart {
-            network.hosts[3] = network.start_host(3);
-        }
-        network.run_for(4.0);
-        assert_eq!(results.try_recv(), Ok((6, has_restart)));
-    }
-}
-
-#[test]
-fn restart_between_two_epochs_interrupts_one_result() {
-    let mut network = Network::start(build_ring_manifest(6, 1));
-    let results = observe_results(&mut network, 6);
-    network.hosts[3] = network.start_host(3);
-    network.run_for(3.0);
-    let results = Vec::from_iter(results.try_iter());
-    assert_eq!(results[..3], [(6, false), (6, true), (6, false)]);
 }
 
 #[test]
@@ -146,72 +70,11 @@ fn restarted_site_does_not_rejoin_an_epoch_whose_announcement_was_queued() {
     network.run_for(0.2);
     network.hosts[1].is_paused = false;
     network.run_for(1.0);
+    let mut same_term_ids = counted_ids.try_iter().filter(|id| id.rank == first_id.rank);
     assert_eq!(
-        counted_ids.try_recv().unwrap().sequence,
+        same_term_ids.next().unwrap().sequence,
         first_id.sequence + 1
     );
-}
-
-/// Returns a ring of 6 sites that balance at zero net power, cut off from their gateway.
-fn start_balancing_island() -> Network {
-    let mut network = Network::start(build_ring_manifest(6, 1));
-    for (index, machine) in network.machines.iter_mut().enumerate() {
-        machine.charge_excess = if index < 3 { 10.0 } else { -10.0 };
-    }
-    network.submit_setpoint(6, network.build_setpoint(1, 0, 600_000));
-    network.run_for(1.0);
-    network.partition(&[6]);
-    network.run_for(30.0);
-    network
-}
-
-fn is_balancing(network: &Network) -> bool {
-    network.hosts[0].power.0 > 100_000
-}
-
-#[test]
-fn island_keeps_balancing_through_splits_whose_results_are_withheld() {
-    let mut network = start_balancing_island();
-    let stable_cuts = network.blocked.clone();
-    for step in 0..8 * 260 {
-        match step % 260 {
-            0 => network.partition(&[4]),
-            100 => network.blocked.clone_from(&stable_cuts),
-            _ => {}
-        }
-        network.run_for(0.01);
-        assert!(is_balancing(&network), "idle at step {step}");
-    }
-}
-
-#[test]
-fn island_idles_only_while_it_keeps_splitting_and_resumes_without_a_step() {
-    let mut network = start_balancing_island();
-    let stable_cuts = network.blocked.clone();
-    for cycle in 0..4 {
-        network.partition(&[4]);
-        for _ in 0..250 {
-            network.run_for(0.01);
-            assert!(cycle > 0 || is_balancing(&network));
-        }
-        network.blocked.clone_from(&stable_cuts);
-        network.run_for(1.2);
-    }
-    assert!(network.hosts.iter().all(|host| host.power.0 == 0));
-    for step in 0..2000 {
-        let previous_w = network.hosts[0].power.0;
-        // Idling ends within 2 s, and the ramp to 100 kW takes at most 3 s more.
-        assert!(step < 200 || previous_w > 0, "idle at step {step}");
-        assert!(
-            step < 500 || is_balancing(&network),
-            "{previous_w} W at step {step}"
-        );
-        network.run_for(0.01);
-        let change_w = network.hosts[0].power.0 - previous_w;
-        assert!(change_w.abs() < 5000, "site 0 stepped by {change_w} W");
-    }
-    assert!(is_balancing(&network));
-    network.assert_power(0..6, 0);
 }
 
 #[test]
@@ -222,7 +85,7 @@ fn site_joins_an_epoch_that_a_later_one_has_overtaken() {
     let (sender, sequences) = std::sync::mpsc::channel();
     network.hosts[2].node.set_epoch_tap(Box::new(move |event| {
         if let EpochTapEvent::Joined { id, .. } = event {
-            sender.send(id.sequence).unwrap();
+            sender.send((id.rank, id.sequence)).unwrap();
         }
     }));
     // The offers of one epoch are lost, and those of the next arrive before their retransmission.
@@ -233,7 +96,11 @@ fn site_joins_an_epoch_that_a_later_one_has_overtaken() {
         network.run_for(1.0 + 0.005 * f64::from(phase));
     }
     let sequences = Vec::from_iter(sequences.try_iter());
-    assert!(!sequences.is_sorted(), "no epoch was joined late");
+    let is_late = |pair: &[(_, u32)]| pair[0].0 == pair[1].0 && pair[0].1 > pair[1].1;
+    assert!(
+        sequences.windows(2).any(is_late),
+        "no epoch was joined late"
+    );
     let distinct = std::collections::BTreeSet::from_iter(&sequences);
     assert_eq!(distinct.len(), sequences.len());
 }
@@ -308,25 +175,6 @@ fn dead_peer_is_detected_although_its_timeout_exceeds_the_epoch_period() {
     network.hosts[2].is_paused = true;
     network.run_for(12.0);
     assert_eq!(network.get_site_count(0), Some(3));
-}
-
-#[test]
-fn island_stops_delivering_although_crashes_keep_its_epochs_from_finishing() {
-    let mut network = Network::start(build_ring_manifest(6, 1));
-    network.submit_setpoint(6, network.build_setpoint(1, 600_000, 60_000));
-    network.run_for(1.0);
-    network.partition(&[6]);
-    let count_joined = |network: &Network| network.hosts[3].node.get_counters().epochs_joined;
-    let mut joined_count = count_joined(&network);
-    // Site 3 loses its state in the middle of every epoch.
-    for _ in 0..700 {
-        network.run_for(0.005);
-        if count_joined(&network) > joined_count {
-            network.hosts[3] = network.start_host(3);
-            joined_count = 0;
-        }
-    }
-    network.assert_power(0..6, 0);
 }
 
 #[test]

@@ -71,6 +71,8 @@ pub struct BatteryModel {
     /// Setpoints within the dead time, each with the time at which it applies.
     delayed_setpoints: VecDeque<(Instant, Option<Power>)>,
     is_charge_violation_counted: bool,
+    /// What [`Self::set_power`] writes.
+    revert_timeout: Duration,
     revert_time: Instant,
     revert_power: Power,
     next_event_time: Instant,
@@ -124,6 +126,7 @@ impl BatteryModel {
             setpoint: None,
             delayed_setpoints: VecDeque::new(),
             is_charge_violation_counted: false,
+            revert_timeout: REVERT_TIMEOUT,
             revert_time: NEVER,
             revert_power: Power::ZERO,
             next_event_time: NEVER,
@@ -171,9 +174,14 @@ impl BatteryModel {
         self.delayed_setpoints.push_back((time, setpoint));
     }
 
-    /// The effect of one write of the driver: a setpoint that reverts to 0 W after 2 s.
+    pub fn with_revert_timeout(mut self, revert_timeout: Duration) -> Self {
+        self.revert_timeout = revert_timeout;
+        self
+    }
+
+    /// The effect of one write of the driver: a setpoint that reverts to 0 W after the revert timeout.
     pub fn set_power(&mut self, now: Instant, power: Power) {
-        let revert_timeout = Some(REVERT_TIMEOUT);
+        let revert_timeout = Some(self.revert_timeout);
         self.apply_command(
             now,
             Command {

@@ -3,13 +3,15 @@
 use super::Context;
 use super::broker::{receive_messages, subscribe_client};
 use super::messages::{FleetCommand, REPORT_TOPIC, ReportHistory, SiteReport};
-use crate::traces::BatteryWrite;
+use crate::traces::{BatteryWrite, REVERT_TIMEOUT};
 use anyhow::Result;
 use nexbridge_battery::ChargeOffset;
 use nexbridge_battery_simulator::BatteryModel;
-use nexbridge_dispatch::{Controller, FleetTotals, LaneUnit, Offer};
+use nexbridge_dispatch::{
+    Controller, FleetTotals, LaneUnit, Lease, LeaseTiming, Offer, OfferRequest,
+};
 use nexbridge_scenario::Site;
-use nexbridge_types::{Instant, Power, SecretKey};
+use nexbridge_types::{GatewaySet, Instant, Power, SecretKey};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rumqttc::QoS;
@@ -20,6 +22,12 @@ use std::time::Duration;
 /// Mosquitto's listen backlog is 100, so the sites connect in sequence.
 const CONNECTION_INTERVAL: Duration = Duration::from_millis(1);
 
+/// A command applies in one step on arrival.
+const TIMING: LeaseTiming = LeaseTiming {
+    period: Duration::from_secs(1),
+    latency: Duration::ZERO,
+};
+
 pub struct SiteState {
     pub writes: Vec<BatteryWrite>,
     site_index: usize,
@@ -29,7 +37,6 @@ pub struct SiteState {
     offset: ChargeOffset,
     controller: Controller,
     reports: ReportHistory,
-    totals: Option<FleetTotals>,
     setpoint: Option<Power>,
 }
 
@@ -40,11 +47,10 @@ impl SiteState {
             writes: Vec::new(),
             site_index,
             unit,
-            battery: BatteryModel::new(site.into()),
+            battery: BatteryModel::new(site.into()).with_revert_timeout(REVERT_TIMEOUT),
             offset: ChargeOffset::from_secret(&SecretKey::from_bytes(rng.random())),
             controller: Controller::new(site.nameplate),
             reports: ReportHistory::default(),
-            totals: None,
             setpoint: None,
         }
     }
@@ -54,7 +60,14 @@ impl SiteState {
         let reading = self.battery.get_reading(self.offset);
         self.controller.handle_reading(now, reading);
         let target = self.setpoint.unwrap_or_default();
-        let offer = (self.controller).build_offer(now, self.unit, self.totals.as_ref(), target);
+        let request = OfferRequest {
+            unit: self.unit,
+            timing: TIMING,
+            started_at: now,
+            continuity_until: now,
+            is_permitted: true,
+        };
+        let offer = self.controller.build_offer(now, request, target);
         let report = SiteReport {
             site_index: self.site_index,
             round,
@@ -65,20 +78,34 @@ impl SiteState {
     }
 
     fn handle_command(&mut self, now: Instant, command: FleetCommand) {
-        let totals = self.totals.insert(FleetTotals {
-            lanes: command.lanes,
-            unit: self.unit,
-        });
-        let report = self.reports.find_report(command.round);
-        let Some((setpoint, report)) = command.setpoint.zip(report) else {
+        let Some(report) = self.reports.find_report(command.round) else {
+            return;
+        };
+        let lease = Lease {
+            announced_at: now,
+            start: now,
+            timing: TIMING,
+            is_interrupted: true,
+            totals: FleetTotals {
+                lanes: command.lanes,
+                unit: self.unit,
+            },
+            offer: Offer {
+                lanes: report.lanes,
+            },
+            gateways: GatewaySet::default(),
+            holds_command: true,
+        };
+        self.controller.handle_lease(now, lease);
+        let Some(setpoint) = command.setpoint else {
             return;
         };
         if self.setpoint.replace(setpoint) != Some(setpoint) {
             self.controller.handle_setpoint(now);
         }
-        let lanes = report.lanes;
-        let assignment = totals.compute_site_power(&Offer { lanes }, setpoint);
-        let power = self.controller.handle_assignment(now, assignment);
+        let Some(power) = self.controller.poll_write(now, setpoint) else {
+            return;
+        };
         self.battery.set_power(now, power);
         self.writes.push(BatteryWrite {
             time: now,

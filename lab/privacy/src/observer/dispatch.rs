@@ -166,7 +166,17 @@ mod tests {
             ..BatteryReading::default()
         };
         controller.handle_reading(Instant(0), Some(reading));
-        let offer = controller.build_offer(Instant(0), LaneUnit { exponent: 0 }, None, Power::ZERO);
+        let request = nexbridge_dispatch::OfferRequest {
+            unit: LaneUnit { exponent: 0 },
+            timing: nexbridge_dispatch::LeaseTiming::new(
+                std::time::Duration::from_secs(1),
+                Default::default(),
+            ),
+            started_at: Instant(0),
+            continuity_until: Instant(0),
+            is_permitted: true,
+        };
+        let offer = controller.build_offer(Instant(0), request, Power::ZERO);
         assert_eq!(offer.lanes[CAPACITY_LANE], 2_000_000);
         // The level is not rounded, because steps of the total would identify the site.
         assert_eq!(offer.lanes[STORED_ENERGY_LANE], 500_312);

@@ -10,14 +10,20 @@ use nexbridge_battery::ChargeOffset;
 use nexbridge_battery_simulator::{
     BatteryBank, BatteryModel, BatteryParameters, Misbehavior, commission_model,
 };
-use nexbridge_dispatch::{Controller, EpochOutcome, FleetTotals, LANE_COUNT, LaneUnit, Offer};
-use nexbridge_types::{Instant, Power};
+use nexbridge_dispatch::{
+    Controller, FleetTotals, LANE_COUNT, LaneUnit, Lease, LeaseTiming, Offer, OfferRequest,
+};
+use nexbridge_types::{GatewaySet, Instant, Power};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::collections::VecDeque;
 use std::time::Duration;
 
 const EPOCH_PERIOD: Duration = Duration::from_millis(500);
+const LEASE_TIMING: LeaseTiming = LeaseTiming {
+    period: EPOCH_PERIOD,
+    latency: Duration::from_millis(500),
+};
 pub const SETPOINT_PERIOD_S: usize = 10;
 /// Standard deviation of a site's error in the start time of the epochs.
 const START_TIME_DEVIATION_S: f64 = 0.004;
@@ -33,8 +39,6 @@ pub struct MeshTiming {
     pub switch_deviation_s: f64,
     /// Probability that a site switches 100 to 300 ms late.
     pub straggler_probability: f64,
-    /// Whether the sites ramp between results.
-    pub is_blending: bool,
 }
 
 impl Default for MeshTiming {
@@ -43,7 +47,6 @@ impl Default for MeshTiming {
             delay_epoch_count: 2,
             switch_deviation_s: 0.025,
             straggler_probability: 0.005,
-            is_blending: true,
         }
     }
 }
@@ -54,7 +57,7 @@ struct Site {
     offset: ChargeOffset,
     /// The offers whose totals have not arrived, oldest first.
     open_offers: VecDeque<Offer>,
-    adopted: Option<(FleetTotals, Offer)>,
+    is_counted: bool,
     target: Option<Power>,
     poll_phase: Duration,
     /// The constant part of the switch time, in standard deviations.
@@ -96,7 +99,7 @@ impl Fleet {
             battery: site.battery,
             offset: site.offset,
             open_offers: VecDeque::new(),
-            adopted: None,
+            is_counted: false,
             target: None,
             poll_phase: Duration::from_secs_f64(rng.random()),
             wave_phase: draw_deviation(&mut rng),
@@ -153,7 +156,7 @@ impl Fleet {
                 self.run_timers(index, now);
                 let site = &mut self.sites[index];
                 match event {
-                    Event::Wave => site.handle_wave(now, result, &mut sum, self.timing),
+                    Event::Wave => site.handle_wave(now, result, &mut sum),
                     _ if !site.is_running => {}
                     Event::Poll => self.poll_battery(index, now),
                     Event::Setpoint(power) => {
@@ -165,9 +168,8 @@ impl Fleet {
             }
             self.run_timers(index, self.now + EPOCH_PERIOD);
         }
-        let delivering_sites = (self.sites.iter()).filter(|site| {
-            site.is_running && site.adopted.is_some() && site.controller.is_delivering()
-        });
+        let delivering_sites = (self.sites.iter())
+            .filter(|site| site.is_running && site.is_counted && site.controller.is_delivering());
         self.open_results.push_back(EpochResult {
             totals: sum,
             is_interrupted: delivering_sites.count() as u32 != self.totals.get_site_count(),
@@ -202,16 +204,13 @@ impl Fleet {
         if !site.is_running {
             return;
         }
-        let assigned = match site.adopted.zip(site.target) {
-            Some((_, target)) if self.timing.is_blending => {
-                site.controller.compute_assignment(now, target)
-            }
-            Some(((totals, offer), target)) => totals.compute_site_power(&offer, target),
-            None => Power::ZERO,
-        };
-        site.next_write_at = site.controller.get_next_write_time(now);
-        self.bank
-            .set_power(index, now, site.controller.handle_assignment(now, assigned));
+        if let Some(power) = site
+            .controller
+            .poll_write(now, site.target.unwrap_or_default())
+        {
+            self.bank.set_power(index, now, power);
+        }
+        site.next_write_at = Some(site.controller.get_next_write_time());
     }
 
     /// Returns the events of the site `index` in the next epoch, in order.
@@ -272,20 +271,18 @@ impl Fleet {
     pub fn restart_site(&mut self, index: usize) {
         let controller = create_controller(self.sites[index].battery);
         let site = &mut self.sites[index];
-        (site.controller, site.adopted, site.is_running) = (controller, None, true);
+        (site.controller, site.is_counted, site.is_running) = (controller, false, true);
+        site.next_write_at = None;
         site.controller.handle_setpoint(self.now);
     }
 }
 
 impl Site {
     /// Adopts `result`, and adds the site's next offer to `sum`.
-    fn handle_wave(
-        &mut self,
-        now: Instant,
-        result: Option<EpochResult>,
-        sum: &mut FleetTotals,
-        timing: MeshTiming,
-    ) {
+    fn handle_wave(&mut self, now: Instant, result: Option<EpochResult>, sum: &mut FleetTotals) {
+        let error_us = (self.wave_phase * START_TIME_DEVIATION_S * 1e6) as i64;
+        let wave_start_us = now.0 - now.0 % EPOCH_PERIOD.as_micros() as u64;
+        let announced_at = Instant(wave_start_us.saturating_add_signed(error_us));
         if let Some(EpochResult {
             totals,
             is_interrupted,
@@ -295,33 +292,33 @@ impl Site {
                 .open_offers
                 .pop_front()
                 .filter(|offer| offer.lanes != Offer::EMPTY.lanes);
-            self.adopted = offer.map(|offer| (totals, offer));
-            if timing.is_blending {
-                let error_us = (self.wave_phase * START_TIME_DEVIATION_S * 1e6) as i64;
-                let wave_start_us = now.0 - now.0 % EPOCH_PERIOD.as_micros() as u64;
-                let announced_at = Instant(wave_start_us.saturating_add_signed(error_us));
-                let age = EPOCH_PERIOD * timing.delay_epoch_count as u32 + (now - announced_at);
-                let outcome = EpochOutcome {
-                    totals,
-                    offer: offer.unwrap_or(Offer::EMPTY),
-                    age,
-                    announced_at,
-                    epoch_period: EPOCH_PERIOD,
-                    is_unstable: false,
-                };
-                if is_interrupted {
-                    self.controller.handle_interruption(now, &totals);
-                }
-                match offer {
-                    Some(_) => self.controller.handle_outcome(now, outcome),
-                    None => self.controller.handle_exclusion(now, outcome),
-                }
-            }
+            self.is_counted = offer.is_some();
+            let lead = if is_interrupted {
+                LEASE_TIMING.get_lead()
+            } else {
+                LEASE_TIMING.get_regular_lead()
+            };
+            let lease = Lease {
+                announced_at,
+                start: announced_at + lead,
+                timing: LEASE_TIMING,
+                is_interrupted,
+                totals,
+                offer: offer.unwrap_or(Offer::EMPTY),
+                gateways: GatewaySet(1),
+                holds_command: true,
+            };
+            self.controller.handle_lease(now, lease);
         }
-        let totals = self.adopted.as_ref().map(|(totals, _)| totals);
+        let request = OfferRequest {
+            unit: sum.unit,
+            timing: LEASE_TIMING,
+            started_at: announced_at,
+            continuity_until: now,
+            is_permitted: true,
+        };
         let offer = if self.is_running {
-            self.controller
-                .build_offer(now, sum.unit, totals, self.target.unwrap_or_default())
+            (self.controller).build_offer(now, request, self.target.unwrap_or_default())
         } else {
             Offer::EMPTY
         };

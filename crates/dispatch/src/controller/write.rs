@@ -1,0 +1,54 @@
+//! When a site writes to its battery: at a new command, at the steps of a ramp, and to renew the revert timer.
+
+use super::Controller;
+use crate::timing::MAX_WRITE_INTERVAL;
+use nexbridge_types::{Instant, Power};
+
+impl Controller {
+    /// Returns the setpoint to write to the battery, if any. `command` is the fleet's, or zero once it has
+    /// expired. Call it after every other call that takes an input, and at [`Self::get_next_write_time`].
+    pub fn poll_write(&mut self, now: Instant, command: Power) -> Option<Power> {
+        let is_renewal_due = now >= self.renew_at;
+        let has_new_command = std::mem::replace(&mut self.command, command) != command;
+        self.device.meter.handle_target(now, Some(command));
+        let assigned = self.compute_assignment(now, command);
+        if is_renewal_due || has_new_command || self.is_worth_a_write(assigned) {
+            self.assigned = assigned;
+        }
+        if self.assigned != Power::ZERO {
+            self.active_at = now;
+        }
+        let write = self.device.poll_write(now, self.assigned, is_renewal_due);
+        if write.is_some() {
+            // Renewals are on the grid too, so that the others know when a dead site's inverter reverts.
+            let deadline = now + MAX_WRITE_INTERVAL;
+            let last_step = self.schedule.find_last_step(deadline);
+            self.renew_at = last_step.filter(|step| *step > now).unwrap_or(deadline);
+        }
+        let steps = std::iter::successors(self.schedule.find_next_step(now), |step| {
+            self.schedule.find_next_step(*step)
+        });
+        self.write_at = (steps.take_while(|step| *step < self.renew_at))
+            .find(|step| self.is_worth_a_write(self.compute_assignment(*step, command)))
+            .unwrap_or(self.renew_at);
+        write
+    }
+
+    pub fn get_next_write_time(&self) -> Instant {
+        (self.device.get_next_write_time()).map_or(self.write_at, |time| time.min(self.write_at))
+    }
+
+    pub(super) fn compute_assignment(&self, time: Instant, command: Power) -> Power {
+        if self.is_fleet_active {
+            self.schedule.compute_power(time, command)
+        } else {
+            Power::ZERO
+        }
+    }
+
+    /// A smaller change waits for the next renewal.
+    fn is_worth_a_write(&self, assigned: Power) -> bool {
+        let change = (assigned - self.assigned).0.abs() as f64;
+        change > self.write_deadband || change > 0.0 && assigned == Power::ZERO
+    }
+}

@@ -1,0 +1,135 @@
+//! The initiator's part: starting epochs, and passing their totals to the issuer of leases.
+
+use super::election::Priority;
+use super::issuer::{FinishedEpoch, Issuer};
+use super::lanes::Gathered;
+use super::{Context, Rounds};
+use crate::wire::announcement::{Announcement, Basis, Rank, Statement};
+use nexbridge_dispatch::LaneUnit;
+use nexbridge_types::Instant;
+use std::time::Duration;
+
+impl Rounds {
+    pub fn handle_timeout(&mut self, context: &mut Context) {
+        let (now, parameters) = (context.now, context.parameters);
+        if !self.election.is_start_due(now) {
+            return;
+        }
+        let mut time = None;
+        if self.id.is_gateway() {
+            time = self.clock.decide_time(now, context.peers.len());
+            if time.is_none() {
+                return self.election.postpone_start(now);
+            }
+        }
+        let id = self.election.draw_next_id(context.rng);
+        let held = context.command.get_newest_lease();
+        if id.sequence == 0 {
+            self.issuer = Issuer::new(self.id.is_gateway(), held);
+        }
+        // An epoch that has yet to finish shows a longer latency before any total does.
+        let latency = (self.issuer.get_latency()).max(self.measure_unfinished_time(now, id.rank));
+        let mut statement = Statement {
+            initiator: self.id,
+            unit_exponent: LaneUnit::from_parameters(parameters).exponent,
+            time,
+            latency_ms: latency.as_millis().try_into().unwrap_or(u16::MAX),
+            basis: Basis::None,
+        };
+        let timing = statement.get_timing(parameters);
+        statement.basis = match (self.issuer.issue_lease(now, timing), held) {
+            (Some(lease), _) => Basis::Lease(lease),
+            (None, Some(held)) => Basis::Inherited(held.result_id),
+            (None, None) => Basis::None,
+        };
+        log::debug!(
+            "{} announces {id:?} at {time:?} with a latency of {latency:?} and {:?}",
+            self.id,
+            statement.get_lease().map(|lease| (
+                lease.result.sequence,
+                lease.result.totals.get_site_count(),
+                lease.result.gateways,
+                lease.start_ms,
+                lease.is_interrupted
+            ))
+        );
+        let priority = Priority::new(id.rank, &statement, parameters);
+        self.election.start_epoch(now, id, priority, timing.period);
+        context.counters.epochs_initiated += 1;
+        let announcement = Announcement::new(id, statement, parameters, self.secret.as_ref());
+        self.open_epoch(context, id, announcement, now);
+        if let Some(lease) =
+            (context.command.get_newest_lease()).filter(|lease| lease.announced_at == now)
+        {
+            self.issuer.record_lease(lease);
+        }
+        self.hasten_urgent_result(context);
+        self.collect_results(context);
+    }
+
+    /// Returns the age of the oldest epoch of the term `rank` that no finished one has overtaken.
+    fn measure_unfinished_time(&mut self, now: Instant, rank: Rank) -> Duration {
+        let own_epochs = (self.epochs.iterate_attached()).filter(|epoch| epoch.id.rank == rank);
+        let oldest = own_epochs
+            .rev()
+            .take_while(|epoch| !epoch.is_collected)
+            .last();
+        oldest.map_or(Duration::ZERO, |epoch| now - epoch.started_at)
+    }
+
+    fn hasten_urgent_result(&mut self, context: &Context) {
+        if let Some(time) = self.issuer.find_urgent_time(context.parameters) {
+            self.election.hasten_start(time);
+        }
+    }
+
+    /// Reads the totals of this node's epochs that have just finished.
+    pub(super) fn collect_results(&mut self, context: &mut Context) {
+        let Some(own_rank) = self.election.get_own_rank() else {
+            return;
+        };
+        let (now, parameters) = (context.now, context.parameters);
+        let mut has_new_total = false;
+        let open = (self.epochs.iterate_attached())
+            .filter(|epoch| epoch.id.rank == own_rank && !epoch.is_collected);
+        for epoch in open {
+            let Some(total) = epoch.engine.get_total() else {
+                continue;
+            };
+            epoch.is_collected = true;
+            let unit = epoch.announcement.statement.get_unit();
+            let gathered = Gathered::from_lanes(epoch.id.sequence, unit, total);
+            let finished = FinishedEpoch {
+                has_quorum: self.id.is_gateway()
+                    && (context.command.flood).has_quorum(
+                        now,
+                        gathered.result.gateways,
+                        parameters,
+                    ),
+                gathered,
+                started_at: epoch.started_at,
+                basis: epoch.basis,
+            };
+            log::debug!(
+                "{} sums {:?} after {:?}: {} sites, {} of the basis {:?}",
+                self.id,
+                epoch.id,
+                now - epoch.started_at,
+                finished.gathered.result.totals.get_site_count(),
+                finished.gathered.basis_site_count,
+                epoch.basis
+            );
+            let reply_timeout = (context.get_reply_timeout)();
+            if !self
+                .issuer
+                .handle_total(now, finished, reply_timeout, parameters)
+            {
+                context.counters.implausible_results += 1;
+            }
+            has_new_total = true;
+        }
+        if has_new_total {
+            self.hasten_urgent_result(context);
+        }
+    }
+}

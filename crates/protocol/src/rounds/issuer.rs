@@ -1,0 +1,224 @@
+//! Decides which result an initiator leases next, and from when. `journal/leases.md` has the reasoning.
+//!
+//! A result that keeps every site of the previous one replaces it gradually. One that has lost sites
+//! waits until they have stopped, and then replaces it quickly. Meanwhile the previous one is renewed.
+
+use super::lanes::Gathered;
+use crate::command::HeldLease;
+use crate::wire::announcement::{AnnouncedLease, EpochId, EpochResult, build_timing};
+use nexbridge_dispatch::LeaseTiming;
+use nexbridge_types::{FleetParameters, Instant};
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// The latency is the median of this many epochs, so that the epochs that meet one fault do not change it.
+const LATENCY_SAMPLE_COUNT: usize = 7;
+/// A result is renewed for this many leases after the last total. Later, the initiator may have lost its
+/// gateway majority without knowing.
+const RENEWED_LEASE_COUNT: u32 = 2;
+/// While totals arrive that the ratings rule out, the last good result is renewed for this long.
+const MAX_RESULT_AGE: Duration = Duration::from_secs(60);
+/// Bounds the queues. Both cover more than one lease at any latency.
+const MAX_QUEUE_LENGTH: usize = 32;
+
+/// An epoch of the issuer's term that has finished.
+pub struct FinishedEpoch {
+    pub gathered: Gathered,
+    pub started_at: Instant,
+    /// The id and the site count of the epoch's basis.
+    pub basis: Option<(EpochId, u32)>,
+    pub has_quorum: bool,
+}
+
+impl FinishedEpoch {
+    fn get_site_count(&self) -> u32 {
+        self.gathered.result.totals.get_site_count()
+    }
+
+    /// Both epochs have the same basis, and the same sites of it and beside it.
+    fn has_same_sites(&self, other: &Self) -> bool {
+        let get_identity = |epoch: &Self| {
+            let digest = epoch.gathered.result.totals.get_membership_digest();
+            (epoch.basis, epoch.gathered.basis_site_count, digest)
+        };
+        get_identity(self) == get_identity(other)
+    }
+}
+
+struct Candidate {
+    epoch: FinishedEpoch,
+    /// When the sites that it has lost, if any, have stopped.
+    handover_at: Instant,
+}
+
+pub struct Issuer {
+    is_gateway: bool,
+    latencies: VecDeque<Duration>,
+    /// Results that are newer than `leased`, oldest first.
+    candidates: VecDeque<Candidate>,
+    leased: Option<FinishedEpoch>,
+    /// The newest leases, oldest first. The first may be that of the previous term.
+    history: VecDeque<HeldLease>,
+    renewable_until: Instant,
+}
+
+impl Issuer {
+    /// `inherited` is the newest lease of any earlier term.
+    pub fn new(is_gateway: bool, inherited: Option<HeldLease>) -> Self {
+        Self {
+            is_gateway,
+            latencies: inherited.iter().map(|lease| lease.timing.latency).collect(),
+            candidates: VecDeque::new(),
+            leased: None,
+            history: inherited.into_iter().collect(),
+            renewable_until: Instant::default(),
+        }
+    }
+
+    pub fn get_latency(&self) -> Duration {
+        let mut latencies = Vec::from_iter(self.latencies.iter().copied());
+        latencies.sort_unstable();
+        (latencies.get(latencies.len() / 2).copied()).unwrap_or_default()
+    }
+
+    /// Takes the lease that this node holds after each of its announcements.
+    pub fn record_lease(&mut self, lease: HeldLease) {
+        push_bounded(&mut self.history, lease, MAX_QUEUE_LENGTH);
+    }
+
+    /// Returns whether the total is one that the manifest allows. A failed link has been silent for at
+    /// least `reply_timeout`.
+    pub fn handle_total(
+        &mut self,
+        now: Instant,
+        epoch: FinishedEpoch,
+        reply_timeout: Duration,
+        parameters: &FleetParameters,
+    ) -> bool {
+        push_bounded(
+            &mut self.latencies,
+            now - epoch.started_at,
+            LATENCY_SAMPLE_COUNT,
+        );
+        let timing = build_timing(parameters, self.get_latency());
+        self.renewable_until = now + timing.get_length() * RENEWED_LEASE_COUNT;
+        let EpochResult {
+            sequence, totals, ..
+        } = epoch.gathered.result;
+        if !totals.is_plausible(parameters) {
+            return false;
+        }
+        let newest =
+            (self.candidates.back().map(|candidate| &candidate.epoch)).or(self.leased.as_ref());
+        if newest.is_some_and(|newest| newest.gathered.result.sequence > sequence) {
+            return true;
+        }
+        let same = self.candidates.pop_back_if(|candidate| {
+            candidate.epoch.has_same_sites(&epoch) && candidate.epoch.has_quorum == epoch.has_quorum
+        });
+        let handover_at = same.map_or_else(
+            || self.compute_handover(&epoch, now - reply_timeout, timing),
+            |candidate| candidate.handover_at,
+        );
+        let candidate = Candidate { epoch, handover_at };
+        push_bounded(&mut self.candidates, candidate, MAX_QUEUE_LENGTH);
+        true
+    }
+
+    /// Returns when sites that `epoch` has lost have stopped. They have heard nothing since `silent_since`.
+    fn compute_handover(
+        &self,
+        epoch: &FinishedEpoch,
+        silent_since: Instant,
+        timing: LeaseTiming,
+    ) -> Instant {
+        let last_heard = (self.history.iter()).rfind(|lease| lease.announced_at <= silent_since);
+        let Some(last_heard) = last_heard else {
+            return Instant::default();
+        };
+        // A new term counts from the epoch that it has missed, as the other side of the split does.
+        let missed_at = (epoch.started_at).min(last_heard.announced_at + last_heard.timing.period);
+        let reverted_at = missed_at + timing.get_revert_delay(last_heard.site_count);
+        // Cut-off sites stop when they have a result of their own, and at the latest when their lease
+        // ends. Only a short lease makes an overlap until then a mere transient. A gateway without a
+        // quorum never waits, because the majority cannot know of the leases that it has issued.
+        if timing.ends_within_transient() || self.is_gateway && !epoch.has_quorum {
+            reverted_at
+        } else {
+            reverted_at.max(last_heard.get_end())
+        }
+    }
+
+    /// Whether every site of the newest lease is in `epoch`, and still follows that lease.
+    fn keeps_sites(&self, epoch: &FinishedEpoch) -> bool {
+        let keeps_basis = epoch.basis.is_some_and(|(_, site_count)| {
+            epoch.gathered.basis_site_count >= site_count
+                && (self.history.back())
+                    .is_some_and(|lease| epoch.get_site_count() >= lease.site_count)
+        });
+        keeps_basis || (self.leased.as_ref()).is_some_and(|leased| leased.has_same_sites(epoch))
+    }
+
+    fn changes_quorum(&self, epoch: &FinishedEpoch) -> bool {
+        (self.history.back()).is_none_or(|lease| lease.has_quorum != epoch.has_quorum)
+    }
+
+    fn get_earliest_start(&self, candidate: &Candidate) -> Instant {
+        let epoch = &candidate.epoch;
+        if self.keeps_sites(epoch) && (epoch.has_quorum || !self.changes_quorum(epoch)) {
+            Instant::default()
+        } else {
+            candidate.handover_at
+        }
+    }
+
+    /// Returns when to announce a result that should not wait for the next period. Whether a site
+    /// withholds power depends on its charge level, so that never affects the time.
+    pub fn find_urgent_time(&self, parameters: &FleetParameters) -> Option<Instant> {
+        let lead = build_timing(parameters, self.get_latency()).get_lead();
+        let urgent = self.candidates.iter().filter(|Candidate { epoch, .. }| {
+            self.leased.is_none() || !self.keeps_sites(epoch) || self.changes_quorum(epoch)
+        });
+        (urgent.map(|candidate| self.get_earliest_start(candidate) - lead)).min()
+    }
+
+    /// Returns the lease for an announcement that is sent `now` and states `timing`.
+    pub fn issue_lease(&mut self, now: Instant, timing: LeaseTiming) -> Option<AnnouncedLease> {
+        let (urgent_start, regular_start) =
+            (now + timing.get_lead(), now + timing.get_regular_lead());
+        let previous_end = self.history.back().map_or(now, HeldLease::get_end);
+        let mut is_interrupted = previous_end < urgent_start;
+        let mut start = if is_interrupted {
+            urgent_start
+        } else {
+            regular_start.min(previous_end)
+        };
+        let is_ready = |candidate: &Candidate| self.get_earliest_start(candidate) <= regular_start;
+        if let Some(index) = self.candidates.iter().rposition(is_ready) {
+            let candidate = self.candidates.drain(..=index).next_back()?;
+            let epoch = &candidate.epoch;
+            if !self.keeps_sites(epoch)
+                || self.changes_quorum(epoch)
+                || epoch.gathered.has_withholding_site
+            {
+                is_interrupted = true;
+                start = urgent_start.max(self.get_earliest_start(&candidate));
+            }
+            self.leased = Some(candidate.epoch);
+        }
+        let leased = self.leased.as_ref()?;
+        let is_renewable = now < self.renewable_until.min(leased.started_at + MAX_RESULT_AGE);
+        is_renewable.then(|| AnnouncedLease {
+            result: leased.gathered.result,
+            start_ms: (start - now).as_millis().try_into().unwrap_or(u16::MAX),
+            is_interrupted,
+        })
+    }
+}
+
+fn push_bounded<T>(queue: &mut VecDeque<T>, item: T, max_length: usize) {
+    if queue.len() == max_length {
+        queue.pop_front();
+    }
+    queue.push_back(item);
+}

@@ -1,0 +1,120 @@
+//! The path of a lease from an announcement to the node's command.
+
+use super::{Context, EpochTapEvent, Rounds};
+use crate::wire::announcement::{Announcement, EpochId, EpochResult};
+use nexbridge_dispatch::{Lease, Offer};
+use nexbridge_types::{GatewaySet, Instant, RoundReport};
+use std::time::Duration;
+
+const MAX_PENDING_COUNT: usize = 8;
+
+/// The lease of a joined epoch, before it is known whether its result counts this node.
+#[derive(Clone, Copy)]
+pub struct PendingLease {
+    result_id: EpochId,
+    lease: Lease,
+    result: EpochResult,
+}
+
+impl Rounds {
+    /// Takes the announcement of the epoch `id`, before the node builds its offer for it.
+    pub(super) fn receive_lease(
+        &mut self,
+        context: &mut Context,
+        id: EpochId,
+        announcement: &Announcement,
+        announced_at: Instant,
+    ) {
+        let (statement, parameters) = (&announcement.statement, context.parameters);
+        let Some((result_id, announced)) =
+            announcement.get_result_id(id).zip(statement.get_lease())
+        else {
+            return;
+        };
+        let timing = statement.get_timing(parameters);
+        let lead = Duration::from_millis(announced.start_ms.into()).min(timing.get_regular_lead());
+        let gateways = if id.rank.is_gateway_term() {
+            announced.result.gateways
+        } else {
+            GatewaySet::default()
+        };
+        let pending = PendingLease {
+            result_id,
+            result: announced.result,
+            lease: Lease {
+                announced_at,
+                start: announced_at + lead,
+                timing,
+                is_interrupted: announced.is_interrupted,
+                totals: announced.result.totals,
+                offer: Offer::EMPTY,
+                gateways,
+                holds_command: (context.command.flood).has_quorum(
+                    context.now,
+                    gateways,
+                    parameters,
+                ),
+            },
+        };
+        if !self.adopt_lease(context, pending) {
+            (context.command).handle_lease(context.now, result_id, pending.lease, None);
+            self.pending_leases.truncate(MAX_PENDING_COUNT - 1);
+            self.pending_leases.push_front(pending);
+        }
+    }
+
+    /// The proof that a result counts this node may arrive after the lease.
+    pub(super) fn review_pending_leases(&mut self, context: &mut Context) {
+        let mut pending_leases = std::mem::take(&mut self.pending_leases);
+        pending_leases.retain(|pending| {
+            context.now < pending.lease.get_end() && !self.adopt_lease(context, *pending)
+        });
+        self.pending_leases = pending_leases;
+    }
+
+    /// Returns whether the result is known to count this node.
+    fn adopt_lease(&mut self, context: &mut Context, pending: PendingLease) -> bool {
+        let PendingLease {
+            result_id,
+            lease,
+            result,
+        } = pending;
+        let is_counted = self.epochs.is_counted(result_id);
+        let Some(epoch) = self.epochs.find_mut(result_id).filter(|_| is_counted) else {
+            return false;
+        };
+        let parent_index = epoch.engine.get_parent().filter(|_| !epoch.is_detached);
+        let report = RoundReport {
+            fleet_time: self.clock.report_time(context.now),
+            age: context.now - epoch.started_at,
+            initiator: Some(epoch.announcement.statement.initiator),
+            parent: parent_index.map(|index| context.peers[index]),
+            ..RoundReport::default()
+        };
+        let lease = Lease {
+            offer: epoch.offer,
+            ..lease
+        };
+        let previous = context.command.get_newest_lease();
+        if (context.command).handle_lease(context.now, result_id, lease, Some(report)) {
+            context.counters.results_adopted += 1;
+            if let Some(tap) = &mut self.epochs.tap {
+                tap(EpochTapEvent::Adopted {
+                    id: result_id,
+                    result,
+                });
+            }
+            // Gathers up to this result end. The offers since the previous result stay, because a later
+            // announcement may renew this one, and an overtaken one may lease the previous one.
+            for epoch in self.epochs.iterate_attached() {
+                epoch.is_detached =
+                    epoch.id.rank == result_id.rank && epoch.id.sequence <= result_id.sequence;
+            }
+            let oldest_id = (previous.map(|previous| previous.result_id))
+                .filter(|id| id.rank == result_id.rank)
+                .unwrap_or(result_id);
+            self.epochs.close_before(oldest_id);
+        }
+        true
+    }
+}

@@ -1,0 +1,145 @@
+//! The fleet's power while results change, sites are lost and leases end.
+
+use crate::network::{Network, build_ring_manifest};
+use nexbridge_types::battery::REVERT_TIMEOUT;
+
+const COMMAND_W: i64 = 600_000;
+
+/// Returns a ring of 6 sites that deliver `COMMAND_W`. With a `charge_excess`, their balancing flows exceed it.
+fn start_ring(gateway_count: u8, charge_excess: f64) -> Network {
+    let mut network = Network::start(build_ring_manifest(6, gateway_count));
+    for index in 0..6 {
+        network.machines[index].charge_excess = if index < 3 {
+            charge_excess
+        } else {
+            -charge_excess
+        };
+        network.hosts[index] = network.start_host(index);
+    }
+    network.run_for(5.0);
+    network.submit_setpoint(6, network.build_setpoint(1, COMMAND_W, 600_000));
+    network.run_for(30.0);
+    network
+}
+
+fn sum_power_w(network: &Network) -> i64 {
+    network.hosts.iter().map(|host| host.power.0).sum()
+}
+
+#[test]
+fn cut_that_is_shorter_than_the_handover_moves_no_power() {
+    for cut_indexes in [&[3][..], &[2, 3], &[6]] {
+        let mut network = start_ring(1, 0.0);
+        // Successive cuts begin at different phases of the epoch period.
+        for step in 0..8 * 410 {
+            match step % 410 {
+                0 => network.partition(cut_indexes),
+                30 => network.blocked.clear(),
+                _ => {}
+            }
+            network.run_for(0.01);
+            network.assert_power(0..6, COMMAND_W);
+        }
+    }
+}
+
+#[test]
+fn both_sides_of_a_split_have_switched_after_two_and_a_half_seconds() {
+    for phase in 0..5 {
+        let mut network = start_ring(1, 0.0);
+        network.run_for(0.1 * f64::from(phase));
+        network.partition(&[2, 3]);
+        network.run_for(2.5);
+        network.assert_power([2, 3], 0);
+        network.assert_power([0, 1, 4, 5], COMMAND_W);
+    }
+}
+
+#[test]
+fn survivors_take_over_only_after_the_inverter_of_a_paused_site_has_reverted() {
+    for phase in 0..10 {
+        let mut network = start_ring(1, 0.0);
+        network.run_for(0.05 * f64::from(phase));
+        network.hosts[3].is_paused = true;
+        while network.now < network.hosts[3].written_at + REVERT_TIMEOUT {
+            network.assert_power(0..6, COMMAND_W);
+            network.run_for(0.005);
+        }
+        network.run_for(1.5);
+        network.assert_power([0, 1, 2, 4, 5], COMMAND_W);
+    }
+}
+
+#[test]
+fn sites_that_lose_the_gateway_stop_together_and_keep_balancing() {
+    let mut network = start_ring(1, 10.0);
+    assert!(network.hosts[0].power.0 > COMMAND_W);
+    network.hosts[6].is_paused = true;
+    for _ in 0..3000 {
+        network.run_for(0.01);
+        let sum_w = sum_power_w(&network);
+        assert!((-1_000..=COMMAND_W + 1_000).contains(&sum_w), "{sum_w} W");
+    }
+    network.assert_power(0..6, 0);
+    assert!(network.hosts[0].power.0 > COMMAND_W);
+}
+
+#[test]
+fn lease_ends_within_three_seconds_although_crashes_keep_an_island_from_finishing_an_epoch() {
+    let mut network = start_ring(1, 0.0);
+    network.partition(&[6]);
+    let count_joined = |network: &Network| network.hosts[3].node.get_counters().epochs_joined;
+    let mut joined_count = count_joined(&network);
+    // Site 3 loses its state in the middle of every epoch.
+    for _ in 0..602 {
+        network.run_for(0.005);
+        if count_joined(&network) > joined_count {
+            network.hosts[3] = network.start_host(3);
+            joined_count = 0;
+        }
+    }
+    network.assert_power(0..6, 0);
+}
+
+#[test]
+fn first_setpoint_stays_within_its_range_while_it_spreads_through_an_unbalanced_fleet() {
+    let mut network = Network::start(build_ring_manifest(12, 1));
+    for index in 0..12 {
+        network.machines[index].charge_excess = if index < 6 { 10.0 } else { -10.0 };
+        network.hosts[index] = network.start_host(index);
+    }
+    network.run_for(8.0);
+    network.submit_setpoint(12, network.build_setpoint(1, COMMAND_W, 600_000));
+    for _ in 0..100 {
+        network.run_for(0.005);
+        let sum_w = sum_power_w(&network);
+        assert!((0..=COMMAND_W + 1_000).contains(&sum_w), "{sum_w} W");
+    }
+    network.assert_power(0..12, COMMAND_W);
+}
+
+#[test]
+fn balanced_site_writes_only_to_renew_its_inverter() {
+    let mut network = start_ring(1, 0.0);
+    let mut write_count = 0;
+    for _ in 0..2000 {
+        network.run_for(0.005);
+        write_count += usize::from(network.hosts[3].written_at == network.now);
+        assert!(network.now - network.hosts[3].written_at <= REVERT_TIMEOUT / 2);
+    }
+    assert!(write_count <= 30, "{write_count} writes in 10 s");
+}
+
+#[test]
+fn gateway_with_another_signing_key_holds_no_command_and_sets_no_time() {
+    let mut manifest = build_ring_manifest(6, 1);
+    manifest.parameters.gateway_keys[0] = manifest.members[0].keys.signing;
+    let mut network = Network::start(manifest);
+    network.submit_setpoint(6, network.build_setpoint(1, COMMAND_W, 600_000));
+    network.run_for(5.0);
+    assert!(network.hosts[0].node.get_counters().rejected_announcements > 0);
+    for host in &network.hosts[..6] {
+        assert_eq!(host.power.0, 0);
+        assert_eq!(host.node.get_fleet_time(network.now), None);
+    }
+}
