@@ -1,11 +1,17 @@
-//! The clocks of a gateway's neighbors, from which it takes the time if no other gateway states one.
+//! The clocks of a node's neighbors, from which a gateway takes the time if no other gateway states one.
+//!
+//! A node without the time passes on the median of its neighbors' hints and its own clock, so a few wrong
+//! clocks next to a gateway are outvoted from further away.
 
 use nexbridge_types::{FleetTime, Instant, NodeId};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
-/// Without hints from a majority of its neighbors, a gateway waits this long after the first.
-const MAJORITY_TIMEOUT: Duration = Duration::from_secs(1);
+/// Unless a majority of its neighbors agrees with its own clock, a gateway lets the medians settle for
+/// this long after the first hint.
+const VOTE_DURATION: Duration = Duration::from_secs(3);
+/// Clocks this close agree. It covers the delay of a slow link.
+const AGREEMENT_MS: u64 = 250;
 /// A neighbor repeats its hint with every datagram, so at least once per epoch.
 const HINT_LIFETIME: Duration = Duration::from_secs(5);
 
@@ -47,31 +53,38 @@ impl Hints {
         })
     }
 
-    /// Returns the median of the hints and of `own`, once enough have arrived.
+    /// Returns the median of the hints and of `own`.
+    pub fn combine_hints(&self, now: Instant, own: TimeHint) -> TimeHint {
+        let mut hints = Vec::from_iter(self.iterate_current(now).chain([own]));
+        let mut source = TimeSource::Saved;
+        if hints.iter().any(|hint| hint.source != source) {
+            hints.retain(|hint| hint.source != source);
+            source = TimeSource::WallClock;
+        }
+        let mut time = find_median(hints.iter().map(|hint| hint.time).collect());
+        // Two carried times outweigh any wall clocks, and one alone decides nothing.
+        hints.retain(|hint| hint.source == TimeSource::Fleet);
+        if hints.len() >= 2 {
+            time = find_median(hints.iter().map(|hint| hint.time).chain([time]).collect());
+        }
+        TimeHint { time, source }
+    }
+
+    /// Returns the time for a gateway whose own clock suggests `own`, once the vote has ended.
     pub fn decide_time(
         &self,
         now: Instant,
         own: TimeHint,
         neighbor_count: usize,
     ) -> Option<FleetTime> {
-        let mut hints = Vec::from_iter(self.iterate_current(now));
-        let has_waited = now - self.first_received_at? >= MAJORITY_TIMEOUT;
-        if hints.len() * 2 <= neighbor_count && (hints.is_empty() || !has_waited) {
-            return None;
-        }
-        hints.push(own);
-        if hints.iter().any(|hint| hint.source != TimeSource::Saved) {
-            hints.retain(|hint| hint.source != TimeSource::Saved);
-        }
-        let median = find_median(hints.iter().map(|hint| hint.time).collect());
-        // Two carried times outweigh any wall clocks, and one alone decides nothing.
-        hints.retain(|hint| hint.source == TimeSource::Fleet);
-        if hints.len() < 2 {
-            return Some(median);
-        }
-        Some(find_median(
-            hints.iter().map(|hint| hint.time).chain([median]).collect(),
-        ))
+        let agrees = |time: FleetTime| time.0.abs_diff(own.time.0) <= AGREEMENT_MS;
+        let median = self.combine_hints(now, own).time;
+        let is_unanimous = self.iterate_current(now).all(|hint| agrees(hint.time));
+        let hint_count = self.iterate_current(now).count();
+        let has_ended = now - self.first_received_at? >= VOTE_DURATION && hint_count > 0
+            || is_unanimous && hint_count * 2 > neighbor_count;
+        // No link delay has affected the gateway's own clock.
+        has_ended.then(|| if agrees(median) { own.time } else { median })
     }
 
     /// Returns the latest fleet time that a majority of the neighbors has reached.

@@ -22,8 +22,6 @@ const MAX_SLEWED_ERROR_US: u64 = 300_000_000;
 /// A smaller difference is noise in the delay estimate. The clock follows it gradually, and its reported
 /// time waits it out.
 const MIN_STEP_MS: u64 = 1_000;
-/// Half the round trip of a slow link.
-const MAX_HINT_DELAY_MS: u64 = 250;
 /// A follower corrects 1 part in this of such a difference per announcement.
 const SMOOTHING_DIVISOR: i64 = 4;
 
@@ -135,12 +133,17 @@ impl FleetClock {
         started_at
     }
 
-    /// Returns what this node tells a gateway that is its neighbor.
+    /// Returns what this node tells its neighbors while no gateway starts epochs.
     pub fn build_hint(&self, now: Instant) -> Option<TimeHint> {
         if let Some(time) = self.get_time(now) {
             let source = TimeSource::Fleet;
             return Some(TimeHint { time, source });
         }
+        Some(self.hints.combine_hints(now, self.estimate_time(now)?))
+    }
+
+    /// Returns the fleet time that this node's wall clock suggests.
+    fn estimate_time(&self, now: Instant) -> Option<TimeHint> {
         let (read_at, reading) = self.reading?;
         let (time, source) = match self.saved {
             None => (reading.wall_time, TimeSource::WallClock),
@@ -161,13 +164,7 @@ impl FleetClock {
     /// theirs, so it catches up with a majority of its neighbors.
     pub fn decide_time(&mut self, now: Instant, neighbor_count: usize) -> Option<FleetTime> {
         let new_time = match self.get_time(now) {
-            None => {
-                let own = self.build_hint(now)?;
-                let median = self.hints.decide_time(now, own, neighbor_count)?;
-                // No link delay has affected the gateway's own clock.
-                let is_own_right = own.time.0.abs_diff(median.0) <= MAX_HINT_DELAY_MS;
-                Some(if is_own_right { own.time } else { median })
-            }
+            None => (self.hints).decide_time(now, self.estimate_time(now)?, neighbor_count),
             Some(own) => (self.hints.find_majority_time(now, neighbor_count))
                 .filter(|time| time.0 > own.0 + MIN_STEP_MS),
         };

@@ -64,8 +64,7 @@ impl Node {
         {
             return None;
         }
-        if neighbor.link.peer.id.is_gateway()
-            && output.len() >= MAX_CONTROL_FRAME_LENGTH
+        if output.len() >= MAX_CONTROL_FRAME_LENGTH
             && let Some(hint) = self.rounds.build_time_hint(now)
         {
             Frame::TimeHint(hint).encode(&mut output);

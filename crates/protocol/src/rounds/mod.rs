@@ -119,7 +119,7 @@ impl Rounds {
         self.clock.handle_reading(now, reading, is_reference)
     }
 
-    /// Returns what to tell a neighboring gateway, which may lack the time if no gateway starts epochs.
+    /// Returns a hint while no gateway starts epochs, since one may then lack the time.
     pub fn build_time_hint(&self, now: Instant) -> Option<TimeHint> {
         if self.election.is_in_gateway_term(now) {
             return None;

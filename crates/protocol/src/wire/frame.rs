@@ -68,7 +68,7 @@ pub enum Frame<'a> {
     },
     Segment(Segment<'a>),
     StreamAcknowledgement(StreamAcknowledgement),
-    /// Only a gateway uses it.
+    /// Only a gateway sets its clock by it.
     TimeHint(TimeHint),
 }
 
