@@ -45,13 +45,17 @@ impl MeterAligner {
         let (delay_s, refresh_s) = profile.map_or((DEFAULT_DELAY_S, 0.0), |profile| {
             (profile.delay_s, profile.refresh_s)
         });
-        let settling_time = SETTLING_TIME + Duration::from_secs_f64(delay_s);
+        let [delay, refresh] = [delay_s, refresh_s].map(Duration::from_secs_f64);
+        // A ramp may take any time, so a reading must show its progress as soon as the target counts.
+        let (settling_time, write_window) =
+            if profile.is_some_and(|profile| profile.ramp_w_per_s.is_some()) {
+                (delay + refresh, delay + refresh)
+            } else {
+                (SETTLING_TIME + delay, SETTLING_TIME + delay + refresh)
+            };
         Self {
             settling_time,
-            writes: Envelope::new(
-                settling_time + Duration::from_secs_f64(refresh_s),
-                f64::INFINITY,
-            ),
+            writes: Envelope::new(write_window, f64::INFINITY),
             targets: History::new(settling_time),
             deviation: 0.0,
             metered_target: None,

@@ -74,7 +74,8 @@ fn field_inverters_pass_with_profiles_near_their_parameters() {
                 (profile.gain - inverter.gain).abs() < max_gain_error,
                 (convert_to_percent(profile.offset_w) - inverter.offset_percent).abs() < 0.12,
                 (0.13..0.3).contains(&convert_to_percent(profile.noise_w)),
-                (profile.delay_s - delay_s).abs() < 0.1 + delay_s,
+                (profile.delay_s - delay_s).abs()
+                    < 0.04 + 0.15 * inverter.reading_refresh_s + 0.25 * inverter.lag_s,
                 profile.settling_time_s > delay_s + inverter.reading_refresh_s,
                 (ramp_percent.recip() - inverter.ramp_limit_percent_per_s.recip()).abs() < 0.01,
                 (limit_percent - inverter.hidden_limit_percent.min(test_percent)).abs() < 1.5,

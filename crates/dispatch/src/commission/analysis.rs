@@ -202,15 +202,22 @@ fn is_first_order(points: &[Progress], lag_s: f64) -> bool {
     })
 }
 
-/// Returns the earliest time at which a reading showed the part of a step that takes one time constant.
+/// Returns the time at which a step is as complete as a first-order lag after one time constant: the middle
+/// between the latest sample before that point and the earliest one after it, over all steps.
 fn measure_delay(steps: &[Step], register: &Register) -> f64 {
-    let times_s = list_transitions(steps).filter_map(|(step, initial_w, final_w)| {
+    let brackets = list_transitions(steps).filter_map(|(step, initial_w, final_w)| {
         let change_w = (final_w - initial_w).abs();
-        let sample =
-            (step.samples.iter()).find(|sample| (sample.power_w - final_w).abs() < change_w / E);
-        Some(sample?.time_s).filter(|_| change_w > 2.0 * register.get_threshold_w())
+        let pair = (step.samples.windows(2))
+            .find(|pair| (pair[1].power_w - final_w).abs() < change_w / E)?;
+        // A register without noise does not show its refreshes during the dead time.
+        let earlier_s = pair[0].time_s.max(pair[1].time_s - register.refresh_s);
+        (change_w > 2.0 * register.get_threshold_w()).then_some((earlier_s, pair[1].time_s))
     });
-    times_s.reduce(f64::min).unwrap_or(0.0)
+    let bracket = brackets.reduce(|left, right| (left.0.max(right.0), left.1.min(right.1)));
+    // A sample is seen half a poll interval late, on average.
+    bracket.map_or(0.0, |(earlier_s, later_s)| {
+        (earlier_s.midpoint(later_s) - register.get_poll_interval_s() / 2.0).max(0.0)
+    })
 }
 
 /// Returns the latest time at which the readings of a step settled. The steps may have missed the least

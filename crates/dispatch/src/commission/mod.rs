@@ -4,9 +4,11 @@
 //! [`Commissioning::poll_write`] returns and polls at [`Commissioning::get_next_poll_time`], until
 //! there is an outcome. The last write is 0 W. `journal/commissioning.md` has the alternatives.
 
+mod acceptance;
 mod analysis;
 mod check;
 mod energy;
+mod plan;
 mod step;
 
 pub use check::{Check, CheckKind};
@@ -16,31 +18,18 @@ use nexbridge_types::inverter::InverterProfile;
 use nexbridge_types::{BatteryReading, Instant, Nameplate, Power};
 use std::collections::VecDeque;
 use std::time::Duration;
-use step::{MAX_REFRESH_S, Register, Sample, Step, estimate_noise};
+use step::{MAX_REFRESH_S, MIN_POLL_INTERVAL_S, Register, Sample, Step, estimate_noise};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(10);
-/// A slow register is polled this many times per refresh period.
-const POLLS_PER_REFRESH: f64 = 20.0;
 const MAX_RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
 /// Shares of the larger rating.
-const DEFAULT_TEST_SHARE: f64 = 0.2;
-const MAX_FIRST_SETPOINT_SHARE: f64 = 0.05;
 const MAX_OFFSET_SHARE: f64 = 0.02;
 const MAX_NOISE_SHARE: f64 = 0.01;
-/// The share of the test power at the last step before it, which shows whether it is clipped.
-const PENULTIMATE_SHARE: f64 = 0.85;
-/// The first setpoint must exceed this many steps of the power register.
-const MIN_RESOLUTION_STEP_COUNT: f64 = 5.0;
 /// A metered power above this multiple of the largest setpoint so far ends the test at once.
 const ABORT_FACTOR: f64 = 3.0;
-/// Distance from full or empty, in percentage points, within which a direction is not tested.
-const CHARGE_MARGIN_PERCENT: f64 = 3.0;
 const MAX_STEP_COUNT: usize = 16;
 const MAX_STEP_DURATION_S: f64 = 300.0;
 /// The test power is held at most this long for the sake of coarse energy registers.
 const MAX_ENERGY_HOLD_S: f64 = 60.0;
-/// A slower inverter could not meet the deadline of 10 s after a fault.
-const MAX_DELAY_S: f64 = 5.0;
 
 #[derive(Clone, Copy, Debug)]
 pub struct CommissionOptions {
@@ -110,8 +99,12 @@ impl Commissioning {
 
     pub fn get_next_poll_time(&self) -> Instant {
         let is_refresh_known = self.finished_steps.len() > 1;
-        let interval_s = f64::from(is_refresh_known) * self.register.refresh_s / POLLS_PER_REFRESH;
-        self.read_at + POLL_INTERVAL.max(Duration::from_secs_f64(interval_s))
+        let interval_s = if is_refresh_known {
+            self.register.get_poll_interval_s()
+        } else {
+            MIN_POLL_INTERVAL_S
+        };
+        self.read_at + Duration::from_secs_f64(interval_s)
     }
 
     /// Call it after each reading, at the time of the write.
@@ -205,45 +198,6 @@ impl Commissioning {
         Ok(())
     }
 
-    /// Returns setpoints of doubling magnitude in each usable direction.
-    fn plan_setpoints(&self) -> Result<VecDeque<f64>, Check> {
-        let (nameplate, reading, rating_w) =
-            (self.options.nameplate, self.reading, self.get_rating_w());
-        let test_power_w =
-            (self.options.test_power).map_or(DEFAULT_TEST_SHARE * rating_w, |power| power.0 as f64);
-        let level = reading.charge.get_percent();
-        let directions = [
-            (1.0, nameplate.max_discharge, reading.max_discharge, level),
-            (
-                -1.0,
-                nameplate.max_charge,
-                reading.max_charge,
-                100.0 - level,
-            ),
-        ];
-        let min_power_w = MIN_RESOLUTION_STEP_COUNT * self.register.step_w;
-        let mut setpoints = Vec::new();
-        for (sign, rating, limit, headroom_percent) in directions {
-            let largest_w = test_power_w.min(limit.unwrap_or(rating).min(rating).0 as f64);
-            let first_w = (largest_w / 4.0).min(MAX_FIRST_SETPOINT_SHARE * rating_w);
-            if first_w >= min_power_w && headroom_percent >= CHARGE_MARGIN_PERCENT {
-                let doubling = std::iter::successors(Some(first_w), |power| Some(2.0 * power))
-                    .take_while(|power| *power < 0.7 * largest_w);
-                let magnitudes = doubling.chain([PENULTIMATE_SHARE * largest_w, largest_w]);
-                setpoints.extend(magnitudes.map(|power| sign * power.round()));
-            }
-        }
-        if setpoints.is_empty() {
-            return Err(CheckKind::Precondition.build_failure(format!(
-                "the test power of {test_power_w:.0} W, the ratings and the charge level allow in neither \
-                 direction the {:.0} W that the resolution of the meter requires",
-                4.0 * min_power_w
-            )));
-        }
-        setpoints.sort_by(|left, right| left.abs().total_cmp(&right.abs()));
-        Ok(setpoints.into())
-    }
-
     fn advance_step(&mut self, now: Instant, time_s: f64) -> Result<(), Check> {
         let max_power_w =
             ABORT_FACTOR * self.largest_setpoint_w + MAX_OFFSET_SHARE * self.get_rating_w();
@@ -317,60 +271,6 @@ impl Commissioning {
             }
         }
         Ok(())
-    }
-
-    fn check_profile(&mut self) -> Result<InverterProfile, Check> {
-        let profile =
-            analysis::build_profile(&self.finished_steps, &self.register, self.get_rating_w());
-        let profile = profile.ok_or_else(|| {
-            CheckKind::Sign.build_failure(format!(
-                "commanded {} W, metered {} W; the power does not follow the setpoint",
-                self.setpoint.0, self.reading.power.0
-            ))
-        })?;
-        let describe_power = |power_w: Option<f64>, unit: &str| {
-            power_w.map_or("none".to_owned(), |power_w| format!("{power_w:.0} {unit}"))
-        };
-        let [charge, discharge] = [profile.max_charge_w, profile.max_discharge_w]
-            .map(|limit| describe_power(limit.map(|power| power.0 as f64), "W"));
-        let gains = InverterProfile::GAIN_RANGE;
-        let scaling = format!(
-            "gain {:.3} (allowed: {} to {}), offset {:.0} W; unreported limits: charge {charge}, discharge {discharge}",
-            profile.gain,
-            gains.start(),
-            gains.end(),
-            profile.offset_w
-        );
-        let response = format!(
-            "delay {:.2} s (at most {MAX_DELAY_S}), settling time {:.2} s (at most {}), refresh period {:.2} s, \
-             ramp limit {}, overdrive {}",
-            profile.delay_s,
-            profile.settling_time_s,
-            InverterProfile::MAX_SETTLING_TIME_S,
-            profile.refresh_s,
-            describe_power(profile.ramp_w_per_s, "W/s"),
-            if profile.first_order_lag_s.is_some() {
-                "on"
-            } else {
-                "off"
-            }
-        );
-        for (kind, is_passed, detail) in [
-            (
-                CheckKind::Sign,
-                true,
-                "the power moves with the setpoint".to_owned(),
-            ),
-            (CheckKind::Scaling, gains.contains(&profile.gain), scaling),
-            (
-                CheckKind::Response,
-                profile.is_valid() && profile.delay_s <= MAX_DELAY_S,
-                response,
-            ),
-        ] {
-            self.checks.push_back(kind.evaluate(is_passed, detail)?);
-        }
-        Ok(profile)
     }
 
     /// Returns the time in which the readings follow a step from the largest setpoint to 0 W.

@@ -4,6 +4,9 @@ use std::f64::consts::GOLDEN_RATIO;
 
 /// The longest refresh period of a power register that commissioning supports.
 pub(super) const MAX_REFRESH_S: f64 = 4.0;
+pub(super) const MIN_POLL_INTERVAL_S: f64 = 0.01;
+/// A slow register is polled this many times per refresh period.
+const POLLS_PER_REFRESH: f64 = 20.0;
 /// A register that is constant for this time has no noise. Two noisy samples may be equal by chance.
 const MIN_NOISELESS_TIME_S: f64 = 2.5 * MAX_REFRESH_S;
 /// A device that has not moved after this time ignores the step.
@@ -36,6 +39,10 @@ pub(super) struct Register {
 }
 
 impl Register {
+    pub fn get_poll_interval_s(&self) -> f64 {
+        (self.refresh_s / POLLS_PER_REFRESH).max(MIN_POLL_INTERVAL_S)
+    }
+
     /// Returns the least difference between two readings that is no noise.
     pub fn get_threshold_w(&self) -> f64 {
         7.0 * self.noise_w + 1.5 * self.step_w
@@ -140,6 +147,6 @@ pub(super) fn estimate_noise(steps: &[Step]) -> f64 {
     let pairs = steps.iter().flat_map(|step| step.get_plateau().windows(2));
     let square_sum: f64 = (pairs.clone())
         .map(|pair| (pair[1].power_w - pair[0].power_w).powi(2))
-        .sum();
+        .fold(0.0, |sum, square| sum + square);
     (square_sum / (2 * pairs.count()).max(1) as f64).sqrt()
 }

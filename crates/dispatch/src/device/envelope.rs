@@ -40,6 +40,10 @@ impl Envelope {
         }
     }
 
+    pub fn set_window(&mut self, window: Duration) {
+        self.window = window;
+    }
+
     pub fn add_write(&mut self, now: Instant, power: f64) {
         self.add_range(now, PowerRange::from_point(power), power);
     }

@@ -230,7 +230,7 @@ impl Device {
         if setpoint == previous.setpoint && !is_renewal_due {
             return None;
         }
-        self.estimator.envelope.add_write(now, setpoint.0 as f64);
+        (self.estimator).handle_write(now, previous.setpoint.0 as f64, setpoint.0 as f64);
         self.written = Write {
             time: now,
             assigned,

@@ -10,6 +10,8 @@ const COMMISSIONED_DEVIATIONS: [f64; 2] = [1.0, 0.15];
 const DRIFT_DEVIATIONS: [f64; 2] = [0.05, 0.0025];
 /// No change of the gain or the offset explains more than this many of `UNKNOWN_DEVIATIONS`.
 const MAX_DEVIATION_COUNT: f64 = 3.0;
+/// The guess without commissioning, as a share of the rating.
+const DEFAULT_NOISE_SHARE: f64 = 0.003;
 /// The noise is the mean over at most this many differences. A guess counts as the second number.
 const MAX_NOISE_SAMPLE_COUNT: f64 = 256.0;
 const GUESS_SAMPLE_COUNT: f64 = 2.0;
@@ -49,26 +51,31 @@ pub(super) struct Calibration {
 }
 
 impl Calibration {
-    pub fn new(rating: f64, profile: &InverterProfile, is_commissioned: bool) -> Self {
-        let (deviations, scale, noise_sample_count) = if is_commissioned {
+    pub fn new(rating: f64, profile: Option<InverterProfile>) -> Self {
+        let (gain, offset, noise) = profile
+            .map_or((1.0, 0.0, DEFAULT_NOISE_SHARE * rating), |profile| {
+                (profile.gain, profile.offset_w, profile.noise_w)
+            });
+        let (deviations, scale, noise_sample_count) = if profile.is_some() {
             (
                 COMMISSIONED_DEVIATIONS,
-                profile.noise_w / rating,
+                noise / rating,
                 MAX_NOISE_SAMPLE_COUNT / 4.0,
             )
         } else {
             (UNKNOWN_DEVIATIONS, 1.0, GUESS_SAMPLE_COUNT)
         };
+        let covariance = Covariance::from_deviations(deviations, rating, scale);
         let initial = Estimate {
-            gain: profile.gain,
-            offset: profile.offset_w,
-            covariance: Covariance::from_deviations(deviations, rating, scale),
+            gain,
+            offset,
+            covariance,
         };
         Self {
             rating,
             initial,
             current: initial,
-            noise_variance: profile.noise_w.powi(2),
+            noise_variance: noise * noise,
             noise_sample_count,
             previous_difference: 0.0,
         }

@@ -4,7 +4,7 @@ use nexbridge_types::Instant;
 use std::time::Duration;
 
 /// The least time between two readings that confirm each other.
-const CONFIRMATION_TIME: Duration = Duration::from_millis(150);
+pub(super) const CONFIRMATION_TIME: Duration = Duration::from_millis(150);
 /// The allowance and the threshold of a cumulative sum test (Page, 1954), in standard deviations. It finds
 /// a bias of 2.5 in about six samples, and noise alone triggers it about once in a hundred million.
 const SUM_ALLOWANCE: f64 = 1.25;
@@ -16,6 +16,8 @@ pub(super) struct Observation {
     pub power: f64,
     /// The distance from the expected range.
     pub residual: f64,
+    /// The width of that range. While the setpoint ramps, the residual varies by a part of it.
+    pub width: f64,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -28,9 +30,8 @@ pub(super) enum Outlier {
     Steady,
 }
 
+#[derive(Default)]
 pub(super) struct OutlierDetector {
-    /// The time after which two readings are two samples, even if they are equal.
-    sample_interval: Duration,
     /// The oldest reading from which no later one differs by more than the margin.
     anchor: Option<Observation>,
     /// The previous reading that was a sample of its own, if it was an outlier.
@@ -40,13 +41,10 @@ pub(super) struct OutlierDetector {
 }
 
 impl OutlierDetector {
-    pub fn new(refresh: Duration) -> Self {
-        Self {
-            sample_interval: refresh + CONFIRMATION_TIME,
-            anchor: None,
-            pending: None,
-            sums: [0.0; 2],
-        }
+    /// Returns for how long the readings have stayed within the margin of each other.
+    pub fn get_steady_time(&self, now: Instant) -> Duration {
+        self.anchor
+            .map_or(Duration::ZERO, |anchor| now - anchor.time)
     }
 
     pub fn is_pending(&self) -> bool {
@@ -55,10 +53,6 @@ impl OutlierDetector {
 
     pub fn clear(&mut self) {
         (self.anchor, self.pending, self.sums) = (None, None, [0.0; 2]);
-    }
-
-    pub fn get_sample_interval(&self) -> Duration {
-        self.sample_interval
     }
 
     /// Takes a residual within the margin, in standard deviations.
@@ -73,7 +67,14 @@ impl OutlierDetector {
     }
 
     /// Returns `None` if the residual is within `margin`.
-    pub fn classify_reading(&mut self, reading: Observation, margin: f64) -> Option<Outlier> {
+    pub fn classify_reading(
+        &mut self,
+        reading: Observation,
+        margin: f64,
+        refresh: Duration,
+    ) -> Option<Outlier> {
+        // After this time two readings are two samples, even if they are equal.
+        let sample_interval = refresh + CONFIRMATION_TIME;
         self.anchor
             .take_if(|anchor| (reading.power - anchor.power).abs() > margin);
         let anchor = *self.anchor.get_or_insert(reading);
@@ -84,14 +85,15 @@ impl OutlierDetector {
         self.pending
             .take_if(|pending| pending.residual * reading.residual < 0.0);
         let pending = *self.pending.get_or_insert(reading);
-        if reading.time - anchor.time >= self.sample_interval {
+        if reading.time - anchor.time >= sample_interval {
             return Some(Outlier::Steady);
         }
         if reading.time - pending.time < CONFIRMATION_TIME || reading.power == pending.power {
             return Some(Outlier::Unconfirmed);
         }
         let growth = reading.residual.abs() - pending.residual.abs();
-        if growth.abs() <= margin && reading.time - pending.time < self.sample_interval {
+        let margin = margin + reading.width.min(pending.width) / 2.0;
+        if growth.abs() <= margin && reading.time - pending.time < sample_interval {
             return Some(Outlier::Unconfirmed);
         }
         self.pending = Some(reading);

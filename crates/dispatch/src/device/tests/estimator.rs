@@ -80,7 +80,8 @@ fn gain_that_differs_from_the_profile_is_corrected_and_is_no_limit() {
         bench.set_share(0.5);
         let time_s = bench.measure_response(120.0, 0.5, 0.005);
         println!("gain step: {time_s} s for {inverter:?}");
-        assert!(time_s < 20.0, "{time_s} s for {inverter:?}");
+        let deadline_s = 10.0 + 5.0 * inverter.reading_refresh_s;
+        assert!(time_s < deadline_s, "{time_s} s for {inverter:?}");
         assert_eq!(bench.get_condition(), IN_SERVICE);
     }
 }
@@ -100,7 +101,7 @@ fn derate_is_offered_in_time_keeps_its_value_and_is_lifted() {
             let deadline_s = if percent < 40.0 {
                 DEADLINE_S
             } else {
-                2.0 * DEADLINE_S
+                DEADLINE_S + 5.0 * inverter.reading_refresh_s
             };
             assert!(time_s < deadline_s, "{time_s} s for {inverter:?}");
             assert_eq!(
@@ -330,6 +331,30 @@ fn no_setpoint_passes_empty_or_full_with_the_largest_offset_and_coarse_registers
                     bench.model.get_violations(),
                     Default::default(),
                     "{context}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn gain_error_is_corrected_without_a_profile_while_the_share_keeps_ramping() {
+    for (reading_refresh_s, tolerance) in [(0.0, 0.003), (1.0, 0.008)] {
+        for share_per_s in [-0.002, 0.002] {
+            let inverter = Inverter {
+                gain: 0.97,
+                reading_refresh_s,
+                ..Inverter::IDEAL
+            };
+            let mut bench = Bench::new(build_parameters(inverter, 1), None);
+            bench.set_share(0.5);
+            for step in 0..300 {
+                bench.share += 0.1 * share_per_s * RATING;
+                bench.run(0.1);
+                let error = (bench.get_power() - bench.share) / RATING;
+                assert!(
+                    step < 80 || error.abs() < tolerance,
+                    "error {error} at step {step}: {inverter:?}"
                 );
             }
         }

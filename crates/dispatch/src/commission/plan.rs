@@ -1,0 +1,55 @@
+//! The setpoints of the test.
+
+use super::{Check, CheckKind, Commissioning};
+use std::collections::VecDeque;
+
+/// Shares of the larger rating.
+const DEFAULT_TEST_SHARE: f64 = 0.2;
+const MAX_FIRST_SETPOINT_SHARE: f64 = 0.05;
+/// The share of the test power at the last step before it, which shows whether it is clipped.
+const PENULTIMATE_SHARE: f64 = 0.85;
+/// The first setpoint must exceed this many steps of the power register.
+const MIN_RESOLUTION_STEP_COUNT: f64 = 5.0;
+/// Distance from full or empty, in percentage points, within which a direction is not tested.
+const CHARGE_MARGIN_PERCENT: f64 = 3.0;
+
+impl Commissioning {
+    /// Returns setpoints of doubling magnitude in each usable direction.
+    pub(super) fn plan_setpoints(&self) -> Result<VecDeque<f64>, Check> {
+        let (nameplate, reading, rating_w) =
+            (self.options.nameplate, self.reading, self.get_rating_w());
+        let test_power_w =
+            (self.options.test_power).map_or(DEFAULT_TEST_SHARE * rating_w, |power| power.0 as f64);
+        let level = reading.charge.get_percent();
+        let directions = [
+            (1.0, nameplate.max_discharge, reading.max_discharge, level),
+            (
+                -1.0,
+                nameplate.max_charge,
+                reading.max_charge,
+                100.0 - level,
+            ),
+        ];
+        let min_power_w = MIN_RESOLUTION_STEP_COUNT * self.register.step_w;
+        let mut setpoints = Vec::new();
+        for (sign, rating, limit, headroom_percent) in directions {
+            let largest_w = test_power_w.min(limit.unwrap_or(rating).min(rating).0 as f64);
+            let first_w = (largest_w / 4.0).min(MAX_FIRST_SETPOINT_SHARE * rating_w);
+            if first_w >= min_power_w && headroom_percent >= CHARGE_MARGIN_PERCENT {
+                let doubling = std::iter::successors(Some(first_w), |power| Some(2.0 * power))
+                    .take_while(|power| *power < 0.7 * largest_w);
+                let magnitudes = doubling.chain([PENULTIMATE_SHARE * largest_w, largest_w]);
+                setpoints.extend(magnitudes.map(|power| sign * power.round()));
+            }
+        }
+        if setpoints.is_empty() {
+            return Err(CheckKind::Precondition.build_failure(format!(
+                "the test power of {test_power_w:.0} W, the ratings and the charge level allow in neither \
+                 direction the {:.0} W that the resolution of the meter requires",
+                4.0 * min_power_w
+            )));
+        }
+        setpoints.sort_by(|left, right| left.abs().total_cmp(&right.abs()));
+        Ok(setpoints.into())
+    }
+}

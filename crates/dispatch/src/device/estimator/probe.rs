@@ -1,0 +1,72 @@
+//! The setpoint for an assignment, which probes a limit when the site is assigned it.
+
+use super::Estimator;
+use super::range::Direction;
+use nexbridge_types::Instant;
+use std::time::Duration;
+
+/// A probe exceeds a limit by this many margins, so that a battery that follows it gives an outlier.
+const PROBE_MARGIN_COUNT: f64 = 2.0;
+/// A stuck battery is probed with this share of the rating in one of this many turns, because it may only
+/// have a deadband, of up to the last share.
+const PULSE_SHARE: f64 = 0.03;
+const PULSE_TURN_COUNT: u128 = 32;
+pub(super) const MAX_DEADBAND_SHARE: f64 = 0.02;
+/// Covers a poll and its confirmation.
+const PROBE_TURN_MARGIN: Duration = Duration::from_millis(1_500);
+
+impl Estimator {
+    /// Returns the setpoint for `assigned`, which is a probe if `assigned` is within `offer_unit` of a limit.
+    pub fn compute_setpoint(&self, now: Instant, assigned: f64, offer_unit: f64) -> f64 {
+        if self.latch.is_some() {
+            return 0.0;
+        }
+        if self.is_stuck() {
+            return self.invert_power(self.compute_stuck_probe(now));
+        }
+        let probe = Direction::ALL.into_iter().find_map(|direction| {
+            let (sign, first) = (
+                direction.get_sign(),
+                self.limits.get_limit(direction)?.0 as f64,
+            );
+            let limit = self.get_range().get_limit(sign);
+            let probe = first.max(limit) + PROBE_MARGIN_COUNT * self.get_margin();
+            // The setpoint stays while the limit is provisional, so that the readings show its final value.
+            let held = (self.verdict.filter(|_| self.is_verdict_recent())).map_or(0.0, |verdict| {
+                sign * self.calibration.predict_power(verdict.setpoint)
+            });
+            (sign * assigned >= limit - offer_unit - self.get_noise())
+                .then(|| sign * probe.max(held))
+        });
+        self.invert_power(probe.unwrap_or(assigned))
+    }
+
+    /// Returns how many times a stuck battery has had the time to follow a probe.
+    pub(super) fn count_probe_turns(&self, now: Instant) -> u128 {
+        let turn = self.timing.settling_time + self.timing.refresh + PROBE_TURN_MARGIN;
+        (self.verdict).map_or(0, |verdict| {
+            (now - verdict.time).as_micros() / turn.as_micros()
+        })
+    }
+
+    /// Probes around 0 W, wherever the battery is stuck: first in the direction of the ignored setpoint,
+    /// and then in each direction in turn.
+    fn compute_stuck_probe(&self, now: Instant) -> f64 {
+        let turn_count = self.count_probe_turns(now);
+        let ignored = self.verdict.map_or(0.0, |verdict| verdict.setpoint);
+        let needs_pulse = turn_count > 0 || ignored.abs() < MAX_DEADBAND_SHARE * self.rating;
+        let is_pulse =
+            needs_pulse && turn_count % PULSE_TURN_COUNT < 1 + u128::from(turn_count > 1);
+        let pulse = if is_pulse {
+            PULSE_SHARE * self.rating
+        } else {
+            0.0
+        };
+        let magnitude = pulse.max(self.deadband + PROBE_MARGIN_COUNT * self.get_margin());
+        magnitude.copysign(if turn_count.is_multiple_of(2) {
+            ignored
+        } else {
+            -ignored
+        })
+    }
+}
