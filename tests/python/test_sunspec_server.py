@@ -199,19 +199,32 @@ def test_simulator_rejects_invalid_requests(tmp_path: Path) -> None:
     assert codes == [1, 2, 2, 3, 11, None]
 
 
-def test_commission_passes_on_the_simulator(tmp_path: Path) -> None:
+def test_commission_passes_on_the_simulator_and_stores_a_profile(
+    tmp_path: Path,
+) -> None:
     with start_simulator(tmp_path) as simulator:
-        command = [
-            BINARY,
-            "site",
-            "commission",
-            "--battery",
-            f"{HOST}:{simulator.port}",
-        ]
-        output = subprocess.check_output(command, text=True, timeout=TIMEOUT_S)
+        for arguments in (
+            "site init . --id 3 --capacity-kwh 1000 --max-charge-kw 500 --max-discharge-kw 500",
+            f"site commission --key 3.key --battery {HOST}:{simulator.port}",
+        ):
+            subprocess.run(
+                [BINARY, *arguments.split()],
+                cwd=tmp_path,
+                timeout=5 * TIMEOUT_S,
+                check=True,
+            )
         assert simulator.finish_run() == {"power_count": 0, "charge_count": 0}
-    assert "PASS scaling: commanded 10000 W, metered 10000 W" in output
-    assert "PASS scaling: commanded -10000 W, metered -10000 W" in output
+    profile = json.loads((tmp_path / "3.inverter.json").read_text())
+    assert profile["gain"] == pytest.approx(1, abs=0.005)
+
+
+def test_simulator_applies_transport_faults(tmp_path: Path) -> None:
+    with start_simulator(tmp_path) as simulator:
+        controls = simulator.scan_models(unit_id=1)[704]
+        simulator.send_command(
+            command="set_transport_faults", site_id=3, faults={"setpoint_scale": 2}
+        )
+        wait_until(controls, lambda: controls.WSet_SF.value == 2)
 
 
 @pytest.mark.parametrize(
