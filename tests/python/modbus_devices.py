@@ -1,6 +1,7 @@
 """Register maps over an inverter model, served by pymodbus. The SunSpec layouts are pysunspec2's."""
 
 import asyncio
+import logging
 import random
 import struct
 import threading
@@ -15,6 +16,11 @@ from sunspec2.device import Model  # type: ignore[import-untyped]
 
 from inverter_model import CAPACITY_WH, RATING_W, Deviation, Inverter
 from running_fleet import HOST, TIMEOUT_S
+
+# pymodbus dumps its recent frames whenever a client disconnects during a request.
+logging.getLogger("pymodbus.logging").addFilter(
+    lambda record: "not connected" not in record.getMessage()
+)
 
 UNIT_ID = 9
 Points = Mapping[str, int | str | None]
@@ -308,6 +314,13 @@ class DeviceServer:
         return None
 
 
+async def cancel_requests() -> None:
+    tasks = asyncio.all_tasks() - {asyncio.current_task()}
+    for task in tasks:
+        task.cancel()
+    await asyncio.gather(*tasks, return_exceptions=True)
+
+
 @contextmanager
 def serve_devices(devices: Sequence[Device]) -> Iterator[list[str]]:
     """Yields the address of each device's pymodbus server."""
@@ -327,6 +340,7 @@ def serve_devices(devices: Sequence[Device]) -> Iterator[list[str]]:
     finally:
         for server in servers:
             asyncio.run_coroutine_threadsafe(server.shutdown(), loop).result(TIMEOUT_S)
+        asyncio.run_coroutine_threadsafe(cancel_requests(), loop).result(TIMEOUT_S)
         loop.call_soon_threadsafe(loop.stop)
         thread.join()
         loop.close()
