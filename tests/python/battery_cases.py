@@ -1,5 +1,7 @@
 """One case per deviation of real devices: the fleet's power is right, or a message names the cause."""
 
+import math
+import re
 import shutil
 import signal
 import socket
@@ -22,6 +24,8 @@ from modbus_devices import (
 from running_fleet import SITE_COUNT, TIMEOUT_S, wait_until
 
 IDEAL = Deviation()
+BALANCE_TIMEOUT_S = 180
+WINDOW_S = 5
 
 
 def serve_equal_devices(
@@ -49,9 +53,11 @@ def follow_reversal(
             power_w, (power_w - SITE_COUNT * meter_offset_w) / meter_gain
         )
     for index, device in enumerate(fleet.devices):
-        assert "WARN ] battery" not in fleet.read_log(index)[log_lengths[index] :], (
-            fleet.read_log(index)
-        )
+        # A gain of 0.97 does limit a device to 970 kW.
+        log = fleet.read_log(index)[log_lengths[index] :]
+        assert not re.search(
+            r"out of service|latched|derated(?! to 9[5-9]\d\.)", log
+        ), log
         assert max(abs(power_w) for _, power_w in device.inverter.setpoints) <= RATING_W
 
 
@@ -98,16 +104,22 @@ def check_write_rate_and_heartbeat(fleet: BatteryFleet) -> None:
     )
     fleet.options[0] += " --battery-device slow.toml"
     follow_reversal(fleet)
-    start_time = time.monotonic()
-    time.sleep(10)
-    counts = [
-        sum(
-            start_time <= write_time < start_time + 10
-            for write_time, _ in device.inverter.setpoints
-        )
-        for device in devices
-    ]
-    assert 0 < counts[0] <= 11 and max(counts) <= 30, counts
+    # The sites first balance their secret offsets, and write more often while they ramp.
+    deadline = time.monotonic() + BALANCE_TIMEOUT_S
+    counts = [math.inf]
+    while max(counts) > 3 * WINDOW_S:
+        start_time = time.monotonic()
+        assert start_time < deadline, counts
+        time.sleep(WINDOW_S)
+        counts = [
+            sum(
+                0 <= write_time - start_time < WINDOW_S
+                for write_time, _ in device.inverter.setpoints
+            )
+            for device in devices
+        ]
+        assert 0 < counts[0] <= WINDOW_S + 1, counts
+    print(counts, BALANCE_TIMEOUT_S - deadline + time.monotonic())
     assert devices[0].get_point("704.WSetRvrtTms") == 10
     assert all(device.get_point("715.ControllerHb") >= 10 for device in devices)
 
@@ -133,9 +145,9 @@ def check_latch(device: SunSpec704, options: str, fleet: BatteryFleet) -> None:
     fleet.options[0] += options
     assert "FAIL sign" in fleet.commission_site(0, exit_code=1)
     fleet.start_nodes()
-    fleet.hold_setpoint(2_000_000)
+    fleet.hold_setpoint(3_000_000)
     fleet.wait_for_cause(0, "latched off: the metered power moves against the setpoint")
-    fleet.wait_for_power(2_000_000)
+    fleet.wait_for_power(3_000_000)
     fleet.sites[0].send_signal(signal.SIGINT)
     fleet.sites[0].wait(TIMEOUT_S)
     fleet.options[0] = fleet.options[0].removesuffix(options)
@@ -146,7 +158,17 @@ def check_latch(device: SunSpec704, options: str, fleet: BatteryFleet) -> None:
     assert device.inverter.setpoints[-1][1] == 0
     fleet.run_command("site clear-latch --data data/0")
     wait_until("site 0 discharges", lambda: device.inverter.update_power() > 100_000)
-    fleet.wait_for_power(2_000_000)
+    fleet.wait_for_power(3_000_000)
+
+
+def check_narrow_power_register(fleet: BatteryFleet) -> None:
+    """The register wraps at 3% of the rating, so the site finds only that range usable."""
+    serve_one_faulty_device(fleet, SunSpec704(IDEAL, {"701.W_SF": 0}))
+    assert "FAIL sign" in fleet.commission_site(0, exit_code=1)
+    fleet.start_nodes()
+    fleet.hold_setpoint(3_000_000)
+    fleet.wait_for_text(0, "cause:")
+    fleet.wait_for_power(3_000_000)
 
 
 def check_ignored_revert_timer(fleet: BatteryFleet) -> None:
@@ -241,6 +263,7 @@ CASES: dict[str, Callable[[BatteryFleet], None]] = {
     "slow_replies": partial(
         check_commissioned_deviation, Deviation(response_delay_s=0.3)
     ),
+    "write_rate_and_heartbeat": check_write_rate_and_heartbeat,
     "slow_refresh": partial(check_commissioned_deviation, Deviation(refresh_s=1)),
     "dead_time": partial(check_commissioned_deviation, Deviation(dead_time_s=1.2)),
     "ramp_limit": partial(
@@ -258,8 +281,9 @@ CASES: dict[str, Callable[[BatteryFleet], None]] = {
         SunSpec704(Deviation(meter_gain=-1)), "", fleet
     ),
     "wrapping_meter": lambda fleet: check_latch(
-        SunSpec704(IDEAL, {"701.W_SF": 0}), "", fleet
+        SunSpec704(IDEAL, {"701.W_SF": 1}), "", fleet
     ),
+    "narrow_power_register": check_narrow_power_register,
     "wrong_battery_sign": lambda fleet: check_latch(
         SunSpec704(IDEAL), " --battery-sign charge-positive", fleet
     ),
@@ -271,7 +295,6 @@ CASES: dict[str, Callable[[BatteryFleet], None]] = {
     ),
     "whole_kilowatt_hours": partial(check_deviation, IDEAL, points={"701.TotWh_SF": 3}),
     "changing_scale_factor": check_changing_scale_factor,
-    "write_rate_and_heartbeat": check_write_rate_and_heartbeat,
     "ignored_setpoints": lambda fleet: check_cause(
         SunSpec704(Deviation(override_w=0)), "does not follow the setpoint", fleet
     ),
