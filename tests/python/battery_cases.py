@@ -143,7 +143,7 @@ def check_changing_scale_factor(fleet: BatteryFleet) -> None:
 def check_latch(device: SunSpec704, options: str, fleet: BatteryFleet) -> None:
     serve_one_faulty_device(fleet, device)
     fleet.options[0] += options
-    assert "FAIL sign" in fleet.commission_site(0, exit_code=1)
+    assert "FAIL sign" in fleet.commission_site(0, 1, "--test-power-kw 500")
     fleet.start_nodes()
     fleet.hold_setpoint(3_000_000)
     fleet.wait_for_cause(0, "latched off: the metered power moves against the setpoint")
