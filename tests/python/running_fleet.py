@@ -6,7 +6,7 @@ import socket
 import subprocess
 import time
 import urllib.request
-from collections.abc import Callable, Container, Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -30,12 +30,10 @@ def wait_until(description: str, condition: Callable[[], object]) -> None:
         time.sleep(0.1)
 
 
-def find_free_ports(excluded: Container[int] = ()) -> int:
+def find_free_ports() -> int:
     """Returns the first of PORT_COUNT consecutive ports below the ephemeral range."""
     for attempt in range(150):
         first_port = 30_000 + (os.getpid() + attempt) % 150 * PORT_COUNT
-        if first_port in excluded:
-            continue
         with suppress(OSError), ExitStack() as sockets:
             for port in range(first_port, first_port + PORT_COUNT):
                 for kind in (socket.SOCK_STREAM, socket.SOCK_DGRAM):

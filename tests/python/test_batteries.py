@@ -3,16 +3,17 @@
 import io
 import multiprocessing
 import os
+import socket
 from collections.abc import Iterator
 from concurrent.futures import Future, ProcessPoolExecutor
-from contextlib import redirect_stdout
+from contextlib import ExitStack, redirect_stdout
 from pathlib import Path
 
 import pytest
 
 from battery_cases import CASES
 from battery_fleet import create_fleet
-from running_fleet import find_free_ports
+from running_fleet import HOST, PORT_COUNT, find_free_ports
 
 PROCESSES_PER_CORE = 8
 
@@ -35,12 +36,16 @@ def outputs(
     selected = {item.name for item in request.session.items}
     names = [name for name in CASES if f"test_battery[{name}]" in selected]
     process_count = min(len(names), PROCESSES_PER_CORE * len(os.sched_getaffinity(0)))
-    ports: list[int] = []
-    for _ in names:
-        ports.append(find_free_ports(excluded=ports))
-    with ProcessPoolExecutor(
-        process_count, multiprocessing.get_context("spawn")
-    ) as pool:
+    with ExitStack() as stack:
+        ports = []
+        for _ in names:
+            ports.append(find_free_ports())
+            # No node uses the last port. Holding it reserves the range, against other test runs too.
+            stack.enter_context(
+                socket.create_server((HOST, ports[-1] + PORT_COUNT - 1))
+            )
+        context = multiprocessing.get_context("spawn")
+        pool = stack.enter_context(ProcessPoolExecutor(process_count, context))
         yield {
             name: pool.submit(run_case, name, tmp_path_factory.mktemp(name), port)
             for name, port in zip(names, ports, strict=True)
