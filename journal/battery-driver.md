@@ -51,6 +51,10 @@ flood. I did not isolate it with `fixed_scale` on 4,000 processes. A site with i
 on its local network. I kept the read, because the faster options all write a wrong power under default settings.
 A device file can turn it off.
 
+No write without a fresh read is strictly safe: only a register value of 0 is within the rating at every scale factor.
+`WSetPct` has a scale factor too. Nor is an unchanged renewal safe, because a device that rescales the value it holds
+would multiply the repeated one.
+
 ## Pipelining
 
 These measurements are of the first release's driver. The batches above keep its choice.

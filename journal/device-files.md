@@ -27,6 +27,9 @@ that a conforming device may refuse. No inverter family could be shown to work w
 - **The vendor map is FENECON's.** Its tables are public in the OpenEMS source, and evcc's template confirms the
   addresses of the blocks and the timeout. For Tesla I found only a third party's simulator. For Sigenergy I found
   addresses, but no register or documented timeout for a watchdog in the parts that I read.
+- **A narrow power register limits the power.** I first left a wrapping register to the controller's latch. On real
+  sites it did not latch at a range of 33 or 328 kW, and at 33 kW it named a hidden limit instead. The driver sees the range, so it
+  keeps the power inside it. Refusing the device would also refuse those that fit their scale factor to the power.
 - **The owner's limits are beside the key**, which by definition outlasts the data directory. Fetching them from
   neighbors would disclose them. Refusing to run after an emptied disk would stop every site that never set one.
 

@@ -119,7 +119,6 @@ def check_write_rate_and_heartbeat(fleet: BatteryFleet) -> None:
             for device in devices
         ]
         assert 0 < counts[0] <= WINDOW_S + 1, counts
-    print(counts, BALANCE_TIMEOUT_S - deadline + time.monotonic())
     assert devices[0].get_point("704.WSetRvrtTms") == 10
     assert all(device.get_point("715.ControllerHb") >= 10 for device in devices)
 
@@ -143,7 +142,7 @@ def check_changing_scale_factor(fleet: BatteryFleet) -> None:
 def check_latch(device: SunSpec704, options: str, fleet: BatteryFleet) -> None:
     serve_one_faulty_device(fleet, device)
     fleet.options[0] += options
-    assert "FAIL sign" in fleet.commission_site(0, 1, "--test-power-kw 500")
+    assert "FAIL sign" in fleet.commission_site(0, exit_code=1)
     fleet.start_nodes()
     fleet.hold_setpoint(3_000_000)
     fleet.wait_for_cause(0, "latched off: the metered power moves against the setpoint")
@@ -152,22 +151,11 @@ def check_latch(device: SunSpec704, options: str, fleet: BatteryFleet) -> None:
     fleet.sites[0].wait(TIMEOUT_S)
     fleet.options[0] = fleet.options[0].removesuffix(options)
     device.inverter.deviation = IDEAL
-    device.set_point("701.W_SF", 2)
     fleet.start_site(0)
     fleet.wait_for_text(0, "latched off")
     assert device.inverter.setpoints[-1][1] == 0
     fleet.run_command("site clear-latch --data data/0")
     wait_until("site 0 discharges", lambda: device.inverter.update_power() > 100_000)
-    fleet.wait_for_power(3_000_000)
-
-
-def check_narrow_power_register(fleet: BatteryFleet) -> None:
-    """The register wraps at 3% of the rating, so the site finds only that range usable."""
-    serve_one_faulty_device(fleet, SunSpec704(IDEAL, {"701.W_SF": 0}))
-    assert "FAIL sign" in fleet.commission_site(0, exit_code=1)
-    fleet.start_nodes()
-    fleet.hold_setpoint(3_000_000)
-    fleet.wait_for_text(0, "cause:")
     fleet.wait_for_power(3_000_000)
 
 
@@ -280,10 +268,12 @@ CASES: dict[str, Callable[[BatteryFleet], None]] = {
     "reversed_meter": lambda fleet: check_latch(
         SunSpec704(Deviation(meter_gain=-1)), "", fleet
     ),
-    "wrapping_meter": lambda fleet: check_latch(
-        SunSpec704(IDEAL, {"701.W_SF": 1}), "", fleet
+    "wrapping_meter": lambda fleet: check_cause(
+        SunSpec704(IDEAL, {"701.W_SF": 1}), "would wrap at 327.7 kW", fleet
     ),
-    "narrow_power_register": check_narrow_power_register,
+    "narrow_power_register": lambda fleet: check_cause(
+        SunSpec704(IDEAL, {"701.W_SF": 0}), "would wrap at 32.8 kW", fleet
+    ),
     "wrong_battery_sign": lambda fleet: check_latch(
         SunSpec704(IDEAL), " --battery-sign charge-positive", fleet
     ),

@@ -88,8 +88,8 @@ class BatteryFleet:
             f"--data data/{index} --listen {HOST}:{self._first_port + index} {self.options[index]}"
         )
 
-    def commission_site(self, index: int, exit_code: int = 0, options: str = "") -> str:
-        arguments = f"site commission {self.build_site_options(index)} {options}"
+    def commission_site(self, index: int, exit_code: int = 0) -> str:
+        arguments = f"site commission {self.build_site_options(index)}"
         return self.run_command(arguments, exit_code, COMMISSION_TIMEOUT_S)
 
     def commission_fleet(self) -> None:

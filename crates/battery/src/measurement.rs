@@ -63,6 +63,8 @@ pub(crate) struct EnergyCounters {
 pub(crate) struct MeterSample {
     pub power: Power,
     pub power_step: Power,
+    /// The largest magnitude that the power register holds at its current scale factor.
+    pub power_range: Option<Power>,
     /// `None` if the description has no energy points.
     pub energy: Option<EnergyCounters>,
 }
@@ -156,6 +158,9 @@ impl MeterSample {
             Ok((value.round() as i64, step.ceil() as i64))
         };
         let (power, power_step) = decode_integer(&description.power, -MAX_MAGNITUDE)?;
+        let (point, _) = map.find_implemented_point(&description.power)?;
+        let step = map.get_step(point)?;
+        let power_range = (point.get_max_magnitude()).map(|max| Power((max * step) as i64));
         let mut energy = None;
         if !description.charged_energy.is_empty() {
             let (discharged, discharged_step) =
@@ -170,6 +175,7 @@ impl MeterSample {
         Ok(Self {
             power: Power(power),
             power_step: Power(power_step),
+            power_range,
             energy,
         })
     }

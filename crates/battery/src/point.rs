@@ -102,6 +102,15 @@ impl Point {
         }
     }
 
+    /// The largest unscaled magnitude of a type that a power could overflow.
+    pub(crate) fn get_max_magnitude(&self) -> Option<f64> {
+        match self.point_type {
+            PointType::Int16 => Some(i16::MAX.into()),
+            PointType::Int32 => Some(i32::MAX.into()),
+            _ => None,
+        }
+    }
+
     /// Returns the unscaled value, or `None` for SunSpec's "not implemented" value of the type.
     pub(crate) fn decode_registers(&self, registers: &[u16]) -> Option<f64> {
         let append_word = |bits: u64, &word: &u16| bits << 16 | u64::from(word);

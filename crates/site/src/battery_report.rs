@@ -44,6 +44,7 @@ impl BatteryReport {
                 "the device does not keep the watchdog's timeout, so its power would continue after a crash".into(),
             );
         }
+        warnings.extend(describe_power_range(status));
         if status.is_energy_integrated {
             warnings.push(
                 "the device has no energy counters, so the bill rests on its power readings and omits \
@@ -123,6 +124,15 @@ fn describe_derate(direction: &str, Derate { limit_w, cause }: Derate) -> String
         }
         None => format!("{direction} derated: {cause}"),
     }
+}
+
+/// Returns a warning if the power register cannot hold the device's rating.
+pub fn describe_power_range(status: &DeviceStatus) -> Option<String> {
+    let range_kw = status.exceeded_power_range?.0 as f64 / 1e3;
+    Some(format!(
+        "the power register would wrap at {range_kw:.1} kW, so the site stays below that; correct the \
+         device's scale factor, or add a meter with --meter"
+    ))
 }
 
 /// Returns a warning if the device reports another capacity than the enrolled one.

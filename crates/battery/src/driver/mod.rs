@@ -4,6 +4,7 @@ mod blocking;
 mod control;
 mod integrator;
 mod link;
+mod range_limit;
 mod session;
 
 pub use blocking::BlockingDriver;
@@ -17,6 +18,7 @@ use control::compute_setpoint_step;
 use integrator::EnergyIntegrator;
 use mio::{Registry, Token};
 use nexbridge_types::{BatteryReading, Instant, Power};
+use range_limit::RangeLimit;
 use session::Session;
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -55,6 +57,8 @@ pub struct DeviceStatus {
     /// Why the reading is missing, or why the device does not operate.
     pub problem: Option<String>,
     pub ratings: Ratings,
+    /// The range of the power register, if `ratings` were lowered to stay within it.
+    pub exceeded_power_range: Option<Power>,
     /// The time after which the device idles without writes. `None` if it keeps no such timeout.
     pub watchdog: Option<Duration>,
     /// Whether the energy comes from power readings, because the device has no counters.
@@ -75,6 +79,7 @@ pub struct BatteryDriver {
     /// While a poll is in progress, the time at which its reading is reported as missing.
     report_deadline: Option<Instant>,
     integrator: EnergyIntegrator,
+    range_limit: RangeLimit,
     write_latency: Duration,
     status: DeviceStatus,
     is_status_new: bool,
@@ -97,6 +102,7 @@ impl BatteryDriver {
             requested_poll_time: None,
             report_deadline: None,
             integrator: EnergyIntegrator::default(),
+            range_limit: RangeLimit::default(),
             write_latency: Duration::ZERO,
             status: DeviceStatus::default(),
             is_status_new: false,
@@ -158,10 +164,14 @@ impl BatteryDriver {
             .map_err(|error| describe_error(role, meter, &error))?;
         let energy =
             (sample.energy).unwrap_or_else(|| self.integrator.add_reading(now, sample.power));
+        let mut ratings = Ratings::decode(map, description);
+        let exceeded_power_range =
+            (self.range_limit).limit_ratings(sample.power_range, &mut ratings);
         self.status = DeviceStatus {
             problem: find_fault(map, description)
                 .or_else(|| device.control.get_refusal().map(ToString::to_string)),
-            ratings: Ratings::decode(map, description),
+            ratings,
+            exceeded_power_range,
             watchdog: device.control.get_watchdog(map, description),
             is_energy_integrated: sample.energy.is_none(),
         };

@@ -5,7 +5,7 @@ use anyhow::{Context, Result, ensure};
 use nexbridge_battery::{BatteryEvent, BlockingDriver, REVERT_TIMEOUT, Ratings};
 use nexbridge_dispatch::commission::{CommissionOptions, Commissioning};
 use nexbridge_node::{lock_data_directory, read_clock};
-use nexbridge_site::battery_report::compare_capacity;
+use nexbridge_site::battery_report::{compare_capacity, describe_power_range};
 use nexbridge_site::profile::{get_profile_path, store_profile};
 use nexbridge_types::inverter::InverterProfile;
 use nexbridge_types::{Nameplate, Power};
@@ -65,7 +65,11 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     driver.idle_battery()?;
     driver.wait_for_reading()?;
     let status = driver.get_status();
-    if let Some(warning) = enrolled.and_then(|enrolled| compare_capacity(status, &enrolled)) {
+    let capacity_warning = enrolled.and_then(|enrolled| compare_capacity(status, &enrolled));
+    for warning in capacity_warning
+        .into_iter()
+        .chain(describe_power_range(status))
+    {
         println!("WARNING: {warning}");
     }
     let options = CommissionOptions {
