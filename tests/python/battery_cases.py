@@ -288,8 +288,9 @@ CASES: dict[str, Callable[[BatteryFleet], None]] = {
     "ignored_setpoints": lambda fleet: check_cause(
         SunSpec704(Deviation(override_w=0)), "does not follow the setpoint", fleet
     ),
+    # Below its assignment, an overridden device could not be told from one with a hidden limit.
     "overridden": lambda fleet: check_cause(
-        SunSpec704(Deviation(override_w=150_000)), "does not follow the setpoint", fleet
+        SunSpec704(Deviation(override_w=700_000)), "does not follow the setpoint", fleet
     ),
     "hidden_limit": lambda fleet: check_cause(
         SunSpec704(Deviation(hidden_limit_w=200_000)), "reports no such limit", fleet
