@@ -4,8 +4,9 @@ use crate::{Amount, Header, Price, Schedule};
 use nexbridge_push_sum::mixing::{DecayingMasks, Lanes, MixSettings};
 use nexbridge_types::{NodeManifest, Power};
 
-/// The first link mask, in multiples of the energy that the rating moves in the covered intervals.
-const LINK_MASK_FACTOR: i128 = 3;
+/// The deviation of the first link mask, relative to the energy that the rating moves in the covered
+/// intervals. A record's RMS is about twice that deviation.
+const LINK_MASK_PERCENT: i128 = 160;
 /// The first node mask, in link masks.
 const NODE_MASK_FACTOR: i128 = 3;
 const DECAY_PER_256: u8 = 192;
@@ -43,17 +44,17 @@ pub fn build_mix_settings(manifest: &NodeManifest, headers: &[Header]) -> MixSet
         .map(|header| get_magnitude(header.energy_price) + get_magnitude(header.throughput_price))
         .max()
         .unwrap_or(0);
-    let compute_lanes = |rating: Power, factor: i128| -> Lanes<2> {
-        let energy_mwh = (factor * i128::from(rating.0) * duration_ms / 3_600).min(MAX_SUM[0]);
+    let compute_lanes = |rating: Power, percent: i128| -> Lanes<2> {
+        let energy_mwh = (percent * i128::from(rating.0) * duration_ms / 360_000).min(MAX_SUM[0]);
         [energy_mwh, (energy_mwh * max_price).min(MAX_SUM[1])]
     };
     MixSettings {
         masks: DecayingMasks {
-            node_deviation: compute_lanes(own_rating, LINK_MASK_FACTOR * NODE_MASK_FACTOR),
-            link_deviation: compute_lanes(own_rating, LINK_MASK_FACTOR),
+            node_deviation: compute_lanes(own_rating, LINK_MASK_PERCENT * NODE_MASK_FACTOR),
+            link_deviation: compute_lanes(own_rating, LINK_MASK_PERCENT),
             decay_per_256: DECAY_PER_256,
         },
-        max_running_sum: compute_lanes(largest_rating, LINK_MASK_FACTOR * MAX_SUM_FACTOR),
+        max_running_sum: compute_lanes(largest_rating, LINK_MASK_PERCENT * MAX_SUM_FACTOR),
         silence_limit: SILENCE_LIMIT,
         reset_limit: RESET_LIMIT,
     }

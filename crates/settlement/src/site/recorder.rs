@@ -9,7 +9,7 @@ use nexbridge_types::{BatteryReading, FleetTime};
 use std::ops::Range;
 
 /// A meter that is reset while the site is down loses the energy of at most this time.
-const STORE_PERIOD_MS: u64 = 30_000;
+const STORE_PERIOD_MS: u64 = 10_000;
 
 pub(super) struct Recorder {
     /// The end of the last acknowledged receipt.

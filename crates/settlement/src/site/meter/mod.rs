@@ -112,8 +112,8 @@ impl Meter {
         Sample {
             time: self.time,
             registers: Registers {
-                discharged_wh: self.discharged.get_value_wh(),
-                charged_wh: self.charged.get_value_wh(),
+                discharged_wh: self.discharged.get_state_wh().0,
+                charged_wh: self.charged.get_state_wh().0,
             },
         }
     }
@@ -121,8 +121,8 @@ impl Meter {
     /// The energy since the baseline.
     pub fn get_total(&self) -> Registers {
         Registers {
-            discharged_wh: self.discharged.get_total_wh(),
-            charged_wh: self.charged.get_total_wh(),
+            discharged_wh: self.discharged.get_state_wh().1,
+            charged_wh: self.charged.get_state_wh().1,
         }
     }
 }

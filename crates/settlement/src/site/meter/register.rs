@@ -40,6 +40,8 @@ impl Anchor {
 struct SuspectRun {
     first: Anchor,
     latest: Anchor,
+    /// The energy from the accepted value to `latest`, if a reset, rollover or step back explains the run.
+    increase_wh: Option<i64>,
 }
 
 pub(super) struct Register {
@@ -61,13 +63,22 @@ impl Register {
         }
     }
 
-    /// The estimate stands in for an interrupted register, until a value replaces it.
-    pub fn get_value_wh(&self) -> i64 {
-        self.accepted.value_wh + self.accepted.estimate.get_likely_wh()
-    }
-
-    pub fn get_total_wh(&self) -> i64 {
-        self.total_wh + self.accepted.estimate.get_likely_wh()
+    /// Returns the register's value and the energy since the baseline. During an interruption, both
+    /// follow the likely explanation, and a later value corrects them.
+    pub fn get_state_wh(&self) -> (i64, i64) {
+        let estimate_wh = self.accepted.estimate.get_likely_wh();
+        let (value_wh, increase_wh) = match self.suspect_run {
+            Some(SuspectRun {
+                latest,
+                increase_wh: Some(increase_wh),
+                ..
+            }) => {
+                let since_wh = latest.estimate.get_likely_wh();
+                (latest.value_wh + since_wh, increase_wh + since_wh)
+            }
+            _ => (self.accepted.value_wh + estimate_wh, estimate_wh),
+        };
+        (value_wh, self.total_wh + increase_wh)
     }
 
     /// `value_wh` follows the previous value by `elapsed_ms`, in which the battery moved `estimate`.
@@ -83,7 +94,7 @@ impl Register {
             run.first.advance(elapsed_ms, estimate);
             run.latest.advance(elapsed_ms, estimate);
         }
-        if self.is_continuation(value_wh, limits) {
+        if value_wh != 0 && self.is_continuation(value_wh, limits) {
             return self.accept_value(value_wh, value_wh - self.accepted.value_wh);
         }
         self.is_interrupted = true;
@@ -95,15 +106,22 @@ impl Register {
         let first = (self.suspect_run)
             .filter(|run| run.latest.can_reach(value_wh, limits))
             .map_or(latest, |run| run.first);
-        self.suspect_run = Some(SuspectRun { first, latest });
         let gap = self.accepted.estimate - first.estimate;
+        let gap_wh = explain_gap_wh([self.accepted.value_wh, first.value_wh], gap, limits);
         let counted_wh = value_wh - first.value_wh;
-        // A constant value may be a stuck read, unless a reset explains it and the battery idles.
-        let is_idle_after_reset =
-            first.value_wh <= *gap.get_range_wh().end() && first.estimate.get_likely_wh() == 0;
-        if first.elapsed_ms >= CONFIRMATION_TIME_MS && (counted_wh > 0 || is_idle_after_reset) {
-            let gap_wh = compute_gap_wh(self.accepted.value_wh, first.value_wh, gap, limits);
-            self.accept_value(value_wh, gap_wh + counted_wh);
+        // A value that stays constant although the battery moves is a stuck read.
+        let is_live = counted_wh > 0 || first.estimate.get_likely_wh() == 0;
+        let increase_wh = (gap_wh.filter(|_| is_live)).map(|gap_wh| gap_wh + counted_wh);
+        self.suspect_run = Some(SuspectRun {
+            first,
+            latest,
+            increase_wh,
+        });
+        if first.elapsed_ms >= CONFIRMATION_TIME_MS && (counted_wh > 0 || increase_wh.is_some()) {
+            self.accept_value(
+                value_wh,
+                increase_wh.unwrap_or(gap.get_likely_wh() + counted_wh),
+            );
         }
     }
 
@@ -130,29 +148,36 @@ impl Register {
     }
 }
 
-/// Returns the energy between two values across a discontinuity.
-fn compute_gap_wh(from_wh: i64, to_wh: i64, estimate: Estimate, limits: Limits) -> i64 {
+/// Returns the energy between two values across a discontinuity, or `None` for an arbitrary jump.
+fn explain_gap_wh([from_wh, to_wh]: [i64; 2], estimate: Estimate, limits: Limits) -> Option<i64> {
     let (range_wh, difference_wh) = (estimate.get_range_wh(), to_wh - from_wh);
+    let may_be_reset = to_wh <= *range_wh.end();
     let find_wrapped_wh = |modulus_wh: i64| {
         let wrapped_wh =
             range_wh.start() + (difference_wh - range_wh.start()).rem_euclid(modulus_wh);
-        // With a wide range, any reset would pass for a rollover at some multiple of the modulus.
         let span_wh = wrapped_wh - difference_wh;
-        let is_narrow = range_wh.end() - range_wh.start() < modulus_wh / 64;
         let is_usual_span = span_wh > from_wh
             && (span_wh.count_ones() == 1 && span_wh.ilog2() % 16 == 0
                 || 10_i64.pow(span_wh.ilog10()) == span_wh);
-        (range_wh.contains(&wrapped_wh) && (is_narrow || is_usual_span)).then_some(wrapped_wh)
+        // A jump passes for a rollover by chance in the ratio of the range's width to the modulus.
+        let is_conclusive = 64 * (range_wh.end() - range_wh.start())
+            < if is_usual_span { span_wh } else { modulus_wh };
+        // In doubt it is a reset, which bills only energy that the register shows.
+        let is_rollover = is_conclusive || is_usual_span && !may_be_reset;
+        (range_wh.contains(&wrapped_wh) && is_rollover).then_some(wrapped_wh)
     };
-    if let Some(wrapped_wh) = MODULI_WH.into_iter().find_map(find_wrapped_wh) {
-        wrapped_wh
-    } else if to_wh <= *range_wh.end() {
-        // A reset. The energy before it is in no register.
-        to_wh.max(estimate.get_likely_wh())
-    } else if (-limits.resolution_wh..=*range_wh.end()).contains(&difference_wh) {
-        // A meter that loses power resumes from an older value, and counts that range again.
-        difference_wh
-    } else {
-        estimate.get_likely_wh()
-    }
+    // The energy before a reset is in no register.
+    let reset_wh = may_be_reset.then_some(to_wh);
+    // A meter that loses power resumes from an older value, and counts that range again.
+    let step_wh =
+        Some(difference_wh).filter(|wh| (-limits.resolution_wh..=*range_wh.end()).contains(wh));
+    let likely_wh = estimate.get_likely_wh();
+    let nearest_wh = (step_wh
+        .into_iter()
+        .chain(reset_wh.map(|wh| wh.max(likely_wh))))
+    .min_by_key(|wh| (wh - likely_wh).abs());
+    MODULI_WH
+        .into_iter()
+        .find_map(find_wrapped_wh)
+        .or(nearest_wh)
 }

@@ -70,7 +70,13 @@ fn rollover_is_exact_although_the_power_reading_is_not() {
         let samples = (0..=100).map(|second| (second, (modulus - 4_050 + 200 * second) % modulus));
         assert_eq!(measure_samples_wh(samples.clone(), 705_000), 20_000);
         let with_outage = samples.filter(|(second, _)| !(10..40).contains(second));
-        assert_eq!(measure_samples_wh(with_outage, 705_000), 20_000);
+        // The 2,250 Wh before a short register wraps cannot be told from a reset.
+        let expected_wh = if modulus == 1 << 16 {
+            20_000 - 2_250
+        } else {
+            20_000
+        };
+        assert_eq!(measure_samples_wh(with_outage, 705_000), expected_wh);
     }
 }
 
@@ -105,6 +111,25 @@ fn reset_during_an_outage_counts_from_zero() {
             .chain((60..70).map(|second| (second, 900)));
         assert_eq!(measure_samples_wh(samples, 0), 900, "{old_wh}");
     }
+}
+
+#[test]
+fn restart_before_a_reset_is_confirmed_keeps_its_count() {
+    let samples = [(0, 5_000_000), (60, 900), (61, 900), (65, 900), (66, 900)];
+    assert_eq!(measure_samples_wh(samples, 0), 900);
+}
+
+#[test]
+fn reset_during_an_outage_is_not_taken_for_a_rollover() {
+    assert_eq!(measure_samples_wh([(0, 60_000), (60, 500)], 0), 500);
+}
+
+#[test]
+fn new_register_that_counts_behind_zero_readings_loses_nothing() {
+    assert_eq!(
+        measure_wh(0, |second, wh| if second < 80 { 0 } else { wh }),
+        20_000
+    );
 }
 
 #[test]
