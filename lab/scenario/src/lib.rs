@@ -8,6 +8,7 @@ mod generate;
 mod html;
 mod inverter;
 mod network;
+mod price;
 mod scenario;
 mod settings;
 mod timeline;
@@ -27,6 +28,7 @@ pub use nexbridge_tables::input::{
     Link, MAX_SITE_COUNT, SetpointRow, Site, read_links, read_setpoints, read_sites, write_links,
     write_setpoints, write_sites,
 };
+pub use price::{PriceRow, read_prices, write_prices};
 pub use scenario::{SETPOINT_REPEAT_PERIOD_S, Scenario};
 pub use settings::Settings;
 pub use timeline::{DiskState, FaultEvent, NodeChange, build_timeline, compute_snapshot_time_s};

@@ -1,8 +1,11 @@
 //! A scenario directory.
 
 use crate::{
-    Fault, Inverter, Settings, read_faults, read_inverters, write_faults, write_inverters,
+    Fault, Inverter, PriceRow, Settings, read_faults, read_inverters, read_prices, write_faults,
+    write_inverters, write_prices,
 };
+use nexbridge_settlement::Price;
+use nexbridge_settlement::gateway::PriceChange;
 use nexbridge_tables::error::{FileError, WithPath};
 use nexbridge_tables::input::{self, Link, SetpointRow, Site};
 use nexbridge_types::NodeId;
@@ -23,17 +26,20 @@ pub struct Scenario {
     pub setpoints: Vec<SetpointRow>,
     /// Sorted by time.
     pub faults: Vec<Fault>,
+    /// Sorted by time. Before the first, the manifest's default price holds.
+    pub prices: Vec<PriceRow>,
     pub settings: Settings,
 }
 
 impl Scenario {
-    pub const FILE_NAMES: [&str; 6] = [
+    pub const FILE_NAMES: [&str; 7] = [
         "scenario.toml",
         "sites.csv",
         "inverters.csv",
         "links.csv",
         "setpoints.csv",
         "faults.csv",
+        "prices.csv",
     ];
 
     pub fn load(directory: &Path) -> Result<Self, FileError> {
@@ -48,7 +54,10 @@ impl Scenario {
         };
         let inverters_path = directory.join("inverters.csv");
         let inverters = (inverters_path.exists()).then(|| read_inverters(&inverters_path, &sites));
+        let prices_path = directory.join("prices.csv");
+        let prices = prices_path.exists().then(|| read_prices(&prices_path));
         Ok(Self {
+            prices: prices.transpose()?.unwrap_or_default(),
             inverters: inverters.transpose()?.unwrap_or_default(),
             sites,
             links,
@@ -71,11 +80,32 @@ impl Scenario {
         }
         input::write_links(&directory.join("links.csv"), &self.links)?;
         input::write_setpoints(&directory.join("setpoints.csv"), &self.setpoints)?;
+        write_prices(&directory.join("prices.csv"), &self.prices)?;
         write_faults(&directory.join("faults.csv"), &self.faults)
     }
 
     pub fn get_inverter(&self, site_index: usize) -> Inverter {
         *self.inverters.get(site_index).unwrap_or(&Inverter::IDEAL)
+    }
+
+    /// Returns what the operator publishes for `prices`, by ascending interval.
+    pub fn list_price_changes(&self) -> Vec<PriceChange> {
+        let interval_s = f64::from(self.settings.settlement_interval_s);
+        let changes = self.prices.iter().rev().map(|row| PriceChange {
+            first_interval: (row.time_s / interval_s).ceil() as u32,
+            energy_price: Some(Price(row.price_micros_per_kwh)),
+            throughput_price: None,
+        });
+        let mut changes: Vec<_> = changes.collect();
+        changes.dedup_by_key(|change| change.first_interval);
+        changes.reverse();
+        changes
+    }
+
+    /// The published price of an interval that starts at `start_s`, if there is one.
+    pub fn find_price_micros_per_kwh(&self, start_s: f64) -> Option<i64> {
+        let count = self.prices.partition_point(|row| row.time_s <= start_s);
+        Some(self.prices[..count].last()?.price_micros_per_kwh)
     }
 
     pub fn find_site_index(&self, id: NodeId) -> Option<usize> {

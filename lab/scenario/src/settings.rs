@@ -6,6 +6,7 @@ use nexbridge_tables::table::read_text;
 use nexbridge_types::manifest::{DEFAULT_EPOCH_PERIOD_MS, Finish};
 use nexbridge_types::node_id::MAX_GATEWAY_COUNT;
 use serde::{Deserialize, Serialize};
+use std::num::NonZeroU32;
 use std::path::Path;
 
 /// The defaults are the reference conditions.
@@ -19,6 +20,8 @@ pub struct Settings {
     /// Upper bound of a uniform delay that is added to the round trip, half in each direction.
     pub jitter_ms: f64,
     pub settlement_interval_s: u32,
+    /// Intervals per settlement period. The default is a calendar month.
+    pub period_interval_count: Option<NonZeroU32>,
     /// Length of a loss burst on one direction of a link. With 0, losses are independent.
     pub loss_burst_s: f64,
     pub duplicate_percent: f64,
@@ -40,6 +43,7 @@ impl Default for Settings {
             round_trip_ms: 40.0,
             jitter_ms: 10.0,
             settlement_interval_s: 300,
+            period_interval_count: None,
             loss_burst_s: 0.0,
             duplicate_percent: 0.0,
             reorder_percent: 0.0,

@@ -3,24 +3,23 @@
 mod balance;
 mod dispatch;
 mod expected;
-mod ledger;
-mod meters;
+mod log_outages;
 mod ramp;
 mod reference;
 mod report;
 mod run;
-mod shares;
-mod statements;
+mod settlement;
 mod status;
 mod swing;
 mod throughput;
 mod timing;
 mod tolerance;
 mod topology;
-mod unassigned;
 
 pub use reference::CentralDispatcher;
-pub use report::{BalancePhase, Distribution, Figures, Promise, Report, Rule, Verdict};
+pub use report::{
+    BalancePhase, ClearingFigures, Distribution, Figures, Promise, Report, Rule, Verdict,
+};
 
 pub(crate) use balance::BAND_POINTS;
 pub(crate) use run::Run;
@@ -64,15 +63,8 @@ pub(crate) fn check_run(run: &Run) -> Report {
     ];
     let mut balance_rules = balance::check_balance(run, &mut figures);
     balance_rules.push(run.check_evidence());
-    let (record_rules, record_survival) = ledger::check_records(run, &mut figures);
-    let (statement_rules, restart_energy) = statements::check_statements(run, &mut figures);
-    let settlement_rules = record_rules.into_iter().chain(statement_rules).collect();
-    let restart_rules = vec![
-        restart_energy,
-        record_survival,
-        check_mass(run.traces),
-        check_exits(run.traces),
-    ];
+    let (settlement_rules, mut restart_rules) = settlement::check_settlement(run, &mut figures);
+    restart_rules.extend([check_mass(run.traces), check_exits(run.traces)]);
     let privacy_rule = Rule::new(
         "estimator_error",
         "it needs a day of traffic; run `nexbridge privacy audit`",

@@ -131,6 +131,16 @@ pub struct BalancePhase {
     pub offset_reference_time_s: Option<f64>,
 }
 
+/// Of the clearings that no fault disturbed.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct ClearingFigures {
+    /// The links with a saved record between their ends.
+    pub matched_percent: f64,
+    pub record_rms_wh: f64,
+    pub max_record_wh: f64,
+    pub max_pool_record_wh: f64,
+}
+
 /// `None` means that the traces do not show the figure.
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
 pub struct Figures {
@@ -155,12 +165,11 @@ pub struct Figures {
     pub balance_phases: Vec<BalancePhase>,
     /// Largest distance of a connected site from the mean, in the last battery rows.
     pub final_spread_points: Option<f64>,
-    /// From the end of an interval until a holder reported its record as saved.
+    /// From the end of an interval until a site that stayed connected had saved it.
     pub save_time_s: Option<Distribution>,
     pub saved_copy_count: usize,
     pub pending_copy_count: usize,
-    /// Sum of the magnitudes of each site's last carried balance.
-    pub carried_wh: i64,
+    pub clearings: Option<ClearingFigures>,
     pub startup_s: Option<f64>,
     pub site_cpu_percent: Option<Distribution>,
     pub site_pss_mib: Option<Distribution>,
@@ -242,8 +251,20 @@ impl Figures {
             "Record copies",
             (self.saved_copy_count + self.pending_copy_count > 0).then(|| {
                 format!(
-                    "{} saved, {} pending, {} Wh carried",
-                    self.saved_copy_count, self.pending_copy_count, self.carried_wh
+                    "{} saved, {} pending",
+                    self.saved_copy_count, self.pending_copy_count
+                )
+            }),
+        );
+        add_row(
+            "Records without faults",
+            self.clearings.map(|clearings| {
+                format!(
+                    "{:.2}% of links, RMS {:.1} kWh, max {:.1} kWh; with the pool max {:.2} kWh",
+                    clearings.matched_percent,
+                    clearings.record_rms_wh / 1e3,
+                    clearings.max_record_wh / 1e3,
+                    clearings.max_pool_record_wh / 1e3
                 )
             }),
         );

@@ -2,12 +2,14 @@
 
 use super::Rule;
 use super::expected::ExpectedPower;
+use super::log_outages::list_log_outages;
 use super::swing::is_degraded;
 use super::tolerance::Tolerance;
 use super::topology::Topology;
 use crate::traces::{BatteryRow, PowerRow};
 use crate::{Scenario, SetpointRow, Traces};
 use std::borrow::Cow;
+use std::ops::Range;
 
 /// The longest accepted gap in `power.csv`.
 const MAX_POWER_GAP_S: f64 = 0.101;
@@ -39,6 +41,8 @@ pub(crate) struct Run<'a> {
     pub snapshots: Vec<Snapshot<'a>>,
     incomplete_snapshot_times: Vec<f64>,
     pub(super) topology: Topology,
+    /// The sorted periods in which too few gateways have recovered for their log to commit.
+    pub(super) log_outages: Vec<Range<f64>>,
     pub expected: ExpectedPower,
     pub tolerance: Tolerance,
     /// Whether the links or the mesh are so slow that the fleet may be late or short.
@@ -101,6 +105,7 @@ impl<'a> Run<'a> {
             expected: ExpectedPower::new(scenario, &traces.faults, &topology, &snapshots),
             tolerance: Tolerance::new(scenario, &snapshots),
             is_degraded: is_degraded(scenario),
+            log_outages: list_log_outages(&traces.faults, &topology),
             snapshots,
             incomplete_snapshot_times,
             topology,

@@ -180,6 +180,7 @@ pub fn generate_scenario(options: &GeneratorOptions) -> Result<Scenario, Generat
         }
     };
     Ok(Scenario {
+        prices: Vec::new(),
         sites: generate_sites(options, &ids, &mut options.create_rng(1))?,
         inverters: inverters::generate_inverters(
             options.inverters,

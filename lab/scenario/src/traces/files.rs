@@ -1,6 +1,6 @@
 //! Readers and writers of the files of an output directory.
 
-use super::{StatusRow, TraceRow, Traces};
+use super::{LedgerRows, StatusRow, TraceRow, Traces};
 use crate::{Scenario, read_faults, write_faults};
 use nexbridge_tables::error::{FileError, WithPath};
 use nexbridge_tables::input;
@@ -54,10 +54,10 @@ pub fn write_rows<R: TraceRow>(directory: &Path, rows: &[R]) -> Result<(), FileE
 pub fn read_rows<R: TraceRow>(directory: &Path) -> Result<Vec<R>, FileError> {
     read_optional(&directory.join(R::FILE_NAME), |path| {
         let mut reader = csv::Reader::from_path(path).with_path(path)?;
-        reader
-            .deserialize()
-            .collect::<Result<_, _>>()
-            .with_path(path)
+        let names = reader.headers().with_path(path)?.clone();
+        let names = Some(&names).filter(|_| !R::IS_NESTED);
+        let rows = reader.records().map(|record| record?.deserialize(names));
+        rows.collect::<Result<_, _>>().with_path(path)
     })
 }
 
@@ -124,9 +124,12 @@ impl Traces {
             })?,
             gateway_links: read_optional(&directory.join("gateway_links.csv"), read_gateway_links)?,
             status: read_optional(&directory.join("status.jsonl"), read_status)?,
-            records: read_rows(directory)?,
-            statements: read_rows(directory)?,
-            saves: read_rows(directory)?,
+            ledgers: LedgerRows {
+                records: read_rows(directory)?,
+                statements: read_rows(directory)?,
+                headers: read_rows(directory)?,
+                saves: read_rows(directory)?,
+            },
             offsets: read_rows(directory)?,
             resources: read_rows(directory)?,
             figures: read_optional(&directory.join("run.json"), |path| {
@@ -159,9 +162,10 @@ impl Traces {
         write_faults(&directory.join("faults.csv"), &self.faults)?;
         write_gateway_links(&directory.join("gateway_links.csv"), &self.gateway_links)?;
         write_status(&directory.join("status.jsonl"), &self.status)?;
-        write_rows(directory, &self.records)?;
-        write_rows(directory, &self.statements)?;
-        write_rows(directory, &self.saves)?;
+        write_rows(directory, &self.ledgers.records)?;
+        write_rows(directory, &self.ledgers.statements)?;
+        write_rows(directory, &self.ledgers.headers)?;
+        write_rows(directory, &self.ledgers.saves)?;
         write_rows(directory, &self.offsets)?;
         write_rows(directory, &self.resources)?;
         let path = directory.join("run.json");

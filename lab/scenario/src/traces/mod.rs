@@ -4,10 +4,11 @@ mod files;
 mod rows;
 
 pub use files::{TraceWriter, read_rows, write_gateway_links, write_rows, write_status};
-pub use rows::{
-    BatteryRow, OffsetRow, PowerRow, RecordRow, RecordState, ResourceRow, RunFigures, SaveRow,
-    StatementRow, StatusRow, TraceRow,
+pub use nexbridge_settlement::Counterparty;
+pub use nexbridge_settlement::rows::{
+    Decimal, HeaderRow, LedgerRows, Money, RecordRow, RecordState, SaveRow, StatementRow, WattHours,
 };
+pub use rows::{BatteryRow, OffsetRow, PowerRow, ResourceRow, RunFigures, StatusRow, TraceRow};
 
 use crate::{Fault, SetpointRow};
 use nexbridge_types::NodeId;
@@ -27,9 +28,7 @@ pub struct Traces {
     pub gateway_links: Vec<(NodeId, NodeId)>,
     /// Sorted by time.
     pub status: Vec<StatusRow>,
-    pub records: Vec<RecordRow>,
-    pub statements: Vec<StatementRow>,
-    pub saves: Vec<SaveRow>,
+    pub ledgers: LedgerRows,
     pub offsets: Vec<OffsetRow>,
     pub resources: Vec<ResourceRow>,
     pub figures: RunFigures,

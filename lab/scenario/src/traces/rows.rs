@@ -1,7 +1,7 @@
 //! One row type per file of an output directory.
 
+use nexbridge_settlement::rows::{HeaderRow, RecordRow, SaveRow, StatementRow};
 use nexbridge_types::NodeId;
-pub use nexbridge_types::ledger_rows::{RecordRow, RecordState, SaveRow, StatementRow};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 pub trait TraceRow: Serialize + DeserializeOwned {
     const FILE_NAME: &'static str;
     const HEADER: &'static str;
+    /// Whether the row nests a struct, whose columns `csv` can read only by position.
+    const IS_NESTED: bool = false;
 }
 
 macro_rules! trace_row {
@@ -50,17 +52,24 @@ trace_row! { "batteries.csv",
 
 impl TraceRow for RecordRow {
     const FILE_NAME: &'static str = "records.csv";
-    const HEADER: &'static str = "holder,site_a,site_b,interval,energy_wh,state";
+    const HEADER: &'static str = "holder,site_a,site_b,interval,energy_wh,state,clearing,money";
 }
 
 impl TraceRow for StatementRow {
     const FILE_NAME: &'static str = "statements.csv";
-    const HEADER: &'static str = "site_id,interval,metered_wh,fair_share_wh,carried_wh";
+    const HEADER: &'static str = "site_id,interval,metered_wh,fair_share_wh,carried_wh,throughput_wh,fair_throughput_wh,money";
 }
 
 impl TraceRow for SaveRow {
     const FILE_NAME: &'static str = "saves.csv";
-    const HEADER: &'static str = "time_s,holder,site_a,site_b,interval,energy_wh";
+    const HEADER: &'static str =
+        "time_s,holder,site_a,site_b,interval,energy_wh,state,clearing,money";
+    const IS_NESTED: bool = true;
+}
+
+impl TraceRow for HeaderRow {
+    const FILE_NAME: &'static str = "headers.csv";
+    const HEADER: &'static str = "interval,period,price_per_mwh,throughput_price_per_mwh,share_wh_per_kwh,throughput_wh_per_kwh";
 }
 
 trace_row! { "offsets.csv",

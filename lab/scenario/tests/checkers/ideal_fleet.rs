@@ -1,8 +1,7 @@
 //! A centrally controlled fleet on a complete graph, which produces correct traces.
 
-use nexbridge_scenario::traces::{
-    BatteryRow, PowerRow, RecordRow, RecordState, SaveRow, StatementRow, StatusRow,
-};
+use crate::ideal_ledgers::settle_interval;
+use nexbridge_scenario::traces::{BatteryRow, PowerRow, StatusRow};
 use nexbridge_scenario::{
     Fault, FaultAction, GeneratorOptions, Report, Scenario, SetpointRow, Traces, check_promises,
     generate_scenario,
@@ -170,7 +169,6 @@ impl IdealFleet {
             net_energy_wh: 0.0,
         });
         let mut rows: Vec<_> = rows.collect();
-        let mut fair_shares_wh = [0.0; SITE_COUNT];
         let mut targets_w = Vec::new();
         for tick in 0..=(settings.duration_s * 100.0) as u32 {
             let time_s = f64::from(tick) / 100.0;
@@ -209,7 +207,7 @@ impl IdealFleet {
                 });
             }
             if tick > 0 && tick % (settings.settlement_interval_s * 100) == 0 {
-                self.settle_interval(time_s, &rows, &fair_shares_wh, &mut traces);
+                settle_interval(&self.scenario, time_s, &rows, &mut traces.ledgers);
             }
             if tick % 5 == 0 {
                 let command_w = self.get_command_w(time_s + 1e-6 - FLOOD_DELAY_S) as f64;
@@ -231,76 +229,8 @@ impl IdealFleet {
                 let stored_wh = energy_wh * site.get_one_way_efficiency().powf(-energy_wh.signum());
                 row.net_energy_wh += energy_wh;
                 row.soc_percent -= 100.0 * stored_wh / site.nameplate.capacity.0 as f64;
-                if counted.contains(&index) {
-                    fair_shares_wh[index] += total_power_w / 360_000.0
-                        * site.nameplate.capacity.0 as f64
-                        / capacity_wh as f64;
-                }
             }
         }
         traces
-    }
-
-    /// Each site passes its balance to the next one, and the last site carries the rounding error.
-    fn settle_interval(
-        &self,
-        time_s: f64,
-        rows: &[BatteryRow],
-        fair_shares_wh: &[f64],
-        traces: &mut Traces,
-    ) {
-        let interval = (traces.statements.len() / SITE_COUNT) as u64;
-        let mut flows_wh = Vec::new();
-        for (row, fair_share_wh) in rows.iter().zip(fair_shares_wh) {
-            let earlier = traces
-                .statements
-                .iter()
-                .filter(|statement| statement.site_id == row.site_id);
-            let metered_wh = row.net_energy_wh.round() as i64
-                - earlier.clone().map(|row| row.metered_wh).sum::<i64>();
-            let fair_share_wh = fair_share_wh.round() as i64
-                - earlier.clone().map(|row| row.fair_share_wh).sum::<i64>();
-            let balance_wh = metered_wh - fair_share_wh
-                + flows_wh.last().unwrap_or(&0)
-                + earlier.clone().next_back().map_or(0, |row| row.carried_wh);
-            flows_wh.push(balance_wh);
-            let carried_wh = if flows_wh.len() == SITE_COUNT {
-                balance_wh
-            } else {
-                0
-            };
-            traces.statements.push(StatementRow {
-                site_id: row.site_id,
-                interval,
-                metered_wh,
-                fair_share_wh,
-                carried_wh,
-            });
-        }
-        for &(site_a, site_b) in &self.scenario.links {
-            let energy_wh = if site_b.0 == site_a.0 + 1 {
-                flows_wh[site_a.0 as usize]
-            } else {
-                0
-            };
-            for holder in [site_a, site_b] {
-                traces.records.push(RecordRow {
-                    holder,
-                    site_a,
-                    site_b,
-                    interval,
-                    energy_wh,
-                    state: RecordState::Saved,
-                });
-                traces.saves.push(SaveRow {
-                    time_s: time_s + 4.0,
-                    holder,
-                    site_a,
-                    site_b,
-                    interval,
-                    energy_wh,
-                });
-            }
-        }
     }
 }

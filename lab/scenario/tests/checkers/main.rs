@@ -4,6 +4,7 @@ mod allowances;
 mod balance;
 mod dispatch;
 mod ideal_fleet;
+mod ideal_ledgers;
 mod settlement;
 
 use ideal_fleet::{IdealFleet, build_fault};

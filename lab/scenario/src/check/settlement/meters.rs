@@ -1,20 +1,19 @@
 //! The battery models' true energy, and how closely a site can know it from its registers.
 
-use super::topology::{STOPPED, Segment};
-use super::{DISPATCH_DEADLINE_S, Run};
+use super::deadlines::SAVE_DEADLINE_S;
 use crate::FaultAction::{
     BatterySilent, MeterReset, MeterRollover, MeterZero, Pause, Rollback, Wipe,
 };
-use crate::compute_snapshot_time_s;
+use crate::check::{DISPATCH_DEADLINE_S, Run};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 /// A site's view of an interval boundary may be off by this much, and its last reading this old.
 pub(super) const BOUNDARY_ERROR_S: f64 = 1.5;
-/// The battery of a site that has left keeps its power this long: the revert timer and one poll.
-const UNREPORTED_S: f64 = 3.0;
+/// A site stores its registers at least this often.
+const STORE_PERIOD_S: f64 = 10.0;
 /// Resolution of the energy registers at both ends of a difference.
-pub(super) const METER_ROUNDING_WH: f64 = 2.0;
+const METER_ROUNDING_WH: f64 = 2.0;
 
 /// The faults of one site that affect its readings.
 #[derive(Default)]
@@ -45,16 +44,15 @@ impl MeterFaults {
     }
 }
 
-/// The time since which the site has had no other site and no gateway in its component.
-fn find_isolation_start_s(run: &Run, site_index: usize, time_s: f64) -> f64 {
-    let is_isolated = |segment: &&Segment| {
-        let labels = segment.expand_labels();
-        let label = labels[site_index];
-        let site_count = labels.iter().filter(|other| **other == label).count();
-        label == STOPPED || (site_count == 1 && !segment.gateway_labels.contains(&label))
-    };
-    let segments = run.topology.get_segments(0.0, time_s).iter().rev();
-    (segments.take_while(is_isolated).last()).map_or(time_s, |segment| segment.start_s)
+/// The end of the last interval whose readings the gateways must hold at `time_s`.
+fn find_acknowledged_end_s(run: &Run, site_index: usize, time_s: f64) -> f64 {
+    let ends_s = run
+        .iterate_intervals()
+        .map(|interval| run.get_interval_end_s(interval));
+    ends_s
+        .take_while(|end_s| end_s + SAVE_DEADLINE_S <= time_s)
+        .filter(|end_s| run.find_save_deadline_s(site_index, *end_s) <= time_s)
+        .fold(0.0, f64::max)
 }
 
 pub(super) struct Meters<'a> {
@@ -82,12 +80,10 @@ impl<'a> Meters<'a> {
                     site_faults.reset_times.push(fault.time_s);
                 }
                 if matches!(fault.action, Wipe | Rollback) {
-                    let mut start_s = find_isolation_start_s(run, index, fault.time_s);
-                    if fault.action == Rollback {
-                        let interval_s = run.scenario.settings.settlement_interval_s.into();
-                        start_s = start_s.max(compute_snapshot_time_s(fault.time_s, interval_s));
-                    }
+                    let start_s = find_acknowledged_end_s(run, index, fault.time_s);
                     site_faults.reading_gaps.push(start_s..period.end);
+                } else if fault.action.is_kill() {
+                    (site_faults.reading_gaps).push(period.start - STORE_PERIOD_S..period.end);
                 } else if !period.is_empty() {
                     site_faults.reading_gaps.push(period.clone());
                 }
@@ -110,26 +106,6 @@ impl<'a> Meters<'a> {
         let timing_wh = self.find_peak_w(site_index, time_s, time_s) * BOUNDARY_ERROR_S / 3600.0;
         let destroyed_wh = self.bound_destroyed_wh(site_index, time_s);
         Some((energy_wh, METER_ROUNDING_WH + timing_wh + destroyed_wh))
-    }
-
-    /// The energy of the whole fleet that meter faults keep from the statements up to `time_s`.
-    pub fn bound_unmetered_wh(&self, time_s: f64) -> f64 {
-        let bounds = self.faults.iter().map(|(&index, faults)| {
-            let delayed_wh = faults.find_register_outage(time_s).map_or(0.0, |outage| {
-                self.bound_energy_wh(
-                    index,
-                    faults.find_last_reading_s(outage.start.min(time_s)),
-                    time_s,
-                )
-            });
-            delayed_wh + self.bound_destroyed_wh(index, time_s)
-        });
-        bounds.sum()
-    }
-
-    /// The energy that a site which leaves at `time_s` moves without the mesh knowing of it.
-    pub fn bound_unreported_wh(&self, site_index: usize, time_s: f64) -> f64 {
-        self.bound_energy_wh(site_index, time_s, time_s + UNREPORTED_S)
     }
 
     /// A reset destroys what the registers have counted since the site's last valid reading.
