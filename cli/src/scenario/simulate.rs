@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use nexbridge_scenario::{Scenario, write_report};
-use nexbridge_simulator::campaign::{generate_random_scenario, run_campaign};
+use nexbridge_simulator::campaign::{Campaign, generate_random_scenario, run_campaign};
 use nexbridge_simulator::{Simulation, SimulationOptions, configure_threads};
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
@@ -27,6 +27,9 @@ pub struct Arguments {
     /// Instead of a directory, simulate one random small fleet with random faults per seed, such as 0-9999
     #[arg(long, value_name = "SEEDS", value_parser = parse_seeds, conflicts_with_all = ["directory", "seed", "trace_interval"])]
     random_faults: Option<RangeInclusive<u64>>,
+    /// With --random-faults: aim the faults at clearings and disks, change the prices, and check P3 and P4
+    #[arg(long, requires = "random_faults")]
+    settlement: bool,
     /// The outcome does not depend on it [default: one per core]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1024))]
     threads: Option<u16>,
@@ -49,12 +52,17 @@ fn parse_seeds(text: &str) -> Result<RangeInclusive<u64>> {
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     configure_threads(arguments.threads.map(usize::from))?;
+    let campaign = if arguments.settlement {
+        Campaign::Settlement
+    } else {
+        Campaign::General
+    };
     let has_failure = match (
         &arguments.random_faults,
         &arguments.directory,
         &arguments.output,
     ) {
-        (Some(seeds), _, output) => simulate_seeds(seeds.clone(), output.as_deref())?,
+        (Some(seeds), _, output) => simulate_seeds(campaign, seeds.clone(), output.as_deref())?,
         (None, Some(directory), Some(output)) => simulate_directory(&arguments, directory, output)?,
         _ => unreachable!("clap requires a directory and an output"),
     };
@@ -109,15 +117,19 @@ fn simulate_directory(arguments: &Arguments, directory: &Path, output: &Path) ->
     Ok(report.has_failure() || !outcome.violations.is_empty())
 }
 
-fn simulate_seeds(seeds: RangeInclusive<u64>, output: Option<&Path>) -> Result<bool> {
-    let summary = run_campaign(seeds, |seed, failures| {
+fn simulate_seeds(
+    campaign: Campaign,
+    seeds: RangeInclusive<u64>,
+    output: Option<&Path>,
+) -> Result<bool> {
+    let summary = run_campaign(campaign, seeds, |seed, failures| {
         let lines: Vec<_> = failures
             .iter()
             .map(|failure| format!("seed {seed}: {failure}"))
             .collect();
         println!("{}", lines.join("\n"));
         if let Some(output) = output {
-            generate_random_scenario(seed)?.save(&output.join(format!("seed-{seed}")))?;
+            generate_random_scenario(campaign, seed)?.save(&output.join(format!("seed-{seed}")))?;
         }
         Ok(())
     })?;

@@ -1,21 +1,21 @@
 //! One host's data directory, and the faults that replace it.
 
+use crate::ledger::Ledger;
 use nexbridge_gateway::view::Watermark;
 use nexbridge_protocol::SavedClock;
 use nexbridge_scenario::DiskState;
-use nexbridge_scenario::traces::SaveRow;
-use nexbridge_settlement_v1::MemoryDisk;
-use nexbridge_settlement_v1::view::TraceRows;
+use nexbridge_settlement::gateway::MemoryStore;
+use nexbridge_settlement::rows::LedgerRows;
 use nexbridge_types::battery::LearnedLimits;
 use std::collections::VecDeque;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct DataDirectory {
-    pub ledger: MemoryDisk,
+    pub ledger: Ledger,
     /// A gateway's protection against replayed setpoints.
     pub watermark: Option<Watermark>,
-    /// What a gateway holds for sites that reach no other site.
-    pub held_checkpoints: Vec<u8>,
+    /// A gateway's log. A running process holds it.
+    pub pool: MemoryStore,
     pub clock: Option<SavedClock>,
     pub limits: LearnedLimits,
 }
@@ -27,19 +27,16 @@ pub struct Disk {
     snapshots: VecDeque<DataDirectory>,
     /// The copy with which the dead process restarts.
     rollback: Option<DataDirectory>,
-    /// Records that the replaced directories held as saved, and that must therefore never change.
-    earlier_saves: Vec<SaveRow>,
+    /// What the replaced directories held. Their saved records must never change.
+    lost_rows: LedgerRows,
 }
 
 impl Disk {
-    pub fn take_snapshot(&mut self) {
-        self.snapshots.push_back(DataDirectory {
-            ledger: self.directory.ledger.copy_contents(),
-            watermark: self.directory.watermark,
-            held_checkpoints: self.directory.held_checkpoints.clone(),
-            clock: self.directory.clock,
-            limits: self.directory.limits,
-        });
+    /// `pool` is the log of the running process, if there is one.
+    pub fn take_snapshot(&mut self, pool: Option<MemoryStore>) {
+        let mut snapshot = self.directory.clone();
+        snapshot.pool = pool.unwrap_or(snapshot.pool);
+        self.snapshots.push_back(snapshot);
     }
 
     /// Of overlapping rollbacks, the first applies.
@@ -56,13 +53,12 @@ impl Disk {
             DiskState::Wiped => DataDirectory::default(),
         };
         let replaced = std::mem::replace(&mut self.directory, replacement);
-        self.earlier_saves
-            .extend(replaced.ledger.read_trace_rows().saves);
+        self.lost_rows.add_lost_ledger(replaced.ledger.list_rows());
     }
 
-    pub fn read_trace_rows(&self) -> TraceRows {
-        let mut rows = self.directory.ledger.read_trace_rows();
-        rows.saves.extend(&self.earlier_saves);
+    pub fn list_ledger_rows(&self) -> LedgerRows {
+        let mut rows = self.directory.ledger.list_rows();
+        rows.add_lost_ledger(self.lost_rows.clone());
         rows
     }
 }

@@ -15,6 +15,7 @@ use nexbridge_gateway::api::{Acknowledgement, Status};
 use nexbridge_node::Peripherals;
 use nexbridge_protocol::{Direction, EventLog};
 use nexbridge_scenario::NodeChange;
+use nexbridge_settlement::gateway::PriceList;
 use nexbridge_types::{Instant, NodeId, NodeManifest, SecretKey, Service, Setpoint, Signed};
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -26,7 +27,7 @@ const SOCKET_QUEUE_LENGTH: usize = 256;
 const BACKGROUND_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_FIRST_START_DELAY: Duration = Duration::from_secs(1);
 const MAX_RESTART_DELAY: Duration = Duration::from_millis(20);
-/// The share of the kills that also reboot the machine and discard the writes that were not synchronized.
+/// The share of the kills that also reboot the machine.
 const POWER_LOSS_PROBABILITY: f64 = 0.5;
 
 /// The parts of its shard that a host reads and changes.
@@ -110,7 +111,12 @@ impl Host {
             .is_some_and(|status| status.setpoint == *setpoint)
     }
 
-    pub fn apply_change(&mut self, now: Instant, change: NodeChange, batteries: &mut BatteryBank) {
+    pub fn apply_change(
+        &mut self,
+        (now, time_base): (Instant, TimeBase),
+        change: NodeChange,
+        batteries: &mut BatteryBank,
+    ) {
         let mut set_misbehavior = |action, value, is_active| {
             if let (Some(index), Some(misbehavior)) =
                 (self.battery_index, Misbehavior::from_fault(action, value))
@@ -122,10 +128,20 @@ impl Host {
             NodeChange::StartBatteryFault(action, value) => set_misbehavior(action, value, true),
             NodeChange::EndBatteryFault(action) => set_misbehavior(action, None, false),
             NodeChange::Kill => {
-                (self.process, self.wake_at, self.is_paused) = (None, NEVER, false);
+                (self.wake_at, self.is_paused) = (NEVER, false);
+                let directory = &mut self.disk.directory;
+                match self.process.take().map(|process| process.role) {
+                    Some(Role::Site(ledger)) if self.rng.random() => {
+                        ledger.commit_orphaned_request(
+                            &mut directory.ledger,
+                            time_base.to_seconds(now),
+                        );
+                    }
+                    Some(Role::Gateway(_, pool)) => directory.pool = pool.get_store().clone(),
+                    _ => {}
+                }
                 self.socket_queue.clear();
                 if self.rng.random_bool(POWER_LOSS_PROBABILITY) {
-                    self.disk.directory.ledger.cut_power();
                     self.clock.reboot(now);
                 }
             }
@@ -136,6 +152,24 @@ impl Host {
             NodeChange::Pause => self.is_paused = true,
             NodeChange::Resume => (self.is_paused, self.wake_at) = (false, now),
             NodeChange::SetClockOffset(offset_s) => self.clock.wall_offset_s = offset_s,
+        }
+    }
+
+    pub fn take_snapshot(&mut self) {
+        let pool = match self.process.as_ref().map(|process| &process.role) {
+            Some(Role::Gateway(_, pool)) => Some(pool.get_store().clone()),
+            _ => None,
+        };
+        self.disk.take_snapshot(pool);
+    }
+
+    pub fn submit_prices(&mut self, now: Instant, prices: &Signed<PriceList>) {
+        if let Some(process) = self.process.as_mut().filter(|_| !self.is_paused)
+            && let Role::Gateway(_, pool) = &mut process.role
+        {
+            pool.submit_prices(process.clock.read(now), prices.clone())
+                .expect("the scenario's prices are valid");
+            self.wake_at = now;
         }
     }
 
@@ -290,6 +324,9 @@ impl Host {
         if let Some(recorder) = &self.recorder {
             recorder.set_time(world.time_base, now);
         }
+        if let Role::Site(ledger) = &mut process.role {
+            ledger.advance_disk(local_now, &mut self.disk.directory.ledger, time_s);
+        }
         let mut battery = self.battery_index.map(|index| SimulatedBattery {
             now,
             bank: environment.batteries,
@@ -357,16 +394,17 @@ impl Host {
         }
         process.next_background_poll_at = local_now + BACKGROUND_POLL_INTERVAL;
         let directory = &mut self.disk.directory;
-        let saved_interval = directory.ledger.get_saved_interval();
-        let state = process.membership.get_state_handle();
-        state.set_saved_interval(saved_interval.map(u64::from));
-        if let Role::Gateway(gateway, settlement) = &mut process.role {
+        if let Role::Site(ledger) = &process.role {
+            let saved_interval = ledger.settlement.get_saved_interval();
+            (process.membership.get_state_handle())
+                .set_saved_interval(saved_interval.map(u64::from));
+        }
+        if let Role::Gateway(gateway, _) = &mut process.role {
             let wall_time = self.clock.read(now, world.time_base).wall_time;
             gateway
                 .view
                 .synchronize_node(local_now, &process.event_loop.node, wall_time);
             directory.watermark = gateway.view.get_watermark();
-            directory.held_checkpoints = settlement.get_snapshot().get_bytes();
         }
     }
 }

@@ -10,6 +10,7 @@ mod disk;
 mod executor;
 mod gateway;
 mod host;
+mod ledger;
 mod mailbox;
 mod operator;
 mod peripherals;
@@ -23,6 +24,6 @@ mod verification;
 mod world;
 
 pub use capture::{Capture, CaptureKind};
+pub use ledger::{Ledger, LedgerService};
 pub use simulation::{Outcome, Simulation, SimulationOptions, configure_threads};
 pub use traffic::Traffic;
-pub use world::Masking;

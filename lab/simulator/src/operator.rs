@@ -5,6 +5,7 @@ use nexbridge_gateway::api::Status;
 use nexbridge_gateway::client::Receipt;
 use nexbridge_runner::{SETPOINT_LIFETIME, convert_status};
 use nexbridge_scenario::traces::StatusRow;
+use nexbridge_settlement::gateway::{PriceChange, PriceList};
 use nexbridge_types::{FleetParameters, FleetTime, Instant, Power, SecretKey, Setpoint, Signed};
 
 const SEQUENCES_PER_MS: u64 = 1_000;
@@ -34,6 +35,20 @@ impl Operator {
             renew_at: NEVER,
             receipt: None,
         }
+    }
+
+    pub fn sign_prices(
+        &self,
+        parameters: &FleetParameters,
+        changes: Vec<PriceChange>,
+    ) -> Signed<PriceList> {
+        let list = PriceList {
+            fleet_id: parameters.fleet_id,
+            sequence: 1,
+            operator_key: parameters.operator_keys[0],
+            changes,
+        };
+        Signed::new(list, &self.secret)
     }
 
     /// `statuses` are those of the running gateways, whose median clock dates the setpoint.

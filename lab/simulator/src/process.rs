@@ -1,8 +1,8 @@
 //! The volatile state of one site or gateway process, which a kill discards.
 
-use crate::Masking;
 use crate::clock::MonotonicClock;
 use crate::gateway::Gateway;
+use crate::ledger::LedgerService;
 use crate::peripherals::{DriverState, SimulatedMachine};
 use crate::verification::verify_setpoint_memoized;
 use crate::world::World;
@@ -10,7 +10,7 @@ use nexbridge_gateway::view::FleetView;
 use nexbridge_membership::MembershipService;
 use nexbridge_node::{EventLoop, Machine};
 use nexbridge_protocol::Node;
-use nexbridge_settlement_v1::{CheckpointSnapshot, GatewaySettlement, Masks, MemoryService};
+use nexbridge_settlement::gateway::{MemoryStore, Pool};
 use nexbridge_types::{Instant, NodeManifest, SecretKey};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -20,8 +20,8 @@ use std::time::Duration;
 const COMMIT_LATENCY_MS: std::ops::RangeInclusive<u64> = 2..=140;
 
 pub enum Role {
-    Site(Box<MemoryService>),
-    Gateway(Box<Gateway>, Box<GatewaySettlement>),
+    Site(Box<LedgerService>),
+    Gateway(Box<Gateway>, Box<Pool<MemoryStore>>),
 }
 
 pub struct Process {
@@ -73,28 +73,29 @@ impl Process {
                     Vec::new(),
                 );
                 let (gateway, handler) = Gateway::new(view, world.manifest.clone());
-                let snapshot = CheckpointSnapshot::new(directory.held_checkpoints.clone());
+                let pool = Pool::new(
+                    local_now,
+                    world.manifest.clone(),
+                    manifest.member.id,
+                    secret,
+                    rng.random(),
+                    directory.pool.clone(),
+                )
+                .expect("a store in memory cannot fail");
                 (
-                    Role::Gateway(
-                        Box::new(gateway),
-                        Box::new(GatewaySettlement::new(rng.random(), snapshot)),
-                    ),
+                    Role::Gateway(Box::new(gateway), Box::new(pool)),
                     MembershipService::with_collector(index, manifest.parameters.clone(), handler),
                 )
             }
             None => {
                 let commit_latency = Duration::from_millis(rng.random_range(COMMIT_LATENCY_MS));
-                let mut settlement = MemoryService::new(
-                    secret,
-                    manifest,
-                    directory.ledger.clone(),
+                let settlement = LedgerService::start(
+                    local_now,
+                    (manifest, secret),
+                    &directory.ledger,
                     rng.random(),
                     commit_latency,
                 );
-                settlement.set_masks(Masks {
-                    has_node_masks: world.masking != Masking::Unmasked,
-                    has_link_masks: world.masking == Masking::Full,
-                });
                 (
                     Role::Site(Box::new(settlement)),
                     MembershipService::new(manifest.member.id),

@@ -9,12 +9,15 @@ use std::collections::VecDeque;
 
 /// By then the restarted gateway runs, but it has yet to hear from its neighbors.
 const REPLAY_DELAY_S: f64 = 0.025;
+/// The operator repeats the prices, because the log may start late.
+const PRICE_SUBMISSION_TIMES_S: std::ops::Range<i32> = -8..0;
 
 pub enum Action {
     ChangeNode(NodeId, NodeChange),
     TakeSnapshot(NodeId),
     StartRollback(NodeId),
     SubmitSetpoint(Power),
+    SubmitPrices,
     /// Earlier requests reach a gateway again, at the moment at which it knows least.
     ReplaySetpoints(NodeId),
 }
@@ -42,6 +45,11 @@ pub fn build_schedule(scenario: &Scenario, time_base: TimeBase) -> VecDeque<(Ins
     }
     for row in scenario.build_setpoint_schedule() {
         add_action(row.time_s, Action::SubmitSetpoint(row.power));
+    }
+    if !scenario.prices.is_empty() {
+        for time_s in PRICE_SUBMISSION_TIMES_S {
+            add_action(time_s.into(), Action::SubmitPrices);
+        }
     }
     actions.sort_by_key(|(time, _)| *time);
     actions.into()

@@ -48,7 +48,6 @@ pub struct World {
     pub manifest: Arc<Manifest>,
     pub time_base: TimeBase,
     pub network: NetworkModel,
-    pub masking: Masking,
     /// No datagram arrives sooner, so hosts are independent within a window of this length.
     pub lookahead: Duration,
     /// Links that drop everything until the given time, with the lower id first.
@@ -68,7 +67,6 @@ impl World {
         manifest: Manifest,
         time_base: TimeBase,
         network: NetworkModel,
-        masking: Masking,
         lookahead: Duration,
     ) -> Self {
         // The shards must not depend on the thread count, because each sums its power in floating point.
@@ -79,7 +77,6 @@ impl World {
             manifest: Arc::new(manifest),
             time_base,
             network,
-            masking,
             lookahead,
             profiles: Vec::new(),
             cut_links: Vec::new(),
@@ -120,14 +117,4 @@ impl World {
     fn get_mailbox(&self, shard_index: usize, window_index: u64) -> &SharedMailbox {
         &self.mailboxes[shard_index][(window_index % 2) as usize]
     }
-}
-
-/// Which noise the sites add to settlement. The weaker kinds let the privacy audit show that its
-/// estimators break them. Dispatch is always masked.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Masking {
-    Full,
-    /// Only the textbook noise, which a node adds to its own mass and later retracts.
-    NodeOnly,
-    Unmasked,
 }

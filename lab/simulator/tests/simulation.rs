@@ -124,9 +124,10 @@ fn each_process_fault_removes_the_site_and_then_returns_it() {
         assert!(!report.has_failure(), "{action}: {report}");
         let has_lost_disk = matches!(action, Wipe | Rollback);
         let saves = traces
+            .ledgers
             .saves
             .iter()
-            .filter(|row| row.holder == NodeId(4) && row.interval == 0);
+            .filter(|save| save.record.holder == NodeId(4) && save.record.interval == 0);
         assert!(saves.count() > 0, "{action}");
         assert_eq!(
             report
@@ -244,43 +245,4 @@ fn captures_show_one_link_from_both_ends_until_it_is_cut() {
     }
     assert!(simulation.inspect_battery(a).get_net_energy_wh() != 0.0);
     assert!(simulation.get_charge_offset_percent(a).abs() <= 0.75);
-}
-
-#[test]
-fn groups_that_only_gateways_join_share_the_discrepancy() {
-    // The killed sites' batteries keep their power for 2 s, which no round reports.
-    let fault = build_fault(4.0, FaultAction::Kill, &[NodeId(0), NodeId(1)], 4.0);
-    let mut scenario = build_scenario(7, 50.0, vec![fault]);
-    let links = [(0, 1), (0, 2), (1, 2), (3, 4), (3, 5), (4, 5)];
-    scenario.links = links.map(|(a, b)| (NodeId(a), NodeId(b))).into();
-    let traces = simulate(&scenario, SimulationOptions::default()).traces;
-    let statements = Vec::from_iter(traces.statements.iter().filter(|row| row.interval == 0));
-    assert_eq!(statements.len(), 7);
-    let carried_wh = Vec::from_iter(statements.iter().map(|row| row.carried_wh));
-    // The groups cannot pay each other, but their balances cancel up to each site's rounding.
-    assert!(carried_wh.iter().any(|energy_wh| energy_wh.abs() > 20));
-    assert!(carried_wh.iter().sum::<i64>().abs() <= 4, "{carried_wh:?}");
-}
-
-#[test]
-fn share_of_a_site_without_neighbors_survives_its_wipe_and_a_restart_of_every_gateway() {
-    let gateways = [0, 1, 2].map(NodeId::from_gateway_index);
-    let faults = vec![
-        build_fault(14.0, FaultAction::Wipe, &[NodeId(6)], 4.0),
-        build_fault(15.0, FaultAction::Kill, &gateways, 1.0),
-    ];
-    let mut scenario = build_scenario(7, 50.0, faults);
-    scenario.links.retain(|(a, b)| ![a.0, b.0].contains(&6));
-    let traces = simulate(&scenario, SimulationOptions::default()).traces;
-    let [share, reference_share] = [6, 0].map(|index| {
-        let site = &scenario.sites[index];
-        let mut rows = traces.statements.iter();
-        let row = rows
-            .find(|row| row.site_id == site.id && row.interval == 0)
-            .unwrap();
-        row.fair_share_wh as f64 / site.nameplate.capacity.0 as f64
-    });
-    // The site was in service for about 16 of the 20 s.
-    let ratio = share / reference_share;
-    assert!((0.7..0.9).contains(&ratio), "{ratio}");
 }

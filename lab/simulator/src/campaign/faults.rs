@@ -8,7 +8,6 @@ use nexbridge_scenario::{Fault, FaultAction, Scenario};
 use nexbridge_types::NodeId;
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use std::collections::BTreeSet;
 
 const BURST_COUNT: usize = 4;
 const BURST_LENGTH_S: f64 = 3.0;
@@ -21,7 +20,7 @@ pub fn generate_faults(scenario: &Scenario, rng: &mut impl Rng) -> Vec<Fault> {
     }
     let has_battery_faults = rng.random_bool(0.3);
     let mut faults = Vec::new();
-    let mut disk_losses = BTreeSet::new();
+    let unreliable_gateway = draw_unreliable_gateway(scenario, rng);
     for (index, burst_s) in burst_times_s.iter().enumerate() {
         for _ in 0..rng.random_range(1..=4) {
             let (action, value) = match has_battery_faults && rng.random_bool(0.4) {
@@ -41,7 +40,7 @@ pub fn generate_faults(scenario: &Scenario, rng: &mut impl Rng) -> Vec<Fault> {
             times_s.sort_by(f64::total_cmp);
             let mut nodes = draw_nodes(scenario, action.is_battery(), rng);
             if matches!(action, FaultAction::Wipe | FaultAction::Rollback) {
-                nodes.retain(|id| admit_disk_loss(scenario, *id, &mut disk_losses));
+                nodes.retain(|id| !id.is_gateway() || Some(*id) == unreliable_gateway);
             }
             if nodes.is_empty() {
                 continue;
@@ -64,20 +63,11 @@ pub fn generate_faults(scenario: &Scenario, rng: &mut impl Rng) -> Vec<Fault> {
     faults
 }
 
-/// P4 covers the loss of one of a record's two disks, so a site loses its disk only if it has
-/// counterparties and none of them loses its own.
-fn admit_disk_loss(scenario: &Scenario, id: NodeId, disk_losses: &mut BTreeSet<NodeId>) -> bool {
-    let links: Vec<_> = scenario
-        .links
-        .iter()
-        .filter(|(a, b)| *a == id || *b == id)
-        .collect();
-    let has_copies = !links.is_empty()
-        && links
-            .iter()
-            .all(|(a, b)| !disk_losses.contains(if *a == id { b } else { a }));
-    disk_losses.extend(has_copies.then_some(id));
-    has_copies || id.is_gateway()
+/// The only gateway that may lose its disk. The log tolerates one bad disk at a time, and a greater
+/// loss takes a manifest revision.
+pub fn draw_unreliable_gateway(scenario: &Scenario, rng: &mut impl Rng) -> Option<NodeId> {
+    let gateway_count = scenario.settings.gateway_count;
+    (gateway_count > 2).then(|| NodeId::from_gateway_index(rng.random_range(0..gateway_count)))
 }
 
 /// Keeps a time unchanged when the scenario is saved and loaded.

@@ -7,18 +7,19 @@ use nexbridge_types::{Energy, Power};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-const DURATION_S: f64 = 110.0;
-const SETTLEMENT_INTERVAL_S: u32 = 30;
-
 pub fn choose_item<T: Copy>(items: &[T], rng: &mut impl Rng) -> T {
     *items.choose(rng).expect("items is not empty")
 }
 
-pub fn generate_fleet(rng: &mut impl Rng) -> Result<Scenario> {
+pub fn generate_fleet(
+    rng: &mut impl Rng,
+    duration_s: f64,
+    settlement_interval_s: u32,
+) -> Result<Scenario> {
     let site_count = rng.random_range(5..=24);
     let settings = Settings {
-        duration_s: DURATION_S,
-        settlement_interval_s: SETTLEMENT_INTERVAL_S,
+        duration_s,
+        settlement_interval_s,
         loss_percent: choose_item(&[0.0, 2.0, 2.0, 5.0], rng),
         loss_burst_s: choose_item(&[0.0, 0.0, 0.1, 0.3, 1.0], rng),
         round_trip_ms: choose_item(&[4.0, 40.0, 40.0, 100.0], rng),

@@ -3,6 +3,7 @@
 mod faults;
 mod fleet;
 mod outages;
+mod settlement;
 
 use crate::{Simulation, SimulationOptions};
 use anyhow::{Context, Result};
@@ -12,12 +13,31 @@ use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 use std::ops::RangeInclusive;
 
+const DURATION_S: f64 = 110.0;
+const SETTLEMENT_INTERVAL_S: u32 = 30;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Campaign {
+    /// Bursts of faults with calm between them, judged on every promise.
+    #[default]
+    General,
+    /// Faults during clearings, lost disks and changing prices, judged on P3 and P4. Dispatch has no
+    /// calm to meet its deadlines in.
+    Settlement,
+}
+
 /// The scenario of `seed`. Simulating it with the same seed reproduces the campaign's run.
-pub fn generate_random_scenario(seed: u64) -> Result<Scenario> {
+pub fn generate_random_scenario(campaign: Campaign, seed: u64) -> Result<Scenario> {
     let rng = &mut ChaCha8Rng::seed_from_u64(seed);
     rng.set_stream(1);
-    let mut scenario = fleet::generate_fleet(rng)?;
-    scenario.faults = faults::generate_faults(&scenario, rng);
+    let mut scenario = match campaign {
+        Campaign::General => {
+            let mut scenario = fleet::generate_fleet(rng, DURATION_S, SETTLEMENT_INTERVAL_S)?;
+            scenario.faults = faults::generate_faults(&scenario, rng);
+            scenario
+        }
+        Campaign::Settlement => settlement::generate_scenario(rng)?,
+    };
     let simulation = Simulation::new(
         &scenario,
         SimulationOptions {
@@ -51,6 +71,7 @@ pub struct CampaignSummary {
 /// `handle_failure` receives each failed seed with one line per broken rule or invariant. A line
 /// starts with the name and a colon.
 pub fn run_campaign(
+    campaign: Campaign,
     seeds: RangeInclusive<u64>,
     handle_failure: impl Fn(u64, &[String]) -> Result<()> + Sync,
 ) -> Result<CampaignSummary> {
@@ -58,7 +79,8 @@ pub fn run_campaign(
     let summaries = seeds.par_bridge().map(|seed| {
         // A release build aborts on a panic, so the seed must be printed beforehand.
         log::debug!("starting seed {seed}");
-        let (summary, failures) = run_seed(seed).with_context(|| format!("seed {seed}"))?;
+        let (summary, failures) =
+            run_seed(campaign, seed).with_context(|| format!("seed {seed}"))?;
         if !failures.is_empty() {
             handle_failure(seed, &failures)?;
         }
@@ -67,15 +89,17 @@ pub fn run_campaign(
     summaries.try_reduce(CampaignSummary::default, |left, right| Ok(left + right))
 }
 
-fn run_seed(seed: u64) -> Result<(CampaignSummary, Vec<String>)> {
-    let scenario = generate_random_scenario(seed)?;
+fn run_seed(campaign: Campaign, seed: u64) -> Result<(CampaignSummary, Vec<String>)> {
+    let scenario = generate_random_scenario(campaign, seed)?;
     let options = SimulationOptions {
         seed,
         ..SimulationOptions::default()
     };
     let outcome = Simulation::new(&scenario, options)?.finish();
     let report = check_promises(&scenario, &outcome.traces);
-    let rules = report.promises.iter().flat_map(|promise| &promise.rules);
+    let rules = (report.promises.iter())
+        .filter(|promise| campaign == Campaign::General || ["P3", "P4"].contains(&promise.id))
+        .flat_map(|promise| &promise.rules);
     let mut failures = outcome.violations;
     failures.extend(
         rules

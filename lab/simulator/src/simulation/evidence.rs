@@ -27,9 +27,9 @@ impl Simulation<'_> {
         self.record_costs();
         self.options.is_tracing = false;
         let interval_count =
-            (settings.duration_s / f64::from(settings.settlement_interval_s)) as u64;
+            (settings.duration_s / f64::from(settings.settlement_interval_s)) as u32;
         self.wait_for_settlement(interval_count);
-        self.record_ledgers(interval_count);
+        self.record_ledgers();
         self.merge_audits();
         self.audit.judge_epochs(NEVER);
         self.traces.figures.audited_result_count = Some(self.audit.audited_result_count);
@@ -141,19 +141,18 @@ impl Simulation<'_> {
         );
     }
 
-    fn wait_for_settlement(&mut self, interval_count: u64) {
+    fn wait_for_settlement(&mut self, interval_count: u32) {
         let settings = &self.scenario.settings;
-        let last_end_s = interval_count as f64 * f64::from(settings.settlement_interval_s);
+        let last_end_s = f64::from(interval_count) * f64::from(settings.settlement_interval_s);
         let fault_ends = self.scenario.faults.iter().map(|fault| fault.get_end_s());
         let deadline_s = fault_ends
             .filter(|end_s| *end_s < settings.duration_s)
             .fold(last_end_s, f64::max)
             + SETTLEMENT_TIMEOUT_S;
         let is_settled = |host: &Host| {
-            let saved_interval = host.disk.directory.ledger.get_saved_interval();
             host.id.is_gateway()
                 || !host.is_running()
-                || saved_interval.map_or(0, |interval| u64::from(interval) + 1) >= interval_count
+                || host.disk.directory.ledger.is_complete(interval_count)
         };
         let mut time_s = settings.duration_s;
         while time_s < deadline_s && !self.iterate_hosts().all(is_settled) {
@@ -162,29 +161,15 @@ impl Simulation<'_> {
         }
     }
 
-    fn record_ledgers(&mut self, interval_count: u64) {
+    fn record_ledgers(&mut self) {
         let disks = Vec::from_iter(self.iterate_hosts().map(|host| &host.disk));
-        let ledgers: Vec<_> = match self.options.is_parallel {
-            true => disks.into_par_iter().map(Disk::read_trace_rows).collect(),
-            false => disks.into_iter().map(Disk::read_trace_rows).collect(),
+        let ledgers: Vec<_> = if self.options.is_parallel {
+            disks.into_par_iter().map(Disk::list_ledger_rows).collect()
+        } else {
+            disks.into_iter().map(Disk::list_ledger_rows).collect()
         };
-        let traces = &mut self.traces;
         for rows in ledgers {
-            traces.records.extend(
-                rows.records
-                    .into_iter()
-                    .filter(|row| row.interval < interval_count),
-            );
-            traces.statements.extend(
-                rows.statements
-                    .into_iter()
-                    .filter(|row| row.interval < interval_count),
-            );
-            traces.saves.extend(
-                rows.saves
-                    .into_iter()
-                    .filter(|row| row.interval < interval_count),
-            );
+            self.traces.ledgers.add_ledger(rows);
         }
     }
 }

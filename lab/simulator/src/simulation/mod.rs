@@ -2,7 +2,6 @@
 
 mod evidence;
 
-use crate::Masking;
 use crate::audit::Audit;
 use crate::capture::{Capture, Recorder};
 use crate::clock::{NEVER, TimeBase, WALL_ORIGIN};
@@ -13,7 +12,7 @@ use crate::schedule::{Action, build_schedule};
 use crate::shard::Shard;
 use crate::traffic::Traffic;
 use crate::world::{World, encode_address};
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use nexbridge_battery::TrueCharge;
 use nexbridge_battery_simulator::{BatteryBank, BatteryModel, BatteryParameters, commission_site};
 use nexbridge_fleet::{FleetSettings, FleetSpecification};
@@ -21,6 +20,7 @@ use nexbridge_gateway::api::Status;
 use nexbridge_gateway::client::{RENEWAL_INTERVAL, Receipt};
 use nexbridge_runner::needs_renewal;
 use nexbridge_scenario::{NetworkModel, Scenario, Traces};
+use nexbridge_settlement::gateway::MAX_PRICE_CHANGE_COUNT;
 use nexbridge_types::{Instant, Manifest, NodeId, Setpoint, Signed};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -38,7 +38,6 @@ const MIN_LINK_DELAY: Duration = Duration::from_micros(100);
 #[derive(Clone, Debug)]
 pub struct SimulationOptions {
     pub seed: u64,
-    pub masking: Masking,
     /// Whether to run on the current rayon thread pool instead of the calling thread.
     pub is_parallel: bool,
     /// Seconds between the rows of `batteries.csv`, besides those at interval ends.
@@ -51,7 +50,6 @@ impl Default for SimulationOptions {
     fn default() -> Self {
         Self {
             seed: 0,
-            masking: Masking::Full,
             is_parallel: false,
             battery_trace_interval_s: 1,
             is_tracing: true,
@@ -95,6 +93,11 @@ impl<'a> Simulation<'a> {
     /// Builds the fleet. Its processes start 15 s before time 0, in the first call of [`Self::advance_to`].
     pub fn new(scenario: &'a Scenario, options: SimulationOptions) -> Result<Self> {
         let settings = &scenario.settings;
+        let change_count = scenario.list_price_changes().len();
+        ensure!(
+            change_count <= MAX_PRICE_CHANGE_COUNT,
+            "prices.csv changes the price of {change_count} intervals, expected at most {MAX_PRICE_CHANGE_COUNT}"
+        );
         let mut rng = ChaCha8Rng::seed_from_u64(options.seed);
         let specification = FleetSpecification {
             sites: scenario
@@ -106,6 +109,7 @@ impl<'a> Simulation<'a> {
             gateway_count: settings.gateway_count,
             settings: FleetSettings {
                 settlement_interval_s: settings.settlement_interval_s,
+                period_interval_count: settings.period_interval_count,
                 finish: settings.finish,
                 epoch_period_ms: settings.epoch_period_ms,
                 ..FleetSettings::new(WALL_ORIGIN)
@@ -122,7 +126,6 @@ impl<'a> Simulation<'a> {
             fleet.manifest,
             time_base,
             NetworkModel::new(settings, &scenario.faults, rng.random()),
-            options.masking,
             Duration::from_micros((settings.round_trip_ms * 500.0) as u64).max(MIN_LINK_DELAY),
         );
         let (indexes, commission) = (0..scenario.sites.len(), |index| {
@@ -334,9 +337,9 @@ impl<'a> Simulation<'a> {
         let (now, time_base) = (self.now, self.world.time_base);
         match action {
             Action::ChangeNode(id, change) => self.update_host(id, |host, batteries| {
-                host.apply_change(now, change, batteries)
+                host.apply_change((now, time_base), change, batteries)
             }),
-            Action::TakeSnapshot(id) => self.update_host(id, |host, _| host.disk.take_snapshot()),
+            Action::TakeSnapshot(id) => self.update_host(id, |host, _| host.take_snapshot()),
             Action::StartRollback(id) => self.update_host(id, |host, _| host.disk.start_rollback()),
             Action::SubmitSetpoint(power) => {
                 let (statuses, wall_time) = (
@@ -363,6 +366,15 @@ impl<'a> Simulation<'a> {
                     has_unresolved_attempt: false,
                 });
                 self.operator.renew_at = now + RENEWAL_INTERVAL;
+            }
+            Action::SubmitPrices => {
+                let parameters = &self.world.manifest.parameters;
+                let prices =
+                    (self.operator).sign_prices(parameters, self.scenario.list_price_changes());
+                for id in (0..self.scenario.settings.gateway_count).map(NodeId::from_gateway_index)
+                {
+                    self.update_host(id, |host, _| host.submit_prices(now, &prices));
+                }
             }
             Action::ReplaySetpoints(id) => {
                 for setpoint in self.operator.history.clone() {

@@ -1,0 +1,148 @@
+//! Bills in situations in which the first release paid wrong amounts.
+
+use nexbridge_scenario::traces::{Counterparty, LedgerRows, RecordState};
+use nexbridge_scenario::{
+    Fault, FaultAction, GeneratorOptions, Scenario, SetpointRow, Settings, Verdict, check_promises,
+    generate_scenario,
+};
+use nexbridge_simulator::campaign::{Campaign, run_campaign};
+use nexbridge_simulator::{Simulation, SimulationOptions};
+use nexbridge_types::{NodeId, Power};
+use std::ops::Range;
+
+fn build_scenario(site_count: usize, duration_s: f64) -> Scenario {
+    let options = GeneratorOptions {
+        site_count,
+        settings: Settings {
+            duration_s,
+            settlement_interval_s: 20,
+            ..Settings::default()
+        },
+        initial_soc_percent: Some(50.0..=50.0),
+        ..GeneratorOptions::default()
+    };
+    generate_scenario(&options).unwrap()
+}
+
+fn build_fault(
+    time_s: f64,
+    action: FaultAction,
+    ids: Range<u32>,
+    duration_s: Option<f64>,
+) -> Fault {
+    Fault {
+        time_s,
+        action,
+        nodes: ids.map(NodeId).collect(),
+        duration_s,
+        value: None,
+    }
+}
+
+/// Asserts P3 and that P4 does not fail.
+fn simulate_ledgers(scenario: &Scenario) -> LedgerRows {
+    let outcome = Simulation::new(scenario, SimulationOptions::default())
+        .unwrap()
+        .finish();
+    let report = check_promises(scenario, &outcome.traces);
+    assert_eq!(report.promises[2].verdict, Verdict::Pass, "{report}");
+    assert_ne!(report.promises[3].verdict, Verdict::Fail, "{report}");
+    outcome.traces.ledgers
+}
+
+/// Returns the energy in Wh and the money of the site's saved records.
+fn sum_saved(ledgers: &LedgerRows, id: u32) -> (f64, f64) {
+    let rows = (ledgers.records.iter())
+        .filter(|row| row.holder.0 == id && row.state == RecordState::Saved);
+    rows.fold((0.0, 0.0), |(energy_wh, money), row| {
+        let sign = if row.site_a == row.holder { 1.0 } else { -1.0 };
+        (
+            energy_wh + sign * row.energy_wh.to_f64(),
+            money + sign * row.money.to_f64(),
+        )
+    })
+}
+
+#[test]
+fn sites_that_never_return_leave_no_mask_in_a_live_sites_bill() {
+    let mut scenario = build_scenario(30, 100.0);
+    // They die while mixing, between their final sums and their receipts, and after those.
+    let kills = [20.5, 22.0, 23.45, 23.6, 25.0].into_iter().zip(0..);
+    scenario.faults = Vec::from_iter(
+        kills.map(|(time_s, id)| build_fault(time_s, FaultAction::Kill, id..id + 1, None)),
+    );
+    let ledgers = simulate_ledgers(&scenario);
+    assert!(
+        (ledgers.records.iter())
+            .any(|row| row.site_b == Counterparty::Pool && row.energy_wh.to_f64().abs() > 10_000.0)
+    );
+    for id in 5..30 {
+        // A fair share of 100 s is below 5 kWh, and a mask above 20 kWh.
+        let (energy_wh, _) = sum_saved(&ledgers, id);
+        assert!(
+            energy_wh.abs() < 3_000.0,
+            "site {id} has saved {energy_wh} Wh"
+        );
+    }
+}
+
+#[test]
+fn third_of_the_disks_emptied_during_a_partition_changes_no_record() {
+    for time_s in [42.9, 43.6, 44.5] {
+        let mut scenario = build_scenario(30, 100.0);
+        scenario.faults = vec![
+            build_fault(time_s, FaultAction::Partition, 0..10, Some(12.0)),
+            build_fault(time_s + 3.0, FaultAction::Wipe, 0..10, Some(2.0)),
+        ];
+        let ledgers = simulate_ledgers(&scenario);
+        let restored =
+            (ledgers.records.iter()).filter(|row| row.holder == NodeId(0) && row.interval == 0);
+        assert!(restored.count() > 4, "{time_s}");
+    }
+}
+
+#[test]
+fn site_that_never_moves_pays_those_who_cycled() {
+    let mut scenario = build_scenario(6, 80.0);
+    let nameplate = &mut scenario.sites[0].nameplate;
+    (nameplate.max_charge, nameplate.max_discharge) = (Power::ZERO, Power::ZERO);
+    let setpoints = [(0.0, 2_000_000), (20.0, -2_000_000), (40.0, 0)];
+    scenario.setpoints = Vec::from_iter(setpoints.map(|(time_s, power_w)| SetpointRow {
+        time_s,
+        power: Power(power_w),
+    }));
+    let ledgers = simulate_ledgers(&scenario);
+    let capacities_wh = Vec::from_iter(
+        scenario
+            .sites
+            .iter()
+            .map(|site| site.nameplate.capacity.0 as f64),
+    );
+    // The fleet cycles 22.2 kWh, at 0.03 per kWh.
+    let expected = -0.03 * 22.2 * capacities_wh[0] / capacities_wh.iter().sum::<f64>();
+    let (_, money) = sum_saved(&ledgers, 0);
+    assert!(
+        (money / expected - 1.0).abs() < 0.25,
+        "{money}, expected {expected}"
+    );
+    assert!((1..6).map(|id| sum_saved(&ledgers, id).1).sum::<f64>() > 0.0);
+}
+
+#[test]
+fn groups_that_only_gateways_join_settle_through_the_pool() {
+    let mut scenario = build_scenario(7, 60.0);
+    let links = [(0, 1), (0, 2), (1, 2), (3, 4), (3, 5), (4, 5)];
+    scenario.links = links.map(|(a, b)| (NodeId(a), NodeId(b))).into();
+    scenario.faults = vec![build_fault(14.0, FaultAction::Wipe, 6..7, Some(4.0))];
+    let ledgers = simulate_ledgers(&scenario);
+    assert_ne!(sum_saved(&ledgers, 6).0, 0.0);
+}
+
+#[test]
+fn quick_seeds_keep_every_guarantee() {
+    let summary = run_campaign(Campaign::Settlement, 0..=19, |seed, failures| {
+        println!("seed {seed}: {failures:#?}");
+        Ok(())
+    });
+    assert_eq!(summary.unwrap().failed_seed_count, 0);
+}
