@@ -5,9 +5,8 @@ use nexbridge_protocol::lanes::EpochMessage;
 use nexbridge_protocol::wire::DatagramError;
 use nexbridge_protocol::wire::datagram::LinkHeader;
 use nexbridge_protocol::wire::frame::{EpochFrame, Frame};
-use nexbridge_push_sum::Message;
 use nexbridge_push_sum::gather::{GatherMessage, Role};
-use nexbridge_settlement_v1::{decode_epoch_message, format_message};
+use nexbridge_settlement::site::{ClearingMessage, ClearingStep};
 use nexbridge_site::capture::CapturedDatagram;
 use nexbridge_types::Channel;
 use serde_json::{Value, json};
@@ -82,14 +81,12 @@ fn describe_frame(frame: &Frame) -> Value {
             "next_sequence": acknowledgement.next_sequence,
         }),
         Frame::Message { channel, payload } => {
-            let settlement_payload = (*channel == Channel::Settlement).then_some(*payload);
-            let clearing = settlement_payload.and_then(decode_epoch_message);
+            let clearing =
+                ClearingMessage::from_payload(payload).filter(|_| *channel == Channel::Settlement);
             json!({
                 "type": format!("{channel:?}").to_lowercase(),
                 "payload": hex::encode(payload),
-                "description": settlement_payload.and_then(format_message),
-            "attempt": clearing.map(|(id, _)| (id.interval, id.number, id.priority, id.tiebreaker)),
-                "message": clearing.map(|(_, message)| describe_message(&message, usize::MAX)),
+                "message": clearing.map(describe_clearing_message),
             })
         }
     }
@@ -138,20 +135,18 @@ fn describe_gather_message(message: &EpochMessage) -> Value {
     })
 }
 
-fn describe_message<const N: usize>(message: &Message<N>, max_lane_count: usize) -> Value {
-    match message {
-        Message::Cancel => json!({ "type": "cancel" }),
-        Message::Decline => json!({ "type": "decline" }),
-        Message::GatherAcknowledgement => json!({ "type": "gather_acknowledgement" }),
-        Message::Transfer {
-            stage,
-            running_sum,
-            is_to_parent,
+fn describe_clearing_message(message: ClearingMessage) -> Value {
+    match message.step {
+        ClearingStep::RunningSum {
+            exchange_count,
+            sum,
         } => json!({
-            "type": "transfer",
-            "stage": stage,
-            "is_to_parent": is_to_parent,
-            "running_sum": running_sum.0[..max_lane_count.min(N)],
+            "type": "running_sum",
+            "interval": message.interval,
+            "exchange_count": exchange_count,
+            "energy_mwh": sum.energy_mwh,
+            "money_picos": sum.money_picos.to_string(),
         }),
+        step => json!({ "type": format!("{step:?}").to_lowercase(), "interval": message.interval }),
     }
 }

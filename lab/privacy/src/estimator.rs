@@ -23,6 +23,8 @@ pub struct Estimator {
     pub feature_sets: &'static [FeatureSet],
 }
 
+pub const CLEARING_ESTIMATOR_NAME: &str = "settlement transfers";
+
 pub const ESTIMATORS: [Estimator; 11] = {
     use FeatureSet::*;
     use Observer::{KeyHolder, Wiretap};
@@ -46,8 +48,8 @@ pub const ESTIMATORS: [Estimator; 11] = {
         define(KeyHolder, "plausible reports", &[Extremes]),
         define(KeyHolder, "phases and corrections", &[LinkSums]),
         define(KeyHolder, "settlement records", &[Records]),
-        define(KeyHolder, "settlement transfers", &[Records, Clearing]),
-        define(KeyHolder, "likelihood of transfers", &[Posteriors]),
+        define(KeyHolder, CLEARING_ESTIMATOR_NAME, &[Records, Clearing]),
+        define(KeyHolder, "posteriors of transfers", &[Posteriors]),
         define(
             KeyHolder,
             "all of the above",
@@ -81,9 +83,13 @@ fn collect_columns(links: &[&LinkRecord], window: usize, sets: &[FeatureSet]) ->
 
 impl Estimator {
     /// Scores every fleet with a model that was fitted on the fleets of the other folds.
-    pub fn measure_errors(&self, fleets: &[FleetRecord], window_ends_s: &[u32]) -> Vec<Errors> {
-        let folds = Folds::new(fleets.iter().map(|fleet| fleet.links.len()));
-        let links: Vec<_> = fleets.iter().flat_map(|fleet| &fleet.links).collect();
+    pub fn measure_errors(
+        &self,
+        fleets: &[Vec<&LinkRecord>],
+        window_ends_s: &[u32],
+    ) -> Vec<Errors> {
+        let folds = Folds::new(fleets.iter().map(Vec::len));
+        let links: Vec<_> = fleets.iter().flatten().copied().collect();
         let baseline_set = match self.observer {
             Observer::Wiretap => FeatureSet::Setpoints,
             Observer::KeyHolder => FeatureSet::Totals,

@@ -4,7 +4,6 @@ use crate::experiment::observe_fleet;
 use crate::record::FleetRecord;
 use crate::regression::FOLD_COUNT;
 use anyhow::{Context, Result, ensure};
-use nexbridge_simulator::Masking;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
@@ -17,10 +16,19 @@ use std::str::FromStr;
 /// Small fleets favor the observer: one site is a larger part of the totals.
 const FLEET_SIZES: [usize; 3] = [16, 12, 8];
 const MEAN_FLEET_SIZE: usize = 12;
-const FULL_SITE_COUNT: usize = 1000;
+pub(crate) const FULL_SITE_COUNT: usize = 1000;
 const FULL_DURATION_S: u32 = 86_400;
 const MAX_CONTROL_SITE_COUNT: usize = 240;
 const MAX_CONTROL_DURATION_S: u32 = 1230;
+
+/// What the observers of a fleet get to see.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Masking {
+    /// The product's traffic.
+    Full,
+    /// A control, in which the experiment hands them what the masks hide.
+    Unmasked,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AuditPlan {
@@ -68,7 +76,7 @@ impl AuditPlan {
     pub(crate) fn get_duration_s(&self, masking: Masking) -> u32 {
         match masking {
             Masking::Full => self.duration_s,
-            _ => self.duration_s.min(MAX_CONTROL_DURATION_S),
+            Masking::Unmasked => self.duration_s.min(MAX_CONTROL_DURATION_S),
         }
     }
 
@@ -88,7 +96,6 @@ impl AuditPlan {
         let control_site_count = self.site_count.min(MAX_CONTROL_SITE_COUNT);
         let variants = [
             (Masking::Full, self.site_count),
-            (Masking::NodeOnly, control_site_count),
             (Masking::Unmasked, control_site_count),
         ];
         let list_variant = |(masking, site_count): (Masking, usize)| {

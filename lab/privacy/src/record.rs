@@ -30,6 +30,7 @@ pub struct Window {
 /// One site, as observed on the link to one neighbor.
 #[derive(Serialize, Deserialize)]
 pub struct LinkRecord {
+    pub capacity_wh: i64,
     pub initial_percent: f32,
     pub windows: Vec<Window>,
 }

@@ -1,16 +1,17 @@
 //! Compares the estimators' errors with the stated bounds.
 
 use crate::estimator::{
-    ESTIMATORS, Errors, ExposureError, Observer, measure_exposure, measure_offset_exposure,
+    CLEARING_ESTIMATOR_NAME, ESTIMATORS, Errors, ExposureError, Observer, measure_exposure,
+    measure_offset_exposure,
 };
 use crate::experiment::list_window_ends_s;
-use crate::plan::{AuditPlan, Shard};
-use crate::record::FleetRecord;
+use crate::plan::{AuditPlan, FULL_SITE_COUNT, Masking, Shard};
+use crate::record::{FleetRecord, LinkRecord};
 use anyhow::Result;
-use nexbridge_simulator::Masking;
 use rayon::prelude::*;
 use serde::Serialize;
 use std::fmt;
+use std::ops::RangeInclusive;
 
 const WIRETAP_MIN_INITIAL_ERROR: f64 = 15.0;
 const KEY_HOLDER_MIN_ERROR: f64 = 0.5;
@@ -91,9 +92,25 @@ pub struct VariantResult {
 
 impl VariantResult {
     fn measure(name: &'static str, fleets: &[FleetRecord], duration_s: u32) -> Self {
+        Self::measure_sizes(name, fleets, duration_s, 0..=i64::MAX)
+    }
+
+    /// Fits and scores the estimators on only the sites with a capacity in `capacities_wh`.
+    fn measure_sizes(
+        name: &'static str,
+        fleets: &[FleetRecord],
+        duration_s: u32,
+        capacities_wh: RangeInclusive<i64>,
+    ) -> Self {
+        let is_selected = |link: &&LinkRecord| capacities_wh.contains(&link.capacity_wh);
+        let links = Vec::from_iter(
+            fleets
+                .iter()
+                .map(|fleet| Vec::from_iter(fleet.links.iter().filter(is_selected))),
+        );
         let window_ends_s = list_window_ends_s(duration_s);
         let curves: Vec<_> = (ESTIMATORS.par_iter())
-            .map(|estimator| estimator.measure_errors(fleets, &window_ends_s))
+            .map(|estimator| estimator.measure_errors(&links, &window_ends_s))
             .collect();
         let mut baseline = &curves[0];
         let estimators = ESTIMATORS.iter().zip(&curves).map(|(estimator, errors)| {
@@ -150,9 +167,28 @@ pub struct ExposureResult {
 pub struct Report {
     pub plan: AuditPlan,
     pub product: VariantResult,
+    /// The product at its smallest and largest sites. Empty if the audit has too few sites to divide.
+    pub size_groups: Vec<VariantResult>,
     pub exposures: Vec<ExposureResult>,
     /// Weakened variants, which both observers must break.
     pub controls: Vec<VariantResult>,
+}
+
+fn measure_size_groups(fleets: &[FleetRecord], plan: &AuditPlan) -> Vec<VariantResult> {
+    if plan.site_count < FULL_SITE_COUNT {
+        return Vec::new();
+    }
+    let links = fleets.iter().flat_map(|fleet| &fleet.links);
+    let mut capacities_wh = Vec::from_iter(links.map(|link| link.capacity_wh));
+    capacities_wh.sort_unstable();
+    let [small_wh, large_wh] = [1, 4].map(|fifths| capacities_wh[capacities_wh.len() * fifths / 5]);
+    let groups = [
+        ("Nexbridge, the smallest fifth", 0..=small_wh),
+        ("Nexbridge, the largest fifth", large_wh..=i64::MAX),
+    ];
+    let measure_group =
+        |(name, range)| VariantResult::measure_sizes(name, fleets, plan.duration_s, range);
+    groups.map(measure_group).into()
 }
 
 impl Report {
@@ -193,13 +229,11 @@ impl Report {
                 plan.get_duration_s(masking),
             ))
         };
-        let controls = vec![
-            measure_control("Control: per-site noise only", Masking::NodeOnly)?,
-            measure_control("Control: no noise", Masking::Unmasked)?,
-        ];
+        let controls = vec![measure_control("Control: no noise", Masking::Unmasked)?];
         Ok(Self {
             plan,
             product: VariantResult::measure("Nexbridge", &fleets, plan.duration_s),
+            size_groups: measure_size_groups(&fleets, &plan),
             exposures,
             controls,
         })
@@ -216,12 +250,35 @@ impl Report {
         let mut failures: Vec<_> = (estimators.chain(exposures))
             .map(|name| format!("the estimator \"{name}\" breaks a bound"))
             .collect();
+        for group in &self.size_groups {
+            for result in &group.estimators {
+                if !result.get_checks().iter().all(Check::is_satisfied) {
+                    failures.push(format!(
+                        "the estimator \"{}\" breaks a bound on \"{}\"",
+                        result.name, group.name
+                    ));
+                }
+            }
+        }
         for control in &self.controls {
             for observer in [Observer::Wiretap, Observer::KeyHolder] {
                 if !control.is_broken_by(observer) {
                     let (observer, control) = (observer.get_name(), control.name);
                     failures.push(format!("the {observer} fails to break \"{control}\""));
                 }
+            }
+        }
+        let covers_clearings =
+            self.plan.get_duration_s(Masking::Unmasked) > self.plan.settlement_interval_s + 30;
+        let results = self.controls.iter().flat_map(|control| &control.estimators);
+        for result in
+            results.filter(|result| covers_clearings && result.name == CLEARING_ESTIMATOR_NAME)
+        {
+            if result.ratio_to_baseline.is_satisfied() {
+                failures.push(format!(
+                    "the estimator \"{}\" fails to break the control",
+                    result.name
+                ));
             }
         }
         failures
@@ -252,8 +309,8 @@ impl fmt::Display for VariantResult {
 
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        for control in &self.controls {
-            writeln!(formatter, "{control}")?;
+        for variant in self.controls.iter().chain(&self.size_groups) {
+            writeln!(formatter, "{variant}")?;
         }
         write!(formatter, "{}", self.product)?;
         for result in &self.exposures {
@@ -290,6 +347,12 @@ mod tests {
         let report = Report {
             plan,
             product: VariantResult::measure("product", &fleets, plan.duration_s),
+            size_groups: vec![VariantResult::measure_sizes(
+                "large",
+                &fleets,
+                plan.duration_s,
+                1_000_000..=i64::MAX,
+            )],
             exposures: vec![ExposureResult {
                 name: "unmeasured",
                 site_count: 0,
@@ -304,6 +367,7 @@ mod tests {
         for expected in [
             "\"one link\" breaks a bound",
             "\"mean of reports\" breaks a bound",
+            "breaks a bound on \"large\"",
             "\"unmeasured\" breaks a bound",
             "the key holder fails to break \"control\"",
         ] {

@@ -93,6 +93,8 @@ impl Member {
             }
             if let (Some(link), Some(levels)) = (&mut link, leaked_levels_percent) {
                 link.key_holder.dispatch.leaked_level_percent = Some(levels[peer_index][1]);
+                link.key_holder.clearing.leaked_drop_points =
+                    Some(levels[peer_index][0] - levels[peer_index][1]);
             }
             if let Some(link) = &mut link
                 && let Some(level_percent) = link.key_holder.handle_frame(capture.direction, &frame)
@@ -133,6 +135,7 @@ impl Member {
 
     pub fn into_records(self, levels_percent: &[[f64; 2]]) -> impl Iterator<Item = LinkRecord> {
         self.links.into_iter().map(|link| LinkRecord {
+            capacity_wh: link.key_holder.clearing.get_capacity_wh(),
             initial_percent: levels_percent[link.peer_index][0] as f32,
             windows: link.windows,
         })

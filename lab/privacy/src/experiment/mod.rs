@@ -4,13 +4,12 @@ mod member;
 mod scenario;
 
 use crate::observer::Target;
-use crate::plan::AuditPlan;
+use crate::plan::{AuditPlan, Masking};
 use crate::record::{Exposure, FleetRecord, SiteExposures};
 use anyhow::Result;
 use member::{Disclosure, Member, WindowContext};
 use nexbridge_protocol::Direction;
 use nexbridge_scenario::{SETPOINT_REPEAT_PERIOD_S, Scenario};
-use nexbridge_simulator::Masking;
 use nexbridge_simulator::{CaptureKind, Simulation, SimulationOptions};
 use nexbridge_types::NodeId;
 use rand::seq::IndexedRandom;
@@ -92,7 +91,6 @@ impl<'a> Experiment<'a> {
     fn new(scenario: &'a Scenario, masking: Masking, seed: u64) -> Result<Self> {
         let options = SimulationOptions {
             seed,
-            masking,
             is_tracing: false,
             ..SimulationOptions::default()
         };
@@ -102,7 +100,7 @@ impl<'a> Experiment<'a> {
         for manifest in &manifests[..scenario.sites.len()] {
             simulation.start_capture(manifest.member.id, None);
             neighbors.push(manifest.neighbors.iter().map(|peer| peer.id).collect());
-            targets.push(Target::new(manifest, masking));
+            targets.push(Target::new(manifest));
         }
         let build_member = |index: usize| Member::new(index, &neighbors[index], &targets);
         let levels_percent = scenario

@@ -6,11 +6,13 @@ use nexbridge_fleet::update::{ManifestService, ManifestStore};
 use nexbridge_fleet::{FleetSettings, FleetSpecification};
 use nexbridge_membership::MembershipService;
 use nexbridge_protocol::{ClockReading, MAX_DATAGRAM_LENGTH, Node};
-use nexbridge_settlement_v1::{GatewaySettlement, MemoryDisk, MemoryService};
+use nexbridge_settlement::gateway::{MemoryStore, Pool};
+use nexbridge_simulator::{Ledger, LedgerService};
 use nexbridge_types::*;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 use tempfile::TempDir;
 
@@ -27,7 +29,9 @@ pub const NAMEPLATE: Nameplate = Nameplate {
 pub struct Host {
     pub node: Node,
     services: Vec<Box<dyn Service>>,
-    pub disk: MemoryDisk,
+    /// `None` at the gateway.
+    ledger_service: Option<LedgerService>,
+    pub disk: Ledger,
     power: Power,
     /// Discharged, then charged.
     energies_wh: [f64; 2],
@@ -35,6 +39,7 @@ pub struct Host {
 
 pub struct Fleet {
     now: Instant,
+    manifest: Arc<Manifest>,
     manifests: Vec<NodeManifest>,
     secrets: Vec<SecretKey>,
     operator: SecretKey,
@@ -77,6 +82,7 @@ impl Fleet {
         let mut fleet = Self {
             now: START,
             manifests: generated.manifest.build_node_manifests(),
+            manifest: Arc::new(generated.manifest),
             proxies: secrets.iter().map(build_proxy).collect(),
             secrets,
             operator: generated.operator,
@@ -86,30 +92,42 @@ impl Fleet {
             data_directory: tempfile::tempdir().unwrap(),
         };
         fleet.hosts = (0..=SITE_COUNT)
-            .map(|index| fleet.start_host(index, MemoryDisk::new()))
+            .map(|index| fleet.start_host(index, Ledger::default()))
             .collect();
         fleet
     }
 
-    pub fn start_host(&mut self, index: usize, disk: MemoryDisk) -> Host {
+    pub fn start_host(&mut self, index: usize, disk: Ledger) -> Host {
         let (manifest, secret) = (&self.manifests[index], &self.secrets[index]);
         let rng = &mut self.mutator.rng;
         let directory = self.data_directory.path().join(index.to_string());
         let store = ManifestStore::open_site(manifest.clone(), &directory);
         let mut services: Vec<Box<dyn Service>> =
             vec![Box::new(ManifestService::new(store, || {}))];
+        let mut ledger_service = None;
         if index < SITE_COUNT {
-            let settlement = MemoryService::new(secret, manifest, disk.clone(), rng.random(), STEP);
-            services.push(Box::new(settlement));
+            ledger_service = Some(LedgerService::start(
+                self.now,
+                (manifest, secret),
+                &disk,
+                rng.random(),
+                STEP,
+            ));
             services.push(Box::new(MembershipService::new(manifest.member.id)));
         } else {
             let parameters = manifest.parameters.clone();
             let membership = MembershipService::with_collector(0, parameters, Box::new(drop));
             services.push(Box::new(membership));
-            services.push(Box::new(GatewaySettlement::new(
+            let (id, store) = (manifest.member.id, MemoryStore::default());
+            let pool = Pool::new(
+                self.now,
+                self.manifest.clone(),
+                id,
+                secret,
                 rng.random(),
-                Default::default(),
-            )));
+                store,
+            );
+            services.push(Box::new(pool.unwrap()));
         }
         Host {
             node: Node::new(
@@ -120,6 +138,7 @@ impl Fleet {
             )
             .unwrap(),
             services,
+            ledger_service,
             disk,
             power: Power::ZERO,
             energies_wh: [0.0; 2],
@@ -212,7 +231,12 @@ impl Fleet {
         if now >= host.node.poll_timeout() {
             host.node.handle_timeout(now);
         }
-        host.node.drive_services(now, &mut host.services);
+        let mut services = Vec::from_iter(host.services.iter_mut().map(|service| &mut **service));
+        if let Some(ledger_service) = &mut host.ledger_service {
+            ledger_service.advance_disk(now, &mut host.disk, 0.0);
+            services.push(ledger_service);
+        }
+        host.node.drive_services(now, &mut services);
         host.power = host.node.poll_power(now).unwrap_or(host.power);
         let power_w = host.power.0;
         assert!(

@@ -7,7 +7,7 @@ mod mutator;
 mod proxy;
 
 use fleet::{Fleet, SITE_COUNT};
-use nexbridge_settlement_v1::MemoryDisk;
+use nexbridge_simulator::Ledger;
 use nexbridge_types::Power;
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -27,11 +27,11 @@ fn run_hostile_fleet(seed: u64) -> usize {
     for _ in 0..10 {
         let rng = &mut fleet.mutator.rng;
         let power = Power(rng.random_range(-2_000_000..2_000_000));
-        // A restart with an empty disk makes a site read what its neighbors claim is its history.
+        // A restart with an empty disk makes a site read the history that its neighbors relay.
         let (index, is_wiped) = (rng.random_range(0..3 * SITE_COUNT), rng.random());
         if index < SITE_COUNT {
             let disk = if is_wiped {
-                MemoryDisk::new()
+                Ledger::default()
             } else {
                 fleet.hosts[index].disk.clone()
             };
@@ -41,7 +41,7 @@ fn run_hostile_fleet(seed: u64) -> usize {
         fleet.run_for(SETPOINT_PERIOD);
     }
     for host in &fleet.hosts {
-        host.disk.read_trace_rows();
+        host.disk.list_rows();
     }
     fleet.mutator.mutation_count
 }
@@ -73,5 +73,5 @@ fn fleet_dispatches_and_settles_through_the_proxy() {
     fleet.run_for(3 * SETPOINT_PERIOD);
     let error_w = fleet.get_total_power().0 - 3_900_000;
     assert!(error_w.abs() < 39_000, "the error is {error_w} W");
-    assert!(fleet.hosts[0].disk.get_saved_interval() >= Some(1));
+    assert!(fleet.hosts[0].disk.is_complete(2));
 }
