@@ -1,6 +1,8 @@
 //! The JSON bodies of the HTTP API. Positive power means discharge. Times that end in `_ms` are
 //! milliseconds since the Unix epoch on the fleet clock, unless they are durations.
 
+pub mod settlement;
+
 use ed25519_dalek::Signature;
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::{FleetTime, GatewaySet, Power, Setpoint, Signed, StopOrder, StopState};

@@ -4,6 +4,7 @@ mod hold;
 mod issuer;
 mod operator;
 mod receipt;
+mod settlement;
 #[cfg(test)]
 mod tests;
 

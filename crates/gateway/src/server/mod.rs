@@ -1,4 +1,4 @@
-//! The gateway process: the mesh node on the calling thread, HTTP on a second and storage on a third.
+//! The gateway process: the mesh node on the calling thread, and HTTP, storage and settlement on others.
 
 mod access;
 mod commands;
@@ -8,6 +8,7 @@ mod listener;
 mod metrics;
 mod monitor;
 mod routes;
+mod settlement;
 mod state;
 mod storage;
 mod tls;
@@ -24,7 +25,6 @@ use listener::Listener;
 use nexbridge_fleet::update::{ManifestService, ManifestStore};
 use nexbridge_membership::MembershipService;
 use nexbridge_node::{Runtime, RuntimeOptions, read_clock, read_wall_clock};
-use nexbridge_settlement_v1::{CheckpointSnapshot, GatewaySettlement};
 use nexbridge_types::{Manifest, NodeId, SecretKey};
 use state::{GatewayState, RoundObserver, StorageRequest};
 use std::net::SocketAddr;
@@ -72,7 +72,7 @@ pub fn run_gateway(options: GatewayOptions) -> Result<()> {
         storage.read_outages(),
     );
     let mut runtime = Runtime::new(RuntimeOptions {
-        secret: options.secret,
+        secret: options.secret.clone(),
         manifest,
         listen: options.listen,
         battery: None,
@@ -82,6 +82,13 @@ pub fn run_gateway(options: GatewayOptions) -> Result<()> {
     })
     .with_context(|| format!("cannot start the node on {}", options.listen))?;
 
+    let (pool_service, pool) = settlement::start_pool(
+        id,
+        options.secret,
+        &options.data_directory,
+        manifests.clone(),
+        runtime.get_handle(),
+    )?;
     let (storage_requests, storage_queue) = mpsc::sync_channel(STORAGE_QUEUE_LENGTH);
     let state = Arc::new(GatewayState {
         clock_offset_path: options.clock_offset_path,
@@ -92,7 +99,7 @@ pub fn run_gateway(options: GatewayOptions) -> Result<()> {
         stop: runtime.get_stop_handle(),
         certificate: listener.certificate.clone(),
         manifests: manifests.clone(),
-        checkpoints: CheckpointSnapshot::new(storage.read_checkpoints()),
+        pool,
         storage,
         history: history::HistoryReader::new(&options.data_directory),
         is_history_failing: false.into(),
@@ -103,8 +110,7 @@ pub fn run_gateway(options: GatewayOptions) -> Result<()> {
     let (handle, census_state) = (runtime.get_handle(), state.clone());
     let handle_census = Box::new(move |result| census_state.handle_census(result));
     runtime.add_service(Box::new(RoundObserver(state.clone())));
-    let settlement = GatewaySettlement::new(rand::random(), state.checkpoints.clone());
-    runtime.add_service(Box::new(settlement));
+    runtime.add_service(Box::new(pool_service));
     runtime.add_service(Box::new(ManifestService::new(manifests, move || {
         handle.wake()
     })));

@@ -3,7 +3,7 @@
 use super::access::{AccessPolicy, check_access};
 use super::dashboard::build_dashboard_router;
 use super::state::{GatewayState, Notification};
-use super::{commands, history};
+use super::{commands, history, settlement};
 use crate::api::{ManifestReceipt, OutageList, Refusal, RefusalCode, Status};
 use axum::body::Bytes;
 use axum::extract::rejection::QueryRejection;
@@ -42,6 +42,13 @@ pub(super) type SharedState = State<Arc<GatewayState>>;
         history::routes::get_scores,
         history::routes::export_history,
         submit_manifest_update,
+        settlement::routes::get_prices,
+        settlement::routes::submit_prices,
+        settlement::routes::get_settlement_status,
+        settlement::routes::get_headers,
+        settlement::routes::get_periods,
+        settlement::routes::get_period_receipts,
+        settlement::routes::get_last_receipt,
         get_metrics
     )
 )]
@@ -67,6 +74,7 @@ pub(super) fn build_router(state: Arc<GatewayState>, policy: AccessPolicy) -> Ro
             "/openapi.json",
             get(async || Json(ApiDescription::openapi())),
         )
+        .merge(settlement::routes::build_settlement_router())
         .merge(build_dashboard_router())
         .layer(middleware::from_fn_with_state(policy, check_access))
         .with_state(state)

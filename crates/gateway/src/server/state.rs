@@ -3,6 +3,7 @@
 use super::commands::RecentCommands;
 use super::history::{HistoryReader, Record};
 use super::metrics::RequestMetrics;
+use super::settlement::PoolHandle;
 use super::storage::Storage;
 use super::tls::Certificate;
 use crate::api::{Alarm, Event, EventKind, Refusal, RefusalCode, Severity, Status};
@@ -12,7 +13,6 @@ use nexbridge_fleet::update::ManifestStore;
 use nexbridge_membership::CensusResult;
 use nexbridge_node::{RuntimeHandle, StopHandle, read_clock};
 use nexbridge_protocol::{Counters, Node};
-use nexbridge_settlement_v1::CheckpointSnapshot;
 use nexbridge_types::{Channel, FleetTime, Instant, Service, ServiceEvent, ServiceOutput};
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -31,7 +31,7 @@ pub(super) enum Notification {
 
 pub(super) enum StorageRequest {
     Append(Record),
-    /// Stores the watermark, the outages and the checkpoints if they have changed. Every request implies this.
+    /// Stores the watermark and the outages if they have changed. Every request implies this.
     SaveState,
     Stop,
 }
@@ -45,7 +45,7 @@ pub(super) struct GatewayState {
     pub stop: StopHandle,
     pub certificate: Option<Arc<Certificate>>,
     pub manifests: ManifestStore,
-    pub checkpoints: CheckpointSnapshot,
+    pub pool: PoolHandle,
     pub storage: Storage,
     pub history: HistoryReader,
     pub is_history_failing: AtomicBool,
@@ -90,6 +90,13 @@ impl GatewayState {
     pub fn build_status(&self) -> Status {
         let mut status = self.lock_view().build_status(read_clock());
         status.alarms.extend(self.find_certificate_alarm());
+        let settlement = self.pool.get_status();
+        if settlement.is_stalled {
+            status.alarms.push(Alarm {
+                severity: Severity::Warning,
+                message: format!("Settlement is delayed: {}", settlement.description),
+            });
+        }
         if self.is_history_failing.load(Ordering::Relaxed) {
             status.alarms.push(Alarm {
                 severity: Severity::Warning,

@@ -12,7 +12,6 @@ use std::{fs, io};
 pub const URL_FILE_NAME: &str = "url";
 const WATERMARK_FILE_NAME: &str = "sequence.json";
 const OUTAGE_FILE_NAME: &str = "outages.json";
-const CHECKPOINT_FILE_NAME: &str = "checkpoints.bin";
 
 pub(super) struct Storage {
     pub directory: PathBuf,
@@ -51,17 +50,6 @@ impl Storage {
 
     pub fn write_outages(&self, outages: &[Outage]) -> Result<()> {
         self.write_json(OUTAGE_FILE_NAME, &outages)
-    }
-
-    /// The other gateways hold copies, so an unreadable file does not prevent a start.
-    pub fn read_checkpoints(&self) -> Vec<u8> {
-        let content = self.read_file(CHECKPOINT_FILE_NAME);
-        let content = content.inspect_err(|error| log::warn!("{error:#}"));
-        content.ok().flatten().unwrap_or_default()
-    }
-
-    pub fn write_checkpoints(&self, content: &[u8]) -> Result<()> {
-        self.write_file(CHECKPOINT_FILE_NAME, content)
     }
 
     fn read_file(&self, name: &str) -> Result<Option<Vec<u8>>> {

@@ -17,7 +17,6 @@ pub(super) struct Writer<'a> {
     pending_records: Vec<Record>,
     watermark: Option<Watermark>,
     outage_version: u64,
-    checkpoints: Vec<u8>,
     previous_error: Option<String>,
 }
 
@@ -30,7 +29,6 @@ impl<'a> Writer<'a> {
             pending_records: Vec::new(),
             watermark: None,
             outage_version: 0,
-            checkpoints: Vec::new(),
             previous_error: None,
         }
     }
@@ -69,11 +67,6 @@ impl<'a> Writer<'a> {
         if let Some(outages) = outages {
             storage.write_outages(&outages)?;
             self.outage_version = version;
-        }
-        let checkpoints = self.state.checkpoints.get_bytes();
-        if checkpoints != self.checkpoints {
-            storage.write_checkpoints(&checkpoints)?;
-            self.checkpoints = checkpoints;
         }
         Ok(())
     }

@@ -27,7 +27,7 @@ mod requests;
 mod store;
 mod tables;
 
-pub use pool::{Pool, PoolStatus};
+pub use pool::{Pool, PoolStatus, build_withdrawal};
 pub use prices::{MAX_PRICE_CHANGE_COUNT, PriceChange, PriceError, PriceList, PriceOutcome};
 pub use queries::Queries;
 pub use store::{MemoryStore, Store};

@@ -16,7 +16,7 @@ use super::requests::{Context, Requests};
 use super::store::{MemoryStore, Store};
 use crate::transport::message::Message;
 use crate::transport::routes::compute_standby_distance;
-use crate::{Certified, GatewayKeys, Header, Interval, Schedule};
+use crate::{Certified, GatewayKeys, Header, Interval, Period, Schedule};
 use ed25519_dalek::SigningKey;
 use nexbridge_log::{Membership, Replica, State};
 use nexbridge_types::{
@@ -39,8 +39,12 @@ pub struct PoolStatus {
     /// A site holds a certified header that the log lacks. It stands still until `fleet rebuild-log`.
     pub has_lost_data: bool,
     pub is_restoring: bool,
+    /// Whether the gateway has a leader and has applied all that it knows to be committed.
+    pub is_current: bool,
     /// The first interval without a header, once the log has started.
     pub next_interval: Option<Interval>,
+    /// The period of `next_interval`.
+    pub period: Option<Period>,
     pub applied_index: u64,
 }
 
@@ -134,16 +138,14 @@ impl<S: Store> Pool<S> {
         &mut self.store
     }
 
-    pub fn into_store(self) -> S {
-        self.store
-    }
-
     pub fn get_status(&self, now: Instant) -> PoolStatus {
         PoolStatus {
             log: self.replica.get_state(now),
             has_lost_data: self.has_lost_data(),
             is_restoring: self.book.progress.is_restoring,
             next_interval: self.book.progress.cursor.map(|cursor| cursor.interval),
+            is_current: self.is_current(now),
+            period: self.book.progress.cursor.map(|cursor| cursor.period),
             applied_index: self.book.progress.applied.index,
         }
     }
@@ -254,12 +256,16 @@ impl<S: Store> Pool<S> {
         commit_index > 0 && self.book.progress.applied.index >= commit_index
     }
 
-    fn split_requests(&mut self, now: Instant) -> (&mut Requests, Context<'_, S>) {
+    fn is_current(&self, now: Instant) -> bool {
         let progress = &self.book.progress;
-        let is_current = self.get_leader_index(now).is_some()
+        self.get_leader_index(now).is_some()
             && self.is_caught_up()
             && progress.cursor.is_some()
-            && !progress.is_restoring;
+            && !progress.is_restoring
+    }
+
+    fn split_requests(&mut self, now: Instant) -> (&mut Requests, Context<'_, S>) {
+        let is_current = self.is_current(now);
         let context = Context {
             now,
             store: &self.store,
@@ -286,6 +292,11 @@ impl<S: Store> Pool<S> {
             self.links.send_to_sites(&Message::Distance(distance));
         }
     }
+}
+
+/// Tells a site to route around this gateway, whose pool has failed.
+pub fn build_withdrawal(peer: NodeId) -> ServiceOutput {
+    Message::Distance(u32::MAX).build_output(peer)
 }
 
 /// Runs the pool inside a simulated node's event loop.

@@ -1,0 +1,10 @@
+//! Runs the gateway's [`nexbridge_settlement::gateway::Pool`] on its own thread and disk, and serves it.
+
+mod archive;
+mod disk;
+pub(super) mod routes;
+mod service;
+mod status;
+mod worker;
+
+pub(super) use service::{PoolHandle, start_pool};

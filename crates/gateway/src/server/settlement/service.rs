@@ -1,0 +1,156 @@
+//! The ends of the pool's thread: a service on the node's event loop, which only moves bytes, and a
+//! handle for the HTTP handlers.
+
+use super::disk::DiskStore;
+use super::status::describe_status;
+use super::worker::{Input, Shared, Worker};
+use crate::api::settlement::SettlementStatus;
+use crate::api::{Refusal, RefusalCode};
+use nexbridge_fleet::update::ManifestStore;
+use nexbridge_node::{RuntimeHandle, read_clock};
+use nexbridge_settlement::gateway::Pool;
+use nexbridge_types::{Channel, Instant, NodeId, SecretKey, Service, ServiceEvent, ServiceOutput};
+use std::io;
+use std::path::Path;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+use tokio::sync::{Semaphore, oneshot};
+
+/// Beyond this many queued bytes, a site's message is dropped, and the site repeats it. A gateway's is
+/// dropped beyond twice as many.
+const MAX_QUEUED_LENGTH: usize = 64 << 20;
+const MAX_JOB_COUNT: usize = 8;
+/// Longer than a start or an election.
+const STALL_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub(in crate::server) struct PoolService {
+    shared: Arc<Shared>,
+    inputs: Sender<Input>,
+    outputs: Receiver<ServiceOutput>,
+    has_overflowed: bool,
+}
+
+pub(in crate::server) struct PoolHandle {
+    shared: Arc<Shared>,
+    inputs: Sender<Input>,
+    job_permits: Arc<Semaphore>,
+}
+
+pub(in crate::server) fn start_pool(
+    id: NodeId,
+    secret: SecretKey,
+    data_directory: &Path,
+    manifests: ManifestStore,
+    node: RuntimeHandle,
+) -> io::Result<(PoolService, PoolHandle)> {
+    let shared = Arc::new(Shared {
+        status: Mutex::new(Err("settlement is starting".into())),
+        last_current_time: read_clock().0.into(),
+        queued_length: AtomicUsize::new(0),
+    });
+    let (input_sender, input_receiver) = mpsc::channel();
+    let (output_sender, output_receiver) = mpsc::channel();
+    let worker = Worker {
+        id,
+        secret,
+        directory: data_directory.join("settlement"),
+        manifests,
+        node,
+        shared: shared.clone(),
+        inputs: input_receiver,
+        outputs: output_sender,
+        up_peers: Default::default(),
+        site_messages: Default::default(),
+    };
+    std::thread::Builder::new()
+        .name("settlement".into())
+        .spawn(move || worker.run())?;
+    let handle = PoolHandle {
+        shared: shared.clone(),
+        inputs: input_sender.clone(),
+        job_permits: Arc::new(Semaphore::new(MAX_JOB_COUNT)),
+    };
+    Ok((
+        PoolService {
+            shared,
+            inputs: input_sender,
+            outputs: output_receiver,
+            has_overflowed: false,
+        },
+        handle,
+    ))
+}
+
+impl PoolService {
+    fn send_input(&self, input: Input) {
+        self.inputs
+            .send(input)
+            .expect("the pool's thread outlives its senders");
+    }
+}
+
+impl Service for PoolService {
+    fn get_channel(&self) -> Option<Channel> {
+        Some(Channel::Settlement)
+    }
+
+    fn handle_event(&mut self, now: Instant, event: &ServiceEvent) {
+        if let ServiceEvent::Message { peer, payload } = event {
+            let max_length = MAX_QUEUED_LENGTH * (1 + usize::from(peer.is_gateway()));
+            if self.shared.queued_length.load(Ordering::Relaxed) > max_length {
+                if peer.is_gateway() && !std::mem::replace(&mut self.has_overflowed, true) {
+                    self.send_input(Input::Overflow);
+                }
+                return;
+            }
+            self.has_overflowed = false;
+            self.shared
+                .queued_length
+                .fetch_add(payload.len(), Ordering::Relaxed);
+        }
+        self.send_input(Input::Event(now, event.clone()));
+    }
+
+    fn poll_output(&mut self, _now: Instant) -> Option<ServiceOutput> {
+        self.outputs.try_recv().ok()
+    }
+
+    fn poll_timeout(&self) -> Option<Instant> {
+        None
+    }
+}
+
+impl PoolHandle {
+    pub fn get_status(&self) -> SettlementStatus {
+        let is_stalled = read_clock()
+            - Instant(self.shared.last_current_time.load(Ordering::Relaxed))
+            > STALL_TIMEOUT;
+        describe_status(
+            &self
+                .shared
+                .status
+                .lock()
+                .expect("no holder of the status lock panics"),
+            is_stalled,
+        )
+    }
+
+    /// Runs `job` on the pool's thread.
+    pub(super) async fn run_job<T: Send + 'static>(
+        &self,
+        job: impl FnOnce(&mut Pool<DiskStore>) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, Refusal> {
+        let permit = self.job_permits.clone().acquire_owned().await;
+        let (sender, receiver) = oneshot::channel();
+        // A job that fails, or that a stopped pool discards, drops `sender`.
+        let _ = self.inputs.send(Input::Job(Box::new(move |pool| {
+            let _permit = permit;
+            job(pool).map(|result| drop(sender.send(result)))
+        })));
+        receiver
+            .await
+            .map_err(|_| Refusal::new(RefusalCode::Unavailable, self.get_status().description))
+    }
+}

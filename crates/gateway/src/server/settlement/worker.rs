@@ -1,0 +1,232 @@
+//! The pool's thread. A failure of its disk stops settlement at this gateway, and nothing else.
+
+use super::disk::DiskStore;
+use nexbridge_fleet::update::ManifestStore;
+use nexbridge_node::{RuntimeHandle, read_clock, read_wall_clock};
+use nexbridge_settlement::gateway::{Pool, PoolStatus, build_withdrawal};
+use nexbridge_types::{Instant, Manifest, NodeId, SecretKey, ServiceEvent, ServiceOutput};
+use std::collections::{BTreeSet, VecDeque};
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+use std::{fs, io};
+
+/// The sites' messages wait for everything else, and a step takes only this many, about 30 ms of work.
+const MAX_STEP_SITE_MESSAGE_COUNT: usize = 256;
+const RESTART_DELAY: Duration = Duration::from_secs(5);
+
+pub(super) type Job = Box<dyn FnOnce(&mut Pool<DiskStore>) -> io::Result<()> + Send>;
+
+pub(super) enum Input {
+    Event(Instant, ServiceEvent),
+    Job(Job),
+    /// The queue has dropped a gateway's message, which the log expects to arrive.
+    Overflow,
+}
+
+pub(super) struct Shared {
+    /// The error while the pool is not running.
+    pub status: Mutex<Result<PoolStatus, String>>,
+    /// When the pool was last current, or the gateway started, as an [`Instant`].
+    pub last_current_time: AtomicU64,
+    /// The bytes of the messages that the pool has yet to process.
+    pub queued_length: AtomicUsize,
+}
+
+pub(super) struct Worker {
+    pub id: NodeId,
+    pub secret: SecretKey,
+    pub directory: PathBuf,
+    pub manifests: ManifestStore,
+    pub node: RuntimeHandle,
+    pub shared: Arc<Shared>,
+    pub inputs: Receiver<Input>,
+    pub outputs: Sender<ServiceOutput>,
+    pub up_peers: BTreeSet<NodeId>,
+    pub site_messages: VecDeque<ServiceEvent>,
+}
+
+impl Worker {
+    /// Returns when the gateway stops.
+    pub fn run(mut self) {
+        let mut has_replaced_directory = false;
+        let mut previous_message = String::new();
+        while let Err(error) = self.run_pool() {
+            let message = format!(
+                "settlement has stopped in {}: {error}",
+                self.directory.display()
+            );
+            if message != previous_message {
+                log::error!("{message}");
+            }
+            self.set_status(Err(message.clone()));
+            previous_message = message;
+            if error.kind() == io::ErrorKind::InvalidData && !has_replaced_directory {
+                has_replaced_directory = self.set_directory_aside();
+            }
+            let restart_time = read_clock() + RESTART_DELAY;
+            self.up_peers
+                .iter()
+                .for_each(|peer| self.send_output(build_withdrawal(*peer)));
+            self.node.wake();
+            while read_clock() < restart_time {
+                match self.inputs.recv_timeout(restart_time - read_clock()) {
+                    Ok(Input::Event(_, event)) => self.account_for_event(&event),
+                    Err(RecvTimeoutError::Disconnected) => return,
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    /// The log recovers from an empty disk, and the corrupt files remain for a diagnosis.
+    fn set_directory_aside(&self) -> bool {
+        let path = self
+            .directory
+            .with_extension(format!("corrupt-{}", read_wall_clock(None).0));
+        let outcome = fs::rename(&self.directory, &path);
+        match &outcome {
+            Ok(()) => log::warn!(
+                "the corrupt files are now in {}; fetching the log from the other gateways",
+                path.display()
+            ),
+            Err(error) => log::error!("cannot rename {}: {error}", self.directory.display()),
+        }
+        outcome.is_ok()
+    }
+
+    fn get_manifest(&self) -> Arc<Manifest> {
+        self.manifests
+            .get_manifest()
+            .expect("a gateway has the full manifest")
+    }
+
+    fn run_pool(&mut self) -> io::Result<()> {
+        let mut manifest = self.get_manifest();
+        let store = DiskStore::open(&self.directory)?;
+        let mut pool = Pool::new(
+            read_clock(),
+            manifest.clone(),
+            self.id,
+            &self.secret,
+            rand::random(),
+            store,
+        )?;
+        for &peer in &self.up_peers {
+            pool.process_event(
+                read_clock(),
+                &ServiceEvent::LinkUp {
+                    peer,
+                    is_new_session: true,
+                },
+            )?;
+        }
+        loop {
+            let timeout = if self.site_messages.is_empty() {
+                pool.poll_timeout() - read_clock()
+            } else {
+                Duration::ZERO
+            };
+            let first = match self.inputs.recv_timeout(timeout) {
+                Err(RecvTimeoutError::Disconnected) => return Ok(()),
+                first => first.ok(),
+            };
+            let newest_manifest = self.get_manifest();
+            if !Arc::ptr_eq(&manifest, &newest_manifest) {
+                manifest = newest_manifest;
+                pool.set_manifest(read_clock(), manifest.clone());
+            }
+            let mut jobs = Vec::new();
+            let mut outcome = Ok(());
+            // After an error, the remaining events are still accounted for.
+            for input in Vec::from_iter(first.into_iter().chain(self.inputs.try_iter())) {
+                match input {
+                    Input::Event(_, event @ ServiceEvent::Message { peer, .. })
+                        if !peer.is_gateway() =>
+                    {
+                        self.site_messages.push_back(event)
+                    }
+                    Input::Event(time, event) => {
+                        self.account_for_event(&event);
+                        // Only a round's time matters. Any other would shorten the log's timeouts.
+                        let now = if matches!(event, ServiceEvent::Round(_)) {
+                            time
+                        } else {
+                            read_clock()
+                        };
+                        outcome = outcome.and_then(|()| pool.process_event(now, &event));
+                    }
+                    Input::Job(job) => jobs.push(job),
+                    Input::Overflow => {
+                        outcome =
+                            outcome.and(Err(io::Error::other("the disk is too slow for the log")))
+                    }
+                }
+            }
+            outcome?;
+            for _ in 0..MAX_STEP_SITE_MESSAGE_COUNT {
+                let Some(event) = self.site_messages.pop_front() else {
+                    break;
+                };
+                self.account_for_event(&event);
+                pool.process_event(read_clock(), &event)?;
+            }
+            self.finish_step(&mut pool)?;
+            // A job reads committed rows only.
+            jobs.into_iter().try_for_each(|job| job(&mut pool))?;
+        }
+    }
+
+    fn finish_step(&self, pool: &mut Pool<DiskStore>) -> io::Result<()> {
+        pool.run_step(read_clock())?;
+        let mut has_output = false;
+        while let Some(output) = pool.take_output() {
+            self.send_output(output);
+            has_output = true;
+        }
+        if has_output {
+            self.node.wake();
+        }
+        let status = pool.get_status(read_clock());
+        self.set_status(Ok(status));
+        if status.is_current && !status.has_lost_data {
+            self.shared
+                .last_current_time
+                .store(read_clock().0, Ordering::Relaxed);
+        }
+        match status.period {
+            Some(period) if self.site_messages.is_empty() => pool
+                .get_store_mut()
+                .archive_commands(period, status.applied_index),
+            _ => Ok(()),
+        }
+    }
+
+    fn account_for_event(&mut self, event: &ServiceEvent) {
+        match event {
+            ServiceEvent::LinkUp { peer, .. } => drop(self.up_peers.insert(*peer)),
+            ServiceEvent::LinkDown { peer } => drop(self.up_peers.remove(peer)),
+            ServiceEvent::Message { payload, .. } => drop(
+                self.shared
+                    .queued_length
+                    .fetch_sub(payload.len(), Ordering::Relaxed),
+            ),
+            _ => {}
+        }
+    }
+
+    fn send_output(&self, output: ServiceOutput) {
+        // The receiver is gone only if the node has stopped.
+        let _ = self.outputs.send(output);
+    }
+
+    fn set_status(&self, status: Result<PoolStatus, String>) {
+        *self
+            .shared
+            .status
+            .lock()
+            .expect("no holder of the status lock panics") = status;
+    }
+}
