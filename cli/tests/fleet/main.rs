@@ -6,6 +6,7 @@ mod gateway_api;
 mod harness;
 mod init;
 mod journey;
+mod ledger;
 mod lifecycle;
 mod setpoints;
 mod station;

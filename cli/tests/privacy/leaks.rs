@@ -49,9 +49,11 @@ fn no_log_metric_reply_record_or_share_carries_a_level() {
     fleet.wait_for_full_result(&capture_name);
     let data_directory = fleet.fleet.get_directory().get_data_path(NodeId(0));
     let read_records = || {
-        nexbridge_ledger::read_trace_rows(&data_directory)
-            .unwrap()
-            .records
+        let entries = nexbridge_ledger::LedgerReader::open(&data_directory)
+            .and_then(|reader| reader.read_entries(&(0..=u32::MAX)))
+            .unwrap_or_default();
+        let cleared = entries.iter().filter(|entry| !entry.is_opening());
+        Vec::from_iter(cleared.flat_map(|entry| entry.list_records()))
     };
     wait_until("site 0 has a record", || !read_records().is_empty());
 

@@ -2,7 +2,6 @@
 
 use crate::database::{LEDGER_FILE_NAME, LedgerReader};
 use crate::error::{ErrorKind, LedgerError};
-use crate::worker::lock_checkpoint_file;
 use nexbridge_fleet::files::get_parent_directory;
 use std::fs::{self, File};
 use std::io;
@@ -11,13 +10,13 @@ use std::path::{Path, PathBuf};
 /// Writes a consistent copy of the ledger at `source`, whose site may be running, to a new file.
 pub fn back_up_ledger(source: &Path, destination_file: &Path) -> Result<(), LedgerError> {
     let reader = LedgerReader::open(source)?;
+    reader.check_integrity()?;
     let write_copy = || {
         if destination_file.try_exists()? {
             return Err(ErrorKind::AlreadyExists);
         }
         let temporary = tempfile::NamedTempFile::new_in(get_parent_directory(destination_file))?;
-        reader.connection.execute_batch("COMMIT")?;
-        (reader.connection).execute("VACUUM INTO ?", [temporary.path().to_string_lossy()])?;
+        reader.copy_into(temporary.path())?;
         temporary.as_file().sync_all()?;
         (temporary.persist_noclobber(destination_file)).map_err(io::Error::from)?;
         Ok(File::open(get_parent_directory(destination_file))?.sync_all()?)
@@ -25,20 +24,18 @@ pub fn back_up_ledger(source: &Path, destination_file: &Path) -> Result<(), Ledg
     write_copy().map_err(|kind: ErrorKind| kind.with_path(destination_file))
 }
 
-/// Installs a backup in the data directory of a stopped site. An existing ledger is renamed, never
-/// deleted. At its next start the site fetches everything newer from its neighbors.
+/// Installs a backup in a data directory that the caller has locked. An existing ledger is renamed,
+/// never deleted. At its next start the site fetches everything newer from the gateways.
 pub fn restore_ledger(source_file: &Path, data_directory: &Path) -> Result<(), LedgerError> {
-    let identity = LedgerReader::open(source_file)?.get_summary().identity;
+    let source = LedgerReader::open(source_file)?;
+    source.check_integrity()?;
+    let identity = source.get_identity();
     // An unreadable ledger is a reason to restore, so it prevents nothing.
-    if LedgerReader::open(data_directory).is_ok_and(|own| own.get_summary().identity != identity) {
+    if LedgerReader::open(data_directory).is_ok_and(|own| own.get_identity() != identity) {
         return Err(ErrorKind::ForeignBackup(identity.site).with_path(source_file));
     }
-    let prepare_directory = || {
-        let lock = lock_checkpoint_file(data_directory)?;
-        rename_ledger(data_directory, "replaced")?;
-        Ok(lock)
-    };
-    let _lock = prepare_directory().map_err(|kind: ErrorKind| kind.with_path(data_directory))?;
+    rename_ledger(data_directory, "replaced")
+        .map_err(|error| ErrorKind::from(error).with_path(data_directory))?;
     back_up_ledger(source_file, &data_directory.join(LEDGER_FILE_NAME))
 }
 

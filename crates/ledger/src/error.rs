@@ -1,5 +1,6 @@
 //! Errors of a ledger file.
 
+use nexbridge_types::NodeId;
 use rusqlite::ErrorCode;
 use std::path::{Path, PathBuf};
 
@@ -16,22 +17,24 @@ pub enum ErrorKind {
     Missing,
     #[error("the ledger is corrupt: {0}")]
     Corrupt(String),
+    #[error(
+        "the ledger of release 0.1.0 is corrupt ({0}); restore a backup, or remove the file and forgo its unsaved balance"
+    )]
+    CorruptBeforeMigration(String),
     #[error("the ledger has schema version {0}, which needs a newer nexbridge")]
     NewerSchema(i32),
     #[error("the ledger (of site {0}) differs from the manifest in its site, fleet or schedule")]
-    ForeignIdentity(u32),
+    ForeignIdentity(NodeId),
     #[error(
         "the backup (of site {0}) differs from the data directory's ledger in its site, fleet or schedule"
     )]
-    ForeignBackup(u32),
+    ForeignBackup(NodeId),
     #[error(
         "expected the unmodified output of `ledger export --content records` (spreadsheets alter hashes and signatures): {0}"
     )]
     MalformedExport(std::io::Error),
     #[error("the file already exists")]
     AlreadyExists,
-    #[error("another process is using this data directory")]
-    Locked,
     #[error(transparent)]
     Io(#[from] std::io::Error),
     #[error(transparent)]
@@ -42,6 +45,9 @@ impl From<rusqlite::Error> for ErrorKind {
     fn from(error: rusqlite::Error) -> Self {
         match error.sqlite_error_code() {
             Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase) => {
+                Self::Corrupt(error.to_string())
+            }
+            None if matches!(error, rusqlite::Error::InvalidColumnType(..)) => {
                 Self::Corrupt(error.to_string())
             }
             _ => Self::Sqlite(error),

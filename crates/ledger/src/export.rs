@@ -1,13 +1,20 @@
 //! The rows of `ledger export`, as CSV or JSON.
 
-use crate::Period;
+use crate::database::Identity;
 use crate::error::{ErrorKind, LedgerError};
-use crate::period::format_time;
-use nexbridge_settlement_v1::view::LedgerView;
-use nexbridge_settlement_v1::{FlowRecord, Interval, SignedRecord, SiteId};
-use serde::{Deserialize, Serialize};
+use crate::money::{PICOS_PER_NANO, divide_rounding, format_price};
+use crate::receipts::OpenedEntry;
+use crate::selection::{Selection, format_start_time};
+use nexbridge_settlement::{
+    Amount, BlindingSeed, Counterparty, Interval, Period, Record, Sequence, encode,
+};
+use nexbridge_types::NodeId;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize, Serializer};
+use std::collections::BTreeMap;
 use std::fs;
 use std::io::{self, Write};
+use std::ops::RangeInclusive;
 use std::path::Path;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -17,138 +24,227 @@ pub enum Format {
     Json,
 }
 
+/// Writes milliwatt-hours as watt-hours with up to three decimals, exactly below a terawatt-hour.
+pub(crate) fn serialize_as_wh<S: Serializer>(mwh: &i64, serializer: S) -> Result<S::Ok, S::Error> {
+    if mwh % Amount::MWH_PER_WH == 0 {
+        serializer.serialize_i64(mwh / Amount::MWH_PER_WH)
+    } else {
+        serializer.serialize_f64(*mwh as f64 / Amount::MWH_PER_WH as f64)
+    }
+}
+
+pub(crate) fn serialize_as_nanos<S: Serializer>(
+    picos: &i128,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    serializer.serialize_i128(divide_rounding(*picos, PICOS_PER_NANO))
+}
+
 /// A month's net of the saved records. It does not reveal when the battery charged.
 #[derive(Debug, Serialize)]
 pub struct MonthRow {
-    pub site_id: SiteId,
+    pub site_id: NodeId,
     pub month: String,
     pub record_count: usize,
-    pub energy_wh: i64,
-    pub amount_nanos: i128,
+    #[serde(rename = "energy_wh", serialize_with = "serialize_as_wh")]
+    pub energy_mwh: i64,
+    #[serde(rename = "amount_nanos", serialize_with = "serialize_as_nanos")]
+    pub money_picos: i128,
+}
+
+/// The saved records of each interval that has a statement or a record.
+pub type SavedAmounts = Vec<(Interval, Vec<Amount>)>;
+
+pub fn list_saved_amounts(entries: &[OpenedEntry]) -> SavedAmounts {
+    let list_amounts = |entry: &OpenedEntry| {
+        let records = entry.list_records().into_iter();
+        (entry.interval, records.map(|r| r.amount).collect())
+    };
+    let saved = entries.iter().filter(|entry| entry.is_saved());
+    saved.map(list_amounts).collect()
+}
+
+pub fn build_month_rows(identity: Identity, saved: SavedAmounts) -> Vec<MonthRow> {
+    let mut months = BTreeMap::<String, (usize, Amount)>::new();
+    for (interval, amounts) in saved {
+        let month = Selection::find_month(identity.schedule, interval).to_string();
+        let (record_count, total) = months.entry(month).or_default();
+        *record_count += amounts.len();
+        *total += amounts.into_iter().sum();
+    }
+    let build_row = |(month, (record_count, total)): (_, (_, Amount))| MonthRow {
+        site_id: identity.site,
+        month,
+        record_count,
+        energy_mwh: total.energy_mwh,
+        money_picos: total.money_picos,
+    };
+    months.into_iter().map(build_row).collect()
 }
 
 #[derive(Debug, Serialize)]
 pub struct IntervalRow {
-    pub site_id: SiteId,
+    pub site_id: NodeId,
     pub interval: Interval,
     pub start_time: String,
-    pub metered_wh: i64,
-    pub fair_share_wh: i64,
-    pub saved_wh: i64,
-    pub pending_wh: i64,
-    pub carried_wh: i64,
+    #[serde(rename = "metered_wh", serialize_with = "serialize_as_wh")]
+    pub metered_mwh: i64,
+    #[serde(rename = "fair_share_wh", serialize_with = "serialize_as_wh")]
+    pub fair_share_mwh: i64,
+    #[serde(rename = "saved_wh", serialize_with = "serialize_as_wh")]
+    pub saved_mwh: i64,
+    #[serde(rename = "pending_wh", serialize_with = "serialize_as_wh")]
+    pub pending_mwh: i64,
+    /// The balance after this interval's records.
+    #[serde(rename = "carried_wh", serialize_with = "serialize_as_wh")]
+    pub carried_mwh: i64,
 }
 
-/// One site's copy of a record with both signatures.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct RecordRow {
-    pub holder: SiteId,
-    #[serde(with = "hex")]
-    pub fleet_id: [u8; 16],
-    pub site_a: SiteId,
-    pub site_b: SiteId,
-    pub interval: Interval,
-    pub energy_wh: i64,
-    pub tariff_micros_per_kwh: i64,
-    #[serde(with = "hex")]
-    pub previous_hash: [u8; 32],
-    #[serde(with = "hex")]
-    pub signature_a: [u8; 64],
-    #[serde(with = "hex")]
-    pub signature_b: [u8; 64],
-    /// False while the counterparty has not confirmed that it has stored the record.
-    pub is_saved: bool,
-}
-
-impl RecordRow {
-    fn new(holder: SiteId, signed: &SignedRecord, is_saved: bool) -> Self {
-        let record = &signed.record;
-        Self {
-            holder,
-            fleet_id: record.fleet_id,
-            site_a: record.site_a,
-            site_b: record.site_b,
-            interval: record.interval,
-            energy_wh: record.energy_wh,
-            tariff_micros_per_kwh: record.tariff_micros_per_kwh,
-            previous_hash: record.previous_hash,
-            signature_a: signed.signature_a,
-            signature_b: signed.signature_b,
-            is_saved,
+/// A receipt's records belong to its last interval, so the earlier ones carry their positions. The
+/// record of a migration counts with the first interval after it.
+pub fn build_interval_rows(
+    identity: Identity,
+    entries: &[OpenedEntry],
+    intervals: &RangeInclusive<Interval>,
+) -> Vec<IntervalRow> {
+    let mut rows = Vec::new();
+    let mut migrated_mwh = 0;
+    for entry in entries {
+        let recorded_mwh = entry.sum_records().energy_mwh;
+        if entry.is_opening() {
+            migrated_mwh = recorded_mwh;
         }
-    }
-
-    pub fn to_record(&self) -> FlowRecord {
-        FlowRecord {
-            fleet_id: self.fleet_id,
-            site_a: self.site_a,
-            site_b: self.site_b,
-            interval: self.interval,
-            energy_wh: self.energy_wh,
-            tariff_micros_per_kwh: self.tariff_micros_per_kwh,
-            previous_hash: self.previous_hash,
+        let mut carried_mwh = 0;
+        for (header, position) in entry.list_positions() {
+            let mut row = IntervalRow {
+                site_id: identity.site,
+                interval: header.interval,
+                start_time: format_start_time(identity.schedule, header.interval),
+                metered_mwh: position.metered_mwh,
+                fair_share_mwh: position.fair_share_mwh,
+                saved_mwh: std::mem::take(&mut migrated_mwh),
+                pending_mwh: 0,
+                carried_mwh: 0,
+            };
+            carried_mwh += position.amount.energy_mwh;
+            if header.interval < entry.interval {
+                row.carried_mwh = carried_mwh;
+            } else if entry.is_saved() {
+                row.saved_mwh += recorded_mwh;
+            } else {
+                row.pending_mwh = recorded_mwh;
+            }
+            rows.extend(intervals.contains(&row.interval).then_some(row));
         }
-    }
-}
-
-pub fn build_month_rows(view: &LedgerView) -> Vec<MonthRow> {
-    let (site_id, schedule) = (view.summary.identity.site, view.summary.identity.schedule);
-    let mut rows: Vec<MonthRow> = Vec::new();
-    for (interval, entries) in &view.intervals {
-        let month = Period::find_month(schedule, *interval).to_string();
-        let mut row = rows.pop_if(|row| row.month == month).unwrap_or(MonthRow {
-            site_id,
-            month,
-            record_count: 0,
-            energy_wh: 0,
-            amount_nanos: 0,
-        });
-        for saved in &entries.saved {
-            row.record_count += 1;
-            row.energy_wh += saved.signed.record.get_receivable_wh(site_id);
-            row.amount_nanos += saved.signed.record.get_receivable_nanos(site_id);
-        }
-        rows.push(row);
     }
     rows
 }
 
-pub fn build_interval_rows(view: &LedgerView) -> Vec<IntervalRow> {
-    let (site_id, schedule) = (view.summary.identity.site, view.summary.identity.schedule);
-    let rows = view
-        .iterate_balances()
-        .map(|(interval, entries, carried_wh)| {
-            let statement = entries.statement.as_ref();
-            let saved = entries.saved.iter().map(|saved| &saved.signed.record);
-            IntervalRow {
-                site_id,
-                interval,
-                start_time: format_time(schedule.get_start_ms(interval)),
-                metered_wh: statement.map_or(0, |statement| statement.totals.metered_wh),
-                fair_share_wh: statement.map_or(0, |statement| statement.get_fair_share_wh()),
-                saved_wh: saved.map(|record| record.get_receivable_wh(site_id)).sum(),
-                pending_wh: entries
-                    .pending
-                    .iter()
-                    .map(|r| r.get_receivable_wh(site_id))
-                    .sum(),
-                carried_wh,
-            }
-        });
-    rows.collect()
+/// Everything from which an owner recomputes one interval of the bill.
+#[derive(Debug, Serialize)]
+pub struct PositionRow {
+    pub site_id: NodeId,
+    pub interval: Interval,
+    pub start_time: String,
+    pub period: Period,
+    pub weight_kwh: u32,
+    pub discharged_wh: i64,
+    pub charged_wh: i64,
+    pub share_index: i64,
+    pub throughput_index: i64,
+    pub price_per_kwh: String,
+    pub throughput_price_per_kwh: String,
+    pub energy_mwh: i64,
+    pub money_picos: i128,
+    pub is_saved: bool,
 }
 
-pub fn build_record_rows(view: &LedgerView) -> Vec<RecordRow> {
-    let (summary, holder) = (&view.summary, view.summary.identity.site);
-    let saved = view.intervals.values().flat_map(|entries| &entries.saved);
-    let unconfirmed = (summary
-        .chains
-        .values()
-        .filter_map(|chain| chain.unconfirmed))
-    .filter(|signed| view.intervals.contains_key(&signed.record.interval));
-    (saved.map(|saved| RecordRow::new(holder, &saved.signed, true)))
-        .chain(unconfirmed.map(|signed| RecordRow::new(holder, &signed, false)))
-        .collect()
+pub fn build_position_rows(
+    identity: Identity,
+    entries: &[OpenedEntry],
+    intervals: &RangeInclusive<Interval>,
+) -> Vec<PositionRow> {
+    let mut rows = Vec::new();
+    for entry in entries {
+        let positions = entry.list_positions().into_iter();
+        for ((header, position), metered) in positions.zip(&entry.statement.metered) {
+            rows.push(PositionRow {
+                site_id: identity.site,
+                interval: header.interval,
+                start_time: format_start_time(identity.schedule, header.interval),
+                period: header.period,
+                weight_kwh: entry.statement.weight_kwh,
+                discharged_wh: metered.discharged_wh,
+                charged_wh: metered.charged_wh,
+                share_index: header.share_index,
+                throughput_index: header.throughput_index,
+                price_per_kwh: format_price(header.energy_price),
+                throughput_price_per_kwh: format_price(header.throughput_price),
+                energy_mwh: position.amount.energy_mwh,
+                money_picos: position.amount.money_picos,
+                is_saved: entry.is_saved(),
+            });
+        }
+    }
+    rows.retain(|row| intervals.contains(&row.interval));
+    rows
+}
+
+/// One record with the opening of its commitment. A receipt's last row is its residual, which also
+/// holds the signed evidence for all of them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordRow {
+    pub holder: NodeId,
+    pub sequence: Sequence,
+    pub interval: Interval,
+    /// The other end of the link. Empty for the residual.
+    pub peer: Option<NodeId>,
+    pub counterparty: Counterparty,
+    /// Due to the holder, like `money_picos`.
+    pub energy_mwh: i64,
+    pub money_picos: i128,
+    #[serde(with = "hex")]
+    pub blinding_seed: BlindingSeed,
+    pub is_saved: bool,
+    /// The postcard encoding of the receipt, then its signature.
+    #[serde(with = "hex")]
+    pub receipt: Vec<u8>,
+    /// The same for the acknowledgement and the gateways' signatures. Empty while pending.
+    #[serde(with = "hex")]
+    pub acknowledgement: Vec<u8>,
+}
+
+pub fn build_record_rows(
+    entries: &[OpenedEntry],
+    intervals: &RangeInclusive<Interval>,
+) -> Vec<RecordRow> {
+    let mut rows = Vec::new();
+    for opened in entries.iter().filter(|e| intervals.contains(&e.interval)) {
+        let (entry, statement) = (&opened.entry, &opened.statement);
+        let secrets = statement.links.iter().chain([&statement.residual]);
+        for (record, secret) in opened.list_records().into_iter().zip(secrets) {
+            let Record { peer, amount, .. } = record;
+            let mut row = RecordRow {
+                holder: entry.receipt.value.site,
+                sequence: entry.get_sequence(),
+                interval: opened.interval,
+                peer,
+                counterparty: record.counterparty,
+                energy_mwh: amount.energy_mwh,
+                money_picos: amount.money_picos,
+                blinding_seed: secret.blinding_seed,
+                is_saved: opened.is_saved(),
+                receipt: Vec::new(),
+                acknowledgement: Vec::new(),
+            };
+            if peer.is_none() {
+                row.receipt = encode(&entry.receipt);
+                row.acknowledgement = entry.acknowledgement.as_ref().map_or(Vec::new(), encode);
+            }
+            rows.push(row);
+        }
+    }
+    rows
 }
 
 pub fn write_rows(
@@ -170,16 +266,28 @@ pub fn write_rows(
     }
 }
 
-/// Reads what `ledger export --content records` wrote.
-pub fn read_record_rows(path: &Path, format: Format) -> Result<Vec<RecordRow>, LedgerError> {
+/// What `ledger export` wrote for the records of either version.
+pub enum ExportedRecords {
+    V1(Vec<crate::v1::export::RecordRow>),
+    V2(Vec<RecordRow>),
+}
+
+fn parse_rows<T: DeserializeOwned>(text: &str, format: Format) -> io::Result<Vec<T>> {
+    Ok(match format {
+        Format::Csv => csv::Reader::from_reader(text.as_bytes())
+            .deserialize()
+            .collect::<Result<_, _>>()?,
+        Format::Json => serde_json::from_str(text)?,
+    })
+}
+
+pub fn read_records(path: &Path, format: Format) -> Result<ExportedRecords, LedgerError> {
     let bytes = fs::read(path).map_err(|error| ErrorKind::from(error).with_path(path))?;
-    let parse_rows = || -> io::Result<_> {
-        Ok(match format {
-            Format::Csv => csv::Reader::from_reader(&*bytes)
-                .deserialize()
-                .collect::<Result<_, _>>()?,
-            Format::Json => serde_json::from_slice(&bytes)?,
-        })
+    let text = String::from_utf8_lossy(&bytes);
+    let records = if text.contains("previous_hash") {
+        parse_rows(&text, format).map(ExportedRecords::V1)
+    } else {
+        parse_rows(&text, format).map(ExportedRecords::V2)
     };
-    parse_rows().map_err(|error| ErrorKind::MalformedExport(error).with_path(path))
+    records.map_err(|error| ErrorKind::MalformedExport(error).with_path(path))
 }

@@ -30,7 +30,7 @@ pub fn back_up_site(data_directory: &Path, backup_directory: &Path) -> Result<()
     settings.store(backup_directory)
 }
 
-/// The site must be stopped. When it starts, it fetches the records since the backup from its neighbors.
+/// The site must be stopped. When it starts, it fetches the newer receipts from the gateways.
 pub fn restore_site(backup_directory: &Path, data_directory: &Path) -> Result<()> {
     let ledger_path = backup_directory.join(LEDGER_FILE_NAME);
     ensure!(

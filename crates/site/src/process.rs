@@ -8,7 +8,7 @@ use crate::settings::SettingsStore;
 use anyhow::{Result, ensure};
 use nexbridge_battery::{BlockingDriver, DriverOptions};
 use nexbridge_fleet::update::{ManifestService, ManifestStore};
-use nexbridge_ledger::LedgerService;
+use nexbridge_ledger::{LedgerOptions, LedgerService};
 use nexbridge_membership::MembershipService;
 use nexbridge_node::{Runtime, RuntimeOptions, lock_data_directory, read_clock};
 use nexbridge_protocol::PlaintextTap;
@@ -24,6 +24,8 @@ pub struct SiteOptions {
     pub plaintext_tap: Option<PlaintextTap>,
     /// For tests: a file with the seconds to add to the wall clock.
     pub clock_offset_path: Option<PathBuf>,
+    /// For tests: a file to which each receipt is appended when it is reported as saved.
+    pub saved_trace_path: Option<PathBuf>,
 }
 
 /// Runs the site on this thread until a signal stops it.
@@ -67,15 +69,16 @@ pub fn run_site(options: SiteOptions) -> Result<()> {
         manifest_store,
         build_waker(),
     )));
-    let mut ledger = LedgerService::start(
-        &secret,
-        &manifest,
-        &options.data_directory,
-        Box::new(build_waker()),
-    )?;
     let progress = site_state.clone();
-    ledger
-        .observe_saved_interval(move |interval| progress.set_saved_interval(Some(interval.into())));
+    let ledger_options = LedgerOptions {
+        data_directory: options.data_directory.clone(),
+        saved_trace_path: options.saved_trace_path,
+        wake: Box::new(build_waker()),
+        observe_saved_interval: Box::new(move |interval| {
+            progress.set_saved_interval(Some(interval.into()));
+        }),
+    };
+    let ledger = LedgerService::start(&secret, &manifest, ledger_options)?;
     runtime.add_service(Box::new(ledger));
     runtime.add_service(Box::new(membership));
     runtime.add_service(Box::new(observer.clone()));

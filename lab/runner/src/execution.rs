@@ -38,12 +38,16 @@ pub struct Execution<'a> {
 }
 
 impl Execution<'_> {
-    /// Waits until status counts every site, or returns what is missing when the warm-up must start.
+    /// Waits until status counts every site and the prices are published, or returns what is missing
+    /// when the warm-up must start.
     pub fn wait_until_ready(&mut self) -> Result<Result<(), String>> {
         let deadline_s = -compute_warmup_time_s(self.scenario);
         loop {
             self.host.check_health()?;
-            let deficit = (self.operator.as_ref()).and_then(Operator::find_startup_deficit);
+            let deficit = self.operator.as_ref().and_then(|operator| {
+                let deficit = operator.find_startup_deficit();
+                deficit.or_else(|| operator.publish_prices(self.scenario).err())
+            });
             let time_s = self.clock.get_time_s();
             match (deficit, time_s < deadline_s) {
                 (None, true) => return Ok(Ok(())),
@@ -139,7 +143,7 @@ impl Execution<'_> {
         get_sent_bytes: impl Fn(NodeId) -> Option<u64>,
     ) -> Result<Traces> {
         let resources = self.host.measure_resources(get_sent_bytes);
-        let settlement = self.collect_ledgers()?;
+        let ledgers = self.collect_ledgers()?;
         let violation_count = self
             .host
             .battery
@@ -150,9 +154,7 @@ impl Execution<'_> {
             faults,
             resources,
             offsets: self.host.read_offsets()?,
-            records: settlement.records,
-            statements: settlement.statements,
-            saves: settlement.saves,
+            ledgers,
             ..Traces::load(&self.trace_directory, self.scenario)?
         };
         traces.figures.limit_violation_count = violation_count;
@@ -195,6 +197,7 @@ pub fn build_specification(
         gateway_count: scenario.settings.gateway_count,
         settings: FleetSettings {
             settlement_interval_s: scenario.settings.settlement_interval_s,
+            period_interval_count: scenario.settings.period_interval_count,
             finish: scenario.settings.finish,
             epoch_period_ms: scenario.settings.epoch_period_ms,
             ..FleetSettings::new(FleetTime((origin_unix_s * 1e3).round() as u64))

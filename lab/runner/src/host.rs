@@ -291,6 +291,9 @@ impl<'a> Host<'a> {
         if self.skewed_ids.contains(&id) {
             (command.arg("--clock-offset-file")).arg(self.get_clock_offset_path(id));
         }
+        if !id.is_gateway() {
+            (command.arg("--saved-trace-file")).arg(self.get_saved_trace_path(id));
+        }
         command.stdout(Stdio::null());
         command.stderr(open_log(&self.directory.get_log_path(id))?);
         Ok(command)
@@ -335,6 +338,11 @@ impl<'a> Host<'a> {
             misbehavior,
             is_active,
         })
+    }
+
+    /// It is outside the data directory, so it outlasts a wipe or rollback.
+    pub fn get_saved_trace_path(&self, id: NodeId) -> PathBuf {
+        self.fleet.root.join(format!("{id}.saved"))
     }
 
     fn get_clock_offset_path(&self, id: NodeId) -> PathBuf {

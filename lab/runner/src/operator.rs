@@ -74,6 +74,8 @@ impl HttpPorts {
 pub struct Operator {
     gateways: GatewayClient,
     client: OperatorClient,
+    secret: SecretKey,
+    fleet_id: [u8; 16],
 }
 
 impl Operator {
@@ -84,8 +86,10 @@ impl Operator {
             ..ClientOptions::default()
         })?;
         Ok(Self {
-            client: OperatorClient::new(gateways.clone(), secret, parameters),
+            client: OperatorClient::new(gateways.clone(), secret.clone(), parameters),
             gateways,
+            secret,
+            fleet_id: parameters.fleet_id,
         })
     }
 
@@ -120,6 +124,15 @@ impl Operator {
                 )
             })
         })
+    }
+
+    /// Publishes all of the scenario's prices, or returns why the gateways have not taken them yet.
+    pub fn publish_prices(&self, scenario: &Scenario) -> Result<(), String> {
+        let changes = scenario.list_price_changes();
+        match (self.gateways).publish_prices(self.fleet_id, &self.secret, &changes) {
+            Ok(_) => Ok(()),
+            Err(error) => Err(format!("the prices are not published: {error}")),
+        }
     }
 
     /// Submits the scenario's setpoints and appends their real times to `setpoints.csv`. After a

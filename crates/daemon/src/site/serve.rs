@@ -27,6 +27,9 @@ pub struct ServeArguments {
     /// For tests: a file with the seconds to add to the wall clock
     #[arg(long, hide = true)]
     clock_offset_file: Option<PathBuf>,
+    /// For tests: a file to which each receipt is appended when it is reported as saved
+    #[arg(long, hide = true)]
+    saved_trace_file: Option<PathBuf>,
 }
 
 pub fn run(arguments: ServeArguments, device: &DeviceArguments) -> anyhow::Result<ExitCode> {
@@ -40,6 +43,7 @@ pub fn run(arguments: ServeArguments, device: &DeviceArguments) -> anyhow::Resul
             .map(nexbridge_site::capture::create_capture)
             .transpose()?,
         clock_offset_path: arguments.clock_offset_file,
+        saved_trace_path: arguments.saved_trace_file,
     })?;
     Ok(ExitCode::SUCCESS)
 }

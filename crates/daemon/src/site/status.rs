@@ -29,17 +29,17 @@ fn describe_settlement(site_id: &str, data_directory: &Path) -> String {
         Err(error) if matches!(error.kind, ErrorKind::Missing) => return "none yet".into(),
         Err(error) => return format!("SUSPENDED: {error}"),
     };
-    let summary = reader.get_summary();
-    let identity = summary.identity;
-    match summary.get_saved_interval() {
+    let identity = reader.get_identity();
+    match reader.find_saved_interval() {
         _ if identity.site.to_string() != site_id => {
             format!("SUSPENDED: it belongs to site {}", identity.site)
         }
-        Some(interval) => format!(
-            "saved on all links until {} (interval {interval})",
-            format_time(identity.schedule.get_end_ms(interval))
+        Ok(Some(interval)) => format!(
+            "saved until {} (interval {interval})",
+            format_time(identity.schedule.get_end_time(interval).0)
         ),
-        None => "no interval is saved on all links yet".into(),
+        Ok(None) => "no interval is saved yet".into(),
+        Err(error) => format!("SUSPENDED: {error}"),
     }
 }
 

@@ -112,7 +112,7 @@ pub struct SaveRow {
 }
 
 /// The evidence of one or more ledgers.
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LedgerRows {
     pub records: Vec<RecordRow>,
     pub statements: Vec<StatementRow>,

@@ -37,9 +37,7 @@ pub fn merge_parts(scenario: &Scenario, directories: &[PathBuf]) -> Result<Trace
             *sum_w += power_w;
         }
         traces.batteries.extend(part.batteries.decode());
-        traces.records.extend(&part.records);
-        traces.statements.extend(&part.statements);
-        traces.saves.extend(&part.saves);
+        traces.ledgers.add_ledger(part.ledgers.clone());
         traces.resources.extend(&part.resources);
         let outages = part.outages.iter().filter(|_| !part.node_ids.is_empty());
         traces.faults.extend(outages.map(|&(start_s, end_s)| Fault {

@@ -317,9 +317,7 @@ impl MultiHostRun<'_> {
                 count_power_samples(self.scenario),
             ),
             batteries: BatterySeries::encode(&traces.batteries),
-            records: traces.records,
-            statements: traces.statements,
-            saves: traces.saves,
+            ledgers: traces.ledgers,
             resources: traces.resources,
             limit_violation_count: traces.figures.limit_violation_count.unwrap_or(0),
         }

@@ -5,9 +5,7 @@ use anyhow::{Context, Result};
 use flate2::Compression;
 use flate2::read::GzDecoder;
 use flate2::write::GzEncoder;
-use nexbridge_scenario::traces::{
-    BatteryRow, PowerRow, RecordRow, ResourceRow, SaveRow, StatementRow,
-};
+use nexbridge_scenario::traces::{BatteryRow, LedgerRows, PowerRow, ResourceRow};
 use nexbridge_scenario::{Scenario, Site};
 use nexbridge_types::NodeId;
 use serde::{Deserialize, Serialize};
@@ -121,9 +119,7 @@ pub struct Part {
     pub outages: Vec<(f64, f64)>,
     pub power: Series,
     pub batteries: BatterySeries,
-    pub records: Vec<RecordRow>,
-    pub statements: Vec<StatementRow>,
-    pub saves: Vec<SaveRow>,
+    pub ledgers: LedgerRows,
     pub resources: Vec<ResourceRow>,
     pub limit_violation_count: u64,
 }

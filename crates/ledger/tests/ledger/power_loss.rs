@@ -2,11 +2,11 @@
 //!
 //! SQLite is linked statically, so the `fsync` and `fdatasync` defined here replace the C library's.
 //! They copy the file into a second directory, which is then what a power loss would leave.
-#![cfg(target_os = "linux")]
 
+use crate::books::{Books, Clearing};
 use nexbridge_ledger::LedgerWriter;
-use nexbridge_settlement_v1::store::{Commit, Entry, Read, Series};
-use nexbridge_settlement_v1::{Identity, Schedule, Summary};
+use nexbridge_settlement::store::{MemoryStore, StoreRequest};
+use nexbridge_settlement::{Entry, Price};
 use std::ffi::c_int;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -19,7 +19,9 @@ static DIRECTORIES: OnceLock<[PathBuf; 2]> = OnceLock::new();
 extern "C" fn fsync(descriptor: c_int) -> c_int {
     let path = fs::read_link(format!("/proc/self/fd/{descriptor}")).unwrap();
     let name = path.file_name().unwrap_or_default();
-    let [live, durable] = DIRECTORIES.get().unwrap();
+    let Some([live, durable]) = DIRECTORIES.get() else {
+        return 0;
+    };
     // A rollback journal is used once, to switch to WAL mode, and is then deleted.
     if path.parent() == Some(live) && !name.to_string_lossy().ends_with("-journal") {
         fs::copy(&path, durable.join(name)).unwrap();
@@ -46,39 +48,39 @@ fn every_acknowledged_commit_survives_power_loss() {
     DIRECTORIES
         .set([&live, &durable].map(|d| d.path().canonicalize().unwrap()))
         .unwrap();
-    let schedule = Schedule {
-        origin_ms: 0,
-        interval_ms: 1,
-    };
-    let mut summary = Summary::new(Identity {
-        fleet_id: [1; 16],
-        site: 2,
-        schedule,
-    });
-    let (mut writer, _) = LedgerWriter::open(live.path()).unwrap();
-    let series = Series::Records { peer: 3 };
+    let mut books = Books::new(&[1000; 3]);
     // Enough commits for the log to be checkpointed and restarted.
-    for interval in 0..150 {
-        summary.last_statement = Some(interval);
-        let entry = Entry {
-            interval,
-            bytes: vec![interval as u8; 300],
-        };
-        let entries = vec![(series, entry.clone())];
-        writer
-            .write_commit(&Commit {
-                summary: summary.clone(),
-                entries,
-            })
-            .unwrap();
-
-        let survivor = copy_directory(durable.path());
-        let (reopened, stored) = LedgerWriter::open(survivor.path()).unwrap();
-        assert_eq!(stored.as_ref(), Some(&summary));
-        let read = Read {
-            series,
-            intervals: interval..=interval,
-        };
-        assert_eq!(reopened.read_entries(&read).unwrap(), [entry]);
+    for _ in 0..60 {
+        books.add_clearing(&Clearing {
+            metered_kwh: [(0, 1)].into(),
+            ..Clearing::default()
+        });
     }
+    let mut writer = books.open_writer(0, live.path());
+    let mut reference = MemoryStore::default();
+    for saved in &books.entries[0] {
+        let pending = Entry {
+            acknowledgement: None,
+            ..saved.clone()
+        };
+        for entry in [pending, saved.clone()] {
+            let request = StoreRequest {
+                entries: vec![entry],
+                ..StoreRequest::default()
+            };
+            writer.execute_request(&request).unwrap();
+            reference.execute_request(request);
+
+            let survivor = copy_directory(durable.path());
+            let (_, state) =
+                LedgerWriter::open(survivor.path(), books.get_owner(0), Price(0)).unwrap();
+            let expected = reference.read_state();
+            assert_eq!(state.last_saved, expected.last_saved);
+            assert_eq!(state.pending, expected.pending);
+        }
+    }
+    let database_length = fs::metadata(durable.path().join("ledger.sqlite"))
+        .unwrap()
+        .len();
+    assert!(database_length > 4096, "the log was never checkpointed");
 }

@@ -1,0 +1,87 @@
+//! A month with a member that never moves, one that retires, and two whose statements are late.
+
+use super::compute_amounts;
+use crate::harness::{TestFleet, assert_contains, wait_until};
+use nexbridge_fleet::read_manifest;
+use std::fs;
+use std::time::{Duration, UNIX_EPOCH};
+
+const INTERVAL_MS: u64 = 8_000;
+const IDLE_SITE: usize = 4;
+const RETIRED_SITE: u32 = 5;
+
+/// Sleeps until the sites are in the middle of a clearing.
+fn sleep_until_clearing(fleet: &TestFleet) {
+    let manifest = read_manifest(&fleet.get_directory().get_manifest_path()).unwrap();
+    let clearing_ms = manifest.value.parameters.settlement_origin.0 + 3_000;
+    let now_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as i64;
+    let delay_ms = (clearing_ms as i64 - now_ms).rem_euclid(INTERVAL_MS as i64);
+    std::thread::sleep(Duration::from_millis(delay_ms as u64));
+}
+
+#[test]
+fn close_pays_what_the_meters_show() {
+    let fleet = TestFleet::create(
+        6,
+        "--settlement-interval 8 --price-per-kwh 1 --throughput-price-per-kwh 0.3",
+    );
+    fleet.keep_battery_state();
+    fleet.run("fleet up");
+    fleet.forbid_power(IDLE_SITE as u32);
+    for (power, power_w) in [("4MW", 4_000_000), ("-4MW", -4_000_000)] {
+        fleet.run(&format!("setpoint {power} --once"));
+        fleet.wait_for_power(power_w);
+        std::thread::sleep(Duration::from_secs(3));
+    }
+    fleet.run("site drain --data fleet/data/5");
+    fleet.run("setpoint 3MW --once");
+    sleep_until_clearing(&fleet);
+    fleet.run("fleet retire 5");
+    fleet.wait_for_sites(5);
+    fleet.run("setpoint 0MW --once");
+    fleet.idle_sites(&[0, 1, 2, 3, 4]);
+
+    fleet.sign_statements("retired", &[RETIRED_SITE]);
+    let close = fleet.close_ended_period("--invoices invoices --with-gateways retired");
+    let expected = compute_amounts(&fleet.read_meters(), &[2000.0; 6], [1.0, 0.3]);
+    close.assert_amounts(&expected);
+    assert!(
+        expected[IDLE_SITE] < -0.1,
+        "the site that never moves pays: {expected:?}"
+    );
+    let invoice = fs::read_to_string(fleet.get_path("invoices/4.txt")).unwrap();
+    assert_contains(
+        &invoice,
+        &["You pay the cooperative", "This invoice is final."],
+    );
+    let bill = fleet.run("ledger statement --data fleet/data/5 --explain");
+    assert_contains(&bill, &["Net discharge", "Saved in receipt 1"]);
+
+    wait_until("every ledger has the period's end", || {
+        fleet.sign_statements("all", &[0, 1, 2, 3, 4, RETIRED_SITE]);
+        !fleet.close_month("--period 0 all").0.contains_key("pool")
+    });
+    fleet.run("fleet down");
+    assert_eq!(fleet.close_month("--period 0 all").0, close.0);
+    fleet.sign_statements("some", &[0, 3, 4, RETIRED_SITE]);
+    fs::write(fleet.get_path("some/Thumbs.db"), [0xd0, 0xcf, 0x11, 0xe0]).unwrap();
+    let partial = fleet.close_month("--period 0 some");
+    for site in [0, 3, 4, 5] {
+        assert_eq!(
+            partial.get_money(site, "amount"),
+            close.get_money(site, "position")
+        );
+    }
+    let arguments = format!(
+        "ledger close --month {} --period 0 some",
+        fleet.find_month()
+    );
+    assert_contains(
+        &fleet.run_expecting(&arguments, 1),
+        &[
+            "Thumbs.db: ignored",
+            "site 1 has no statement",
+            "site 2 has no statement",
+        ],
+    );
+}

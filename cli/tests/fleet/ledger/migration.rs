@@ -1,0 +1,117 @@
+//! A fleet of release 0.1.0 with pending records continues, and no energy or money is lost.
+
+use super::release_0_1_0::{VERIFY_ALL, assert_output};
+use super::subtract_shares;
+use crate::harness::{TestFleet, assert_contains};
+use nexbridge_fleet::host::Program;
+use nexbridge_fleet::{Role, read_manifest, read_secret_key, write_manifest, write_node_manifest};
+use nexbridge_types::Signed;
+use serde_json::Value;
+use std::fs;
+use std::net::SocketAddr;
+use std::time::UNIX_EPOCH;
+
+const SITES: [u32; 5] = [0, 1, 2, 3, 4];
+const WEIGHTS_KWH: [f64; 5] = [2000.0, 1000.0, 3000.0, 2000.0, 500.0];
+const FIXTURE_FIRST_PORT: u16 = 31_400;
+/// 2027-01-08T20:00:00Z, half an hour after the fixture's fleet stopped.
+const RESTART_TIME_S: f64 = 1_799_438_400.0;
+const TARIFF: f64 = 0.1;
+
+/// Gives the upgraded fleet free ports, and the clocks of the fixture's day.
+fn adapt_to_this_host(fleet: &TestFleet) {
+    let move_port = |address: &mut SocketAddr| {
+        address.set_port(address.port() - FIXTURE_FIRST_PORT + fleet.first_port);
+    };
+    let directory = fleet.get_directory();
+    let authority = read_secret_key(&directory.get_authority_key_path()).unwrap();
+    let mut manifest = read_manifest(&directory.get_manifest_path()).unwrap().value;
+    let addresses = manifest
+        .members
+        .iter_mut()
+        .flat_map(|member| &mut member.address);
+    addresses.for_each(move_port);
+    for excerpt in manifest.build_node_manifests() {
+        let path = directory.get_node_manifest_path(excerpt.member.id);
+        write_node_manifest(&path, &Signed::new(excerpt, &authority)).unwrap();
+    }
+    write_manifest(
+        &directory.get_manifest_path(),
+        &Signed::new(manifest, &authority),
+    )
+    .unwrap();
+
+    let offset_path = fleet.get_path("clock-offset").display().to_string();
+    let offset_s = RESTART_TIME_S - UNIX_EPOCH.elapsed().unwrap().as_secs_f64();
+    fs::write(&offset_path, offset_s.to_string()).unwrap();
+    fleet.edit_plan(|plan| {
+        for (name, entry) in &mut plan.processes {
+            match &mut entry.program {
+                Program::BatterySimulator { listen } => move_port(listen),
+                Program::Node(launch) => {
+                    move_port(&mut launch.listen);
+                    match &mut launch.role {
+                        Role::Site { battery, .. } => move_port(battery),
+                        Role::Gateway { http } => move_port(http),
+                    }
+                    entry.extra_arguments = vec!["--clock-offset-file".into(), offset_path.clone()];
+                    // It continues the clock of the boot that wrote it, if that is this one.
+                    fs::remove_file(fleet.get_path(&format!("fleet/data/{name}/clock.json")))
+                        .unwrap();
+                }
+            }
+        }
+    });
+    fleet.keep_battery_state();
+}
+
+#[test]
+fn migrated_fleet_bills_every_metered_watt_hour_once() {
+    let fleet = TestFleet::extract_release_0_1_0();
+    fleet.run("fleet upgrade --throughput-price-per-kwh 0");
+    adapt_to_this_host(&fleet);
+    // Site 4 returns late, after the others have migrated.
+    let mut late_entry = None;
+    fleet.edit_plan(|plan| late_entry = plan.processes.remove("4"));
+    fleet.run("fleet up");
+    fleet.wait_for_new_interval(&SITES[..4]);
+    fleet.edit_plan(|plan| _ = plan.processes.insert("4".into(), late_entry.unwrap()));
+    fleet.wait_for_sites(5);
+    fleet.idle_sites(&SITES);
+    let close = fleet.close_ended_period("--with-gateways statements");
+
+    // A site keeps its old shares, and the rest of the fleet's energy is divided by weight.
+    let mut beyond_old_shares_kwh = Vec::new();
+    for (site, [discharged_kwh, charged_kwh]) in fleet.read_meters().into_iter().enumerate() {
+        let arguments = format!("ledger statement --json --data fleet/data/{site}");
+        let bill: Value = fleet.fetch_json(&arguments).unwrap();
+        let get_kwh = |object: &Value, name: &str| object[name].as_f64().unwrap() / 1e3;
+        let old = &bill["before_migration"];
+        let billed_kwh =
+            get_kwh(old, "saved_wh") + get_kwh(&bill, "saved_wh") + get_kwh(&bill, "pending_wh");
+        let shares_kwh = get_kwh(old, "fair_share_wh") + get_kwh(&bill, "fair_share_wh");
+        let difference_kwh = billed_kwh + shares_kwh - (discharged_kwh - charged_kwh);
+        assert!(
+            difference_kwh.abs() < 0.002,
+            "site {site} is off by {difference_kwh} kWh: {bill:#}"
+        );
+        beyond_old_shares_kwh.push(discharged_kwh - charged_kwh - get_kwh(old, "fair_share_wh"));
+    }
+    let positions_kwh = subtract_shares(&beyond_old_shares_kwh, &WEIGHTS_KWH);
+    close.assert_amounts(&Vec::from_iter(
+        positions_kwh.iter().map(|kwh| kwh * TARIFF),
+    ));
+
+    fleet.run("fleet down");
+    fleet.sign_statements("both-versions", &SITES);
+    let positions = fleet.close_month("--period 0 both-versions");
+    assert_eq!(
+        positions.get_money(1, "position"),
+        close.get_money(1, "position")
+    );
+    for site in SITES {
+        let arguments = format!("ledger export --data fleet/data/{site} --content v1-records");
+        assert_output(&fleet, &arguments, &format!("expected/{site}-records.csv"));
+    }
+    assert_contains(&fleet.run(VERIFY_ALL), &["their sum: 0 Wh, problems: 0"]);
+}

@@ -1,0 +1,224 @@
+//! Shares out the pool and the operator's payment, and rounds each member's line to cents.
+
+use super::account::{Account, Defect};
+use crate::money::{Cents, divide_by_weight, round_keeping_sum};
+use nexbridge_settlement::{Header, Interval, Period};
+use nexbridge_types::NodeId;
+use serde::{Serialize, Serializer};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+
+pub struct CloseOptions {
+    /// The month. A period belongs to it if it starts there.
+    pub intervals: RangeInclusive<Interval>,
+    /// Closes only this period of the month.
+    pub period: Option<Period>,
+    /// What the grid operator has paid the cooperative, to be divided by weight.
+    pub operator_payment: Cents,
+    /// Shares the pool out although positions are unknown.
+    pub is_forced: bool,
+    /// Members whose amount the treasurer holds back, for example during a dispute.
+    pub withheld_sites: BTreeSet<NodeId>,
+    /// Members whose amount is paid although it exceeds rating times time.
+    pub accepted_sites: BTreeSet<NodeId>,
+    /// The amounts of an earlier close of the same month.
+    pub previous_amounts: BTreeMap<NodeId, Cents>,
+}
+
+impl CloseOptions {
+    /// Whether the close covers the period of `header`.
+    pub fn covers_period(&self, header: &Header) -> bool {
+        self.intervals.contains(&header.totals.first_interval)
+            && self.period.is_none_or(|period| period == header.period)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Status {
+    Final,
+    Provisional,
+    Missing,
+    Disputed,
+    Withheld,
+}
+
+/// Positive amounts are due to the member. `amount` = `position` + `pool_share` + `operator_share`.
+#[derive(Clone, Debug, Serialize)]
+pub struct Line {
+    /// `None` for the pool.
+    #[serde(serialize_with = "serialize_site")]
+    pub site_id: Option<NodeId>,
+    pub amount: Cents,
+    pub status: Status,
+    pub position: Cents,
+    pub pool_share: Cents,
+    pub operator_share: Cents,
+    /// The amount of the earlier close.
+    pub previous: Cents,
+    /// `amount` minus `previous`: what changes hands now.
+    pub due: Cents,
+    /// The most that the member can still owe for what it has not stated.
+    pub max_owed: Cents,
+}
+
+fn serialize_site<S: Serializer>(site: &Option<NodeId>, serializer: S) -> Result<S::Ok, S::Error> {
+    match site {
+        Some(NodeId(id)) => serializer.serialize_u32(*id),
+        None => serializer.serialize_str("pool"),
+    }
+}
+
+pub struct Closing {
+    /// The amounts sum to exactly the operator's payment. The pool has a line unless it is shared out.
+    pub lines: Vec<Line>,
+    /// One for each member that is missing, disputed or withheld.
+    pub problems: Vec<String>,
+}
+
+/// The members' accounts of a period, or of a month of release 0.1.0.
+pub(super) struct Part {
+    /// By member, like `accounts`.
+    pub weights_kwh: Vec<u64>,
+    pub interval_count: u32,
+    pub accounts: Vec<Account>,
+    pub has_ended: bool,
+}
+
+fn describe_defect(site: NodeId, defect: Defect) -> Option<(Status, String)> {
+    let (status, text) = match defect {
+        Defect::Behind => return None,
+        Defect::LinkMismatch => (
+            Status::Disputed,
+            "and a neighbor state different records; the pool holds the difference",
+        ),
+        Defect::Missing => (Status::Missing, "has no statement"),
+        Defect::Contradicted => (
+            Status::Disputed,
+            "states an amount that is not the sum of its receipts",
+        ),
+        Defect::BeyondRating => (
+            Status::Withheld,
+            "claims more than its rating allows in this time, so its amount is withheld",
+        ),
+        Defect::WithheldOnRequest => (Status::Withheld, "is withheld on request"),
+    };
+    Some((status, format!("site {site} {text}")))
+}
+
+/// Returns each member's position and its part of the pool, both exact.
+fn sum_parts(parts: &[Part], site_count: usize, is_forced: bool) -> Vec<[i128; 2]> {
+    let mut sums = vec![[0; 2]; site_count];
+    for part in parts {
+        let compute_position = |account: &Account| {
+            let share_picos = account.unfiled_share.money_picos;
+            account.position.money_picos - if is_forced { share_picos } else { 0 }
+        };
+        let positions: Vec<_> = part.accounts.iter().map(compute_position).collect();
+        let shares = divide_by_weight(-positions.iter().sum::<i128>(), &part.weights_kwh);
+        for (index, [position, share]) in sums.iter_mut().enumerate() {
+            *position += positions[index];
+            *share += shares[index];
+        }
+    }
+    sums
+}
+
+pub(super) fn build_closing(sites: &[NodeId], parts: &[Part], options: &CloseOptions) -> Closing {
+    let find_defect = |(index, site): (usize, _)| {
+        let request = (options.withheld_sites.contains(site)).then_some(Defect::WithheldOnRequest);
+        let defects = parts.iter().map(|part| part.accounts[index].defect);
+        defects.max().flatten().max(request)
+    };
+    let defects: Vec<_> = sites.iter().enumerate().map(find_defect).collect();
+    // A position that is withheld on request is known, so it does not delay the pool.
+    let is_pool_known = (parts.iter().flat_map(|part| &part.accounts)).all(|a| a.defect.is_none());
+    let is_pool_shared = is_pool_known || options.is_forced;
+    let is_final = is_pool_shared && parts.iter().all(|part| part.has_ended);
+    let sums = sum_parts(parts, sites.len(), options.is_forced);
+    let totals: Vec<_> = sums
+        .iter()
+        .map(|[position, share]| position + share)
+        .collect();
+    let totals = round_keeping_sum(&totals);
+    let sum_weights = |index: usize| {
+        let weigh = |part: &Part| part.weights_kwh[index] * u64::from(part.interval_count);
+        parts.iter().map(weigh).sum()
+    };
+    let weights: Vec<u64> = (0..sites.len()).map(sum_weights).collect();
+    let payment_picos = options.operator_payment.to_picos();
+    let operator_shares = round_keeping_sum(&divide_by_weight(payment_picos, &weights));
+
+    let mut closing = Closing {
+        lines: Vec::new(),
+        problems: Vec::new(),
+    };
+    for (index, &site) in sites.iter().enumerate() {
+        let mut line = Line::new(Some(site), is_final);
+        let is_held_back = match defects[index] {
+            None | Some(Defect::Behind | Defect::LinkMismatch) => false,
+            Some(Defect::WithheldOnRequest) => true,
+            Some(_) => !options.is_forced,
+        };
+        if !is_held_back {
+            line.position = Cents::from_picos(sums[index][0]);
+            line.operator_share = operator_shares[index];
+            if is_pool_shared {
+                line.pool_share = totals[index] - line.position;
+            }
+        }
+        let accounts = parts.iter().map(|part| &part.accounts[index]);
+        let owed_picos = accounts.map(|account| account.compute_max_owed(options.is_forced));
+        line.max_owed = Cents::from_picos(owed_picos.sum::<i128>().max(0));
+        if let Some((status, problem)) = defects[index].and_then(|d| describe_defect(site, d)) {
+            line.status = status;
+            closing.problems.push(problem);
+        }
+        line.set_totals(
+            options
+                .previous_amounts
+                .get(&site)
+                .copied()
+                .unwrap_or_default(),
+        );
+        closing.lines.push(line);
+    }
+    let sum_lines = |get: fn(&Line) -> Cents| closing.lines.iter().map(get).sum::<Cents>();
+    let mut pool = Line::new(None, false);
+    pool.position = -sum_lines(|line| line.position + line.pool_share);
+    pool.operator_share = options.operator_payment - sum_lines(|line| line.operator_share);
+    pool.set_totals(Cents::ZERO);
+    if !is_pool_shared || pool.amount != Cents::ZERO {
+        closing.lines.push(pool);
+    }
+    closing
+}
+
+impl Line {
+    fn new(site_id: Option<NodeId>, is_final: bool) -> Self {
+        Self {
+            site_id,
+            amount: Cents::ZERO,
+            status: if is_final {
+                Status::Final
+            } else {
+                Status::Provisional
+            },
+            position: Cents::ZERO,
+            pool_share: Cents::ZERO,
+            operator_share: Cents::ZERO,
+            previous: Cents::ZERO,
+            due: Cents::ZERO,
+            max_owed: Cents::ZERO,
+        }
+    }
+
+    /// The pool pays nothing, so its `due` stays zero.
+    fn set_totals(&mut self, previous: Cents) {
+        self.amount = self.position + self.pool_share + self.operator_share;
+        self.previous = previous;
+        if self.site_id.is_some() {
+            self.due = self.amount - previous;
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! The ledger file: its schema, its identity and the encoding of its values.
+
+mod reader;
+mod writer;
+
+pub use reader::LedgerReader;
+pub use writer::LedgerWriter;
+
+use crate::error::ErrorKind;
+use crate::v1;
+use nexbridge_settlement::{Entry, FleetId, Reading, Schedule, decode, encode};
+use nexbridge_types::keys::SignerKey;
+use nexbridge_types::{NodeId, NodeManifest};
+use rusqlite::{Connection, Params};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+pub const LEDGER_FILE_NAME: &str = "ledger.sqlite";
+/// Version 1 has the tables that [`v1`] reads. Version 2 adds [`SCHEMA`] and never changes those.
+const SCHEMA_VERSION: i32 = 2;
+const CHECKSUM_LENGTH: usize = 8;
+
+/// `saved.interval` is the one in which the entry's records are billed. `gaps` lists the saved entries
+/// whose predecessor is absent, so that neither a start nor a commit scans the history.
+const SCHEMA: &str = "
+    CREATE TABLE owner (id INTEGER PRIMARY KEY CHECK (id = 0), bytes BLOB NOT NULL) STRICT;
+    CREATE TABLE saved (
+        sequence INTEGER PRIMARY KEY, interval INTEGER NOT NULL, bytes BLOB NOT NULL
+    ) STRICT;
+    CREATE INDEX saved_by_interval ON saved (interval);
+    CREATE TABLE gaps (sequence INTEGER PRIMARY KEY) STRICT;
+    CREATE TABLE pending (sequence INTEGER PRIMARY KEY, bytes BLOB NOT NULL) STRICT;
+    CREATE TABLE readings (interval INTEGER PRIMARY KEY, bytes BLOB NOT NULL) STRICT;";
+
+/// What a ledger belongs to. A site refuses a ledger with a different identity.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identity {
+    pub fleet_id: FleetId,
+    pub site: NodeId,
+    pub schedule: Schedule,
+}
+
+impl Identity {
+    pub fn new(manifest: &NodeManifest) -> Self {
+        Self {
+            fleet_id: manifest.parameters.fleet_id,
+            site: manifest.member.id,
+            schedule: Schedule::new(&manifest.parameters),
+        }
+    }
+}
+
+/// The only row of the table `owner`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Owner {
+    pub identity: Identity,
+    /// The key of the process that last wrote the ledger.
+    pub signing_key: SignerKey,
+}
+
+/// What a file holds of either version. Both are `None` if nothing was committed yet.
+#[derive(Default)]
+struct Contents {
+    owner: Option<Owner>,
+    v1_summary: Option<v1::Summary>,
+}
+
+impl Contents {
+    fn read(connection: &Connection) -> Result<Self, ErrorKind> {
+        let version = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
+        let owner = match version {
+            0 | 1 => None,
+            SCHEMA_VERSION => {
+                let owner = query_values(connection, "SELECT bytes FROM owner", [])?.pop();
+                Some(owner.ok_or_else(|| ErrorKind::Corrupt("it has no owner".into()))?)
+            }
+            _ => return Err(ErrorKind::NewerSchema(version)),
+        };
+        let v1_summary = v1::read_summary(connection).map_err(|error| match error {
+            ErrorKind::Corrupt(reason) if owner.is_none() => {
+                ErrorKind::CorruptBeforeMigration(reason)
+            }
+            error => error,
+        })?;
+        Ok(Self { owner, v1_summary })
+    }
+
+    fn get_identity(&self) -> Option<Identity> {
+        let v1_identity = self.v1_summary.as_ref().map(|summary| Identity {
+            fleet_id: summary.fleet_id,
+            site: NodeId(summary.site),
+            schedule: summary.get_schedule(),
+        });
+        self.owner.map(|owner| owner.identity).or(v1_identity)
+    }
+}
+
+/// Appends a checksum, because SQLite does not notice a flipped bit in a value.
+fn encode_value(value: &impl Serialize) -> Vec<u8> {
+    let mut bytes = encode(value);
+    let checksum = blake3::hash(&bytes);
+    bytes.extend(&checksum.as_bytes()[..CHECKSUM_LENGTH]);
+    bytes
+}
+
+fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    let (content, checksum) = bytes.split_last_chunk::<CHECKSUM_LENGTH>()?;
+    if !blake3::hash(content).as_bytes().starts_with(checksum) {
+        return None;
+    }
+    decode(content)
+}
+
+/// Decodes the first column of each row.
+fn query_values<T: DeserializeOwned>(
+    connection: &Connection,
+    query: &str,
+    parameters: impl Params,
+) -> Result<Vec<T>, ErrorKind> {
+    let mut statement = connection.prepare(query)?;
+    let mut rows = statement.query(parameters)?;
+    let mut values = Vec::new();
+    while let Some(row) = rows.next()? {
+        let bytes = row.get_ref(0)?.as_blob().unwrap_or_default();
+        let to_error = || ErrorKind::Corrupt("a stored value fails its checksum".into());
+        values.push(decode_value(bytes).ok_or_else(to_error)?);
+    }
+    Ok(values)
+}
+
+/// The end of a ledger, from which its site continues.
+#[derive(Clone, Debug, Default)]
+pub struct Tail {
+    pub last_saved: Option<Entry>,
+    /// Newer than `last_saved`.
+    pub pending: Option<Entry>,
+    /// Those that no saved entry covers, sorted by interval.
+    pub readings: Vec<Reading>,
+}
+
+impl Tail {
+    fn read(connection: &Connection) -> Result<Self, ErrorKind> {
+        let saved_query = "SELECT bytes FROM saved ORDER BY sequence DESC LIMIT 1";
+        let pending_query = "
+            SELECT bytes FROM pending WHERE sequence > (SELECT ifnull(max(sequence), -1) FROM saved)
+            ORDER BY sequence DESC LIMIT 1";
+        let readings_query = "SELECT bytes FROM readings ORDER BY interval";
+        Ok(Self {
+            last_saved: query_values(connection, saved_query, [])?.pop(),
+            pending: query_values(connection, pending_query, [])?.pop(),
+            readings: query_values(connection, readings_query, [])?,
+        })
+    }
+}

@@ -1,0 +1,204 @@
+//! A read-only snapshot of a ledger. Its site may be running.
+
+use super::{Contents, Identity, LEDGER_FILE_NAME, Tail, query_values};
+use crate::error::{ErrorKind, LedgerError};
+use crate::receipts::{OpenedEntry, get_billed_interval};
+use crate::v1;
+use nexbridge_settlement::{Entry, Interval, MAX_RECEIPT_INTERVAL_COUNT};
+use nexbridge_types::keys::SignerKey;
+use rusqlite::{Connection, ErrorCode, OpenFlags};
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+use tempfile::TempDir;
+
+pub struct LedgerReader {
+    connection: Connection,
+    path: PathBuf,
+    identity: Identity,
+    contents: Contents,
+    /// Holds the copy that `connection` reads, if the ledger is on a read-only file system.
+    _copy_directory: Option<TempDir>,
+}
+
+fn open_snapshot(path: &Path) -> Result<(Connection, Contents), ErrorKind> {
+    let connection = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
+    connection.execute_batch("BEGIN")?;
+    let contents = Contents::read(&connection)?;
+    Ok((connection, contents))
+}
+
+/// Even a reader of a write-ahead log must create an index file beside it, unless a writer has.
+fn needs_writable_directory(error: &ErrorKind) -> bool {
+    matches!(error, ErrorKind::Sqlite(error)
+        if matches!(error.sqlite_error_code(), Some(ErrorCode::CannotOpen | ErrorCode::ReadOnly)))
+}
+
+/// Copies the ledger and its log, with their modes.
+fn copy_ledger(path: &Path) -> io::Result<TempDir> {
+    let directory = tempfile::tempdir()?;
+    for suffix in ["", "-wal"] {
+        let mut source = path.as_os_str().to_owned();
+        source.push(suffix);
+        let destination = directory.path().join(format!("{LEDGER_FILE_NAME}{suffix}"));
+        if fs::exists(&source)? {
+            fs::copy(source, destination)?;
+        }
+    }
+    Ok(directory)
+}
+
+impl LedgerReader {
+    /// `path` is a data directory or a ledger file.
+    pub fn open(path: &Path) -> Result<Self, LedgerError> {
+        let path = if path.is_dir() {
+            path.join(LEDGER_FILE_NAME)
+        } else {
+            path.to_owned()
+        };
+        Self::open_file(&path).map_err(|kind| kind.with_path(&path))
+    }
+
+    fn open_file(path: &Path) -> Result<Self, ErrorKind> {
+        if !path.try_exists()? {
+            return Err(ErrorKind::Missing);
+        }
+        let mut copy_directory = None;
+        let (connection, contents) = match open_snapshot(path) {
+            Err(error) if needs_writable_directory(&error) => {
+                let directory = copy_directory.insert(copy_ledger(path)?);
+                open_snapshot(&directory.path().join(LEDGER_FILE_NAME))?
+            }
+            result => result?,
+        };
+        Ok(Self {
+            connection,
+            path: path.to_owned(),
+            identity: contents.get_identity().ok_or(ErrorKind::Missing)?,
+            contents,
+            _copy_directory: copy_directory,
+        })
+    }
+
+    pub fn get_identity(&self) -> Identity {
+        self.identity
+    }
+
+    /// The key with which the site last ran. A version 1 ledger does not store it.
+    pub(crate) fn get_signing_key(&self) -> Option<SignerKey> {
+        self.contents.owner.map(|owner| owner.signing_key)
+    }
+
+    /// The newest interval up to which every record is saved.
+    pub fn find_saved_interval(&self) -> Result<Option<Interval>, LedgerError> {
+        let last_saved = self.read_tail()?.last_saved;
+        let interval = last_saved.and_then(|entry| entry.receipt.value.get_last_interval());
+        let v1_summary = self.contents.v1_summary.as_ref();
+        Ok(interval.or(v1_summary.and_then(v1::Summary::get_saved_interval)))
+    }
+
+    /// The intervals from the oldest statement of either version to the newest.
+    pub fn find_interval_range(&self) -> Result<Option<RangeInclusive<Interval>>, LedgerError> {
+        let mut intervals = Vec::new();
+        if let Some(summary) = &self.contents.v1_summary {
+            intervals.extend(
+                summary
+                    .first_statement
+                    .into_iter()
+                    .chain(summary.last_statement),
+            );
+        }
+        let query = "SELECT bytes FROM saved ORDER BY sequence LIMIT 1";
+        let oldest = self.query(|connection| query_values(connection, query, []))?;
+        let tail = self.read_tail()?;
+        let entries = oldest
+            .into_iter()
+            .chain(tail.last_saved)
+            .chain(tail.pending);
+        intervals.extend(entries.filter_map(|entry| get_billed_interval(&entry)));
+        let bounds = intervals.iter().min().zip(intervals.iter().max());
+        Ok(bounds.map(|(first, last)| *first..=*last))
+    }
+
+    pub fn read_tail(&self) -> Result<Tail, LedgerError> {
+        self.query(Tail::read)
+    }
+
+    /// Whether receipts that the gateways hold are absent before the end of `intervals`, because the
+    /// site has not finished fetching its history.
+    pub fn has_gap(&self, intervals: &RangeInclusive<Interval>) -> Result<bool, LedgerError> {
+        let query = "
+            SELECT 1 FROM gaps CROSS JOIN saved USING (sequence) WHERE interval > ?1
+            AND ?2 > ifnull((SELECT older.interval FROM saved AS older
+                WHERE older.sequence < gaps.sequence ORDER BY older.sequence DESC LIMIT 1), -1)";
+        let parameters = [intervals.start(), intervals.end()];
+        self.query(|connection| Ok(connection.prepare(query)?.exists(parameters)?))
+    }
+
+    /// Returns the saved entries that cover any of `intervals` in order, then the pending one if it does.
+    pub fn read_entries(
+        &self,
+        intervals: &RangeInclusive<Interval>,
+    ) -> Result<Vec<OpenedEntry>, LedgerError> {
+        let query = "SELECT bytes FROM saved WHERE interval BETWEEN ? AND ? ORDER BY sequence";
+        let last_interval = intervals.end().saturating_add(MAX_RECEIPT_INTERVAL_COUNT);
+        let parameters = [*intervals.start(), last_interval];
+        let mut entries: Vec<Entry> =
+            self.query(|connection| query_values(connection, query, parameters))?;
+        entries.extend(self.read_tail()?.pending);
+        entries.retain(|entry| {
+            get_billed_interval(entry).is_some_and(|interval| intervals.contains(&interval))
+                || (entry.receipt.value.intervals.clone()).any(|other| intervals.contains(&other))
+        });
+        let open_entry = |entry: Entry| {
+            let sequence = entry.get_sequence();
+            OpenedEntry::new(entry).ok_or_else(|| {
+                let reason = format!("the statement of receipt {sequence} cannot be decrypted");
+                ErrorKind::Corrupt(reason).with_path(&self.path)
+            })
+        };
+        entries.into_iter().map(open_entry).collect()
+    }
+
+    /// Returns `None` unless release 0.1.0 has written this ledger.
+    pub fn read_v1_view(
+        &self,
+        intervals: &RangeInclusive<Interval>,
+    ) -> Result<Option<v1::LedgerView>, LedgerError> {
+        let summary = self.contents.v1_summary.clone();
+        let view =
+            summary.map(|summary| v1::LedgerView::read(&self.connection, summary, intervals));
+        view.transpose().map_err(|kind| kind.with_path(&self.path))
+    }
+
+    /// Checks the structure of every page. Values are checked when they are read.
+    pub fn check_integrity(&self) -> Result<(), LedgerError> {
+        let check_pages = || {
+            let query = "PRAGMA integrity_check(1)";
+            let verdict: String = self.connection.query_row(query, [], |row| row.get(0))?;
+            if verdict != "ok" {
+                return Err(ErrorKind::Corrupt(verdict.replace('\n', " ")));
+            }
+            Ok(())
+        };
+        check_pages().map_err(|kind| kind.with_path(&self.path))
+    }
+
+    /// Writes a consistent copy into an empty file.
+    pub(crate) fn copy_into(self, path: &Path) -> Result<(), ErrorKind> {
+        self.connection.execute_batch("COMMIT")?;
+        (self.connection).execute("VACUUM INTO ?", [path.to_string_lossy()])?;
+        Ok(())
+    }
+
+    /// Runs `read` on the version 2 tables, or returns the default if the file has none.
+    fn query<T: Default>(
+        &self,
+        read: impl FnOnce(&Connection) -> Result<T, ErrorKind>,
+    ) -> Result<T, LedgerError> {
+        if self.contents.owner.is_none() {
+            return Ok(T::default());
+        }
+        read(&self.connection).map_err(|kind| kind.with_path(&self.path))
+    }
+}

@@ -1,0 +1,152 @@
+//! The site's own connection, which executes the requests of its settlement.
+
+use super::{
+    Contents, LEDGER_FILE_NAME, Owner, SCHEMA, SCHEMA_VERSION, Tail, encode_value, query_values,
+};
+use crate::error::ErrorKind;
+use crate::receipts::get_billed_interval;
+use nexbridge_settlement::store::{Gap, StoreRequest, StoreResponse, StoredState};
+use nexbridge_settlement::{Entry, Price};
+use rusqlite::{Connection, params};
+use std::fs::File;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+/// `synchronous = FULL` makes each commit survive a power loss.
+const SETTINGS: &str = "
+    PRAGMA journal_mode = WAL;
+    PRAGMA synchronous = FULL;
+    PRAGMA cache_size = 8;
+    PRAGMA wal_autocheckpoint = 256;";
+
+pub struct LedgerWriter {
+    directory: PathBuf,
+    owner: Owner,
+    /// `None` until there is a file, so that a site without one opens even on a full disk.
+    connection: Option<Connection>,
+    /// `None` until the file has the version 2 tables.
+    stored_owner: Option<Owner>,
+}
+
+impl LedgerWriter {
+    /// Changes no table. `tariff` is the manifest's, for the migration of a version 1 ledger.
+    pub fn open(
+        directory: &Path,
+        owner: Owner,
+        tariff: Price,
+    ) -> Result<(Self, StoredState), ErrorKind> {
+        let mut writer = Self {
+            directory: directory.to_owned(),
+            owner,
+            connection: None,
+            stored_owner: None,
+        };
+        let mut state = StoredState::default();
+        let path = directory.join(LEDGER_FILE_NAME);
+        if !path.try_exists()? {
+            return Ok((writer, state));
+        }
+        let connection = Connection::open(path)?;
+        let contents = Contents::read(&connection)?;
+        if let Some(foreign) = (contents.get_identity()).filter(|found| *found != owner.identity) {
+            return Err(ErrorKind::ForeignIdentity(foreign.site));
+        }
+        connection.execute_batch(SETTINGS)?;
+        state.migration = (contents.v1_summary).and_then(|summary| summary.build_migration(tariff));
+        if contents.owner.is_some() {
+            let tail = Tail::read(&connection)?;
+            state.last_saved = tail.last_saved;
+            state.pending = tail.pending;
+            state.readings = tail.readings;
+            state.gap = find_gap(&connection)?;
+        }
+        writer.connection = Some(connection);
+        writer.stored_owner = contents.owner;
+        Ok((writer, state))
+    }
+
+    /// Commits with one fsync. After an error the same request may be repeated.
+    pub fn execute_request(&mut self, request: &StoreRequest) -> Result<StoreResponse, ErrorKind> {
+        let connection = match &mut self.connection {
+            Some(connection) => connection,
+            absent => absent.insert(create_database(&self.directory)?),
+        };
+        let transaction = connection.transaction()?;
+        if self.stored_owner.is_none() {
+            // SQLite synchronizes the data directory, but not that directory's own entry.
+            File::open(self.directory.join(".."))?.sync_all()?;
+            transaction.execute_batch(SCHEMA)?;
+            transaction.pragma_update(None, "user_version", SCHEMA_VERSION)?;
+        }
+        if self.stored_owner != Some(self.owner) {
+            let bytes = encode_value(&self.owner);
+            transaction.execute("REPLACE INTO owner VALUES (0, ?)", [bytes])?;
+        }
+        for reading in &request.readings {
+            let values = params![reading.interval, encode_value(reading)];
+            transaction.execute("REPLACE INTO readings VALUES (?, ?)", values)?;
+        }
+        for entry in &request.entries {
+            insert_entry(&transaction, entry)?;
+        }
+        transaction.commit()?;
+        self.stored_owner = Some(self.owner);
+        let query = "SELECT bytes FROM saved WHERE sequence = ?";
+        let entry = match request.read_sequence {
+            Some(sequence) => query_values(connection, query, [sequence])?.pop(),
+            None => None,
+        };
+        Ok(StoreResponse::Stored {
+            gap: find_gap(connection)?,
+            entry,
+        })
+    }
+}
+
+/// Only the file's owner can read it, because a ledger's energy per interval reveals the battery's
+/// charge over time. SQLite gives its log the same mode.
+fn create_database(directory: &Path) -> Result<Connection, ErrorKind> {
+    let path = directory.join(LEDGER_FILE_NAME);
+    (File::options().append(true).create(true).mode(0o600)).open(&path)?;
+    let connection = Connection::open(path)?;
+    connection.execute_batch(SETTINGS)?;
+    Ok(connection)
+}
+
+fn insert_entry(connection: &Connection, entry: &Entry) -> Result<(), ErrorKind> {
+    let sequence = entry.get_sequence();
+    if (connection.prepare("SELECT 1 FROM saved WHERE sequence = ?")?).exists([sequence])? {
+        return Ok(());
+    }
+    let bytes = encode_value(entry);
+    let Some(acknowledgement) = &entry.acknowledgement else {
+        let values = params![sequence, bytes];
+        connection.execute("REPLACE INTO pending VALUES (?, ?)", values)?;
+        return Ok(());
+    };
+    let values = params![sequence, get_billed_interval(entry), bytes];
+    connection.execute("INSERT INTO saved VALUES (?, ?, ?)", values)?;
+    for change in [
+        "DELETE FROM pending WHERE sequence <= ?1",
+        "DELETE FROM gaps WHERE sequence = ?1 + 1",
+        "INSERT INTO gaps SELECT ?1
+         WHERE ?1 > 0 AND NOT EXISTS (SELECT 1 FROM saved WHERE sequence = ?1 - 1)",
+    ] {
+        connection.execute(change, [sequence])?;
+    }
+    let next_interval = acknowledgement.value.next_interval;
+    connection.execute("DELETE FROM readings WHERE interval < ?", [next_interval])?;
+    Ok(())
+}
+
+fn find_gap(connection: &Connection) -> Result<Option<Gap>, ErrorKind> {
+    let query =
+        "SELECT bytes FROM gaps CROSS JOIN saved USING (sequence) ORDER BY gaps.sequence DESC";
+    let successors: Vec<Entry> = query_values(connection, query, [])?;
+    Ok(successors.iter().find_map(|successor| {
+        Some(Gap {
+            sequence: successor.get_sequence() - 1,
+            statement_key: successor.open_statement()?.previous_key,
+        })
+    }))
+}

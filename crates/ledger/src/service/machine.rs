@@ -1,0 +1,154 @@
+//! The thread that drives the settlement state machine.
+
+use nexbridge_settlement::store::{StoreRequest, StoreResponse};
+use nexbridge_settlement::{Interval, SiteSettlement};
+use nexbridge_types::{Instant, Service, ServiceEvent, ServiceOutput};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
+use std::time::Duration;
+
+/// A reading of the node's clock, from which this thread extrapolates.
+#[derive(Clone, Copy)]
+struct ClockSample {
+    node_time: Instant,
+    taken_at: std::time::Instant,
+}
+
+pub(super) struct TimedEvent {
+    clock: ClockSample,
+    event: ServiceEvent,
+}
+
+impl TimedEvent {
+    pub fn new(node_time: Instant, event: ServiceEvent) -> Self {
+        let clock = ClockSample {
+            node_time,
+            taken_at: std::time::Instant::now(),
+        };
+        Self { clock, event }
+    }
+}
+
+pub(super) enum Input {
+    Event(Box<TimedEvent>),
+    Stored(Box<StoreResponse>),
+    Stop,
+}
+
+pub(super) struct MachineThread {
+    pub settlement: SiteSettlement,
+    pub inputs: Receiver<Input>,
+    pub outputs: Sender<ServiceOutput>,
+    pub requests: Sender<StoreRequest>,
+    pub queued_event_count: Arc<AtomicUsize>,
+    pub wake: Box<dyn Fn() + Send>,
+    pub observe_saved_interval: Box<dyn Fn(Interval) + Send>,
+}
+
+/// What the thread keeps between two inputs.
+struct Progress {
+    clock: ClockSample,
+    /// The time of the newest call of the state machine. It never decreases.
+    now: Instant,
+    is_store_busy: bool,
+    is_stopping: bool,
+    saved_interval: Option<Interval>,
+}
+
+impl Progress {
+    fn advance_time(&mut self) -> Instant {
+        self.now = (self.now).max(self.clock.node_time + self.clock.taken_at.elapsed());
+        self.now
+    }
+}
+
+impl MachineThread {
+    /// Returns once the service has been dropped and the last request is stored.
+    pub fn run(mut self) -> Option<()> {
+        // The state machine needs a time, which only the node's first event brings.
+        let mut early_inputs = Vec::new();
+        let clock = loop {
+            match self.inputs.recv().ok()? {
+                Input::Stop => return None,
+                Input::Event(timed) => {
+                    let clock = timed.clock;
+                    early_inputs.push(Input::Event(timed));
+                    break clock;
+                }
+                opened => early_inputs.push(opened),
+            }
+        };
+        let mut progress = Progress {
+            clock,
+            now: clock.node_time,
+            is_store_busy: true,
+            is_stopping: false,
+            saved_interval: None,
+        };
+        for input in early_inputs {
+            self.handle_input(&mut progress, input);
+        }
+        loop {
+            self.flush_outputs(&mut progress)?;
+            if progress.is_stopping && !progress.is_store_busy {
+                return Some(());
+            }
+            let deadline = self.settlement.poll_timeout();
+            let timeout = deadline.map_or(Duration::MAX, |time| time - progress.advance_time());
+            match self.inputs.recv_timeout(timeout) {
+                Ok(input) => self.handle_input(&mut progress, input),
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => return None,
+            }
+            // A timeout must not overtake the events that precede it, so those in the queue go first.
+            for _ in 0..self.queued_event_count.load(Ordering::Relaxed) {
+                if let Ok(input) = self.inputs.try_recv() {
+                    self.handle_input(&mut progress, input);
+                }
+            }
+        }
+    }
+
+    fn handle_input(&mut self, progress: &mut Progress, input: Input) {
+        match input {
+            // An event keeps the node's time, because that dates a meter reading.
+            Input::Event(timed) => {
+                self.queued_event_count.fetch_sub(1, Ordering::Relaxed);
+                progress.clock = timed.clock;
+                progress.now = progress.now.max(timed.clock.node_time);
+                self.settlement.handle_event(progress.now, &timed.event);
+            }
+            Input::Stored(response) => {
+                progress.is_store_busy = false;
+                (self.settlement).handle_store_response(progress.now, *response);
+            }
+            Input::Stop => {
+                progress.is_stopping = true;
+                self.settlement.store_open_reading();
+            }
+        }
+    }
+
+    fn flush_outputs(&mut self, progress: &mut Progress) -> Option<()> {
+        let now = progress.advance_time();
+        let mut has_output = false;
+        while let Some(output) = self.settlement.poll_output(now) {
+            self.outputs.send(output).ok()?;
+            has_output = true;
+        }
+        if has_output {
+            (self.wake)();
+        }
+        if let Some(request) = self.settlement.poll_store_request() {
+            progress.is_store_busy = true;
+            self.requests.send(request).expect("the ledger thread runs");
+        }
+        if let Some(interval) = self.settlement.get_saved_interval()
+            && progress.saved_interval.replace(interval) != Some(interval)
+        {
+            (self.observe_saved_interval)(interval);
+        }
+        Some(())
+    }
+}

@@ -1,0 +1,139 @@
+//! Settlement at a real site. The node's thread only forwards events and outputs: the state machine
+//! signs and verifies on a second thread, and SQLite waits for the disk on a third.
+
+mod machine;
+mod store;
+
+use crate::database::{Identity, Owner};
+use machine::{Input, MachineThread, TimedEvent};
+use nexbridge_settlement::{Interval, Price, SiteSettlement};
+use nexbridge_types::{
+    Channel, Instant, NodeManifest, SecretKey, Service, ServiceEvent, ServiceOutput,
+};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::mpsc::{Receiver, Sender, channel};
+use std::time::Duration;
+use std::{io, thread};
+use store::StoreThread;
+
+/// Beyond this, only the events that no later one repeats are queued.
+const MAX_QUEUED_EVENT_COUNT: usize = 4_096;
+/// How long a stopping site waits for the disk to store its last reading.
+const STOP_TIMEOUT: Duration = Duration::from_secs(2);
+const NICE_INCREMENT: i32 = 5;
+
+pub struct LedgerOptions {
+    /// The caller holds its lock.
+    pub data_directory: PathBuf,
+    /// For tests: a file to which each entry is appended when it is reported as saved.
+    pub saved_trace_path: Option<PathBuf>,
+    /// Called whenever [`Service::poll_output`] has work.
+    pub wake: Box<dyn Fn() + Send>,
+    /// Called whenever the newest saved interval changes.
+    pub observe_saved_interval: Box<dyn Fn(Interval) + Send>,
+}
+
+pub struct LedgerService {
+    inputs: Sender<Input>,
+    outputs: Receiver<ServiceOutput>,
+    queued_event_count: Arc<AtomicUsize>,
+}
+
+impl LedgerService {
+    /// Errors of the disk are logged and retried.
+    pub fn start(
+        secret: &SecretKey,
+        manifest: &NodeManifest,
+        options: LedgerOptions,
+    ) -> io::Result<Self> {
+        let (input_sender, input_receiver) = channel();
+        let (output_sender, output_receiver) = channel();
+        let (request_sender, request_receiver) = channel();
+        let queued_event_count = Arc::new(AtomicUsize::new(0));
+        let response_sender = input_sender.clone();
+        let store = StoreThread {
+            directory: options.data_directory,
+            owner: Owner {
+                identity: Identity::new(manifest),
+                signing_key: manifest.member.keys.signing,
+            },
+            tariff: Price(manifest.parameters.tariff_micros_per_kwh),
+            saved_trace_path: options.saved_trace_path,
+            requests: request_receiver,
+            respond: Box::new(move |response| {
+                _ = response_sender.send(Input::Stored(Box::new(response)));
+            }),
+        };
+        let machine = MachineThread {
+            settlement: SiteSettlement::new(secret, manifest, rand::random()),
+            inputs: input_receiver,
+            outputs: output_sender,
+            requests: request_sender,
+            queued_event_count: queued_event_count.clone(),
+            wake: options.wake,
+            observe_saved_interval: options.observe_saved_interval,
+        };
+        spawn_background_thread("ledger", move || _ = store.run())?;
+        spawn_background_thread("settlement", move || _ = machine.run())?;
+        Ok(Self {
+            inputs: input_sender,
+            outputs: output_receiver,
+            queued_event_count,
+        })
+    }
+}
+
+fn spawn_background_thread(name: &str, run: impl FnOnce() + Send + 'static) -> io::Result<()> {
+    thread::Builder::new().name(name.into()).spawn(move || {
+        // On Linux this affects the calling thread only, so that dispatch wins a contended core.
+        if cfg!(target_os = "linux")
+            && let Err(error) = rustix::process::nice(NICE_INCREMENT)
+        {
+            log::debug!("cannot lower a thread's priority: {error}");
+        }
+        run();
+    })?;
+    Ok(())
+}
+
+impl Service for LedgerService {
+    fn get_channel(&self) -> Option<Channel> {
+        Some(Channel::Settlement)
+    }
+
+    fn handle_event(&mut self, now: Instant, event: &ServiceEvent) {
+        let is_state_change = matches!(
+            event,
+            ServiceEvent::LinkUp { .. }
+                | ServiceEvent::LinkDown { .. }
+                | ServiceEvent::ManifestChanged(_)
+        );
+        let is_full = self.queued_event_count.load(Ordering::Relaxed) >= MAX_QUEUED_EVENT_COUNT;
+        if is_full && !is_state_change {
+            return;
+        }
+        self.queued_event_count.fetch_add(1, Ordering::Relaxed);
+        let input = Input::Event(Box::new(TimedEvent::new(now, event.clone())));
+        self.inputs.send(input).expect("the settlement thread runs");
+    }
+
+    fn poll_output(&mut self, _now: Instant) -> Option<ServiceOutput> {
+        self.outputs.try_recv().ok()
+    }
+
+    fn poll_timeout(&self) -> Option<Instant> {
+        None
+    }
+}
+
+impl Drop for LedgerService {
+    /// Stores the meter's last reading. The thread closes the channel of outputs when it has.
+    fn drop(&mut self) {
+        _ = self.inputs.send(Input::Stop);
+        let deadline = std::time::Instant::now() + STOP_TIMEOUT;
+        let compute_timeout = || deadline.saturating_duration_since(std::time::Instant::now());
+        while self.outputs.recv_timeout(compute_timeout()).is_ok() {}
+    }
+}

@@ -1,0 +1,103 @@
+//! The thread that executes store requests, and repeats them while the disk fails.
+
+use crate::backup::rename_ledger;
+use crate::database::{LEDGER_FILE_NAME, LedgerWriter, Owner};
+use crate::error::ErrorKind;
+use crate::saved_trace::append_saved_entries;
+use nexbridge_settlement::Price;
+use nexbridge_settlement::store::{StoreRequest, StoreResponse};
+use std::path::PathBuf;
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::time::Duration;
+
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A lasting error is logged on every this many retries.
+const RETRIES_PER_LOG: u64 = 60;
+
+pub(super) struct StoreThread {
+    pub directory: PathBuf,
+    pub owner: Owner,
+    pub tariff: Price,
+    pub saved_trace_path: Option<PathBuf>,
+    pub requests: Receiver<StoreRequest>,
+    pub respond: Box<dyn Fn(StoreResponse) + Send>,
+}
+
+impl StoreThread {
+    /// Returns when the settlement thread has ended.
+    pub fn run(self) -> Option<()> {
+        let mut writer = None;
+        let mut request = None;
+        loop {
+            let response = self.retry_request(&mut writer, request.as_ref())?;
+            if let (Some(path), Some(request), StoreResponse::Stored { .. }) =
+                (&self.saved_trace_path, &request, &response)
+            {
+                append_saved_entries(path, &request.entries).expect("the trace is writable");
+            }
+            (self.respond)(response);
+            drop(request);
+            request = Some(self.requests.recv().ok()?);
+        }
+    }
+
+    fn retry_request(
+        &self,
+        writer: &mut Option<LedgerWriter>,
+        request: Option<&StoreRequest>,
+    ) -> Option<StoreResponse> {
+        let path = self.directory.join(LEDGER_FILE_NAME);
+        for retry_count in 0.. {
+            let result = match self.execute_request(writer, request) {
+                Err(error @ ErrorKind::Corrupt(_)) => self.replace_ledger(writer, error),
+                result => result,
+            };
+            match result {
+                Ok(response) if retry_count == 0 => return Some(response),
+                Ok(response) => {
+                    log::info!("{}: settlement has resumed", path.display());
+                    return Some(response);
+                }
+                Err(error) if retry_count % RETRIES_PER_LOG == 0 => {
+                    log::error!("settlement is suspended: {}", error.with_path(&path));
+                }
+                Err(_) => {}
+            }
+            match self.requests.recv_timeout(RETRY_DELAY) {
+                Ok(_) => unreachable!("one request is outstanding at a time"),
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => break,
+            }
+        }
+        None
+    }
+
+    /// Opens the ledger instead if there is no `writer`, which cancels `request`.
+    fn execute_request(
+        &self,
+        writer: &mut Option<LedgerWriter>,
+        request: Option<&StoreRequest>,
+    ) -> Result<StoreResponse, ErrorKind> {
+        if let Some((writer, request)) = writer.as_mut().zip(request) {
+            return writer.execute_request(request);
+        }
+        let (opened, state) = LedgerWriter::open(&self.directory, self.owner, self.tariff)?;
+        *writer = Some(opened);
+        Ok(StoreResponse::Opened(Box::new(state)))
+    }
+
+    fn replace_ledger(
+        &self,
+        writer: &mut Option<LedgerWriter>,
+        cause: ErrorKind,
+    ) -> Result<StoreResponse, ErrorKind> {
+        *writer = None;
+        let new_path = rename_ledger(&self.directory, "corrupt")?;
+        let cause = cause.with_path(&self.directory.join(LEDGER_FILE_NAME));
+        let new_path = new_path.display();
+        log::error!(
+            "{cause}; renamed it to {new_path}, and fetching the receipts from the gateways"
+        );
+        self.execute_request(writer, None)
+    }
+}

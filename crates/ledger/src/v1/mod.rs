@@ -1,0 +1,17 @@
+//! Read-only support for the ledgers, exports and monthly statements of release 0.1.0.
+//!
+//! There, each link has a hash chain of flow records in plain watt-hours at one tariff. What a site's
+//! saved records leave of its position is pending or carried, and the migration takes that over.
+
+pub mod export;
+mod format;
+mod monthly_statement;
+pub mod report;
+pub mod verify;
+mod view;
+
+pub use monthly_statement::{LinkNet, MonthlyStatement};
+pub use view::LedgerView;
+
+pub(crate) use format::Summary;
+pub(crate) use view::read_summary;

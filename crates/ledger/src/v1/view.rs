@@ -1,0 +1,160 @@
+//! The statements, records and balances of a range of intervals.
+
+use super::format::{FlowRecord, SavedRecord, SignedRecord, Statement, Summary};
+use crate::error::ErrorKind;
+use nexbridge_settlement::{
+    Amount, Interval, Price, Registers, Sample, Schedule, store::Migration,
+};
+use nexbridge_types::FleetTime;
+use rusqlite::{Connection, OptionalExtension};
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+/// In the table `entries`, any other subject is the counterparty of a record.
+const STATEMENT_SUBJECT: i64 = -1;
+
+/// Returns `None` if the ledger has no version 1 tables.
+pub(crate) fn read_summary(connection: &Connection) -> Result<Option<Summary>, ErrorKind> {
+    if !connection.table_exists(None, "summary")? {
+        return Ok(None);
+    }
+    let bytes: Option<Vec<u8>> =
+        (connection.query_row("SELECT bytes FROM summary", [], |row| row.get(0))).optional()?;
+    match bytes.and_then(|bytes| Summary::decode(&bytes)) {
+        Some(summary) => Ok(Some(summary)),
+        None => Err(ErrorKind::Corrupt("the summary fails its checksum".into())),
+    }
+}
+
+impl Summary {
+    pub(crate) fn get_schedule(&self) -> Schedule {
+        Schedule {
+            origin: FleetTime(self.origin_ms),
+            interval_ms: self.interval_ms,
+        }
+    }
+
+    /// Returns `None` if the site has never read its meter, and so has nothing to hand over.
+    /// `manifest_tariff` applies only if the site has no record that shows the old tariff.
+    pub(crate) fn build_migration(&self, manifest_tariff: Price) -> Option<Migration> {
+        let segment = self.checkpoint.as_ref().map(|stored| &stored.segment);
+        let segment = segment.filter(|segment| segment.has_samples)?;
+        let [_, sample] = &segment.samples;
+        // A statement was written some seconds after its interval's end, with the registers of then.
+        let unstated_wh = segment.totals.metered_wh - self.totals.metered_wh;
+        let energy_mwh = (self.get_unsaved_wh() + unstated_wh) * Amount::MWH_PER_WH;
+        let record = (self.chains.values())
+            .find_map(|chain| chain.saved_record.or(chain.get_pending_record()));
+        let tariff = record.map_or(manifest_tariff, |record| {
+            Price(record.tariff_micros_per_kwh)
+        });
+        let [discharged_wh, charged_wh] = sample.registers_wh;
+        Some(Migration {
+            last_sample: Sample {
+                time: FleetTime(sample.time_ms),
+                registers: Registers {
+                    discharged_wh,
+                    charged_wh,
+                },
+            },
+            balance: Amount {
+                energy_mwh,
+                money_picos: tariff.compute_value(energy_mwh),
+            },
+        })
+    }
+}
+
+#[derive(Default)]
+pub(super) struct IntervalView {
+    pub statement: Option<Statement>,
+    pub saved: Vec<SignedRecord>,
+    pub pending: Vec<FlowRecord>,
+}
+
+pub struct LedgerView {
+    pub(super) summary: Summary,
+    pub(super) intervals: BTreeMap<Interval, IntervalView>,
+    /// The balance that is carried into the range. It is worked back from the summary, so it is zero
+    /// for a range from interval 0 unless the entries contradict the summary.
+    pub(super) opening_balance_wh: i64,
+}
+
+impl LedgerView {
+    pub(crate) fn read(
+        connection: &Connection,
+        summary: Summary,
+        range: &RangeInclusive<Interval>,
+    ) -> Result<Self, ErrorKind> {
+        let site = summary.site;
+        let mut opening_balance_wh = summary.get_unsaved_wh();
+        let mut intervals = BTreeMap::<_, IntervalView>::new();
+        let chains = (summary.links.keys()).filter_map(|peer| summary.chains.get(peer));
+        for record in chains.filter_map(|chain| chain.get_pending_record()) {
+            if range.contains(&record.interval) {
+                let view = intervals.entry(record.interval).or_default();
+                view.pending.push(record);
+            } else if record.interval < *range.start() {
+                opening_balance_wh -= record.get_receivable_wh(site);
+            }
+        }
+        let query = "SELECT interval, subject, bytes FROM entries WHERE interval >= ?";
+        let mut query = connection.prepare(query)?;
+        let mut rows = query.query([range.start()])?;
+        while let Some(row) = rows.next()? {
+            let (interval, subject): (i64, i64) = (row.get(0)?, row.get(1)?);
+            let bytes = row.get_ref(2)?.as_blob().unwrap_or_default();
+            let to_error =
+                |_| ErrorKind::Corrupt(format!("an entry of interval {interval} is malformed"));
+            if subject == STATEMENT_SUBJECT {
+                let statement: Statement = borsh::from_slice(bytes).map_err(to_error)?;
+                opening_balance_wh -= statement.get_position_wh();
+                if range.contains(&statement.interval) {
+                    let view = intervals.entry(statement.interval).or_default();
+                    view.statement = Some(statement);
+                }
+            } else {
+                let SavedRecord { signed, .. } = borsh::from_slice(bytes).map_err(to_error)?;
+                opening_balance_wh += signed.record.get_receivable_wh(site);
+                if range.contains(&signed.record.interval) {
+                    let view = intervals.entry(signed.record.interval).or_default();
+                    view.saved.push(signed);
+                }
+            }
+        }
+        Ok(Self {
+            summary,
+            intervals,
+            opening_balance_wh,
+        })
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.intervals.is_empty()
+    }
+
+    /// Yields each interval with the balance that is carried after its saved and pending records.
+    pub(super) fn iterate_balances(&self) -> impl Iterator<Item = (Interval, &IntervalView, i64)> {
+        let (site, mut carried_wh) = (self.summary.site, self.opening_balance_wh);
+        self.intervals.iter().map(move |(interval, view)| {
+            let position_wh = view.statement.as_ref().map(Statement::get_position_wh);
+            carried_wh += position_wh.unwrap_or(0) - view.sum_saved_wh(site);
+            carried_wh -= view.sum_pending_wh(site);
+            (*interval, view, carried_wh)
+        })
+    }
+}
+
+impl IntervalView {
+    pub fn iterate_saved(&self) -> impl Iterator<Item = &FlowRecord> {
+        self.saved.iter().map(|signed| &signed.record)
+    }
+
+    pub fn sum_saved_wh(&self, site: u32) -> i64 {
+        (self.iterate_saved().map(|r| r.get_receivable_wh(site))).sum()
+    }
+
+    pub fn sum_pending_wh(&self, site: u32) -> i64 {
+        self.pending.iter().map(|r| r.get_receivable_wh(site)).sum()
+    }
+}

@@ -1,0 +1,9 @@
+//! The ledger file, and what owners, auditors and the treasurer derive from it.
+
+mod books;
+mod close;
+mod owner;
+#[cfg(target_os = "linux")]
+mod power_loss;
+mod store;
+mod verify;

@@ -1,0 +1,119 @@
+//! The SQLite store against the reference store, and its refusals.
+
+use crate::books::{Books, Clearing, build_example};
+use nexbridge_ledger::{
+    ErrorKind, LEDGER_FILE_NAME, LedgerReader, LedgerWriter, back_up_ledger, restore_ledger,
+};
+use nexbridge_settlement::store::{MemoryStore, StoreRequest};
+use nexbridge_settlement::{Price, Reading, Registers, Sample};
+use rand::{Rng, SeedableRng};
+use std::os::unix::fs::PermissionsExt;
+
+pub fn build_reading(interval: u32, discharged_wh: i64) -> Reading {
+    Reading {
+        interval,
+        start: Sample::default(),
+        end: Sample::default(),
+        metered: Registers {
+            discharged_wh,
+            charged_wh: 0,
+        },
+    }
+}
+
+#[test]
+fn sqlite_store_answers_like_the_reference_store() {
+    const INTERVAL_COUNT: u32 = 12;
+    let mut books = Books::new(&[1000; 3]);
+    for _ in 0..INTERVAL_COUNT {
+        books.add_clearing(&Clearing {
+            metered_kwh: [(0, 1)].into(),
+            ..Clearing::default()
+        });
+    }
+    for seed in 0..20 {
+        let mut rng = rand::rngs::StdRng::seed_from_u64(seed);
+        let directory = books.directory.path().join(format!("seed-{seed}"));
+        let mut writer = books.open_writer(0, &directory);
+        let mut reference = MemoryStore::default();
+        for _ in 0..20 {
+            let mut entry = books.entries[0][rng.random_range(0..=INTERVAL_COUNT) as usize].clone();
+            // A site's pending entry always follows its saved ones.
+            let last_saved = reference.read_state().last_saved;
+            if Some(entry.get_sequence()) > last_saved.map(|saved| saved.get_sequence()) {
+                entry.acknowledgement.take_if(|_| rng.random());
+            }
+            let request = StoreRequest {
+                readings: vec![build_reading(
+                    rng.random_range(0..=INTERVAL_COUNT),
+                    rng.random(),
+                )],
+                entries: vec![entry],
+                read_sequence: Some(rng.random_range(0..=INTERVAL_COUNT)),
+            };
+            let response = writer.execute_request(&request).unwrap();
+            let expected = reference.execute_request(request);
+            assert_eq!(
+                format!("{response:?}"),
+                format!("{expected:?}"),
+                "seed {seed}"
+            );
+            let (_, state) = LedgerWriter::open(&directory, books.get_owner(0), Price(0)).unwrap();
+            let expected = reference.read_state();
+            assert_eq!(state.gap, expected.gap, "seed {seed}");
+            assert_eq!(format!("{state:?}"), format!("{expected:?}"), "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn ledger_is_private_and_refused_by_another_site() {
+    let books = build_example(|_, _| {});
+    books.write_ledger(0, Vec::new());
+    let path = books.get_data_path(0);
+    let metadata = path.join(LEDGER_FILE_NAME).metadata().unwrap();
+    assert_eq!(metadata.permissions().mode() & 0o777, 0o600);
+    let result = LedgerWriter::open(&path, books.get_owner(1), Price(0));
+    assert!(matches!(result, Err(ErrorKind::ForeignIdentity(_))));
+}
+
+#[test]
+fn restore_keeps_the_replaced_ledger_and_refuses_that_of_another_site() {
+    let mut books = build_example(|_, _| {});
+    let (data, backup) = (
+        books.get_data_path(0),
+        books.directory.path().join("backup"),
+    );
+    books.write_ledger(0, Vec::new());
+    back_up_ledger(&data, &backup).unwrap();
+    books.add_clearing(&Clearing {
+        metered_kwh: [(0, 1)].into(),
+        ..Clearing::default()
+    });
+    books.write_ledger(0, Vec::new());
+    books.write_ledger(1, Vec::new());
+    let error = restore_ledger(&backup, &books.get_data_path(1)).unwrap_err();
+    assert!(matches!(error.kind, ErrorKind::ForeignBackup(_)), "{error}");
+    restore_ledger(&backup, &data).unwrap();
+    for (name, expected) in [(LEDGER_FILE_NAME, 1), ("replaced-1.sqlite", 2)] {
+        let reader = LedgerReader::open(&data.join(name)).unwrap();
+        assert_eq!(
+            reader.find_saved_interval().unwrap(),
+            Some(expected),
+            "{name}"
+        );
+    }
+}
+
+#[test]
+fn gap_is_reported_only_for_the_intervals_that_it_covers() {
+    let mut books = build_example(|_, _| {});
+    books.add_clearing(&Clearing {
+        metered_kwh: [(0, 1)].into(),
+        ..Clearing::default()
+    });
+    books.entries[0].remove(2);
+    let reader = books.write_ledger(0, Vec::new());
+    let has_gaps = [0, 1, 2].map(|interval| reader.has_gap(&(interval..=interval)).unwrap());
+    assert_eq!(has_gaps, [false, true, false]);
+}

@@ -1,0 +1,141 @@
+//! Each check of `ledger verify` fails on the damage that it is for.
+
+use crate::books::{Books, build_example};
+use nexbridge_ledger::export::{
+    ExportedRecords, Format, RecordRow, build_record_rows, read_records, write_rows,
+};
+use nexbridge_ledger::verify::Audit;
+use nexbridge_ledger::{Findings, FleetKeys};
+use nexbridge_settlement::Counterparty;
+use nexbridge_types::NodeId;
+use std::fs::File;
+
+fn verify_ledgers(books: &Books) -> Findings {
+    let keys = FleetKeys::from_manifest(&books.fleet.manifest);
+    let mut audit = Audit::new(&keys, 0..=u32::MAX);
+    for site in 0..4 {
+        let entries = books.write_ledger(site, Vec::new()).read_entries(&(0..=9));
+        audit.add_ledger(NodeId(site), &entries.unwrap());
+    }
+    audit.check_receipts()
+}
+
+/// Exports sites 0 and 1, and lets `change` edit the rows of site 0.
+fn verify_exports(format: Format, change: impl Fn(&mut Vec<RecordRow>)) -> Findings {
+    let books = build_example(|_, _| {});
+    let keys = FleetKeys::from_manifest(&books.fleet.manifest);
+    let mut audit = Audit::new(&keys, 0..=u32::MAX);
+    for site in 0..2 {
+        let entries = books.write_ledger(site, Vec::new()).read_entries(&(0..=9));
+        let mut rows = build_record_rows(&entries.unwrap(), &(0..=9));
+        if site == 0 {
+            change(&mut rows);
+        }
+        let path = books.directory.path().join("export");
+        write_rows(&rows, format, File::create(&path).unwrap()).unwrap();
+        let ExportedRecords::V2(rows) = read_records(&path, format).unwrap() else {
+            panic!("the export has version 2");
+        };
+        audit.add_rows(rows);
+    }
+    audit.check_receipts()
+}
+
+#[track_caller]
+fn assert_problem(findings: &Findings, expected: &str) {
+    let text = findings.to_string();
+    assert!(text.contains(expected), "expected `{expected}` in:\n{text}");
+}
+
+#[test]
+fn intact_ledgers_and_exports_have_no_problem() {
+    assert_eq!(
+        verify_ledgers(&build_example(|_, _| {})).to_string(),
+        "sites: 4, records: 28, compared with the counterparty's copy: 16, their sum: 0 Wh, problems: 0\n"
+    );
+    for format in [Format::Csv, Format::Json] {
+        let findings = verify_exports(format, |rows| rows.reverse());
+        assert_eq!(
+            (findings.compared_count, findings.problems),
+            (4, Vec::new())
+        );
+    }
+}
+
+#[test]
+fn altered_and_missing_rows_are_named() {
+    // Row 0 is the opening receipt. Each later receipt has the rows of sites 1 and 3 and the pool.
+    let changes: [(fn(&mut Vec<RecordRow>), &str); 10] = [
+        (
+            |rows| rows[1].money_picos += 1,
+            "receipt 1, interval 0: altered; the record with 1",
+        ),
+        (
+            |rows| rows[3].energy_mwh = i64::MIN,
+            "altered; the record with pool",
+        ),
+        (
+            |rows| rows[1].counterparty = Counterparty::Pool,
+            "altered; the record with 1",
+        ),
+        (
+            |rows| rows[2].interval = 1,
+            "interval or is_saved is not the signed one",
+        ),
+        (
+            |rows| *rows[3].receipt.last_mut().unwrap() ^= 1,
+            "made the site's signature",
+        ),
+        (
+            |rows| rows[3].acknowledgement[60] ^= 1,
+            "the gateways have not acknowledged it",
+        ),
+        (
+            |rows| drop(rows.remove(2)),
+            "a record is missing or occurs twice",
+        ),
+        (
+            |rows| drop(rows.remove(0)),
+            "the receipts before it are missing",
+        ),
+        (
+            |rows| drop(rows.drain(1..4)),
+            "the receipts from 1 on are missing",
+        ),
+        (
+            |rows| rows.truncate(4),
+            "site 1, receipt 2, interval 1: the record with site 0 is missing",
+        ),
+    ];
+    for (change, expected) in changes {
+        assert_problem(&verify_exports(Format::Csv, change), expected);
+    }
+}
+
+#[test]
+fn ledger_whose_records_exceed_its_position_is_named() {
+    let books = build_example(|index, clearing| clearing.mask_thief = (index == 0).then_some(2));
+    let expected = "site 2, receipt 1, interval 0: the records do not sum to the position";
+    assert_problem(&verify_ledgers(&books), expected);
+}
+
+#[test]
+fn header_that_the_gateways_have_not_signed_is_named() {
+    let mut books = build_example(|_, _| {});
+    books.entries[1][1].headers[0].value.is_period_end = true;
+    assert_problem(
+        &verify_ledgers(&books),
+        "the gateways have not signed a header",
+    );
+}
+
+#[test]
+fn receipt_from_another_history_is_named() {
+    let mut books = build_example(|_, _| {});
+    let other = build_example(|_, clearing| clearing.estimated_kwh += 8);
+    books.entries[1][1] = other.entries[1][1].clone();
+    assert_problem(
+        &verify_ledgers(&books),
+        "site 1, receipt 2, interval 1: the gateways' sum",
+    );
+}
