@@ -1,34 +1,35 @@
 """P3 and P4: statements, and their agreement with the records and the battery models."""
 
 import math
-from collections import Counter
-from itertools import pairwise
+from collections import defaultdict
 
 import numpy as np
 
 from check_records import SAVE_DEADLINE_S
 from recording import Floats, Mask, Recording, Result
-from scenario_files import METER_ACTIONS, STOP_ACTIONS, Fault, find_permanent_stops
+from scenario_files import METER_ACTIONS, STOP_ACTIONS, Fault
 
 ROLLOVER_WH = 65_536
+# Amounts are whole milliwatt-hours, so a smaller difference is the rounding of a float.
+EXACTNESS_WH = 5e-4
 
 
 def check_position_identity(run: Recording) -> Result:
     """After every statement, exactly: positions = saved + pending + carried."""
     result = Result()
-    paid_wh: Counter[tuple[int, int]] = Counter()
+    paid_wh: dict[tuple[int, int], float] = defaultdict(float)
     for key, energy_wh in run.records.items():
         paid_wh[key.holder, key.interval] += (
             energy_wh if key.holder == key.site_a else -energy_wh
         )
     for site_id in run.site_ids:
-        balance_wh = 0
+        balance_wh = 0.0
         for interval in range(-run.interval_offset, run.interval_count):
             balance_wh -= paid_wh[site_id, interval]
             if statement := run.statements.get((site_id, interval)):
                 balance_wh += statement.metered_wh - statement.fair_share_wh
                 result.require(
-                    balance_wh == statement.carried_wh,
+                    abs(balance_wh - statement.carried_wh) < EXACTNESS_WH,
                     f"site {site_id}, interval {interval}: carried {statement.carried_wh} Wh, expected {balance_wh}",
                 )
     return result
@@ -151,173 +152,28 @@ def check_meter_registers(run: Recording) -> Result:
     return result
 
 
-def is_last_interval_stable(run: Recording) -> bool:
-    """Whether all running sites are connected, and no fault starts or ends."""
-    phase = run.phases[-1]
-    return (
-        run.interval_count > 0
-        and phase.start_s <= (run.interval_count - 1) * run.interval_s
-        and bool((phase.connected | phase.stopped).all())
-    )
-
-
 def check_fair_share(run: Recording) -> Result:
-    """The final cumulative share follows capacity and time in service.
-
-    The allowance is 1% of the gross share, 1.5 s at the last boundary, its part of the energy
-    that unconnected sites moved, and 5 s at each change of membership. For a site that stays,
-    those 5 s are scaled by the fraction of the capacity that joins or leaves.
-    """
+    """In each interval, every site's share is the same multiple of its capacity, running or not."""
     result = Result()
-    if not is_last_interval_stable(run):
-        return result
-    end_index = run.find_sample_index(run.interval_count * run.interval_s)
-    members = np.array(
-        [
-            run.find_phase(time_s + 0.5).connected
-            for time_s in run.sample_times_s[:end_index]
-        ]
-    )
-    steps_wh = np.diff(run.energy_wh[: end_index + 1], axis=0)
-    rates = (steps_wh * members).sum(axis=1) / np.maximum(
-        (run.capacity_wh * members).sum(axis=1), 1
-    )
-    expected = rates @ members * run.capacity_wh
-    unassigned_wh = np.abs((steps_wh * ~members).sum(axis=1)).sum()
-    allowed = np.full(
-        len(run.site_ids),
-        0.01 * np.abs(rates).sum()
-        + 1.5 * np.abs(rates[-2:]).max()
-        + unassigned_wh / run.capacity_wh.sum(),
-    )
-    for previous, phase in pairwise(run.phases):
-        window = rates[
-            run.find_sample_index(phase.start_s - 5) : run.find_sample_index(
-                phase.start_s + 6
-            )
-        ]
-        changed = previous.connected != phase.connected
-        fraction = (run.capacity_wh @ changed) / max(
-            1, run.capacity_wh @ (previous.connected | phase.connected)
-        )
-        allowed += 5 * np.abs(window).max() * np.maximum(changed, fraction)
-    shares = sum_statements(run, "fair_share_wh", run.interval_count)
-    allowed_wh = allowed * run.capacity_wh + 5
-    for index in np.flatnonzero(run.phases[-1].connected):
+    weights_kwh = dict(zip(run.site_ids, np.ceil(run.capacity_wh / 1000), strict=True))
+    indexes: dict[int, float] = {}
+    for (site_id, interval), statement in run.statements.items():
+        weight_kwh = weights_kwh[site_id]
+        index = indexes.setdefault(interval, statement.fair_share_wh / weight_kwh)
         result.require(
-            abs(shares[index] - expected[index]) <= allowed_wh[index],
-            f"site {run.site_ids[index]}: fair share {shares[index]} Wh, expected {expected[index]:.0f} ± {allowed_wh[index]:.0f}",
+            abs(statement.fair_share_wh - index * weight_kwh) < EXACTNESS_WH,
+            f"site {site_id}, interval {interval}: fair share {statement.fair_share_wh} Wh, expected {index * weight_kwh}",
         )
     return result
 
 
 def check_carried_balance(run: Recording) -> Result:
+    """A site carries nothing past a receipt, whoever else is absent."""
     result = Result()
-    if is_last_interval_stable(run) and run.phases[-1].connected.all():
-        last = run.interval_count - 1
-        carried_wh = sum(
-            abs(row.carried_wh)
-            for (_, interval), row in run.statements.items()
-            if interval == last
-        )
-        moved_wh = run.compute_moved_energy(0, run.duration_s).sum()
-        result.require(
-            carried_wh <= 1e-3 * moved_wh,
-            f"{carried_wh} Wh are carried, of {moved_wh:.0f} Wh moved",
-        )
-    return result
-
-
-def compute_exposure_bound(run: Recording, site_id: int, stop_s: float) -> float:
-    """Returns the bound of docs/settlement.md in Wh, for a site that stops at `stop_s`.
-
-    It adds the balance after the last interval that was due to be saved, the site's
-    gross energy and gross share since then, and its later records.
-    """
-    settled_count = max(0, int((stop_s - SAVE_DEADLINE_S) // run.interval_s))
-    statements = [
-        statement
-        for interval in range(settled_count)
-        if (statement := run.statements.get((site_id, interval)))
-    ]
-    index = run.site_ids.index(site_id)
-    moved_wh = run.compute_moved_energy(settled_count * run.interval_s, stop_s + 4)
-    flows_wh = {
-        key[1:]: abs(energy_wh)
-        for key, energy_wh in run.records.items()
-        if site_id in (key.site_a, key.site_b)
-        and (key.interval >= settled_count or key not in run.saved_keys)
-    }
-    return float(
-        sum(abs(statement.carried_wh) for statement in statements[-1:])
-        + moved_wh[index]
-        + moved_wh.sum() * run.capacity_wh[index] / run.capacity_wh.sum()
-        + sum(flows_wh.values())
-    )
-
-
-def check_exposure(run: Recording) -> Result:
-    """A site that never returns gets no further flow, and what the others carry is bounded.
-
-    Their net is within the documented bound, and their total does not grow in the last interval.
-    Both may be off by the 0.1% of the moved energy that P3 allows.
-    """
-    result = Result()
-    stop_times_s = find_permanent_stops(run.faults)
-    if not (stop_times_s and is_last_interval_stable(run)):
-        return result
-    for key, energy_wh in run.records.items():
-        stop_s = min(stop_times_s.get(end, np.inf) for end in (key.site_a, key.site_b))
-        if (key.interval + 1) * run.interval_s > stop_s:
+    for site_id, interval in {(key.holder, key.interval) for key in run.records}:
+        if statement := run.statements.get((site_id, interval)):
             result.require(
-                energy_wh == 0,
-                f"{key} is {energy_wh} Wh, but an end stopped at {stop_s} s",
+                statement.carried_wh == 0,
+                f"site {site_id} carries {statement.carried_wh} Wh after interval {interval}",
             )
-    previous_wh, last_wh = (
-        np.array(
-            [
-                statement.carried_wh
-                for site_id in run.site_ids
-                if site_id not in stop_times_s
-                and (statement := run.statements.get((site_id, interval)))
-            ]
-        )
-        for interval in (run.interval_count - 2, run.interval_count - 1)
-    )
-    allowed_wh = 1e-3 * run.compute_moved_energy(0, run.duration_s).sum()
-    bound_wh = sum(compute_exposure_bound(run, *item) for item in stop_times_s.items())
-    result.require(
-        abs(last_wh.sum()) <= bound_wh + allowed_wh,
-        f"the other sites carry a net of {last_wh.sum()} Wh, bound {bound_wh:.0f} Wh",
-    )
-    result.require(
-        np.abs(last_wh).sum() <= np.abs(previous_wh).sum() + allowed_wh,
-        f"the carried total grows from {np.abs(previous_wh).sum()} to {np.abs(last_wh).sum()} Wh",
-    )
-    return result
-
-
-def check_exposure_report(run: Recording) -> Result:
-    """Each neighbor of a site that never returns names that link, with at least its pending amount."""
-    result = Result()
-    absent_ids = find_permanent_stops(run.faults).keys()
-    for statement in run.final_statements:
-        site_id = statement["site_id"]
-        reported_wh = {
-            link["counterparty"]: abs(link["exposure_wh"])
-            for link in statement["open_links"]
-        }
-        for absent_id in absent_ids:
-            if {str(site_id), str(absent_id)} in map(set, run.site_links):
-                pending_wh = sum(
-                    energy_wh
-                    for key, energy_wh in run.records.items()
-                    if key.holder == site_id
-                    and absent_id in (key.site_a, key.site_b)
-                    and key not in run.saved_keys
-                )
-                result.require(
-                    reported_wh.get(absent_id, -1) >= abs(pending_wh),
-                    f"site {site_id} reports {reported_wh.get(absent_id)} Wh for site {absent_id}, pending {pending_wh} Wh",
-                )
     return result

@@ -1,15 +1,12 @@
 """P3 and P4: the copies, signatures, save times and durability of flow records."""
 
-import struct
 from collections import defaultdict
 from collections.abc import Iterator
 
 import numpy as np
-from blake3 import blake3
-from cryptography.exceptions import InvalidSignature
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
-from recording import Recording, RecordKey, Result, separates
+from receipts import list_problems
+from recording import Recording, RecordKey, Result
 from scenario_files import DISK_ACTIONS
 
 SAVE_DEADLINE_S = 30.0
@@ -17,7 +14,7 @@ SAVE_DEADLINE_S = 30.0
 OBSERVATION_S = 3.0
 
 
-def list_saved_observations(run: Recording) -> Iterator[tuple[float, RecordKey, int]]:
+def list_saved_observations(run: Recording) -> Iterator[tuple[float, RecordKey, float]]:
     """Yields (time, key, energy) for each time that a copy was seen as saved."""
     yield from run.saves
     for snapshot in run.snapshots:
@@ -30,13 +27,13 @@ def list_saved_observations(run: Recording) -> Iterator[tuple[float, RecordKey, 
 
 
 def check_matching_copies(run: Recording) -> Result:
-    """A saved copy has an equal counterpart, so saved intervals sum to zero."""
+    """A saved copy has an equal counterpart, unless the pool is its counterparty."""
     result = Result()
     result.require(
         run.duplicate_count == 0,
         f"{run.duplicate_count} records or statements occur twice",
     )
-    for key in run.saved_keys:
+    for key in (key for key in run.saved_keys if key.site_b >= 0):
         counterpart = run.records.get(
             key._replace(holder=key.site_a + key.site_b - key.holder)
         )
@@ -47,43 +44,29 @@ def check_matching_copies(run: Recording) -> Result:
     return result
 
 
-def loses_both_disks_early(run: Recording, key: RecordKey, saved_s: float) -> bool:
-    """P4 covers the loss of both disks only from one interval after the save."""
-    return all(
-        any(
-            fault.action in DISK_ACTIONS
-            and str(site_id) in fault.node_ids
-            and fault.start_s < saved_s + run.interval_s
-            and fault.end_s > saved_s
-            for fault in run.faults
-        )
-        for site_id in (key.site_a, key.site_b)
-    )
-
-
 def check_permanence(run: Recording) -> Result:
     """What was once saved is in the final ledger with the same value, also after disk loss."""
     result = Result()
-    first_seen_s: dict[tuple[RecordKey, int], float] = {}
+    first_seen_s: dict[tuple[RecordKey, float], float] = {}
     for time_s, key, energy_wh in sorted(list_saved_observations(run)):
         first_seen_s.setdefault((key, energy_wh), time_s)
     for (key, energy_wh), time_s in first_seen_s.items():
         result.require(
-            (key in run.saved_keys and run.records[key] == energy_wh)
-            or loses_both_disks_early(run, key, time_s),
+            key in run.saved_keys and run.records[key] == energy_wh,
             f"{key} was saved as {energy_wh} Wh at {time_s} s, and ends as {run.records.get(key)} (saved: {key in run.saved_keys})",
         )
     return result
 
 
 def check_incomplete_marker(run: Recording) -> Result:
-    """A statement that claims completeness comes from a ledger with all earlier saved records."""
+    """A statement that claims completeness lacks no record that was saved, up to its end."""
     result = Result()
     seen: dict[int, set[tuple[int, ...]]] = defaultdict(set)
     for snapshot in run.snapshots:
         site_id, saved = snapshot["site_id"], set(map(tuple, snapshot["saved"]))
         if snapshot["is_complete"]:
-            missing = seen[site_id] - saved
+            last_interval = max((record[2] for record in saved), default=-np.inf)
+            missing = {row for row in seen[site_id] - saved if row[2] <= last_interval}
             result.require(
                 not missing,
                 f"{snapshot['time_s']} s: site {site_id} is complete without {sorted(missing)}",
@@ -92,106 +75,69 @@ def check_incomplete_marker(run: Recording) -> Result:
     return result
 
 
+def find_save_deadline_s(run: Recording, site_index: int, start_s: float) -> float:
+    """Returns the end of the first 30 s from `start_s` in which the site can save."""
+    site_id = str(run.site_ids[site_index])
+    outages = [
+        (phase.start_s, phase.end_s if phase is not run.phases[-1] else np.inf)
+        for phase in run.phases
+        if not phase.connected[site_index]
+    ] + [
+        (fault.start_s, fault.end_s)
+        for fault in run.faults
+        if fault.action == "disk_full" and site_id in fault.node_ids
+    ]
+    for outage_start_s, outage_end_s in sorted(outages):
+        if outage_start_s < start_s + SAVE_DEADLINE_S:
+            start_s = max(start_s, outage_end_s)
+    return start_s + SAVE_DEADLINE_S
+
+
 def check_save_time(run: Recording) -> Result:
-    """Both copies are saved once a link has worked for 30 s after the interval's end."""
+    """A site saves an interval once it has been connected for 30 s after the interval's end."""
     result = Result()
-    first_seen_s: dict[RecordKey, float] = {}
-    for time_s, key, _ in sorted(run.saves):
-        first_seen_s.setdefault(key, time_s)
-    for key, time_s in first_seen_s.items():
-        # A kill can hide a first save from the trace. The next save on that chain implies it.
-        first_seen_s[key] = min(
-            time_s, first_seen_s.get(key._replace(interval=key.interval + 1), np.inf)
-        )
+    seen: dict[int, set[tuple[float, int]]] = defaultdict(set)
+    for time_s, key, _ in run.saves:
+        seen[key.holder].add((time_s, key.interval))
+    last_intervals = dict.fromkeys(run.site_ids, -1)
+    for key in run.saved_keys:
+        last_intervals[key.holder] = max(last_intervals[key.holder], key.interval)
     snapshots = defaultdict(list)
     for snapshot in run.snapshots:
-        snapshots[snapshot["site_id"]].append(
-            (snapshot["time_s"], {tuple(row[:3]) for row in snapshot["saved"]})
-        )
-    for link in run.site_links:
-        site_a, site_b = sorted(map(int, link))
-        outages = sorted(
-            (fault.start_s, fault.end_s)
-            for fault in run.faults
-            if separates(fault, *link)
-            or (fault.action == "disk_full" and fault.node_ids.intersection(link))
-        )
+        last_interval = max((row[2] for row in snapshot["saved"]), default=-1)
+        snapshots[snapshot["site_id"]].append((snapshot["time_s"], last_interval))
+    for index, site_id in enumerate(run.site_ids):
         for interval in range(run.interval_count):
-            start_s = float((interval + 1) * run.interval_s)
-            for outage_start_s, outage_end_s in outages:
-                if outage_start_s < start_s + SAVE_DEADLINE_S:
-                    start_s = max(start_s, outage_end_s)
-            deadline_s = start_s + SAVE_DEADLINE_S
-            next_outage_s = min(
-                (time_s for time_s, _ in outages if time_s >= deadline_s),
-                default=np.inf,
+            end_s = (interval + 1) * run.interval_s
+            deadline_s = find_save_deadline_s(run, index, end_s)
+            if deadline_s > run.duration_s + SAVE_DEADLINE_S:
+                continue
+            # A receipt also covers the intervals since its predecessor.
+            saved_s = min(
+                (t for t, last in seen[site_id] if last >= interval), default=0
             )
-            for holder in (site_a, site_b) if start_s <= run.duration_s else ():
-                key = RecordKey(holder, site_a, site_b, interval)
-                is_late = first_seen_s.get(key, 0) > deadline_s or any(
-                    deadline_s < time_s < next_outage_s and key[1:] not in saved
-                    for time_s, saved in snapshots[holder]
-                )
-                result.require(
-                    key in run.saved_keys and not is_late,
-                    f"{key} is not saved by {deadline_s:.1f} s (saved at {first_seen_s.get(key)})",
-                )
+            is_late = saved_s > deadline_s or any(
+                last < interval
+                and find_save_deadline_s(run, index, time_s - SAVE_DEADLINE_S) <= time_s
+                for time_s, last in snapshots[site_id]
+                if time_s > deadline_s
+            )
+            result.require(
+                last_intervals[site_id] >= interval and not is_late,
+                f"site {site_id} has not saved interval {interval} by {deadline_s:.1f} s",
+            )
     return result
-
-
-def encode_record(row: dict[str, str]) -> bytes:
-    """Returns the signed bytes, as docs/auditor.md describes them."""
-    numbers = [
-        int(row[name])
-        for name in (
-            "site_a",
-            "site_b",
-            "interval",
-            "energy_wh",
-            "tariff_micros_per_kwh",
-        )
-    ]
-    return (
-        b"nexbridge flow record v1\0"
-        + bytes.fromhex(row["fleet_id"])
-        + struct.pack("<IIIqq", *numbers)
-        + bytes.fromhex(row["previous_hash"])
-    )
 
 
 def check_signatures(run: Recording) -> Result:
-    """Both signatures of every saved record are valid, and no hash chain has a gap."""
-    result = Result()
-    heads: dict[tuple[str, ...], bytes] = {}
-    verified = set()
-    for row in sorted(run.signed_records, key=lambda row: int(row["interval"])):
-        if row["is_saved"] != "true":
-            continue
-        message = encode_record(row)
-        label = f"link {row['site_a']}-{row['site_b']}, interval {row['interval']}"
-        chain = (row["holder"], row["site_a"], row["site_b"])
-        result.require(
-            bytes.fromhex(row["previous_hash"]) == heads.get(chain, bytes(32)),
-            f"holder {row['holder']}: the chain breaks before {label}",
-        )
-        heads[chain] = blake3(message).digest()
-        for end in "ab":
-            signature = bytes.fromhex(row[f"signature_{end}"])
-            if (message, end, signature) not in verified:
-                try:
-                    Ed25519PublicKey.from_public_bytes(
-                        bytes.fromhex(run.signing_keys[row[f"site_{end}"]])
-                    ).verify(signature, message)
-                    verified.add((message, end, signature))
-                except InvalidSignature:
-                    result.violations.append(
-                        f"holder {row['holder']}: signature_{end} of {label} is invalid"
-                    )
-    return result
+    """Each saved record opens a commitment that its site and a gateway majority have signed."""
+    return Result(
+        len(run.signed_records), list_problems(run.signed_records, run.signing_keys)
+    )
 
 
 def check_durability(run: Recording) -> Result:
-    """After a power loss, the disks of both ends hold each saved record with both signatures.
+    """After a power loss, the disks of both ends hold each saved record, pending or saved.
 
     A crash image is a copy of a ledger from between the power loss and the restart.
     """

@@ -30,8 +30,6 @@ CHECKS: dict[str, Callable[[Recording], Result]] = {
     "P3 position_identity": check_accounts.check_position_identity,
     "P3 fair_share": check_accounts.check_fair_share,
     "P3 carried_balance": check_accounts.check_carried_balance,
-    "P3 exposure": check_accounts.check_exposure,
-    "P3 exposure_report": check_accounts.check_exposure_report,
     "P4 durability": check_records.check_durability,
     "P4 permanence": check_records.check_permanence,
     "P4 metered_energy": check_accounts.check_metered_energy,

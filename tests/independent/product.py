@@ -6,12 +6,16 @@ import os
 import subprocess
 import sys
 import time
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from threading import Event
 
+from recording import parse_site_b
 from scenario_files import write_rows
+
+RECORD_COLUMNS = "holder,site_a,site_b,interval,energy_wh,state,clearing"
+MIGRATION_CLEARING = 255
 
 
 def build_command(*arguments: object) -> list[str]:
@@ -47,6 +51,26 @@ def export_ledger(data_directory: Path, content: str) -> list[dict[str, str]]:
     )
 
 
+def convert_records(rows: Iterable[dict[str, str]]) -> Iterator[dict[str, str]]:
+    """Turns the rows of `ledger export --content records` into those of `records.csv`."""
+    link_number = 0
+    for row in rows:
+        link_number = link_number + 1 if row["peer"] else 0
+        ends, energy_wh = (
+            [row["holder"], row["counterparty"]],
+            int(row["energy_mwh"]) / 1e3,
+        )
+        clearing = MIGRATION_CLEARING if row["sequence"] == "0" else link_number
+        if ends[1] != "pool":
+            clearing = 0
+            if int(ends[1]) < int(ends[0]):
+                ends, energy_wh = ends[::-1], -energy_wh
+        state = "saved" if row["is_saved"] == "true" else "pending"
+        values = (row["holder"], *ends, row["interval"], energy_wh, state, clearing)
+        if energy_wh or row["sequence"] != "0":
+            yield dict(zip(RECORD_COLUMNS.split(","), map(str, values), strict=True))
+
+
 def take_snapshot(data_directory: Path) -> dict[str, object] | None:
     """Returns a running site's saved records, or None if it does not run or has no statement."""
     outputs = []
@@ -69,9 +93,14 @@ def take_snapshot(data_directory: Path) -> dict[str, object] | None:
         except subprocess.SubprocessError:
             return None
     saved = [
-        [int(row[name]) for name in ("site_a", "site_b", "interval", "energy_wh")]
-        for row in csv.DictReader(outputs[2].splitlines())
-        if row["is_saved"] == "true"
+        [
+            int(row["site_a"]),
+            parse_site_b(row),
+            int(row["interval"]),
+            float(row["energy_wh"]),
+        ]
+        for row in convert_records(csv.DictReader(outputs[2].splitlines()))
+        if row["state"] == "saved"
     ]
     return {
         "site_id": int(data_directory.name),
@@ -112,17 +141,10 @@ def export_ledgers(data_directories: Sequence[Path], output_directory: Path) -> 
         ",".join(records[0]),
         (list(row.values()) for row in records),
     )
-    columns = "holder,site_a,site_b,interval,energy_wh"
     write_rows(
         output_directory / "records.csv",
-        columns + ",state",
-        (
-            [
-                *(row[name] for name in columns.split(",")),
-                "saved" if row["is_saved"] == "true" else "pending",
-            ]
-            for row in records
-        ),
+        RECORD_COLUMNS,
+        (list(row.values()) for row in convert_records(records)),
     )
     columns = "site_id,interval,metered_wh,fair_share_wh,carried_wh"
     write_rows(

@@ -16,7 +16,6 @@ from scenario_files import (
     DISK_ACTIONS,
     GATEWAY_IDS,
     Fault,
-    find_permanent_stops,
     read_faults,
     read_rows,
     read_settings,
@@ -139,14 +138,6 @@ def record_run(
     shutil.copy(scenario_directory / "faults.csv", output_directory)
     shutil.copytree(fleet / "logs", output_directory / "logs")
     export_fleet(fleet, data_directories, output_directory)
-    if absent_ids := find_permanent_stops(faults):
-        with (output_directory / "final-statements.jsonl").open("w") as file:
-            for directory in data_directories:
-                if int(directory.name) not in absent_ids:
-                    text = run_command(
-                        "ledger", "statement", "--json", "--data", directory
-                    )
-                    print(json.dumps(json.loads(text)), file=file)
 
 
 def export_fleet(

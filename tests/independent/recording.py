@@ -27,6 +27,8 @@ DEADLINE_S = 10.0
 
 
 class RecordKey(NamedTuple):
+    """For a record with the pool, `site_b` is -1 minus its column `clearing`."""
+
     holder: int
     site_a: int
     site_b: int
@@ -34,9 +36,13 @@ class RecordKey(NamedTuple):
 
 
 class Statement(NamedTuple):
-    metered_wh: int
-    fair_share_wh: int
-    carried_wh: int
+    metered_wh: float
+    fair_share_wh: float
+    carried_wh: float
+
+
+def parse_site_b(row: dict[str, Any]) -> int:
+    return -1 - int(row["clearing"]) if row["site_b"] == "pool" else int(row["site_b"])
 
 
 @dataclass
@@ -153,17 +159,19 @@ class Recording:
         self.counters = json.loads((directory / "run.json").read_text())
 
     def parse_record_key(self, row: dict[str, Any]) -> RecordKey:
-        holder, site_a, site_b, interval = (
-            int(row[name]) for name in RecordKey._fields
+        return RecordKey(
+            int(row["holder"]),
+            int(row["site_a"]),
+            parse_site_b(row),
+            int(row["interval"]) - self.interval_offset,
         )
-        return RecordKey(holder, site_a, site_b, interval - self.interval_offset)
 
     def load_settlement_traces(self, directory: Path) -> None:
         """Intervals are renumbered so that interval 0 begins at time 0."""
         self.interval_offset: int = self.counters.get("interval_offset", 0)
         rows = read_rows(directory / "records.csv")
         self.records = {
-            self.parse_record_key(row): int(row["energy_wh"]) for row in rows
+            self.parse_record_key(row): float(row["energy_wh"]) for row in rows
         }
         self.saved_keys = {
             self.parse_record_key(row) for row in rows if row["state"] == "saved"
@@ -174,19 +182,17 @@ class Recording:
             (
                 int(row["site_id"]),
                 int(row["interval"]) - self.interval_offset,
-            ): Statement(*(int(row[name]) for name in Statement._fields))
+            ): Statement(*(float(row[name]) for name in Statement._fields))
             for row in rows
         }
         self.duplicate_count += len(rows) - len(self.statements)
         self.saves = [
-            (float(row["time_s"]), self.parse_record_key(row), int(row["energy_wh"]))
+            (float(row["time_s"]), self.parse_record_key(row), float(row["energy_wh"]))
             for path in directory.glob("saves.csv")
             for row in read_rows(path)
+            if row["time_s"] and row["state"] == "saved"
         ]
         self.snapshots = read_json_lines(*sorted(directory.glob("snapshots*.jsonl")))
-        self.final_statements = read_json_lines(
-            *directory.glob("final-statements.jsonl")
-        )
         self.crash_images = read_json_lines(*directory.glob("crash-images*.jsonl"))
         for snapshot in (*self.snapshots, *self.crash_images):
             for row in (*snapshot["saved"], *snapshot.get("signed", ())):

@@ -75,21 +75,6 @@ def read_faults(path: Path) -> list[Fault]:
     ]
 
 
-def find_permanent_stops(faults: Sequence[Fault]) -> dict[int, float]:
-    """Returns, for each site that never returns, the last time at which it ran."""
-    stop_times_s = {
-        node_id: math.inf
-        for fault in faults
-        if fault.action == "kill" and fault.end_s == math.inf
-        for node_id in fault.node_ids.difference(GATEWAY_IDS)
-    }
-    for fault in sorted(faults, key=lambda fault: fault.start_s, reverse=True):
-        for node_id in fault.node_ids.intersection(stop_times_s):
-            if fault.action in STOP_ACTIONS and fault.end_s >= stop_times_s[node_id]:
-                stop_times_s[node_id] = fault.start_s
-    return {int(node_id): time_s for node_id, time_s in stop_times_s.items()}
-
-
 def write_faults(path: Path, faults: Iterable[Fault]) -> None:
     rows = (
         (

@@ -1,21 +1,20 @@
 """Each check passes on a correct recording, and fails once a defect is planted in it."""
 
 import copy
-import math
 from collections.abc import Callable
-from itertools import product
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 import pytest
+from blake3 import blake3
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from check_records import encode_record
+import receipts
 from check_run import CHECKS
 from generate_workload import CANARY_PERCENT
 from recording import Recording, RecordKey
-from scenario_files import Fault, find_permanent_stops, write_rows
+from scenario_files import Fault, write_rows
 
 DURATION_S = 1200
 INTERVAL_S = 300
@@ -68,26 +67,32 @@ def write_correct_run(directory: Path) -> None:
             "site_id,interval,metered_wh,fair_share_wh,carried_wh",
             [
                 row
-                for interval, share_wh in enumerate([2100, 2000, 2000, 2000])
+                for interval in range(4)
                 for row in [
-                    (0, interval, 3000, share_wh, 0),
-                    (1, interval, 3000, share_wh, 0),
-                    (2, interval, 0, 6000 - 2 * share_wh, 0),
+                    (0, interval, 3000, 2100, 0),
+                    (1, interval, 3000, 2100, 0),
+                    (2, interval, 0, 2100, 0),
                 ]
             ],
         ),
         "records": (
-            "holder,site_a,site_b,interval,energy_wh,state",
+            "holder,site_a,site_b,interval,energy_wh,state,clearing",
             [
-                (holder, 0, site_b, interval, factor * position_wh, "saved")
-                for interval, position_wh in enumerate([900, 1000, 1000, 1000])
-                for site_b, factor in [(1, -1), (2, 2)]
-                for holder in (0, site_b)
+                (holder, site_a, site_b, interval, energy_wh, "saved", 0)
+                for interval in range(4)
+                for holder, site_a, site_b, energy_wh in [
+                    (0, 0, 1, -900),
+                    (1, 0, 1, -900),
+                    (0, 0, 2, 1800.5),
+                    (2, 0, 2, 1800.5),
+                    (0, 0, "pool", -0.5),
+                    (2, 2, "pool", -299.5),
+                ]
             ],
         ),
         "saves": (
-            "time_s,holder,site_a,site_b,interval,energy_wh",
-            [(305, *RECORD_KEY, -900)],
+            "time_s,holder,site_a,site_b,interval,energy_wh,state",
+            [(305, *RECORD_KEY, -900, "saved")],
         ),
         "meters": ("start_s,end_s,site_id,net_energy_wh", [(100.2, 100.3, 0, 1002)]),
     }
@@ -113,6 +118,42 @@ def build_status(time_s: int) -> dict[str, Any]:
     }
 
 
+def add_signed_receipt(run: Recording) -> None:
+    """The opening receipt of site 0, which gateway g0 has acknowledged."""
+    key = Ed25519PrivateKey.from_private_bytes(bytes(32))
+    node_ids = ["0", str(receipts.FIRST_GATEWAY_ID)]
+    run.signing_keys = dict.fromkeys(
+        node_ids, key.public_key().public_bytes_raw().hex()
+    )
+    row = dict.fromkeys(["holder", "sequence", "money_picos"], "0") | {
+        "peer": "",
+        "counterparty": "pool",
+        "energy_mwh": "-900",
+        "blinding_seed": "00" * 16,
+        "is_saved": "true",
+    }
+    receipt = bytes(21) + receipts.commit_to_row(row)
+    message = receipts.RECEIPT_DOMAIN + receipt
+    acknowledgement = bytes(18) + blake3(message).digest() + bytes(36)
+    signature = key.sign(receipts.ACKNOWLEDGEMENT_DOMAIN + acknowledgement)
+    row["receipt"] = (receipt + key.sign(message)).hex()
+    row["acknowledgement"] = (acknowledgement + bytes([1, 0]) + signature).hex()
+    run.signed_records = [row]
+
+
+def alter_signed_column(run: Recording, column: str) -> None:
+    row = run.signed_records[0]
+    row[column] = "01" + row[column][2:]
+
+
+def remove_saved_records(run: Recording, holder: int, interval: int) -> None:
+    run.saved_keys = {
+        key
+        for key in run.saved_keys
+        if (key.holder, key.interval) != (holder, interval)
+    }
+
+
 @pytest.fixture(scope="module")
 def correct_run(tmp_path_factory: pytest.TempPathFactory) -> Recording:
     directory = tmp_path_factory.mktemp("run")
@@ -134,22 +175,7 @@ def correct_run(tmp_path_factory: pytest.TempPathFactory) -> Recording:
         {"time_s": 320, "site_id": 0, "saved": [], "signed": [[0, 1, 0, -900]]}
     ]
     run.disclosures = {"0.log": "the control socket is open after 61.371 s"}
-    key = Ed25519PrivateKey.from_private_bytes(bytes(32))
-    run.signing_keys = dict.fromkeys("01", key.public_key().public_bytes_raw().hex())
-    row = dict.fromkeys(["holder", "site_a", "interval", "tariff_micros_per_kwh"], "0")
-    row |= {
-        "site_b": "1",
-        "energy_wh": "-900",
-        "is_saved": "true",
-        "fleet_id": "00" * 16,
-        "previous_hash": "00" * 32,
-    }
-    run.signed_records = [
-        row
-        | dict.fromkeys(
-            ["signature_a", "signature_b"], key.sign(encode_record(row)).hex()
-        )
-    ]
+    add_signed_receipt(run)
     return run
 
 
@@ -173,24 +199,6 @@ def add_fault(
     run.faults.append(Fault(start_s, action, frozenset([node_id]), end_s))
     for name in ("phases", "fault_event_times_s"):
         vars(run).pop(name, None)
-
-
-def stop_site_permanently(run: Recording) -> None:
-    """Site 2 stops at 650 s. The others carry the 300 Wh that it owes for interval 2."""
-    add_fault(run, "kill", 650, math.inf, "2")
-    for key in [key for key in run.records if key.site_b == 2 and key.interval >= 2]:
-        del run.records[key]
-        run.saved_keys.remove(key)
-    for site_id, interval in product((0, 1), (2, 3)):
-        add_to_statement(run, (site_id, interval), "carried_wh", 150)
-    run.final_statements = [
-        {"site_id": 0, "open_links": [{"counterparty": 2, "exposure_wh": 0}]}
-    ]
-
-
-def raise_carried_balance(run: Recording) -> None:
-    for interval in (2, 3):
-        add_to_statement(run, (0, interval), "carried_wh", 1000)
 
 
 DEFECTS: list[tuple[str, Callable[[Recording], object]]] = [
@@ -229,9 +237,12 @@ DEFECTS: list[tuple[str, Callable[[Recording], object]]] = [
         "P3 matching_copies",
         lambda run: run.records.update({RECORD_KEY._replace(holder=1): 0}),
     ),
-    ("P3 signatures", lambda run: run.signed_records[0].update(energy_wh="-901")),
+    ("P3 signatures", lambda run: run.signed_records[0].update(energy_mwh="-901")),
+    ("P3 signatures", lambda run: alter_signed_column(run, "receipt")),
+    ("P3 signatures", lambda run: alter_signed_column(run, "acknowledgement")),
+    ("P3 signatures", lambda run: run.signed_records[0].update(counterparty="1")),
     ("P3 signatures", lambda run: run.signed_records.append(run.signed_records[0])),
-    ("P3 save_time", lambda run: run.saved_keys.remove(RECORD_KEY)),
+    ("P3 save_time", lambda run: remove_saved_records(run, 0, 3)),
     ("P3 save_time", lambda run: setattr(run, "saves", [(330.5, RECORD_KEY, -900)])),
     ("P3 save_time", lambda run: run.snapshots[1].update(saved=[])),
     (
@@ -240,11 +251,6 @@ DEFECTS: list[tuple[str, Callable[[Recording], object]]] = [
     ),
     ("P3 fair_share", lambda run: add_to_statement(run, (2, 0), "fair_share_wh", 200)),
     ("P3 carried_balance", lambda run: add_to_statement(run, (0, 3), "carried_wh", 25)),
-    ("P3 exposure", lambda run: run.records.update({RecordKey(0, 0, 2, 2): 1})),
-    ("P3 exposure", lambda run: add_to_statement(run, (0, 3), "carried_wh", 25)),
-    ("P3 exposure", raise_carried_balance),
-    ("P3 exposure_report", lambda run: run.final_statements[0].update(open_links=[])),
-    ("P3 exposure_report", lambda run: run.records.update({RecordKey(0, 0, 2, 2): 1})),
     ("P4 durability", lambda run: run.crash_images[0].update(signed=[])),
     ("P4 durability", lambda run: run.crash_images[0].update(signed=[[0, 1, 0, -901]])),
     (
@@ -262,7 +268,10 @@ DEFECTS: list[tuple[str, Callable[[Recording], object]]] = [
     ("P4 permanence", lambda run: run.saved_keys.remove(RECORD_KEY)),
     ("P4 metered_energy", lambda run: add_to_statement(run, (0, 1), "metered_wh", 20)),
     ("P4 meter_registers", lambda run: np.put(run.meter_readings[0], 3, 1200)),
-    ("P4 incomplete_marker", lambda run: run.snapshots[1].update(saved=[])),
+    (
+        "P4 incomplete_marker",
+        lambda run: run.snapshots[1].update(saved=[[0, 1, 1, -900]]),
+    ),
     ("P5 disclosures", lambda run: run.disclosures.update(metrics="nexbridge_soc 0.5")),
     (
         "P5 disclosures",
@@ -272,17 +281,9 @@ DEFECTS: list[tuple[str, Callable[[Recording], object]]] = [
 ]
 
 
-def copy_run(correct_run: Recording, name: str) -> Recording:
-    """Returns a correct recording that exercises the check `name`."""
-    run = copy.deepcopy(correct_run)
-    if name.startswith("P3 exposure"):
-        stop_site_permanently(run)
-    return run
-
-
 @pytest.mark.parametrize("name", CHECKS)
 def test_check_passes_on_correct_run(correct_run: Recording, name: str) -> None:
-    result = CHECKS[name](copy_run(correct_run, name))
+    result = CHECKS[name](copy.deepcopy(correct_run))
     assert result.case_count > 0
     assert result.violations == []
 
@@ -291,26 +292,13 @@ def test_check_passes_on_correct_run(correct_run: Recording, name: str) -> None:
 def test_check_fails_on_planted_defect(
     correct_run: Recording, name: str, plant_defect: Callable[[Recording], object]
 ) -> None:
-    run = copy_run(correct_run, name)
+    run = copy.deepcopy(correct_run)
     plant_defect(run)
     assert CHECKS[name](run).violations
 
 
 def test_every_check_has_a_planted_defect() -> None:
     assert {name for name, _ in DEFECTS} == set(CHECKS)
-
-
-@pytest.mark.parametrize(
-    ("node_ids", "start_s", "is_promised"),
-    [("0", 311, True), ("01", 311, False), ("01", 310 + INTERVAL_S, True)],
-)
-def test_permanence_excuses_only_the_early_loss_of_both_disks(
-    correct_run: Recording, node_ids: str, start_s: float, is_promised: bool
-) -> None:
-    run = copy.deepcopy(correct_run)
-    run.faults.append(Fault(start_s, "wipe", frozenset(node_ids), start_s + 1))
-    run.saved_keys.remove(RECORD_KEY)
-    assert bool(CHECKS["P4 permanence"](run).violations) == is_promised
 
 
 @pytest.mark.parametrize(
@@ -331,17 +319,3 @@ def test_metered_energy_allows_only_what_a_reset_hides(
     add_fault(run, action, 280, 310, "0")
     add_to_statement(run, (0, 0), "metered_wh", -error_wh)
     assert (not CHECKS["P4 metered_energy"](run).violations) == is_allowed
-
-
-@pytest.mark.parametrize(
-    ("action", "end_s", "expected_stop_s"),
-    [("kill", 90, 30), ("pause", 80, 30), ("kill", 79, 80), ("partition", 90, 80)],
-)
-def test_permanent_stop_includes_only_uninterrupted_downtime(
-    action: str, end_s: float, expected_stop_s: float
-) -> None:
-    faults = [
-        Fault(30, action, frozenset("01"), end_s),
-        Fault(80, "kill", frozenset("1"), math.inf),
-    ]
-    assert find_permanent_stops(faults) == {1: expected_stop_s}
