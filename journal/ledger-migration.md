@@ -1,0 +1,39 @@
+# Migrating a ledger
+
+## Problem
+
+A first-version ledger ends with positions that its saved records do not cover: pending records, which are
+mostly mask, and a carried balance. In the fixture, site 0 has pending records of 46.8, -75.7 and 29.9 kWh, and an
+unsaved balance of 1.0 kWh. Its meter has also counted on since its last statement.
+
+## Where the new tables go
+
+| Option | For | Against |
+|---|---|---|
+| A second file | The old file is never written | A backup needs both. The old binary would run on, and bill the same energy again |
+| The same file, with `user_version` 2 | One transaction, one backup; the old binary refuses it | Damage to the file takes both histories |
+
+I chose the same file. The tables are added with the first commit, so opening alone changes nothing. A corrupt
+ledger is normally renamed and fetched again, but one whose old summary is damaged before its migration stops
+the site: the first opening receipt wins for good, and would lack the balance.
+
+## Which registers
+
+The plan was "the last statement's registers". A statement holds none for its interval's end. It holds a
+checkpoint from some seconds later, whose registers and cumulative energy agree with each other. Starting from those
+registers alone would lose the seconds in between, so the opening balance is
+
+    positions - saved records + (the checkpoint's metered energy - the statements' metered energy)
+
+The newer file `checkpoint` is not needed, because the registers count on. It is also absent from backups.
+
+## One close for both versions
+
+Closing the old part and the new part separately is right in sum. But if a record was saved at one end only, the
+first close pays a mask and the second takes it back, and the second may withhold it as beyond the rating. So
+`ledger sign` writes both statements for that month, and the close adds them per member before it checks anything.
+
+## Reading the old format
+
+Borsh has no field tags, so every field of the summary must be declared, read or not: 225 lines in place of the
+old crate. The fixture is what the released binary wrote, and the expected values are its own output.
