@@ -174,7 +174,7 @@ fn applies_every_fault_action_and_keeps_the_promises() {
     assert_eq!(traces.power.len(), 1801);
     assert_eq!(traces.setpoints.len(), 3);
     assert_eq!(traces.resources.len(), SITE_COUNT);
-    let mut records = traces.records.iter();
+    let mut records = traces.ledgers.records.iter();
     assert!(records.any(|row| row.interval == 2 && row.state == RecordState::Saved));
     assert!(
         fs::metadata(fixture.get_path("output/capture.pcap"))
@@ -182,6 +182,25 @@ fn applies_every_fault_action_and_keeps_the_promises() {
             .len()
             > 1000
     );
+}
+
+#[test]
+fn saved_records_survive_the_wipe_of_a_third_that_is_cut_off_during_a_clearing() {
+    let faults = ["18.9,partition,0-3,6,", "20,wipe,0-3,2,"];
+    let fixture = Fixture::new(40.0, 8, &faults);
+    let prices = "time_s,price_per_mwh\n0,120\n16,-35\n";
+    fs::write(fixture.get_path("scenario/prices.csv"), prices).unwrap();
+    expect_exit_code(fixture.run_command(RUN), 0);
+    let ledgers = fixture.load_traces().ledgers;
+    let early_saves: Vec<_> = (ledgers.saves.iter())
+        .filter(|save| save.record.holder.0 < 4 && save.time_s.is_some_and(|time_s| time_s < 20.0))
+        .collect();
+    assert!(early_saves.len() > 4, "{early_saves:?}");
+    for save in early_saves {
+        assert!(ledgers.records.contains(&save.record), "{save:?}");
+    }
+    let prices = ledgers.headers.iter().map(|row| row.price_per_mwh.to_f64());
+    assert_eq!(Vec::from_iter(prices.take(3)), [120.0, 120.0, -35.0]);
 }
 
 #[test]
@@ -228,7 +247,7 @@ fn fleet_time_survives_a_restart_and_a_reboot_of_every_node_under_wrong_clocks()
     }
     assert_eq!(runner.wait().unwrap().code(), Some(0));
 
-    let records = fixture.load_traces().records;
+    let records = fixture.load_traces().ledgers.records;
     let saved_records = records.iter().filter(|row| row.state == RecordState::Saved);
     assert_eq!(saved_records.map(|row| row.interval).max(), Some(3));
     for (name, expected_s) in [("0", 172_800.0), ("2", 0.0), ("g0", 172_800.0)] {

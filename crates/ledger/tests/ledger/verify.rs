@@ -65,7 +65,8 @@ fn intact_ledgers_and_exports_have_no_problem() {
 #[test]
 fn altered_and_missing_rows_are_named() {
     // Row 0 is the opening receipt. Each later receipt has the rows of sites 1 and 3 and the pool.
-    let changes: [(fn(&mut Vec<RecordRow>), &str); 10] = [
+    type Change = fn(&mut Vec<RecordRow>);
+    let changes: [(Change, &str); 10] = [
         (
             |rows| rows[1].money_picos += 1,
             "receipt 1, interval 0: altered; the record with 1",
