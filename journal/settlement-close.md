@@ -50,3 +50,9 @@ acknowledgement, one header and one opening then prove a member's month, in plac
 Rounding each line by itself does not sum to zero. Positions are rounded by themselves, so that a provisional
 line is stable. When the pool is shared out, the totals are rounded by largest remainder, and the pool share is
 the difference.
+
+## A wrong guess
+
+I first expected a statement only from members with a weight. A site that joins during a period has none, but moves
+energy, and a close from files alone shared that energy out as if it were index error. The test of a new owner's
+journey caught it. Such a member is now missing too, unless the gateways confirm that it has no receipt.

@@ -125,7 +125,7 @@ fn applies_every_fault_action_and_keeps_the_promises() {
         ],
     );
     // The second setpoint exceeds the fleet's rating, so every site that has recovered discharges.
-    let setpoints = "time_s,power_mw\n0,1\n15,1000\n";
+    let setpoints = "time_s,power_mw\n0,1\n15,50\n";
     fs::write(fixture.get_path("scenario/setpoints.csv"), setpoints).unwrap();
     let runner = fixture
         .build_command(&format!("{RUN} --capture g0-g1"))

@@ -139,28 +139,23 @@ fn new_ratings_change_the_power_the_fair_share_and_the_outages() {
 
     fleet.run(&format!("fleet set-ratings 0 {HALF_RATINGS}"));
     assert_eq!(fleet.wait_for_power(4_500_000).total_capacity_wh, 9_000_000);
-    // 4.5 MW for 6 s are 7,500 Wh. Site 0 has 1 of the 9 MWh, and site 1 has 2.
-    for (site_id, expected_wh) in [(0, 833), (1, 1_667)] {
-        wait_until(&format!("site {site_id} accrues {expected_wh} Wh"), || {
-            let data = format!("--data fleet/data/{site_id}");
+    let wait_for_share = |site_id: u32, expected_wh: f64| {
+        wait_until(&format!("site {site_id} owes {expected_wh} Wh"), || {
             let rows: Option<Vec<Value>> = fleet.fetch_json(&format!(
-                "ledger export {data} --content intervals --format json"
+                "ledger export --data fleet/data/{site_id} --content intervals --format json"
             ));
-            let report: Option<Value> =
-                (rows.unwrap_or_default().iter().rev().nth(1)).and_then(|row| {
-                    fleet.fetch_json(&format!(
-                        "ledger statement {data} --json --interval {}",
-                        row["interval"]
-                    ))
-                });
-            report.is_some_and(|report| {
-                let get_wh = |name: &str| report[name].as_i64().unwrap();
-                get_wh("accrued_share_wh").abs_diff(expected_wh) <= 3
-                    && get_wh("pending_wh") == 0
-                    && get_wh("carried_wh").abs() <= 8
+            rows.unwrap_or_default().last().is_some_and(|row| {
+                (row["fair_share_wh"].as_f64().unwrap() - expected_wh).abs() <= 3.0
+                    && row["pending_wh"] == 0
+                    && row["carried_wh"] == 0
             })
         });
-    }
+    };
+    // 4.5 MW for 6 s are 7,500 Wh. From the next period, site 0 has 1 of the 9 MWh, and site 1 has 2.
+    wait_for_share(0, 1_500.0);
+    fleet.run("fleet end-period");
+    wait_for_share(0, 833.0);
+    wait_for_share(1, 1_667.0);
 
     // No round's totals show the new ratings of an unreachable site.
     let wait_for_outage = |expected_wh: i64| {

@@ -24,9 +24,11 @@ fn open_request(fleet: &TestFleet, target: &str, host: &str, body: &str) -> TcpS
 }
 
 /// Returns the status code and the body.
+/// A binary body ends at its first byte that is not UTF-8.
 fn read_response(mut stream: TcpStream) -> (u16, String) {
-    let mut response = String::new();
-    stream.read_to_string(&mut response).unwrap();
+    let mut bytes = Vec::new();
+    stream.read_to_end(&mut bytes).unwrap();
+    let response = bytes.utf8_chunks().next().unwrap().valid();
     let (head, body) = response.split_once("\r\n\r\n").unwrap();
     (head[9..12].parse().unwrap(), body.to_owned())
 }
@@ -110,11 +112,19 @@ fn setpoint_is_refused_when_altered_or_replayed_after_a_restart() {
         serde_json::from_str(&fetch_path("/openapi.json", "localhost").1).unwrap();
     let paths = description["paths"].as_object().unwrap();
     assert!(paths.contains_key("/v1/setpoints") && paths.contains_key("/v1/status"));
+    wait_until("the settlement log runs", || {
+        fetch_path("/v1/prices", "localhost").0 == 200
+    });
     for (path, _) in paths
         .iter()
         .filter(|(path, item)| item["get"].is_object() && *path != "/v1/events")
     {
-        let (code, body) = fetch_path(path, "localhost");
+        let query = match path.as_str() {
+            "/v1/settlement/last-receipt" => "?site=0",
+            "/v1/settlement/receipts" => "?period=0&first_site=0",
+            _ => "",
+        };
+        let (code, body) = fetch_path(&format!("{path}{query}"), "localhost");
         assert_eq!(code, 200, "{path}");
         for word in ["soc", "percent", "level"] {
             assert!(

@@ -42,7 +42,7 @@ fn close_month(fleet: &TestFleet) {
         100 => ("owner-data".to_owned(), "100.key".to_owned()),
         _ => (format!("fleet/data/{id}"), format!("fleet/keys/{id}.key")),
     };
-    // A month in progress has equal copies only between two rounds of signing.
+    // A month in progress has no line for the pool only while all sites have saved the same interval.
     let files = SITE_IDS.map(|id| format!("statements/{id}.statement"));
     fs::create_dir(fleet.get_path("statements")).unwrap();
     let close =
@@ -169,7 +169,7 @@ fn site_is_enrolled_limited_drained_restored_and_billed() {
     });
     assert_contains(
         &fleet.run(&format!("site status {DATA}")),
-        &["ledger:   saved on all links until 20"],
+        &["ledger:   saved until 20"],
     );
     close_month(&fleet);
 

@@ -39,6 +39,7 @@ pub(super) struct Enrollment {
     pub site: NodeId,
     /// The largest that it has had.
     rating_w: i128,
+    first_revision: u64,
     is_retiring: bool,
     is_removed: bool,
 }
@@ -47,13 +48,25 @@ impl Enrollment {
     pub fn new(manifest: &Manifest, site: NodeId, former_entries: &[&Member]) -> Self {
         let member = manifest.find_member(site);
         let entries = former_entries.iter().copied().chain(member);
+        let first_revision = entries.clone().map(Member::get_first_revision).min();
         let ratings = entries.map(|entry| entry.nameplate.get_rating().0);
         Self {
             site,
             rating_w: ratings.max().unwrap_or(0).into(),
+            first_revision: first_revision.unwrap_or(0),
             is_retiring: member.is_none_or(|member| member.is_retiring),
             is_removed: member.is_none(),
         }
+    }
+
+    /// Whether the close needs this member's statement for the period of `header`. One that has joined
+    /// during the period has no weight, but may have moved energy unless the gateways know no receipt.
+    pub fn takes_part(&self, manifest: &Manifest, header: &Header, evidence: &Evidence) -> bool {
+        let has_joined = self.first_revision > header.weight_revision
+            && (!header.is_period_end || self.first_revision <= header.next_weight_revision);
+        manifest.get_weight_kwh(self.site, header.weight_revision) > 0
+            || evidence.claims.contains_key(&(self.site, header.period))
+            || (has_joined && !evidence.has_log)
     }
 }
 
@@ -155,7 +168,7 @@ impl Account {
             energy_mwh: 0,
             money_picos: v1_statement.map_or(0, |statement| statement.sum_picos()),
         };
-        if claim.is_none() && terms.weight_kwh == 0 {
+        if !enrollment.takes_part(terms.manifest, header, evidence) {
             self.position += v1_amount;
             return;
         }

@@ -58,7 +58,7 @@ pub fn close_month(
     Ok(build_closing(&sites, &parts, options))
 }
 
-/// The members that have a weight, a claim or an earlier amount, sorted by id.
+/// The members that take part in a period or have an earlier amount, sorted by id.
 fn list_enrollments(
     manifest: &Manifest,
     evidence: &Evidence,
@@ -72,23 +72,21 @@ fn list_enrollments(
     }
     let mut sites: BTreeSet<_> = manifest.members.iter().map(|member| member.id).collect();
     sites.extend(former_entries.keys().chain(options.previous_amounts.keys()));
-    sites.retain(|&site| {
-        let is_in_period = |header: &&Header| {
-            manifest.get_weight_kwh(site, header.weight_revision) > 0
-                || evidence.claims.contains_key(&(site, header.period))
-        };
-        let is_v1_member = headers.is_empty() && manifest.find_member(site).is_some();
-        !site.is_gateway()
-            && (is_v1_member
-                || headers.iter().any(is_in_period)
-                || evidence.v1_statements.contains_key(&site)
-                || options.previous_amounts.contains_key(&site))
-    });
     let build_enrollment = |site| {
         let entries = former_entries.get(&site).map_or(&[][..], Vec::as_slice);
         Enrollment::new(manifest, site, entries)
     };
-    sites.into_iter().map(build_enrollment).collect()
+    let has_line = |enrollment: &Enrollment| {
+        let site = enrollment.site;
+        let is_v1_member = headers.is_empty() && manifest.find_member(site).is_some();
+        !site.is_gateway()
+            && (is_v1_member
+                || (headers.iter()).any(|header| enrollment.takes_part(manifest, header, evidence))
+                || evidence.v1_statements.contains_key(&site)
+                || options.previous_amounts.contains_key(&site))
+    };
+    let enrollments = sites.into_iter().map(build_enrollment);
+    enrollments.filter(has_line).collect()
 }
 
 fn build_period_part(
