@@ -80,6 +80,12 @@ impl Node {
                 announcement.age += link.estimate_transit(now, sent_at);
                 announcement.max_age += link.compute_max_transit(now, sent_at);
             }
+            if let Frame::TimeHint(hint) = &mut frame {
+                let transit = self.neighbors[link_index]
+                    .link
+                    .estimate_transit(now, sent_at);
+                hint.time.0 = hint.time.0.saturating_add(transit.as_millis() as u64);
+            }
             self.handle_frame(now, link_index, frame, is_request)?;
         }
         Ok(())
