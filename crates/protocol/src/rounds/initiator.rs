@@ -43,15 +43,9 @@ impl Rounds {
             (None, None) => Basis::None,
         };
         log::debug!(
-            "{} announces {id:?} at {time:?} with a latency of {latency:?} and {:?}",
-            self.id,
-            statement.get_lease().map(|lease| (
-                lease.result.sequence,
-                lease.result.totals.get_site_count(),
-                lease.result.gateways,
-                lease.start_ms,
-                lease.is_interrupted
-            ))
+            "{:?} {} announces {id}: {statement}",
+            self.clock.get_time(now),
+            self.id
         );
         let priority = Priority::new(id.rank, &statement, parameters);
         self.election.start_epoch(now, id, priority, timing.period);
@@ -111,13 +105,13 @@ impl Rounds {
                 basis: epoch.basis,
             };
             log::debug!(
-                "{} sums {:?} after {:?}: {} sites, {} of the basis {:?}",
+                "{:?} {} sums {} in {:.2?}: {} sites, {} of the basis",
+                self.clock.get_time(now),
                 self.id,
                 epoch.id,
                 now - epoch.started_at,
                 finished.gathered.result.totals.get_site_count(),
-                finished.gathered.basis_site_count,
-                epoch.basis
+                finished.gathered.basis_site_count
             );
             let reply_timeout = (context.get_reply_timeout)();
             if !self

@@ -6,6 +6,7 @@ use nexbridge_dispatch::{FleetTotals, LANE_COUNT, LaneUnit, LeaseTiming};
 use nexbridge_types::signed::{Signable, Signature};
 use nexbridge_types::{FleetParameters, FleetTime, GatewaySet, Instant, NodeId, SecretKey, Signed};
 use serde::{Deserialize, Serialize};
+use std::fmt;
 use std::time::Duration;
 
 /// Upper bound of the encoded length.
@@ -35,6 +36,12 @@ impl Rank {
 pub struct EpochId {
     pub rank: Rank,
     pub sequence: u32,
+}
+
+impl fmt::Display for EpochId {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{:08x}:{}", self.rank.0, self.sequence)
+    }
 }
 
 /// The totals of a finished epoch of the same term as the announcement that carries them.
@@ -118,6 +125,29 @@ impl Statement {
 
     pub(crate) fn get_timing(&self, parameters: &FleetParameters) -> LeaseTiming {
         build_timing(parameters, Duration::from_millis(self.latency_ms.into()))
+    }
+}
+
+/// Shows no total that depends on a charge level.
+impl fmt::Display for Statement {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "latency {} ms", self.latency_ms)?;
+        let Some(AnnouncedLease {
+            result,
+            start_ms,
+            is_interrupted,
+        }) = self.get_lease()
+        else {
+            return Ok(());
+        };
+        write!(
+            formatter,
+            ", result {} with {} sites and gateways {:b} {} in {start_ms} ms",
+            result.sequence,
+            result.totals.get_site_count(),
+            result.gateways.0,
+            if is_interrupted { "switches" } else { "ramps" }
+        )
     }
 }
 
