@@ -145,16 +145,6 @@ impl FleetTotals {
             && (0.0..=max_site_count).contains(&f64::from(self.lanes[SITE_COUNT_LANE]))
     }
 
-    /// Equal for the totals of the same sites, and almost never otherwise unless their capacities are equal.
-    pub fn get_membership_digest(&self) -> [i32; 3] {
-        [
-            SITE_COUNT_LANE,
-            REACHABLE_CAPACITY_LANE,
-            REACHABLE_REMAINDER_LANE,
-        ]
-        .map(|lane| self.lanes[lane])
-    }
-
     /// Returns the power of the site that made `offer`, for a fleet power of `target`.
     pub fn compute_site_power(&self, offer: &Offer, target: Power) -> Power {
         let curve = self.unit.decode_curve(&offer.lanes);

@@ -19,7 +19,7 @@ const MIN_STALE_MARGIN: Duration = Duration::from_millis(150);
 const GATEWAY_TAKEOVER_DELAY: f64 = 0.2;
 const SITE_TAKEOVER_DELAY: Range<f64> = 1.3..2.6;
 /// Limits how far an urgent result can hasten the next epoch.
-const MAX_EPOCHS_PER_PERIOD: u32 = 8;
+pub const MAX_EPOCHS_PER_PERIOD: u32 = 8;
 
 /// The lower one wins when two terms meet. Only a term can renew its own leases, so the one on which
 /// more depends continues.

@@ -92,7 +92,8 @@ impl Rounds {
             };
             epoch.is_collected = true;
             let unit = epoch.announcement.statement.get_unit();
-            let gathered = Gathered::from_lanes(epoch.id.sequence, unit, total);
+            let gathered =
+                Gathered::from_lanes(epoch.id.sequence, unit, epoch.basis_site_count, total);
             let finished = FinishedEpoch {
                 has_quorum: self.id.is_gateway()
                     && (context.command.flood).has_quorum(
@@ -102,16 +103,14 @@ impl Rounds {
                     ),
                 gathered,
                 started_at: epoch.started_at,
-                basis: epoch.basis,
             };
             log::debug!(
-                "{:?} {} sums {} in {:.2?}: {} sites, {} of the basis",
+                "{:?} {} sums {} in {:.2?}: {} sites",
                 self.clock.get_time(now),
                 self.id,
                 epoch.id,
                 now - epoch.started_at,
-                finished.gathered.result.totals.get_site_count(),
-                finished.gathered.basis_site_count
+                finished.gathered.result.totals.get_site_count()
             );
             let reply_timeout = (context.get_reply_timeout)();
             if !self

@@ -3,9 +3,10 @@
 //! A result that keeps every site of the previous one replaces it gradually. One that has lost sites
 //! waits until they have stopped, and then replaces it quickly. Meanwhile the previous one is renewed.
 
+use super::election::MAX_EPOCHS_PER_PERIOD;
 use super::lanes::Gathered;
 use crate::command::HeldLease;
-use crate::wire::announcement::{AnnouncedLease, EpochId, EpochResult, build_timing};
+use crate::wire::announcement::{AnnouncedLease, EpochResult, build_timing};
 use nexbridge_dispatch::LeaseTiming;
 use nexbridge_types::{FleetParameters, Instant};
 use std::collections::VecDeque;
@@ -18,6 +19,8 @@ const LATENCY_SAMPLE_COUNT: usize = 7;
 const RENEWED_LEASE_COUNT: u32 = 2;
 /// While totals arrive that the ratings rule out, the last good result is renewed for this long.
 const MAX_RESULT_AGE: Duration = Duration::from_secs(60);
+/// Covers an epoch that meets the split, and the lead of its result.
+const SUCCESSION_LATENCY_COUNT: u32 = 2;
 /// Bounds the queues. Both cover more than one lease at any latency.
 const MAX_QUEUE_LENGTH: usize = 32;
 
@@ -25,8 +28,6 @@ const MAX_QUEUE_LENGTH: usize = 32;
 pub struct FinishedEpoch {
     pub gathered: Gathered,
     pub started_at: Instant,
-    /// The id and the site count of the epoch's basis.
-    pub basis: Option<(EpochId, u32)>,
     pub has_quorum: bool,
 }
 
@@ -35,13 +36,8 @@ impl FinishedEpoch {
         self.gathered.result.totals.get_site_count()
     }
 
-    /// Both epochs have the same basis, and the same sites of it and beside it.
     fn has_same_sites(&self, other: &Self) -> bool {
-        let get_identity = |epoch: &Self| {
-            let digest = epoch.gathered.result.totals.get_membership_digest();
-            (epoch.basis, epoch.gathered.basis_site_count, digest)
-        };
-        get_identity(self) == get_identity(other)
+        self.gathered.result.membership_digest == other.gathered.result.membership_digest
     }
 }
 
@@ -49,6 +45,8 @@ struct Candidate {
     epoch: FinishedEpoch,
     /// When the sites that it has lost, if any, have stopped.
     handover_at: Instant,
+    /// When the first result with the same sites finished.
+    first_finished_at: Instant,
 }
 
 pub struct Issuer {
@@ -60,6 +58,7 @@ pub struct Issuer {
     /// The newest leases, oldest first. The first may be that of the previous term.
     history: VecDeque<HeldLease>,
     renewable_until: Instant,
+    announced_at: Instant,
 }
 
 impl Issuer {
@@ -72,6 +71,7 @@ impl Issuer {
             leased: None,
             history: inherited.into_iter().collect(),
             renewable_until: Instant::default(),
+            announced_at: Instant::default(),
         }
     }
 
@@ -116,11 +116,14 @@ impl Issuer {
         let same = self.candidates.pop_back_if(|candidate| {
             candidate.epoch.has_same_sites(&epoch) && candidate.epoch.has_quorum == epoch.has_quorum
         });
-        let handover_at = same.map_or_else(
-            || self.compute_handover(&epoch, now - reply_timeout, timing),
-            |candidate| candidate.handover_at,
-        );
-        let candidate = Candidate { epoch, handover_at };
+        let candidate = match same {
+            Some(same) => Candidate { epoch, ..same },
+            None => Candidate {
+                handover_at: self.compute_handover(&epoch, now - reply_timeout, timing),
+                first_finished_at: now,
+                epoch,
+            },
+        };
         push_bounded(&mut self.candidates, candidate, MAX_QUEUE_LENGTH);
         true
     }
@@ -143,19 +146,24 @@ impl Issuer {
         // ends. Only a short lease makes an overlap until then a mere transient. A gateway without a
         // quorum never waits, because the majority cannot know of the leases that it has issued.
         if timing.ends_within_transient() || self.is_gateway && !epoch.has_quorum {
-            reverted_at
-        } else {
-            reverted_at.max(last_heard.get_end())
+            return reverted_at;
         }
+        // The previous initiator may be on the other side, and renews until it has a result of its own.
+        let displaced_at = match self.leased {
+            None if self.is_gateway && last_heard.has_quorum => {
+                epoch.started_at + timing.latency * SUCCESSION_LATENCY_COUNT
+            }
+            _ => reverted_at,
+        };
+        reverted_at.max(last_heard.get_end()).max(displaced_at)
     }
 
     /// Whether every site of the newest lease is in `epoch`, and still follows that lease.
     fn keeps_sites(&self, epoch: &FinishedEpoch) -> bool {
-        let keeps_basis = epoch.basis.is_some_and(|(_, site_count)| {
-            epoch.gathered.basis_site_count >= site_count
-                && (self.history.back())
-                    .is_some_and(|lease| epoch.get_site_count() >= lease.site_count)
-        });
+        // The newest lease may have sites that the basis lacked.
+        let keeps_basis = epoch.gathered.result.keeps_basis
+            && (self.history.back())
+                .is_some_and(|lease| epoch.get_site_count() >= lease.site_count);
         keeps_basis || (self.leased.as_ref()).is_some_and(|leased| leased.has_same_sites(epoch))
     }
 
@@ -179,11 +187,20 @@ impl Issuer {
         let urgent = self.candidates.iter().filter(|Candidate { epoch, .. }| {
             self.leased.is_none() || !self.keeps_sites(epoch) || self.changes_quorum(epoch)
         });
-        (urgent.map(|candidate| self.get_earliest_start(candidate) - lead)).min()
+        let times = urgent.map(|candidate| {
+            // An epoch during the wait finds a site that was only briefly silent.
+            if self.announced_at < candidate.first_finished_at {
+                candidate.first_finished_at
+            } else {
+                self.get_earliest_start(candidate) - lead
+            }
+        });
+        times.min()
     }
 
     /// Returns the lease for an announcement that is sent `now` and states `timing`.
     pub fn issue_lease(&mut self, now: Instant, timing: LeaseTiming) -> Option<AnnouncedLease> {
+        self.announced_at = now;
         let (urgent_start, regular_start) =
             (now + timing.get_lead(), now + timing.get_regular_lead());
         let previous_end = self.history.back().map_or(now, HeldLease::get_end);
@@ -193,7 +210,9 @@ impl Issuer {
         } else {
             regular_start.min(previous_end)
         };
-        let is_ready = |candidate: &Candidate| self.get_earliest_start(candidate) <= regular_start;
+        // The next announcement can follow no sooner than after the least gap.
+        let horizon = urgent_start + timing.period / MAX_EPOCHS_PER_PERIOD;
+        let is_ready = |candidate: &Candidate| self.get_earliest_start(candidate) <= horizon;
         if let Some(index) = self.candidates.iter().rposition(is_ready) {
             let candidate = self.candidates.drain(..=index).next_back()?;
             let epoch = &candidate.epoch;

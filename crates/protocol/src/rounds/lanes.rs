@@ -8,9 +8,10 @@ use nexbridge_types::{GatewaySet, NodeId};
 /// Gateway `g<i>` contributes 2^`i`. The upper 16 bits count the sites that withhold a part of their
 /// assignment.
 pub const GATEWAY_LANE: usize = LANE_COUNT;
-/// Counts the sites that joined the epoch's basis and have followed its term's leases since.
+/// Counts the sites that know that the epoch's basis counts them, and still follow its term's leases.
 const BASIS_LANE: usize = LANE_COUNT + 1;
-pub const EPOCH_LANE_COUNT: usize = LANE_COUNT + 2;
+const MEMBERSHIP_LANE: usize = LANE_COUNT + 2;
+pub const EPOCH_LANE_COUNT: usize = LANE_COUNT + 3;
 
 pub type DispatchEpoch = Gather<EPOCH_LANE_COUNT>;
 pub type EpochSum = Sum<EPOCH_LANE_COUNT>;
@@ -21,6 +22,7 @@ pub(crate) struct Input {
     pub id: NodeId,
     pub offer: Offer,
     pub follows_basis: bool,
+    pub membership_tag: i32,
     pub is_withholding: bool,
 }
 
@@ -30,7 +32,10 @@ impl Input {
         lanes[..LANE_COUNT].copy_from_slice(&self.offer.lanes);
         lanes[GATEWAY_LANE] = i32::from(GatewaySet::from_iter([self.id]).0)
             + (i32::from(self.is_withholding) << u16::BITS);
-        lanes[BASIS_LANE] = i32::from(self.follows_basis && !self.id.is_gateway());
+        if !self.id.is_gateway() {
+            lanes[BASIS_LANE] = i32::from(self.follows_basis);
+            lanes[MEMBERSHIP_LANE] = self.membership_tag;
+        }
         lanes
     }
 }
@@ -38,12 +43,16 @@ impl Input {
 /// The sum of an epoch's inputs.
 pub(crate) struct Gathered {
     pub result: EpochResult,
-    pub basis_site_count: u32,
     pub has_withholding_site: bool,
 }
 
 impl Gathered {
-    pub fn from_lanes(sequence: u32, unit: LaneUnit, lanes: [i32; EPOCH_LANE_COUNT]) -> Self {
+    pub fn from_lanes(
+        sequence: u32,
+        unit: LaneUnit,
+        basis_site_count: Option<u32>,
+        lanes: [i32; EPOCH_LANE_COUNT],
+    ) -> Self {
         let totals = FleetTotals {
             lanes: std::array::from_fn(|lane| lanes[lane]),
             unit,
@@ -52,9 +61,10 @@ impl Gathered {
             result: EpochResult {
                 sequence,
                 gateways: GatewaySet(lanes[GATEWAY_LANE] as u16),
+                membership_digest: lanes[MEMBERSHIP_LANE],
+                keeps_basis: basis_site_count == Some(lanes[BASIS_LANE] as u32),
                 totals,
             },
-            basis_site_count: lanes[BASIS_LANE] as u32,
             has_withholding_site: lanes[GATEWAY_LANE] >> u16::BITS != 0,
         }
     }

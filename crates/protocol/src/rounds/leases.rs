@@ -56,6 +56,19 @@ impl Rounds {
                 ),
             },
         };
+        // The proof that crosses the links takes longer, and a burst of loss can hold it up.
+        let result = announced.result;
+        let follows_basis =
+            (self.epochs.find_mut(result_id)).is_some_and(|epoch| epoch.follows_basis);
+        let is_implied = result.keeps_basis && follows_basis
+            || self.counted_digest == Some(result.membership_digest);
+        let is_counted = match self.id.get_gateway_index() {
+            Some(index) => result.gateways.contains_index(index),
+            None => is_implied,
+        };
+        if is_counted {
+            self.epochs.confirm(result_id);
+        }
         if !self.adopt_lease(context, pending) {
             (context.command).handle_lease(context.now, result_id, pending.lease, None);
             self.pending_leases.truncate(MAX_PENDING_COUNT - 1);
@@ -98,6 +111,7 @@ impl Rounds {
         let previous = context.command.get_newest_lease();
         if (context.command).handle_lease(context.now, result_id, lease, Some(report)) {
             context.counters.results_adopted += 1;
+            self.counted_digest = Some(result.membership_digest);
             if let Some(tap) = &mut self.epochs.tap {
                 tap(EpochTapEvent::Adopted {
                     id: result_id,

@@ -27,6 +27,7 @@ use nexbridge_dispatch::{Offer, OfferRequest};
 use nexbridge_push_sum::gather::LinkSets;
 use nexbridge_types::{FleetParameters, Instant, NodeId, SecretKey};
 use open_epoch::OpenEpoch;
+use rand::Rng;
 use rand_chacha::ChaCha12Rng;
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -80,6 +81,10 @@ pub struct Rounds {
     /// That of this node's newest term.
     issuer: Issuer,
     pending_leases: VecDeque<PendingLease>,
+    /// This site's term of the membership digest. It changes whenever the site has dropped its leases.
+    membership_tag: Option<i32>,
+    /// The digest of the newest result that is known to count this node.
+    counted_digest: Option<i32>,
 }
 
 fn get_period(parameters: &FleetParameters) -> Duration {
@@ -98,6 +103,8 @@ impl Rounds {
             site_terms: TermHistory::new(now),
             issuer: Issuer::new(id.is_gateway(), None),
             pending_leases: VecDeque::new(),
+            membership_tag: None,
+            counted_digest: None,
         }
     }
 
@@ -131,6 +138,7 @@ impl Rounds {
     pub fn handle_pause(&mut self, now: Instant, parameters: &FleetParameters) {
         self.epochs.clear();
         self.pending_leases.clear();
+        self.membership_tag = None;
         self.election
             .wait_for_initiator(now, get_period(parameters));
     }
@@ -249,8 +257,11 @@ impl Rounds {
             id: self.id,
             offer,
             follows_basis: basis_id.zip(held).is_some_and(|(basis_id, held)| {
-                basis_id.rank == held.result_id.rank && self.epochs.find_mut(basis_id).is_some()
+                basis_id.rank == held.result_id.rank && self.epochs.is_counted(basis_id)
             }),
+            membership_tag: *self
+                .membership_tag
+                .get_or_insert_with(|| context.rng.random()),
             is_withholding: (context.command.controller.as_ref())
                 .is_some_and(|controller| !controller.is_delivering()),
         };
@@ -266,7 +277,8 @@ impl Rounds {
             started_at,
             earliest_started_at: announcement.compute_earliest_start(now),
             offer,
-            basis: held.map(|held| (held.result_id, held.site_count)),
+            basis_site_count: held.map(|held| held.site_count),
+            follows_basis: input.follows_basis,
             engine,
             is_detached: false,
             is_collected: false,

@@ -11,8 +11,9 @@ pub struct OpenEpoch {
     pub started_at: Instant,
     pub earliest_started_at: Instant,
     pub offer: Offer,
-    /// At the initiator, the id and the site count of the basis.
-    pub basis: Option<(EpochId, u32)>,
+    /// Only the initiator uses it.
+    pub basis_site_count: Option<u32>,
+    pub follows_basis: bool,
     pub engine: DispatchEpoch,
     /// Set when the node's links have changed, after which the engine's link indexes are void.
     pub is_detached: bool,

@@ -86,6 +86,13 @@ impl OpenEpochs {
         self.find_confirmation(id).is_some()
     }
 
+    /// Takes other knowledge that the total of the open epoch `id` counts this node.
+    pub fn confirm(&mut self, id: EpochId) {
+        if let Some(index) = self.find_index(id).filter(|_| !self.is_counted(id)) {
+            self.confirm_epoch(index);
+        }
+    }
+
     /// Tells a peer not to wait for this node in an epoch that is not open here.
     pub fn decline(&mut self, link_index: usize, id: EpochId) {
         let decline = (link_index, id);

@@ -10,7 +10,7 @@ use std::fmt;
 use std::time::Duration;
 
 /// Upper bound of the encoded length.
-pub const MAX_ANNOUNCEMENT_LENGTH: usize = 124 + 4 * LANE_COUNT;
+pub const MAX_ANNOUNCEMENT_LENGTH: usize = 129 + 4 * LANE_COUNT;
 
 /// Identifies one node's term as initiator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -49,6 +49,11 @@ impl fmt::Display for EpochId {
 pub struct EpochResult {
     pub sequence: u32,
     pub gateways: GatewaySet,
+    /// The sum of a random number per site, so two results with equal ones count the same sites.
+    #[serde(with = "postcard::fixint::le")]
+    pub membership_digest: i32,
+    /// Whether it counts every site of its epoch's basis.
+    pub keeps_basis: bool,
     #[serde(with = "fixed_length_totals")]
     pub totals: FleetTotals,
 }
