@@ -44,7 +44,13 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         Table::Events => HistoryTable::Events,
         Table::Scores => HistoryTable::Scores,
     };
-    let (client, index, status) = arguments.connection.select_gateway()?;
+    let (client, best_index, best) = arguments.connection.select_gateway()?;
+    // The gateways' histories differ slightly, so successive exports must come from the same one.
+    let statuses = client.fetch_all_statuses().into_iter().enumerate();
+    let (index, status) = statuses
+        .filter_map(|(index, status)| Some((index, status.ok()?)))
+        .find(|(_, status)| status.fleet_id == best.fleet_id)
+        .unwrap_or((best_index, best));
     log::info!("exporting the history of gateway {}", status.gateway);
     (client.export_history(index, table, range_ms, &mut StandardOutput))
         .context("the export is incomplete")?;

@@ -149,7 +149,10 @@ fn format_status(status: &Status) -> Vec<String> {
             }),
         ),
         ("Balancing", balancing),
-        ("Settlement", Some(format_settlement(&status.settlement))),
+        (
+            "Settlement",
+            Some(format_settlement(&status.settlement, status.site_count)),
+        ),
         ("Versions", Some(versions.join(", "))),
     ];
     let alarms = status.alarms.iter().map(|alarm| match alarm.severity {
@@ -161,13 +164,13 @@ fn format_status(status: &Status) -> Vec<String> {
         .collect()
 }
 
-fn format_settlement(progress: &SettlementProgress) -> String {
+fn format_settlement(progress: &SettlementProgress, site_count: u32) -> String {
     progress
         .due_interval
         .map_or("no interval is due yet".into(), |interval| {
             format!(
                 "interval {interval} saved on all links by {} of {} sites",
-                progress.saved_site_count, progress.counted_site_count
+                progress.saved_site_count, site_count
             )
         })
 }

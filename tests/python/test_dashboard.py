@@ -145,9 +145,14 @@ def test_report_names_faulted_nodes_marks_the_failure_and_fits_a_phone(
     run_scenario_command("simulate input --output output")
     power_path = tmp_path / "output/power.csv"
     power_path.write_text(
-        re.sub(r"(?m)^(2[5-8](?:\.\d+)?),.*$", r"\1,9000000", power_path.read_text())
+        re.sub(
+            r"(?m)^((?:1[2-9]|2[0-8])(?:\.\d+)?),.*$",
+            r"\1,9000000",
+            power_path.read_text(),
+        )
     )
     assert run_scenario_command("check input --output output") == 1
     page.goto((tmp_path / "output/report.html").as_uri())
     expect(page.get_by_role("cell", name="3 5-6 g0")).to_be_visible()
+    expect(page.locator("svg .violation").first).to_contain_text(re.compile("P1.* 12"))
     assert_fits_phone(page)

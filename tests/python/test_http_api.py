@@ -1,4 +1,4 @@
-"""Signs a setpoint with no project code, in the format of docs/http-api.md."""
+"""Signs a setpoint and a stop with no project code, in the format of docs/http-api.md."""
 
 from pathlib import Path
 
@@ -13,7 +13,29 @@ def encode_varint(value: int) -> bytes:
     return bytes([value & 0x7F | 0x80]) + encode_varint(value >> 7)
 
 
-def test_independently_signed_setpoint_is_delivered(tmp_path: Path) -> None:
+def sign_command(
+    key: Ed25519PrivateKey, kind: str, fleet_id: str, fields: dict[str, int]
+) -> dict[str, object]:
+    public_key = key.public_key().public_bytes_raw()
+    unsigned_values = [
+        value << 1 ^ value >> 63 if name == "power_w" else value
+        for name, value in fields.items()
+    ]
+    signature = key.sign(
+        f"nexbridge {kind} v1\0".encode()
+        + bytes.fromhex(fleet_id)
+        + b"".join(map(encode_varint, unsigned_values))
+        + public_key
+    )
+    return {
+        "fleet_id": fleet_id,
+        **fields,
+        "operator_key": public_key.hex(),
+        "signature": signature.hex(),
+    }
+
+
+def test_independently_signed_setpoint_and_stop_are_delivered(tmp_path: Path) -> None:
     key = Ed25519PrivateKey.generate()
     public_key = key.public_key().public_bytes_raw()
     with run_fleet(tmp_path) as fleet:
@@ -21,27 +43,27 @@ def test_independently_signed_setpoint_is_delivered(tmp_path: Path) -> None:
         wait_until(
             "the key is in use", lambda: fleet.fetch_status()["manifest_revision"] == 2
         )
-        status = fleet.fetch_status()
         power_w = -1_500_000
-        fields = {
+        status = fleet.fetch_status()
+        setpoint = {
             "sequence": status["highest_sequence"] + 1,
             "power_w": power_w,
             "issued_at_ms": status["fleet_time_ms"],
             "lifetime_ms": 30_000,
             "gateway_mask": 0b1,
         }
-        unsigned_fields = {**fields, "power_w": power_w << 1 ^ power_w >> 63}
-        signature = key.sign(
-            b"nexbridge setpoint v1\0"
-            + bytes.fromhex(status["fleet_id"])
-            + b"".join(map(encode_varint, unsigned_fields.values()))
-            + public_key
+        fleet.fetch_path(
+            "/v1/setpoints", sign_command(key, "setpoint", status["fleet_id"], setpoint)
         )
-        request = {
-            "fleet_id": status["fleet_id"],
-            **fields,
-            "operator_key": public_key.hex(),
-            "signature": signature.hex(),
-        }
-        fleet.fetch_path("/v1/setpoints", request)
         fleet.wait_for_power(power_w)
+        status = fleet.fetch_status()
+        stop = {
+            "sequence": status["highest_sequence"] + 1,
+            "is_stopped": True,
+            "issued_at_ms": status["fleet_time_ms"],
+        }
+        fleet.fetch_path(
+            "/v1/stop", sign_command(key, "stop", status["fleet_id"], stop)
+        )
+        fleet.wait_for_power(0)
+        assert fleet.fetch_status()["stop"]["operator_key"] == public_key.hex()

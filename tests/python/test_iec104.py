@@ -146,8 +146,8 @@ def test_commands_are_delivered_measured_refused_and_stopped(fleet: Fleet) -> No
         fleet.send_signal("g0", signal.SIGSTOP)
         assert not master.send_command(SETPOINT, 1.0)
         master.wait_for_values({HOLDS_COMMAND: False, OUTCOME: OUTCOME_UNKNOWN})
-        outdated = c104.Quality.Invalid | c104.Quality.NonTopical
-        assert master.points[DELIVERED].quality == outdated
+        outdated = c104.Quality.Invalid.value | c104.Quality.NonTopical.value
+        assert master.points[DELIVERED].quality.value == outdated
         fleet.send_signal("g0", signal.SIGCONT)
         master.wait_for_values({HOLDS_COMMAND: True})
         assert fleet.fetch_status()["commanded_w"] != 1_000_000

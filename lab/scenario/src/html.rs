@@ -55,8 +55,8 @@ fn render_page(run: &Run, report: &Report) -> Markup {
                         div.(promise.verdict) { (promise.id) " " (promise.name) strong { (promise.verdict) } }
                     }
                 }
-                (render_power_plot(run))
-                (render_charge_plot(run))
+                (render_power_plot(run, report))
+                (render_charge_plot(run, report))
                 h2 { "Figures" }
                 table { @for (label, value) in report.figures.format_rows() { tr { th { (label) } td { (value) } } } }
                 h2 { "Rules" }
@@ -103,7 +103,36 @@ fn describe_nodes(fault: &Fault) -> String {
 /// A label, a CSS class, and pairs of time and value.
 struct Series(&'static str, &'static str, Vec<(f64, f64)>);
 
-fn render_power_plot(run: &Run) -> Markup {
+/// A period in which a rule is violated.
+struct Failure {
+    start_s: f64,
+    end_s: f64,
+    label: String,
+}
+
+fn list_failures(report: &Report, promise_id: &str) -> Vec<Failure> {
+    let promises = report
+        .promises
+        .iter()
+        .filter(|promise| promise.id == promise_id);
+    let failures = promises
+        .flat_map(|promise| &promise.rules)
+        .flat_map(|rule| {
+            rule.failing_periods_s
+                .iter()
+                .map(|&(start_s, end_s)| Failure {
+                    start_s,
+                    end_s,
+                    label: format!(
+                        "{promise_id} {} fails from {start_s:.2} s to {end_s:.2} s",
+                        rule.name
+                    ),
+                })
+        });
+    failures.take(MAX_CHUNK_COUNT).collect()
+}
+
+fn render_power_plot(run: &Run, report: &Report) -> Markup {
     let sample_mw = |get_power_w: &dyn Fn(f64, f64) -> f64| {
         reduce_points(run.power, |sample| {
             (
@@ -130,10 +159,11 @@ fn render_power_plot(run: &Run) -> Markup {
         run,
         "Command and delivery (MW, positive is discharge)",
         &series,
+        &list_failures(report, "P1"),
     )
 }
 
-fn render_charge_plot(run: &Run) -> Markup {
+fn render_charge_plot(run: &Run, report: &Report) -> Markup {
     let deviations: Vec<_> = run
         .snapshots
         .iter()
@@ -158,6 +188,7 @@ fn render_charge_plot(run: &Run) -> Markup {
         run,
         "Charge of the connected sites (points from their mean)",
         &series,
+        &list_failures(report, "P2"),
     )
 }
 
@@ -195,7 +226,7 @@ fn list_ticks(lowest: f64, highest: f64) -> impl Iterator<Item = f64> {
         .map(move |index| index as f64 * step)
 }
 
-fn render_plot(run: &Run, title: &str, series: &[Series]) -> Markup {
+fn render_plot(run: &Run, title: &str, series: &[Series], failures: &[Failure]) -> Markup {
     use nexbridge_tables::table::format_number;
     let values = series
         .iter()
@@ -220,6 +251,7 @@ fn render_plot(run: &Run, title: &str, series: &[Series]) -> Markup {
         p.legend {
             @for Series(label, class, _) in series.iter().filter(|series| !series.0.is_empty()) { span.(class) { (label) } }
             @if !run.traces.faults.is_empty() { span.fault { "fault" } }
+            @if !failures.is_empty() { span.violation { "broken promise" } }
         }
         svg viewBox={ "0 0 " (WIDTH) " " (HEIGHT) } role="img" aria-label=(title) {
             g.fault {
@@ -227,6 +259,11 @@ fn render_plot(run: &Run, title: &str, series: &[Series]) -> Markup {
                     rect x=(get_x(fault.time_s)) width=(round(get_x(fault.get_end_s()) - get_x(fault.time_s)).max(0.1)) height=(get_y(lowest)) {
                         title { (fault.action) " of " (describe_nodes(fault)) }
                     }
+                }
+            }
+            g.violation {
+                @for Failure { start_s, end_s, label } in failures {
+                    rect x=(get_x(*start_s)) width=(round(get_x(*end_s) - get_x(*start_s)).max(3.0)) height=(get_y(lowest)) { title { (label) } }
                 }
             }
             @for value in list_ticks(lowest, highest) {

@@ -8,6 +8,12 @@ use nexbridge_types::{Instant, SecretKey};
 
 /// Assumed efficiency of one direction. It is within 2.5% for round trips of 86 to 95%.
 const ONE_WAY_EFFICIENCY: f64 = 0.95;
+/// The share of its usable energy that a site loses or strands by following the mean level.
+const ENERGY_RESERVE: f64 = 0.015;
+/// An unbalanced site balances first, so it does not run at the constant power that it could.
+const UNBALANCED_DERATING: f64 = 0.025;
+/// A site reduces its power this long before it would reach a charge limit.
+const TAPER_TIME_S: f64 = 10.0;
 /// Times the root of the site count, the bound of a site's relative noise. The total then has a
 /// standard deviation of about 0.8%.
 const NOISE_PER_ROOT_SITE: f64 = 0.012;
@@ -44,28 +50,23 @@ impl Controller {
         site_count: u32,
     ) {
         offer.lanes[GROSS_POWER_LANE] = offer.lanes[METERED_POWER_LANE].saturating_abs();
-        let Some(level) = self
-            .device
-            .get_level_percent(now)
-            .filter(|_| offer.is_in_service())
-        else {
+        let level = self.device.get_level_percent(now);
+        let Some(level) = level.filter(|_| offer.is_in_service()) else {
             return;
         };
         let period = SustainedPeriod::from_epoch_sequence(epoch_sequence);
-        let duration_s = period.get_duration().as_secs_f64();
-        let power = if period.is_discharge() {
-            (self
-                .device
-                .compute_offer_range(level, duration_s / ONE_WAY_EFFICIENCY))
-            .get_limit(1.0)
+        let duration_s =
+            period.get_duration().as_secs_f64() * (1.0 + ENERGY_RESERVE) + TAPER_TIME_S;
+        let (sign, duration_s) = if period.is_discharge() {
+            (1.0, duration_s / ONE_WAY_EFFICIENCY)
         } else {
-            (self
-                .device
-                .compute_offer_range(level, duration_s * ONE_WAY_EFFICIENCY))
-            .get_limit(-1.0)
+            (-1.0, duration_s * ONE_WAY_EFFICIENCY)
         };
+        let range = self.device.compute_offer_range(level, duration_s);
+        let derating = UNBALANCED_DERATING * f64::from(offer.lanes[UNBALANCED_COUNT_LANE] & 1);
         let bound = (NOISE_PER_ROOT_SITE * f64::from(site_count).sqrt()).min(MAX_NOISE);
         let noise = bound * self.status_noise.0[period as usize];
-        offer.lanes[SUSTAINABLE_POWER_LANE] = unit.encode(power * (1.0 + noise));
+        let power = range.get_limit(sign) * (1.0 - derating) * (1.0 + noise);
+        offer.lanes[SUSTAINABLE_POWER_LANE] = unit.encode(power);
     }
 }

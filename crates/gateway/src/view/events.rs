@@ -23,7 +23,7 @@ struct Absence {
 pub(super) struct EventDetector {
     /// `None` without an unexpired setpoint.
     commanded_w: Option<i64>,
-    /// The command of the newest measurement that fell short.
+    /// The command when the shortfall became persistent.
     unmet_command_w: i64,
     revision: Option<u64>,
     is_stopped: bool,
@@ -165,7 +165,6 @@ impl EventDetector {
         let floor_w = parameters.total_rating.0 as f64 * noise_share.max(MIN_TOLERANCE_SHARE);
         if shortfall_w.abs() > (command_w.abs() / 100).max(floor_w as i64) {
             self.shortfall_since.get_or_insert(now);
-            self.unmet_command_w = command_w;
         } else {
             self.shortfall_since = None;
         }
@@ -173,6 +172,9 @@ impl EventDetector {
             (self.shortfall_since).is_some_and(|since| now - since >= SHORTFALL_DELAY);
         if !replace_value(&mut self.is_shortfall_persistent, is_persistent) {
             return;
+        }
+        if is_persistent {
+            self.unmet_command_w = command_w;
         }
         let unmet_command = format_quantity(self.unmet_command_w, "W");
         if is_persistent {
@@ -260,7 +262,8 @@ mod tests {
             let mut detector = EventDetector::default();
             detect_events(&mut detector, 0, 3, (5_000, 0));
             detect_events(&mut detector, 10, 3, (5_000, 0));
-            let events = detect_events(&mut detector, 11, 3, powers_w);
+            detect_events(&mut detector, 11, 3, (powers_w.0, 2_000));
+            let events = detect_events(&mut detector, 12, 3, powers_w);
             assert_eq!(events[0].message, expected_message);
         }
     }

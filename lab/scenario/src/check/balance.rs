@@ -210,14 +210,16 @@ impl Group<'_> {
                 inside[inside.len() - 1].time_s - DISPATCH_DEADLINE_S,
                 exit.time_s,
             ) {
-                rules.band.expect(false, || {
-                    format!(
-                        "{} left the band at {} s, with a site {:.3} points from the mean",
-                        self.format_name(),
-                        exit.time_s,
-                        self.measure_spread(exit)
-                    )
-                });
+                rules
+                    .band
+                    .expect_during((exit.time_s, exit.time_s), false, || {
+                        format!(
+                            "{} left the band at {} s, with a site {:.3} points from the mean",
+                            self.format_name(),
+                            exit.time_s,
+                            self.measure_spread(exit)
+                        )
+                    });
             }
             snapshots = outside;
         }
@@ -261,7 +263,7 @@ impl Group<'_> {
             || self.holds_command
                 && balance_time_s.is_some_and(|time_s| time_s <= deadline_s.ceil())
         {
-            rules.time.expect(outside_s < deadline_s, || {
+            rules.time.expect_during((start_s + deadline_s, start_s + outside_s), outside_s < deadline_s, || {
                 format!(
                     "{}: a site is {:.3} points from the mean {outside_s:.0} s after {start_s} s; a central dispatcher \
                      needs {:.1} s, so the deadline is {deadline_s:.1} s",

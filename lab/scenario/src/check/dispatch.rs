@@ -29,7 +29,7 @@ pub(super) fn check_tolerance(run: &Run, excursions: &[Excursion]) -> Rule {
         let is_late =
             elapsed_s > DISPATCH_DEADLINE_S && elapsed_s > compute_deadline_s(run, *cause_s);
         if is_late || !is_open {
-            rule.expect(!is_late, || {
+            rule.expect_during((*start_s, *end_s), !is_late, || {
                 let expected_w = get_expected_w(run, last_sample);
                 format!(
                     "power is out of tolerance from {start_s:.2} s to {end_s:.2} s, after the setpoint or fault at \
@@ -87,7 +87,8 @@ pub(super) fn check_islands(run: &Run) -> Rule {
                 .clamp_command(time_s, run.get_command_w(time_s))
                 .required_w;
             for (label, sum_w) in sums_w {
-                rule.expect(
+                rule.expect_during(
+                    (time_s, time_s),
                     sum_w.abs() <= run.tolerance.compute_w(time_s, expected_w),
                     || match label {
                         STOPPED => {
@@ -122,7 +123,7 @@ pub(super) fn check_limits(run: &Run) -> Rule {
             );
             let is_valid = (-charge_w - 1.0..=discharge_w + 1.0).contains(&power_w)
                 && (0.0..=100.0).contains(&soc_percent);
-            rule.expect(is_valid, || {
+            rule.expect_during((time_s, time_s), is_valid, || {
                 format!("site {site_id} is at {power_w:.0} W and {soc_percent:.2}% at {time_s} s; its limits are -{charge_w} W and {discharge_w} W")
             });
         }

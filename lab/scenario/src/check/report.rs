@@ -27,6 +27,8 @@ pub struct Rule {
     pub violation_count: u64,
     /// The first five violations.
     pub violations: Vec<String>,
+    /// The start and end of each period with violations, for the rules that check power, charge or status.
+    pub failing_periods_s: Vec<(f64, f64)>,
 }
 
 impl Rule {
@@ -38,6 +40,25 @@ impl Rule {
             check_count: 0,
             violation_count: 0,
             violations: Vec::new(),
+            failing_periods_s: Vec::new(),
+        }
+    }
+
+    /// Like `expect`, for a condition that concerns the time from `start_s` to `end_s`.
+    pub(super) fn expect_during(
+        &mut self,
+        (start_s, end_s): (f64, f64),
+        condition: bool,
+        describe_violation: impl FnOnce() -> String,
+    ) {
+        const MAX_MERGED_GAP_S: f64 = 1.5;
+        self.expect(condition, describe_violation);
+        match self.failing_periods_s.last_mut() {
+            _ if condition => {}
+            Some(last) if (last.0..=last.1 + MAX_MERGED_GAP_S).contains(&start_s) => {
+                last.1 = last.1.max(end_s)
+            }
+            _ => self.failing_periods_s.push((start_s, end_s)),
         }
     }
 

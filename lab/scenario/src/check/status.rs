@@ -22,7 +22,7 @@ pub(super) fn check_status(run: &Run) -> Rule {
         check_gap(run, previous_s, row.time_s, &mut rule);
         previous_s = row.time_s;
         let outcome = check_row(run, row, &rows[..index], max_rounding_w, &mut last_exact_s);
-        rule.expect(outcome.is_ok(), || {
+        rule.expect_during((row.time_s, row.time_s), outcome.is_ok(), || {
             format!("status at {:.2} s: {}", row.time_s, outcome.unwrap_err())
         });
     }
@@ -42,7 +42,7 @@ fn check_gap(run: &Run, start_s: f64, end_s: f64, rule: &mut Rule) {
     for segment in run.topology.get_segments(start_s, end_s) {
         let (from_s, to_s) = (start_s.max(segment.start_s), end_s.min(segment.end_s));
         if segment.holder.is_some() && to_s - from_s > MAX_ROW_GAP_S {
-            rule.expect(false, || {
+            rule.expect_during((from_s, to_s), false, || {
                 format!("status.jsonl has no row from {from_s:.2} s to {to_s:.2} s")
             });
         }

@@ -45,7 +45,7 @@ pub(super) fn check_swings(run: &Run) -> Rule {
         let lowest_w = commands_w.clone().fold(0.0, f64::min);
         let highest_w = commands_w.fold(0.0, f64::max);
         let tolerance_w = run.tolerance.compute_w(time_s, highest_w.max(-lowest_w));
-        rule.expect(
+        rule.expect_during((time_s, time_s),
             (lowest_w - tolerance_w..=highest_w + tolerance_w).contains(&power_w),
             || {
                 format!(

@@ -307,7 +307,8 @@ impl<'a> Simulation<'a> {
         self.shards.iter().flat_map(Shard::get_hosts)
     }
 
-    fn fetch_statuses(&self) -> Vec<Status> {
+    /// Of the running gateways.
+    pub fn fetch_statuses(&self) -> Vec<Status> {
         let gateways = self
             .iterate_hosts()
             .rev()

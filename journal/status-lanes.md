@@ -1,0 +1,67 @@
+# Shortfall, sustainable and circulating power
+
+## The shortfall
+
+Status subtracted a measurement 1 to 2 s old from the newest command. With 1,000 simulated sites and a new
+setpoint every 10 s, 14 of 71 rows showed a shortfall that never existed. Now 2 do, at most one per setpoint,
+where a round sums readings from before and after the step.
+
+Readings have no time tags, and a lane for the command that each site was following fails because shares
+are not proportional to anything public. The gateway takes the commands of the 1.5 s before the round, and
+of those the one nearest to the measurement. Clamping the measurement to their range would remove the last
+2 rows too, but would hide any delivery between two alternating commands.
+
+The first version trusted the gateway's own record of commands. 13 of the quick campaign's seeds then broke
+`truthful_status`: a gateway that had been down or cut off had missed a setpoint, and reported no shortfall
+against the one before. It now uses the current command unless it has held the command throughout. In the
+3 of the 6 remaining seeds that were examined, every gateway was down when the operator submitted, so the
+old command really was in force. The checker accepts that after a fault, if status itself reported it.
+
+## Sustainable power
+
+Status once said 12 MW, and 14 s later the fleet gave 6.5 of 10, because available power looks 10 s ahead.
+
+| Option | Verdict |
+|---|---|
+| Compute it at the gateway from the mean level and the manifest | No traffic, but blind to owners' limits, derates and unbalanced sites |
+| Sum it in the census | Census sums are unmasked, so a leaf would give its level to its parent |
+| Four lanes | About 150 B/s per site, by calculation, of a target of 2,500 |
+| Two 16-bit fields per lane | The estimated sums of `diffuse` destroy the lower field |
+| **One lane that rotates through the four figures** | About 37 B/s. Each figure is up to 3 s old |
+
+A site contributes the lesser of its limit and its usable energy over the period, at an assumed one-way
+efficiency of 95%. The true figure was found by bisection in the simulator: the highest constant command
+that the fleet still delivers within 1% at the end of the period.
+
+| True over reported, ±0.005 | Plain | With 1.5% reserve and the 10 s taper | Also 2.5% less at unbalanced sites |
+|---|---|---|---|
+| 12 sites at 5 to 25%, 15 min discharge | 0.975 | 0.995 | 1.005 |
+| 12 sites at 90%, 15 min charge | 0.965 | 0.985 | 0.985 |
+| 12 sites at 50%, 60 min discharge | 0.975 | 0.985 | 0.995 |
+| 12 sites at 20 to 80%, 60 min charge | 0.955 | 0.975 | 0.995 |
+| 100 sites at 5%, 15 min discharge | 0.985 | 1.015 | 1.015 |
+| 100 sites at 70 to 98%, 15 min charge | 0.955 | 0.965 | 0.995 |
+| 100 sites at 2 to 40%, 15 min discharge | 0.945 | 0.945 | 0.975 |
+| 100 sites at 2 to 60%, 15 min discharge | | | 0.955 |
+
+The plain sum is a central dispatcher's optimum. The mesh balances instead, so it probably throttles a
+low-rated site below the mean although that site has the energy to run at its limit throughout. Both
+corrections are fitted to these fleets, and only the last row was not used for that. The last column also
+has the switch to leases. A very uneven fleet near empty is at the edge of 5%.
+
+The total steps by a site's value when it joins, which would give its level to every member. Each site
+therefore scales each figure by a secret that never changes, uniform within ±1.2% times the root of the site
+count and at most ±40%. The total's standard deviation stays near 0.8%. By calculation, the step leaves about
+8 points of error at a level of 50% among 1,000 sites, and 2 at 10%. No estimator has been run against it.
+Rounding the site's value instead would bias a balanced fleet, whose sites all round the same way.
+
+## Circulating power
+
+One more lane sums the magnitudes of the metered powers. Half of its excess over the net power flows between
+sites.
+
+## The census with larger entries
+
+Versions and watchdog timeouts shrank a page from 175 to 75 entries, and the test of crashes during a census
+began to fail. The old check compared counts, and sites that crashed after being listed could make up for a
+lost subtree. While sites are being lost, a site now leaves the list only if two listings in a row miss it.
