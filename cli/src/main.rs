@@ -9,6 +9,7 @@ mod battery;
 mod demo;
 mod fleet;
 mod history;
+mod prices;
 mod privacy;
 mod scenario;
 mod setpoint;
@@ -36,6 +37,8 @@ enum Command {
     Setpoint(setpoint::Arguments),
     /// Idle every battery and refuse setpoints, until --release
     Stop(stop::Arguments),
+    /// Publish or show the prices of settlement
+    Prices(prices::Arguments),
     /// Show commanded and delivered power, the shortfall and unreachable sites
     Status(status::Arguments),
     /// Export a gateway's history as CSV
@@ -53,6 +56,7 @@ fn main() -> ExitCode {
         Command::Battery(arguments) => battery::run(arguments),
         Command::Setpoint(arguments) => setpoint::run(arguments),
         Command::Stop(arguments) => stop::run(arguments),
+        Command::Prices(arguments) => prices::run(arguments),
         Command::Status(arguments) => status::run(arguments),
         Command::History(arguments) => history::run(arguments),
         Command::Privacy(arguments) => privacy::run(arguments),

@@ -25,13 +25,6 @@ pub enum Command {
         #[command(flatten)]
         options: ChangeOptions,
     },
-    /// Remove a site or gateway, and relink its neighbors
-    Retire {
-        /// A site id, or a gateway such as g0
-        id: NodeId,
-        #[command(flatten)]
-        options: ChangeOptions,
-    },
     /// Replace a member's key and address with those of a new enrollment request
     Rekey {
         /// The file from `nexbridge site init`, with the member's id and ratings
@@ -94,7 +87,7 @@ pub enum OperatorCommand {
     },
     /// Print the public keys in the manifest
     List(DirectoryArgument),
-    /// Allow a key to sign setpoints
+    /// Allow a key to sign setpoints and prices
     Add(OperatorChange),
     /// Revoke a key
     Remove(OperatorChange),
@@ -113,18 +106,18 @@ pub struct OperatorChange {
 pub struct ChangeOptions {
     /// Only sign and save the revision, for a later `fleet publish`
     #[arg(long)]
-    no_publish: bool,
+    pub no_publish: bool,
     #[command(flatten)]
-    connection: ConnectionArguments,
+    pub connection: ConnectionArguments,
 }
 
 pub fn run(command: Command) -> Result<()> {
     match command {
         Command::Add { request, options } => {
-            commit_change(Change::Add(read_enrollment(&request)?), options)
+            commit_change(Change::Add(read_enrollment(&request)?), &options)
         }
         Command::Rekey { request, options } => {
-            commit_change(Change::Rekey(read_enrollment(&request)?), options)
+            commit_change(Change::Rekey(read_enrollment(&request)?), &options)
         }
         Command::SetRatings {
             id,
@@ -132,10 +125,9 @@ pub fn run(command: Command) -> Result<()> {
             options,
         } => commit_change(
             Change::SetRatings(id, ratings.build_nameplate(id)?),
-            options,
+            &options,
         ),
-        Command::Retire { id, options } => commit_change(Change::Retire(id), options),
-        Command::EndPeriod(options) => commit_change(Change::EndPeriod, options),
+        Command::EndPeriod(options) => commit_change(Change::EndPeriod, &options),
         Command::Waive {
             gateway,
             undo,
@@ -145,9 +137,9 @@ pub fn run(command: Command) -> Result<()> {
                 gateway,
                 is_waived: !undo,
             },
-            options,
+            &options,
         ),
-        Command::RebuildLog(options) => commit_change(Change::StartLogGeneration, options),
+        Command::RebuildLog(options) => commit_change(Change::StartLogGeneration, &options),
         Command::Upgrade {
             throughput_price_per_kwh,
             directory,
@@ -166,10 +158,10 @@ pub fn run(command: Command) -> Result<()> {
 fn run_operator_command(command: OperatorCommand) -> Result<()> {
     let keys = match command {
         OperatorCommand::Add(OperatorChange { key, options }) => {
-            return commit_change(Change::AddOperator(key), options);
+            return commit_change(Change::AddOperator(key), &options);
         }
         OperatorCommand::Remove(OperatorChange { key, options }) => {
-            return commit_change(Change::RemoveOperator(key), options);
+            return commit_change(Change::RemoveOperator(key), &options);
         }
         OperatorCommand::CreateKey { file } => {
             let secret = generate_secret_key();
@@ -209,7 +201,7 @@ fn upgrade_manifest(
     Ok(())
 }
 
-fn commit_change(change: Change, options: ChangeOptions) -> Result<()> {
+pub fn commit_change(change: Change, options: &ChangeOptions) -> Result<()> {
     let directory = FleetDirectory::new(&options.connection.fleet);
     let mut authority = Authority::open(&directory)?;
     // Invalid connection options must fail before anything is signed.
@@ -245,7 +237,7 @@ fn export_node_manifest(authority: &Authority, id: NodeId) -> Result<()> {
 }
 
 /// One gateway suffices, because the others receive the updates over the mesh.
-fn publish_updates(
+pub fn publish_updates(
     authority: &Authority,
     client: &GatewayClient,
     connection: &ConnectionArguments,

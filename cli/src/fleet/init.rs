@@ -29,7 +29,7 @@ pub struct Arguments {
     #[arg(long, value_name = "FILE")]
     links: Option<PathBuf>,
     /// An operator's public key, instead of a generated operator.key; may be repeated
-    #[arg(long, value_name = "HEX", requires = "enrollments", value_parser = super::parse_public_key)]
+    #[arg(long, value_name = "HEX", value_parser = super::parse_public_key)]
     operator_key: Vec<SignerKey>,
     /// Number of gateways
     #[arg(long, value_name = "COUNT", default_value_t = DEFAULT_GATEWAY_COUNT)]
@@ -127,6 +127,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             sites,
             gateway_count: arguments.gateways,
             settings,
+            operator_keys: arguments.operator_key,
             ports: Ports {
                 mesh: arguments.mesh_port.get(),
                 http: arguments.http_port.get(),

@@ -4,6 +4,7 @@ mod change;
 mod check;
 mod host;
 mod init;
+mod retire;
 
 use anyhow::Context;
 use nexbridge_fleet::FleetDirectory;
@@ -27,6 +28,8 @@ enum Command {
     Host(host::Command),
     #[command(flatten)]
     Change(change::Command),
+    /// Remove a gateway, or a site once it has settled its last interval, and relink its neighbors
+    Retire(retire::Arguments),
 }
 
 #[derive(clap::Args)]
@@ -50,6 +53,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         Command::Init(arguments) => init::run(arguments)?,
         Command::Host(command) => host::run(command)?,
         Command::Change(command) => change::run(command)?,
+        Command::Retire(arguments) => retire::run(arguments)?,
     }
     Ok(ExitCode::SUCCESS)
 }

@@ -175,3 +175,13 @@ fn closed_output_pipe_ends_a_command_without_a_message() {
         assert_eq!((result.status.code(), result.stderr), (Some(141), vec![]));
     }
 }
+
+#[test]
+fn operator_key_replaces_the_generated_one_and_prices_are_in_currency_units() {
+    let key = "ab".repeat(32);
+    let fleet = TestFleet::create(3, &format!("--operator-key {key} --price-per-kwh -0.015"));
+    assert_eq!(fleet.run("fleet operator list").trim(), key);
+    assert!(!fleet.get_directory().get_operator_key_path().exists());
+    let manifest = read_manifest(&fleet.get_directory().get_manifest_path()).unwrap();
+    assert_eq!(manifest.value.parameters.tariff_micros_per_kwh, -15_000);
+}

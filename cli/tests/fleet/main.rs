@@ -8,6 +8,7 @@ mod init;
 mod journey;
 mod ledger;
 mod lifecycle;
+mod pool;
 mod setpoints;
 mod station;
 #[path = "../support/mod.rs"]

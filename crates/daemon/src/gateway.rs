@@ -176,9 +176,15 @@ impl OperatorArguments {
     pub fn create_operator(&self) -> Result<(OperatorClient, FleetParameters)> {
         let client = self.connection.create_client()?;
         let parameters = self.connection.read_parameters()?;
+        Ok((
+            OperatorClient::new(client, self.read_secret()?, &parameters),
+            parameters,
+        ))
+    }
+
+    pub fn read_secret(&self) -> Result<nexbridge_types::SecretKey> {
         let default_path = FleetDirectory::new(&self.connection.fleet).get_operator_key_path();
-        let secret = read_secret_key(self.key.as_ref().unwrap_or(&default_path))?;
-        Ok((OperatorClient::new(client, secret, &parameters), parameters))
+        read_secret_key(self.key.as_ref().unwrap_or(&default_path))
     }
 }
 

@@ -75,7 +75,8 @@ impl Authority {
             "the update has {} bytes, more than the limit of {MAX_UPDATE_LENGTH}",
             content.len()
         );
-        self.log.append_update(&content)?;
+        self.log.append_update(&content);
+        self.log.store_updates()?;
         update.apply_to_manifest(&mut self.manifest);
         self.save_manifest()?;
         Ok(update)

@@ -71,13 +71,7 @@ impl FleetDirectory {
         })
     }
 
-    /// Creates the root with the authority's files. Refuses a root that already contains a fleet.
-    pub(crate) fn install_authority(
-        &self,
-        manifest: &Signed<Manifest>,
-        authority: &SecretKey,
-        operator: Option<&SecretKey>,
-    ) -> Result<()> {
+    pub(crate) fn check_has_no_fleet(&self) -> Result<()> {
         for path in [
             self.get_manifest_path(),
             self.get_authority_key_path(),
@@ -89,6 +83,17 @@ impl FleetDirectory {
                 path.display()
             );
         }
+        Ok(())
+    }
+
+    /// Creates the root with the authority's files. Refuses a root that already contains a fleet.
+    pub(crate) fn install_authority(
+        &self,
+        manifest: &Signed<Manifest>,
+        authority: &SecretKey,
+        operator: Option<&SecretKey>,
+    ) -> Result<()> {
+        self.check_has_no_fleet()?;
         self.create_subdirectories(&["manifests"])?;
         write_secret_key(&self.get_authority_key_path(), authority)?;
         if let Some(operator) = operator {

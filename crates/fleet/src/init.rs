@@ -2,8 +2,10 @@
 
 use crate::directory::list_gateway_ids;
 use crate::host::{BATTERY_PROCESS_NAME, HostPlan, Program};
+use crate::staging::create_staged_fleet;
 use crate::topology::mesh::{MeshKind, generate_mesh};
 use crate::topology::{assign_hosts, propose_links};
+use crate::validate::validate_manifest;
 use crate::{
     FleetDirectory, FleetSettings, FleetSpecification, NodeLaunch, Role, build_manifest,
     generate_secret_key, write_manifest,
@@ -40,6 +42,8 @@ pub struct SimulatedFleet {
     pub links: Option<Vec<Link>>,
     pub gateway_count: u8,
     pub settings: FleetSettings,
+    /// If empty, `operator.key` is generated.
+    pub operator_keys: Vec<SignerKey>,
     pub ports: Ports,
     /// If empty, the fleet directory itself runs all nodes on loopback.
     pub hosts: Vec<IpAddr>,
@@ -159,9 +163,13 @@ impl SimulatedFleet {
             settings: self.settings,
             key_seed: None,
         };
-        let fleet = specification.generate_fleet(|id| Some(placements[&id].1))?;
+        let mut fleet = specification.generate_fleet(|id| Some(placements[&id].1))?;
+        let operator = self.operator_keys.is_empty().then_some(&fleet.operator);
+        if operator.is_none() {
+            fleet.manifest.parameters.operator_keys = self.operator_keys;
+            validate_manifest(&fleet.manifest)?;
+        }
         let manifest = Signed::new(fleet.manifest, &fleet.authority);
-        directory.install_authority(&manifest, &fleet.authority, Some(&fleet.operator))?;
         let mut shares = vec![Vec::new(); hosts.len()];
         for node in manifest
             .value
@@ -171,20 +179,22 @@ impl SimulatedFleet {
         {
             shares[placements[&node.0.member.id].0].push(node);
         }
-        hosts.par_iter().zip(shares).try_for_each(|(host, nodes)| {
-            let mut bundle = directory.clone();
-            if !self.hosts.is_empty() {
-                bundle.root.push(format!("hosts/{}", host.ip));
-                self.installation.write_units(&bundle, &host.plan)?;
-                if host.node_count > host.sites.len() {
-                    write_manifest(&bundle.get_manifest_path(), &manifest)?;
+        create_staged_fleet(directory, |staging| {
+            staging.install_authority(&manifest, &fleet.authority, operator)?;
+            hosts.par_iter().zip(shares).try_for_each(|(host, nodes)| {
+                let mut bundle = staging.clone();
+                if !self.hosts.is_empty() {
+                    bundle.root.push(format!("hosts/{}", host.ip));
+                    self.installation.write_units(&bundle, &host.plan)?;
+                    if host.node_count > host.sites.len() {
+                        write_manifest(&bundle.get_manifest_path(), &manifest)?;
+                    }
                 }
-            }
-            bundle.install_nodes(nodes, &fleet.authority)?;
-            write_sites(&bundle.get_sites_path(), &host.sites)?;
-            host.plan.save(&bundle)
+                bundle.install_nodes(nodes, &fleet.authority)?;
+                write_sites(&bundle.get_sites_path(), &host.sites)?;
+                host.plan.save(&bundle)
+            })
         })?;
-        synchronize_file_system(directory)?;
         Ok(manifest.value)
     }
 }
@@ -215,9 +225,10 @@ pub fn create_enrolled_fleet(
         settings,
     )?;
     let manifest = Signed::new(manifest, &authority);
-    directory.install_authority(&manifest, &authority, operator.as_ref())?;
-    directory.install_node_manifests(manifest.value.build_node_manifests(), &authority)?;
-    synchronize_file_system(directory)?;
+    create_staged_fleet(directory, |staging| {
+        staging.install_authority(&manifest, &authority, operator.as_ref())?;
+        staging.install_node_manifests(manifest.value.build_node_manifests(), &authority)
+    })?;
     Ok(manifest.value)
 }
 
@@ -230,14 +241,4 @@ fn generate_reachable_mesh(members: &[Member]) -> Result<Vec<Link>> {
     links.retain(|(a, b)| addresses[a].or(addresses[b]).is_some());
     links.extend(propose_links(ids, &links, |id| addresses[&id])?);
     Ok(links)
-}
-
-/// One call makes thousands of new files durable sooner than one `fsync` for each.
-fn synchronize_file_system(directory: &FleetDirectory) -> Result<()> {
-    let root = std::fs::File::open(&directory.root)?;
-    #[cfg(target_os = "linux")]
-    rustix::fs::syncfs(&root)?;
-    #[cfg(not(target_os = "linux"))]
-    rustix::fs::sync();
-    Ok(root.sync_all()?)
 }

@@ -11,6 +11,7 @@ pub mod init;
 pub mod launch;
 pub mod price;
 pub mod process_set;
+mod staging;
 #[cfg(test)]
 mod test_fleet;
 pub mod topology;

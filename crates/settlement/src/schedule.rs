@@ -24,6 +24,11 @@ impl Schedule {
         index.try_into().unwrap_or(Interval::MAX)
     }
 
+    /// Returns the first interval that starts at or after `time`.
+    pub fn get_first_interval_from(self, time: FleetTime) -> Interval {
+        self.get_interval(FleetTime(time.0.saturating_add(self.interval_ms - 1)))
+    }
+
     pub fn get_start_time(self, interval: Interval) -> FleetTime {
         FleetTime(self.origin.0 + u64::from(interval) * self.interval_ms)
     }

@@ -4,6 +4,9 @@ use super::ManifestStore;
 use super::replicator::{Job, JobResult, Replicator};
 use nexbridge_types::{Channel, Instant, Service, ServiceEvent, ServiceOutput};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::time::Duration;
+
+const STORAGE_RETRY_PERIOD: Duration = Duration::from_secs(10);
 
 /// Runs each storage job on a thread of its own, so an idle node has no extra thread.
 pub struct ManifestService {
@@ -11,6 +14,8 @@ pub struct ManifestService {
     store: ManifestStore,
     result_sender: SyncSender<JobResult>,
     results: Receiver<JobResult>,
+    /// When to write the updates again that the disk has refused.
+    retry_deadline: Option<Instant>,
 }
 
 impl ManifestService {
@@ -25,6 +30,22 @@ impl ManifestService {
             store,
             result_sender,
             results,
+            retry_deadline: None,
+        }
+    }
+
+    fn retry_storage(&mut self, now: Instant) {
+        if !self.store.has_unstored_updates() {
+            self.retry_deadline = None;
+        } else if now
+            >= *self
+                .retry_deadline
+                .get_or_insert(now + STORAGE_RETRY_PERIOD)
+        {
+            self.retry_deadline = Some(now + STORAGE_RETRY_PERIOD);
+            let store = self.store.clone();
+            // The first failure has been logged, and any failure here leads to the next attempt.
+            drop(std::thread::Builder::new().spawn(move || store.store_updates()));
         }
     }
 
@@ -54,9 +75,9 @@ pub(super) fn run_job(store: &ManifestStore, job: Job) -> JobResult {
     match job {
         Job::Store { content } => {
             let previous_revision = store.get_log_revision();
-            let revision = store.submit_update(&content).inspect_err(log_error);
+            drop(store.submit_update(&content).inspect_err(log_error));
             JobResult::Stored {
-                is_accepted: revision.is_ok_and(|revision| revision > previous_revision),
+                is_accepted: store.get_log_revision() > previous_revision,
             }
         }
         Job::Load { revision } => JobResult::Loaded {
@@ -94,6 +115,7 @@ impl Service for ManifestService {
         if let Ok(result) = self.results.try_recv() {
             self.replicator.handle_job_result(now, result);
         }
+        self.retry_storage(now);
         let revision = self.store.get_log_revision();
         if revision > self.replicator.get_revision() {
             self.replicator
@@ -121,6 +143,10 @@ impl Service for ManifestService {
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
-        self.replicator.poll_timeout()
+        self.replicator
+            .poll_timeout()
+            .into_iter()
+            .chain(self.retry_deadline)
+            .min()
     }
 }

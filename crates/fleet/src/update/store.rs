@@ -8,9 +8,10 @@ use crate::version_1;
 use anyhow::{Context, Result, ensure};
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::{Manifest, NodeId, NodeManifest};
+use std::collections::VecDeque;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 /// One file per update, without gaps from revision 2 to `revision`.
@@ -20,6 +21,8 @@ pub(crate) struct UpdateLog {
     pub revision: u64,
     /// Hash of the update of `revision`.
     pub digest: [u8; 32],
+    /// The newest updates, which the disk has refused so far.
+    unstored: VecDeque<Vec<u8>>,
 }
 
 impl UpdateLog {
@@ -30,6 +33,7 @@ impl UpdateLog {
             authority_key,
             revision: FIRST_REVISION,
             digest: [0; 32],
+            unstored: VecDeque::new(),
         }
     }
 
@@ -37,7 +41,15 @@ impl UpdateLog {
         self.directory.join(format!("{revision}.update"))
     }
 
+    fn get_stored_revision(&self) -> u64 {
+        self.revision - self.unstored.len() as u64
+    }
+
     pub fn read_update(&self, revision: u64) -> Result<Vec<u8>> {
+        let unstored_index = revision.checked_sub(self.get_stored_revision() + 1);
+        if let Some(content) = unstored_index.and_then(|index| self.unstored.get(index as usize)) {
+            return Ok(content.clone());
+        }
         UPDATE.read_file(&self.get_path(revision), |content| Ok(content.to_vec()))
     }
 
@@ -71,15 +83,23 @@ impl UpdateLog {
         Ok(())
     }
 
-    /// Stores the next update durably. The caller has verified it.
-    pub fn append_update(&mut self, content: &[u8]) -> Result<()> {
-        if self.revision == FIRST_REVISION {
-            fs::create_dir_all(&self.directory)
-                .and_then(|()| File::open(get_parent_directory(&self.directory))?.sync_all())
-                .with_context(|| format!("cannot create {}", self.directory.display()))?;
-        }
-        replace_file(&self.get_path(self.revision + 1), content)?;
+    /// Takes the next update, which the caller has verified. [`Self::store_updates`] makes it durable.
+    pub fn append_update(&mut self, content: &[u8]) {
+        self.unstored.push_back(content.to_vec());
         self.advance(content);
+    }
+
+    pub fn store_updates(&mut self) -> Result<()> {
+        while let Some(content) = self.unstored.front() {
+            let revision = self.get_stored_revision() + 1;
+            if revision == FIRST_REVISION + 1 {
+                fs::create_dir_all(&self.directory)
+                    .and_then(|()| File::open(get_parent_directory(&self.directory))?.sync_all())
+                    .with_context(|| format!("cannot create {}", self.directory.display()))?;
+            }
+            replace_file(&self.get_path(revision), content)?;
+            self.unstored.pop_front();
+        }
         Ok(())
     }
 
@@ -112,6 +132,7 @@ struct Shared {
     log: Mutex<UpdateLog>,
     current: Mutex<Current>,
     log_revision: AtomicU64,
+    has_unstored_updates: AtomicBool,
     wake: OnceLock<Box<dyn Fn() + Send + Sync>>,
 }
 
@@ -162,6 +183,7 @@ impl ManifestStore {
         }
         Self(Arc::new(Shared {
             log_revision: AtomicU64::new(log.revision),
+            has_unstored_updates: AtomicBool::new(false),
             log: Mutex::new(log),
             current: Mutex::new(current),
             wake: OnceLock::new(),
@@ -177,12 +199,13 @@ impl ManifestStore {
         lock(&self.0.current).manifest.clone()
     }
 
-    /// The newest revision whose update is stored.
+    /// The newest revision whose update this node has.
     pub fn get_log_revision(&self) -> u64 {
         self.0.log_revision.load(Ordering::Acquire)
     }
 
-    /// Verifies an encoded update and stores it durably, if it is the next one. Blocks on disk I/O.
+    /// Verifies an encoded update, applies it and stores it durably, if it is the next one. Blocks on
+    /// disk I/O. If the disk fails, the result is an error, and the update applies nevertheless.
     ///
     /// Returns the newest stored revision. If that is lower than the update's, the caller must
     /// submit the revisions in between first. Repeating a stored update has no effect.
@@ -205,7 +228,7 @@ impl ManifestStore {
             };
             candidate.apply_update(&update);
             validate_node_manifest(&candidate.excerpt)?;
-            log.append_update(content)?;
+            log.append_update(content);
             // Copy and change the full manifest outside the lock that the event loop takes.
             candidate = Current {
                 excerpt: self.get_node_manifest(),
@@ -216,6 +239,28 @@ impl ManifestStore {
             self.0.log_revision.store(revision, Ordering::Release);
             self.wake_service();
         }
+        drop(log);
+        self.store_updates()
+    }
+
+    /// Whether [`Self::store_updates`] has failed last time.
+    pub(super) fn has_unstored_updates(&self) -> bool {
+        self.0.has_unstored_updates.load(Ordering::Acquire)
+    }
+
+    /// Returns the newest revision once it is durable.
+    pub(super) fn store_updates(&self) -> Result<u64> {
+        let mut log = lock(&self.0.log);
+        let outcome = log.store_updates();
+        self.0
+            .has_unstored_updates
+            .store(outcome.is_err(), Ordering::Release);
+        outcome.with_context(|| {
+            format!(
+                "revision {} is in force, but a restart would have to fetch it again",
+                log.revision
+            )
+        })?;
         Ok(log.revision)
     }
 

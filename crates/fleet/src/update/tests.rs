@@ -346,3 +346,40 @@ fn invalid_messages_from_one_neighbor_do_not_prevent_convergence() {
     mesh.publish_updates(&authority);
     mesh.assert_converged(&authority);
 }
+
+#[test]
+fn site_that_cannot_write_applies_updates_and_stores_them_later() {
+    let chain = [(0, 1), (1, 2)].map(|(a, b)| (NodeId(a), NodeId(b)));
+    let (_temporary, directory, mut authority) =
+        create_authority(&build_specification(3, Some(chain.into())));
+    // A file at the path of the data directory fails every write, also those of root.
+    let data_path = directory.get_data_path(NodeId(1));
+    fs::write(&data_path, "").unwrap();
+    let mut mesh = TestMesh::new(&directory, 3, 0);
+    let member = generate_member(NodeId(1));
+    let nameplate = nexbridge_types::Nameplate {
+        max_discharge: nexbridge_types::Power(1),
+        ..member.nameplate
+    };
+    authority
+        .commit_change(&Change::AddOperator(member.keys.signing))
+        .unwrap();
+    authority
+        .commit_change(&Change::SetRatings(NodeId(1), nameplate))
+        .unwrap();
+    mesh.publish_updates(&authority);
+    mesh.assert_converged(&authority);
+
+    let store = &mesh.nodes[&NodeId(1)].store;
+    assert!(store.has_unstored_updates());
+    assert_eq!(
+        store.read_update(2).unwrap(),
+        mesh.nodes[&GATEWAY].store.read_update(2).unwrap()
+    );
+    fs::remove_file(&data_path).unwrap();
+    assert_eq!(store.store_updates().unwrap(), 3);
+    assert_eq!(
+        open_store(&directory, NodeId(1)).get_node_manifest(),
+        store.get_node_manifest()
+    );
+}

@@ -20,7 +20,7 @@ pub struct PriceChange {
 
 impl PriceChange {
     /// Returns the combined effect of `earlier` and then `self`.
-    pub(super) fn merge_over(self, earlier: Self) -> Self {
+    pub fn merge_over(self, earlier: Self) -> Self {
         Self {
             energy_price: self.energy_price.or(earlier.energy_price),
             throughput_price: self.throughput_price.or(earlier.throughput_price),

@@ -1,0 +1,97 @@
+//! `nexbridge fleet retire`. A site loses its links only after it has settled all of its energy.
+
+use super::change::{ChangeOptions, commit_change};
+use anyhow::{Result, bail};
+use nexbridge_fleet::FleetDirectory;
+use nexbridge_fleet::authority::Authority;
+use nexbridge_fleet::change::Change;
+use nexbridge_settlement::GatewayKeys;
+use nexbridge_types::{FleetParameters, NodeId};
+use std::time::{Duration, Instant};
+
+const POLL_PERIOD: Duration = Duration::from_millis(250);
+/// For the site to ramp down, and for the last clearing with its deadline.
+const SETTLING_MARGIN: Duration = Duration::from_secs(60);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// A site id, or a gateway such as g0
+    id: NodeId,
+    /// Remove a site that will not return, without waiting for its last receipt
+    #[arg(long)]
+    force: bool,
+    #[command(flatten)]
+    options: ChangeOptions,
+}
+
+/// Can be interrupted and repeated at any point.
+pub fn run(Arguments { id, force, options }: Arguments) -> Result<()> {
+    if !id.is_gateway() && !force {
+        let authority = Authority::open(&FleetDirectory::new(&options.connection.fleet))?;
+        let is_retiring = authority
+            .get_manifest()
+            .find_member(id)
+            .is_some_and(|member| member.is_retiring);
+        let parameters = authority.get_manifest().parameters.clone();
+        if is_retiring && !options.no_publish {
+            super::change::publish_updates(
+                &authority,
+                &options.connection.create_client()?,
+                &options.connection,
+            )?;
+        }
+        // Other changes must not wait for the site.
+        drop(authority);
+        if !is_retiring {
+            commit_change(Change::BeginRetirement(id), &options)?;
+        }
+        if options.no_publish {
+            println!(
+                "Site {id} stops once the revision is published. Repeat this command then, to remove it."
+            );
+            return Ok(());
+        }
+        wait_for_final_receipt(id, &parameters, &options)?;
+    }
+    commit_change(Change::Retire(id), &options)?;
+    if !id.is_gateway() {
+        println!(
+            "Site {id} owes its share until the period ends. `nexbridge fleet end-period` ends it now."
+        );
+    }
+    Ok(())
+}
+
+fn wait_for_final_receipt(
+    id: NodeId,
+    parameters: &FleetParameters,
+    options: &ChangeOptions,
+) -> Result<()> {
+    let client = options.connection.create_client()?;
+    let timeout = Duration::from_secs(parameters.settlement_interval_s.into()) + SETTLING_MARGIN;
+    println!(
+        "Site {id} stops moving power. Waiting up to {} s for its last receipt.",
+        timeout.as_secs()
+    );
+    let deadline = Instant::now() + timeout;
+    loop {
+        let cause = match client.fetch_last_receipt(id) {
+            Ok(Some(last))
+                if last.receipt.value.is_final
+                    && last
+                        .acknowledgement
+                        .is_certified_by(&GatewayKeys::new(parameters)) =>
+            {
+                return Ok(());
+            }
+            Ok(_) => "it has not filed its last receipt".to_owned(),
+            Err(error) => error.to_string(),
+        };
+        if Instant::now() >= deadline {
+            bail!(
+                "site {id} is still a member, with ratings of 0 W: {cause}; repeat the command, or pass --force if the site will not return"
+            );
+        }
+        std::thread::sleep(POLL_PERIOD);
+    }
+}

@@ -1,0 +1,151 @@
+//! `nexbridge prices`.
+
+mod file;
+
+use anyhow::{Context, Result, ensure};
+use file::{StartTime, read_price_file};
+use jiff::tz::TimeZone;
+use nexbridge_fleet::price::parse_price;
+use nexbridge_gateway::client::ClientError;
+use nexbridge_gateway::quantity::format_time;
+use nexbridge_node::read_wall_clock;
+use nexbridge_settlement::gateway::PriceChange;
+use nexbridge_settlement::{Price, Schedule};
+use nexbridge_tables::table::format_number;
+use nexbridged::gateway::{ConnectionArguments, OperatorArguments};
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Publish prices that hold until the next published change
+    #[command(group = clap::ArgGroup::new("prices").required(true).multiple(true))]
+    Set {
+        /// Price of net discharge, in currency units per kWh; it may be negative
+        #[arg(value_name = "PRICE_PER_KWH", group = "prices", allow_negative_numbers = true, value_parser = parse_price)]
+        price: Option<i64>,
+        /// Price of each kWh charged or discharged
+        #[arg(long, value_name = "PRICE", group = "prices", value_parser = parse_price)]
+        throughput_price_per_kwh: Option<i64>,
+        /// For the intervals that start at or after this time [default: now]
+        #[arg(long, value_name = "TIME")]
+        from: Option<String>,
+        #[command(flatten)]
+        options: PublishOptions,
+    },
+    /// Publish the prices of a CSV file with the columns start_time and price_per_mwh or price_per_kwh
+    Import {
+        file: PathBuf,
+        /// Print the rows as they are understood, and publish nothing
+        #[arg(long)]
+        dry_run: bool,
+        #[command(flatten)]
+        options: PublishOptions,
+    },
+    /// Print the prices of the running interval and their later changes as CSV
+    Show(ConnectionArguments),
+}
+
+#[derive(clap::Args)]
+struct PublishOptions {
+    /// The zone of times without an offset, such as UTC or Europe/Berlin
+    #[arg(long, value_name = "NAME", value_parser = TimeZone::get)]
+    time_zone: Option<TimeZone>,
+    #[command(flatten)]
+    operator: OperatorArguments,
+}
+
+pub fn run(arguments: Arguments) -> Result<ExitCode> {
+    match arguments.command {
+        Command::Set {
+            price,
+            throughput_price_per_kwh,
+            from,
+            options,
+        } => {
+            let schedule = Schedule::new(&options.operator.connection.read_parameters()?);
+            let parse_from = |text: String| {
+                let time = StartTime::parse(&text, options.time_zone.as_ref())
+                    .and_then(StartTime::require_unique);
+                time.map_err(|reason| anyhow::anyhow!("--from `{text}` {reason}"))
+            };
+            let change = PriceChange {
+                first_interval: schedule.get_first_interval_from(
+                    from.map_or_else(|| Ok(read_wall_clock(None)), parse_from)?,
+                ),
+                energy_price: price.map(Price),
+                throughput_price: throughput_price_per_kwh.map(Price),
+            };
+            publish_changes(&options.operator, &[change])?;
+        }
+        Command::Import {
+            file,
+            dry_run,
+            options,
+        } => {
+            let schedule = Schedule::new(&options.operator.connection.read_parameters()?);
+            let changes = read_price_file(&file, schedule, options.time_zone.as_ref())?;
+            if dry_run {
+                print_changes(schedule, &changes);
+                return Ok(ExitCode::SUCCESS);
+            }
+            ensure!(
+                changes.last().map(|change| change.first_interval)
+                    >= Some(schedule.get_interval(read_wall_clock(None))),
+                "every row of {} is in the past, and settled intervals keep their prices; check the dates, or use `nexbridge prices set`",
+                file.display()
+            );
+            publish_changes(&options.operator, &changes)?;
+        }
+        Command::Show(connection) => {
+            let schedule = Schedule::new(&connection.read_parameters()?);
+            print_changes(schedule, &connection.create_client()?.fetch_prices()?);
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn publish_changes(operator: &OperatorArguments, changes: &[PriceChange]) -> Result<()> {
+    let parameters = operator.connection.read_parameters()?;
+    let client = operator.connection.create_client()?;
+    let first_interval =
+        match client.publish_prices(parameters.fleet_id, &operator.read_secret()?, changes) {
+            Err(error @ ClientError::NoGateway(_)) => Err(error)
+                .context("the prices may or may not take effect; repeating the command is safe")?,
+            outcome => outcome?.context("there are no prices to publish")?,
+        };
+    let start_time = Schedule::new(&parameters).get_start_time(first_interval);
+    println!(
+        "The prices hold from interval {first_interval}, which starts at {}.",
+        format_time(start_time.0)
+    );
+    if changes[0].first_interval < first_interval {
+        println!("The earlier intervals have ended, and keep their prices.");
+    }
+    Ok(())
+}
+
+/// The output is valid input for `prices import`.
+fn print_changes(schedule: Schedule, changes: &[PriceChange]) {
+    let format_price = |price: Option<Price>| {
+        price
+            .map(|price| format_number(price.0 as f64 / 1e6))
+            .unwrap_or_default()
+    };
+    println!("start_time,interval,price_per_kwh,throughput_price_per_kwh");
+    for change in changes {
+        println!(
+            "{},{},{},{}",
+            format_time(schedule.get_start_time(change.first_interval).0),
+            change.first_interval,
+            format_price(change.energy_price),
+            format_price(change.throughput_price)
+        );
+    }
+}

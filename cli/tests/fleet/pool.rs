@@ -1,0 +1,217 @@
+//! The gateways' settlement log and prices, on real processes.
+
+use crate::harness::{TestFleet, assert_contains, wait_until};
+use nexbridge_fleet::host::HostPlan;
+use nexbridge_gateway::api::settlement::SettlementState;
+use nexbridge_gateway::client::{ClientOptions, GatewayClient};
+use nexbridge_gateway::quantity::format_time;
+use nexbridge_settlement::{Acknowledgement, Schedule};
+use nexbridge_types::NodeId;
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+const SITE_COUNT: u32 = 4;
+
+fn create_client(fleet: &TestFleet, indexes: impl IntoIterator<Item = u16>) -> GatewayClient {
+    let build_url = |index| format!("http://127.0.0.1:{}", fleet.first_port + index);
+    let urls = indexes.into_iter().map(build_url).collect();
+    GatewayClient::new(&ClientOptions {
+        urls,
+        ..ClientOptions::default()
+    })
+    .unwrap()
+}
+
+#[track_caller]
+fn wait_for_state(fleet: &TestFleet, indexes: &[u16], expected: SettlementState) {
+    let client = create_client(fleet, indexes.iter().copied());
+    wait_until(
+        &format!("one of the gateways {indexes:?} is {expected:?}"),
+        || {
+            (0..indexes.len()).any(|index| {
+                client
+                    .fetch_settlement_status(index)
+                    .is_ok_and(|status| status.state == expected)
+            })
+        },
+    );
+}
+
+/// Every interval is a period, so this returns all acknowledgements that `client` has.
+fn fetch_history(client: &GatewayClient) -> Option<Vec<Acknowledgement>> {
+    let mut history = Vec::new();
+    for header in client.fetch_periods().ok()? {
+        let receipts = client.fetch_period_receipts(header.value.period).ok()?;
+        let acknowledgements = receipts.iter().map(|receipt| receipt.acknowledgement.value);
+        history.extend(acknowledgements.filter(|acknowledgement| acknowledgement.sequence > 0));
+    }
+    Some(history)
+}
+
+/// Waits until gateway `index` has everything in `history` unchanged, and a newer receipt of every site.
+#[track_caller]
+fn extend_history(fleet: &TestFleet, index: u16, history: &mut Vec<Acknowledgement>) {
+    let client = create_client(fleet, [index]);
+    let last_interval = history.iter().map(|saved| saved.next_interval).max();
+    let mut current = Vec::new();
+    wait_until(
+        &format!("g{index} has the old receipts and newer ones"),
+        || {
+            current = fetch_history(&client).unwrap_or_default();
+            let has_newer = |site| {
+                current.iter().any(|saved| {
+                    saved.site == NodeId(site) && Some(saved.next_interval) > last_interval
+                })
+            };
+            history.iter().all(|saved| current.contains(saved)) && (0..SITE_COUNT).all(has_newer)
+        },
+    );
+    *history = current;
+}
+
+/// Passes the data directory of each of `names` to `change` while their processes are stopped.
+fn change_disks(fleet: &TestFleet, names: &[&str], change: impl Fn(&Path)) {
+    let plan = HostPlan::load(&fleet.get_directory()).unwrap();
+    names.iter().for_each(|name| fleet.stop_process(name));
+    names
+        .iter()
+        .for_each(|name| change(&fleet.get_path(&format!("fleet/data/{name}"))));
+    plan.save(&fleet.get_directory()).unwrap();
+}
+
+fn remove_directory(path: &Path) {
+    fs::remove_dir_all(path).unwrap();
+}
+
+#[test]
+fn receipts_survive_an_old_an_empty_and_a_corrupt_gateway_disk() {
+    let fleet = TestFleet::create(SITE_COUNT, "--settlement-interval 6 --period-intervals 1");
+    fleet.run("fleet up");
+    let mut history = Vec::new();
+    extend_history(&fleet, 0, &mut history);
+    let backup_path = fleet.get_path("backup");
+    change_disks(&fleet, &["g0"], |path| {
+        assert!(
+            Command::new("cp")
+                .arg("-a")
+                .arg(path)
+                .arg(&backup_path)
+                .status()
+                .unwrap()
+                .success()
+        )
+    });
+    extend_history(&fleet, 0, &mut history);
+
+    // All restart at once, and one of them from its backup.
+    change_disks(&fleet, &["g0", "g1", "g2"], |path| {
+        if path.ends_with("g0") {
+            remove_directory(path);
+            fs::rename(&backup_path, path).unwrap();
+        }
+    });
+    extend_history(&fleet, 0, &mut history);
+    change_disks(&fleet, &["g1"], remove_directory);
+    extend_history(&fleet, 1, &mut history);
+    change_disks(&fleet, &["g2"], |path| {
+        remove_directory(&path.join("settlement"));
+        fs::create_dir(path.join("settlement")).unwrap();
+        fs::write(path.join("settlement/pool.sqlite"), [0x5a; 8192]).unwrap();
+    });
+    extend_history(&fleet, 2, &mut history);
+    assert!(
+        fleet
+            .get_path("fleet/data/g0/settlement/archive/period-0.sqlite")
+            .exists()
+    );
+    assert!(history.iter().any(|saved| saved.matched_links != 0));
+
+    // With g2 lost, a restart of g1 needs a waiver.
+    fleet.stop_process("g2");
+    change_disks(&fleet, &["g1"], |_| {});
+    wait_for_state(&fleet, &[1], SettlementState::Recovering);
+    fleet.run("fleet waive g2");
+    extend_history(&fleet, 1, &mut history);
+}
+
+#[test]
+fn sites_rebuild_the_log_after_every_gateway_has_lost_its_disk() {
+    let fleet = TestFleet::create(SITE_COUNT, "--settlement-interval 6 --period-intervals 1");
+    fleet.run("fleet up");
+    let mut history = Vec::new();
+    (0..3).for_each(|index| extend_history(&fleet, index, &mut history));
+    // The sites restart too, so their evidence has to come from their ledgers.
+    fleet.run("fleet down");
+    for name in ["g0", "g1", "g2"] {
+        remove_directory(&fleet.get_path(&format!("fleet/data/{name}")));
+    }
+    fleet.run("fleet up");
+    wait_for_state(&fleet, &[0, 1, 2], SettlementState::DataLost);
+    fleet.run("fleet rebuild-log");
+    extend_history(&fleet, 0, &mut history);
+    change_disks(&fleet, &["2"], remove_directory);
+    extend_history(&fleet, 1, &mut history);
+}
+
+#[test]
+fn published_prices_reach_the_headers() {
+    let fleet = TestFleet::create(SITE_COUNT, "--settlement-interval 2");
+    fleet.run("fleet up");
+    wait_for_state(&fleet, &[0], SettlementState::Running);
+    let client = create_client(&fleet, 0..3);
+    let parameters = nexbridge_fleet::read_manifest(&fleet.get_directory().get_manifest_path())
+        .unwrap()
+        .value
+        .parameters;
+    let schedule = Schedule::new(&parameters);
+    let first = schedule.get_interval(nexbridge_node::read_wall_clock(None)) + 5;
+    let format_start = |offset| format_time(schedule.get_start_time(first + offset).0);
+    let rows = format!(
+        "Start time;Price per MWh\n{};-12,5\n{};80\n",
+        format_start(0),
+        format_start(2)
+    );
+    fs::write(fleet.get_path("prices.csv"), rows).unwrap();
+    fleet.run("fleet operator create-key other.key");
+    fleet.assert_refused(
+        "prices import prices.csv --key other.key",
+        "not signed by one of the manifest's operator keys",
+    );
+    fleet.run("prices import prices.csv");
+    fleet.run(&format!(
+        "prices set --throughput-price-per-kwh 0.05 --from {}",
+        format_start(1)
+    ));
+    assert_contains(
+        &fleet.run("prices show"),
+        &[&format!("{},{},0.08,", format_start(2), first + 2)],
+    );
+    fs::write(
+        fleet.get_path("old.csv"),
+        "start_time,price_per_kwh\n2020-01-01T00:00Z,9\n",
+    )
+    .unwrap();
+    wait_until("the last price has a header", || {
+        client
+            .fetch_headers(first + 2)
+            .is_ok_and(|headers| !headers.is_empty())
+    });
+    fleet.assert_refused("prices import old.csv", "is in the past");
+    let headers = client.fetch_headers(first - 1).unwrap();
+    let prices = Vec::from_iter(headers.iter().map(|header| {
+        (
+            header.energy_price_micros_per_kwh,
+            header.throughput_price_micros_per_kwh,
+        )
+    }));
+    assert_eq!(
+        prices[..4],
+        [
+            (100_000, 30_000),
+            (-12_500, 30_000),
+            (-12_500, 50_000),
+            (80_000, 50_000)
+        ]
+    );
+}
