@@ -10,6 +10,8 @@
 mod consensus;
 mod context;
 mod message;
+#[cfg(test)]
+mod model_check;
 mod outline;
 mod recovery;
 mod replica;

@@ -237,3 +237,36 @@ impl Replica {
         self.context.transmits.pop_front()
     }
 }
+
+#[cfg(test)]
+impl Replica {
+    /// Returns the term, and whether the replica believes that it leads.
+    pub(crate) fn get_role(&self) -> (u64, bool) {
+        (
+            self.context.state.term,
+            matches!(&self.phase, Phase::Running(consensus) if consensus.is_leader()),
+        )
+    }
+
+    /// Omits the timers. Among three voters, a candidate holds no vote but its own.
+    pub(crate) fn hash_state(&self, hasher: &mut impl std::hash::Hasher) {
+        use std::hash::Hash;
+        self.context.state.hash(hasher);
+        match &self.phase {
+            Phase::Recovering(recovery) => recovery.step.hash(hasher),
+            Phase::Running(consensus) => {
+                let node = &consensus.node;
+                let match_indexes =
+                    Vec::from_iter(node.peers().map(|peer| node.follower_match_index(peer)));
+                (
+                    node.role(),
+                    node.voted_for(),
+                    node.commit_index(),
+                    match_indexes,
+                    consensus.busy_followers,
+                )
+                    .hash(hasher);
+            }
+        }
+    }
+}

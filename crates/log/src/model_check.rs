@@ -1,0 +1,241 @@
+//! Explores every interleaving of three real replicas within a budget of faults.
+//!
+//! A message may be delivered at any later time, also after a restart of either end, or never. Only
+//! replies that change nothing but their receiver's bookkeeping are delivered at once.
+
+use crate::message::Body;
+use crate::{Membership, MemoryStorage, Message, Position, Replica, State};
+use nexbridge_types::{GatewaySet, Instant};
+use std::collections::{BTreeMap, HashSet};
+use std::hash::{DefaultHasher, Hash, Hasher};
+
+const MEMBERSHIP: Membership = Membership {
+    generation: 0,
+    gateways: GatewaySet(0b111),
+    waived: GatewaySet(0),
+};
+
+/// How often each event may still happen.
+#[derive(Clone, Copy, Debug, Hash)]
+struct Budget {
+    proposal_count: u8,
+    election_count: u8,
+    restart_count: u8,
+    /// A restart with the disk from before the exploration, or with an empty one.
+    disk_loss_count: u8,
+}
+
+#[derive(Clone)]
+struct World {
+    replicas: Vec<Replica>,
+    disks: Vec<MemoryStorage>,
+    /// Each with its sender and receiver, by its hash.
+    messages: BTreeMap<u64, (u8, u8, Message)>,
+    budget: Budget,
+    /// The greatest committed position, with the term of the replica that first reported it.
+    committed: (Position, u64),
+    leaders: BTreeMap<u64, u8>,
+}
+
+fn compute_hash(value: &impl Hash) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    value.hash(&mut hasher);
+    hasher.finish()
+}
+
+impl World {
+    /// g0 leads, and all have committed its first entry.
+    fn new(budget: Budget) -> Self {
+        let disks = vec![MemoryStorage::default(); 3];
+        let replicas = (0..3)
+            .map(|index| {
+                Replica::new(Instant(0), index, MEMBERSHIP, [index; 32], &disks[0]).unwrap()
+            })
+            .collect();
+        let mut world = Self {
+            replicas,
+            disks,
+            messages: BTreeMap::new(),
+            budget,
+            committed: Default::default(),
+            leaders: BTreeMap::new(),
+        };
+        for index in [0, 1, 2, 0] {
+            world.expire_timer(index);
+            while let Some(&key) = world.messages.keys().next() {
+                world.deliver_message(key);
+            }
+        }
+        assert!(world.replicas[0].get_leader_term().is_some());
+        world
+    }
+
+    fn expire_timer(&mut self, index: usize) {
+        let replica = &mut self.replicas[index];
+        replica
+            .handle_timeout(replica.poll_timeout(), &mut self.disks[index])
+            .unwrap();
+        self.finish_step(index);
+    }
+
+    fn deliver_message(&mut self, key: u64) {
+        let (sender, receiver, message) = self.messages.remove(&key).unwrap();
+        let index = usize::from(receiver);
+        self.replicas[index]
+            .handle_message(Instant(0), sender, message, &mut self.disks[index])
+            .unwrap();
+        self.finish_step(index);
+    }
+
+    fn restart(&mut self, index: usize) {
+        let mut seed = [index as u8; 32];
+        seed[..2].copy_from_slice(&[self.budget.restart_count + 100, self.budget.disk_loss_count]);
+        self.replicas[index] = Replica::new(
+            Instant(0),
+            index as u8,
+            MEMBERSHIP,
+            seed,
+            &self.disks[index],
+        )
+        .unwrap();
+        self.expire_timer(index);
+    }
+
+    fn finish_step(&mut self, index: usize) {
+        self.check_invariants(index);
+        while let Some(transmit) = self.replicas[index].poll_transmit() {
+            let is_immediate = matches!(transmit.message.0, Body::Status(_) | Body::AppendReceived);
+            let envelope = (index as u8, transmit.peer, transmit.message);
+            let key = compute_hash(&envelope);
+            self.messages.insert(key, envelope);
+            if is_immediate {
+                self.deliver_message(key);
+            }
+        }
+    }
+
+    fn check_invariants(&mut self, index: usize) {
+        let replica = &self.replicas[index];
+        let (term, is_leader) = replica.get_role();
+        let outline = replica.get_outline();
+        let position = outline.get_position(replica.get_commit_index());
+        if position.index > self.committed.0.index {
+            assert!(
+                outline.contains(self.committed.0),
+                "a committed entry has changed"
+            );
+            self.committed = (position, term);
+        }
+        if is_leader {
+            assert_eq!(
+                *self.leaders.entry(term).or_insert(index as u8),
+                index as u8,
+                "term {term} has two leaders"
+            );
+        }
+        for replica in &self.replicas {
+            let (term, is_leader) = replica.get_role();
+            let has_committed_entries = replica.get_outline().contains(self.committed.0);
+            assert!(
+                !is_leader || term < self.committed.1 || has_committed_entries,
+                "a leader lacks a committed entry"
+            );
+            assert_ne!(
+                replica.get_state(Instant(0)),
+                State::Blocked,
+                "one bad disk has blocked the log"
+            );
+        }
+    }
+
+    fn list_successors(&self, backups: &[MemoryStorage]) -> Vec<Self> {
+        let mut successors = Vec::new();
+        let mut add = |step: &dyn Fn(&mut Self)| {
+            let mut world = self.clone();
+            step(&mut world);
+            successors.push(world);
+        };
+        for &key in self.messages.keys() {
+            add(&|world| world.deliver_message(key));
+        }
+        for (index, replica) in self.replicas.iter().enumerate() {
+            let is_follower = matches!(replica.get_state(Instant(0)), State::Running { .. })
+                && !replica.get_role().1;
+            if self.budget.election_count > 0 && is_follower {
+                add(&|world| {
+                    world.budget.election_count -= 1;
+                    world.expire_timer(index);
+                });
+            }
+            if self.budget.proposal_count > 0 && replica.get_leader_term().is_some() {
+                add(&|world| {
+                    world.budget.proposal_count -= 1;
+                    world.replicas[index]
+                        .propose(Instant(0), Vec::new(), &mut world.disks[index])
+                        .unwrap();
+                    world.finish_step(index);
+                });
+            }
+            if self.budget.restart_count > 0 {
+                add(&|world| {
+                    world.budget.restart_count -= 1;
+                    world.restart(index);
+                });
+            }
+            for disk in [&backups[index], &MemoryStorage::default()]
+                .into_iter()
+                .filter(|_| self.budget.disk_loss_count > 0)
+            {
+                add(&|world| {
+                    world.budget.disk_loss_count -= 1;
+                    world.disks[index] = disk.clone();
+                    world.restart(index);
+                });
+            }
+        }
+        successors
+    }
+
+    fn compute_fingerprint(&self) -> u64 {
+        let mut hasher = DefaultHasher::new();
+        self.replicas
+            .iter()
+            .for_each(|replica| replica.hash_state(&mut hasher));
+        (
+            Vec::from_iter(self.messages.keys()),
+            self.budget,
+            self.committed,
+            &self.leaders,
+        )
+            .hash(&mut hasher);
+        hasher.finish()
+    }
+}
+
+/// Returns the number of distinct states.
+fn explore_states([proposal_count, election_count, restart_count]: [u8; 3]) -> usize {
+    let start = World::new(Budget {
+        proposal_count,
+        election_count,
+        restart_count,
+        disk_loss_count: 1,
+    });
+    let backups = start.disks.clone();
+    let mut fingerprints = HashSet::new();
+    let mut stack = vec![start];
+    while let Some(world) = stack.pop() {
+        let successors = world.list_successors(&backups).into_iter();
+        stack.extend(successors.filter(|world| fingerprints.insert(world.compute_fingerprint())));
+    }
+    fingerprints.len()
+}
+
+/// `NEXBRIDGE_LOG_BUDGET=1,1,1` sets the numbers of proposals, elections and further restarts.
+#[test]
+fn one_bad_disk_changes_no_committed_entry_and_gives_no_term_two_leaders() {
+    let text = std::env::var("NEXBRIDGE_LOG_BUDGET").unwrap_or("1,1,0".into());
+    let counts = Vec::from_iter(text.split(',').map(|count| count.parse().unwrap()));
+    let state_count = explore_states(counts.try_into().unwrap());
+    println!("{state_count} states");
+    assert!(state_count > 1_000);
+}
