@@ -1,13 +1,15 @@
 //! Explores every interleaving of three real replicas within a budget of faults.
 //!
-//! A message may be delivered at any later time, also after a restart of either end, or never. Only
-//! replies that change nothing but their receiver's bookkeeping are delivered at once.
+//! A message stays in the network, so it may be delivered at any later time, repeatedly or never, also
+//! after a restart of either end. Only `Status` and `AppendReceived` are delivered once, immediately.
+//! A state with more messages can do all that one with fewer can, so the latter is skipped.
 
 use crate::message::Body;
 use crate::{Membership, MemoryStorage, Message, Position, Replica, State};
 use nexbridge_types::{GatewaySet, Instant};
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::rc::Rc;
 
 const MEMBERSHIP: Membership = Membership {
     generation: 0,
@@ -30,7 +32,7 @@ struct World {
     replicas: Vec<Replica>,
     disks: Vec<MemoryStorage>,
     /// Each with its sender and receiver, by its hash.
-    messages: BTreeMap<u64, (u8, u8, Message)>,
+    messages: BTreeMap<u64, Rc<(u8, u8, Message)>>,
     budget: Budget,
     /// The greatest committed position, with the term of the replica that first reported it.
     committed: (Position, u64),
@@ -62,8 +64,8 @@ impl World {
         };
         for index in [0, 1, 2, 0] {
             world.expire_timer(index);
-            while let Some(&key) = world.messages.keys().next() {
-                world.deliver_message(key);
+            while let Some((_, envelope)) = world.messages.pop_first() {
+                world.deliver_message(&envelope);
             }
         }
         assert!(world.replicas[0].get_leader_term().is_some());
@@ -78,8 +80,8 @@ impl World {
         self.finish_step(index);
     }
 
-    fn deliver_message(&mut self, key: u64) {
-        let (sender, receiver, message) = self.messages.remove(&key).unwrap();
+    fn deliver_message(&mut self, envelope: &(u8, u8, Message)) {
+        let (sender, receiver, message) = envelope.clone();
         let index = usize::from(receiver);
         self.replicas[index]
             .handle_message(Instant(0), sender, message, &mut self.disks[index])
@@ -106,10 +108,11 @@ impl World {
         while let Some(transmit) = self.replicas[index].poll_transmit() {
             let is_immediate = matches!(transmit.message.0, Body::Status(_) | Body::AppendReceived);
             let envelope = (index as u8, transmit.peer, transmit.message);
-            let key = compute_hash(&envelope);
-            self.messages.insert(key, envelope);
             if is_immediate {
-                self.deliver_message(key);
+                self.deliver_message(&envelope);
+            } else {
+                self.messages
+                    .insert(compute_hash(&envelope), Rc::new(envelope));
             }
         }
     }
@@ -155,8 +158,8 @@ impl World {
             step(&mut world);
             successors.push(world);
         };
-        for &key in self.messages.keys() {
-            add(&|world| world.deliver_message(key));
+        for envelope in self.messages.values() {
+            add(&|world| world.deliver_message(envelope));
         }
         for (index, replica) in self.replicas.iter().enumerate() {
             let is_follower = matches!(replica.get_state(Instant(0)), State::Running { .. })
@@ -196,23 +199,18 @@ impl World {
         successors
     }
 
+    /// Omits the messages.
     fn compute_fingerprint(&self) -> u64 {
         let mut hasher = DefaultHasher::new();
         self.replicas
             .iter()
             .for_each(|replica| replica.hash_state(&mut hasher));
-        (
-            Vec::from_iter(self.messages.keys()),
-            self.budget,
-            self.committed,
-            &self.leaders,
-        )
-            .hash(&mut hasher);
+        (self.budget, self.committed, &self.leaders).hash(&mut hasher);
         hasher.finish()
     }
 }
 
-/// Returns the number of distinct states.
+/// Returns the number of explored states.
 fn explore_states([proposal_count, election_count, restart_count]: [u8; 3]) -> usize {
     let start = World::new(Budget {
         proposal_count,
@@ -221,13 +219,35 @@ fn explore_states([proposal_count, election_count, restart_count]: [u8; 3]) -> u
         disk_loss_count: 1,
     });
     let backups = start.disks.clone();
-    let mut fingerprints = HashSet::new();
+    let is_subset = |a: &[u64], b: &[u64]| {
+        a.len() <= b.len() && a.iter().all(|key| b.binary_search(key).is_ok())
+    };
+    let mut message_sets = HashMap::<u64, Vec<Vec<u64>>>::new();
+    let mut state_count = 0;
     let mut stack = vec![start];
     while let Some(world) = stack.pop() {
-        let successors = world.list_successors(&backups).into_iter();
-        stack.extend(successors.filter(|world| fingerprints.insert(world.compute_fingerprint())));
+        let fingerprint = world.compute_fingerprint();
+        let mut successors = world.list_successors(&backups);
+        // A step that only adds messages disables nothing, so it may come first.
+        let is_extension = |next: &World| {
+            next.messages.len() > world.messages.len() && next.compute_fingerprint() == fingerprint
+        };
+        if let Some(index) = successors.iter().position(is_extension) {
+            stack.push(successors.swap_remove(index));
+            continue;
+        }
+        state_count += 1;
+        for next in successors {
+            let keys = Vec::from_iter(next.messages.keys().copied());
+            let visited = message_sets.entry(next.compute_fingerprint()).or_default();
+            if !visited.iter().any(|other| is_subset(&keys, other)) {
+                visited.retain(|other| !is_subset(other, &keys));
+                visited.push(keys);
+                stack.push(next);
+            }
+        }
     }
-    fingerprints.len()
+    state_count
 }
 
 /// `NEXBRIDGE_LOG_BUDGET=1,1,1` sets the numbers of proposals, elections and further restarts.

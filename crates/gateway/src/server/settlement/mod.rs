@@ -2,6 +2,8 @@
 
 mod archive;
 mod disk;
+#[cfg(test)]
+mod load_test;
 pub(super) mod routes;
 mod service;
 mod status;
