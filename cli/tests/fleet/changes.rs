@@ -5,6 +5,7 @@ use crate::support::send_signal;
 use nexbridge_fleet::ProcessSet;
 use nexbridge_fleet::host::HostPlan;
 use nexbridge_gateway::api::OutageList;
+use nexbridge_types::NodeId;
 use serde_json::Value;
 use std::fs;
 
@@ -24,7 +25,7 @@ fn wait_for_revision(fleet: &TestFleet, data_directory: &str, revision: u64) {
 
 #[test]
 fn running_fleet_enrolls_rekeys_and_retires_sites_and_replaces_its_operator() {
-    let fleet = TestFleet::create(8, "");
+    let fleet = TestFleet::create(8, "--settlement-interval 6");
     fleet.run("fleet up");
     fleet.wait_for_sites(8);
     let initial_process_ids = fleet.read_process_ids();
@@ -67,8 +68,16 @@ fn running_fleet_enrolls_rekeys_and_retires_sites_and_replaces_its_operator() {
     owner.kill(&["site"]);
     owner.spawn("site", build_site_command("second")).unwrap();
     assert_saturated_power(&fleet, 9, "");
+    let client = fleet.create_client(0..3);
+    let request =
+        nexbridge_fleet::enrollment::read_enrollment(&fleet.get_path("second/100.enrollment"));
+    let new_key = request.unwrap().keys.signing;
+    wait_until("a receipt with the new key is acknowledged", || {
+        let last = client.fetch_last_receipt(NodeId(100)).ok().flatten();
+        last.is_some_and(|last| last.receipt.is_signed_by(&new_key))
+    });
 
-    // Site 5 is offline during the next three revisions, and returns with an empty disk.
+    // Site 5 is offline during the next four revisions, and returns with an empty disk.
     let directory = fleet.get_directory();
     let entry = HostPlan::load(&directory)
         .unwrap()
@@ -83,11 +92,20 @@ fn running_fleet_enrolls_rekeys_and_retires_sites_and_replaces_its_operator() {
     fleet.run(&format!("fleet operator add {new_key} --no-publish"));
     fleet.run(&format!("fleet operator remove {old_key} --no-publish"));
     fleet.run("fleet retire 3");
+    assert!(
+        client
+            .fetch_last_receipt(NodeId(3))
+            .unwrap()
+            .unwrap()
+            .receipt
+            .value
+            .is_final
+    );
     let mut plan = HostPlan::load(&directory).unwrap();
     plan.processes.insert("5".into(), entry);
     plan.save(&directory).unwrap();
     for data_directory in ["fleet/data/5", "owner-data"] {
-        wait_for_revision(&fleet, data_directory, 6);
+        wait_for_revision(&fleet, data_directory, 7);
     }
     fleet.run("fleet check");
     fleet.wait_for_sites(8);

@@ -13,19 +13,21 @@ use std::process::Command;
 
 const SITE_COUNT: u32 = 4;
 
-fn create_client(fleet: &TestFleet, indexes: impl IntoIterator<Item = u16>) -> GatewayClient {
-    let build_url = |index| format!("http://127.0.0.1:{}", fleet.first_port + index);
-    let urls = indexes.into_iter().map(build_url).collect();
-    GatewayClient::new(&ClientOptions {
-        urls,
-        ..ClientOptions::default()
-    })
-    .unwrap()
+impl TestFleet {
+    pub fn create_client(&self, indexes: impl IntoIterator<Item = u16>) -> GatewayClient {
+        let build_url = |index| format!("http://127.0.0.1:{}", self.first_port + index);
+        let urls = indexes.into_iter().map(build_url).collect();
+        GatewayClient::new(&ClientOptions {
+            urls,
+            ..ClientOptions::default()
+        })
+        .unwrap()
+    }
 }
 
 #[track_caller]
 fn wait_for_state(fleet: &TestFleet, indexes: &[u16], expected: SettlementState) {
-    let client = create_client(fleet, indexes.iter().copied());
+    let client = fleet.create_client(indexes.iter().copied());
     wait_until(
         &format!("one of the gateways {indexes:?} is {expected:?}"),
         || {
@@ -52,7 +54,7 @@ fn fetch_history(client: &GatewayClient) -> Option<Vec<Acknowledgement>> {
 /// Waits until gateway `index` has everything in `history` unchanged, and a newer receipt of every site.
 #[track_caller]
 fn extend_history(fleet: &TestFleet, index: u16, history: &mut Vec<Acknowledgement>) {
-    let client = create_client(fleet, [index]);
+    let client = fleet.create_client([index]);
     let last_interval = history.iter().map(|saved| saved.next_interval).max();
     let mut current = Vec::new();
     wait_until(
@@ -159,7 +161,7 @@ fn published_prices_reach_the_headers() {
     let fleet = TestFleet::create(SITE_COUNT, "--settlement-interval 2");
     fleet.run("fleet up");
     wait_for_state(&fleet, &[0], SettlementState::Running);
-    let client = create_client(&fleet, 0..3);
+    let client = fleet.create_client(0..3);
     let parameters = nexbridge_fleet::read_manifest(&fleet.get_directory().get_manifest_path())
         .unwrap()
         .value

@@ -4,11 +4,10 @@ use super::graph::{Graph, UNREACHABLE};
 use rayon::prelude::*;
 use std::cmp::Reverse;
 
-/// An exact diameter takes quadratic time, so larger meshes are searched from a sample of sites.
-const MAX_EXACT_SITE_COUNT: usize = 50_000;
-/// The same for a mesh that is known to exceed its limit, where a search takes many more steps.
-const MAX_EXACT_SITE_COUNT_ABOVE_LIMIT: usize = 4_096;
-const SAMPLE_COUNT: usize = 1024;
+/// An exact diameter takes quadratic time, so larger meshes are searched from a sample of sites
+/// and from the far ends that `estimate_diameter` finds.
+const MAX_EXACT_SITE_COUNT: usize = 5_000;
+const SAMPLE_COUNT: usize = 512;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Diameter {
@@ -17,15 +16,9 @@ pub struct Diameter {
     pub is_exact: bool,
 }
 
-pub(super) fn compute_diameter(graph: &Graph, limit: u32) -> Diameter {
+pub(super) fn compute_diameter(graph: &Graph) -> Diameter {
     let site_count = graph.ids.len();
-    let estimate = estimate_diameter(graph);
-    let is_exact = site_count
-        <= if estimate > limit {
-            MAX_EXACT_SITE_COUNT_ABOVE_LIMIT
-        } else {
-            MAX_EXACT_SITE_COUNT
-        };
+    let is_exact = site_count <= MAX_EXACT_SITE_COUNT;
     let step = if is_exact {
         1
     } else {
@@ -37,7 +30,7 @@ pub(super) fn compute_diameter(graph: &Graph, limit: u32) -> Diameter {
         .map(|sources| compute_max_eccentricity(&adjacency, sources))
         .max();
     Diameter {
-        hop_count: hop_count.unwrap_or(0).max(estimate),
+        hop_count: hop_count.unwrap_or(0).max(estimate_diameter(graph)),
         is_exact,
     }
 }

@@ -1,7 +1,7 @@
 //! Adds links to a mesh without exceeding `MAX_DEGREE`. Random partners keep the diameter small.
 
 use super::MAX_DEGREE;
-use super::diameter::{compute_diameter, estimate_diameter};
+use super::diameter::compute_diameter;
 use super::graph::{Graph, Separation};
 use nexbridge_types::NodeId;
 use rand::{Rng, SeedableRng};
@@ -123,8 +123,7 @@ impl MeshEditor {
     pub fn shorten_diameter(&mut self, limit: u32) {
         let mut batch_size = self.graph.ids.len().div_ceil(16);
         while batch_size <= 2 * self.graph.ids.len()
-            && (estimate_diameter(&self.graph) > limit
-                || compute_diameter(&self.graph, limit).hop_count > limit)
+            && compute_diameter(&self.graph).hop_count > limit
         {
             for _ in 0..batch_size {
                 let candidates: [_; 4] =

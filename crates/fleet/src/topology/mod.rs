@@ -58,7 +58,7 @@ impl TopologyReport {
             low_degree_sites: list_sites(&|degree| degree < graph.get_required_degree()),
             high_degree_sites: list_sites(&|degree| degree > MAX_DEGREE),
             component_count: search.count_components(),
-            diameter: diameter::compute_diameter(&graph, compute_diameter_limit(graph.ids.len())),
+            diameter: diameter::compute_diameter(&graph),
             cut_points: graph.list_cut_points(&search),
         })
     }
