@@ -41,3 +41,11 @@ Nodes with equal revisions send nothing, which a test asserts.
 Retired nodes were first removed from `launch.json` only after a successful submission. The end-to-end
 test retired a gateway while the fleet was down, and the next `fleet up` failed, because that gateway
 was no longer in the manifest. `fleet up` now removes such nodes too.
+
+## A full disk
+
+A node applied an update only after storing it. With a full disk it ignored a new operator key, and the
+fleet delivered -3.47 of -5 MW with all sites counted. Storing first protected nothing that the mesh cannot
+supply again, so a node now applies and forwards the update from memory, and retries the write every 10 s.
+With the disks of one site and one gateway full (tmpfs), five sites delivered -4.5 of -4.5 MW on the new
+key, and both files appeared once there was room.

@@ -136,6 +136,14 @@ impl World {
                 "term {term} has two leaders"
             );
         }
+        let votes_without_entries = |replica: &&Replica| {
+            matches!(replica.get_state(Instant(0)), State::Running { .. })
+                && !replica.get_outline().contains(self.committed.0)
+        };
+        assert!(
+            self.replicas.iter().filter(votes_without_entries).count() < 2,
+            "a majority lacks a committed entry"
+        );
         for replica in &self.replicas {
             let (term, is_leader) = replica.get_role();
             let has_committed_entries = replica.get_outline().contains(self.committed.0);
@@ -253,9 +261,11 @@ fn explore_states([proposal_count, election_count, restart_count]: [u8; 3]) -> u
 /// `NEXBRIDGE_LOG_BUDGET=1,1,1` sets the numbers of proposals, elections and further restarts.
 #[test]
 fn one_bad_disk_changes_no_committed_entry_and_gives_no_term_two_leaders() {
-    let text = std::env::var("NEXBRIDGE_LOG_BUDGET").unwrap_or("1,1,0".into());
-    let counts = Vec::from_iter(text.split(',').map(|count| count.parse().unwrap()));
-    let state_count = explore_states(counts.try_into().unwrap());
-    println!("{state_count} states");
-    assert!(state_count > 1_000);
+    let budgets = std::env::var("NEXBRIDGE_LOG_BUDGET").unwrap_or("1,0,0 0,1,0".into());
+    for budget in budgets.split(' ') {
+        let counts = Vec::from_iter(budget.split(',').map(|count| count.parse().unwrap()));
+        let state_count = explore_states(counts.try_into().unwrap());
+        println!("{budget}: {state_count} states");
+        assert!(state_count > 1_000);
+    }
 }

@@ -15,8 +15,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::time::Duration;
 
-/// From a header to its deadline. A leader with receipts in its queue waits up to twice as long.
+/// From a header to its deadline.
 const MATCH_TIMEOUT: Duration = Duration::from_secs(15);
+/// About twice a gateway's work per receipt. It extends the timeout above 30,000 sites.
+const MATCH_TIMEOUT_PER_SITE: Duration = Duration::from_micros(500);
 /// A restoration ends once no site has returned a newer receipt for this long.
 const RESTORATION_TIMEOUT: Duration = Duration::from_secs(15);
 /// Further items wait in the inbox.
@@ -154,11 +156,7 @@ impl Leader {
         if current_interval > Some(cursor.interval) {
             return Ok(Some(Command::Header(build_header(view, cursor, delivery)?)));
         }
-        let timeout = if self.queue.is_empty() {
-            MATCH_TIMEOUT
-        } else {
-            2 * MATCH_TIMEOUT
-        };
+        let timeout = MATCH_TIMEOUT.max(MATCH_TIMEOUT_PER_SITE * parameters.site_count);
         let expired = view
             .header_times
             .iter()

@@ -1,0 +1,47 @@
+# Receipts travel to the nearest gateway, and each gateway signs each decision
+
+## Problem
+
+Every site sends a receipt of about 800 bytes per interval, and needs an answer that a gateway majority
+has signed. Relays crash, and may lie. None of the alternatives below was built; they were rejected by estimate.
+
+## Routing
+
+| Option | Problem |
+|---|---|
+| The dispatch epoch's tree | It has one root, so all receipts would cross a few links |
+| The tree of the header's flood | Cannot be forged, but is repaired only once per interval |
+| A distance per gateway | The loss of a gateway makes every site count to infinity, just when dispatch recovers |
+| **One distance to the nearest gateway** | A loss changes routes only nearby. An island still counts to its limit, so the delay before an increase doubles up to 8 s |
+
+Relays remember a random request id instead of carrying a path, whose length would grow with the
+diameter. Seeing an id twice also ends a loop. Retrying through each neighbor is not enough against a
+site that claims a short distance, because the neighbors all forward to it too. Every second attempt
+therefore starts with one to four random hops.
+
+An acknowledgement can take 15 s, and resending the receipt every 2 s would multiply the load by seven.
+A retry is a poll of 40 bytes instead, and the receipt follows only if the gateway lacks it. The reply
+to a winning receipt omits it, so the way down carries a quarter of the way up.
+
+## Signatures
+
+A Merkle root per log entry would save signatures, but adds about 200 bytes of proof to each
+acknowledgement, and a second format for auditors. Signing was a small part of the profile, so each
+gateway signs each decision and sends the signature to the others. A signature is stored with a
+fingerprint of the key and the bytes. After a change of keys or a rebuilt log it no longer matches, and
+is requested again, which is also how lost ones are replaced.
+
+## Cost
+
+`load_test.rs`: three pools on SQLite, in one thread, on a machine with a load of 40 to 50 on 32 cores.
+
+| Sites | Work per gateway and interval | Longest step | Growth of the database |
+|---|---|---|---|
+| 4,000 | 0.9 to 1.3 s | 0.39 s | 5.6 MB |
+LARGE
+
+Curve arithmetic is more than half of the profile, and SQLite under a tenth. The largest part is
+decompressing seven commitments per receipt for the period's sum. That work is why the pool has its own
+thread, takes the sites' messages in batches of 256 behind the gateways', and extends the deadline above
+30,000 sites. The first version instead doubled the deadline while the leader's queue was not empty,
+which missed the receipts that were still waiting for verification at the other gateways.
