@@ -6,6 +6,7 @@ use nexbridge_fleet::host::{
     HostPlan, READY_MESSAGE, detach_from_terminal, find_supervisor, remove_retired_nodes,
     restart_processes, run_supervisor, start_supervisor, stop_supervisor, wait_until,
 };
+use nexbridge_fleet::version_1::is_version_1;
 use nexbridge_fleet::{FleetDirectory, read_manifest};
 use nexbridge_gateway::client::{ClientOptions, GatewayClient};
 use nexbridge_types::{GatewaySet, NodeId};
@@ -80,6 +81,13 @@ pub fn run(command: Command) -> anyhow::Result<()> {
                 .exists()
                 .then(|| read_manifest(&manifest_path))
                 .transpose()?;
+            anyhow::ensure!(
+                !manifest
+                    .as_ref()
+                    .is_some_and(|manifest| is_version_1(&manifest.value.parameters)),
+                "{} is from release 0.1.0, and its sites would deliver no power; follow the changelog's steps, with `nexbridge fleet upgrade`",
+                manifest_path.display()
+            );
             // A node may have been retired by a revision that has not been published.
             if let (Some(manifest), None) = (&manifest, find_supervisor(&directory)?) {
                 remove_retired_nodes(&directory, &manifest.value)?;

@@ -14,7 +14,7 @@ use crate::{
 use nexbridge_types::{Instant, NodeId, NodeManifest, ServiceEvent, ServiceOutput, Signed};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// Every certificate and hash in an event has been verified.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -54,6 +54,8 @@ pub struct Uplink {
     relay: Relay,
     calls: BTreeMap<CallKind, Call>,
     newest_header: Option<Certified<Header>>,
+    /// The neighbors that have `newest_header` in their current session.
+    informed_peers: BTreeSet<NodeId>,
     /// The arguments of `set_history`.
     history: Option<(Option<Sequence>, Vec<Certified<Header>>)>,
     rng: ChaCha12Rng,
@@ -74,6 +76,7 @@ impl Uplink {
             relay: Relay::default(),
             calls: BTreeMap::new(),
             newest_header: None,
+            informed_peers: BTreeSet::new(),
             history: None,
             rng: ChaCha12Rng::from_seed(seed),
             events: VecDeque::new(),
@@ -169,9 +172,10 @@ impl Uplink {
                 is_new_session,
             } => {
                 self.routes.handle_link_change(peer, true, is_new_session);
-                let header = self.newest_header.clone().map(Message::Header);
-                self.outputs
-                    .extend(header.map(|message| message.build_output(peer)));
+                if is_new_session {
+                    self.informed_peers.remove(&peer);
+                }
+                self.flood_newest_header();
             }
             &ServiceEvent::LinkDown { peer } => self.routes.handle_link_change(peer, false, false),
             ServiceEvent::Message { peer, payload } => {
@@ -231,13 +235,19 @@ impl Uplink {
         self.newest_header = Some(header.clone());
         self.routes.reset_increase_delay();
         self.events.push_back(Event::Header(header.clone()));
-        let message = Message::Header(header.clone());
-        let peers = self
-            .routes
-            .iterate_up_peers()
-            .filter(|peer| Some(*peer) != source);
-        self.outputs
-            .extend(peers.map(|peer| message.build_output(peer)));
+        self.informed_peers = source.into_iter().collect();
+        self.flood_newest_header();
+    }
+
+    fn flood_newest_header(&mut self) {
+        if let Some(header) = &self.newest_header {
+            let peers = self
+                .routes
+                .iterate_up_peers()
+                .filter(|peer| self.informed_peers.insert(*peer));
+            self.outputs
+                .extend(peers.map(|peer| Message::Header(header.clone()).build_output(peer)));
+        }
     }
 
     fn handle_reply(&mut self, id: RequestId, body: &[u8]) {

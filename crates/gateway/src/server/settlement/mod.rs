@@ -6,6 +6,7 @@ mod disk;
 mod load_test;
 pub(super) mod routes;
 mod service;
+mod site_queue;
 mod status;
 mod worker;
 

@@ -1,11 +1,13 @@
 //! The pool's thread. A failure of its disk stops settlement at this gateway, and nothing else.
 
 use super::disk::DiskStore;
+use super::site_queue::SiteQueue;
 use nexbridge_fleet::update::ManifestStore;
+use nexbridge_fleet::version_1::is_version_1;
 use nexbridge_node::{RuntimeHandle, read_clock, read_wall_clock};
 use nexbridge_settlement::gateway::{Pool, PoolStatus, build_withdrawal};
 use nexbridge_types::{Instant, Manifest, NodeId, SecretKey, ServiceEvent, ServiceOutput};
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
@@ -31,7 +33,7 @@ pub(super) struct Shared {
     pub status: Mutex<Result<PoolStatus, String>>,
     /// When the pool was last current, or the gateway started, as an [`Instant`].
     pub last_current_time: AtomicU64,
-    /// The bytes of the messages that the pool has yet to process.
+    /// The bytes of the messages in the channel of inputs.
     pub queued_length: AtomicUsize,
 }
 
@@ -45,7 +47,7 @@ pub(super) struct Worker {
     pub inputs: Receiver<Input>,
     pub outputs: Sender<ServiceOutput>,
     pub up_peers: BTreeSet<NodeId>,
-    pub site_messages: VecDeque<ServiceEvent>,
+    pub site_messages: SiteQueue,
 }
 
 impl Worker {
@@ -105,6 +107,11 @@ impl Worker {
 
     fn run_pool(&mut self) -> io::Result<()> {
         let mut manifest = self.get_manifest();
+        if is_version_1(&manifest.parameters) {
+            return Err(io::Error::other(
+                "the manifest is from release 0.1.0; run `nexbridge fleet upgrade` and `fleet publish`",
+            ));
+        }
         let store = DiskStore::open(&self.directory)?;
         let mut pool = Pool::new(
             read_clock(),
@@ -143,10 +150,13 @@ impl Worker {
             // After an error, the remaining events are still accounted for.
             for input in Vec::from_iter(first.into_iter().chain(self.inputs.try_iter())) {
                 match input {
-                    Input::Event(_, event @ ServiceEvent::Message { peer, .. })
+                    Input::Event(_, ServiceEvent::Message { peer, payload })
                         if !peer.is_gateway() =>
                     {
-                        self.site_messages.push_back(event)
+                        self.shared
+                            .queued_length
+                            .fetch_sub(payload.len(), Ordering::Relaxed);
+                        self.site_messages.push(peer, payload);
                     }
                     Input::Event(time, event) => {
                         self.account_for_event(&event);
@@ -166,12 +176,10 @@ impl Worker {
                 }
             }
             outcome?;
-            for _ in 0..MAX_STEP_SITE_MESSAGE_COUNT {
-                let Some(event) = self.site_messages.pop_front() else {
-                    break;
-                };
-                self.account_for_event(&event);
-                pool.process_event(read_clock(), &event)?;
+            for (peer, payload) in
+                std::iter::from_fn(|| self.site_messages.pop()).take(MAX_STEP_SITE_MESSAGE_COUNT)
+            {
+                pool.process_event(read_clock(), &ServiceEvent::Message { peer, payload })?;
             }
             self.finish_step(&mut pool)?;
             // A job reads committed rows only.

@@ -63,10 +63,7 @@ impl<S: Store> Pool<S> {
     }
 
     pub(super) fn propose_commands(&mut self, now: Instant) -> io::Result<()> {
-        // Sites with a version 1 manifest could not verify anything.
-        let is_blocked = self.has_lost_data()
-            || self.manifest.parameters.gateway_keys.is_empty()
-            || !self.book.has_weights(&self.manifest);
+        let is_blocked = self.has_lost_data() || !self.book.has_weights(&self.manifest);
         let applied_index = self.book.progress.applied.index;
         let Some(leader) = self
             .leader
