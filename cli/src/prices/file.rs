@@ -14,9 +14,41 @@ use std::path::Path;
 
 /// A year of 5-minute prices.
 const MAX_ROW_COUNT: usize = 110_000;
-/// Besides ISO 8601. A date such as 01/02/2027 has two readings, so it is refused.
-const DATE_FORMATS: [&str; 3] = ["%Y-%m-%d", "%Y/%m/%d", "%d.%m.%Y"];
+/// Besides ISO 8601.
+const DATE_FORMATS: [&str; 6] = [
+    "%Y-%m-%d",
+    "%Y/%m/%d",
+    "%d.%m.%Y",
+    "%d %b %Y",
+    "%d-%b-%Y",
+    "%b %d, %Y",
+];
+/// One of these applies only if the other does not fit some row of the file.
+const RIVAL_DATE_FORMATS: [&str; 2] = ["%d/%m/%Y", "%m/%d/%Y"];
 const TIME_FORMATS: [&str; 5] = [" %H:%M", " %H:%M:%S", " %I:%M %p", " %I:%M:%S %p", ""];
+
+fn parse_local_time(text: &str, date_format: &str) -> Option<DateTime> {
+    TIME_FORMATS.iter().find_map(|time_format| {
+        DateTime::strptime(format!("{date_format}{time_format}"), text).ok()
+    })
+}
+
+fn select_rival_format(texts: &[String]) -> Option<&'static str> {
+    let has_only_reading = |format, other| {
+        texts.iter().any(|text| {
+            parse_local_time(text, format).is_some() && parse_local_time(text, other).is_none()
+        })
+    };
+    let [day_first, month_first] = RIVAL_DATE_FORMATS;
+    match (
+        has_only_reading(day_first, month_first),
+        has_only_reading(month_first, day_first),
+    ) {
+        (true, false) => Some(day_first),
+        (false, true) => Some(month_first),
+        _ => None,
+    }
+}
 
 /// The two differ for a local time that occurs twice, at the end of daylight saving time.
 #[derive(Clone, Copy)]
@@ -27,6 +59,14 @@ pub struct StartTime {
 
 impl StartTime {
     pub fn parse(text: &str, zone: Option<&TimeZone>) -> Result<Self, &'static str> {
+        Self::parse_with_format(text, zone, select_rival_format(&[text.to_owned()]))
+    }
+
+    fn parse_with_format(
+        text: &str,
+        zone: Option<&TimeZone>,
+        rival_format: Option<&str>,
+    ) -> Result<Self, &'static str> {
         let convert = |time: Timestamp| FleetTime(time.as_millisecond().max(0).cast_unsigned());
         if let Ok(time) = text.parse().map(convert) {
             return Ok(Self {
@@ -34,11 +74,9 @@ impl StartTime {
                 later: time,
             });
         }
-        let mut formats = DATE_FORMATS
-            .iter()
-            .flat_map(|date| TIME_FORMATS.map(|time| format!("{date}{time}")));
+        let mut formats = DATE_FORMATS.into_iter().chain(rival_format);
         let local = (text.parse().ok())
-            .or_else(|| formats.find_map(|format| DateTime::strptime(format, text).ok()))
+            .or_else(|| formats.find_map(|format| parse_local_time(text, format)))
             .filter(|local: &DateTime| local.year() >= 1970)
             .ok_or("is not a time such as 2027-01-31 08:00+01:00, with a four-digit year and no doubt about day and month")?;
         let zone =
@@ -89,10 +127,14 @@ pub fn read_price_file(
     schedule: Schedule,
     zone: Option<&TimeZone>,
 ) -> Result<Vec<PriceChange>, FileError> {
+    let texts = read_table(path, &["start_time"], MAX_ROW_COUNT, |row| {
+        Ok(row.get_text("start_time").to_owned())
+    })?;
+    let rival_format = select_rival_format(&texts);
     let mut rows = BTreeMap::new();
     let mut previous_time = None;
     read_table(path, &["start_time"], MAX_ROW_COUNT, |row| {
-        let start = StartTime::parse(row.get_text("start_time"), zone)
+        let start = StartTime::parse_with_format(row.get_text("start_time"), zone, rival_format)
             .map_err(|reason| row.reject_value("start_time", reason))?;
         // A list in local time has the repeated hour twice, in order.
         let time = if previous_time >= Some(start.earlier) {
@@ -163,6 +205,7 @@ mod tests {
             "start_time,price_per_mwh\n2027-10-31T00:00Z,45.5\n2027-10-31T01:00Z,-3\n2027-10-31T02:00Z,0\n",
             "start_time,price_per_kwh\n2027-10-31 03:00+01:00,0\n2027-10-31T00:46Z,-0.003\n2027-10-31T02:00+02:00,0.0455\n",
             "Day-ahead prices\r\nStart time;Price per MWh\r\n31.10.2027 02:00;45,50\r\n31.10.2027 02:00;-3,00\r\n\r\n31.10.2027 03:00;0\r\n",
+            "start_time,price_per_mwh\n10/31/2027 2:00,45.5\n10/31/2027 2:00,-3\n31 Oct 2027 03:00,0\n",
             "start_time\tprice_per_mwh\n2027/10/31 1:00\t99\n2027/10/31 2:00\t45.5\n2027/10/31 2:00\t(3)\n2027/10/31 3:00 AM\t0\n",
         ] {
             assert_eq!(
