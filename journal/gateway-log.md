@@ -53,7 +53,7 @@ MODEL
 | Keeps its own log | A leader, or a majority, lacks a committed entry |
 | Keeps its own term | Two leaders in one term; a leader lacks a committed entry |
 | Waits for one answer of two | The log is blocked by one bad disk |
-ABSTAIN
+| Votes in the term in which it starts | Two leaders in one term |
 
 The first version of the checker removed a message on delivery. It needed 97,146 states for one election
 and did not finish a proposal with an election in 40 s. Keeping every message, skipping a state whose

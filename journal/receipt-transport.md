@@ -38,7 +38,7 @@ is requested again, which is also how lost ones are replaced.
 | Sites | Work per gateway and interval | Longest step | Growth of the database |
 |---|---|---|---|
 | 4,000 | 0.9 to 1.3 s | 0.39 s | 5.6 MB |
-LARGE
+| 100,000 | 23 to 33 s | 1.0 s | 139 MB |
 
 Curve arithmetic is more than half of the profile, and SQLite under a tenth. The largest part is
 decompressing seven commitments per receipt for the period's sum. That work is why the pool has its own

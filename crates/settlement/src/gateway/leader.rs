@@ -17,7 +17,7 @@ use std::time::Duration;
 
 /// From a header to its deadline.
 const MATCH_TIMEOUT: Duration = Duration::from_secs(15);
-/// About twice a gateway's work per receipt. It extends the timeout above 30,000 sites.
+/// More than a gateway's work per receipt. It extends the timeout above 30,000 sites.
 const MATCH_TIMEOUT_PER_SITE: Duration = Duration::from_micros(500);
 /// A restoration ends once no site has returned a newer receipt for this long.
 const RESTORATION_TIMEOUT: Duration = Duration::from_secs(15);
