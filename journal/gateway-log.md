@@ -46,7 +46,11 @@ can wait for them.
 
 | Proposals, elections, further restarts | States | Result |
 |---|---|---|
-MODEL
+| 1, 0, 0 | 2,324 | Holds; in every test run |
+| 0, 1, 0 | 13,205 | Holds; in every test run |
+| 1, 0, 1 | 43,084 | Holds |
+| 0, 1, 1 | 302,812 | Holds |
+| 1, 1, 0 | 999,137 | Holds, in 200 s |
 
 | Planted bug | Caught as |
 |---|---|

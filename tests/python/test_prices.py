@@ -17,7 +17,9 @@ def test_independently_signed_prices_are_listed(tmp_path: Path) -> None:
         fleet.run_command(f"fleet operator add {public_key.hex()}")
         wait_until(
             "the log is running",
-            lambda: json.loads(fleet.fetch_path("/v1/settlement"))["state"] == "running",
+            lambda: (
+                json.loads(fleet.fetch_path("/v1/settlement"))["state"] == "running"
+            ),
         )
         fleet_id = fleet.fetch_status()["fleet_id"]
         sequence = time.time_ns() // 1000

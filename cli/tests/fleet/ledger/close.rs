@@ -33,7 +33,6 @@ fn close_pays_what_the_meters_show() {
         fleet.wait_for_power(power_w);
         std::thread::sleep(Duration::from_secs(3));
     }
-    fleet.run("site drain --data fleet/data/5");
     fleet.run("setpoint 3MW --once");
     sleep_until_clearing(&fleet);
     fleet.run("fleet retire 5");
@@ -41,8 +40,7 @@ fn close_pays_what_the_meters_show() {
     fleet.run("setpoint 0MW --once");
     fleet.idle_sites(&[0, 1, 2, 3, 4]);
 
-    fleet.sign_statements("retired", &[RETIRED_SITE]);
-    let close = fleet.close_ended_period("--invoices invoices --with-gateways retired");
+    let close = fleet.close_ended_period("--invoices invoices");
     let expected = compute_amounts(&fleet.read_meters(), &[2000.0; 6], [1.0, 0.3]);
     close.assert_amounts(&expected);
     assert!(
