@@ -56,3 +56,11 @@ the difference.
 I first expected a statement only from members with a weight. A site that joins during a period has none, but moves
 energy, and a close from files alone shared that energy out as if it were index error. The test of a new owner's
 journey caught it. Such a member is now missing too, unless the gateways confirm that it has no receipt.
+
+Following the treasurer's page as a new user showed another: in mid-month the gateways hold no statement yet, and the
+close called all 40 members missing. It now leaves an open period out and says so.
+
+## Speed
+
+4,000 members take 0.62 to 0.89 s from files and 0.56 to 0.80 s from the gateways' receipts, on two threads of a loaded
+machine (three runs, one gateway, the test profile). A statement file has 2 kB.

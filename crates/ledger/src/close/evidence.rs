@@ -81,18 +81,24 @@ impl<'a> Evidence<'a> {
     }
 
     /// Adds the gateways' newest header of a period and each site's newest receipt in it. Returns why
-    /// any was ignored.
+    /// any was ignored. Sites send no statement for an open period, so it counts only if a file that was
+    /// added earlier covers it.
     pub fn add_log_period(
         &mut self,
         header: &Certified<Header>,
         receipts: &[AcknowledgedReceipt],
         treasurer_secret: &SecretKey,
     ) -> Vec<String> {
+        let period = header.value.period;
         if header.value.fleet_id != self.keys.fleet_id || !self.keys.is_certified(header) {
-            let period = header.value.period;
             return vec![format!("period {period}: ignored, because {NOT_CERTIFIED}")];
         }
         self.has_log = true;
+        if !header.value.is_period_end && !self.headers.contains_key(&period) {
+            return vec![format!(
+                "period {period}: ignored, because it has not ended; `fleet end-period` ends it now"
+            )];
+        }
         self.add_header(header.value);
         let check_receipt = |saved: &AcknowledgedReceipt| {
             let site = saved.acknowledgement.value.site;

@@ -21,16 +21,17 @@ const SCHEMA_VERSION: i32 = 2;
 const CHECKSUM_LENGTH: usize = 8;
 
 /// `saved.interval` is the one in which the entry's records are billed. `gaps` lists the saved entries
-/// whose predecessor is absent, so that neither a start nor a commit scans the history.
+/// whose predecessor is absent, so that neither a start nor a commit scans the history. A commit that
+/// reports an error may still have happened, so this can run twice.
 const SCHEMA: &str = "
-    CREATE TABLE owner (id INTEGER PRIMARY KEY CHECK (id = 0), bytes BLOB NOT NULL) STRICT;
-    CREATE TABLE saved (
+    CREATE TABLE IF NOT EXISTS owner (id INTEGER PRIMARY KEY CHECK (id = 0), bytes BLOB NOT NULL) STRICT;
+    CREATE TABLE IF NOT EXISTS saved (
         sequence INTEGER PRIMARY KEY, interval INTEGER NOT NULL, bytes BLOB NOT NULL
     ) STRICT;
-    CREATE INDEX saved_by_interval ON saved (interval);
-    CREATE TABLE gaps (sequence INTEGER PRIMARY KEY) STRICT;
-    CREATE TABLE pending (sequence INTEGER PRIMARY KEY, bytes BLOB NOT NULL) STRICT;
-    CREATE TABLE readings (interval INTEGER PRIMARY KEY, bytes BLOB NOT NULL) STRICT;";
+    CREATE INDEX IF NOT EXISTS saved_by_interval ON saved (interval);
+    CREATE TABLE IF NOT EXISTS gaps (sequence INTEGER PRIMARY KEY) STRICT;
+    CREATE TABLE IF NOT EXISTS pending (sequence INTEGER PRIMARY KEY, bytes BLOB NOT NULL) STRICT;
+    CREATE TABLE IF NOT EXISTS readings (interval INTEGER PRIMARY KEY, bytes BLOB NOT NULL) STRICT;";
 
 /// What a ledger belongs to. A site refuses a ledger with a different identity.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -380,3 +380,29 @@ fn month_sums_its_periods() {
         [2400, -1200, -1200, 0]
     );
 }
+
+#[test]
+fn open_period_at_the_gateways_makes_no_member_missing() {
+    let books = build_example(|index, clearing| clearing.is_period_end = index == 0);
+    let keys = FleetKeys::from_manifest(&books.fleet.manifest);
+    let mut evidence = Evidence::new(&keys);
+    let mut warnings = Vec::new();
+    for (index, header) in books.headers.iter().enumerate() {
+        let newest = books
+            .entries
+            .iter()
+            .map(|entries| entries[index + 1].to_acknowledged());
+        let receipts: Vec<_> = newest.flatten().collect();
+        warnings.extend(evidence.add_log_period(header, &receipts, &books.fleet.authority));
+    }
+    assert!(
+        warnings
+            .concat()
+            .starts_with("period 1: ignored, because it has not ended")
+    );
+    let closing = close_evidence(&books, &evidence, &build_options());
+    assert_eq!(
+        list_cents(&closing, |line| line.amount),
+        [2400, -1200, -1200, 0]
+    );
+}
