@@ -23,7 +23,9 @@ pub(crate) const REACHABLE_REMAINDER_LANE: usize = KNOT_COUNT + 9;
 pub(crate) const GROSS_POWER_LANE: usize = KNOT_COUNT + 10;
 /// The magnitude that the site can sustain for the epoch's `SustainedPeriod`, with up to 40% of noise.
 pub(crate) const SUSTAINABLE_POWER_LANE: usize = KNOT_COUNT + 11;
-pub const LANE_COUNT: usize = KNOT_COUNT + 12;
+/// Counts the sites that balance toward the mean from ratio consensus.
+pub(crate) const RATIO_MEAN_COUNT_LANE: usize = KNOT_COUNT + 12;
+pub const LANE_COUNT: usize = KNOT_COUNT + 13;
 
 /// The unit of `TIME_TO_BAND_LANE`, whose sum is unsigned.
 pub(crate) const TIME_UNIT_S: f64 = 4.0;
@@ -177,6 +179,7 @@ impl FleetTotals {
                 IN_SERVICE_CAPACITY_LANE,
                 IN_SERVICE_REMAINDER_LANE,
             ),
+            ratio_mean_site_count: self.lanes[RATIO_MEAN_COUNT_LANE].max(0) as u32,
             unbalanced_site_count: self.get_unbalanced_count(),
             ..RoundReport::default()
         }

@@ -3,6 +3,7 @@
 use crate::flood::Flood;
 use crate::wire::announcement::EpochId;
 use nexbridge_dispatch::{Controller, Lease, LeaseTiming, Offer, OfferRequest};
+use nexbridge_types::manifest::Finish;
 use nexbridge_types::service::SustainedPeriod;
 use nexbridge_types::{
     BatteryReading, FleetParameters, GatewaySet, Instant, Power, RoundReport, ServiceEvent,
@@ -34,6 +35,8 @@ pub struct Command {
     /// Keeps the site out of service.
     pub is_power_held: bool,
     newest_lease: Option<HeldLease>,
+    /// With `diffuse`, the input to the newest instance. The epochs' leases then grant only the authority.
+    diffused_offer: Option<Offer>,
     /// The result of the newest [`ServiceEvent::Round`], and when leases stop counting this node.
     reported_result: Option<(EpochId, Instant)>,
     /// When the power must next be computed, apart from the controller's own times.
@@ -51,6 +54,7 @@ impl Command {
             controller,
             is_power_held: false,
             newest_lease: None,
+            diffused_offer: None,
             reported_result: None,
             review_at: None,
             unsent_event: None,
@@ -88,7 +92,13 @@ impl Command {
             return false;
         }
         if let Some(controller) = &mut self.controller {
-            controller.handle_lease(now, lease);
+            if self.diffused_offer.is_none() {
+                controller.handle_lease(now, lease);
+            } else if is_newest && !lease.holds_command && held.is_some_and(|held| held.has_quorum)
+            {
+                // The diffused totals count sites from which this one has been cut off.
+                controller.discard_leases();
+            }
         }
         self.request_write(now);
         if !is_newest {
@@ -159,10 +169,33 @@ impl Command {
         };
         request.is_permitted &= !self.is_power_held;
         let command = self.flood.get_commanded_power(now).unwrap_or_default();
-        let mut offer = controller.build_offer(now, request, command);
+        self.diffused_offer = (parameters.finish == Finish::Diffuse)
+            .then(|| self.diffused_offer.unwrap_or(Offer::EMPTY));
+        let mut offer = match self.diffused_offer {
+            Some(offer) => controller.add_measurements(now, request, offer, command),
+            None => controller.build_offer(now, request, command),
+        };
         let site_count = parameters.site_count;
         controller.write_status_lanes(now, &mut offer, request.unit, id.sequence, site_count);
         offer
+    }
+
+    pub fn build_diffused_offer(&mut self, now: Instant, mut request: OfferRequest) -> Offer {
+        let Some(controller) = &mut self.controller else {
+            return Offer::EMPTY;
+        };
+        request.is_permitted &= !self.is_power_held;
+        let command = self.flood.get_commanded_power(now).unwrap_or_default();
+        *self
+            .diffused_offer
+            .insert(controller.build_dispatch_offer(now, request, command))
+    }
+
+    pub fn handle_diffused_lease(&mut self, now: Instant, lease: Lease) {
+        if let Some(controller) = &mut self.controller {
+            controller.handle_lease(now, lease);
+        }
+        self.request_write(now);
     }
 
     /// Must follow every setpoint that `flood` accepts.
@@ -229,7 +262,9 @@ impl Command {
             && (self.newest_lease).is_some_and(|lease| is_quorum(lease.gateways));
         self.followed_target = if holds_command { command } else { Power::ZERO };
         let controller = self.controller.as_mut()?;
-        controller.update_quorums(is_quorum);
+        // Diffused totals are not signed, so they hold the command only beside a lease that is.
+        let has_authority = holds_command || self.diffused_offer.is_none();
+        controller.update_quorums(|gateways| has_authority && is_quorum(gateways));
         controller.poll_write(now, command)
     }
 }

@@ -4,12 +4,14 @@
 //! `poll_*`, with real sockets and clocks or with simulated ones.
 
 mod command;
+mod context;
 mod counters;
 mod event_log;
 mod fleet_clock;
 mod flood;
 mod link;
 mod node;
+pub mod ratio;
 mod rounds;
 pub mod wire;
 

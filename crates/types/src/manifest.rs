@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::num::NonZeroU32;
+use std::time::Duration;
 
 /// Links of one node, gateway links included.
 pub const MAX_LINK_COUNT: usize = 64;
@@ -18,7 +19,10 @@ pub enum Finish {
     /// Move all mass to the epoch's initiator. The totals are exact.
     #[default]
     Gather,
-    /// Keep mixing, and estimate the totals from the local ratios.
+    /// Estimate the totals at each site by ratio consensus, so that no node ever holds a subtotal. It is
+    /// not the default, because it sends twice as much, recovers in up to 10 s instead of 1 s, and gives
+    /// no result on a mesh that mixes slowly. Use it on a healthy random mesh if dispatch must not
+    /// depend on a tree. See `journal/gather-or-diffuse.md`.
     Diffuse,
 }
 
@@ -67,6 +71,15 @@ pub const DEFAULT_EPOCH_PERIOD_MS: u32 = 750;
 pub const MAX_PRICE_MICROS_PER_KWH: i64 = 1_000_000_000_000;
 
 impl FleetParameters {
+    /// With `diffuse`, epochs carry only the time, the gateways' authority and the status, so they are rarer.
+    pub fn get_epoch_period(&self) -> Duration {
+        let period = Duration::from_millis(self.epoch_period_ms.into());
+        match self.finish {
+            Finish::Gather => period,
+            Finish::Diffuse => period * 4,
+        }
+    }
+
     pub fn get_gateway_key(&self, index: u8) -> Option<SignerKey> {
         let position = self
             .gateways

@@ -103,6 +103,8 @@ pub struct RoundReport {
     pub in_service_capacity: Energy,
     /// Sites that are outside the balance band and therefore limited by their power rating.
     pub unbalanced_site_count: u32,
+    /// Sites that balance toward the mean from ratio consensus. The others use the gathered mean.
+    pub ratio_mean_site_count: u32,
 }
 
 #[derive(Clone, Debug)]

@@ -5,7 +5,9 @@ use nexbridge_protocol::lanes::EpochMessage;
 use nexbridge_protocol::wire::DatagramError;
 use nexbridge_protocol::wire::datagram::LinkHeader;
 use nexbridge_protocol::wire::frame::{EpochFrame, Frame};
+use nexbridge_protocol::wire::mix::{MixBody, MixFrame};
 use nexbridge_push_sum::gather::{GatherMessage, Role};
+use nexbridge_push_sum::mixing::MixMessage;
 use nexbridge_settlement::site::{ClearingMessage, ClearingStep};
 use nexbridge_site::capture::CapturedDatagram;
 use nexbridge_types::Channel;
@@ -65,6 +67,8 @@ fn describe_frame(frame: &Frame) -> Value {
             "power_w": setpoint.value.power.0,
             "remaining_lifetime_ms": remaining_lifetime_ms,
         }),
+        Frame::Mean(frame) => describe_mix_frame("mean", frame),
+        Frame::Diffusion(frame) => describe_mix_frame("diffusion", frame),
         Frame::TimeHint(hint) => json!({ "type": "time_hint", "fleet_time_ms": hint.time.0 }),
         Frame::SetpointAcknowledgement(id) => {
             json!({ "type": "setpoint_acknowledgement", "sequence": id.sequence })
@@ -90,6 +94,20 @@ fn describe_frame(frame: &Frame) -> Value {
             })
         }
     }
+}
+
+fn describe_mix_frame<const N: usize>(name: &str, frame: &MixFrame<N>) -> Value {
+    let message = match frame.body {
+        MixBody::Message(MixMessage::RunningSum {
+            exchange_count,
+            lanes,
+        }) => {
+            json!({ "exchange_count": exchange_count, "running_sum": lanes.map(|lane| lane as i64).to_vec() })
+        }
+        MixBody::Message(MixMessage::Reset) => json!("reset"),
+        MixBody::Veto => json!("veto"),
+    };
+    json!({ "type": name, "instance_id": frame.instance_id, "message": message })
 }
 
 fn describe_epoch_frame(frame: &EpochFrame) -> Value {

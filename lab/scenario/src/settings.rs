@@ -8,6 +8,7 @@ use nexbridge_types::node_id::MAX_GATEWAY_COUNT;
 use serde::{Deserialize, Serialize};
 use std::num::NonZeroU32;
 use std::path::Path;
+use std::time::Duration;
 
 /// The defaults are the reference conditions.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -68,6 +69,14 @@ impl Settings {
             }
         })?;
         Ok(settings)
+    }
+
+    /// The extra time that an idle fleet with `diffuse` needs to build its offer curves.
+    pub fn get_diffusion_warmup(&self) -> Duration {
+        match self.finish {
+            Finish::Gather => Duration::ZERO,
+            Finish::Diffuse => Duration::from_secs(20),
+        }
     }
 
     pub fn save(&self, path: &Path) -> Result<(), FileError> {

@@ -10,6 +10,7 @@ pub use status::StatusNoise;
 use crate::balance::Balancer;
 use crate::device::Device;
 use crate::limits::{OwnerLimits, OwnerLimitsError};
+use crate::mean::MeanEstimate;
 use crate::offer::*;
 use crate::schedule::{Lease, Schedule};
 use crate::slew::SlewBudget;
@@ -17,7 +18,7 @@ use crate::timing::LeaseTiming;
 use crate::tracker::CurveTracker;
 use curve::write_balance_lanes;
 use nexbridge_types::battery::LearnedLimits;
-use nexbridge_types::{BatteryReading, GatewaySet, Instant, Nameplate, Power};
+use nexbridge_types::{BatteryReading, Energy, GatewaySet, Instant, Nameplate, Power};
 use std::time::Duration;
 
 /// After this time without power in its offers or assignments, a draining site is drained.
@@ -28,6 +29,7 @@ pub struct Controller {
     balancer: Balancer,
     tracker: CurveTracker,
     schedule: Schedule,
+    mean: MeanEstimate,
     /// The command and the assignment of the newest call of [`Self::poll_write`].
     command: Power,
     assigned: Power,
@@ -72,6 +74,7 @@ impl Controller {
             balancer: Balancer::default(),
             tracker: CurveTracker::default(),
             schedule: Schedule::default(),
+            mean: MeanEstimate::default(),
             command: Power::ZERO,
             assigned: Power::ZERO,
             write_deadband: 0.0,
@@ -89,6 +92,10 @@ impl Controller {
             is_delivering: true,
             status_noise: StatusNoise::default(),
         }
+    }
+
+    pub fn get_capacity(&self) -> Energy {
+        self.device.get_nameplate().capacity
     }
 
     pub fn get_device(&self) -> &Device {
@@ -161,6 +168,11 @@ impl Controller {
         self.schedule.insert_lease(now, lease);
     }
 
+    /// Takes the start of an instance of the mean's ratio consensus, after the offer that is its input.
+    pub fn start_mean_instance(&mut self, previous_ratio_percent: Option<f64>) {
+        self.mean.start_instance(previous_ratio_percent);
+    }
+
     /// Makes the site idle until its next lease.
     pub fn discard_leases(&mut self) {
         self.schedule.clear();
@@ -193,6 +205,17 @@ impl Controller {
 
     /// Builds the input to a new epoch. `command` is as for [`Self::poll_write`].
     pub fn build_offer(&mut self, now: Instant, request: OfferRequest, command: Power) -> Offer {
+        let offer = self.build_dispatch_offer(now, request, command);
+        self.add_measurements(now, request, offer, command)
+    }
+
+    /// Builds the lanes on which the sites' powers depend.
+    pub fn build_dispatch_offer(
+        &mut self,
+        now: Instant,
+        request: OfferRequest,
+        command: Power,
+    ) -> Offer {
         let OfferRequest { unit, timing, .. } = request;
         let lease = self.get_counted_lease(now).copied();
         let totals = lease.as_ref().map(|lease| &lease.totals);
@@ -200,16 +223,12 @@ impl Controller {
         // A site that has lost track of its charge leaves like a drained one.
         let is_leaving = self.is_drain_requested || !self.device.is_level_reliable();
         self.drain_started_at = is_leaving.then(|| self.drain_started_at.unwrap_or(now));
-        let capacity = self.device.get_nameplate().capacity.0 as f64;
         let mut lanes = [0; LANE_COUNT];
         lanes[SITE_COUNT_LANE] = 1;
-
-        (
-            lanes[REACHABLE_CAPACITY_LANE],
-            lanes[REACHABLE_REMAINDER_LANE],
-        ) = unit.encode_capacity(capacity);
-        lanes[METERED_POWER_LANE] =
-            unit.encode(self.report_power(now, request.started_at, command));
+        if let Some(totals) = totals {
+            self.mean.extrapolate(now, totals, target);
+            lanes[RATIO_MEAN_COUNT_LANE] = i32::from(self.mean.get_ratio_percent(totals).is_some());
+        }
         let budget = totals.map(|totals| SlewBudget::new(totals, target, timing));
         if let Some(level) = (self.device.get_level_percent(now)).filter(|_| request.is_permitted) {
             if let Some((totals, budget)) = totals.zip(budget.as_ref()) {
@@ -251,6 +270,26 @@ impl Controller {
         self.is_delivering = withheld == 0.0
             || !(is_leaving_service
                 || budget.is_some_and(|budget| budget.is_significant(withheld)));
+        offer
+    }
+
+    /// Adds the site's presence and its metered power to `offer`.
+    pub fn add_measurements(
+        &mut self,
+        now: Instant,
+        request: OfferRequest,
+        mut offer: Offer,
+        command: Power,
+    ) -> Offer {
+        let capacity = self.device.get_nameplate().capacity.0 as f64;
+        let lanes = &mut offer.lanes;
+        lanes[SITE_COUNT_LANE] = 1;
+        (
+            lanes[REACHABLE_CAPACITY_LANE],
+            lanes[REACHABLE_REMAINDER_LANE],
+        ) = request.unit.encode_capacity(capacity);
+        lanes[METERED_POWER_LANE] =
+            (request.unit).encode(self.report_power(now, request.started_at, command));
         offer
     }
 

@@ -279,7 +279,7 @@ impl FleetView {
     }
 
     fn get_fresh_report(&self, now: Instant) -> Option<&RoundReport> {
-        let period = Duration::from_millis(self.parameters.epoch_period_ms.into());
+        let period = self.parameters.get_epoch_period();
         (self.round.as_ref())
             .filter(|round| {
                 !round.is_expired

@@ -66,5 +66,6 @@ impl Node {
         self.pending_links = 0;
         self.mark_all_links_pending();
         self.rounds.epochs.detach_all();
+        self.rounds.discard_ratio_instances();
     }
 }

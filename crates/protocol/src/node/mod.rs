@@ -9,9 +9,10 @@ mod transmit;
 pub use transmit::Transmit;
 
 use crate::command::Command;
+use crate::context::Context;
 use crate::flood::SetpointVerifier;
 use crate::link::{Identity, Liveness};
-use crate::rounds::{Context, Rounds};
+use crate::rounds::Rounds;
 use crate::{ClockReading, Counters, EpochTap, SavedClock, SetpointError, SetpointStatus};
 use neighbor::{Neighbor, build_link_sets};
 use nexbridge_dispatch::{Controller, StatusNoise};
@@ -264,7 +265,10 @@ impl Node {
             }
             self.mark_all_links_pending();
         }
-        self.run_rounds(now, Rounds::handle_timeout);
+        self.run_rounds(now, |rounds, context| {
+            rounds.handle_timeout(context);
+            rounds.advance_diffusion(context);
+        });
         self.command.handle_timeout(now);
         self.collect_round_event();
     }
@@ -381,6 +385,7 @@ impl Node {
             now,
             parameters: &self.manifest.parameters,
             peers: &self.peers,
+            up_links: &self.up_links,
             command: &mut self.command,
             counters: &mut self.counters,
             rng: &mut self.rng,
@@ -390,7 +395,8 @@ impl Node {
         if self.rng.get_word_pos() > 0 {
             self.rng = ChaCha12Rng::from_rng(&mut self.rng);
         }
-        self.pending_links |= self.rounds.epochs.get_unsent_links();
+        self.pending_links |=
+            self.rounds.epochs.get_unsent_links() | self.rounds.diffusion.get_unsent_links();
         self.collect_round_event();
     }
 

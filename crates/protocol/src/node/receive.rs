@@ -132,6 +132,11 @@ impl Node {
             Frame::SetpointAcknowledgement(id) => self.neighbors[link_index]
                 .flood
                 .handle_acknowledgement(id, false),
+            Frame::Mean(frame) => self.rounds.mean.handle_frame(link_index, frame),
+            Frame::Diffusion(frame) => {
+                self.rounds.diffusion.handle_frame(link_index, frame);
+                self.pending_links |= self.rounds.diffusion.get_unsent_links();
+            }
             Frame::TimeHint(hint) => self.rounds.clock.handle_hint(now, peer, hint),
             Frame::Message { channel, payload } => {
                 let event = ServiceEvent::Message {

@@ -5,6 +5,7 @@ use crate::link::Wait;
 use crate::wire::MAX_DATAGRAM_LENGTH;
 use crate::wire::datagram::{LinkHeader, MAX_PLAINTEXT_LENGTH};
 use crate::wire::frame::{Frame, MAX_CONTROL_FRAME_LENGTH};
+use crate::wire::mix::{DiffusionFrame, MeanFrame};
 use nexbridge_push_sum::gather::Expectation;
 use nexbridge_types::{Instant, NodeId};
 use std::net::SocketAddr;
@@ -58,6 +59,11 @@ impl Node {
             // One direction may still work, and the peer needs this node's resets.
             self.write_epoch_frames(now, link_index, &mut output);
         }
+        if output.len() >= DiffusionFrame::MAX_LENGTH
+            && let Some(frame) = self.rounds.diffusion.poll_frame(link_index)
+        {
+            Frame::Diffusion(frame).encode(&mut output);
+        }
         let neighbor = &mut self.neighbors[link_index];
         if output.len() == MAX_PLAINTEXT_LENGTH - LinkHeader::LENGTH
             && !neighbor.link.is_datagram_due()
@@ -68,6 +74,11 @@ impl Node {
             && let Some(hint) = self.rounds.build_time_hint(now)
         {
             Frame::TimeHint(hint).encode(&mut output);
+        }
+        if output.len() >= MeanFrame::MAX_LENGTH
+            && let Some(frame) = self.rounds.mean.poll_frame(link_index)
+        {
+            Frame::Mean(frame).encode(&mut output);
         }
         neighbor.write_piggybacks(&mut output);
         let link = &mut neighbor.link;

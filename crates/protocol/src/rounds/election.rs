@@ -60,6 +60,11 @@ pub struct Election {
 }
 
 impl Election {
+    /// That of the term that the node follows or leads.
+    pub fn get_rank(&self) -> Option<Rank> {
+        self.current.map(|priority| priority.rank)
+    }
+
     pub fn new(now: Instant, id: NodeId, period: Duration) -> Self {
         Self {
             id,

@@ -14,9 +14,9 @@ mod terms;
 
 pub use open_epochs::OpenEpochs;
 
-use crate::Counters;
-use crate::command::Command;
+use crate::context::Context;
 use crate::fleet_clock::{ClockReading, FleetClock, Recency, SavedClock, TimeHint};
+use crate::ratio::{Diffusion, MeanConsensus, Term};
 use crate::wire::announcement::{Announcement, EpochId, EpochResult, Rank};
 use crate::wire::frame::EpochFrame;
 use election::{Election, Priority};
@@ -24,28 +24,12 @@ use issuer::Issuer;
 use lanes::{DispatchEpoch, Input};
 use leases::PendingLease;
 use nexbridge_dispatch::{Offer, OfferRequest};
-use nexbridge_push_sum::gather::LinkSets;
+use nexbridge_types::manifest::Finish;
 use nexbridge_types::{FleetParameters, Instant, NodeId, SecretKey};
 use open_epoch::OpenEpoch;
 use rand::Rng;
-use rand_chacha::ChaCha12Rng;
 use std::collections::VecDeque;
-use std::time::Duration;
 use terms::{Participation, TermHistory};
-
-/// The parts of a node that rounds read and change.
-pub struct Context<'a> {
-    pub now: Instant,
-    pub parameters: &'a FleetParameters,
-    /// By link index.
-    pub peers: &'a [NodeId],
-    pub get_link_sets: &'a dyn Fn() -> LinkSets,
-    /// Returns the median reply timeout of the links that are up.
-    pub get_reply_timeout: &'a dyn Fn() -> Duration,
-    pub command: &'a mut Command,
-    pub counters: &'a mut Counters,
-    pub rng: &'a mut ChaCha12Rng,
-}
 
 /// What a simulator needs in order to recompute every result from the inputs.
 pub enum EpochTapEvent {
@@ -71,6 +55,8 @@ pub type EpochTap = Box<dyn FnMut(EpochTapEvent) + Send>;
 pub struct Rounds {
     pub epochs: OpenEpochs,
     pub clock: FleetClock,
+    pub mean: MeanConsensus,
+    pub diffusion: Diffusion,
     id: NodeId,
     /// Signs a gateway's announcements. `None` at a site.
     secret: Option<SecretKey>,
@@ -87,17 +73,15 @@ pub struct Rounds {
     counted_digest: Option<i32>,
 }
 
-fn get_period(parameters: &FleetParameters) -> Duration {
-    Duration::from_millis(parameters.epoch_period_ms.into())
-}
-
 impl Rounds {
     pub fn new(now: Instant, id: NodeId, secret: &SecretKey, parameters: &FleetParameters) -> Self {
         Self {
             epochs: OpenEpochs::default(),
             id,
-            election: Election::new(now, id, get_period(parameters)),
+            election: Election::new(now, id, parameters.get_epoch_period()),
             clock: FleetClock::default(),
+            mean: MeanConsensus::default(),
+            diffusion: Diffusion::default(),
             secret: id.is_gateway().then(|| secret.clone()),
             gateway_terms: TermHistory::new(now),
             site_terms: TermHistory::new(now),
@@ -109,7 +93,24 @@ impl Rounds {
     }
 
     pub fn poll_timeout(&self) -> Instant {
-        self.election.poll_timeout()
+        (self.diffusion.poll_timeout().into_iter()).fold(self.election.poll_timeout(), Instant::min)
+    }
+
+    /// May be called early.
+    pub fn advance_diffusion(&mut self, context: &mut Context) {
+        let is_enabled = context.parameters.finish == Finish::Diffuse;
+        let time = self.clock.get_time(context.now).filter(|_| is_enabled);
+        let term = self.election.get_rank().map(|rank| Term {
+            rank,
+            is_initiator: self.election.get_own_rank() == Some(rank),
+        });
+        self.diffusion.handle_timeout(context, time, term);
+    }
+
+    /// Must follow a pause, and a change of the link indexes.
+    pub fn discard_ratio_instances(&mut self) {
+        self.mean.discard_instance();
+        self.diffusion.discard_instance();
     }
 
     /// Returns true once when the initiator's next epoch has become overdue.
@@ -137,10 +138,11 @@ impl Rounds {
     /// Forgets every open epoch, because the rest of the fleet has moved on.
     pub fn handle_pause(&mut self, now: Instant, parameters: &FleetParameters) {
         self.epochs.clear();
+        self.discard_ratio_instances();
         self.pending_leases.clear();
         self.membership_tag = None;
         self.election
-            .wait_for_initiator(now, get_period(parameters));
+            .wait_for_initiator(now, parameters.get_epoch_period());
     }
 
     pub fn handle_frame(
@@ -251,6 +253,10 @@ impl Rounds {
             is_permitted: self.clock.get_time(now).is_some(),
         };
         let offer = context.command.build_offer(now, id, request, parameters);
+        match parameters.finish {
+            Finish::Gather => self.mean.handle_epoch(context, id, &offer),
+            Finish::Diffuse => self.advance_diffusion(context),
+        }
         let held = (context.command.get_newest_lease()).filter(|held| now < held.get_end());
         let basis_id = announcement.get_basis_id(id);
         let input = Input {

@@ -157,10 +157,7 @@ impl fmt::Display for Statement {
 }
 
 pub(crate) fn build_timing(parameters: &FleetParameters, latency: Duration) -> LeaseTiming {
-    LeaseTiming::new(
-        Duration::from_millis(parameters.epoch_period_ms.into()),
-        latency,
-    )
+    LeaseTiming::new(parameters.get_epoch_period(), latency)
 }
 
 impl Announcement {

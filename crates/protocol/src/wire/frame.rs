@@ -2,6 +2,7 @@
 
 use super::DatagramError;
 use super::announcement::{Announcement, EpochId, MAX_ANNOUNCEMENT_LENGTH, Rank};
+use super::mix::{DiffusionFrame, MeanFrame};
 use super::stream::{Segment, StreamAcknowledgement};
 use crate::TimeHint;
 use crate::lanes::{self, EpochMessage};
@@ -19,6 +20,8 @@ const MESSAGE_TAG: u8 = 0x06;
 const SEGMENT_TAG: u8 = 0x07;
 const STREAM_ACKNOWLEDGEMENT_TAG: u8 = 0x08;
 const TIME_HINT_TAG: u8 = 0x10;
+const MEAN_TAG: u8 = 0x20;
+const DIFFUSION_TAG: u8 = 0x21;
 
 /// Upper bound of the length of any frame other than a service message.
 pub const MAX_CONTROL_FRAME_LENGTH: usize =
@@ -50,10 +53,6 @@ pub struct EpochFrame {
     pub message: EpochMessage,
 }
 
-#[expect(
-    clippy::large_enum_variant,
-    reason = "a box would allocate for every datagram"
-)]
 pub enum Frame<'a> {
     Epoch(EpochFrame),
     Setpoint {
@@ -70,6 +69,8 @@ pub enum Frame<'a> {
     StreamAcknowledgement(StreamAcknowledgement),
     /// Only a gateway sets its clock by it.
     TimeHint(TimeHint),
+    Mean(MeanFrame),
+    Diffusion(DiffusionFrame),
 }
 
 impl<'a> Frame<'a> {
@@ -105,6 +106,8 @@ impl<'a> Frame<'a> {
                 output.put_u16_le(payload.len() as u16);
                 output.put_slice(payload);
             }
+            Self::Mean(frame) => frame.encode(MEAN_TAG, output),
+            Self::Diffusion(frame) => frame.encode(DIFFUSION_TAG, output),
             Self::TimeHint(hint) => encode_tagged(TIME_HINT_TAG, hint, output),
             Self::Segment(segment) => encode_tagged(SEGMENT_TAG, segment, output),
             Self::StreamAcknowledgement(acknowledgement) => {
@@ -153,6 +156,8 @@ impl<'a> Frame<'a> {
                     _ => Err(DatagramError::Malformed),
                 }
             }
+            MEAN_TAG => MeanFrame::decode(input).map(Self::Mean),
+            DIFFUSION_TAG => DiffusionFrame::decode(input).map(Self::Diffusion),
             SEGMENT_TAG => decode_value(input).map(Self::Segment),
             TIME_HINT_TAG => decode_value(input).map(Self::TimeHint),
             STREAM_ACKNOWLEDGEMENT_TAG => decode_value(input).map(Self::StreamAcknowledgement),

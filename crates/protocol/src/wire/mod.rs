@@ -3,6 +3,7 @@
 pub mod announcement;
 pub mod datagram;
 pub mod frame;
+pub mod mix;
 pub mod stream;
 
 /// Fits the minimum IPv6 MTU of 1,280 bytes.

@@ -5,6 +5,7 @@ mod leases;
 mod links;
 mod masks;
 mod network;
+mod ratio;
 mod rounds;
 mod setpoints;
 mod streams;

@@ -120,7 +120,7 @@ impl<'a> Simulation<'a> {
         let fleet = specification.generate_fleet(|_| host_indexes.next().map(encode_address))?;
         let node_manifests = fleet.manifest.build_node_manifests();
         let time_base = TimeBase {
-            origin: Instant(0) + STARTUP_DURATION,
+            origin: Instant(0) + STARTUP_DURATION + settings.get_diffusion_warmup(),
         };
         let mut world = World::new(
             fleet.manifest,

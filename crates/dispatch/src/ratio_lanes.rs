@@ -1,0 +1,111 @@
+//! The lanes of an offer that ratio consensus mixes, and the sizes of their masks.
+//!
+//! Each lane is expressed in standard deviations of the mask of a site of mean size. A neighbor
+//! averages over every instance of a day, so the masks far exceed what they hide. See
+//! `journal/ratio-consensus.md`.
+
+use crate::offer::*;
+use nexbridge_types::FleetParameters;
+
+/// The mask of the mean's stored energy, in capacities. It hides a level from 2,880 instances a day.
+const MEAN_MASK_CAPACITIES: f64 = 20.0;
+/// The masks of `diffuse`: stored energy in capacities, and power in W per Wh.
+const STORED_ENERGY_MASK_CAPACITIES: f64 = 10.0;
+const POWER_MASK_C_RATE: f64 = 100.0;
+/// The same for the two lanes that show whether and how long a site still balances.
+const UNBALANCED_COUNT_MASK: f64 = 300.0;
+const TIME_TO_BAND_MASK: f64 = 25_000.0;
+/// Sets the resolution of the unmasked site count.
+const SITE_COUNT_SCALE: f64 = 16.0;
+
+pub const MEAN_LANE_COUNT: usize = 2;
+pub const DIFFUSED_LANE_COUNT: usize = KNOT_COUNT + 5;
+
+/// One mixed lane.
+#[derive(Clone, Copy)]
+pub struct RatioLane {
+    offer_lane: usize,
+    /// The value in the offer's lane that counts as one.
+    scale: f64,
+    /// False for what the manifest publishes anyway.
+    pub is_masked: bool,
+}
+
+impl RatioLane {
+    fn new(offer_lane: usize, scale: f64) -> Self {
+        Self {
+            offer_lane,
+            scale,
+            is_masked: !matches!(offer_lane, IN_SERVICE_CAPACITY_LANE | SITE_COUNT_LANE),
+        }
+    }
+
+    pub fn encode(self, offer: &Offer) -> f64 {
+        f64::from(offer.lanes[self.offer_lane]) / self.scale
+    }
+}
+
+/// Returns the enrolled mean capacity in lane units.
+fn compute_mean_capacity(parameters: &FleetParameters) -> f64 {
+    let unit_wh = LaneUnit::from_parameters(parameters).decode(1) as f64;
+    parameters.total_capacity.0.max(1) as f64 / f64::from(parameters.site_count.max(1)) / unit_wh
+}
+
+/// Returns stored energy and capacity on one scale, so that their ratio is the charge level.
+pub fn list_mean_lanes(parameters: &FleetParameters) -> [RatioLane; MEAN_LANE_COUNT] {
+    let scale = MEAN_MASK_CAPACITIES * compute_mean_capacity(parameters);
+    [STORED_ENERGY_LANE, IN_SERVICE_CAPACITY_LANE].map(|lane| RatioLane::new(lane, scale))
+}
+
+/// Returns the lanes on which a site's power depends.
+pub fn list_diffused_lanes(parameters: &FleetParameters) -> [RatioLane; DIFFUSED_LANE_COUNT] {
+    let capacity = compute_mean_capacity(parameters);
+    let energy_scale = STORED_ENERGY_MASK_CAPACITIES * capacity;
+    let other_lanes = [
+        RatioLane::new(STORED_ENERGY_LANE, energy_scale),
+        RatioLane::new(IN_SERVICE_CAPACITY_LANE, energy_scale),
+        RatioLane::new(SITE_COUNT_LANE, SITE_COUNT_SCALE),
+        RatioLane::new(UNBALANCED_COUNT_LANE, UNBALANCED_COUNT_MASK),
+        RatioLane::new(TIME_TO_BAND_LANE, TIME_TO_BAND_MASK),
+    ];
+    std::array::from_fn(|index| match index.checked_sub(KNOT_COUNT) {
+        None => RatioLane::new(index, POWER_MASK_C_RATE * capacity),
+        Some(other_index) => other_lanes[other_index],
+    })
+}
+
+/// Returns the largest error of a node's estimate of a summed knot, in mask deviations, at which the
+/// fleet's power stays within the least tolerance. Mixing conserves mass, so errors that all sites have
+/// cancel except for a part that shrinks with the root of their number. A gateway samples those. One
+/// poorly connected site may be further off, because its error counts only with its own share.
+pub fn compute_max_diffusion_error(parameters: &FleetParameters, is_gateway: bool) -> f64 {
+    let unit_wh = LaneUnit::from_parameters(parameters).decode(1) as f64;
+    let mask_w = POWER_MASK_C_RATE * compute_mean_capacity(parameters) * unit_wh;
+    let floor_w = crate::slew::RATING_TOLERANCE * parameters.total_rating.0 as f64;
+    let site_count = f64::from(parameters.site_count);
+    let common_error = floor_w * site_count.sqrt() / 2.0 / mask_w;
+    if is_gateway {
+        return common_error;
+    }
+    common_error.max(floor_w * site_count / 4.0 / mask_w)
+}
+
+/// Builds totals from a site's estimates of the sums of [`list_diffused_lanes`].
+pub fn decode_diffused_totals(
+    sums: [f64; DIFFUSED_LANE_COUNT],
+    own_offer: &Offer,
+    parameters: &FleetParameters,
+) -> FleetTotals {
+    let mut lanes = [0; LANE_COUNT];
+    for (lane, sum) in list_diffused_lanes(parameters).into_iter().zip(sums) {
+        lanes[lane.offer_lane] = (sum * lane.scale).round() as i32;
+    }
+    lanes[TIME_TO_BAND_LANE] = lanes[TIME_TO_BAND_LANE].max(0);
+    // Slew demands are too small for a masked lane, so a site presumes that all others equal its own.
+    lanes[SLEW_DEMAND_LANE] =
+        own_offer.lanes[SLEW_DEMAND_LANE].saturating_mul(lanes[SITE_COUNT_LANE]);
+    FleetTotals {
+        lanes,
+        unit: LaneUnit::from_parameters(parameters),
+    }
+}

@@ -1,0 +1,22 @@
+//! What a node lends to its rounds and to ratio consensus for one step.
+
+use crate::Counters;
+use crate::command::Command;
+use nexbridge_push_sum::gather::LinkSets;
+use nexbridge_types::{FleetParameters, Instant, NodeId};
+use rand_chacha::ChaCha12Rng;
+use std::time::Duration;
+
+pub struct Context<'a> {
+    pub now: Instant,
+    pub parameters: &'a FleetParameters,
+    /// By link index.
+    pub peers: &'a [NodeId],
+    pub up_links: &'a [bool],
+    pub get_link_sets: &'a dyn Fn() -> LinkSets,
+    /// Returns the median reply timeout of the links that are up.
+    pub get_reply_timeout: &'a dyn Fn() -> Duration,
+    pub command: &'a mut Command,
+    pub counters: &'a mut Counters,
+    pub rng: &'a mut ChaCha12Rng,
+}

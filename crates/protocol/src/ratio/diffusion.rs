@@ -1,0 +1,262 @@
+//! `finish = "diffuse"`: every site estimates the totals from its own ratios, with no tree.
+//!
+//! Instances run back to back on fleet time. The term's initiator supplies the only weight, so a
+//! lane's ratio to the weight converges to the lane's sum. A node at which an instance has not
+//! converged floods a veto, so that either all sites use an instance or none does.
+
+use super::instance::{Instance, InstanceInput, derive_instance_id};
+use crate::context::Context;
+use crate::wire::announcement::Rank;
+use crate::wire::mix::{DIFFUSION_LANE_COUNT, DiffusionFrame, MixBody};
+use nexbridge_dispatch::ratio_lanes::{
+    DIFFUSED_LANE_COUNT, compute_max_diffusion_error, decode_diffused_totals, list_diffused_lanes,
+};
+use nexbridge_dispatch::{Controller, LaneUnit, Lease, LeaseTiming, Offer, OfferRequest};
+use nexbridge_types::{Energy, FleetParameters, FleetTime, GatewaySet, Instant};
+use std::array::from_fn;
+use std::time::Duration;
+
+const WEIGHT_LANE: usize = DIFFUSED_LANE_COUNT;
+/// Carries masks only, so its ratio is a sample of the other lanes' error.
+const CHECK_LANE: usize = DIFFUSED_LANE_COUNT + 1;
+
+const EXCHANGE_INTERVAL: Duration = Duration::from_millis(145);
+const EXCHANGE_COUNT: u8 = 25;
+/// A fault spoils one instance, so two periods and a ramp must fit P1's 10 s. The time after the
+/// exchanges lets a veto cross the mesh.
+pub const DIFFUSION_PERIOD: Duration = Duration::from_millis(4_350);
+/// A peer that fell silent before this exchange has taken masks with it that no check can bound.
+const MIN_PEER_EXCHANGE_COUNT: u8 = 17;
+/// Only a peer that never took part is reset, because later there is no time left to mix.
+const RESET_LIMIT: u8 = 1;
+/// In mask deviations. The weight per site sets the ratios' resolution, and the total must fit the
+/// initiator's running sums.
+const WEIGHT_PER_SITE: f64 = 0.25;
+const MAX_WEIGHT: f64 = 32.0;
+/// The sites agree on an instance's end as closely as on the leases of a mesh with this latency.
+const TIMING: LeaseTiming = LeaseTiming {
+    period: DIFFUSION_PERIOD,
+    latency: Duration::from_secs(1),
+};
+
+/// The term that a node follows.
+#[derive(Clone, Copy)]
+pub struct Term {
+    pub rank: Rank,
+    pub is_initiator: bool,
+}
+
+struct OpenInstance {
+    instance: Instance<DIFFUSION_LANE_COUNT>,
+    started_at: Instant,
+    offer: Offer,
+    /// Those of the signed lease that the node held at the start.
+    gateways: GatewaySet,
+    verdict: Verdict,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Verdict {
+    Mixing,
+    Converged,
+    Vetoed,
+}
+
+#[derive(Default)]
+pub struct Diffusion {
+    open: Option<OpenInstance>,
+    /// The index and the start of the next instance.
+    next_start: Option<(u64, Instant)>,
+    /// That of the previous instance, unless it was vetoed.
+    previous_lease: Option<Lease>,
+}
+
+fn compute_weight(parameters: &FleetParameters) -> f64 {
+    (WEIGHT_PER_SITE * f64::from(parameters.site_count)).min(MAX_WEIGHT)
+}
+
+impl OpenInstance {
+    fn get_exchange_time(&self) -> Option<Instant> {
+        let exchange_count = u32::from(self.instance.mixer.get_exchange_count());
+        (self.verdict == Verdict::Mixing)
+            .then(|| self.started_at + EXCHANGE_INTERVAL * exchange_count)
+    }
+
+    /// Returns the estimated sum of each lane, in mask deviations.
+    fn estimate_sums(&self, parameters: &FleetParameters) -> [f64; DIFFUSION_LANE_COUNT] {
+        let mass = self.instance.mixer.get_mass();
+        let weight = mass[WEIGHT_LANE] as f64 / compute_weight(parameters);
+        mass.map(|lane| lane as f64 / weight)
+    }
+
+    fn has_converged(&self, context: &Context) -> bool {
+        let (parameters, is_gateway) = (context.parameters, context.command.controller.is_none());
+        let error = self.estimate_sums(parameters)[CHECK_LANE].abs();
+        self.instance.mixer.get_mass()[WEIGHT_LANE] > 0
+            && error <= compute_max_diffusion_error(parameters, is_gateway)
+            && self.instance.has_heard_all_peers(MIN_PEER_EXCHANGE_COUNT)
+    }
+
+    fn veto(&mut self) {
+        if std::mem::replace(&mut self.verdict, Verdict::Vetoed) != Verdict::Vetoed {
+            self.instance.mark_all_links_unsent();
+        }
+    }
+}
+
+impl Diffusion {
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        let exchange_at = self.open.as_ref().and_then(OpenInstance::get_exchange_time);
+        exchange_at
+            .into_iter()
+            .chain(self.next_start.map(|(_, start)| start))
+            .min()
+    }
+
+    /// May be called early. A node without `time` or `term` takes no part.
+    pub fn handle_timeout(
+        &mut self,
+        context: &mut Context,
+        time: Option<FleetTime>,
+        term: Option<Term>,
+    ) {
+        let now = context.now;
+        if let Some((index, start)) = self.next_start.take_if(|(_, start)| now >= *start) {
+            self.finish_instance(context, start);
+            // A late node would add fresh masks to an instance that is under way.
+            if let Some(term) = term.filter(|_| now < start + EXCHANGE_INTERVAL) {
+                self.start_instance(context, index, start, term);
+            }
+        }
+        if self.next_start.is_none() {
+            self.next_start = time.map(|time| {
+                // The margin keeps a correction of the clock from repeating an instance.
+                let period_ms = DIFFUSION_PERIOD.as_millis() as u64;
+                let index = (time.0 + EXCHANGE_INTERVAL.as_millis() as u64) / period_ms + 1;
+                (
+                    index,
+                    now + Duration::from_millis(index * period_ms - time.0),
+                )
+            });
+        }
+        while let Some(open) = &mut self.open
+            && open.get_exchange_time().is_some_and(|time| now >= time)
+        {
+            if open.instance.mixer.get_exchange_count() < EXCHANGE_COUNT {
+                open.instance.run_exchange(context.rng);
+            } else if open.has_converged(context) {
+                open.verdict = Verdict::Converged;
+            } else {
+                open.veto();
+            }
+        }
+    }
+
+    fn start_instance(&mut self, context: &mut Context, index: u64, start: Instant, term: Term) {
+        let (now, parameters) = (context.now, context.parameters);
+        let request = OfferRequest {
+            unit: LaneUnit::from_parameters(parameters),
+            timing: TIMING,
+            started_at: start,
+            continuity_until: start + DIFFUSION_PERIOD,
+            is_permitted: true,
+        };
+        let offer = context.command.build_diffused_offer(now, request);
+        let lanes = list_diffused_lanes(parameters);
+        let mut values = from_fn(|index| lanes.get(index).map_or(0.0, |lane| lane.encode(&offer)));
+        if term.is_initiator {
+            values[WEIGHT_LANE] = compute_weight(parameters);
+        }
+        let controller = context.command.controller.as_ref();
+        let input = InstanceInput {
+            values,
+            is_masked: from_fn(|index| {
+                (lanes.get(index)).map_or(index == CHECK_LANE, |lane| lane.is_masked)
+            }),
+            capacity: controller.map_or(Energy::ZERO, Controller::get_capacity),
+            reset_limit: RESET_LIMIT,
+        };
+        let id = derive_instance_id(term.rank, index, parameters);
+        let held =
+            (context.command.get_newest_lease()).filter(|held| held.result_id.rank == term.rank);
+        self.open = Some(OpenInstance {
+            instance: Instance::new(id, input, context.up_links.iter().copied(), parameters),
+            started_at: start,
+            offer,
+            gateways: held.map_or_else(GatewaySet::default, |held| held.gateways),
+            verdict: Verdict::Mixing,
+        });
+    }
+
+    /// One veto renews the previous lease, so that a single fault does not idle the fleet.
+    fn finish_instance(&mut self, context: &mut Context, start: Instant) {
+        let previous = self.previous_lease.take();
+        let Some(open) = self.open.take() else {
+            return;
+        };
+        let lease = if open.verdict == Verdict::Converged {
+            let sums = open.estimate_sums(context.parameters);
+            let totals =
+                decode_diffused_totals(from_fn(|lane| sums[lane]), &open.offer, context.parameters);
+            *self.previous_lease.insert(Lease {
+                announced_at: start,
+                start,
+                timing: TIMING,
+                is_interrupted: previous.is_none_or(|previous| {
+                    previous.totals.get_site_count() != totals.get_site_count()
+                }),
+                totals,
+                offer: open.offer,
+                gateways: open.gateways,
+                holds_command: false,
+            })
+        } else {
+            context.counters.vetoed_instances += 1;
+            let Some(previous) = previous else {
+                return;
+            };
+            Lease {
+                announced_at: start,
+                start,
+                is_interrupted: false,
+                ..previous
+            }
+        };
+        context.command.handle_diffused_lease(context.now, lease);
+    }
+
+    pub fn handle_frame(&mut self, link_index: usize, frame: DiffusionFrame) {
+        let Some(open) = &mut self.open else {
+            return;
+        };
+        match frame.body {
+            MixBody::Message(message) if open.verdict == Verdict::Mixing => {
+                (open.instance).handle_message(link_index, frame.instance_id, message)
+            }
+            MixBody::Veto if frame.instance_id == open.instance.id => open.veto(),
+            MixBody::Message(_) | MixBody::Veto => {}
+        }
+    }
+
+    /// Bit `i` is set if link `i` has a frame to send.
+    pub fn get_unsent_links(&self) -> u64 {
+        self.open
+            .as_ref()
+            .map_or(0, |open| open.instance.unsent_links)
+    }
+
+    pub fn poll_frame(&mut self, link_index: usize) -> Option<DiffusionFrame> {
+        let open = self.open.as_mut()?;
+        let mut frame = open.instance.poll_frame(link_index)?;
+        if open.verdict == Verdict::Vetoed {
+            frame.body = MixBody::Veto;
+        }
+        Some(frame)
+    }
+
+    /// Must follow a pause, and a change of the link indexes.
+    pub fn discard_instance(&mut self) {
+        self.open = None;
+        self.previous_lease = None;
+    }
+}

@@ -1,0 +1,71 @@
+//! The frame of ratio consensus.
+
+use super::DatagramError;
+use bytes::{Buf, BufMut};
+use nexbridge_dispatch::ratio_lanes::{DIFFUSED_LANE_COUNT, MEAN_LANE_COUNT};
+use nexbridge_push_sum::mixing::MixMessage;
+
+/// The offer's lanes, a weight and a check lane.
+pub const DIFFUSION_LANE_COUNT: usize = DIFFUSED_LANE_COUNT + 2;
+
+pub type MeanFrame = MixFrame<MEAN_LANE_COUNT>;
+pub type DiffusionFrame = MixFrame<DIFFUSION_LANE_COUNT>;
+
+const RESET_CODE: u8 = 0;
+const VETO_CODE: u8 = u8::MAX;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct MixFrame<const N: usize> {
+    pub instance_id: u32,
+    pub body: MixBody<N>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MixBody<const N: usize> {
+    /// Its lanes must fit 32 bits.
+    Message(MixMessage<N>),
+    /// The instance has not converged at some node.
+    Veto,
+}
+
+impl<const N: usize> MixFrame<N> {
+    /// Includes the frame's tag.
+    pub const MAX_LENGTH: usize = 6 + 4 * N;
+
+    pub(super) fn encode(&self, tag: u8, output: &mut impl BufMut) {
+        output.put_u8(tag);
+        output.put_u32_le(self.instance_id);
+        match self.body {
+            MixBody::Message(MixMessage::Reset) => output.put_u8(RESET_CODE),
+            MixBody::Veto => output.put_u8(VETO_CODE),
+            MixBody::Message(MixMessage::RunningSum {
+                exchange_count,
+                lanes,
+            }) => {
+                output.put_u8(exchange_count);
+                for lane in lanes {
+                    output.put_i32_le(lane.try_into().expect("the mixer clamps running sums"));
+                }
+            }
+        }
+    }
+
+    pub(super) fn decode(input: &mut &[u8]) -> Result<Self, DatagramError> {
+        let instance_id = input.try_get_u32_le()?;
+        let body = match input.try_get_u8()? {
+            RESET_CODE => MixBody::Message(MixMessage::Reset),
+            VETO_CODE => MixBody::Veto,
+            exchange_count => {
+                let mut lanes = [0; N];
+                for lane in &mut lanes {
+                    *lane = input.try_get_i32_le()?.into();
+                }
+                MixBody::Message(MixMessage::RunningSum {
+                    exchange_count,
+                    lanes,
+                })
+            }
+        };
+        Ok(Self { instance_id, body })
+    }
+}

@@ -1,0 +1,76 @@
+//! The mean from ratio consensus, and dispatch by ratio consensus alone.
+
+use crate::network::{Network, build_ring_manifest};
+use nexbridge_types::NodeId;
+use nexbridge_types::manifest::Finish;
+
+const COMMAND_W: i64 = 600_000;
+
+/// Starts sites at unequal levels. With `is_well_connected`, each has six neighbors instead of two.
+fn start_fleet(site_count: u32, finish: Finish, is_well_connected: bool) -> Network {
+    let mut manifest = build_ring_manifest(site_count, 1);
+    manifest.parameters.finish = finish;
+    if is_well_connected {
+        let chords =
+            (0..site_count).flat_map(|id| [2, 4].map(|step| (id, (id + step) % site_count)));
+        let links = chords.map(|(a, b)| (NodeId(a.min(b)), NodeId(a.max(b))));
+        manifest.links.extend(links);
+    }
+    let mut network = Network::start(manifest);
+    for index in 0..site_count as usize {
+        network.machines[index].charge_excess = index as f64 / f64::from(site_count);
+        network.hosts[index] = network.start_host(index);
+    }
+    network
+}
+
+fn count_ratio_sites(network: &Network) -> u32 {
+    let gateway = network.hosts.last().unwrap();
+    gateway.observer.round.unwrap().ratio_mean_site_count
+}
+
+#[test]
+fn sites_use_their_own_ratio_after_one_instance_and_a_restarted_one_uses_the_gathered_mean() {
+    let mut network = start_fleet(9, Finish::Gather, true);
+    network.run_for(15.0);
+    assert_eq!(count_ratio_sites(&network), 0);
+    network.run_for(50.0);
+    assert_eq!(count_ratio_sites(&network), 9);
+    network.hosts[4] = network.start_host(4);
+    network.run_for(8.0);
+    assert_eq!(count_ratio_sites(&network), 8);
+    network.run_for(60.0);
+    assert_eq!(count_ratio_sites(&network), 9);
+}
+
+#[test]
+fn gathered_mean_stands_in_on_a_ring_that_mixes_too_slowly() {
+    let mut network = start_fleet(24, Finish::Gather, false);
+    network.run_for(65.0);
+    assert_eq!(count_ratio_sites(&network), 0);
+}
+
+#[test]
+fn diffuse_follows_the_command_and_covers_for_a_lost_site() {
+    let mut network = start_fleet(9, Finish::Diffuse, true);
+    network.run_for(25.0);
+    network.submit_setpoint(9, network.build_setpoint(1, COMMAND_W, 600_000));
+    network.run_for(1.0);
+    network.assert_power(0..9, COMMAND_W);
+    network.hosts[8].is_paused = true;
+    network.run_for(10.0);
+    network.assert_power(0..8, COMMAND_W);
+}
+
+#[test]
+fn diffuse_stays_idle_and_reports_no_power_where_it_cannot_converge() {
+    let mut network = start_fleet(24, Finish::Diffuse, false);
+    network.run_for(25.0);
+    network.submit_setpoint(24, network.build_setpoint(1, COMMAND_W, 600_000));
+    for _ in 0..150 {
+        network.run_for(0.1);
+        assert!(network.hosts.iter().all(|host| host.power.0 == 0));
+    }
+    assert!(network.hosts[0].node.get_counters().vetoed_instances > 3);
+    assert_eq!(network.hosts[24].observer.round.unwrap().metered_power.0, 0);
+}
