@@ -166,8 +166,13 @@ fn explain_gap_wh([from_wh, to_wh]: [i64; 2], estimate: Estimate, limits: Limits
         let is_rollover = is_conclusive || is_usual_span && !may_be_reset;
         (range_wh.contains(&wrapped_wh) && is_rollover).then_some(wrapped_wh)
     };
-    // The energy before a reset is in no register.
-    let reset_wh = may_be_reset.then_some(to_wh);
+    // The energy before a reset is in no register, and counts only if the power readings prove it.
+    let likely_wh = estimate.get_likely_wh();
+    let reset_wh = may_be_reset.then_some(if range_wh.contains(&to_wh) {
+        to_wh
+    } else {
+        likely_wh
+    });
     // A meter that loses power resumes from an older value, and counts that range again.
     let step_wh =
         Some(difference_wh).filter(|wh| (-limits.resolution_wh..=*range_wh.end()).contains(wh));
