@@ -18,8 +18,10 @@ use std::time::Duration;
 
 pub const EXCHANGE_COUNT: u8 = 32;
 const EXCHANGE_PERIOD: Duration = Duration::from_millis(100);
-/// From the last exchange. It covers two messages and their retransmissions on a mobile link.
-const SIGNATURE_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a site waits for a link's next message. It covers several retransmissions on a mobile link.
+const MESSAGE_TIMEOUT: Duration = Duration::from_secs(4);
+/// From the last exchange, so that no peer can delay a receipt beyond the gateways' deadline.
+const SIGNATURE_TIMEOUT: Duration = Duration::from_secs(6);
 
 /// A link whose record both ends have signed.
 pub(super) struct SignedLink {
@@ -31,6 +33,7 @@ pub(super) struct SignedLink {
 struct Link {
     peer: NodeId,
     peer_key: SignerKey,
+    heard_at: Instant,
     own_seed: BlindingSeed,
     /// Arrives with the peer's final sum.
     peer_seed: Option<BlindingSeed>,
@@ -65,6 +68,7 @@ impl Clearing {
             .map(|neighbor| Link {
                 peer: neighbor.id,
                 peer_key: neighbor.keys.signing,
+                heard_at: now,
                 own_seed: rng.random(),
                 peer_seed: None,
                 record: None,
@@ -83,13 +87,16 @@ impl Clearing {
         }
     }
 
-    pub fn handle_message(&mut self, peer: NodeId, message: ClearingMessage) {
+    pub fn handle_message(&mut self, now: Instant, peer: NodeId, message: ClearingMessage) {
         let Some(index) = self.links.iter().position(|link| link.peer == peer) else {
             return;
         };
         let link = &mut self.links[index];
+        if message.interval != self.interval {
+            return;
+        }
+        link.heard_at = now;
         let (exchange_count, sum) = match message.step {
-            _ if message.interval != self.interval => return,
             ClearingStep::Signature(signature) => return link.peer_signature = Some(signature),
             // The final sum fixes the link's transfer.
             _ if link.peer_seed.is_some() => return,
@@ -118,15 +125,10 @@ impl Clearing {
         if self.is_mixing() {
             return false;
         }
-        let mut is_complete = true;
         for index in 0..self.links.len() {
-            if !self.mixer.is_link_reset(index) {
-                self.sign_link(index, key);
-                let link = &self.links[index];
-                is_complete &= link.record.is_some() && link.peer_signature.is_some();
-            }
+            self.sign_link(index, key);
         }
-        is_complete || now >= self.deadline
+        now >= self.get_deadline()
     }
 
     pub fn poll_output(&mut self) -> Option<ServiceOutput> {
@@ -134,7 +136,15 @@ impl Clearing {
     }
 
     pub fn get_deadline(&self) -> Instant {
-        self.deadline
+        if self.is_mixing() {
+            return self.deadline;
+        }
+        let open_links = self.links.iter().enumerate().filter(|(index, link)| {
+            !self.mixer.is_link_reset(*index)
+                && (link.record.is_none() || link.peer_signature.is_none())
+        });
+        let timeouts = open_links.map(|(_, link)| link.heard_at + MESSAGE_TIMEOUT);
+        timeouts.max().unwrap_or_default().min(self.deadline)
     }
 
     /// Omits each link without the peer's signature of the same record.
@@ -191,6 +201,9 @@ impl Clearing {
         let (None, Some(peer_seed)) = (link.record, link.peer_seed) else {
             return;
         };
+        if self.mixer.is_link_reset(index) {
+            return;
+        }
         let secret = RecordSecret {
             amount: to_amount(self.mixer.get_net_transfer(index)),
             blinding_seed: std::array::from_fn(|byte| link.own_seed[byte] ^ peer_seed[byte]),

@@ -338,7 +338,7 @@ impl Service for SiteSettlement {
                 if let Some((_, clearing)) = &mut self.clearing
                     && let Some(message) = ClearingMessage::from_payload(payload)
                 {
-                    clearing.handle_message(*peer, message);
+                    clearing.handle_message(now, *peer, message);
                 }
             }
             ServiceEvent::ManifestChanged(manifest) => {

@@ -6,7 +6,7 @@ use nexbridge_types::{NodeManifest, Power};
 
 /// The deviation of the first link mask, relative to the energy that the rating moves in the covered
 /// intervals. A record's RMS is about twice that deviation.
-const LINK_MASK_PERCENT: i128 = 160;
+const LINK_MASK_PERCENT: i128 = 145;
 /// The first node mask, in link masks.
 const NODE_MASK_FACTOR: i128 = 3;
 const DECAY_PER_256: u8 = 192;

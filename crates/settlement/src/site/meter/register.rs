@@ -151,7 +151,8 @@ impl Register {
 /// Returns the energy between two values across a discontinuity, or `None` for an arbitrary jump.
 fn explain_gap_wh([from_wh, to_wh]: [i64; 2], estimate: Estimate, limits: Limits) -> Option<i64> {
     let (range_wh, difference_wh) = (estimate.get_range_wh(), to_wh - from_wh);
-    let may_be_reset = to_wh <= *range_wh.end();
+    // The power may have peaked between two readings.
+    let may_be_reset = to_wh <= range_wh.end() + limits.get_max_power_w() / 3_600;
     let find_wrapped_wh = |modulus_wh: i64| {
         let wrapped_wh =
             range_wh.start() + (difference_wh - range_wh.start()).rem_euclid(modulus_wh);
@@ -168,7 +169,7 @@ fn explain_gap_wh([from_wh, to_wh]: [i64; 2], estimate: Estimate, limits: Limits
     };
     // The energy before a reset is in no register, and counts only if the power readings prove it.
     let likely_wh = estimate.get_likely_wh();
-    let reset_wh = may_be_reset.then_some(if range_wh.contains(&to_wh) {
+    let reset_wh = may_be_reset.then_some(if to_wh >= *range_wh.start() {
         to_wh
     } else {
         likely_wh
@@ -176,11 +177,7 @@ fn explain_gap_wh([from_wh, to_wh]: [i64; 2], estimate: Estimate, limits: Limits
     // A meter that loses power resumes from an older value, and counts that range again.
     let step_wh =
         Some(difference_wh).filter(|wh| (-limits.resolution_wh..=*range_wh.end()).contains(wh));
-    let likely_wh = estimate.get_likely_wh();
-    let nearest_wh = (step_wh
-        .into_iter()
-        .chain(reset_wh.map(|wh| wh.max(likely_wh))))
-    .min_by_key(|wh| (wh - likely_wh).abs());
+    let nearest_wh = (step_wh.into_iter().chain(reset_wh)).min_by_key(|wh| (wh - likely_wh).abs());
     MODULI_WH
         .into_iter()
         .find_map(find_wrapped_wh)
