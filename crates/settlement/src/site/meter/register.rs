@@ -130,7 +130,9 @@ impl Register {
     fn is_continuation(&self, value_wh: i64, limits: Limits) -> bool {
         let range_wh = self.accepted.estimate.get_range_wh();
         let increase_wh = value_wh - self.accepted.value_wh;
-        let is_reset = increase_wh < *range_wh.start() && value_wh <= *range_wh.end();
+        let likely_wh = self.accepted.estimate.get_likely_wh();
+        let is_reset = value_wh <= *range_wh.end()
+            && (value_wh - likely_wh).abs() < (increase_wh - likely_wh).abs();
         let is_jump = increase_wh > range_wh.end() + limits.resolution_wh;
         let continues_run = self.suspect_run.is_some_and(|run| {
             let step_wh = value_wh - run.latest.value_wh;
