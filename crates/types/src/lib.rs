@@ -3,7 +3,6 @@
 pub mod battery;
 pub mod inverter;
 pub mod keys;
-pub mod ledger_rows;
 pub mod manifest;
 pub mod node_id;
 pub mod service;
