@@ -17,6 +17,8 @@ pub const GATEWAY: NodeId = NodeId::from_gateway_index(0);
 pub const INITIAL_WH: i64 = 5_000_000;
 const TICK: Duration = Duration::from_millis(50);
 
+pub type Rewrite = fn(Vec<u8>) -> Option<Vec<u8>>;
+
 pub struct Site {
     pub secret: SecretKey,
     /// `None` while the process is dead.
@@ -60,7 +62,7 @@ pub struct Fleet {
     /// Each with its sender and receiver.
     messages: Vec<(NodeId, NodeId, Vec<u8>)>,
     /// Changes or drops what site 0 sends.
-    pub rewrite_payload: fn(Vec<u8>) -> Option<Vec<u8>>,
+    pub rewrite_payload: Rewrite,
 }
 
 impl Fleet {

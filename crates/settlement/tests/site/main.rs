@@ -2,7 +2,7 @@
 
 mod fleet;
 
-use fleet::{Fleet, INITIAL_WH, SITE_COUNT, TREASURER};
+use fleet::{Fleet, INITIAL_WH, Rewrite, SITE_COUNT, TREASURER};
 use nexbridge_settlement::site::{ClearingMessage, ClearingStep};
 use nexbridge_settlement::store::Migration;
 use nexbridge_settlement::*;
@@ -253,7 +253,7 @@ fn replace_sum(mut step: ClearingStep, energy_mwh: i64, money_picos: i128) -> Op
 
 #[test]
 fn dishonest_neighbor_changes_no_position() {
-    let rewrites: [fn(Vec<u8>) -> Option<Vec<u8>>; 5] = [
+    let rewrites: [Rewrite; 5] = [
         Some,
         |payload| rewrite_step(payload, |step| replace_sum(step, i64::MIN, i128::MIN)),
         |payload| rewrite_step(payload, |step| replace_sum(step, 200_000_000, -1)),
