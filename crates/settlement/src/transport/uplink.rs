@@ -131,9 +131,11 @@ impl Uplink {
             .replace((last_sequence, headers.to_vec()))
             .is_none();
         if is_first {
-            // It shows gateways with empty disks that their log is not the first.
             if let Some(header) = headers.last() {
                 self.handle_flooded_header(None, header);
+            }
+            for peer in Vec::from_iter(self.routes.iterate_up_peers()) {
+                self.show_stored_header(peer);
             }
             self.report_history(now);
         }
@@ -141,6 +143,19 @@ impl Uplink {
 
     pub fn restore_acknowledgement(&mut self, now: Instant, receipt: AcknowledgedReceipt) {
         self.start_call(now, CallKind::Restore, Request::Restore(receipt));
+    }
+
+    /// Shows a gateway with an empty disk that its log is not the first. The flood does that too, except
+    /// for a header whose signers have been replaced, which only a gateway can verify.
+    fn show_stored_header(&mut self, peer: NodeId) {
+        let header = self
+            .history
+            .as_ref()
+            .and_then(|(_, headers)| headers.last());
+        if let Some(header) = header.filter(|_| peer.is_gateway() && self.newest_header.is_none()) {
+            self.outputs
+                .push_back(Message::Header(header.clone()).build_output(peer));
+        }
     }
 
     fn report_history(&mut self, now: Instant) {
@@ -174,6 +189,7 @@ impl Uplink {
                 self.routes.handle_link_change(peer, true, is_new_session);
                 if is_new_session {
                     self.informed_peers.remove(&peer);
+                    self.show_stored_header(peer);
                 }
                 self.flood_newest_header();
             }

@@ -139,6 +139,31 @@ impl Fleet {
         self.start_sessions(id);
     }
 
+    /// The site keeps its ledger.
+    pub fn restart_site(&mut self, id: NodeId) {
+        let manifest = self.manifest.build_node_manifest(id).unwrap();
+        self.sites
+            .get_mut(&id)
+            .unwrap()
+            .restart(self.now, manifest, self.rng.random());
+        self.start_sessions(id);
+    }
+
+    pub fn replace_gateway_key(&mut self, index: u8) {
+        let secret = SecretKey::from_bytes(self.rng.random());
+        self.revise_manifest(|manifest| {
+            let member = &mut manifest.members[SITE_COUNT as usize + usize::from(index)];
+            let last_revision = manifest.parameters.revision - 1;
+            manifest.former_members.push(manifest::FormerMember {
+                member: member.clone(),
+                last_revision,
+            });
+            member.keys = secret.derive_public_keys();
+            manifest.parameters.gateway_keys[usize::from(index)] = member.keys.signing;
+        });
+        self.secrets.insert(get_gateway_id(index), secret);
+    }
+
     fn start_sessions(&mut self, id: NodeId) {
         self.messages
             .retain(|(sender, receiver, _)| ![*sender, *receiver].contains(&id));

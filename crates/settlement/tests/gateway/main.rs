@@ -9,7 +9,7 @@ use nexbridge_settlement::gateway::{
     MemoryStore, PriceChange, PriceError, PriceList, PriceOutcome,
 };
 use nexbridge_settlement::{Header, Price};
-use nexbridge_types::manifest::{FormerMember, WeightChange};
+use nexbridge_types::manifest::WeightChange;
 use nexbridge_types::{Energy, NodeId, SecretKey, Signed};
 use rand::Rng;
 
@@ -186,22 +186,58 @@ fn sites_restore_the_log_after_the_loss_of_most_or_all_disks() {
     }
 }
 
+/// Checks that nothing is saved until a revision rebuilds the log, and that everything is afterwards.
+fn assert_rebuild_is_needed_and_suffices(fleet: &mut Fleet) {
+    let saved_count = fleet.saved.len();
+    fleet.run_for(2 * INTERVAL_S);
+    assert_eq!(fleet.saved.len(), saved_count);
+    let now = fleet.now;
+    assert!((0..3).any(|index| fleet.get_pool(index).get_status(now).has_lost_data));
+    fleet.revise_manifest(|manifest| manifest.parameters.log_generation += 1);
+    fleet.run_for(3 * INTERVAL_S);
+    fleet.assert_settled();
+}
+
+#[test]
+fn old_disks_at_every_gateway_are_detected_also_in_a_rebuilt_log() {
+    let mut fleet = start_fleet(8);
+    for _ in 0..2 {
+        let backups = [0, 1, 2].map(|index| fleet.get_pool(index).get_store().clone());
+        fleet.run_for(3 * INTERVAL_S);
+        (0..3)
+            .zip(backups)
+            .for_each(|(index, backup)| fleet.restart_gateway(index, backup));
+        assert_rebuild_is_needed_and_suffices(&mut fleet);
+    }
+}
+
+#[test]
+fn loss_of_every_gateways_disk_and_key_is_detected_by_restarted_sites() {
+    let mut fleet = start_fleet(9);
+    (0..3).for_each(|index| fleet.replace_gateway_key(index));
+    (0..SITE_COUNT).for_each(|id| fleet.restart_site(NodeId(id)));
+    (0..3).for_each(|index| fleet.restart_gateway(index, MemoryStore::default()));
+    assert_rebuild_is_needed_and_suffices(&mut fleet);
+}
+
+#[test]
+fn site_that_is_absent_during_the_rebuild_returns_its_receipts_later() {
+    let mut fleet = start_fleet(10);
+    fleet.set_isolated(NodeId(3), true);
+    (0..3).for_each(|index| fleet.restart_gateway(index, MemoryStore::default()));
+    assert_rebuild_is_needed_and_suffices(&mut fleet);
+    fleet.set_isolated(NodeId(3), false);
+    fleet.run_for(INTERVAL_S);
+    fleet.wipe_site(NodeId(3));
+    fleet.run_for(INTERVAL_S);
+    fleet.assert_settled();
+}
+
 #[test]
 fn history_is_certified_again_after_two_gateways_change_their_keys() {
     let mut fleet = start_fleet(5);
     for index in 0..2 {
-        let secret = SecretKey::from_bytes([index; 32]);
-        fleet.revise_manifest(|manifest| {
-            let member = &mut manifest.members[SITE_COUNT as usize + usize::from(index)];
-            let last_revision = manifest.parameters.revision - 1;
-            manifest.former_members.push(FormerMember {
-                member: member.clone(),
-                last_revision,
-            });
-            member.keys = secret.derive_public_keys();
-            manifest.parameters.gateway_keys[usize::from(index)] = member.keys.signing;
-        });
-        fleet.secrets.insert(get_gateway_id(index), secret);
+        fleet.replace_gateway_key(index);
         let store = fleet.get_pool(index).get_store().clone();
         fleet.restart_gateway(index, store);
     }

@@ -44,6 +44,22 @@ impl Site {
         }
     }
 
+    pub fn restart(&mut self, now: Instant, manifest: NodeManifest, seed: [u8; 32]) {
+        self.uplink = Uplink::new(&manifest, seed);
+        self.manifest = manifest;
+        self.requested_interval = None;
+        self.report_history(now);
+        if let Some(receipt) = self.pending.clone() {
+            self.uplink.submit_receipt(now, receipt);
+        }
+    }
+
+    fn report_history(&mut self, now: Instant) {
+        let headers = Vec::from_iter(self.headers.values().rev().take(2).rev().cloned());
+        self.uplink
+            .set_history(now, self.saved.keys().last().copied(), &headers);
+    }
+
     pub fn get_last(&self) -> Option<&Acknowledgement> {
         self.saved
             .values()
@@ -78,10 +94,7 @@ impl Site {
                     self.pending
                         .take_if(|pending| pending.value.sequence <= sequence);
                     self.saved.insert(sequence, *receipt.clone());
-                    let headers =
-                        Vec::from_iter(self.headers.values().rev().take(2).rev().cloned());
-                    self.uplink
-                        .set_history(now, self.saved.keys().last().copied(), &headers);
+                    self.report_history(now);
                     if let Some(missing) =
                         (0..sequence).rfind(|sequence| !self.saved.contains_key(sequence))
                     {
