@@ -150,6 +150,18 @@ fn format_status(status: &Status) -> Vec<String> {
         ),
         ("Balancing", balancing),
         (
+            "Mean charge",
+            (status
+                .ratio_mean_site_count
+                .zip(status.reachable_site_count))
+            .map(|(ratio_count, site_count)| {
+                format!(
+                    "by ratio consensus at {ratio_count} sites, gathered at {}",
+                    site_count.saturating_sub(ratio_count)
+                )
+            }),
+        ),
+        (
             "Settlement",
             Some(format_settlement(&status.settlement, status.site_count)),
         ),

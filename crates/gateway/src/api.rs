@@ -313,6 +313,8 @@ pub struct Status {
     pub reachable_gateways: Vec<String>,
     pub balancing: BalancingState,
     pub unbalanced_site_count: Option<u32>,
+    /// Sites that balance toward the mean from ratio consensus. The other reachable ones use the gathered mean.
+    pub ratio_mean_site_count: Option<u32>,
     pub settlement: SettlementProgress,
     /// The software of the reachable sites when they were last listed, oldest first.
     pub versions: Vec<VersionCount>,

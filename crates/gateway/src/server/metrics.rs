@@ -193,6 +193,11 @@ fn list_gauges(status: &Status) -> Vec<(&'static str, &'static str, Option<f64>)
             Some(status.site_count.into()),
         ),
         (
+            "ratio_mean_sites",
+            "Sites that balance toward the mean from ratio consensus instead of the gathered one",
+            status.ratio_mean_site_count.map(f64::from),
+        ),
+        (
             "unreachable_sites",
             "Sites outside this gateway's component",
             status.unreachable_site_count.map(f64::from),

@@ -88,6 +88,10 @@ impl FleetView {
                 }
                 Some(_) => BalancingState::Unknown,
             },
+            ratio_mean_site_count: report.map(|report| match self.parameters.finish {
+                Finish::Gather => report.ratio_mean_site_count,
+                Finish::Diffuse => report.site_count,
+            }),
             unbalanced_site_count: report.map(|report| report.unbalanced_site_count),
             settlement: SettlementProgress {
                 interval_s: self.parameters.settlement_interval_s,

@@ -4,7 +4,7 @@ use super::reference::CentralDispatcher;
 use super::run::{Snapshot, slice_by_time};
 use super::throughput::check_throughput;
 use super::topology::{STOPPED, Segment};
-use super::{BalancePhase, DISPATCH_DEADLINE_S, Figures, Rule, Run};
+use super::{BalancePhase, DISPATCH_DEADLINE_S, Distribution, Figures, Rule, Run};
 use crate::Site;
 use std::collections::BTreeMap;
 
@@ -72,6 +72,17 @@ pub(super) fn check_balance(run: &Run, figures: &mut Figures) -> Vec<Rule> {
         }
     }
     figures.balance_phases = rules.phases;
+    let status_rows = slice_by_time(&run.traces.status, DEADLINE_S, run.duration_s, |row| {
+        row.time_s
+    });
+    let ratio_percents = status_rows.iter().filter_map(|row| {
+        Some(
+            100.0 * f64::from(row.ratio_mean_site_count?)
+                / f64::from(row.reachable_site_count?.max(1)),
+        )
+    });
+    figures.ratio_mean_percent =
+        Distribution::new(ratio_percents.collect()).map(|percents| percents.mean);
     figures.final_spread_points = run.snapshots.last().and_then(|snapshot| {
         run.measure_connected_charge(snapshot)
             .map(|(lowest, highest)| highest.max(-lowest))
@@ -120,7 +131,7 @@ impl Group<'_> {
     ) -> impl Iterator<Item = (&'s Site, f64)> + Clone {
         self.site_indexes.iter().map(|index| {
             (
-                &self.run.scenario.sites[*index],
+                &self.run.effective_sites[*index],
                 snapshot.rows[*index].soc_percent,
             )
         })
@@ -156,7 +167,7 @@ impl Group<'_> {
         let nameplates = self
             .site_indexes
             .iter()
-            .map(|index| self.run.scenario.sites[*index].nameplate);
+            .map(|index| self.run.effective_sites[*index].nameplate);
         let capacity_wh: f64 = nameplates
             .clone()
             .map(|nameplate| nameplate.capacity.0 as f64)
@@ -305,7 +316,7 @@ impl Group<'_> {
     fn has_large_command(&self, start_s: f64, end_s: f64) -> bool {
         let (mut charge_w, mut discharge_w) = (0.0, 0.0);
         for index in &self.site_indexes {
-            let nameplate = self.run.scenario.sites[*index].nameplate;
+            let nameplate = self.run.effective_sites[*index].nameplate;
             charge_w += LARGE_COMMAND_FRACTION * nameplate.max_charge.0 as f64;
             discharge_w += LARGE_COMMAND_FRACTION * nameplate.max_discharge.0 as f64;
         }

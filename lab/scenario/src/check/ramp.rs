@@ -6,14 +6,17 @@ use super::{DISPATCH_DEADLINE_S, Run};
 const RAMP_MARGIN_S: f64 = 3.0;
 const BISECTION_COUNT: usize = 40;
 
-/// Returns the time that the fleet has for the setpoint change or fault event at `cause_s`.
+/// Returns the time that the fleet has for the setpoint change or fault event at `cause_s`. Each inverter
+/// ramps from its last recorded power to its capacity share.
 pub(super) fn compute_deadline_s(run: &Run, cause_s: f64) -> f64 {
     if run.scenario.inverters.is_empty() {
         return DISPATCH_DEADLINE_S;
     }
-    let shares_w = compute_shares_w(run, cause_s.next_down())
-        .into_iter()
-        .zip(compute_shares_w(run, cause_s));
+    let Some(snapshot) = run.get_snapshots(0.0, cause_s).last() else {
+        return DISPATCH_DEADLINE_S;
+    };
+    let powers_w = snapshot.rows.iter().map(|row| row.power_w);
+    let shares_w = powers_w.zip(compute_shares_w(run, cause_s));
     let devices = run.scenario.sites.iter().zip(&run.scenario.inverters);
     let ramp_times_s = shares_w
         .zip(devices)
@@ -28,12 +31,13 @@ pub(super) fn compute_deadline_s(run: &Run, cause_s: f64) -> f64 {
 fn compute_shares_w(run: &Run, time_s: f64) -> Vec<f64> {
     let connected = run.topology.get_segment(time_s).expand_connected();
     let list_shares_w = |c_rate: f64| {
-        let sites = run.scenario.sites.iter().zip(&connected).enumerate();
-        sites.map(move |(index, (site, is_connected))| {
-            let inverter = run.scenario.get_inverter(index);
-            let (lowest_w, highest_w) = inverter.compute_power_range(&site.nameplate);
-            let share_w = c_rate * site.nameplate.capacity.0 as f64;
-            f64::from(u8::from(*is_connected)) * share_w.max(lowest_w).min(highest_w)
+        let sites = run.effective_sites.iter().zip(&connected);
+        sites.map(move |(site, is_connected)| {
+            let nameplate = site.nameplate;
+            let share_w = (c_rate * nameplate.capacity.0 as f64)
+                .max(-nameplate.max_charge.0 as f64)
+                .min(nameplate.max_discharge.0 as f64);
+            f64::from(u8::from(*is_connected)) * share_w
         })
     };
     let (command_w, mut low, mut high) = (run.get_command_w(time_s), -100.0, 100.0);

@@ -186,6 +186,8 @@ pub struct Figures {
     pub balance_phases: Vec<BalancePhase>,
     /// Largest distance of a connected site from the mean, in the last battery rows.
     pub final_spread_points: Option<f64>,
+    /// After the first minute, the share of the sites that used the mean from ratio consensus.
+    pub ratio_mean_percent: Option<f64>,
     /// From the end of an interval until a site that stayed connected had saved it.
     pub save_time_s: Option<Distribution>,
     pub saved_copy_count: usize,
@@ -262,6 +264,10 @@ impl Figures {
                     format_time(phase.reference_time_s)
                 )
             }),
+        );
+        add_row(
+            "Mean by ratio consensus",
+            (self.ratio_mean_percent).map(|percent| format!("{percent:.1}% of the time")),
         );
         add_row(
             "Final charge spread",

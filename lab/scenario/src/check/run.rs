@@ -7,7 +7,8 @@ use super::swing::is_degraded;
 use super::tolerance::Tolerance;
 use super::topology::Topology;
 use crate::traces::{BatteryRow, PowerRow};
-use crate::{Scenario, SetpointRow, Traces};
+use crate::{Scenario, SetpointRow, Site, Traces};
+use nexbridge_types::Power;
 use std::borrow::Cow;
 use std::ops::Range;
 
@@ -44,9 +45,21 @@ pub(crate) struct Run<'a> {
     /// The sorted periods in which too few gateways have recovered for their log to commit.
     pub(super) log_outages: Vec<Range<f64>>,
     pub expected: ExpectedPower,
+    /// The scenario's sites, with the power limits that their inverters really reach.
+    pub(super) effective_sites: Vec<Site>,
     pub tolerance: Tolerance,
     /// Whether the links or the mesh are so slow that the fleet may be late or short.
     pub(super) is_degraded: bool,
+}
+
+fn list_effective_sites(scenario: &Scenario) -> Vec<Site> {
+    let mut sites = scenario.sites.clone();
+    for (site, inverter) in sites.iter_mut().zip(&scenario.inverters) {
+        let (lowest_w, highest_w) = inverter.compute_power_range(&site.nameplate);
+        site.nameplate.max_charge = Power(-lowest_w as i64);
+        site.nameplate.max_discharge = Power(highest_w as i64);
+    }
+    sites
 }
 
 fn remove_repetitions(setpoints: &[SetpointRow], duration_s: f64) -> Vec<SetpointRow> {
@@ -104,6 +117,7 @@ impl<'a> Run<'a> {
             fault_times,
             expected: ExpectedPower::new(scenario, &traces.faults, &topology, &snapshots),
             tolerance: Tolerance::new(scenario, &snapshots),
+            effective_sites: list_effective_sites(scenario),
             is_degraded: is_degraded(scenario),
             log_outages: list_log_outages(&traces.faults, &topology),
             snapshots,

@@ -103,6 +103,8 @@ pub struct StatusRow {
     /// Whether the gateway reported that balancing is limited by power.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub is_balancing_power_limited: Option<bool>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ratio_mean_site_count: Option<u32>,
 }
 
 /// Optional `run.json`: figures of the whole run.

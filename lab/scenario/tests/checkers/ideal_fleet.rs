@@ -203,6 +203,7 @@ impl IdealFleet {
                             - capacity_wh,
                     ),
                     age_s: Some(self.detection_s.min(2.5)),
+                    ratio_mean_site_count: None,
                     is_balancing_power_limited: Some(true),
                 });
             }
