@@ -77,6 +77,11 @@ impl BalanceInput {
         (INNER_BAND_PERCENT - margin).max(0.18)
     }
 
+    /// Returns the distance from which a site with a precise level balances.
+    pub(crate) fn compute_start_distance(&self) -> f64 {
+        (self.compute_safe_distance() + 0.25).min(INNER_BAND_PERCENT - 0.03)
+    }
+
     /// Returns the distance within which the site stops even at a risk to the tolerance. A tiny fleet has
     /// a short safe distance and little tolerance, so its sites stop further out.
     pub(crate) fn compute_max_stop_distance(&self) -> f64 {
@@ -223,7 +228,7 @@ impl Balancer {
             .max(0.25)
             .min(safe_distance - 0.04);
         let start_distance = if input.is_level_precise {
-            (safe_distance + 0.25).min(INNER_BAND_PERCENT - 0.03)
+            input.compute_start_distance()
         } else {
             (stop_distance + 0.3).clamp(safe_distance - MAX_STEP_PERCENT / 2.0, safe_distance)
         };

@@ -9,7 +9,7 @@ use crate::limits::PowerRange;
 use crate::offer::Curve;
 
 /// In a balanced fleet, the share of the command at the two inner knots of each side, in W per Wh.
-const FIRST_SHARE: f64 = 0.0625;
+pub(crate) const FIRST_SHARE: f64 = 0.0625;
 const SECOND_SHARE: f64 = 0.25;
 /// At this distance a site's share doubles toward the mean and vanishes away from it.
 const SHARE_WEIGHT_DISTANCE_PERCENT: f64 = 0.5;

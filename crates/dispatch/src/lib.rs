@@ -10,6 +10,7 @@ mod balance;
 mod charge_filter;
 pub mod commission;
 mod controller;
+mod cover;
 mod device;
 mod history;
 mod knots;

@@ -161,6 +161,25 @@ impl Schedule {
         next_step
     }
 
+    /// Returns the rate in W/s at which the newest two leases change the site's power, if they are recent
+    /// and regular. Both clear to one target, so the rates of all sites sum to zero.
+    pub(crate) fn compute_trend(&self, now: Instant, command: Power) -> f64 {
+        let mut leases = self.leases.iter().rev();
+        let Some((newest, previous)) = leases.next().zip(leases.next()) else {
+            return 0.0;
+        };
+        let period = newest.timing.period;
+        let is_regular = !newest.is_interrupted
+            && newest.holds_command == previous.holds_command
+            && newest.totals.get_site_count() == previous.totals.get_site_count()
+            && now - previous.announced_at < 4 * period;
+        let [power, previous_power] = [newest, previous].map(|lease| {
+            (lease.totals).compute_site_power(&lease.offer, lease.get_target(command))
+        });
+        let interval = (newest.announced_at - previous.announced_at).max(period);
+        f64::from(is_regular) * (power - previous_power).0 as f64 / interval.as_secs_f64()
+    }
+
     /// Returns the power to write at `time`. It changes only at the instants of the grid.
     pub(crate) fn compute_power(&self, time: Instant, command: Power) -> Power {
         (self.find_last_step(time)).map_or(Power::ZERO, |step_at| {

@@ -2,6 +2,7 @@
 
 use super::{Controller, OfferRequest};
 use crate::balance::{BalanceInput, INNER_BAND_PERCENT};
+use crate::cover::SlowInverter;
 use crate::knots::build_curve;
 use crate::limits::get_rating;
 use crate::offer::*;
@@ -28,8 +29,11 @@ impl Controller {
         budget: Option<&SlewBudget>,
     ) -> BalanceInput {
         let period_s = timing.period.as_secs_f64();
+        let max_rate = SlowInverter::detect(&self.device)
+            .map_or(f64::INFINITY, |inverter| inverter.max_w_per_s);
         let compute_rate = |rating| {
-            budget.map_or(1.0, |budget| budget.compute_dependable_change(rating)) / period_s
+            (budget.map_or(1.0, |budget| budget.compute_dependable_change(rating)) / period_s)
+                .min(max_rate)
         };
         let mean = totals.and_then(|totals| {
             (self.mean.get_ratio_percent(totals)).or(totals.get_mean_charge_percent())
@@ -72,6 +76,7 @@ impl Controller {
                 f64::from(self.device.is_level_suspect()) * SENSOR_TEST_SHARE * range.lowest;
             curve.map(|power| range.clamp(power + test_power))
         };
+        let previous_curve = self.curve;
         let is_continuous = self.is_fleet_active
             && (self.schedule.get_newest_lease(request.continuity_until)).is_some();
         match budget {
@@ -97,6 +102,19 @@ impl Controller {
                     .advance_curve(now, &mut self.curve, &goal, budget)
             }
             _ => self.tracker.restart_curve(&mut self.curve, desired),
+        }
+        let mut range = range;
+        if let Some(inverter) = SlowInverter::detect(&self.device) {
+            let metered =
+                (self.device.get_fresh_reading(now)).map_or(0.0, |reading| reading.power.0 as f64);
+            if is_continuous {
+                inverter.limit_change(&mut self.curve, &previous_curve, request.timing.period);
+            }
+            if is_continuous && !is_leaving {
+                inverter.follow_power(&mut self.curve, metered);
+                range = inverter.narrow_range(range, metered);
+            }
+            inverter.withdraw_share(&mut self.curve, input, self.balancer.is_active());
         }
         // Limits bind at once, and the fleet can call on all of the site's power at once.
         if !is_leaving {

@@ -152,10 +152,12 @@ mod tests {
         grant_lease(&mut controller, step_at, 800_000, true);
         read_and_write(&mut controller, step_at, 100_000);
         assert_eq!(build_report(&mut controller, step_at), 100_000);
-        let poll_at = controller.get_next_poll_time().unwrap();
         let next_offer_at = step_at + TIMING.period;
-        assert!(poll_at < next_offer_at);
-        read_and_write(&mut controller, poll_at, 500_000);
+        while let Some(poll_at) =
+            (controller.get_next_poll_time()).filter(|time| *time < next_offer_at)
+        {
+            read_and_write(&mut controller, poll_at, 500_000);
+        }
         assert_eq!(build_report(&mut controller, next_offer_at), 500_000);
     }
 }

@@ -3,6 +3,11 @@
 use super::Controller;
 use crate::timing::MAX_WRITE_INTERVAL;
 use nexbridge_types::{Instant, Power};
+use std::time::Duration;
+
+/// An inverter with a longer delay writes its ramps early by the excess, so that the powers of all sites
+/// change together.
+const NOMINAL_DELAY: Duration = Duration::from_millis(100);
 
 impl Controller {
     /// Returns the setpoint to write to the battery, if any. `command` is the fleet's, or zero once it has
@@ -11,7 +16,7 @@ impl Controller {
         let is_renewal_due = now >= self.renew_at;
         let has_new_command = std::mem::replace(&mut self.command, command) != command;
         self.device.meter.handle_target(now, Some(command));
-        let assigned = self.compute_assignment(now, command);
+        let assigned = self.compute_early_assignment(now, command);
         if is_renewal_due || has_new_command || self.is_worth_a_write(assigned) {
             self.assigned = assigned;
         }
@@ -29,7 +34,7 @@ impl Controller {
             self.schedule.find_next_step(*step)
         });
         self.write_at = (steps.take_while(|step| *step < self.renew_at))
-            .find(|step| self.is_worth_a_write(self.compute_assignment(*step, command)))
+            .find(|step| self.is_worth_a_write(self.compute_early_assignment(*step, command)))
             .unwrap_or(self.renew_at);
         write
     }
@@ -44,6 +49,22 @@ impl Controller {
         } else {
             Power::ZERO
         }
+    }
+
+    /// Returns the assignment for the time at which a write at `now` takes effect. Beyond the time for which
+    /// every lease has arrived, it is extrapolated.
+    fn compute_early_assignment(&self, now: Instant, command: Power) -> Power {
+        let lead = self.device.get_delay().saturating_sub(NOMINAL_DELAY);
+        let step_at = self.schedule.find_last_step(now);
+        let Some((step_at, lease)) = step_at
+            .zip(self.schedule.get_newest_lease(now))
+            .filter(|_| self.is_fleet_active && !lead.is_zero())
+        else {
+            return self.compute_assignment(now, command);
+        };
+        let known = lead.min(lease.timing.get_regular_lead() - lease.timing.get_lead());
+        let change = self.schedule.compute_trend(now, command) * (lead - known).as_secs_f64();
+        self.schedule.interpolate_power(step_at + known, command) + Power(change as i64)
     }
 
     /// A smaller change waits for the next renewal.

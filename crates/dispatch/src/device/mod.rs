@@ -98,7 +98,7 @@ impl Device {
         assert!(profile.is_valid(), "invalid profile: {profile:?}");
         self.profile = Some(profile);
         self.estimator = Estimator::new(&self.nameplate, self.profile);
-        self.overdrive = profile.first_order_lag_s.map(Overdrive::new);
+        self.overdrive = Overdrive::from_profile(&profile);
         self.meter = MeterAligner::new(self.profile);
     }
 
@@ -155,6 +155,9 @@ impl Device {
         let reading = reading.filter(|reading| reading.charge.get_percent().is_finite());
         let metered = reading.map(|reading| reading.power.0 as f64);
         if let Some(overdrive) = &mut self.overdrive {
+            if let Some(reading) = reading {
+                overdrive.record_write_interval(reading.write_interval);
+            }
             let setpoint = metered.map(|power| self.estimator.invert_power(power));
             overdrive.handle_reading(setpoint, self.estimator.get_margin() / 3.0);
         }
@@ -246,12 +249,12 @@ impl Device {
             to: setpoint,
         };
         let min_size = (MIN_OVERDRIVE_STEP_SHARE * setpoint.abs()).max(self.estimator.get_margin());
-        if let (Some(overdrive), Some((_, reading))) = (&mut self.overdrive, self.reading)
+        if let Some(overdrive) = &mut self.overdrive
             && (step.to - step.from).abs() > min_size
             && !self.estimator.is_stuck()
         {
             let limits = limits.clamp_range(self.estimator.get_range());
-            overdrive.start_pulse(now, step, limits, reading.write_interval);
+            overdrive.start_pulse(now, step, limits);
         }
     }
 
@@ -346,6 +349,16 @@ impl Device {
     /// False once the site has lost track of its charge.
     pub(crate) fn is_level_reliable(&self) -> bool {
         (self.charge_filter.as_ref()).is_none_or(ChargeFilter::is_reliable)
+    }
+
+    /// Returns the mean delay from a write to the power, or zero without a profile.
+    pub(crate) fn get_delay(&self) -> Duration {
+        Duration::from_secs_f64(self.profile.map_or(0.0, |profile| profile.delay_s))
+    }
+
+    /// Returns the inverter's ramp limit in W/s, which is infinite unless commissioning found one.
+    pub(crate) fn get_ramp_rate(&self) -> f64 {
+        (self.profile.and_then(|profile| profile.ramp_w_per_s)).unwrap_or(f64::INFINITY)
     }
 
     /// Whether the battery follows its setpoint in neither direction.

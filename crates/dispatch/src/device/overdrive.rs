@@ -3,19 +3,34 @@
 
 use crate::limits::PowerRange;
 use nexbridge_types::Instant;
+use nexbridge_types::inverter::InverterProfile;
+use std::collections::VecDeque;
 use std::time::Duration;
 
 /// The first write exceeds the final one by this share of the step, as far as the limits allow.
 const EXTRA_SHARE: f64 = 0.25;
 /// With less than this share, the pulse would last about as long as the lag needs by itself.
 const MIN_EXTRA_SHARE: f64 = 0.03;
-/// Overdrive is off while the timer that ends it is later than this share of the lag, on average.
+/// Overdrive is off while the timer that ends it is later than this share of the lag, on average. The
+/// second share applies if the meter can trim that lateness away.
 const MAX_LATENESS_SHARE: f64 = 0.1;
-/// The weight of one pulse in the mean lateness and in the trim.
-const LATENESS_WEIGHT: f64 = 0.25;
+const MAX_TRIMMED_LATENESS_SHARE: f64 = 0.4;
+/// It is also off while the meter shows a mean overshoot of more than this share of the step.
+const MAX_OVERSHOOT_SHARE: f64 = 0.05;
+/// The weight of one pulse in those means, and in the trim.
+const MEAN_WEIGHT: f64 = 0.25;
 const TRIM_WEIGHT: f64 = 0.5;
-/// A reading that is further short of the final value, as a share of the step, predates the pulse's end.
-const MAX_UNDERSHOOT_SHARE: f64 = 0.02;
+/// A register shows the power at the end of a pulse if the delay exceeds the lag by at most this share.
+const MAX_FRESH_DELAY_SHARE: f64 = 0.15;
+/// Only such a register may extend the pulses, by at most this share. A stale reading always looks like
+/// an undershoot.
+const MAX_EXTENSION_SHARE: f64 = 0.25;
+/// One reading counts with at most this undershoot, as a share of the step.
+const MAX_UNDERSHOOT_SHARE: f64 = 0.08;
+/// The step must exceed the error of a reading by this factor.
+const MIN_SIGNAL_RATIO: f64 = 50.0;
+/// The device's own write interval is the shortest of this many. The others include the host's load.
+const WRITE_INTERVAL_COUNT: usize = 8;
 
 /// A change of the setpoint, in W.
 #[derive(Clone, Copy)]
@@ -37,31 +52,48 @@ pub(super) struct Overdrive {
     pulse: Option<Pulse>,
     /// The previous pulse, until the reading at its end.
     ended_pulse: Option<Pulse>,
+    is_register_fresh: bool,
     mean_lateness_s: f64,
-    /// The share by which pulses are shortened, because the meter showed an overshoot. No reading
-    /// extends them beyond the commissioned lag, since a stale one always looks like an undershoot.
+    mean_overshoot: f64,
+    /// The share by which pulses are shortened, so that the meter shows the final value at their end.
     trim: f64,
+    /// Those of the newest readings.
+    write_intervals: VecDeque<Duration>,
 }
 
 impl Overdrive {
-    pub fn new(lag_s: f64) -> Self {
-        Self {
+    /// Returns `None` unless commissioning found a first-order lag.
+    pub fn from_profile(profile: &InverterProfile) -> Option<Self> {
+        let lag_s = profile.first_order_lag_s?;
+        Some(Self {
             lag_s,
             pulse: None,
             ended_pulse: None,
+            is_register_fresh: profile.delay_s <= (1.0 + MAX_FRESH_DELAY_SHARE) * lag_s
+                && profile.refresh_s <= lag_s / 2.0,
             mean_lateness_s: 0.0,
+            mean_overshoot: 0.0,
             trim: 0.0,
-        }
+            write_intervals: VecDeque::new(),
+        })
+    }
+
+    pub fn record_write_interval(&mut self, interval: Duration) {
+        self.write_intervals.push_front(interval);
+        self.write_intervals.truncate(WRITE_INTERVAL_COUNT);
+    }
+
+    fn is_enabled(&self) -> bool {
+        let max_share = if self.is_register_fresh {
+            MAX_TRIMMED_LATENESS_SHARE
+        } else {
+            MAX_LATENESS_SHARE
+        };
+        self.mean_lateness_s <= max_share * self.lag_s && self.mean_overshoot <= MAX_OVERSHOOT_SHARE
     }
 
     /// Starts a pulse, unless the previous one is incomplete or the device cannot take two writes in time.
-    pub fn start_pulse(
-        &mut self,
-        now: Instant,
-        step: Step,
-        limits: PowerRange,
-        write_interval: Duration,
-    ) {
+    pub fn start_pulse(&mut self, now: Instant, step: Step, limits: PowerRange) {
         let size = step.to - step.from;
         let extra = limits.clamp(step.to + EXTRA_SHARE * size) - step.to;
         self.ended_pulse = None;
@@ -70,10 +102,15 @@ impl Overdrive {
         }
         let duration_s = (1.0 - self.trim) * self.lag_s * (size / extra).ln_1p();
         let duration = Duration::from_secs_f64(duration_s);
-        let is_punctual = self.mean_lateness_s <= MAX_LATENESS_SHARE * self.lag_s;
+        let write_interval = self
+            .write_intervals
+            .iter()
+            .min()
+            .copied()
+            .unwrap_or_default();
         self.pulse = (duration > 2 * write_interval).then_some(Pulse {
             step,
-            extra: if is_punctual { extra } else { 0.0 },
+            extra: if self.is_enabled() { extra } else { 0.0 },
             end_at: now + duration,
         });
     }
@@ -83,7 +120,8 @@ impl Overdrive {
         if let Some(pulse) = self.pulse.take_if(|pulse| pulse.end_at <= now) {
             // One pause of the process does not outweigh many pulses.
             let lateness_s = (now - pulse.end_at).as_secs_f64().min(self.lag_s);
-            self.mean_lateness_s += LATENESS_WEIGHT * (lateness_s - self.mean_lateness_s);
+            self.mean_lateness_s += MEAN_WEIGHT * (lateness_s - self.mean_lateness_s);
+            self.mean_overshoot *= 1.0 - MEAN_WEIGHT;
             self.ended_pulse = Some(pulse).filter(|pulse| pulse.extra != 0.0);
         }
         self.pulse.map_or(0.0, |pulse| pulse.extra)
@@ -105,10 +143,12 @@ impl Overdrive {
             return;
         };
         let size = step.to - step.from;
-        if error < MAX_UNDERSHOOT_SHARE * size.abs() {
+        if MIN_SIGNAL_RATIO * error < size.abs() {
             let overshoot = ((setpoint - step.to) / size).max(-MAX_UNDERSHOOT_SHARE);
             let excess = overshoot * (size / extra) / (size / extra).ln_1p();
-            self.trim = (self.trim + TRIM_WEIGHT * excess).clamp(0.0, 1.0);
+            let min_trim = -f64::from(self.is_register_fresh) * MAX_EXTENSION_SHARE;
+            self.trim = (self.trim + TRIM_WEIGHT * excess).clamp(min_trim, 1.0);
+            self.mean_overshoot += MEAN_WEIGHT * overshoot.clamp(0.0, EXTRA_SHARE);
         }
     }
 }

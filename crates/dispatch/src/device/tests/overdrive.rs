@@ -48,9 +48,11 @@ fn wrong_lag_is_never_slower_than_no_overdrive_and_its_overshoot_ends() {
         let results = measure_reversals(&mut bench, 12);
         println!("lag {lag_s} s: {results:.3?}");
         assert!(results.iter().all(|(_, overshoot)| *overshoot < 0.5));
+        // The timer counts milliseconds, each of which adds half the command per lag.
+        let max_overshoot = 0.0005 / lag_s;
         for (time_s, overshoot) in &results[8..] {
             assert!(
-                *time_s < UNAIDED_TIME_S * lag_s / 0.05 && *overshoot < 0.01,
+                *time_s < UNAIDED_TIME_S * lag_s / 0.05 && *overshoot < max_overshoot,
                 "lag {lag_s} s"
             );
         }
@@ -58,10 +60,22 @@ fn wrong_lag_is_never_slower_than_no_overdrive_and_its_overshoot_ends() {
 }
 
 #[test]
+fn slightly_late_timer_is_trimmed_away() {
+    let mut bench = Bench::commission(Inverter::IDEAL);
+    bench.timer_lateness = Duration::from_millis(10);
+    for (time_s, overshoot) in measure_reversals(&mut bench, 10).split_off(5) {
+        assert!(
+            time_s < 0.09 && overshoot < 0.01,
+            "{time_s} s, overshoot {overshoot}"
+        );
+    }
+}
+
+#[test]
 fn late_timer_disables_overdrive_until_it_is_punctual_again() {
     let mut bench = Bench::commission(Inverter::IDEAL);
     bench.timer_lateness = Duration::from_millis(30);
-    for (time_s, overshoot) in measure_reversals(&mut bench, 4) {
+    for (time_s, overshoot) in measure_reversals(&mut bench, 8).split_off(4) {
         assert!(
             (time_s - UNAIDED_TIME_S).abs() < 0.002 && overshoot < 1e-4,
             "{time_s} s"
@@ -76,7 +90,7 @@ fn late_timer_disables_overdrive_until_it_is_punctual_again() {
 fn device_that_takes_writes_slowly_gets_no_pulse() {
     let mut bench = Bench::commission(Inverter::IDEAL);
     bench.alter_reading = |reading| reading.write_interval = Duration::from_millis(100);
-    bench.run(2.0);
+    bench.run(10.0);
     let (time_s, _) = measure_reversals(&mut bench, 1)[0];
     assert!((time_s - UNAIDED_TIME_S).abs() < 0.002);
 }

@@ -1,0 +1,102 @@
+//! Lets fast inverters cover for slow ones.
+//!
+//! A slow site's curve is flat up to the first knot on each side, so the fast sites take every small
+//! command and the fleet responds at their speed. Once a lasting command has moved them away from the mean,
+//! they offer nothing there either, and the second knots share it among all sites. No site ever opposes
+//! the command for this. `journal/fast-sites-cover.md` has the alternatives.
+
+use crate::SECONDS_PER_POINT_AT_1C;
+use crate::balance::BalanceInput;
+use crate::device::Device;
+use crate::knots::FIRST_SHARE;
+use crate::limits::{PowerRange, get_rating};
+use crate::offer::{CENTER_KNOT, Curve};
+use std::time::Duration;
+
+/// An inverter is slow if it needs more than this time, on average, for its share at the first knot.
+const MAX_FAST_DELAY_S: f64 = 0.25;
+/// The curve changes at this share of the ramp limit. The rest is for moves of the clearing point.
+const RAMP_RATE_SHARE: f64 = 0.6;
+/// A site can write a ramp about this long in advance. For the rest of its delay it misses the start and
+/// the end of the ramp, by at most the second share of its rating.
+const KNOWN_TIME_S: f64 = 0.7;
+const MAX_LAG_SHARE: f64 = 0.04;
+/// A slow site takes its share again from this many points before it would start to balance, and all
+/// of it from the second distance.
+const SHARE_DISTANCES_PERCENT: [f64; 2] = [0.2, 0.05];
+/// The second knots are at most this multiple of the site's share of the command from the center, plus
+/// what it can ramp in this time. The balancing of other sites then asks no long ramp of it.
+const SPAN_SHARE_COUNT: f64 = 3.0;
+const SPAN_TIME_S: f64 = 1.0;
+/// The center and the outer knots are at most these times of ramping from the metered power. The first is
+/// less than the age of a reading by the time that its offer applies, so that the power catches up. The
+/// second is more, so that a large command gets the full ramp rate.
+const CENTER_REACH_S: f64 = 2.0;
+const OUTER_REACH_S: f64 = 6.0;
+
+pub(crate) struct SlowInverter {
+    /// The rate at which the curve may change, which may be infinite.
+    pub max_w_per_s: f64,
+    /// The inverter's own limit, which may be infinite.
+    ramp_w_per_s: f64,
+}
+
+impl SlowInverter {
+    /// Returns `None` for a fast inverter, and for one that was not commissioned.
+    pub(crate) fn detect(device: &Device) -> Option<Self> {
+        let ramp_w_per_s = device.get_ramp_rate();
+        let share_w = FIRST_SHARE * device.get_nameplate().capacity.0 as f64;
+        let delay_s = device.get_delay().as_secs_f64() + share_w / ramp_w_per_s / 2.0;
+        let late_s = (device.get_delay().as_secs_f64() - KNOWN_TIME_S).max(0.0);
+        let max_w_per_s = (RAMP_RATE_SHARE * ramp_w_per_s)
+            .min(MAX_LAG_SHARE * get_rating(device.get_nameplate()) / late_s);
+        (delay_s > MAX_FAST_DELAY_S).then_some(Self {
+            max_w_per_s,
+            ramp_w_per_s,
+        })
+    }
+
+    /// Keeps `curve` within what the inverter can follow in one `period` from `previous`.
+    pub(crate) fn limit_change(&self, curve: &mut Curve, previous: &Curve, period: Duration) {
+        let max_change = self.max_w_per_s * period.as_secs_f64();
+        for (power, previous) in curve.iter_mut().zip(previous) {
+            *power = power.clamp(previous - max_change, previous + max_change);
+        }
+    }
+
+    /// Returns the part of `range` that the inverter can reach in time from the `metered` power.
+    pub(crate) fn narrow_range(&self, range: PowerRange, metered: f64) -> PowerRange {
+        range.clamp_range(PowerRange::from_point(metered).widen(OUTER_REACH_S * self.ramp_w_per_s))
+    }
+
+    /// Keeps the center within reach of the `metered` power. After a large
+    /// command the site then returns by a ramp that the others cover for, instead of lagging behind a step.
+    pub(crate) fn follow_power(&self, curve: &mut Curve, metered: f64) {
+        let reach = CENTER_REACH_S * self.ramp_w_per_s;
+        curve[CENTER_KNOT] = curve[CENTER_KNOT].clamp(metered - reach, metered + reach);
+    }
+
+    /// Moves the first knots to the center, except as far as the site's share keeps it from having to
+    /// balance, which would make sites charge each other. Narrows the second knots to what the site can follow.
+    pub(crate) fn withdraw_share(
+        &self,
+        curve: &mut Curve,
+        input: &BalanceInput,
+        is_balancing: bool,
+    ) {
+        let [start, end] =
+            SHARE_DISTANCES_PERCENT.map(|margin| input.compute_start_distance() - margin);
+        let [charge, discharge] = [-1.0, 1.0].map(|sign| {
+            let weight = ((sign * input.distance - start) / (end - start)).clamp(0.0, 1.0);
+            f64::from(!is_balancing) * weight * 2.0 * FIRST_SHARE * input.capacity
+        });
+        let center = curve[CENTER_KNOT];
+        let share_w = input.mean_speed * SECONDS_PER_POINT_AT_1C * input.capacity;
+        let span_w = (SPAN_SHARE_COUNT * share_w + SPAN_TIME_S * self.max_w_per_s)
+            .max(charge.max(discharge));
+        for (offset, below, above) in [(1, charge, discharge), (2, span_w, span_w)] {
+            curve[CENTER_KNOT - offset] = curve[CENTER_KNOT - offset].clamp(center - below, center);
+            curve[CENTER_KNOT + offset] = curve[CENTER_KNOT + offset].clamp(center, center + above);
+        }
+    }
+}
