@@ -249,9 +249,8 @@ impl Node {
                 &mut self.entropy,
             ) {
                 self.update_link_state(now, link_index);
-                // A probe has timed out, so an interruption may have become a lasting failure.
-                let liveness = &self.neighbors[link_index].link.liveness;
-                if !liveness.is_up() && !liveness.has_recent_timeout(now) {
+                // While the link is down, a gather may have come to need it, or the failure may have lasted.
+                if !self.up_links[link_index] {
                     self.report_link_failure(now, link_index);
                 }
                 self.counters.retransmissions += u64::from(self.up_links[link_index]);
