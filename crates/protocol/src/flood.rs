@@ -54,32 +54,13 @@ struct HeldSetpoint {
     expires_at: Instant,
 }
 
-/// Whether the setpoint is signed by its own `operator_key`.
-pub fn verify_setpoint(signed: &Signed<Setpoint>) -> bool {
-    signed.is_signed_by(&signed.value.operator_key)
-}
-
-/// A function that equals [`verify_setpoint`].
-pub type SetpointVerifier = fn(&Signed<Setpoint>) -> bool;
-
+#[derive(Default)]
 pub struct Flood {
-    pub verifier: SetpointVerifier,
     pub stop: StopState,
     newest: Option<HeldSetpoint>,
     /// The gateway sets of superseded setpoints, with the time until which a node that has missed
     /// the newer ones may still apply them.
     earlier_quorums: Vec<(GatewaySet, Instant)>,
-}
-
-impl Default for Flood {
-    fn default() -> Self {
-        Self {
-            verifier: verify_setpoint,
-            stop: StopState::default(),
-            newest: None,
-            earlier_quorums: Vec::new(),
-        }
-    }
 }
 
 impl Flood {
@@ -167,7 +148,7 @@ impl Flood {
             || setpoint.gateways == GatewaySet::default()
         {
             return Err(SetpointError::OutOfRange);
-        } else if !(self.verifier)(&signed) {
+        } else if !signed.is_signed_by(&setpoint.operator_key) {
             return Err(SetpointError::InvalidSignature);
         }
         let expires_at =

@@ -18,7 +18,7 @@ pub mod wire;
 pub use counters::Counters;
 pub use event_log::EventLog;
 pub use fleet_clock::{ClockReading, SavedClock, TimeHint, TimeSource};
-pub use flood::{SetpointError, SetpointStatus, SetpointVerifier, verify_setpoint};
+pub use flood::{SetpointError, SetpointStatus};
 pub use node::{Direction, KeyMismatchError, LinkStatus, Node, PlaintextTap, Transmit};
 pub use rounds::lanes;
 pub use rounds::{EpochTap, EpochTapEvent};

@@ -20,7 +20,6 @@ mod shard;
 mod simulation;
 mod sum_audit;
 mod traffic;
-mod verification;
 mod world;
 
 pub use capture::{Capture, CaptureKind};

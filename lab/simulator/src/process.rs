@@ -4,7 +4,6 @@ use crate::clock::MonotonicClock;
 use crate::gateway::Gateway;
 use crate::ledger::LedgerService;
 use crate::peripherals::{DriverState, SimulatedMachine};
-use crate::verification::verify_setpoint_memoized;
 use crate::world::World;
 use nexbridge_gateway::view::FleetView;
 use nexbridge_membership::MembershipService;
@@ -53,7 +52,6 @@ impl Process {
             ChaCha8Rng::from_rng(rng),
         )
         .expect("the manifest was generated from this secret");
-        node.set_setpoint_verifier(verify_setpoint_memoized);
         if let Some(saved) = directory.clock {
             node.restore_clock(saved);
         }

@@ -30,6 +30,11 @@ const MIN_HANDSHAKE_SPACING: Duration = Duration::from_millis(50);
 /// Sessions are replaced after one to two times this, so that a fleet does not rekey all at once.
 const REKEY_INTERVAL: Duration = Duration::from_secs(3600);
 
+/// At 5% independent loss, this many datagrams in a row are lost with probability 6e-6.
+const MIN_BURST_LENGTH: u64 = 4;
+/// For this long after a burst of loss, a link is expected to have more.
+const LOSS_BURST_MEMORY: Duration = Duration::from_secs(60);
+
 /// A session that this node has accepted and that the initiator has yet to use.
 struct PendingSession {
     session: Session,
@@ -57,6 +62,7 @@ pub struct Link {
     /// Spans sessions, because counters restart only when the peer does.
     window: ReplayWindow,
     highest_received_at: Instant,
+    loss_bursts_expected_until: Instant,
     is_reply_due: bool,
     has_peer_restarted: bool,
 }
@@ -79,6 +85,7 @@ impl Link {
             rekey_at: now,
             window: ReplayWindow::default(),
             highest_received_at: now,
+            loss_bursts_expected_until: now,
             is_reply_due: false,
             has_peer_restarted: false,
             peer,
@@ -88,6 +95,10 @@ impl Link {
     /// Returns true once after each first session with a new process of the peer.
     pub fn take_peer_restart(&mut self) -> bool {
         std::mem::take(&mut self.has_peer_restarted)
+    }
+
+    pub fn has_loss_bursts(&self, now: Instant) -> bool {
+        now < self.loss_bursts_expected_until
     }
 
     /// Returns the time that a datagram which arrives `now` has spent in the network and in queues.
@@ -197,6 +208,9 @@ impl Link {
             }
         };
         let plaintext = &plaintext[..length];
+        let missing_count =
+            (self.window.get_highest()).map_or(0, |highest| counter.saturating_sub(highest + 1));
+        let was_working = self.liveness.is_up() || self.liveness.has_recent_timeout(now);
         if !self.window.accept(counter) {
             return Err(DatagramError::Replayed);
         }
@@ -208,6 +222,11 @@ impl Link {
             .and_then(|acknowledgement| self.liveness.handle_acknowledgement(now, acknowledgement));
         self.peer_clock
             .handle_datagram(now, header.sent_at, round_trip);
+        // A timeout alone proves no loss. An overloaded host would cause them, and then more traffic.
+        let is_one_way = !self.liveness.is_up() && self.liveness.has_recent_timeout(now);
+        if was_working && (missing_count >= MIN_BURST_LENGTH || is_one_way) {
+            self.loss_bursts_expected_until = now + LOSS_BURST_MEMORY;
+        }
         // A down link answers at once, because every datagram that it sends is a request.
         self.is_reply_due |= header.is_request || !self.liveness.is_up();
         if self.liveness.is_up() {

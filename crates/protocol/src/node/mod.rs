@@ -10,7 +10,6 @@ pub use transmit::Transmit;
 
 use crate::command::Command;
 use crate::context::Context;
-use crate::flood::SetpointVerifier;
 use crate::link::{Identity, Liveness};
 use crate::rounds::Rounds;
 use crate::{ClockReading, Counters, EpochTap, SavedClock, SetpointError, SetpointStatus};
@@ -28,9 +27,6 @@ use std::time::Duration;
 
 /// A node that runs this long after its timer was due has been paused.
 const PAUSE_THRESHOLD: Duration = Duration::from_secs(1);
-
-/// For this long after a link has recovered from a timeout, a node expects further bursts of loss.
-const LOSS_BURST_MEMORY: Duration = Duration::from_secs(60);
 
 #[derive(Debug, thiserror::Error)]
 #[error("the secret key does not match the public keys that the manifest lists for node {0}")]
@@ -71,7 +67,6 @@ pub struct Node {
     /// Each link's timeout as of its last visit by `poll_transmit`.
     link_timeouts: Vec<Instant>,
     last_active_at: Instant,
-    loss_bursts_expected_until: Instant,
     counters: Counters,
     /// For session keys.
     entropy: Box<dyn CryptoRng + Send>,
@@ -111,7 +106,6 @@ impl Node {
             pending_links: 0,
             link_timeouts: Vec::new(),
             last_active_at: now,
-            loss_bursts_expected_until: now,
             counters: Counters::default(),
             entropy: Box::new(entropy),
             rng,
@@ -154,11 +148,6 @@ impl Node {
     /// The owner's controls. `None` at a gateway.
     pub fn get_controller_mut(&mut self) -> Option<&mut Controller> {
         self.command.controller.as_mut()
-    }
-
-    /// Lets a simulator memoize [`crate::verify_setpoint`] across its nodes.
-    pub fn set_setpoint_verifier(&mut self, verifier: SetpointVerifier) {
-        self.command.flood.verifier = verifier;
     }
 
     pub fn set_plaintext_tap(&mut self, tap: PlaintextTap) {
@@ -318,9 +307,6 @@ impl Node {
             return;
         }
         if is_up {
-            if neighbor.link.liveness.has_recent_timeout(now) {
-                self.loss_bursts_expected_until = now + LOSS_BURST_MEMORY;
-            }
             let is_new_session = std::mem::take(&mut neighbor.is_new_session);
             self.events.push_back((
                 None,
@@ -377,9 +363,8 @@ impl Node {
                 .copied()
                 .unwrap_or_default()
         };
-        let has_loss_bursts = now < self.loss_bursts_expected_until;
         let mut context = Context {
-            get_link_sets: &|| build_link_sets(now, &self.neighbors, has_loss_bursts),
+            get_link_sets: &|| build_link_sets(now, &self.neighbors),
             get_reply_timeout: &get_reply_timeout,
             now,
             parameters: &self.manifest.parameters,

@@ -121,7 +121,15 @@ impl Neighbor {
     }
 }
 
-pub fn build_link_sets(now: Instant, neighbors: &[Neighbor], has_loss_bursts: bool) -> LinkSets {
+/// A burst on one link predicts bursts on the others, which may have had none yet.
+pub fn has_loss_bursts(now: Instant, neighbors: &[Neighbor]) -> bool {
+    neighbors
+        .iter()
+        .any(|neighbor| neighbor.link.has_loss_bursts(now))
+}
+
+pub fn build_link_sets(now: Instant, neighbors: &[Neighbor]) -> LinkSets {
+    let has_loss_bursts = has_loss_bursts(now, neighbors);
     let (mut up, mut interrupted, mut starting) = (0u64, 0u64, 0u64);
     for (index, Neighbor { link, .. }) in neighbors.iter().enumerate() {
         if link.liveness.is_up() {

@@ -1,5 +1,6 @@
 //! Packs each link's pending frames into datagrams.
 
+use super::neighbor::has_loss_bursts;
 use super::{Direction, Node};
 use crate::link::Wait;
 use crate::wire::MAX_DATAGRAM_LENGTH;
@@ -112,9 +113,10 @@ impl Node {
             // Polling a child that has crashed would not save the epoch: its other neighbors notice
             // the crash only in the next one.
             expectation
-                .filter(|_| now < self.loss_bursts_expected_until)
+                .filter(|_| has_loss_bursts(now, &self.neighbors))
                 .map(|_| Wait::Poll)
         };
+        let neighbor = &mut self.neighbors[link_index];
         (neighbor.link.liveness).set_wait(now, wait, output.len() < capacity);
         neighbor.write_unacknowledged_frames(output);
     }
