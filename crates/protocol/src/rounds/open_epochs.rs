@@ -126,7 +126,7 @@ impl OpenEpochs {
             .filter(|epoch| get_result_id(epoch) == Some(id))
         {
             for index in (0..u64::BITS as usize).filter(|index| links >> index & 1 != 0) {
-                epoch.engine.repeat_message(index);
+                epoch.engine.repeat_message_reliably(index);
             }
         }
     }

@@ -134,6 +134,12 @@ impl<const N: usize, const MAX_RISE_COUNT: u8> Gather<N, MAX_RISE_COUNT> {
         self.links[link_index].is_unsent = true;
     }
 
+    /// Like [`Self::repeat_message`], but expects an acknowledgement, so that what the caller attaches arrives.
+    pub fn repeat_message_reliably(&mut self, link_index: usize) {
+        self.links[link_index].mark_changed();
+        self.repeat_message(link_index);
+    }
+
     pub fn poll_message(&mut self, link_index: usize) -> Option<GatherMessage<Sum<N>>> {
         if !self.links[link_index].is_unsent {
             return None;
