@@ -17,6 +17,8 @@ const REQUESTS_PER_TIMEOUT: u32 = 5;
 /// Repeated requests overlap instead of each waiting for its reply, so that detecting a failure takes
 /// 3.3 reply timeouts instead of 6.
 const OVERLAPPING_REQUEST_COUNT: u32 = 3;
+/// Matters only on slow links, where it costs two datagrams and saves most of a reply timeout per loss.
+const MAX_URGENT_RETRY_DELAY: Duration = Duration::from_millis(80);
 /// From the first request. On a fast link, this outlasts the stalls of a busy host.
 const MIN_LINK_TIMEOUT: Duration = Duration::from_millis(160);
 /// A down link is probed at most this far apart, which bounds the time to notice that a partition has healed.
@@ -35,6 +37,8 @@ struct Request {
 /// How soon the peer's next frame is expected.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Wait {
+    /// A reply to a frame that is worth repeating before the reply is due.
+    Urgent,
     Reply,
     /// The frame depends on other nodes, so the peer is only polled.
     Poll,
@@ -159,6 +163,7 @@ impl Liveness {
         if is_new_wait || (has_just_sent && !self.is_timer_restarted) {
             self.is_timer_restarted = !is_new_wait;
             self.retry_at = wait.map(|wait| match wait {
+                Wait::Urgent => now + self.get_reply_timeout().min(MAX_URGENT_RETRY_DELAY),
                 Wait::Reply => now + self.get_reply_timeout(),
                 Wait::Poll => now + self.get_reply_timeout() * 2,
             });

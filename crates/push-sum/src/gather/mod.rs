@@ -40,6 +40,8 @@ pub enum Expectation {
     ChildSum,
     /// A message that the peer can send at once.
     Reply,
+    /// The acknowledgement of this node's sum, whose loss would delay every ancestor.
+    SumAcknowledgement,
 }
 
 /// The state of a node's links. Bit `i` of a set stands for link `i`.
@@ -165,7 +167,13 @@ impl<const N: usize, const MAX_RISE_COUNT: u8> Gather<N, MAX_RISE_COUNT> {
     }
 
     pub fn get_expectation(&self, link_index: usize) -> Option<Expectation> {
-        self.links[link_index].get_expectation()
+        let is_reporting = self.parent == Some(link_index) && self.sum.is_some();
+        let expectation = self.links[link_index].get_expectation()?;
+        Some(if is_reporting {
+            Expectation::SumAcknowledgement
+        } else {
+            expectation
+        })
     }
 
     pub fn has_peer_joined(&self, link_index: usize) -> bool {
