@@ -89,9 +89,9 @@ fn site_joins_an_epoch_that_a_later_one_has_overtaken() {
         }
     }));
     // The offers of one epoch are lost, and those of the next arrive before their retransmission.
-    for phase in 0..40 {
+    for phase in 0..120 {
         network.blocked = vec![(1, 2), (3, 2)];
-        network.run_for(0.24);
+        network.run_for(0.2 + 0.01 * f64::from(phase % 7));
         network.blocked.clear();
         network.run_for(1.0 + 0.005 * f64::from(phase));
     }
