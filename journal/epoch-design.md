@@ -87,3 +87,5 @@ Two of 110,000 campaign seeds broke an invariant.
 - **A total lacked mass** (82612), and the check lane discarded it. A restarted node refused an epoch with a cancel,
   which a committed peer obeyed although the earlier process had moved mass to other nodes. A decline is now its own
   message, with the effect of a link failure, so it no longer has to be final.
+
+The commit described here was later removed: see [gather-repair.md](gather-repair.md).

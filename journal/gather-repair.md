@@ -1,0 +1,84 @@
+# A gather that repairs itself, without a commit
+
+This replaces the two-phase design of [epoch-design.md](epoch-design.md).
+
+## Problem
+
+A node could cancel a link only before it had committed to it. An epoch therefore waited for the slowest of
+12,000 links, and died with any committed node. It also cost two datagrams of full lanes per link and direction.
+In a Python model of that design the newest result's age had a p99 of 2.4 s at one crash a second, 17 s at ten,
+and 3.9 s under loss bursts of 1 s.
+
+## Design
+
+`crates/push-sum/src/gather/mod.rs` has the rules and the proof. The decisions:
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| What a child sends | The absolute sum of its subtree, with a version | Running sums. A link can then carry mass both ways, and the proof has to handle negative terms |
+| Source of a link's mask | Two fresh 64-bit seeds, one in each offer | The session key and the epoch id. That saves 8 bytes an offer, but a site that joins one id twice reuses its masks, and both ends must agree on a key during a rekey |
+| Who may use a result | A proof passed along links that the sender has not reset | Having had a route. A node's neighbors can now drop it without its knowledge |
+| A node that dies between its offer and its report | The next epoch supersedes this one | A list of suspects in the next announcement. Reporting, announcing and probing take as long as a new epoch. Not built |
+| A node with one counted link and other live ones | It withdraws. If a withdrawal caused that, it waits | Withdrawing in every case. A ring unravels to a total of one node, and a random 50/50 partition would omit a tenth of the connected sites |
+
+The withdrawal closes the attack in which a neighbor starts an epoch that only its target admits.
+`tests/mesh/masks.rs` creates that state 30 times and sees no unmasked input. A site whose other links are really
+dead stays counted, and its last neighbor learns its offset level.
+
+## Measurements
+
+Simulator, 4,000 sites, reference links, one run of 20 to 60 s per cell. The times are from a temporary trace at the
+initiator. The age includes the period of 750 ms, which the initiator shortened or stretched in some runs.
+
+| Case | Duration of an epoch, median / maximum (s) | Age of the newest total, p50 / p99 (s) |
+|---|---|---|
+| No fault | 0.44 / 0.50 | 0.8 / 1.2 |
+| 10% killed, five times | 0.47 / 1.08; 0.64 and 0.73 in the first two epochs that met a kill | 0.8 / 1.4 |
+| 50/50 partition, five times | 0.52 / 0.82 | 0.9 / 1.9 |
+| One crash a second | 0.49 / 1.34 | 0.8 / 1.7 |
+| Ten crashes a second; a quarter of the epochs are lost | 0.49 / 1.08 | 1.0 / 3.9 |
+
+The kill, partition and one-crash rows predate the two timeouts below.
+
+### Loss bursts
+
+With bursts of 1 s, 4% of the links are unusable in one direction at any time. I expected the first version to
+match the model's 1.4 / 2.7 s.
+
+| Step | Median duration (s) | Age, p50 / p99 (s) |
+|---|---|---|
+| First version. Offers are acknowledged for 60 s after a link has recovered | 3.2 | 3.9 / 7.4 |
+| A rise of height goes only to displaced children, and heights are 8 apart | 2.9 | 4.1 / 10.4 |
+| No report before the offers are acknowledged; no reset of a link that has delivered a sum | 2.4 | 3.3 / 7.7 |
+| **Two timeouts: every open epoch resets a link only after 1.3 s** | 1.8 | 2.1 / 3.3 |
+| The same without acknowledged offers and polls (22 instead of 35 datagrams a second) | 1.9 | 2.4 / 3.7 |
+| A down link is reset when a gather comes to need it (with leases, 48 entry sites and kills) | 1.7 | 2.1 / 3.7 |
+
+Every reset causes two corrections, and each of their hops can meet another burst. The first version made that
+chain reaction worse: a node that had seen no burst yet took each timeout for a crash, and reset the link in all
+older epochs. The remaining second is, as far as I can reason, a reset or a correction on a link that has just lost
+that direction. Nothing can cross it until the burst ends.
+
+Acknowledged offers were first switched on by any timeout that recovered. On a busy host, stalls did that to real
+sites, and so doubled their traffic. Only a gap in the peer's counters or a one-way link counts now.
+
+### Mobile links
+
+| 200 ms round trips with 100 ms of jitter | Median duration (s) |
+|---|---|
+| No loss | 1.40 |
+| 5% loss | 3.22 |
+| 5% loss, and a report is first repeated after at most 80 ms | MOBILE |
+
+Losses on the way up the tree add up, at one reply timeout of about 0.4 s each. Repeating offers early too was not
+tried, because it would more than double the traffic.
+
+## Checks
+
+`tests/gather_model_check.rs` explores every order of delivery, loss and timeouts: a triangle with two timeouts, and a
+square with one (4,263 to 152,381 states). The state space of a square with a diagonal was not exhausted. The check found
+that two nodes which select each other count up before a late offer gives one of them a route, so a node now waits for
+missing offers before it rises.
+
+The simulator recomputes each adopted result from the tree of reports. It first identified a report by its check lane,
+and raised false alarms: a subtree that hangs on one link adds nothing to that lane.

@@ -1,0 +1,35 @@
+# The setpoint's flood
+
+## Problem
+
+Once overdrive cancels most of the inverter's lag, the flood is the largest part of the response time. Power settles when
+about 99% of the sites have the setpoint, so that percentile matters more than the mean of 80 ms.
+
+## Roofline
+
+A hop takes 20 to 25 ms and multiplies the informed sites by about 5.3. The 48 entry sites of three gateways need five hops to
+reach 99% of 4,000 sites. Four hops are the least that gateways with at most 64 links allow.
+
+## Options
+
+A Dijkstra model on the reference mesh, with 2% loss and the mean of 8 floods:
+
+| Entry sites per gateway | Mean (ms) | 99% of the sites (ms) |
+|---|---|---|
+| 16, each the farthest from the others | 78.7 | 110.3 |
+| 16, without loss | 77.9 | 109.7 |
+| 16, of the highest degree | 77.0 | 109.4 |
+| **48, each the farthest from the others** | 64.0 | 90.2 |
+| 48, of the highest degree | 62.9 | 90.0 |
+| 60, of the highest degree | 60.0 | 88.7 |
+| 48, but the operator reaches one gateway | 78.1 | 109.8 |
+
+- Duplicates against loss could gain 0.6 ms, since each site already hears the setpoint from several neighbors. Not built.
+- The order of forwarding spans six `sendto` calls, well under 1 ms. Not built.
+- Forwarding before verifying gains 0.06 ms a hop, and lets any member flood the fleet. Rejected.
+
+On 4,000 real processes without overdrive, three alternating runs of 12 reversals (`92f21b5` against `567ccdd`), the median
+response fell from 0.35 to 0.36 s to 0.33 s, and the slowest from 0.39 to 0.41 s to 0.37 to 0.40 s. The second commit also
+has the new gather, which loads the host less; the median's gain equals the model's 20 ms.
+
+The price is one more link at 3.6% of the sites instead of 1.2%. Fleets below 1,360 sites keep their entry sites.
