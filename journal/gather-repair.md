@@ -68,7 +68,7 @@ sites, and so doubled their traffic. Only a gap in the peer's counters or a one-
 |---|---|
 | No loss | 1.40 |
 | 5% loss | 3.22 |
-| 5% loss, and a report is first repeated after at most 80 ms | MOBILE |
+| 5% loss, and a report is first repeated after at most 80 ms | 2.25 |
 
 Losses on the way up the tree add up, at one reply timeout of about 0.4 s each. Repeating offers early too was not
 tried, because it would more than double the traffic.
