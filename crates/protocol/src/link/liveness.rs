@@ -17,8 +17,8 @@ const REQUESTS_PER_TIMEOUT: u32 = 5;
 /// Repeated requests overlap instead of each waiting for its reply, so that detecting a failure takes
 /// 3.3 reply timeouts instead of 6.
 const OVERLAPPING_REQUEST_COUNT: u32 = 3;
-/// Matters only on slow links, where it costs two datagrams and saves most of a reply timeout per loss.
-const MAX_URGENT_RETRY_DELAY: Duration = Duration::from_millis(80);
+/// An urgent frame is copied after this long, if that saves at least half of a reply timeout per loss.
+const COPY_DELAY: Duration = Duration::from_millis(80);
 /// From the first request. On a fast link, this outlasts the stalls of a busy host.
 const MIN_LINK_TIMEOUT: Duration = Duration::from_millis(160);
 /// A down link is probed at most this far apart, which bounds the time to notice that a partition has healed.
@@ -37,7 +37,7 @@ struct Request {
 /// How soon the peer's next frame is expected.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Wait {
-    /// A reply to a frame that is worth repeating before the reply is due.
+    /// A reply to a frame of which a slow link carries a second copy before the reply is due.
     Urgent,
     Reply,
     /// The frame depends on other nodes, so the peer is only polled.
@@ -57,6 +57,7 @@ pub struct Liveness {
     request: Option<Request>,
     is_request_due: bool,
     retry_at: Option<Instant>,
+    copy_at: Option<Instant>,
     is_timer_restarted: bool,
     round_trip: Duration,
     round_trip_deviation: Duration,
@@ -77,6 +78,7 @@ impl Liveness {
             request: None,
             is_request_due: true,
             retry_at: None,
+            copy_at: None,
             is_timer_restarted: false,
             round_trip: INITIAL_ROUND_TRIP,
             round_trip_deviation: INITIAL_ROUND_TRIP / 4,
@@ -104,7 +106,7 @@ impl Liveness {
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
-        self.retry_at
+        self.copy_at.into_iter().chain(self.retry_at).min()
     }
 
     /// Marks the link down until the peer acknowledges a datagram that has yet to be sent.
@@ -162,11 +164,13 @@ impl Liveness {
             std::mem::replace(&mut self.wait, wait) != wait || self.retry_at.is_none();
         if is_new_wait || (has_just_sent && !self.is_timer_restarted) {
             self.is_timer_restarted = !is_new_wait;
+            let timeout = self.get_reply_timeout();
             self.retry_at = wait.map(|wait| match wait {
-                Wait::Urgent => now + self.get_reply_timeout().min(MAX_URGENT_RETRY_DELAY),
-                Wait::Reply => now + self.get_reply_timeout(),
-                Wait::Poll => now + self.get_reply_timeout() * 2,
+                Wait::Urgent | Wait::Reply => now + timeout,
+                Wait::Poll => now + timeout * 2,
             });
+            self.copy_at =
+                (wait == Some(Wait::Urgent) && timeout > COPY_DELAY * 2).then(|| now + COPY_DELAY);
         }
     }
 
@@ -196,10 +200,13 @@ impl Liveness {
         round_trip
     }
 
-    /// Returns whether the timer has expired, in which case a request is due.
+    /// Returns whether the awaited frames are to be repeated.
     pub fn handle_timeout(&mut self, now: Instant) -> bool {
+        let is_copy_due = self.copy_at.take_if(|copy_at| now >= *copy_at).is_some();
         if self.retry_at.take_if(|retry_at| now >= *retry_at).is_none() {
-            return false;
+            // The copy must not restart the timer.
+            self.is_timer_restarted |= is_copy_due;
+            return is_copy_due;
         }
         self.is_request_due = true;
         if let Some(request) = &mut self.request {
