@@ -51,6 +51,7 @@ can wait for them.
 | 1, 0, 1 | 43,084 | Holds |
 | 0, 1, 1 | 302,812 | Holds |
 | 1, 1, 0 | 999,137 | Holds, in 200 s |
+| 0, 2, 0 | 2,148,354 | Holds, in 790 s |
 
 | Planted bug | Caught as |
 |---|---|
@@ -68,3 +69,9 @@ exhaustive search.
 Random schedules cover the first two: `tests/faults.rs` passed 20,000 seeds, and the pools with scripted
 sites 1,500 seeds, with gateways restarted, wiped and rolled back and sites wiped. Waivers, generations and
 changes of the voters have directed tests only.
+
+On real processes, 60 sites kept P3 and P4 through two wipes, two rollbacks, a pause and a simultaneous
+kill of the gateways, each 3.7 s after an interval's end, when the receipts arrive (one run).
+
+One gap appeared in review. If every gateway got a new key with its empty disk, a restarted site could not
+verify its stored header and so did not flood it. It now shows that header to its gateways regardless.
