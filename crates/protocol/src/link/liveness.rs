@@ -9,6 +9,8 @@ use nexbridge_types::Instant;
 use std::time::Duration;
 
 const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(60);
+/// Within this many samples, a much shorter one shows that a stall at the start had inflated the estimate.
+const EARLY_SAMPLE_COUNT: u8 = 8;
 const MIN_RETRY_MARGIN: Duration = Duration::from_millis(20);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// At 2% loss each way, five requests all fail with probability 1e-7. A false verdict only takes the
@@ -64,6 +66,7 @@ pub struct Liveness {
     /// Only a datagram that was sent at this time or later gives the next round-trip sample.
     sampled_at: Instant,
     previous_sample: Duration,
+    sample_count: u8,
 }
 
 impl Liveness {
@@ -84,6 +87,7 @@ impl Liveness {
             round_trip_deviation: INITIAL_ROUND_TRIP / 4,
             sampled_at: Instant::default(),
             previous_sample: Duration::MAX,
+            sample_count: 0,
         }
     }
 
@@ -187,7 +191,9 @@ impl Liveness {
         let round_trip = (acknowledgement.get_exact_delay())
             .filter(|_| lag < SEND_HISTORY_LENGTH)
             .map(|delay| (now - sent_at).saturating_sub(delay));
-        if let Some(round_trip) = round_trip.filter(|_| self.is_up && sent_at >= self.sampled_at) {
+        if let Some(round_trip) = round_trip
+            .filter(|_| (self.is_up || self.sample_count == 0) && sent_at >= self.sampled_at)
+        {
             self.record_round_trip(now, round_trip);
         }
         if self
@@ -227,6 +233,14 @@ impl Liveness {
         let timeout = self.get_reply_timeout();
         let sample = round_trip.min(self.previous_sample.clamp(timeout, timeout * 2));
         (self.sampled_at, self.previous_sample) = (now, round_trip);
+        let is_restart = self.sample_count == 0
+            || (self.sample_count < EARLY_SAMPLE_COUNT && round_trip < self.round_trip / 2);
+        self.sample_count = self.sample_count.saturating_add(1);
+        if is_restart {
+            self.round_trip = round_trip;
+            self.round_trip_deviation = round_trip / 8;
+            return;
+        }
         // The smoothing gains are those of RFC 6298.
         self.round_trip_deviation =
             (self.round_trip_deviation * 3 + self.round_trip.abs_diff(sample)) / 4;
