@@ -80,7 +80,7 @@ fn restarted_site_does_not_rejoin_an_epoch_whose_announcement_was_queued() {
 #[test]
 fn site_joins_an_epoch_that_a_later_one_has_overtaken() {
     let mut manifest = build_ring_manifest(4, 1);
-    manifest.parameters.epoch_period_ms = 200;
+    manifest.parameters.epoch_period_ms = 130;
     let mut network = Network::start(manifest);
     let (sender, sequences) = std::sync::mpsc::channel();
     network.hosts[2].node.set_epoch_tap(Box::new(move |event| {
@@ -89,11 +89,12 @@ fn site_joins_an_epoch_that_a_later_one_has_overtaken() {
         }
     }));
     // The offers of one epoch are lost, and those of the next arrive before their retransmission.
-    for phase in 0..120 {
+    // Each loss begins 5 ms later in the period than the previous one.
+    for _ in 0..52 {
         network.blocked = vec![(1, 2), (3, 2)];
-        network.run_for(0.2 + 0.01 * f64::from(phase % 7));
+        network.run_for(0.13);
         network.blocked.clear();
-        network.run_for(1.0 + 0.005 * f64::from(phase));
+        network.run_for(1.175);
     }
     let sequences = Vec::from_iter(sequences.try_iter());
     let is_late = |pair: &[(_, u32)]| pair[0].0 == pair[1].0 && pair[0].1 > pair[1].1;
