@@ -55,6 +55,13 @@ fn find_acknowledged_end_s(run: &Run, site_index: usize, time_s: f64) -> f64 {
         .fold(0.0, f64::max)
 }
 
+/// A restarted site dates no reading before it has the gateways' time.
+fn find_connection_s(run: &Run, site_index: usize, restart_s: f64) -> f64 {
+    (run.topology
+        .find_outage_end(site_index, restart_s, restart_s.next_up()))
+    .unwrap_or(restart_s)
+}
+
 pub(super) struct Meters<'a> {
     run: &'a Run<'a>,
     /// By site index.
@@ -81,9 +88,12 @@ impl<'a> Meters<'a> {
                 }
                 if matches!(fault.action, Wipe | Rollback) {
                     let start_s = find_acknowledged_end_s(run, index, fault.time_s);
-                    site_faults.reading_gaps.push(start_s..period.end);
+                    site_faults
+                        .reading_gaps
+                        .push(start_s..find_connection_s(run, index, period.end));
                 } else if fault.action.is_kill() {
-                    (site_faults.reading_gaps).push(period.start - STORE_PERIOD_S..period.end);
+                    let end_s = find_connection_s(run, index, period.end);
+                    (site_faults.reading_gaps).push(period.start - STORE_PERIOD_S..end_s);
                 } else if !period.is_empty() {
                     site_faults.reading_gaps.push(period.clone());
                 }
@@ -140,6 +150,12 @@ impl<'a> Meters<'a> {
         let powers = nearby
             .iter()
             .map(|snapshot| snapshot.rows[site_index].power_w.abs());
-        powers.fold(0.0, f64::max)
+        // The energy also shows a peak between two rows.
+        let mean_powers = nearby.windows(2).map(|pair| {
+            let [before, after] = [&pair[0], &pair[1]].map(|snapshot| snapshot.rows[site_index]);
+            (after.net_energy_wh - before.net_energy_wh).abs() * 3600.0
+                / (after.time_s - before.time_s)
+        });
+        powers.chain(mean_powers).fold(0.0, f64::max)
     }
 }
