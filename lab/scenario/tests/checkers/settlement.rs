@@ -255,6 +255,8 @@ fn meter_reset_excuses_only_energy_that_no_surviving_disk_held() {
     ] {
         let mut fleet = IdealFleet::with_fault(build_fault(action, 0..1, 14.0, 2.0));
         (fleet.scenario.faults).push(build_fault(MeterReset, 0..1, 15.0, 1.0));
+        // Without balancing, the site's true power is below the planted one.
+        fleet.gain = 0.01;
         let mut traces = fleet.simulate();
         plant_power(&mut traces, 20.0);
         traces.ledgers.statements[0].metered_wh.0 -= lost_wh * 1_000;
