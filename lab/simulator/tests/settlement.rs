@@ -77,11 +77,14 @@ fn sites_that_never_return_leave_no_mask_in_a_live_sites_bill() {
             .any(|row| row.site_b == Counterparty::Pool && row.energy_wh.to_f64().abs() > 10_000.0)
     );
     for id in 5..30 {
-        // A fair share of 100 s is below 5 kWh, and a mask above 20 kWh.
+        let statements = ledgers.statements.iter().filter(|row| row.site_id.0 == id);
+        let position_wh: f64 = statements
+            .map(|row| (row.metered_wh - row.fair_share_wh).to_f64())
+            .sum();
         let (energy_wh, _) = sum_saved(&ledgers, id);
         assert!(
-            energy_wh.abs() < 3_000.0,
-            "site {id} has saved {energy_wh} Wh"
+            (energy_wh - position_wh).abs() < 1e-3,
+            "site {id} has saved {energy_wh} Wh of {position_wh} Wh"
         );
     }
 }

@@ -235,10 +235,14 @@ fn restarted_site_counts_energy_once() {
     });
 }
 
-/// Gives site 0 a power of 100 Wh per second until `end_s`.
-fn plant_power(traces: &mut Traces, end_s: f64) {
+/// Makes site 0 discharge 100 Wh per second until 20 s, and state that.
+fn plant_power(traces: &mut Traces) {
     for row in traces.batteries.iter_mut().step_by(SITE_COUNT) {
-        row.power_w = if row.time_s < end_s { 360e3 } else { 0.0 };
+        row.power_w = if row.time_s < 20.0 { 360e3 } else { 0.0 };
+        row.net_energy_wh = 100.0 * row.time_s.min(20.0);
+    }
+    for row in traces.ledgers.statements.iter_mut().step_by(SITE_COUNT) {
+        row.metered_wh = Decimal(if row.interval == 0 { 2_000_000 } else { 0 });
     }
 }
 
@@ -251,14 +255,12 @@ fn meter_reset_excuses_only_energy_that_no_surviving_disk_held() {
         (Kill, 1_200, Verdict::Pass),
         (Kill, 1_300, Verdict::Fail),
         (Wipe, 1_500, Verdict::Pass),
-        (Wipe, 1_700, Verdict::Fail),
+        (Wipe, 1_600, Verdict::Fail),
     ] {
         let mut fleet = IdealFleet::with_fault(build_fault(action, 0..1, 14.0, 2.0));
         (fleet.scenario.faults).push(build_fault(MeterReset, 0..1, 15.0, 1.0));
-        // Without balancing, the site's true power is below the planted one.
-        fleet.gain = 0.01;
         let mut traces = fleet.simulate();
-        plant_power(&mut traces, 20.0);
+        plant_power(&mut traces);
         traces.ledgers.statements[0].metered_wh.0 -= lost_wh * 1_000;
         assert_verdict(
             &check_promises(&fleet.scenario, &traces),
