@@ -264,8 +264,8 @@ mod tests {
                     .map(|schedule| schedule.compute_power(Instant(time_ms * 1_000), COMMAND).0)
                     .sum();
                 let expected = match time_ms {
-                    3_600..4_400 | 11_450..11_600 => COMMAND.0 - 3..=COMMAND.0 + 3,
-                    4_600..8_000 | 11_750.. => 0..=0,
+                    3_600..4_050 => COMMAND.0 - 3..=COMMAND.0 + 3,
+                    4_200..8_000 | 11_350.. => 0..=0,
                     _ => -3..=COMMAND.0 + 3,
                 };
                 assert!(expected.contains(&sum_w), "{sum_w} W at {time_ms} ms");

@@ -27,8 +27,10 @@ const NOMINAL_SITE_COUNT: f64 = 200.0;
 const NOMINAL_LATENCY_S: f64 = 1.0;
 const SIZE_GAIN_EXPONENT: f64 = 0.4;
 const MAX_SIZE_GAIN: f64 = 4.0;
-/// The root of the summed squares of the changes that the sites have yet to write, in tolerances.
-const DEFERRED_WRITE_BUDGET: f64 = 0.02;
+/// The root of the summed squares of the changes that the sites have yet to write, as shares of the
+/// tolerance's floor and of the part above it. Ramps need most of the floor.
+const DEFERRED_FLOOR_SHARE: f64 = 0.02;
+const DEFERRED_TOLERANCE_SHARE: f64 = 0.15;
 
 /// The part of the slew budget that the totals and the fleet's target power determine.
 pub(crate) struct SlewBudget {
@@ -65,7 +67,9 @@ impl SlewBudget {
 
     /// Returns the change in W that a site may defer until its next renewal.
     pub(crate) fn compute_write_deadband(&self) -> f64 {
-        DEFERRED_WRITE_BUDGET * self.tolerance_floor / self.site_count.sqrt()
+        let budget = DEFERRED_FLOOR_SHARE * self.tolerance_floor
+            + DEFERRED_TOLERANCE_SHARE * (self.tolerance - self.tolerance_floor);
+        budget / self.site_count.sqrt()
     }
 
     /// Returns the magnitude of the mean level's speed, in points per second.

@@ -3,8 +3,9 @@
 use nexbridge_types::battery::REVERT_TIMEOUT;
 use std::time::Duration;
 
-/// For this time after a fault, the fleet's power may be outside the range of its commands.
-const MAX_TRANSIENT: Duration = Duration::from_secs(3);
+/// For 3 s after a fault, the fleet's power may be outside the range of its commands. Inverters need the
+/// rest to settle.
+const MAX_TRANSIENT: Duration = Duration::from_millis(2_600);
 /// An announcement crosses the mesh once and an epoch twice, so this share of the latency includes a margin.
 const LEAD_SHARE: f64 = 0.6;
 /// The period grows with the latency so that about this many epochs are unfinished at most. Without

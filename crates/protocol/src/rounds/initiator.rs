@@ -18,7 +18,8 @@ impl Rounds {
         let mut time = None;
         if self.id.is_gateway() {
             time = self.clock.decide_time(now, context.peers.len());
-            if time.is_none() {
+            // An isolated gateway needs no time for the results that its status shows.
+            if time.is_none() && (context.get_link_sets)().live != 0 {
                 return self.election.postpone_start(now);
             }
         }

@@ -19,6 +19,10 @@ const LATENCY_SAMPLE_COUNT: usize = 7;
 const RENEWED_LEASE_COUNT: u32 = 2;
 /// While totals arrive that the ratings rule out, the last good result is renewed for this long.
 const MAX_RESULT_AGE: Duration = Duration::from_secs(60);
+/// A burst of loss omits a few sites for up to this time. Taking over from them would move power twice, so
+/// such a loss counts only once it has lasted longer, unless it is under 1% of the sites.
+const BURST_DURATION: Duration = Duration::from_millis(1_100);
+const MAX_BURST_SITE_COUNT: u32 = 16;
 /// Covers an epoch that meets the split, and the lead of its result.
 const SUCCESSION_LATENCY_COUNT: u32 = 2;
 /// Bounds the queues. Both cover more than one lease at any latency.
@@ -45,8 +49,8 @@ struct Candidate {
     epoch: FinishedEpoch,
     /// When the sites that it has lost, if any, have stopped.
     handover_at: Instant,
-    /// When the first result with the same sites finished.
-    first_finished_at: Instant,
+    /// The start of the first epoch that its lost sites have missed.
+    missed_at: Instant,
 }
 
 pub struct Issuer {
@@ -118,44 +122,46 @@ impl Issuer {
         });
         let candidate = match same {
             Some(same) => Candidate { epoch, ..same },
-            None => Candidate {
-                handover_at: self.compute_handover(&epoch, now - reply_timeout, timing),
-                first_finished_at: now,
-                epoch,
-            },
+            None => self.build_candidate(epoch, now - reply_timeout, timing),
         };
         push_bounded(&mut self.candidates, candidate, MAX_QUEUE_LENGTH);
         true
     }
 
-    /// Returns when sites that `epoch` has lost have stopped. They have heard nothing since `silent_since`.
-    fn compute_handover(
+    /// Sites that `epoch` has lost have heard nothing since `silent_since`.
+    fn build_candidate(
         &self,
-        epoch: &FinishedEpoch,
+        epoch: FinishedEpoch,
         silent_since: Instant,
         timing: LeaseTiming,
-    ) -> Instant {
+    ) -> Candidate {
         let last_heard = (self.history.iter()).rfind(|lease| lease.announced_at <= silent_since);
         let Some(last_heard) = last_heard else {
-            return Instant::default();
+            return Candidate {
+                handover_at: epoch.started_at,
+                missed_at: epoch.started_at,
+                epoch,
+            };
         };
         // A new term counts from the epoch that it has missed, as the other side of the split does.
         let missed_at = (epoch.started_at).min(last_heard.announced_at + last_heard.timing.period);
-        let reverted_at = missed_at + timing.get_revert_delay(last_heard.site_count);
+        let mut handover_at = missed_at + timing.get_revert_delay(last_heard.site_count);
         // Cut-off sites stop when they have a result of their own, and at the latest when their lease
         // ends. Only a short lease makes an overlap until then a mere transient. A gateway without a
         // quorum never waits, because the majority cannot know of the leases that it has issued.
-        if timing.ends_within_transient() || self.is_gateway && !epoch.has_quorum {
-            return reverted_at;
-        }
-        // The previous initiator may be on the other side, and renews until it has a result of its own.
-        let displaced_at = match self.leased {
-            None if self.is_gateway && last_heard.has_quorum => {
-                epoch.started_at + timing.latency * SUCCESSION_LATENCY_COUNT
+        if !timing.ends_within_transient() && (epoch.has_quorum || !self.is_gateway) {
+            handover_at = handover_at.max(last_heard.get_end());
+            // The previous initiator may be such a gateway, which renews until it has a result.
+            if self.is_gateway && self.leased.is_none() && last_heard.has_quorum {
+                let displaced_at = epoch.started_at + timing.latency * SUCCESSION_LATENCY_COUNT;
+                handover_at = handover_at.max(displaced_at);
             }
-            _ => reverted_at,
-        };
-        reverted_at.max(last_heard.get_end()).max(displaced_at)
+        }
+        Candidate {
+            epoch,
+            handover_at,
+            missed_at,
+        }
     }
 
     /// Whether every site of the newest lease is in `epoch`, and still follows that lease.
@@ -171,28 +177,48 @@ impl Issuer {
         (self.history.back()).is_none_or(|lease| lease.has_quorum != epoch.has_quorum)
     }
 
-    fn get_earliest_start(&self, candidate: &Candidate) -> Instant {
-        let epoch = &candidate.epoch;
-        if self.keeps_sites(epoch) && (epoch.has_quorum || !self.changes_quorum(epoch)) {
-            Instant::default()
-        } else {
-            candidate.handover_at
-        }
+    /// Whether `epoch` can replace the newest lease without waiting for anyone to stop.
+    fn loses_nothing(&self, epoch: &FinishedEpoch) -> bool {
+        self.keeps_sites(epoch) && (epoch.has_quorum || !self.changes_quorum(epoch))
     }
 
-    /// Returns when to announce a result that should not wait for the next period. Whether a site
-    /// withholds power depends on its charge level, so that never affects the time.
+    /// Returns the earliest start of an epoch that confirms the loss of `candidate`, if none has yet.
+    fn find_confirmation_time(&self, candidate: &Candidate) -> Option<Instant> {
+        let Candidate {
+            epoch, missed_at, ..
+        } = candidate;
+        let lease = (self.history.back()).filter(|lease| epoch.started_at < lease.get_end())?;
+        let lost_count = lease
+            .site_count
+            .saturating_sub(epoch.get_site_count())
+            .max(1);
+        let may_be_burst = lost_count.min(epoch.get_site_count()) <= MAX_BURST_SITE_COUNT;
+        let is_significant = lost_count * 100 >= lease.site_count || self.changes_quorum(epoch);
+        // Other sites may keep coming and going, so that no two results are the same.
+        let deadline = self.candidates.front()?.missed_at + BURST_DURATION * 2;
+        let time = deadline.min(*missed_at + BURST_DURATION);
+        (may_be_burst && is_significant && epoch.started_at < time).then_some(time)
+    }
+
+    /// `None` while the candidate awaits confirmation.
+    fn get_earliest_start(&self, candidate: &Candidate) -> Option<Instant> {
+        if self.loses_nothing(&candidate.epoch) {
+            return Some(Instant::default());
+        }
+        (self.find_confirmation_time(candidate).is_none()).then_some(candidate.handover_at)
+    }
+
+    /// Returns when to start an epoch that should not wait for the next period. Whether a site withholds
+    /// power depends on its charge level, so that never affects the time.
     pub fn find_urgent_time(&self, parameters: &FleetParameters) -> Option<Instant> {
         let lead = build_timing(parameters, self.get_latency()).get_lead();
         let urgent = self.candidates.iter().filter(|Candidate { epoch, .. }| {
             self.leased.is_none() || !self.keeps_sites(epoch) || self.changes_quorum(epoch)
         });
-        let times = urgent.map(|candidate| {
-            // An epoch during the wait finds a site that was only briefly silent.
-            if self.announced_at < candidate.first_finished_at {
-                candidate.first_finished_at
-            } else {
-                self.get_earliest_start(candidate) - lead
+        let times = urgent.filter_map(|candidate| match self.get_earliest_start(candidate) {
+            Some(start) => Some(start - lead),
+            None => {
+                (self.find_confirmation_time(candidate)).filter(|time| self.announced_at < *time)
             }
         });
         times.min()
@@ -212,8 +238,12 @@ impl Issuer {
         };
         // The next announcement can follow no sooner than after the least gap.
         let horizon = urgent_start + timing.period / MAX_EPOCHS_PER_PERIOD;
-        let is_ready = |candidate: &Candidate| self.get_earliest_start(candidate) <= horizon;
+        let is_ready = |candidate: &Candidate| {
+            self.get_earliest_start(candidate)
+                .is_some_and(|start| start <= horizon)
+        };
         if let Some(index) = self.candidates.iter().rposition(is_ready) {
+            let earliest_start = self.get_earliest_start(&self.candidates[index])?;
             let candidate = self.candidates.drain(..=index).next_back()?;
             let epoch = &candidate.epoch;
             if !self.keeps_sites(epoch)
@@ -221,7 +251,7 @@ impl Issuer {
                 || epoch.gathered.has_withholding_site
             {
                 is_interrupted = true;
-                start = urgent_start.max(self.get_earliest_start(&candidate));
+                start = urgent_start.max(earliest_start);
             }
             self.leased = Some(candidate.epoch);
         }

@@ -27,14 +27,14 @@ fn sum_power_w(network: &Network) -> i64 {
 }
 
 #[test]
-fn cut_that_is_shorter_than_the_handover_moves_no_power() {
+fn burst_of_loss_that_cuts_off_sites_or_the_gateway_moves_no_power() {
     for cut_indexes in [&[3][..], &[2, 3], &[6]] {
         let mut network = start_ring(1, 0.0);
         // Successive cuts begin at different phases of the epoch period.
         for step in 0..8 * 410 {
             match step % 410 {
                 0 => network.partition(cut_indexes),
-                30 => network.blocked.clear(),
+                100 => network.blocked.clear(),
                 _ => {}
             }
             network.run_for(0.01);

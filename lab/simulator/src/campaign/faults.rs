@@ -60,7 +60,26 @@ pub fn generate_faults(scenario: &Scenario, rng: &mut impl Rng) -> Vec<Fault> {
             }));
         }
     }
+    faults.extend(draw_absence(scenario, rng));
     faults
+}
+
+/// Up to 2% of the sites never run. A fleet of thousands always has some, and a small one may have one.
+fn draw_absence(scenario: &Scenario, rng: &mut impl Rng) -> Option<Fault> {
+    let max_count = scenario.sites.len() / 50;
+    let count = match max_count {
+        0 => usize::from(rng.random_bool(0.3)),
+        _ => rng.random_range(1..=max_count),
+    };
+    let mut nodes = (scenario.sites.iter().map(|site| site.id)).choose_multiple(rng, count);
+    nodes.sort_unstable();
+    (count > 0).then_some(Fault {
+        time_s: 0.0,
+        action: FaultAction::Kill,
+        nodes,
+        duration_s: None,
+        value: None,
+    })
 }
 
 /// The only gateway that may lose its disk. The log tolerates one bad disk at a time, and a greater

@@ -1,4 +1,4 @@
-//! Draws a small fleet, its network conditions and its setpoints.
+//! Draws a fleet, its network conditions and its setpoints.
 
 use anyhow::Result;
 use nexbridge_fleet::topology::mesh::MeshKind;
@@ -6,6 +6,10 @@ use nexbridge_scenario::{GeneratorOptions, Scenario, Settings, generate_scenario
 use nexbridge_types::{Energy, Power};
 use rand::Rng;
 use rand::seq::IndexedRandom;
+use std::ops::RangeInclusive;
+
+pub const SMALL_SITE_COUNTS: RangeInclusive<usize> = 5..=24;
+pub const LARGE_SITE_COUNTS: RangeInclusive<usize> = 2_500..=4_000;
 
 pub fn choose_item<T: Copy>(items: &[T], rng: &mut impl Rng) -> T {
     *items.choose(rng).expect("items is not empty")
@@ -13,16 +17,17 @@ pub fn choose_item<T: Copy>(items: &[T], rng: &mut impl Rng) -> T {
 
 pub fn generate_fleet(
     rng: &mut impl Rng,
+    site_counts: RangeInclusive<usize>,
     duration_s: f64,
     settlement_interval_s: u32,
 ) -> Result<Scenario> {
-    let site_count = rng.random_range(5..=24);
+    let site_count = rng.random_range(site_counts);
     let settings = Settings {
         duration_s,
         settlement_interval_s,
         loss_percent: choose_item(&[0.0, 2.0, 2.0, 5.0], rng),
         loss_burst_s: choose_item(&[0.0, 0.0, 0.1, 0.3, 1.0], rng),
-        round_trip_ms: choose_item(&[4.0, 40.0, 40.0, 100.0], rng),
+        round_trip_ms: choose_item(&[4.0, 40.0, 40.0, 100.0, 200.0, 300.0], rng),
         jitter_ms: choose_item(&[0.0, 10.0, 10.0, 50.0], rng),
         duplicate_percent: choose_item(&[0.0, 0.0, 10.0], rng),
         reorder_percent: choose_item(&[0.0, 0.0, 20.0], rng),

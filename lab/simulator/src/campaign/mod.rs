@@ -21,6 +21,8 @@ pub enum Campaign {
     /// Bursts of faults with calm between them, judged on every promise.
     #[default]
     General,
+    /// The same with thousands of sites.
+    Large,
     /// Faults during clearings, lost disks and changing prices, judged on P3 and P4. Dispatch has no
     /// calm to meet its deadlines in.
     Settlement,
@@ -31,8 +33,13 @@ pub fn generate_random_scenario(campaign: Campaign, seed: u64) -> Result<Scenari
     let rng = &mut ChaCha8Rng::seed_from_u64(seed);
     rng.set_stream(1);
     let mut scenario = match campaign {
-        Campaign::General => {
-            let mut scenario = fleet::generate_fleet(rng, DURATION_S, SETTLEMENT_INTERVAL_S)?;
+        Campaign::General | Campaign::Large => {
+            let site_counts = match campaign {
+                Campaign::Large => fleet::LARGE_SITE_COUNTS,
+                _ => fleet::SMALL_SITE_COUNTS,
+            };
+            let mut scenario =
+                fleet::generate_fleet(rng, site_counts, DURATION_S, SETTLEMENT_INTERVAL_S)?;
             scenario.faults = faults::generate_faults(&scenario, rng);
             scenario
         }
@@ -98,7 +105,7 @@ fn run_seed(campaign: Campaign, seed: u64) -> Result<(CampaignSummary, Vec<Strin
     let outcome = Simulation::new(&scenario, options)?.finish();
     let report = check_promises(&scenario, &outcome.traces);
     let rules = (report.promises.iter())
-        .filter(|promise| campaign == Campaign::General || ["P3", "P4"].contains(&promise.id))
+        .filter(|promise| campaign != Campaign::Settlement || ["P3", "P4"].contains(&promise.id))
         .flat_map(|promise| &promise.rules);
     let mut failures = outcome.violations;
     failures.extend(

@@ -8,7 +8,7 @@ use nexbridge_scenario::{Delivery, Fault, FaultAction, NetworkModel, Scenario};
 use nexbridge_types::{Manifest, NodeId};
 use petgraph::unionfind::UnionFind;
 use rand::Rng;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Two shorter bursts in a row stay below the link timeout.
 const MIN_BURST_S: f64 = 0.15;
@@ -31,9 +31,9 @@ pub fn find_burst_partitions(
             fault.is_active(time_s)
                 && (fault.action.is_kill() || fault.action == FaultAction::Pause)
         });
-        let stopped: Vec<_> = stops.flat_map(|fault| &fault.nodes).collect();
+        let stopped: BTreeSet<_> = stops.flat_map(|fault| &fault.nodes).collect();
         let is_listed_down =
-            |a, b| stopped.contains(&&a) || network.get_loss_percent(time_s, a, b) >= 100.0;
+            |a, b| stopped.contains(&a) || network.get_loss_percent(time_s, a, b) >= 100.0;
         let listed_labels = label_components(manifest, is_listed_down);
         // With bursts, whether a datagram is dropped depends on the time and not on `rng`.
         let true_labels = label_components(manifest, |a, b| {

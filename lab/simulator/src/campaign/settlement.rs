@@ -1,7 +1,7 @@
 //! Draws a fleet that settles often, and faults that strike while it does.
 
 use super::faults::{draw_unreliable_gateway, round_to_ms};
-use super::fleet::{choose_item, generate_fleet};
+use super::fleet::{SMALL_SITE_COUNTS, choose_item, generate_fleet};
 use anyhow::Result;
 use nexbridge_scenario::{Fault, FaultAction, PriceRow, Scenario};
 use nexbridge_types::NodeId;
@@ -18,7 +18,7 @@ const CLEARING_DURATION_S: f64 = 5.5;
 
 pub fn generate_scenario(rng: &mut impl Rng) -> Result<Scenario> {
     let interval_s = choose_item(&[10, 10, 20], rng);
-    let mut scenario = generate_fleet(rng, DURATION_S, interval_s)?;
+    let mut scenario = generate_fleet(rng, SMALL_SITE_COUNTS, DURATION_S, interval_s)?;
     let settings = &mut scenario.settings;
     settings.period_interval_count = NonZeroU32::new(choose_item(&[0, 1, 2, 3], rng));
     settings.round_trip_ms = choose_item(&[settings.round_trip_ms, 40.0, 200.0], rng);
