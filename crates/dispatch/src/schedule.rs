@@ -136,7 +136,11 @@ impl Schedule {
     fn iterate_ramps(&self) -> impl DoubleEndedIterator<Item = Ramp<'_>> {
         self.leases.iter().enumerate().flat_map(|(index, lease)| {
             let successor = self.leases.get(index + 1);
-            let ends = successor.is_none_or(|successor| successor.start > lease.get_end());
+            // The initiator marks a lease that follows a gap as interrupted. Comparing the two instants
+            // alone would let sites disagree when they coincide.
+            let ends = successor.is_none_or(|successor| {
+                successor.is_interrupted && successor.start > lease.get_end()
+            });
             std::iter::once(lease.build_ramp()).chain(ends.then(|| lease.build_final_ramp()))
         })
     }
@@ -232,7 +236,7 @@ mod tests {
         });
         let announced_at = Instant(announced_ms * 1_000);
         let start = announced_at + Duration::from_millis(rng.random_range(300..1_200));
-        let is_interrupted = rng.random_bool(0.3);
+        let is_interrupted = announced_ms == 8_000 || rng.random_bool(0.3);
         offers.map(|offer| Lease {
             announced_at,
             start,

@@ -21,7 +21,7 @@ const RENEWED_LEASE_COUNT: u32 = 2;
 const MAX_RESULT_AGE: Duration = Duration::from_secs(60);
 /// A burst of loss omits a few sites for up to this time. Taking over from them would move power twice, so
 /// such a loss counts only once it has lasted longer, unless it is under 1% of the sites.
-const BURST_DURATION: Duration = Duration::from_millis(1_100);
+const BURST_DURATION: Duration = Duration::from_millis(1_300);
 const MAX_BURST_SITE_COUNT: u32 = 16;
 /// Covers an epoch that meets the split, and the lead of its result.
 const SUCCESSION_LATENCY_COUNT: u32 = 2;
@@ -99,6 +99,11 @@ impl Issuer {
         reply_timeout: Duration,
         parameters: &FleetParameters,
     ) -> bool {
+        // The epochs of a much smaller component say nothing about this one.
+        if (self.history.back()).is_some_and(|lease| epoch.get_site_count() > lease.site_count * 2)
+        {
+            self.latencies.clear();
+        }
         push_bounded(
             &mut self.latencies,
             now - epoch.started_at,
