@@ -27,6 +27,10 @@ const NOMINAL_SITE_COUNT: f64 = 200.0;
 const NOMINAL_LATENCY_S: f64 = 1.0;
 const SIZE_GAIN_EXPONENT: f64 = 0.4;
 const MAX_SIZE_GAIN: f64 = 4.0;
+/// The start of balancing takes this time at this step interval. Coarser steps cause larger errors, so it
+/// takes 16 s at 4,000 sites. See `journal/leases.md`.
+const START_RAMP_TIME_S: f64 = 6.0;
+const START_STEP_INTERVAL_S: f64 = 0.05;
 /// The root of the summed squares of the changes that the sites have yet to write, as shares of the
 /// tolerance's floor and of the part above it. Ramps need most of the floor.
 const DEFERRED_FLOOR_SHARE: f64 = 0.02;
@@ -43,6 +47,7 @@ pub(crate) struct SlewBudget {
     site_count: f64,
     fleet_demand: f64,
     gain: f64,
+    step_interval_s: f64,
 }
 
 impl SlewBudget {
@@ -62,7 +67,16 @@ impl SlewBudget {
             site_count: f64::from(totals.get_site_count().max(1)),
             fleet_demand: totals.get_slew_demand(),
             gain: compute_gain(timing, totals.get_site_count().max(1)),
+            step_interval_s: timing
+                .get_step_interval(totals.get_site_count())
+                .as_secs_f64(),
         }
+    }
+
+    /// Returns the time in which a curve that starts from zero reaches the desired one, if the tolerance
+    /// allows. The shared budget alone would miss the balance deadline.
+    pub(crate) fn get_start_ramp_time_s(&self) -> f64 {
+        START_RAMP_TIME_S * (self.step_interval_s / START_STEP_INTERVAL_S).sqrt()
     }
 
     /// Returns the change in W that a site may defer until its next renewal.

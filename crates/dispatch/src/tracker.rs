@@ -19,9 +19,6 @@ const LAG_RAMP_TIME_S: f64 = 40.0;
 /// in any case.
 const DRAIN_RAMP_TIME: Duration = Duration::from_secs(6);
 const MAX_DRAIN_RAMP_TIME: Duration = Duration::from_secs(48);
-/// A curve that starts from zero reaches the desired one in this time if the tolerance allows.
-/// The slew limit alone would miss the balance deadline.
-const START_RAMP_TIME_S: f64 = 6.0;
 /// The least claim on the slew budget, as a share of the rating per second.
 const MIN_NEEDED_RATE: f64 = 0.008;
 
@@ -102,7 +99,7 @@ impl CurveTracker {
             );
         }
         if !std::mem::replace(&mut self.has_advanced, true) {
-            self.forced_rate = ((desired_power - power).abs() / START_RAMP_TIME_S)
+            self.forced_rate = ((desired_power - power).abs() / budget.get_start_ramp_time_s())
                 .min(budget.compute_max_forced_change() / period_s);
         }
         let needed_rate = input
