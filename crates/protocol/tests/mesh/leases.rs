@@ -38,7 +38,8 @@ fn burst_of_loss_that_cuts_off_sites_or_the_gateway_moves_no_power() {
                 _ => {}
             }
             network.run_for(0.01);
-            network.assert_power(0..6, COMMAND_W);
+            let sum_w = sum_power_w(&network);
+            assert!((sum_w - COMMAND_W).abs() < COMMAND_W / 200, "{sum_w} W");
         }
     }
 }

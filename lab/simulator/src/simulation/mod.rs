@@ -19,7 +19,7 @@ use nexbridge_fleet::{FleetSettings, FleetSpecification};
 use nexbridge_gateway::api::Status;
 use nexbridge_gateway::client::{RENEWAL_INTERVAL, Receipt};
 use nexbridge_runner::needs_renewal;
-use nexbridge_scenario::{NetworkModel, Scenario, Traces};
+use nexbridge_scenario::{NetworkModel, Scenario, Settings, Traces};
 use nexbridge_settlement::gateway::MAX_PRICE_CHANGE_COUNT;
 use nexbridge_types::{Instant, Manifest, NodeId, Setpoint, Signed};
 use rand::rngs::SmallRng;
@@ -32,6 +32,9 @@ use std::time::Duration;
 
 /// From the start of the first process to time 0.
 const STARTUP_DURATION: Duration = Duration::from_secs(15);
+/// Slow links add this many round trips to it, in which the sites get the time, file their first receipts
+/// and enter service.
+const STARTUP_ROUND_TRIP_COUNT: f64 = 100.0;
 /// The delay of a link whose configured round trip is shorter than twice this.
 const MIN_LINK_DELAY: Duration = Duration::from_micros(100);
 
@@ -99,6 +102,9 @@ impl<'a> Simulation<'a> {
             "prices.csv changes the price of {change_count} intervals, expected at most {MAX_PRICE_CHANGE_COUNT}"
         );
         let mut rng = ChaCha8Rng::seed_from_u64(options.seed);
+        let get_delay_ms = |settings: &Settings| settings.round_trip_ms + settings.jitter_ms;
+        let excess_ms = (get_delay_ms(settings) - get_delay_ms(&Settings::default())).max(0.0);
+        let slow_startup = Duration::from_secs_f64(STARTUP_ROUND_TRIP_COUNT * excess_ms / 1e3);
         let specification = FleetSpecification {
             sites: scenario
                 .sites
@@ -120,7 +126,7 @@ impl<'a> Simulation<'a> {
         let fleet = specification.generate_fleet(|_| host_indexes.next().map(encode_address))?;
         let node_manifests = fleet.manifest.build_node_manifests();
         let time_base = TimeBase {
-            origin: Instant(0) + STARTUP_DURATION + settings.get_diffusion_warmup(),
+            origin: Instant(0) + STARTUP_DURATION + slow_startup + settings.get_diffusion_warmup(),
         };
         let mut world = World::new(
             fleet.manifest,
