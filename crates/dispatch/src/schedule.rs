@@ -136,11 +136,10 @@ impl Schedule {
     fn iterate_ramps(&self) -> impl DoubleEndedIterator<Item = Ramp<'_>> {
         self.leases.iter().enumerate().flat_map(|(index, lease)| {
             let successor = self.leases.get(index + 1);
-            // The initiator marks a lease that follows a gap as interrupted. Comparing the two instants
-            // alone would let sites disagree when they coincide.
-            let ends = successor.is_none_or(|successor| {
-                successor.is_interrupted && successor.start > lease.get_end()
-            });
+            // An initiator may start a lease exactly at the end of the previous one. The margin keeps
+            // sites from disagreeing about that.
+            let latest_start = lease.get_end() + lease.timing.get_switch_duration() / 2;
+            let ends = successor.is_none_or(|successor| successor.start > latest_start);
             std::iter::once(lease.build_ramp()).chain(ends.then(|| lease.build_final_ramp()))
         })
     }
@@ -236,7 +235,7 @@ mod tests {
         });
         let announced_at = Instant(announced_ms * 1_000);
         let start = announced_at + Duration::from_millis(rng.random_range(300..1_200));
-        let is_interrupted = announced_ms == 8_000 || rng.random_bool(0.3);
+        let is_interrupted = rng.random_bool(0.3);
         offers.map(|offer| Lease {
             announced_at,
             start,
