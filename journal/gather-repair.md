@@ -68,15 +68,18 @@ sites, and so doubled their traffic. Only a gap in the peer's counters or a one-
 |---|---|
 | No loss | 1.40 |
 | 5% loss | 3.22 |
-| 5% loss, and a report is first repeated after at most 80 ms | 2.25 |
+| 5% loss; a report is repeated as a request after 80 ms (28 datagrams a second) | 2.25 |
+| 5% loss; one copy of a report after 80 ms (21 datagrams a second) | 2.50 |
+| **The same, and the round-trip estimate starts from its first sample instead of 60 ms** | 2.21 |
 
-Losses on the way up the tree add up, at one reply timeout of about 0.4 s each. Repeating offers early too was not
+Losses on the way up the tree add up, at one reply timeout of about 0.4 s each. An estimate that started at 60 ms made the first eight epochs take
+3.4 to 4.8 s. Repeating offers early too was not
 tried, because it would more than double the traffic.
 
 ## Checks
 
 `tests/gather_model_check.rs` explores every order of delivery, loss and timeouts: a triangle with two timeouts, and a
-square with one (4,263 to 152,381 states). The state space of a square with a diagonal was not exhausted. The check found
+square with one (4,263 to 152,381 states). A square with a diagonal did not finish in 15 minutes, so only the simulator covers larger degrees. The check found
 that two nodes which select each other count up before a late offer gives one of them a route, so a node now waits for
 missing offers before it rises.
 

@@ -259,7 +259,6 @@ fn check_mesh(neighbors: &[&[usize]], max_timeout_count: u8, are_links_live: boo
 
 const TRIANGLE: &[&[usize]] = &[&[1, 2], &[0, 2], &[0, 1]];
 const SQUARE: &[&[usize]] = &[&[1, 3], &[0, 2], &[1, 3], &[0, 2]];
-const DIAMOND: &[&[usize]] = &[&[1, 3], &[0, 2, 3], &[1, 3], &[0, 1, 2]];
 
 #[test]
 fn triangle_is_exact_under_two_timeouts() {
@@ -274,10 +273,4 @@ fn square_is_exact_under_one_timeout() {
 #[test]
 fn square_with_live_links_exposes_no_input() {
     check_mesh(SQUARE, 1, true);
-}
-
-#[test]
-#[ignore = "takes minutes"]
-fn diamond_with_live_links_exposes_no_input() {
-    check_mesh(DIAMOND, 1, true);
 }

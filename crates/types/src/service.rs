@@ -12,8 +12,6 @@ pub const MAX_MESSAGE_LENGTH: usize = 1150;
 pub const MAX_RELIABLE_MESSAGE_LENGTH: usize = 1 << 20;
 /// More unacknowledged bytes than this, for one peer and channel, end the session.
 pub const MAX_RELIABLE_BACKLOG: usize = 4 << 20;
-/// With one copy, a single loss would delay the message by a whole retransmission timeout.
-pub const PIGGYBACK_COUNT: u8 = 2;
 
 /// Selects the service that receives a message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -151,10 +149,6 @@ pub enum ServiceOutput {
     /// Sends an encrypted message that arrives exactly once, in order, unless the session ends first.
     /// It waits while the link is down.
     SendReliable { peer: NodeId, payload: Vec<u8> },
-    /// Adds a message to the next [`PIGGYBACK_COUNT`] datagrams to `peer` that have room for it, and
-    /// causes no datagram. Dispatch sends one on every link in each epoch period. The message may be
-    /// lost, reordered or duplicated, and it replaces the channel's earlier one that is still waiting.
-    Piggyback { peer: NodeId, payload: Vec<u8> },
     /// Makes the node use a new manifest, which the service has verified and stored.
     ApplyManifest(Box<NodeManifest>),
     /// Makes the node follow a stop order, which the service has verified.

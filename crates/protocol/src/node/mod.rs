@@ -318,7 +318,7 @@ impl Node {
             self.repeat_awaited_frames(now, link_index);
         } else {
             self.counters.link_failures += 1;
-            neighbor.discard_unreliable_messages();
+            neighbor.outbox = VecDeque::new();
             self.events
                 .push_back((None, ServiceEvent::LinkDown { peer }));
             self.report_link_failure(now, link_index);

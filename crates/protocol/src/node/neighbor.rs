@@ -5,22 +5,14 @@ use crate::link::{Link, Stream};
 use crate::wire::frame::{Frame, MESSAGE_OVERHEAD};
 use crate::wire::stream::{MAX_STREAM_ACKNOWLEDGEMENT_LENGTH, SEGMENT_OVERHEAD};
 use nexbridge_push_sum::gather::LinkSets;
-use nexbridge_types::service::PIGGYBACK_COUNT;
 use nexbridge_types::{Channel, Instant};
 use std::collections::VecDeque;
-
-struct Piggyback {
-    channel: Channel,
-    payload: Vec<u8>,
-    unsent_copy_count: u8,
-}
 
 pub struct Neighbor {
     pub link: Link,
     pub flood: PeerFloodState,
     /// Unreliable messages.
     pub outbox: VecDeque<(Channel, Vec<u8>)>,
-    piggybacks: Vec<Piggyback>,
     /// Of the channels that this session has used.
     streams: Vec<Stream>,
     /// Whether the next `LinkUp` is the first of a session.
@@ -33,7 +25,6 @@ impl Neighbor {
             link,
             flood: PeerFloodState::default(),
             outbox: VecDeque::new(),
-            piggybacks: Vec::new(),
             streams: Vec::new(),
             is_new_session: true,
         }
@@ -43,11 +34,6 @@ impl Neighbor {
         self.flood = PeerFloodState::default();
         self.streams.clear();
         self.is_new_session = true;
-    }
-
-    pub fn discard_unreliable_messages(&mut self) {
-        self.outbox = VecDeque::new();
-        self.piggybacks.clear();
     }
 
     pub fn get_stream_mut(&mut self, channel: Channel) -> &mut Stream {
@@ -60,15 +46,6 @@ impl Neighbor {
             self.streams.len() - 1
         });
         &mut self.streams[index]
-    }
-
-    pub fn set_piggyback(&mut self, channel: Channel, payload: Vec<u8>) {
-        self.piggybacks.retain(|other| other.channel != channel);
-        self.piggybacks.push(Piggyback {
-            channel,
-            payload,
-            unsent_copy_count: PIGGYBACK_COUNT,
-        });
     }
 
     pub fn has_unacknowledged_segments(&self) -> bool {
@@ -107,17 +84,6 @@ impl Neighbor {
             let payload = &payload;
             Frame::Message { channel, payload }.encode(output);
         }
-    }
-
-    pub fn write_piggybacks(&mut self, output: &mut &mut [u8]) {
-        self.piggybacks.retain_mut(|piggyback| {
-            let (channel, payload) = (piggyback.channel, &piggyback.payload);
-            if payload.len() + MESSAGE_OVERHEAD <= output.len() {
-                Frame::Message { channel, payload }.encode(output);
-                piggyback.unsent_copy_count -= 1;
-            }
-            piggyback.unsent_copy_count > 0
-        });
     }
 }
 

@@ -40,11 +40,6 @@ impl Node {
                         ServiceOutput::SendReliable { peer, payload } => {
                             self.queue_reliable_message(now, peer, get_channel(), &payload);
                         }
-                        ServiceOutput::Piggyback { peer, payload } => {
-                            if let Some(index) = self.find_up_link_index(peer) {
-                                self.neighbors[index].set_piggyback(get_channel(), payload);
-                            }
-                        }
                         ServiceOutput::ApplyManifest(manifest) => {
                             self.apply_manifest(now, manifest)
                         }

@@ -81,7 +81,6 @@ impl Node {
         {
             Frame::Mean(frame).encode(&mut output);
         }
-        neighbor.write_piggybacks(&mut output);
         let link = &mut neighbor.link;
         let length = MAX_PLAINTEXT_LENGTH - output.len();
         let written =

@@ -37,21 +37,16 @@ fn stalls_of_a_process_do_not_delay_the_detection_of_a_later_partition() {
 }
 
 #[test]
-fn piggybacked_message_arrives_twice_and_causes_no_datagram() {
-    let run_network = |payload: Option<Vec<u8>>| {
-        let mut network = Network::start(build_ring_manifest(4, 1));
-        network.hosts[0].observer.output = payload.map(|payload| ServiceOutput::Piggyback {
-            peer: NodeId(1),
-            payload,
-        });
-        let datagram_count = capture_datagrams(&mut network, 3.0, 0, 1).len();
-        (datagram_count, network.hosts[1].observer.payloads.clone())
-    };
-    let (expected_count, _) = run_network(None);
-    assert_eq!(
-        run_network(Some(vec![7; 300])),
-        (expected_count, vec![vec![7; 300]; 2])
-    );
+fn unreliable_message_arrives_once_or_never() {
+    let mut network = Network::start(build_ring_manifest(4, 1));
+    for (blocked, byte) in [(vec![(0, 1)], 1), (vec![], 2)] {
+        network.blocked = blocked;
+        let (peer, payload) = (NodeId(1), vec![byte]);
+        network.hosts[0].observer.output = Some(ServiceOutput::Send { peer, payload });
+        network.run_for(0.005);
+    }
+    network.run_for(2.0);
+    assert_eq!(network.hosts[1].observer.payloads, [[2]]);
 }
 
 #[test]
