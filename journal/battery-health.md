@@ -1,5 +1,7 @@
 # Detecting and re-probing faulty batteries
 
+The [estimator](inverter-estimator.md) has replaced these rules.
+
 ## Problem
 
 A derated battery, or one that ignores its setpoint, reports no fault. The fleet must cover for it within 10 s, and take it back when it recovers without leaving the tolerance.

@@ -47,3 +47,12 @@ Round trips for 4,000 writes within 100 ms, in three runs of the `server` benchm
 
 Four threads suffice for 4,000 devices. The default is at most 8, which leaves room for polls and
 for larger fleets.
+
+## Unequal inverters
+
+Superposition needs one common lag, so it ended with `inverters.csv`. Each model still advances in closed form, now
+for a ramping input and either order, and the bank evaluates it at each sample until its transient is below 0.01 W
+(option 2). I did not time the change by itself.
+
+My first version let a second-order lag overshoot its rating by 3%, which failed the limit check with legal setpoints.
+The power is now cut off there, as an inverter's current limit would.

@@ -22,9 +22,9 @@ use std::time::Duration;
 /// slower one has not delivered by then counts as a deviation.
 const SETTLING_TIME: Duration = Duration::from_millis(450);
 const DEFAULT_DELAY_S: f64 = 0.05;
-/// A deviation within this multiple of the noise from the previous one enters a mean, with this weight.
-const MAX_NOISE_COUNT: f64 = 4.0;
-const NOISY_READING_WEIGHT: f64 = 0.1;
+/// A deviation within this multiple of the noise is reported only through a mean, with this weight.
+const MAX_NOISE_COUNT: f64 = 6.0;
+const NOISY_READING_WEIGHT: f64 = 0.02;
 /// Covers the time from a result to its write.
 const WRITE_MARGIN: Duration = Duration::from_millis(20);
 
@@ -33,6 +33,7 @@ pub(crate) struct MeterAligner {
     writes: Envelope,
     targets: History<Power>,
     deviation: f64,
+    mean_deviation: f64,
     metered_target: Option<Power>,
     /// The newest target, and since when the site has followed it.
     target: Option<(Power, Instant)>,
@@ -58,6 +59,7 @@ impl MeterAligner {
             writes: Envelope::new(write_window, f64::INFINITY),
             targets: History::new(settling_time),
             deviation: 0.0,
+            mean_deviation: 0.0,
             metered_target: None,
             target: None,
             held_report: None,
@@ -122,9 +124,11 @@ impl MeterAligner {
                     .compute_range(now, Duration::ZERO)
                     .clamp(presumed),
             );
-        let is_noise = (deviation - self.deviation).abs() < MAX_NOISE_COUNT * noise;
-        self.deviation +=
-            (deviation - self.deviation) * if is_noise { NOISY_READING_WEIGHT } else { 1.0 };
+        self.deviation = deviation;
+        if deviation.abs() < MAX_NOISE_COUNT * noise {
+            self.mean_deviation += NOISY_READING_WEIGHT * (deviation - self.mean_deviation);
+            self.deviation = self.mean_deviation;
+        }
         self.metered_target = targets.and_then(|mut targets| targets.next());
     }
 

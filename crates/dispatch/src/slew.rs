@@ -104,10 +104,6 @@ impl SlewBudget {
         share.min(MAX_SITE_CHANGE) * self.gain * self.tolerance_floor
     }
 
-    pub(crate) fn get_tolerance(&self) -> f64 {
-        self.tolerance
-    }
-
     /// Whether a site that withholds `power` of its assignment endangers the tolerance.
     pub(crate) fn is_significant(&self, power: f64) -> bool {
         power.abs() > self.tolerance / 2.0

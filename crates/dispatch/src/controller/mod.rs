@@ -231,12 +231,8 @@ impl Controller {
         }
         let budget = totals.map(|totals| SlewBudget::new(totals, target, timing));
         if let Some(level) = (self.device.get_level_percent(now)).filter(|_| request.is_permitted) {
-            if let Some((totals, budget)) = totals.zip(budget.as_ref()) {
-                // In a saturated fleet, a probe that the battery follows only lessens the shortfall.
-                let shortfall = (target - totals.clamp_power(target)).0.abs() as f64;
-                let tolerance = budget.get_tolerance() + shortfall;
-                self.device
-                    .set_fleet_scale(tolerance, unit.decode(1) as f64);
+            self.device.set_offer_unit(unit.decode(1) as f64);
+            if let Some(budget) = &budget {
                 self.write_deadband = budget.compute_write_deadband();
             }
             let mut input = self.build_balance_input(now, level, timing, totals, budget.as_ref());

@@ -146,7 +146,7 @@ impl Device {
     }
 
     /// Takes the power by which an offer may be rounded, in W.
-    pub(crate) fn set_fleet_scale(&mut self, _tolerance: f64, offer_unit: f64) {
+    pub(crate) fn set_offer_unit(&mut self, offer_unit: f64) {
         self.offer_unit = offer_unit;
     }
 

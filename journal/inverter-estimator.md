@@ -1,0 +1,41 @@
+# One estimator for gain, offset and limits
+
+## Problem
+
+The rules of [battery-health.md](battery-health.md) presumed an exact, fast inverter. At a gain of 0.97 each reading
+lowered the learned limit, until a fleet gave 0.76 of 2 MW. Ramp limits, offsets and slow registers broke them too.
+
+## Design
+
+Feed-forward from the profile, a Kalman filter for gain and offset, and an envelope of the recent writes in place of a
+dynamic model. It keeps two findings of the old rules: a limit is presumed in the other direction, and a probe is a
+write beyond the offer, not a larger offer.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Learning during balancing | Updates only while the envelope is narrow: it never is. | The residual is the distance to the envelope, and its width counts as noise. |
+| Gain or limit? | Offer every shortfall as a limit and probe it: a changed gain then takes two test phases. | A plausible shortfall raises the write first. It is a limit if the reading does not rise by half of that. |
+| Deviations within the margin | A moving average of the residuals: 22 s for a 3% gain step on a slow device. | A cumulative sum: 18 s. Using that a changed reading is newer than the previous poll had already cut 27 to 22 s. |
+| The write of a stuck battery | Its stuck power, which with a reversed sign would oscillate at full size. | Probes around 0 W. |
+| Exact devices | Fit them like others, which turns register rounding into power errors. | A device that matches within one step gets gain 1 and offset 0, and rounding is no residual. |
+
+The fleet model's fault tests passed unchanged, except that its sites are now commissioned.
+
+## What failed
+
+- **Lowering the write at once to a new limit.** A second-order device undershoots, so the probe lifted the limit again:
+  8.1 s for a derate. Holding the write while the limit is provisional gave 2.4 s.
+- **Noise from inliers only.** One pair of equal samples set the noise to zero, after which every reading was an outlier
+  and none could correct it. Counting all readings then took a ramp for 1% of noise. Large differences now count only
+  if they alternate.
+- **A fixed settling time without a profile.** On real processes a gain of 0.97 stayed uncorrected for 60 s, because the
+  balancing ramp kept a window of 5.5 s wider than the error. The site now times its first steps.
+- **A mirrored probe as proof of a reversed sign.** A ramp-limited battery that returns from an override passes through
+  that power, and was latched off. The reading must now be steady.
+- **A reserve of exactly the largest offset.** A site with an offset of 0.7497 points ran empty on rounding alone, and got
+  893 setpoints beyond the limit. The reserve now includes the charge estimate's error.
+
+## What remains
+
+A register that refreshes every 3 s needs 17 to 20 s to tell a small derate from a gain change, and 13 s to show the
+end of a fault. Each decision needs two samples, and a trial needs a settling time between them.

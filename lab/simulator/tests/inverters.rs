@@ -1,0 +1,46 @@
+//! Fleets of commissioned inverters keep their promises and their response times, in virtual time.
+
+use nexbridge_scenario::{
+    GeneratorOptions, InverterPopulation, SetpointPattern, Settings, Verdict, check_promises,
+    generate_scenario,
+};
+use nexbridge_simulator::{Simulation, SimulationOptions};
+
+#[test]
+fn reversals_are_overdriven_and_fast_sites_cover_for_slow_ones_while_the_fleet_balances() {
+    // Without overdrive the ideal fleet needs 0.3 s, and without cover the mixed one needs 1.5 s.
+    for (inverters, max_median_s) in [
+        (InverterPopulation::Ideal, 0.2),
+        (InverterPopulation::Mixed, 0.6),
+        (InverterPopulation::RampLimited, 2.0),
+        (InverterPopulation::Slow, 3.0),
+    ] {
+        let scenario = generate_scenario(&GeneratorOptions {
+            site_count: 30,
+            inverters,
+            pattern: SetpointPattern::Reversal,
+            settings: Settings {
+                duration_s: 100.0,
+                ..Settings::default()
+            },
+            ..GeneratorOptions::default()
+        })
+        .unwrap();
+        let outcome = Simulation::new(&scenario, SimulationOptions::default())
+            .unwrap()
+            .finish();
+        assert_eq!(outcome.violations, Vec::<String>::new());
+        let report = check_promises(&scenario, &outcome.traces);
+        for rule in report.promises.iter().flat_map(|promise| &promise.rules) {
+            assert_ne!(
+                rule.verdict,
+                Verdict::Fail,
+                "{inverters}: {}: {}",
+                rule.name,
+                rule.reason
+            );
+        }
+        let median_s = report.figures.response_time_s.unwrap().p50;
+        assert!(median_s < max_median_s, "{inverters}: {median_s} s");
+    }
+}
