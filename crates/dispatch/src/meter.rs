@@ -22,9 +22,9 @@ use std::time::Duration;
 /// slower one has not delivered by then counts as a deviation.
 const SETTLING_TIME: Duration = Duration::from_millis(450);
 const DEFAULT_DELAY_S: f64 = 0.05;
-/// A deviation within this multiple of the noise is reported only through a mean, with this weight.
+/// A deviation within this multiple of the noise is reported only through a mean of this many readings.
 const MAX_NOISE_COUNT: f64 = 6.0;
-const NOISY_READING_WEIGHT: f64 = 0.02;
+const MAX_MEAN_COUNT: f64 = 50.0;
 /// Covers the time from a result to its write.
 const WRITE_MARGIN: Duration = Duration::from_millis(20);
 
@@ -34,6 +34,7 @@ pub(crate) struct MeterAligner {
     targets: History<Power>,
     deviation: f64,
     mean_deviation: f64,
+    noisy_count: f64,
     metered_target: Option<Power>,
     /// The newest target, and since when the site has followed it.
     target: Option<(Power, Instant)>,
@@ -60,6 +61,7 @@ impl MeterAligner {
             targets: History::new(settling_time),
             deviation: 0.0,
             mean_deviation: 0.0,
+            noisy_count: 0.0,
             metered_target: None,
             target: None,
             held_report: None,
@@ -126,7 +128,8 @@ impl MeterAligner {
             );
         self.deviation = deviation;
         if deviation.abs() < MAX_NOISE_COUNT * noise {
-            self.mean_deviation += NOISY_READING_WEIGHT * (deviation - self.mean_deviation);
+            self.noisy_count = (self.noisy_count + 1.0).min(MAX_MEAN_COUNT);
+            self.mean_deviation += self.noisy_count.recip() * (deviation - self.mean_deviation);
             self.deviation = self.mean_deviation;
         }
         self.metered_target = targets.and_then(|mut targets| targets.next());

@@ -382,6 +382,10 @@ impl Host {
             deadline = deadline.min(process.next_background_poll_at);
         }
         self.wake_at = process.clock.compute_wake_time(now, deadline);
+        // A response takes no time, so a poll does not shift the millisecond grid of later timers.
+        if process.driver.has_response() {
+            self.wake_at = now;
+        }
     }
 
     fn poll_background_work(&mut self, now: Instant, world: &World) {

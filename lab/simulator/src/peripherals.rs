@@ -64,6 +64,10 @@ pub struct DriverState {
 }
 
 impl DriverState {
+    pub fn has_response(&self) -> bool {
+        self.response.is_some()
+    }
+
     fn get_poll_time(&self, interval: Duration) -> Instant {
         (self.requested_poll_time.unwrap_or(NEVER)).min(self.polled_at + interval)
     }
@@ -96,7 +100,9 @@ impl Battery for SimulatedBattery<'_> {
             self.was_written = true;
             poll_interval = MIN_POLL_INTERVAL;
         }
-        if local_now >= self.driver.get_poll_time(poll_interval) {
+        if local_now > self.driver.polled_at
+            && local_now >= self.driver.get_poll_time(poll_interval)
+        {
             self.driver.polled_at = local_now;
             let model = self.bank.advance_model(self.index, self.now);
             let reading = model.get_reading(self.charge_offset);

@@ -203,7 +203,8 @@ impl Estimator {
             setpoint,
         );
         self.outliers.clear();
-        (self.sample, self.trial) = (None, None);
+        self.timing.handle_interruption();
+        (self.sample, self.trial, self.read_at) = (None, None, now);
     }
 
     /// Returns whether the setpoint must change at once. `write_limits` bound the setpoints.

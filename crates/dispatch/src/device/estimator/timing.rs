@@ -86,6 +86,11 @@ impl Timing {
         }
     }
 
+    /// Takes an interval without usable readings, which says nothing about the timing.
+    pub fn handle_interruption(&mut self) {
+        (self.step, self.unchanged_at) = (None, None);
+    }
+
     pub fn needs_frequent_polls(&self, now: Instant) -> bool {
         self.step.is_some()
             || (self.first_step_at).is_some_and(|time| now - time < OBSERVATION_TIME)

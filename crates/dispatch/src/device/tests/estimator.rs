@@ -360,3 +360,18 @@ fn gain_error_is_corrected_without_a_profile_while_the_share_keeps_ramping() {
         }
     }
 }
+
+#[test]
+fn battery_that_stops_answering_during_a_test_is_not_polled_continuously() {
+    let mut bench = Bench::commission(Inverter::IDEAL);
+    bench.set_share(0.5);
+    bench.set_misbehavior(Misbehavior::Derate { percent: 20.0 }, true);
+    while bench.get_condition() == IN_SERVICE {
+        bench.run_tick();
+    }
+    bench.set_misbehavior(Misbehavior::StopAnswering, true);
+    let is_spaced = |bench: &Bench| {
+        (bench.device.get_next_poll_time()).is_none_or(|time| time > bench.polled_at)
+    };
+    assert_eq!(bench.measure_time_until(5.0, is_spaced), 0.0);
+}
