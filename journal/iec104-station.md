@@ -29,4 +29,7 @@ Only the last was built. No other Rust library was evaluated.
   stays in select mode for good was considered. Instead a cancelled selection refuses the next execution only.
 - A command without a time tag can wait in the socket of a paused station, and has no age. The station
   notices its own pause on the boot clock and closes the connection.
+- The c104 client timed out on 2 of 58 selections, although a trace showed the confirmation 0.1 ms after the
+  request. It seems to miss a reply that precedes its wait. With replies that need no gateway delayed by
+  1 ms, none of 1,500 failed. Executions are not delayed.
 - A master can stop the fleet but not release it, because a stop must outrank every client.

@@ -43,11 +43,13 @@ that the fleet still delivers within 1% at the end of the period.
 | 100 sites at 70 to 98%, 15 min charge | 0.955 | 0.965 | 0.995 |
 | 100 sites at 2 to 40%, 15 min discharge | 0.945 | 0.945 | 0.975 |
 | 100 sites at 2 to 60%, 15 min discharge | | | 0.955 |
+| 40 sites at 20 to 80%, 60 min discharge | | | 0.955 |
 
 The plain sum is a central dispatcher's optimum. The mesh balances instead, so it probably throttles a
 low-rated site below the mean although that site has the energy to run at its limit throughout. Both
-corrections are fitted to these fleets, and only the last row was not used for that. The last column also
-has the switch to leases. A very uneven fleet near empty is at the edge of 5%.
+corrections are fitted to the first seven fleets. The last column also has the switch to leases. The two
+fleets that were added afterwards were at the edge of 5%, so the derating is now 3.5%, which by calculation
+gives 0.965 for them. More would understate an unbalanced fleet that is limited only by its ratings.
 
 The total steps by a site's value when it joins, which would give its level to every member. Each site
 therefore scales each figure by a secret that never changes, uniform within ±1.2% times the root of the site

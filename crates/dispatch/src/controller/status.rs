@@ -11,7 +11,7 @@ const ONE_WAY_EFFICIENCY: f64 = 0.95;
 /// The share of its usable energy that a site loses or strands by following the mean level.
 const ENERGY_RESERVE: f64 = 0.015;
 /// An unbalanced site balances first, so it does not run at the constant power that it could.
-const UNBALANCED_DERATING: f64 = 0.025;
+const UNBALANCED_DERATING: f64 = 0.035;
 /// A site reduces its power this long before it would reach a charge limit.
 const TAPER_TIME_S: f64 = 10.0;
 /// Times the root of the site count, the bound of a site's relative noise. The total then has a

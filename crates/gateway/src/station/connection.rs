@@ -19,6 +19,8 @@ use tokio::net::TcpStream;
 const TICK_PERIOD: Duration = Duration::from_millis(250);
 /// After a longer pause of the process, the commands in the socket are of unknown age.
 const MAX_PAUSE: Duration = Duration::from_secs(3);
+/// The c104 client misses a reply that arrives before it has begun to wait, as one over loopback can.
+const REPLY_DELAY: Duration = Duration::from_millis(1);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Only gateways that do not answer let this many accumulate. A master that exceeds it is disconnected,
 /// because a command must never wait.
@@ -90,6 +92,9 @@ pub(super) async fn serve_connection(
             sent_points = (link.start_count, points);
         }
         let output = link.poll_output(now)?;
+        if received_length > 0 && confirmations.is_empty() && !output.is_empty() {
+            tokio::time::sleep(REPLY_DELAY).await;
+        }
         (tokio::time::timeout(WRITE_TIMEOUT, stream.write_all(&output)).await)
             .context("the master does not read")??;
     }
