@@ -1,7 +1,8 @@
 //! The mean charge level toward which a site balances.
 //!
 //! Ratio consensus yields the mean as it was at the start of an instance, 30 to 60 s ago. The site
-//! moves it on by the energy that the fleet has been commanded since. The gathered mean stands in
+//! moves it on by the energy that the fleet has been commanded and has lost since.
+//! The gathered mean stands in
 //! whenever the two disagree, so neither slow mixing nor a dishonest neighbor can mislead the site.
 
 use crate::SECONDS_PER_POINT_AT_1C;
@@ -11,6 +12,10 @@ use nexbridge_types::{Instant, Power};
 /// The largest accepted difference from the gathered mean. The rest of the promised 0.02 points
 /// covers the age of that mean.
 const MAX_DISAGREEMENT_PERCENT: f64 = 0.015;
+
+/// The share of the batteries' throughput that is lost at a typical round-trip efficiency of 90%. A fleet
+/// that is far from it uses the gathered mean while it moves much power.
+const LOSS_FRACTION: f64 = 0.05;
 
 #[derive(Default)]
 pub(crate) struct MeanEstimate {
@@ -31,7 +36,9 @@ impl MeanEstimate {
     /// Moves the estimate on as if the fleet had followed `target` since the last call.
     pub(crate) fn extrapolate(&mut self, now: Instant, totals: &FleetTotals, target: Power) {
         let elapsed = now - self.updated_at.replace(now).unwrap_or(now);
-        let c_rate = totals.clamp_power(target).0 as f64 / totals.get_in_service_capacity();
+        let report = totals.build_report(target);
+        let drain_w = report.expected_power.0 as f64 + LOSS_FRACTION * report.gross_power.0 as f64;
+        let c_rate = drain_w / totals.get_in_service_capacity();
         let change_percent = -c_rate * elapsed.as_secs_f64() / SECONDS_PER_POINT_AT_1C;
         self.drift_percent += change_percent;
         self.ratio_percent = self.ratio_percent.map(|percent| percent + change_percent);
