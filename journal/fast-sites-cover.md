@@ -1,0 +1,60 @@
+# Fleets of fast and slow inverters
+
+## Problem
+
+With the estimator alone, mixed fleets answered a reversal in 1.5 to 2 s when balanced. While they balanced, they were
+out of tolerance for up to 15 s: balancing flows of 400 MW against a command of 18 MW cancel only if all sites move
+together.
+
+## Options for the command
+
+| Option | Verdict |
+|---|---|
+| A lane of fast capacity, with a handover to the slow sites | Not built. It needs a lane, and the handover makes sites charge each other after each reversal. |
+| Slow sites follow a filtered command through their center knot | Not built, for the second reason: I estimated 3.5% of extra throughput under random commands, against 2% allowed. |
+| Slow sites are flat up to the first knots | Chosen. The existing feedback ends the fast sites' share half a point from the mean, and then the second knots take over, so the drift is bounded. A slow site near the distance at which it would balance takes its share again. |
+
+## Steps
+
+400 mixed sites from an unbalanced start, reversals every 10 s. Each row includes those above it.
+
+| Change | p50 (s) | What remained |
+|---|---|---|
+| None | 6.7 | Both of two fleets broke the 10 s deadline |
+| Flat desired curve, ramps written early, curve at 60% of the ramp limit (not measured apart) | 0.44 | 8 MW of error at 8 s: the actual curve lags the desired one, and was not flat |
+| The actual curve is flat | 0.44 | 0.4 MW during the first ramp, from the slow class |
+| A rate limit for a long delay, narrow second knots | 0.44 | One fleet of four was 0.2 to 0.5 MW off for 30 s |
+| The ramp is extrapolated beyond the known leases; the delay is measured without a bias | 0.42 | No broken deadline. The first setpoint takes 2.5 to 9 s |
+
+- I first let a slow site read its schedule 1.2 s ahead. The leases for that time have not arrived, so it stayed 0.45 s
+  late. It now extrapolates the difference between the newest two leases, which sums to zero over all sites.
+- Extrapolation alone, without the rate limit, left fleets of the slow class with a longest response of 9.3 s
+  instead of 2.6 s.
+
+## Large commands
+
+A campaign showed ramp-limited sites 20 s behind their assignment: a saturating command took them to +100%, and the next
+one assigned -100%. Their curves now stay near the metered power, so the others cover for the ramp. Mean errors in kW:
+
+| Reach of the center / outer knots | Seed 20 | 227 | 344 | 92 |
+|---|---|---|---|---|
+| 3 s / none | 1,230 | 712 | 1,016 | 1,484 |
+| 2 s / none | 1,199 | 710 | 1,009 | 1,438 |
+| 2 s / 10 s | 824 | 508 | 749 | 1,338 |
+| **2 s / 6 s** | 570 | 290 | 552 | 999 |
+| 2 s / 4 s | 508 | 120 | 487 | 743 |
+
+With 4 s, an offer that takes longer to apply, as on mobile links, would hold the site below its ramp limit.
+
+## Results
+
+| Simulated mixed fleet | p50 / p99 (s) | Balance |
+|---|---|---|
+| 4,000 sites, 9 reversals | 0.42 / 0.44 | |
+| 50 sites, one hour of RegD, four fleets | 0.09 / 0.41, worst 0.67 | One fleet entered the band after 193 s instead of 176 s. All stayed in it. |
+| 6 sites, the same | 0 / 0.31, worst 0.42 | Held |
+| 50 sites commissioned to only 20%, eight fleets | 0.29 / 8.9 | One missed the 10 s deadline |
+| 50 sites without commissioning, four fleets | 2.0 / 10 | All four missed that deadline while balancing began |
+
+Commissioning to 20% leaves hidden limits to be found during balancing. Without commissioning a site does not know
+that it is slow.

@@ -1,0 +1,48 @@
+# Overdrive
+
+## Problem
+
+A lag of 50 ms needs 265 ms to bring a reversal within 1% of the command, of a median response of 357 ms
+([response-time.md](response-time.md)). The target for the p99 is 250 ms.
+
+## Design
+
+The first write exceeds the final one by 25% of the step, for `lag * ln 5`, which is 80 ms. The lag comes from
+commissioning. A larger excess would be faster, but each millisecond of timing error already leaves 0.5% of the step,
+which is the whole tolerance of a reversal. I did not try other shares.
+
+The poll that accompanies the second write reads the power at the end of the pulse, and half of its error goes into the
+length of the next one. That corrects a wrong lag and the host's mean lateness alike. A register that is not known to be
+current may only shorten the pulse, because a stale reading looks like an undershoot.
+
+## Measured
+
+One device, with a profile that says 50 ms. Overshoot is a share of the command.
+
+| True lag | Without overdrive | First pulse | Once adapted |
+|---|---|---|---|
+| 50 ms | 0.265 s | under 0.085 s, under 1% | the same |
+| 45 ms | 0.24 s | 0.15 s, 4.8% | 0.07 s, 0.6% |
+| 35 ms | 0.19 s | 0.16 s, 14% | 0.06 s, 0.9% |
+| 20 ms | 0.11 s | 0.13 s, 36% | 0.03 to 0.05 s, 2% |
+| 70 ms | 0.37 s | 0.32 s, none | 0.32 s when pulses could only be shortened |
+
+Reversals of ideal fleets that balance:
+
+| Fleet | p50 (s) | Longest (s) | Largest overshoot |
+|---|---|---|---|
+| 200 simulated sites, without overdrive | 0.31 | 0.31 | |
+| The same with it | 0.14 | 0.32, the first setpoint | 0.9% |
+| 4,000 simulated sites | 0.18 | 0.25, the first setpoint | 0.08% |
+| 4,000 processes, first release, three runs | 0.36 to 0.38 | 0.43 to 0.54 | 0.1% |
+| The same, first version (`53a4d3c`), alternating | 0.33 to 0.36 | 1.1 to 1.8 | 1.3 to 2.2% |
+| 250 processes on 2 busy cores, trimmed both ways | 0.25 | 0.34 | 6.5% |
+
+The long responses of `53a4d3c` all came within 8 s of the start, while balancing ramped up.
+
+## Wrong guess
+
+The first version switched itself off if its timer was 5 ms late on average, or if any recent write had taken 40 ms.
+With 125 sites per core, all of which write at the same instants, it gained almost nothing. I did not log which of the
+two conditions held. Lateness that is steady does no harm once the meter trims it, so the limit is now 20 ms for
+devices with a current register, the write time is the shortest of eight, and measured overshoot switches it off too.
