@@ -31,3 +31,23 @@ a site appends every entry to a file outside its data directory at the moment th
 A reader of a write-ahead log must create an index file, unless a writer has. `immutable=1` avoids that but
 ignores the log, which after a kill holds everything: site 4's ledger in the fixture has 4 kB and its log 762 kB.
 The reader copies both files to a temporary directory instead, and only after SQLite has refused.
+
+## Measured at 4,000 sites
+
+`scenario run` with 15 s intervals for 34 s, on an idle machine of 32 cores, three alternating runs each, without LTO.
+Commit `c17047d` also has other changes to dispatch, so this does not isolate settlement.
+
+| | `f70151d` | `c17047d` |
+|---|---|---|
+| Memory per site (PSS), median | 1.28 MiB | 1.42 MiB |
+| CPU per site, median | 0.23% | 0.28% |
+| Save time, median | 5.8 to 6.4 s | 8.4 to 9.6 s |
+| Save time, maximum | 7.9 to 8.7 s | 16.0 to 20.3 s |
+| Largest record with the pool | | 16 to 61 kWh |
+| Slowest of four responses | 0.39 to 0.44 s | 8.8 to 9.6 s |
+| Start-up | 4.5 to 5.1 s | 13 to 15 s |
+
+The third thread is cheap in memory. The save time, the pool's records and the response time miss their targets, and I
+have not found the cause. The emulator's p99 timing error rose from 7 to 8 ms to 11 to 34 ms, which suggests that the
+host saturates while all sites mix. In that case the runner's priorities work against the thread design: it gives a site's main
+thread `SCHED_IDLE`, which ranks below the niced settlement thread.
