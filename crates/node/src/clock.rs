@@ -1,7 +1,13 @@
 //! The machine's clocks.
 
+use mio::unix::SourceFd;
 use nexbridge_types::{FleetTime, Instant};
-use rustix::time::{ClockId, clock_gettime};
+use rustix::time::{
+    ClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, clock_gettime,
+    timerfd_create, timerfd_settime,
+};
+use std::io;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
@@ -16,6 +22,43 @@ pub fn read_clock() -> Instant {
 
 pub(crate) fn read_uptime() -> Duration {
     Duration::try_from(clock_gettime(ClockId::Boottime)).expect("the uptime is not negative")
+}
+
+/// Wakes a poll at an absolute time. A poll's own timeout is rounded to 1 ms from the previous wake-up, so
+/// the times of datagrams would show a wiretap when the battery was last written, which depends on its level.
+pub(crate) struct DeadlineTimer {
+    descriptor: OwnedFd,
+    deadline: Option<Instant>,
+}
+
+impl DeadlineTimer {
+    pub fn new(registry: &mio::Registry, token: mio::Token) -> io::Result<Self> {
+        let flags = TimerfdFlags::CLOEXEC | TimerfdFlags::NONBLOCK;
+        let descriptor = timerfd_create(TimerfdClockId::Boottime, flags)?;
+        registry.register(
+            &mut SourceFd(&descriptor.as_raw_fd()),
+            token,
+            mio::Interest::READABLE,
+        )?;
+        Ok(Self {
+            descriptor,
+            deadline: None,
+        })
+    }
+
+    /// `deadline` must be in the future. Setting it clears an earlier expiry, so the timer is never read.
+    pub fn set_deadline(&mut self, deadline: Instant) -> io::Result<()> {
+        if self.deadline.replace(deadline) != Some(deadline) {
+            let setting = Itimerspec {
+                it_interval: Timespec::default(),
+                it_value: (deadline - CLOCK_ORIGIN)
+                    .try_into()
+                    .map_err(io::Error::other)?,
+            };
+            timerfd_settime(&self.descriptor, TimerfdTimerFlags::ABSTIME, &setting)?;
+        }
+        Ok(())
+    }
 }
 
 /// `offset_path` is for tests: a file with the seconds to add.

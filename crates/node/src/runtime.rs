@@ -1,5 +1,6 @@
 //! The single-threaded loop that connects a node to its socket, battery, services and timers.
 
+use crate::clock::DeadlineTimer;
 use crate::handle::Job;
 use crate::machine::LocalMachine;
 use crate::service_manager::ServiceManager;
@@ -25,6 +26,7 @@ const SOCKET_TOKEN: Token = Token(0);
 const BATTERY_TOKEN: Token = Token(1);
 const WAKER_TOKEN: Token = Token(2);
 const SIGNAL_TOKEN: Token = Token(3);
+const TIMER_TOKEN: Token = Token(4);
 const MAX_DRAIN_DURATION: Duration = Duration::from_secs(60);
 
 type BatteryObserver = Box<dyn FnMut(Instant, &mut Node, &DeviceStatus)>;
@@ -159,15 +161,17 @@ impl Runtime {
     }
 
     fn run_loop(&mut self, service_manager: &mut ServiceManager) -> io::Result<()> {
-        let mut events = Events::with_capacity(4);
+        let mut events = Events::with_capacity(5);
+        let mut timer = DeadlineTimer::new(self.poll.registry(), TIMER_TOKEN)?;
         let mut deadline = read_clock();
         while !self.handle.is_stopped() {
-            let timeout = if self.socket.is_readable {
-                Duration::ZERO
+            let timeout = if self.socket.is_readable || deadline <= read_clock() {
+                Some(Duration::ZERO)
             } else {
-                deadline - read_clock()
+                timer.set_deadline(deadline)?;
+                None
             };
-            match self.poll.poll(&mut events, Some(timeout)) {
+            match self.poll.poll(&mut events, timeout) {
                 Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
                 _ => {}
             }

@@ -10,8 +10,6 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 const DURATION_S: f64 = 60.0;
-/// Timers have a resolution of 1 ms, within which any other wake-up of the process can move them.
-const TIMER_RESOLUTION_S: f64 = 0.001_01;
 
 /// Per sender and recipient, the time and length of each datagram.
 type Traffic = BTreeMap<(NodeId, NodeId), Vec<(f64, usize)>>;
@@ -63,10 +61,8 @@ fn capture_traffic(seed: u64, initial_percent: RangeInclusive<f64>, faults: &[Fa
     traffic
 }
 
-/// Compares the traffic at each of `level_ranges` with that at 50%, and returns the number of identical
-/// runs. Two runs diverge after their first difference, so only that one is judged.
-fn assert_same_traffic(seed: u64, level_ranges: &[RangeInclusive<f64>], faults: &[Fault]) -> usize {
-    let mut identical_run_count = 0;
+/// Compares the traffic at each of `level_ranges` with that at 50%, and reports the first difference.
+fn assert_same_traffic(seed: u64, level_ranges: &[RangeInclusive<f64>], faults: &[Fault]) {
     let expected = capture_traffic(seed, 50.0..=50.0, faults);
     assert!(expected.values().map(Vec::len).sum::<usize>() > 1000);
     for initial_percent in level_ranges {
@@ -80,23 +76,25 @@ fn assert_same_traffic(seed: u64, level_ranges: &[RangeInclusive<f64>], faults: 
                 Some((a.0.min(b.0), link, a, b))
             })
             .min_by(|left, right| left.0.total_cmp(&right.0));
-        match first_difference {
-            None => identical_run_count += 1,
-            Some((_, link, a, b)) => assert!(
-                a.1 == b.1 && (a.0 - b.0).abs() < TIMER_RESOLUTION_S,
+        if let Some((_, link, a, b)) = first_difference {
+            panic!(
                 "seed {seed}, levels {initial_percent:?}%, link {link:?}: {a:?}, expected {b:?}"
-            ),
+            );
         }
+        assert!(
+            traffic == expected,
+            "seed {seed}: the counts of datagrams differ"
+        );
     }
-    identical_run_count
 }
 
 #[test]
 fn sizes_and_times_do_not_depend_on_charge_levels() {
     let level_ranges = [20.0..=80.0, 0.0..=3.0, 97.0..=100.0];
     // With seed 61, a restarted site starts an epoch between two battery readings.
-    let counts = [0, 1, 2, 3, 61].map(|seed| assert_same_traffic(seed, &level_ranges, &[]));
-    assert!(counts.iter().sum::<usize>() > 0);
+    for seed in [0, 1, 2, 3, 61] {
+        assert_same_traffic(seed, &level_ranges, &[]);
+    }
 }
 
 /// The levels decide whether and when the faulty battery's limit binds.
@@ -113,6 +111,6 @@ fn sizes_and_times_do_not_show_that_a_faulty_battery_withholds_power() {
             duration_s: Some(25.0),
             value,
         };
-        assert_eq!(assert_same_traffic(seed, &[20.0..=80.0], &[fault]), 1);
+        assert_same_traffic(seed, &[20.0..=80.0], &[fault]);
     }
 }

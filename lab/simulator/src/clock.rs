@@ -83,10 +83,17 @@ impl MonotonicClock {
         Instant(self.origin.0 + (elapsed_us + elapsed_us * self.drift_ppm / 1_000_000) as u64)
     }
 
-    /// The virtual time at which a wait for the local time `deadline` ends. Like `epoll_wait`, it
-    /// rounds the timeout up to whole milliseconds.
+    /// The first virtual time at which this clock reads `deadline`, or just after `now` if it has passed.
     pub fn compute_wake_time(self, now: Instant, deadline: Instant) -> Instant {
-        let timeout_ms = deadline.0.saturating_sub(self.read(now).0).div_ceil(1_000);
-        now + Duration::from_micros((timeout_ms * 1_000).max(10))
+        if deadline <= self.read(now) {
+            return now + Duration::from_micros(10);
+        }
+        let local_us = i128::from(deadline.0 - self.origin.0);
+        let elapsed_us = local_us * 1_000_000 / i128::from(1_000_000 + self.drift_ppm);
+        let mut wake_time = self.started_at + Duration::from_micros(elapsed_us as u64);
+        while self.read(wake_time) < deadline {
+            wake_time += Duration::from_micros(1);
+        }
+        wake_time
     }
 }
