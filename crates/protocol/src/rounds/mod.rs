@@ -217,8 +217,13 @@ impl Rounds {
             let reply_timeout = (context.get_reply_timeout)();
             (self.election).follow_epoch(now, priority, timing, reply_timeout, context.rng);
             let lease_rank = (context.command.get_newest_lease()).map(|held| held.result_id.rank);
-            (self.epochs)
-                .retain(|epoch| epoch.id.rank == id.rank || Some(epoch.id.rank) == lease_rank);
+            // A site's term may be a false alarm, after which a gateway's result still counts this node.
+            self.epochs.retain(|epoch| {
+                let rank = epoch.id.rank;
+                rank == id.rank
+                    || Some(rank) == lease_rank
+                    || rank.is_gateway_term() && !id.rank.is_gateway_term()
+            });
         }
         let started_at = match statement.time {
             Some(time) => (self.clock).handle_signed_time(now, time, announcement.age, timing),
