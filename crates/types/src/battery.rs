@@ -11,7 +11,7 @@ pub const MAX_CHARGE_OFFSET_PERCENT: f64 = 0.75;
 
 /// Time after the last setpoint write at which an inverter returns to 0 W by itself. The other sites take
 /// over a lost site's share no sooner. See `journal/leases.md`.
-pub const REVERT_TIMEOUT: Duration = Duration::from_secs(2);
+pub const REVERT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Public ratings of a site. Both power limits are magnitudes and may be zero.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
