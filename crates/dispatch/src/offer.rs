@@ -109,10 +109,6 @@ impl Offer {
         lanes: [0; LANE_COUNT],
     };
 
-    pub fn get_metered_power(&self, unit: LaneUnit) -> Power {
-        Power(unit.decode(self.lanes[METERED_POWER_LANE]))
-    }
-
     /// False for [`Self::EMPTY`].
     pub fn is_counted(&self) -> bool {
         self.lanes[SITE_COUNT_LANE] > 0

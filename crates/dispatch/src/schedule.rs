@@ -60,10 +60,17 @@ impl Lease {
     }
 
     fn build_final_ramp(&self) -> Ramp<'_> {
+        // On a slow mesh an island's lease ends before that of a merge can start. Its flows sum to zero at
+        // any weight, so nothing requires a fast ramp and its errors.
+        let duration = if self.holds_command || self.timing.ends_within_transient() {
+            self.timing.get_switch_duration()
+        } else {
+            self.timing.latency * 2
+        };
         Ramp {
             destination: None,
             start: self.get_end(),
-            duration: self.timing.get_switch_duration(),
+            duration,
             ..self.build_ramp()
         }
     }

@@ -42,9 +42,6 @@ pub struct Command {
     /// When the power must next be computed, apart from the controller's own times.
     review_at: Option<Instant>,
     unsent_event: Option<ServiceEvent>,
-    /// The target of the newest assignment, and of the newest [`ServiceEvent::Target`].
-    followed_target: Power,
-    announced_target: Power,
 }
 
 impl Command {
@@ -58,8 +55,6 @@ impl Command {
             reported_result: None,
             review_at: None,
             unsent_event: None,
-            followed_target: Power::ZERO,
-            announced_target: Power::ZERO,
         }
     }
 
@@ -132,7 +127,6 @@ impl Command {
                 gateways: lease.gateways,
                 holds_command: lease.holds_command,
                 is_in_service: lease.offer.is_in_service(),
-                own_metered_power: lease.offer.get_metered_power(lease.totals.unit),
                 commanded_power,
                 sustained_period: SustainedPeriod::from_epoch_sequence(result_id.sequence),
                 ..lease.totals.build_report(target)
@@ -244,11 +238,7 @@ impl Command {
     }
 
     pub fn poll_event(&mut self) -> Option<ServiceEvent> {
-        self.unsent_event.take().or_else(|| {
-            let target = self.followed_target;
-            let previous = std::mem::replace(&mut self.announced_target, target);
-            (previous != target).then_some(ServiceEvent::Target(target))
-        })
+        self.unsent_event.take()
     }
 
     pub fn poll_power(&mut self, now: Instant, parameters: &FleetParameters) -> Option<Power> {
@@ -258,11 +248,10 @@ impl Command {
         self.review_at = self.flood.get_next_expiry(now);
         let command = self.flood.get_commanded_power(now).unwrap_or_default();
         let is_quorum = |gateways| self.flood.has_quorum(now, gateways, parameters);
-        let holds_command = self.reported_result.is_some()
-            && (self.newest_lease).is_some_and(|lease| is_quorum(lease.gateways));
-        self.followed_target = if holds_command { command } else { Power::ZERO };
         let controller = self.controller.as_mut()?;
         // Diffused totals are not signed, so they hold the command only beside a lease that is.
+        let holds_command = self.reported_result.is_some()
+            && (self.newest_lease).is_some_and(|lease| is_quorum(lease.gateways));
         let has_authority = holds_command || self.diffused_offer.is_none();
         controller.update_quorums(|gateways| has_authority && is_quorum(gateways));
         controller.poll_write(now, command)

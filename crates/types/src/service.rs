@@ -89,8 +89,6 @@ pub struct RoundReport {
     /// The magnitude that the sites can sustain for `sustained_period`.
     pub sustainable_power: Power,
     pub sustained_period: SustainedPeriod,
-    /// This site's term of the sum `metered_power`. It is private to the site.
-    pub own_metered_power: Power,
     /// A magnitude.
     pub available_charge: Power,
     pub available_discharge: Power,
@@ -132,9 +130,6 @@ pub enum ServiceEvent {
     Round(RoundReport),
     /// The node has no usable result, so its battery idles.
     RoundExpired,
-    /// The component's power that this site dispatches for has changed. It is not clamped to the
-    /// component's limits.
-    Target(Power),
     /// The fleet time that gateways have signed, about once a second while the node has no result.
     TimeEstimate(FleetTime),
     /// About once a second at a site. `None` if the battery does not answer.

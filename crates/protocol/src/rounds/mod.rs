@@ -11,6 +11,8 @@ mod leases;
 mod open_epoch;
 mod open_epochs;
 mod terms;
+#[cfg(test)]
+mod tests;
 
 pub use open_epochs::OpenEpochs;
 
