@@ -193,10 +193,7 @@ impl Issuer {
             epoch, missed_at, ..
         } = candidate;
         let lease = (self.history.back()).filter(|lease| epoch.started_at < lease.get_end())?;
-        let lost_count = lease
-            .site_count
-            .saturating_sub(epoch.get_site_count())
-            .max(1);
+        let lost_count = lease.site_count.saturating_sub(epoch.get_site_count());
         let may_be_burst = lost_count.min(epoch.get_site_count()) <= MAX_BURST_SITE_COUNT;
         let is_significant = lost_count * 100 >= lease.site_count || self.changes_quorum(epoch);
         // Other sites may keep coming and going, so that no two results are the same.
