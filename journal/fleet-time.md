@@ -71,3 +71,18 @@ and a real reboot takes longer than such a step. Nothing was changed.
 | The site's checkpoint as a lower bound on its ballot | It reveals only a backward step that exceeds the outage plus the checkpoint's age |
 | Count only clocks whose saved offset is zero, if there are three | It should be right in 85493, where the step corrects four clocks. But three clocks could then outvote thousands |
 | Let each node vote with and without its saved offset | If every wall clock is equally far from fleet time, one wiped node breaks the tie for a step |
+
+## Only gateways state the time
+
+One site could announce a time an hour ahead, and the fleet kept it. Ranks and ballots were claims of peers, so no check
+could save them. A gateway now signs the time, and the fleet-wide vote, the five ranks and the return of a time with the
+gather are deleted. What remains is where a rebooted gateway gets its first time.
+
+| Option | Outcome |
+|---|---|
+| Its own wall clock | Not built. Most of the failures in the first table had every gateway wrong |
+| The median of its own and its neighbors' clocks | Failed the real-process test in which 2 of 12 sites and all gateways are a day ahead |
+| **Each neighbor passes on the median of its own neighbors, for 3 s unless all agree** | In use. Feedback first made the time 230 ms late, because a hint lacked its transit time |
+
+Replay protection needs signed times to grow, so the later of two times wins a merge. That is weaker than the old ranks in
+one case: a gateway that reboots in a small part whose clocks are all ahead then sets the whole fleet ahead.

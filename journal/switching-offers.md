@@ -1,5 +1,7 @@
 # Switching from one result to the next
 
+[Leases](leases.md) have replaced the ramp modes below. The slew budget and the link clocks remain.
+
 ## Problem
 
 The changes of the sites' powers between two results sum to zero, but the sites do not switch together. With a spread of 25 ms and a 50 ms inverter lag, the error's deviation is about 0.27 times the root of the summed squared changes. The tolerance floor grows with the number of sites and that root only with its square root, so small fleets suffer most. Balancing within 60 s needs ramps from full power to zero in about a minute.

@@ -1,0 +1,71 @@
+# One rule for switching between results
+
+## Problem
+
+A site's power is its share of the command plus a balancing flow. The flows reach gigawatts and cancel only while all sites
+use the same result. The first release applied some results on arrival and dropped others on local timers, with modes for five
+fleet sizes. On slow meshes those instants were seconds apart: 180 MW became 233 MW in a partition, and 200 sites swung
+by 9 MW after losing their gateways. Any site could also forge a result.
+
+## The invariant
+
+Each result clears to its target. If every site delivers the same weighted mean of results and of zero, the sum is that mean
+of the targets. So the weights may depend only on shared time and on announcements, and silence must have a scheduled meaning.
+
+No rule can keep that at every instant. A cut leaves the two sides unsure which announcement crossed last, and a dead site's
+flow is missing until the news has spread. The design makes the sum exact without a fault, keeps it between zero and the command
+when only gateways are lost, and prefers a shortfall to a double delivery once 3 s have passed.
+
+## How long a lease lasts
+
+These were reasoned, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| It ends a fixed time after its epoch's start | One stalled epoch idles the fleet, or the lease is so long that takeovers wait 4 s |
+| Each announcement renews it for 1.3 s, and takeovers always wait for its end | Never overlaps, but 0.35 s of lateness drops a site, which a loaded host or a burst on a bridge exceeds |
+| **Renewed for at least 2.6 s. A takeover waits for the end only if that is later** | In use. On a fast mesh the two sides of a split can overlap briefly: 256 of 180 MW for 0.2 s |
+
+A successor does not renew its predecessor's lease, since it may be in the minority. On mobile links a lost initiator
+therefore costs a gap of a few seconds. The old initiator renews until it has a result without a majority, which overlapped the
+successor's first lease (227 of 180 MW) until the successor waited for two latencies.
+
+## What failed on the way
+
+Campaign figures are failing seeds of the first 600, with round trips of up to 100 ms.
+
+| Finding | Change | Effect |
+|---|---|---|
+| A counted site missed the hop-by-hop proof that it was counted, and delivered nothing for a lease | A site infers it if the result keeps its whole basis or has an unchanged membership digest | Power rules: 37 to 8 |
+| Under bursts, sites with one working link withdraw from an epoch, and each omission was a step | A small loss needs a second epoch 1.3 s later. I had expected the wait for the revert timer to replace the old debounce; it is 0.4 s too short | Not measured alone |
+| The first setpoint switched full flows on as it spread: 9.65 of 9 MW after 0.3 s | Idle curves have no flow | No transient, but see below |
+| A lease that started exactly at its predecessor's end was a gap at some sites and none at others | A margin of half the final ramp | Removed swings without any fault at 300 ms |
+| My first fix for that cancelled the final ramp on the successor's arrival | Arrival is no common instant, so it was reverted | |
+| A site that briefly followed another site forgot the gateway's epochs that counted it | It keeps them | 800 sites on mobile links, partition: 1 to 4 of 4 seeds hold P1 |
+| Reports that assumed one history at all sites showed 90 of 180 MW after a merge | A site reports its scheduled power at the epoch's start | |
+| Nested interpolation peaked at 1.25 times the slope | Each ramp takes its weight from the oldest | Model, three sites: 1.44 to 1.31 tolerances |
+
+## Starting from zero
+
+Fleet model, command zero, 200 sites, first three seeds. A central dispatcher needs 41, 49 and 36 s.
+
+| Start | Balance time (s) | Largest error with 3 sites (tolerances) |
+|---|---|---|
+| Under the slew budget | 69, 89, 67 | 0.9 |
+| 6 s, at up to twice the largest forced change | 47, 57, 41 | 2.7 |
+| 4 s, at up to 8 times | 46, 56, 40 | 9.5 |
+
+In use is 6 s at up to that change itself, which fell from 0.8 to 0.6 tolerances. On 4,000 real processes 6 s gave errors of 1.1
+to 2.2 tolerances, because 375 ms steps are large and 4,000 writes queue. The time now grows with the root of the step
+interval. Simulated, 4,000 sites balance in 50 s, against 48 s with the old step and 38.5 s centrally.
+
+## What no rule attains
+
+With round trips of 200 to 300 ms, about one campaign seed in five breaks `no_swing` by a little over its 3 s: a site is lost, and
+detection, a gather and a flood take longer. A stuck or derated battery does the same on any link. Only a fleet without
+counterflows could avoid both, and it would not balance at a command of zero.
+
+## Rejected
+
+- A limit on new terms per link. Gateways' terms have a history of their own, and a site's terms are ignored while a gateway announces.
+- A revert timeout in the manifest. The protocol needs one upper bound, and a slower watchdog only prolongs one site's over-delivery.
