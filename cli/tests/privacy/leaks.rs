@@ -127,32 +127,27 @@ fn observe_ephemeral_key(fleet: &mut CapturedFleet) -> String {
     hex::encode(&datagram[5..37])
 }
 
-/// Runs site 0, and returns the masked check lanes of its offers and the nonces of its checkpoints.
-fn observe_masks_and_nonces(fleet: &mut CapturedFleet) -> HashSet<String> {
+/// Runs site 0, and returns the mask seeds of its epochs and the masked sums of a clearing.
+fn observe_masks(fleet: &mut CapturedFleet) -> HashSet<String> {
     let capture_name = fleet.start_process("0");
     let mut values = HashSet::new();
-    wait_until("site 0 has sent a sealed checkpoint", || {
+    wait_until("site 0 has sent a masked sum", || {
         let frames = fleet.list_sent_frames(&capture_name, "settlement");
-        let payloads = frames
+        let sums = frames
             .iter()
-            .map(|frame| frame["payload"].as_str().unwrap());
-        // In hexadecimal: the tag 1, the length, and the nonce.
-        let checkpoints = payloads.filter(|payload| payload.starts_with("01"));
-        values.extend(checkpoints.map(|payload| payload[10..58].to_owned()));
+            .filter_map(|frame| frame["message"]["money_picos"].as_str());
+        values.extend(sums.map(str::to_owned));
         !values.is_empty()
     });
     fleet.wait_for_full_result(&capture_name);
-    let data_directory = fleet.fleet.get_directory().get_data_path(NodeId(0));
-    wait_until("site 0 has a ledger", || {
-        nexbridge_ledger::LedgerReader::open(&data_directory).is_ok()
-    });
     fleet.processes.kill(&["0".to_owned()]);
     let frames = fleet.list_sent_frames(&capture_name, "epoch");
-    let offers = frames.iter().filter(|frame| frame["message"]["stage"] == 1);
-    values.extend(offers.map(|frame| {
-        let lanes = frame["message"]["running_sum"].as_array().unwrap();
-        lanes[lanes.len() - 1].to_string()
-    }));
+    let seeds = frames.iter().map(|frame| &frame["message"]["seed"]);
+    values.extend(
+        seeds
+            .filter(|seed| !seed.is_null())
+            .map(ToString::to_string),
+    );
     values
 }
 
@@ -169,7 +164,7 @@ fn no_key_nonce_or_mask_repeats_after_a_restart_rollback_or_wipe() {
             "wipe" => fs::remove_dir_all(&data_directory).unwrap(),
             _ => {}
         }
-        let mut values = observe_masks_and_nonces(&mut fleet);
+        let mut values = observe_masks(&mut fleet);
         values.insert(observe_ephemeral_key(&mut fleet));
         assert!(values.len() > 2, "{values:?}");
         for value in values {

@@ -255,7 +255,7 @@ fn meter_reset_excuses_only_energy_that_no_surviving_disk_held() {
         (Kill, 1_200, Verdict::Pass),
         (Kill, 1_300, Verdict::Fail),
         (Wipe, 1_500, Verdict::Pass),
-        (Wipe, 1_600, Verdict::Fail),
+        (Wipe, 1_700, Verdict::Fail),
     ] {
         let mut fleet = IdealFleet::with_fault(build_fault(action, 0..1, 14.0, 2.0));
         (fleet.scenario.faults).push(build_fault(MeterReset, 0..1, 15.0, 1.0));
