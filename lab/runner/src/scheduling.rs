@@ -8,11 +8,20 @@ const MAX_NICE: i32 = 19;
 
 /// Gives the main thread `SCHED_IDLE`, and the other threads the next higher priority. With their
 /// default one, the ledger threads of all sites starve dispatch during a settlement; with
-/// `SCHED_IDLE`, they save late on a saturated host. Needs no privilege.
+/// `SCHED_IDLE`, they save late on a saturated host. The settlement thread computes, and on a
+/// real site ranks below dispatch, so it gets `SCHED_IDLE` too. Needs no privilege.
 pub fn lower_site_priority(process_id: u32) -> Result<()> {
     set_policy(process_id, libc::SCHED_IDLE)?;
     for entry in fs::read_dir(format!("/proc/{process_id}/task"))? {
-        match lower_thread_priority(entry?.file_name().to_string_lossy().parse()?) {
+        let entry = entry?;
+        let thread_id = entry.file_name().to_string_lossy().parse()?;
+        let name = fs::read_to_string(entry.path().join("comm")).unwrap_or_default();
+        let outcome = if name.trim_end() == "settlement" {
+            set_policy(thread_id, libc::SCHED_IDLE)
+        } else {
+            lower_thread_priority(thread_id)
+        };
+        match outcome {
             // The thread has exited since the listing.
             Err(Error::ESRCH) => {}
             outcome => outcome?,

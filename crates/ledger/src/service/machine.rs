@@ -39,6 +39,7 @@ pub(super) enum Input {
 pub(super) struct MachineThread {
     pub settlement: SiteSettlement,
     pub inputs: Receiver<Input>,
+    pub deferred_inputs: Receiver<Input>,
     pub outputs: Sender<ServiceOutput>,
     pub requests: Sender<StoreRequest>,
     pub queued_event_count: Arc<AtomicUsize>,
@@ -103,7 +104,11 @@ impl MachineThread {
             }
             // A timeout must not overtake the events that precede it, so those in the queue go first.
             for _ in 0..self.queued_event_count.load(Ordering::Relaxed) {
-                if let Ok(input) = self.inputs.try_recv() {
+                if let Ok(input) = self
+                    .inputs
+                    .try_recv()
+                    .or_else(|_| self.deferred_inputs.try_recv())
+                {
                     self.handle_input(&mut progress, input);
                 }
             }
@@ -115,7 +120,9 @@ impl MachineThread {
             // An event keeps the node's time, because that dates a meter reading.
             Input::Event(timed) => {
                 self.queued_event_count.fetch_sub(1, Ordering::Relaxed);
-                progress.clock = timed.clock;
+                if timed.clock.node_time >= progress.clock.node_time {
+                    progress.clock = timed.clock;
+                }
                 progress.now = progress.now.max(timed.clock.node_time);
                 self.settlement.handle_event(progress.now, &timed.event);
             }

@@ -37,6 +37,8 @@ pub struct LedgerOptions {
 
 pub struct LedgerService {
     inputs: Sender<Input>,
+    /// The thread reads these when it next wakes. Six in seven of a clearing's wake-ups would be theirs.
+    deferred_inputs: Sender<Input>,
     outputs: Receiver<ServiceOutput>,
     queued_event_count: Arc<AtomicUsize>,
 }
@@ -49,6 +51,7 @@ impl LedgerService {
         options: LedgerOptions,
     ) -> io::Result<Self> {
         let (input_sender, input_receiver) = channel();
+        let (deferred_sender, deferred_receiver) = channel();
         let (output_sender, output_receiver) = channel();
         let (request_sender, request_receiver) = channel();
         let queued_event_count = Arc::new(AtomicUsize::new(0));
@@ -69,6 +72,7 @@ impl LedgerService {
         let machine = MachineThread {
             settlement: SiteSettlement::new(secret, manifest, rand::random()),
             inputs: input_receiver,
+            deferred_inputs: deferred_receiver,
             outputs: output_sender,
             requests: request_sender,
             queued_event_count: queued_event_count.clone(),
@@ -79,6 +83,7 @@ impl LedgerService {
         spawn_background_thread("settlement", move || _ = machine.run())?;
         Ok(Self {
             inputs: input_sender,
+            deferred_inputs: deferred_sender,
             outputs: output_receiver,
             queued_event_count,
         })
@@ -116,7 +121,13 @@ impl Service for LedgerService {
         }
         self.queued_event_count.fetch_add(1, Ordering::Relaxed);
         let input = Input::Event(Box::new(TimedEvent::new(now, event.clone())));
-        self.inputs.send(input).expect("the settlement thread runs");
+        let is_deferred = SiteSettlement::can_defer_event(event);
+        let inputs = if is_deferred {
+            &self.deferred_inputs
+        } else {
+            &self.inputs
+        };
+        inputs.send(input).expect("the settlement thread runs");
     }
 
     fn poll_output(&mut self, _now: Instant) -> Option<ServiceOutput> {

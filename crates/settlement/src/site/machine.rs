@@ -6,7 +6,7 @@ use super::draft::Draft;
 use super::headers::{HeaderBatch, HeaderBuffer};
 use super::meter::Limits;
 use super::retirement::Retirement;
-use super::wire::ClearingMessage;
+use super::wire::{ClearingMessage, ClearingStep};
 use crate::store::{Gap, StoreRequest, StoreResponse, StoredState};
 use crate::transport::{Event, Uplink};
 use crate::{AcknowledgedReceipt, Entry, Interval, Schedule};
@@ -93,6 +93,15 @@ impl SiteSettlement {
     /// The newest interval whose records the store holds as saved.
     pub fn get_saved_interval(&self) -> Option<Interval> {
         self.saved_interval
+    }
+
+    /// Whether `event` has no effect before [`Service::poll_timeout`], so that it need not wake a thread.
+    pub fn can_defer_event(event: &ServiceEvent) -> bool {
+        let ServiceEvent::Message { payload, .. } = event else {
+            return false;
+        };
+        ClearingMessage::from_payload(payload)
+            .is_some_and(|message| matches!(message.step, ClearingStep::RunningSum { .. }))
     }
 
     /// Makes the next store request include the newest registers. Call it before an exit.
