@@ -17,7 +17,7 @@ the hard case, because a reset, a step back and a 16-bit rollover all fit the sa
 | A rollover if the wrapped increase is possible | 2 of 200 | After an outage almost any increase is possible: a reset billed 53 kWh that never flowed. A restart within the 5 s of confirmation lost the count since a reset |
 | The other register decides between reset and rollover | 7 of 700 | Wrong guess. A young register passes its old value, so it seems to have continued. Four seeds billed 48 to 69 kWh too much |
 | In doubt, a reset; a zero is never accepted | 4 of 800 | Power peaks between two readings, so a count from zero exceeded the estimate and passed for a step back |
-| One second of slack, and the nearest explanation everywhere | 6 of 600 | Young registers after a restart |
+| One second of slack, and the nearest explanation everywhere | 6 of 600 | Five were resets after a restart in an island, where a site has no time and so takes no readings. One was a power peak between two rows of the trace. The checker now allows for both: 0 of 700 |
 
 The chosen rule can lose the energy before an unobserved 16-bit rollover, but invents none. SunSpec's
 registers have 32 or 64 bits, and their rollovers are exact.
