@@ -76,6 +76,12 @@ Losses on the way up the tree add up, at one reply timeout of about 0.4 s each. 
 3.4 to 4.8 s. Repeating offers early too was not
 tried, because it would more than double the traffic.
 
+### A sudden rise of the round trip
+
+Round trips were sampled only while a link was up. When they jumped from 40 to 400 ms, every reply came after the verdict, so the
+estimate never moved: a ring of 6 had 313 link failures in 24 s and no result. Late replies are samples now, and the same ring has
+27 failures, all in the first 4 s.
+
 ## Checks
 
 `tests/gather_model_check.rs` explores every order of delivery, loss and timeouts: a triangle with two timeouts, and a

@@ -27,7 +27,7 @@ const MIN_LINK_TIMEOUT: Duration = Duration::from_millis(160);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(300);
 /// For this long, a down link may merely be starting or in a burst of loss.
 const MAX_INTERRUPTION: Duration = Duration::from_millis(1300);
-const SEND_HISTORY_LENGTH: u64 = 8;
+const SEND_HISTORY_LENGTH: u64 = 32;
 
 #[derive(Clone, Copy)]
 struct Request {
@@ -191,9 +191,11 @@ impl Liveness {
         let round_trip = (acknowledgement.get_exact_delay())
             .filter(|_| lag < SEND_HISTORY_LENGTH)
             .map(|delay| (now - sent_at).saturating_sub(delay));
-        if let Some(round_trip) = round_trip
-            .filter(|_| (self.is_up || self.sample_count == 0) && sent_at >= self.sampled_at)
-        {
+        // A reply that comes after the verdict is the only sign that the timeout has become too short.
+        if let Some(round_trip) = round_trip.filter(|_| {
+            (self.is_up || self.has_timed_out || self.sample_count == 0)
+                && sent_at >= self.sampled_at
+        }) {
             self.record_round_trip(now, round_trip);
         }
         if self

@@ -169,3 +169,25 @@ fn site_without_an_address_connects_outward_and_may_move() {
         assert_eq!(network.get_site_count(2), Some(2));
     }
 }
+
+#[test]
+fn timeouts_follow_a_sudden_rise_of_the_round_trip() {
+    for delay_ms in [100, 200, 400] {
+        let mut network = Network::start(build_ring_manifest(6, 1));
+        network.link_delay = std::time::Duration::from_millis(delay_ms);
+        let count_failures = |network: &Network| -> usize {
+            (network.hosts.iter())
+                .map(|host| host.observer.link_down_count)
+                .sum()
+        };
+        network.run_for(4.0);
+        let failure_count = count_failures(&network);
+        network.run_for(20.0);
+        assert_eq!(
+            count_failures(&network),
+            failure_count,
+            "with a delay of {delay_ms} ms"
+        );
+        assert_eq!(network.get_site_count(3), Some(6));
+    }
+}

@@ -86,6 +86,8 @@ pub struct Network {
     pub capture: Option<Vec<(usize, usize, Vec<u8>)>>,
     /// By host index. They outlive the hosts' processes.
     pub machines: Vec<Machine>,
+    /// One way. It must not decrease while datagrams are in flight.
+    pub link_delay: Duration,
     start_count: u8,
 }
 
@@ -162,6 +164,7 @@ impl Network {
             hosts: Vec::new(),
             blocked: Vec::new(),
             capture: None,
+            link_delay: LINK_DELAY,
             start_count: 0,
         };
         network.hosts = (0..network.manifest.members.len())
@@ -312,7 +315,7 @@ impl Network {
                     .for_each(|capture| capture.push((index, recipient, datagram.clone())));
                 self.hosts[recipient]
                     .inbox
-                    .push_back((now + LINK_DELAY, source, datagram));
+                    .push_back((now + self.link_delay, source, datagram));
             }
         }
     }
