@@ -3,6 +3,7 @@
 use anyhow::{Context, Result};
 use nexbridge_privacy::{AuditPlan, Report, Shard, ShardIndex, decode_capture, write_plot};
 use nexbridge_types::NodeId;
+use nexbridge_types::manifest::Finish;
 use std::fs;
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -40,6 +41,12 @@ struct AuditArguments {
     /// Link each site to 2 others instead of 4 to 8
     #[arg(long)]
     cycle: bool,
+    /// Give one site in five 4 MWh and the others 0.5 MWh
+    #[arg(long)]
+    skewed: bool,
+    /// Run the fleets with finish = "diffuse"
+    #[arg(long)]
+    diffuse: bool,
     /// Determines the fleets, their faults and their masks
     #[arg(long, default_value_t = 1)]
     seed: u64,
@@ -53,7 +60,7 @@ struct AuditArguments {
     #[arg(long, value_name = "INDEX/COUNT")]
     shard: Option<ShardIndex>,
     /// Score the shard files of one audit instead of simulating
-    #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["sites", "duration", "settlement_interval", "cycle", "seed", "shard"])]
+    #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["sites", "duration", "settlement_interval", "cycle", "skewed", "diffuse", "seed", "shard"])]
     merge: Vec<PathBuf>,
 }
 
@@ -83,15 +90,21 @@ fn run_audit(arguments: AuditArguments) -> Result<ExitCode> {
         seed: arguments.seed,
         settlement_interval_s: arguments.settlement_interval,
         is_cycle: arguments.cycle,
+        is_skewed: arguments.skewed,
+        finish: if arguments.diffuse {
+            Finish::Diffuse
+        } else {
+            Finish::Gather
+        },
     };
     let shard = match merged {
         Some(shard) => shard,
         None => {
             eprintln!(
-                "Simulating {} s of traffic for {} sites, and two weakened controls, which must break the bounds",
+                "Simulating {} s of traffic for {} sites, and a control without masks, which must break the bounds",
                 plan.duration_s, plan.site_count
             );
-            plan.run_shard(arguments.shard.unwrap_or(ShardIndex::WHOLE))?
+            Shard::simulate(&plan, arguments.shard.unwrap_or(ShardIndex::WHOLE))?
         }
     };
     if let Some(ShardIndex { index, .. }) = arguments.shard {
@@ -122,7 +135,7 @@ fn run_audit(arguments: AuditArguments) -> Result<ExitCode> {
         println!("FAIL: {failure}");
     }
     if failures.is_empty() {
-        println!("PASS: every bound holds, and both observers break both controls");
+        println!("PASS: every bound holds, and both observers break the control");
     }
     Ok(ExitCode::from(u8::from(!failures.is_empty())))
 }

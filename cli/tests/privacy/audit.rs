@@ -30,12 +30,12 @@ fn merged_shards_give_the_report_and_its_exit_code() {
     let report: Value = serde_json::from_slice(&report).unwrap();
     let get_error = |variant: &Value| {
         let mut estimators = variant["estimators"].as_array().unwrap().iter();
-        let result = estimators.find(|result| result["name"] == "mean of offers");
+        let result = estimators.find(|result| result["name"] == "mean of reports");
         result.unwrap()["errors"][0]["initial_level"]
             .as_f64()
             .unwrap()
     };
-    assert!(get_error(&report["controls"][1]) < 3.0, "{text}");
+    assert!(get_error(&report["controls"][0]) < 3.0, "{text}");
     assert!(get_error(&report["product"]) > 10.0, "{text}");
     for exposure in report["exposures"].as_array().unwrap() {
         assert!(exposure["site_count"].as_u64() > Some(40), "{text}");

@@ -4,7 +4,8 @@ use crate::{Amount, FleetId, Interval, Period, Price, Registers};
 use nexbridge_types::signed::Signable;
 use serde::{Deserialize, Serialize};
 
-/// The gateways log one after the end of each interval.
+/// The gateways log one after the end of each interval. The indexes follow the charge levels, so their
+/// encoding has a fixed length.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Header {
     pub fleet_id: FleetId,
@@ -17,8 +18,10 @@ pub struct Header {
     /// The price of charge plus discharge.
     pub throughput_price: Price,
     /// The fleet's net discharge in mWh per kWh of weight. The close cancels its error.
+    #[serde(with = "postcard::fixint::le")]
     pub share_index: i64,
     /// The fleet's charge plus discharge in mWh per kWh of weight.
+    #[serde(with = "postcard::fixint::le")]
     pub throughput_index: i64,
     /// The manifest revision whose capacities are the weights of `period`.
     pub weight_revision: u64,

@@ -24,8 +24,9 @@ pub struct Estimator {
 }
 
 pub const CLEARING_ESTIMATOR_NAME: &str = "settlement transfers";
+pub const MIXING_ESTIMATOR_NAME: &str = "ratio consensus shares";
 
-pub const ESTIMATORS: [Estimator; 11] = {
+pub const ESTIMATORS: [Estimator; 12] = {
     use FeatureSet::*;
     use Observer::{KeyHolder, Wiretap};
     const fn define(
@@ -50,10 +51,13 @@ pub const ESTIMATORS: [Estimator; 11] = {
         define(KeyHolder, "settlement records", &[Records]),
         define(KeyHolder, CLEARING_ESTIMATOR_NAME, &[Records, Clearing]),
         define(KeyHolder, "posteriors of transfers", &[Posteriors]),
+        define(KeyHolder, MIXING_ESTIMATOR_NAME, &[Mixing]),
         define(
             KeyHolder,
             "all of the above",
-            &[Averages, Extremes, LinkSums, Records, Clearing, Posteriors],
+            &[
+                Averages, Extremes, LinkSums, Records, Clearing, Posteriors, Mixing,
+            ],
         ),
     ]
 };

@@ -2,7 +2,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `plan` | Chooses the fleets of an audit, and stores and merges its shards |
+//! | `plan`, `shard` | Choose the fleets of an audit, and run, store and merge its shards |
 //! | `experiment` | Runs one fleet in the simulator, with its faults and attacks |
 //! | `observer` | Reduces a stream of datagrams to a few statistics per time window |
 //! | `regression`, `estimator` | Turn statistics into estimates, fitted on other fleets |
@@ -18,10 +18,12 @@ mod plot;
 mod record;
 mod regression;
 mod report;
+mod shard;
 
 pub use capture::decode_capture;
 pub use estimator::Observer;
 pub use observer::{CAPACITY_LANE, STORED_ENERGY_LANE};
-pub use plan::{AuditPlan, Shard, ShardIndex};
+pub use plan::AuditPlan;
 pub use plot::write_plot;
 pub use report::Report;
+pub use shard::{Shard, ShardIndex};

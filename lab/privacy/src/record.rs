@@ -15,9 +15,10 @@ pub enum FeatureSet {
     Records,
     Clearing,
     Posteriors,
+    Mixing,
 }
 
-pub const FEATURE_SET_COUNT: usize = FeatureSet::Posteriors as usize + 1;
+pub const FEATURE_SET_COUNT: usize = FeatureSet::Mixing as usize + 1;
 
 #[derive(Serialize, Deserialize)]
 pub struct Window {

@@ -1,12 +1,12 @@
 //! Compares the estimators' errors with the stated bounds.
 
 use crate::estimator::{
-    CLEARING_ESTIMATOR_NAME, ESTIMATORS, Errors, ExposureError, Observer, measure_exposure,
-    measure_offset_exposure,
+    CLEARING_ESTIMATOR_NAME, ESTIMATORS, Errors, ExposureError, MIXING_ESTIMATOR_NAME, Observer,
+    measure_exposure, measure_offset_exposure,
 };
-use crate::experiment::list_window_ends_s;
-use crate::plan::{AuditPlan, FULL_SITE_COUNT, Masking, Shard};
+use crate::plan::{AuditPlan, FULL_SITE_COUNT, Masking, list_window_ends_s};
 use crate::record::{FleetRecord, LinkRecord};
+use crate::shard::Shard;
 use anyhow::Result;
 use rayon::prelude::*;
 use serde::Serialize;
@@ -148,6 +148,14 @@ impl VariantResult {
         }
     }
 
+    /// Returns the lowest ratio to the baseline among the estimators of `observer`.
+    fn get_lowest_ratio(&self, observer: Observer) -> f64 {
+        (self.estimators.iter())
+            .filter(|result| result.observer == observer)
+            .map(|result| result.ratio_to_baseline.value)
+            .fold(f64::NAN, f64::min)
+    }
+
     /// Whether an estimator of `observer` gains more from link traffic than the bound allows.
     pub fn is_broken_by(&self, observer: Observer) -> bool {
         (self.estimators.iter())
@@ -271,10 +279,10 @@ impl Report {
         let covers_clearings =
             self.plan.get_duration_s(Masking::Unmasked) > self.plan.settlement_interval_s + 30;
         let results = self.controls.iter().flat_map(|control| &control.estimators);
-        for result in
-            results.filter(|result| covers_clearings && result.name == CLEARING_ESTIMATOR_NAME)
-        {
-            if result.ratio_to_baseline.is_satisfied() {
+        for result in results {
+            let must_break = result.name == MIXING_ESTIMATOR_NAME
+                || covers_clearings && result.name == CLEARING_ESTIMATOR_NAME;
+            if must_break && result.ratio_to_baseline.is_satisfied() {
                 failures.push(format!(
                     "the estimator \"{}\" fails to break the control",
                     result.name
@@ -320,6 +328,17 @@ impl fmt::Display for Report {
                 "  key holder  {name:48}{error}  ({site_count} sites)"
             )?;
         }
+        for observer in [Observer::Wiretap, Observer::KeyHolder] {
+            let ratios = (self.size_groups.iter())
+                .map(|group| (group.get_lowest_ratio(observer), group.name));
+            if let Some((ratio, name)) = ratios.min_by(|left, right| left.0.total_cmp(&right.0)) {
+                let observer = observer.get_name();
+                writeln!(
+                    formatter,
+                    "The {observer}'s worst size class is \"{name}\", with a ratio of {ratio:.3}"
+                )?;
+            }
+        }
         Ok(())
     }
 }
@@ -337,6 +356,8 @@ mod tests {
             seed: 0,
             settlement_interval_s: 300,
             is_cycle: false,
+            is_skewed: false,
+            finish: Default::default(),
         };
         let observe = |seed| observe_fleet(&plan, 8, Masking::Unmasked, seed).unwrap();
         let fleets: Vec<_> = (0..5).map(observe).collect();

@@ -6,7 +6,7 @@ use nexbridge_protocol::Direction;
 use nexbridge_protocol::wire::datagram::LinkHeader;
 use nexbridge_protocol::wire::frame::Frame;
 use nexbridge_simulator::{Capture, CaptureKind};
-use nexbridge_types::NodeId;
+use nexbridge_types::{FleetParameters, NodeId};
 
 /// The index of a site and its offset level, which a key holder has computed exactly.
 pub enum Disclosure {
@@ -43,10 +43,15 @@ pub struct Member {
 
 impl Member {
     /// A site's id is its index in `targets`.
-    pub fn new(index: usize, neighbors: &[NodeId], targets: &[Target]) -> Self {
+    pub fn new(
+        index: usize,
+        neighbors: &[NodeId],
+        targets: &[Target],
+        parameters: &FleetParameters,
+    ) -> Self {
         let links = (neighbors.iter().filter(|id| !id.is_gateway())).map(|id| Link {
             peer_index: id.0 as usize,
-            key_holder: LinkObserver::new(targets[id.0 as usize]),
+            key_holder: LinkObserver::new(targets[id.0 as usize], parameters),
             wiretap: Default::default(),
             windows: Vec::new(),
         });
@@ -93,11 +98,15 @@ impl Member {
             }
             if let (Some(link), Some(levels)) = (&mut link, leaked_levels_percent) {
                 link.key_holder.dispatch.leaked_level_percent = Some(levels[peer_index][1]);
+                link.key_holder.mixing.leaked_level_percent = Some(levels[peer_index][1]);
                 link.key_holder.clearing.leaked_drop_points =
                     Some(levels[peer_index][0] - levels[peer_index][1]);
             }
+            let mean_percent = self.totals.get_mean_percent();
             if let Some(link) = &mut link
-                && let Some(level_percent) = link.key_holder.handle_frame(capture.direction, &frame)
+                && let Some(level_percent) =
+                    link.key_holder
+                        .handle_frame(capture.direction, &frame, mean_percent)
             {
                 disclosures.push(Disclosure::LastLink(peer_index, level_percent));
             }
@@ -125,6 +134,7 @@ impl Member {
                 records,
                 clearing,
                 posteriors,
+                link.key_holder.mixing.take_features(),
             ];
             link.windows.push(Window {
                 level_percent: context.levels_percent[link.peer_index][1] as f32,

@@ -4,7 +4,7 @@ mod member;
 mod scenario;
 
 use crate::observer::Target;
-use crate::plan::{AuditPlan, Masking};
+use crate::plan::{AuditPlan, Masking, list_window_ends_s};
 use crate::record::{Exposure, FleetRecord, SiteExposures};
 use anyhow::Result;
 use member::{Disclosure, Member, WindowContext};
@@ -20,18 +20,6 @@ use std::time::Duration;
 
 /// One link of the fleet is reset with this period. Every fifth reset falls into a settlement epoch.
 const LINK_RESET_PERIOD_S: u32 = 60;
-/// Dense while the fleet balances, which is when traffic says the most about initial levels.
-const WINDOW_ENDS_S: [u32; 13] = [
-    10, 60, 150, 330, 630, 930, 1230, 1830, 3630, 7200, 14_400, 28_800, 57_600,
-];
-
-/// The times at which estimates are scored. The last is `duration_s`.
-pub fn list_window_ends_s(duration_s: u32) -> Vec<u32> {
-    let earlier_ends = WINDOW_ENDS_S
-        .into_iter()
-        .filter(|end_s| *end_s < duration_s);
-    earlier_ends.chain([duration_s]).collect()
-}
 
 struct Experiment<'a> {
     scenario: &'a Scenario,
@@ -102,7 +90,9 @@ impl<'a> Experiment<'a> {
             neighbors.push(manifest.neighbors.iter().map(|peer| peer.id).collect());
             targets.push(Target::new(manifest));
         }
-        let build_member = |index: usize| Member::new(index, &neighbors[index], &targets);
+        let parameters = &manifests[0].parameters;
+        let build_member =
+            |index: usize| Member::new(index, &neighbors[index], &targets, parameters);
         let levels_percent = scenario
             .sites
             .iter()

@@ -17,7 +17,7 @@ const PRIOR_RATE_PER_HOUR: f64 = 0.2;
 /// What is public about a site's shares.
 #[derive(Clone, Copy)]
 pub struct ShareModel {
-    link_count: f64,
+    pub link_count: f64,
     price: Price,
     /// The money lane's weight in the best estimate of the energy. Its masks are independent.
     money_weight: f64,

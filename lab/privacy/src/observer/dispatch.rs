@@ -20,7 +20,7 @@ use std::f64::consts::TAU;
 pub const CAPACITY_LANE: usize = 7;
 pub const STORED_ENERGY_LANE: usize = 8;
 /// The inner knots of the offer curve and the metered power, which all follow the balancing power.
-const POWER_LANES: [usize; 6] = [1, 2, 3, 4, 5, 9];
+pub const POWER_LANES: [usize; 6] = [1, 2, 3, 4, 5, 9];
 const LANE_MODULUS: f64 = (1u64 << 32) as f64;
 
 const TRACKED_EPOCH_COUNT: usize = 16;

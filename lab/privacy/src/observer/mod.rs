@@ -2,6 +2,7 @@
 
 mod clearing;
 mod dispatch;
+mod mixing;
 mod totals;
 mod wiretap;
 
@@ -11,9 +12,10 @@ pub use wiretap::TrafficStatistics;
 
 use clearing::{ClearingObserver, ShareModel};
 use dispatch::DispatchObserver;
+use mixing::MixingObserver;
 use nexbridge_protocol::Direction;
 use nexbridge_protocol::wire::frame::Frame;
-use nexbridge_types::{Channel, Nameplate, NodeManifest};
+use nexbridge_types::{Channel, FleetParameters, Nameplate, NodeManifest};
 
 /// The mean of the initial levels, which every observer knows.
 pub const PRIOR_PERCENT: f64 = 50.0;
@@ -42,24 +44,33 @@ impl Target {
 pub struct LinkObserver {
     pub dispatch: DispatchObserver,
     pub clearing: ClearingObserver,
+    pub mixing: MixingObserver,
 }
 
 impl LinkObserver {
-    pub fn new(target: Target) -> Self {
+    pub fn new(target: Target, parameters: &FleetParameters) -> Self {
         Self {
             dispatch: DispatchObserver::new(target),
             clearing: ClearingObserver::new(target),
+            mixing: MixingObserver::new(target, parameters),
         }
     }
 
     /// Returns the target's offset level if `frame` completes a net transfer that equals its input.
-    pub fn handle_frame(&mut self, direction: Direction, frame: &Frame) -> Option<f64> {
+    pub fn handle_frame(
+        &mut self,
+        direction: Direction,
+        frame: &Frame,
+        mean_percent: f64,
+    ) -> Option<f64> {
         match frame {
             Frame::Epoch(frame) => return self.dispatch.handle_frame(direction, frame),
             Frame::Message {
                 channel: Channel::Settlement,
                 payload,
             } => self.clearing.handle_message(direction, payload),
+            Frame::Mean(frame) => self.mixing.handle_frame(direction, frame, mean_percent),
+            Frame::Diffusion(frame) => self.mixing.handle_frame(direction, frame, mean_percent),
             _ => {}
         }
         None

@@ -91,16 +91,21 @@ impl TotalsObserver {
         Some((index, level_percent))
     }
 
+    pub fn get_mean_percent(&self) -> f64 {
+        self.newest
+            .map_or(PRIOR_PERCENT, |totals| totals.get_mean_percent())
+    }
+
     /// `own_percent` holds this member's true level at the start and at `time_s`.
     pub fn build_features(&self, index: usize, time_s: f64, own_percent: [f64; 2]) -> Vec<f64> {
         let get_capacity_wh = |index: usize| self.targets[index].nameplate.capacity.0 as f64;
         let others = || (0..self.targets.len()).filter(|other| *other != self.own_index);
         let other_capacity_wh: f64 = others().map(get_capacity_wh).sum();
         let squared_capacity: f64 = others().map(|other| get_capacity_wh(other).powi(2)).sum();
-        let get_mean = |totals: Option<Totals>| {
-            totals.map_or(PRIOR_PERCENT, |totals| totals.get_mean_percent())
-        };
-        let (initial_mean, mean) = (get_mean(self.initial), get_mean(self.newest));
+        let initial_mean = self
+            .initial
+            .map_or(PRIOR_PERCENT, |totals| totals.get_mean_percent());
+        let mean = self.get_mean_percent();
 
         // The conditional mean of one site's initial level, given the sum over all other members.
         let own_capacity_wh = get_capacity_wh(self.own_index);

@@ -1,0 +1,160 @@
+//! A key holder's statistics of ratio consensus on one link: the mean's instances, or those of `diffuse`.
+//!
+//! These masks are bounded and decay, so each share reveals a little, and a day has thousands of instances.
+
+use super::Target;
+use super::dispatch::{CAPACITY_LANE, POWER_LANES, STORED_ENERGY_LANE};
+use nexbridge_dispatch::Offer;
+use nexbridge_dispatch::ratio_lanes::{RatioLane, list_diffused_lanes, list_mean_lanes};
+use nexbridge_protocol::Direction;
+use nexbridge_protocol::ratio::MASK_DEVIATION;
+use nexbridge_protocol::wire::mix::{MixBody, MixFrame};
+use nexbridge_push_sum::mixing::MixMessage;
+use nexbridge_types::FleetParameters;
+use nexbridge_types::manifest::Finish;
+
+/// The exchanges whose shares are features of their own. All later ones form one more feature.
+const EARLY_EXCHANGE_COUNT: usize = 8;
+/// The knots that follow the balancing power.
+const INNER_KNOT_COUNT: usize = 5;
+
+/// A running sum or a share, in Wh and W.
+#[derive(Clone, Copy, Default)]
+struct Mass {
+    stored_wh: f64,
+    capacity_wh: f64,
+    power_w: f64,
+}
+
+/// Converts a frame's lanes to a [`Mass`].
+struct LaneDecoder {
+    lanes: Vec<RatioLane>,
+}
+
+impl LaneDecoder {
+    /// Returns the mean of those `offer_lanes` that the instance mixes, or zero if it mixes none.
+    fn decode_mean(&self, values: &[i128], offer_lanes: &[usize]) -> f64 {
+        let decode_lane = |offer_lane: &usize| {
+            let mut unit_offer = Offer::EMPTY;
+            unit_offer.lanes[*offer_lane] = 1;
+            let units = self.lanes.iter().map(|lane| lane.encode(&unit_offer));
+            let mixed = units.zip(values).find(|(unit, _)| *unit != 0.0);
+            mixed.map_or(0.0, |(unit, value)| *value as f64 / MASK_DEVIATION / unit)
+        };
+        offer_lanes.iter().map(decode_lane).sum::<f64>() / offer_lanes.len() as f64
+    }
+
+    fn decode_mass(&self, values: &[i128]) -> Mass {
+        Mass {
+            stored_wh: self.decode_mean(values, &[STORED_ENERGY_LANE]),
+            capacity_wh: self.decode_mean(values, &[CAPACITY_LANE]),
+            power_w: self.decode_mean(values, &POWER_LANES[..INNER_KNOT_COUNT]),
+        }
+    }
+}
+
+/// The newest running sum of one direction.
+#[derive(Clone, Copy, Default)]
+struct RunningSum {
+    instance_id: u32,
+    exchange_count: u8,
+    mass: Mass,
+}
+
+/// The shares of one exchange, summed over the instances of a window.
+#[derive(Clone, Copy, Default)]
+struct ShareSums {
+    count: f64,
+    /// The stored energy beyond the fleet's mean level.
+    excess_wh: f64,
+    power_w: f64,
+}
+
+pub struct MixingObserver {
+    target: Target,
+    decoder: LaneDecoder,
+    /// In a control, the peer's level. Its first shares then have no masks.
+    pub leaked_level_percent: Option<f64>,
+    /// Of the peer, then of this node.
+    sums: [RunningSum; 2],
+    window: [[ShareSums; EARLY_EXCHANGE_COUNT + 1]; 2],
+}
+
+impl MixingObserver {
+    pub fn new(target: Target, parameters: &FleetParameters) -> Self {
+        let lanes = match parameters.finish {
+            Finish::Gather => list_mean_lanes(parameters).into(),
+            Finish::Diffuse => list_diffused_lanes(parameters).into(),
+        };
+        Self {
+            target,
+            decoder: LaneDecoder { lanes },
+            leaked_level_percent: None,
+            sums: Default::default(),
+            window: Default::default(),
+        }
+    }
+
+    /// `mean_percent` is the fleet's mean level, which every member knows.
+    pub fn handle_frame<const N: usize>(
+        &mut self,
+        direction: Direction,
+        frame: &MixFrame<N>,
+        mean_percent: f64,
+    ) {
+        let MixBody::Message(MixMessage::RunningSum {
+            exchange_count,
+            lanes,
+        }) = frame.body
+        else {
+            return;
+        };
+        let is_own = direction == Direction::Sent;
+        let newest = &mut self.sums[usize::from(is_own)];
+        let mut previous = *newest;
+        if previous.instance_id != frame.instance_id {
+            previous = RunningSum::default();
+        }
+        if exchange_count <= previous.exchange_count {
+            return;
+        }
+        let mass = self.decoder.decode_mass(&lanes);
+        *newest = RunningSum {
+            instance_id: frame.instance_id,
+            exchange_count,
+            mass,
+        };
+        // After a lost frame, the difference also holds the larger masks of an earlier exchange.
+        if exchange_count != previous.exchange_count + 1 {
+            return;
+        }
+        let capacity_wh = mass.capacity_wh - previous.mass.capacity_wh;
+        let mut stored_wh = mass.stored_wh - previous.mass.stored_wh;
+        if let Some(level_percent) = self.leaked_level_percent
+            && !is_own
+            && exchange_count == 1
+        {
+            stored_wh = capacity_wh * level_percent / 100.0;
+        }
+        let index = usize::from(previous.exchange_count).min(EARLY_EXCHANGE_COUNT);
+        let sums = &mut self.window[usize::from(is_own)][index];
+        sums.count += 1.0;
+        sums.excess_wh += stored_wh - capacity_wh * mean_percent / 100.0;
+        sums.power_w += mass.power_w - previous.mass.power_w;
+    }
+
+    /// Ends the window. Per exchange, returns the peer's distance from the mean in points and its power in
+    /// points per hour, as the mean share would give them without masks.
+    pub fn take_features(&mut self) -> Vec<f64> {
+        let build_features = |sums: ShareSums| {
+            let scale = self.target.shares.link_count / sums.count.max(1.0);
+            [sums.excess_wh, sums.power_w].map(|sum| self.target.convert_to_points(sum * scale))
+        };
+        let window = std::mem::take(&mut self.window);
+        window
+            .into_iter()
+            .flatten()
+            .flat_map(build_features)
+            .collect()
+    }
+}
