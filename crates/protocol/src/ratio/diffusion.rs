@@ -69,6 +69,8 @@ pub struct Diffusion {
     next_start: Option<(u64, Instant)>,
     /// That of the previous instance, unless it was vetoed.
     previous_lease: Option<Lease>,
+    /// Whether a signed lease gave this node the command at the last timeout.
+    had_quorum: bool,
 }
 
 fn compute_weight(parameters: &FleetParameters) -> f64 {
@@ -121,6 +123,9 @@ impl Diffusion {
         term: Option<Term>,
     ) {
         let now = context.now;
+        if time.is_some() {
+            self.review_authority(context);
+        }
         if let Some((index, start)) = self.next_start.take_if(|(_, start)| now >= *start) {
             self.finish_instance(context, start);
             // A late node would add fresh masks to an instance that is under way.
@@ -149,6 +154,17 @@ impl Diffusion {
             } else {
                 open.veto();
             }
+        }
+    }
+
+    /// A site that has lost the command holds totals that count sites from which it is cut off.
+    fn review_authority(&mut self, context: &mut Context) {
+        let held = context.command.get_newest_lease();
+        let has_quorum = held.is_some_and(|held| held.has_quorum && context.now < held.get_end());
+        if std::mem::replace(&mut self.had_quorum, has_quorum) && !has_quorum {
+            self.discard_instance();
+            (context.command.controller.iter_mut()).for_each(Controller::discard_leases);
+            context.command.request_write(context.now);
         }
     }
 
