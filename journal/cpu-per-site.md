@@ -45,3 +45,28 @@ three alternating runs per commit of `scripts/benchmark results capacity` at 4,0
 | `7992699` | 4.71 to 4.77 kB/s |
 
 The p99 response time was unchanged at 0.38 to 0.41 s.
+
+## Toward 0.1% of a core
+
+The gather without a commit ([gather-repair.md](gather-repair.md)) was timed by itself, apart from the entry sites of 2.4% more of
+the fleet. These are medians of 4,000 sites with a reversal every 2 s, in three alternating runs per commit, built without LTO.
+
+| Commit | CPU per site (% of a core) | Traffic sent (kB/s) | Datagrams per run |
+|---|---|---|---|
+| `92f21b5`, with the commit | 0.197 to 0.203 | 4.05 to 4.11 | 2.21 to 2.25 million |
+| `567ccdd` | 0.165 to 0.171 | 2.28 | 1.49 million |
+
+With signed leases and the mean's mixing added, and a setpoint every 10 s, the simulator gives 12.5 datagrams and 2.48 kB a second.
+
+`strace` of one of 300 real sites that were balancing showed 43 wake-ups a second: 17 for datagrams, and 26 for 17 Modbus exchanges.
+`perf` showed a flat profile of about 55 µs per wake-up on a loaded host, half of it in the kernel; no function of the site took
+more than 2%. The roofline is therefore the count of wake-ups: 12.5 datagrams cost 0.07% of a core, and 0.1% leaves about three
+Modbus exchanges a second. None of the following was built:
+
+| Option | Estimated gain | Price |
+|---|---|---|
+| A period of 1 s | 3 wake-ups a second | Slower recovery |
+| A second socket for epoch frames, read once for all offers | 4 a second | Steering by a BPF program, and kernel timestamps for the round trips |
+| No acknowledgement of a report | 1.3 a second | Each lost report waits for the parent's poll |
+| Setpoints only to the two neighbors that were served first last time | 2 of 6 datagrams in the flood's burst | Slow floods after a fault, which is when they matter |
+| No announcement to neighbors nearer to the initiator | 0.3 kB/s | A retransmission per hop after a partition |
