@@ -18,6 +18,7 @@ mod limits;
 mod mean;
 mod meter;
 mod offer;
+mod quantity;
 pub mod ratio_lanes;
 mod schedule;
 mod slew;
@@ -28,6 +29,7 @@ pub use controller::{Controller, OfferRequest, StatusNoise};
 pub use device::Device;
 pub use limits::{OwnerLimits, OwnerLimitsError};
 pub use offer::{FleetTotals, LANE_COUNT, LaneUnit, Offer, SITE_COUNT_LANE, UNBALANCED_COUNT_LANE};
+pub use quantity::OfferQuantity;
 pub use schedule::Lease;
 pub use timing::LeaseTiming;
 

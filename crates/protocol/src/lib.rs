@@ -21,5 +21,8 @@ pub use fleet_clock::{ClockReading, SavedClock, TimeHint, TimeSource};
 pub use flood::{SetpointError, SetpointStatus};
 pub use node::{Direction, KeyMismatchError, LinkStatus, Node, PlaintextTap, Transmit};
 pub use rounds::lanes;
+pub use rounds::{EpochSums, SumHistory, SumRecord};
+#[cfg(feature = "frame-filter")]
+pub use node::FrameFilter;
 pub use rounds::{EpochTap, EpochTapEvent};
 pub use wire::MAX_DATAGRAM_LENGTH;

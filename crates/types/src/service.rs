@@ -24,6 +24,7 @@ pub enum Channel {
     Pool = 4,
     /// The gateways' replicated log.
     Log = 5,
+    Audit = 6,
 }
 
 /// A direction and a duration for which the fleet reports the power that it can sustain. Successive
@@ -150,6 +151,8 @@ pub enum ServiceOutput {
     ApplyStop(StopState),
     /// While true, the site relays and is counted, but stays out of service.
     HoldPower(bool),
+    /// Drops all datagrams from these neighbors, so that their links go down. It replaces the earlier list.
+    BlockPeers(Vec<NodeId>),
 }
 
 /// A protocol that runs on a node's links. No method may block.

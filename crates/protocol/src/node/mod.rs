@@ -1,11 +1,14 @@
 //! One site or gateway: its state, its timers and its local inputs.
 
+mod integrity;
 mod manifest;
 mod neighbor;
 mod receive;
 mod services;
 mod transmit;
 
+#[cfg(feature = "frame-filter")]
+pub use integrity::FrameFilter;
 pub use transmit::Transmit;
 
 use crate::command::Command;
@@ -73,6 +76,10 @@ pub struct Node {
     /// For masks and lotteries.
     rng: ChaCha12Rng,
     tap: Option<PlaintextTap>,
+    /// Their datagrams are dropped.
+    blocked_peers: Vec<NodeId>,
+    #[cfg(feature = "frame-filter")]
+    frame_filter: Option<FrameFilter>,
 }
 
 impl Node {
@@ -110,6 +117,9 @@ impl Node {
             entropy: Box::new(entropy),
             rng,
             tap: None,
+            blocked_peers: Vec::new(),
+            #[cfg(feature = "frame-filter")]
+            frame_filter: None,
             manifest,
         };
         if let Some(controller) = &mut node.command.controller {

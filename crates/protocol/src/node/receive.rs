@@ -43,6 +43,9 @@ impl Node {
         let link_index = self
             .find_link_index(header.sender)
             .ok_or(DatagramError::Forged)?;
+        if self.blocked_peers.contains(&header.sender) {
+            return Ok(());
+        }
         let mut buffer = [0; MAX_DATAGRAM_LENGTH];
         let link = &mut self.neighbors[link_index].link;
         let outcome = link.handle_datagram(

@@ -43,6 +43,7 @@ impl Node {
                         ServiceOutput::ApplyManifest(manifest) => {
                             self.apply_manifest(now, manifest)
                         }
+                        ServiceOutput::BlockPeers(peers) => self.blocked_peers = peers,
                         ServiceOutput::HoldPower(is_held) => self.command.is_power_held = is_held,
                         ServiceOutput::ApplyStop(state) => self.command.handle_stop(now, state),
                     }

@@ -126,6 +126,8 @@ impl Node {
         while output.len() >= MAX_CONTROL_FRAME_LENGTH
             && let Some(frame) = self.rounds.epochs.poll_frame(now, link_index)
         {
+            #[cfg(feature = "frame-filter")]
+            let frame = self.filter_frame(frame, output);
             Frame::Epoch(frame).encode(output);
         }
     }

@@ -10,11 +10,13 @@ pub mod lanes;
 mod leases;
 mod open_epoch;
 mod open_epochs;
+mod sum_history;
 mod terms;
 #[cfg(test)]
 mod tests;
 
 pub use open_epochs::OpenEpochs;
+pub use sum_history::{EpochSums, SumHistory, SumRecord};
 
 use crate::context::Context;
 use crate::fleet_clock::{ClockReading, FleetClock, Recency, SavedClock, TimeHint};

@@ -2,7 +2,7 @@
 
 use super::lanes::EpochSum;
 use super::open_epoch::OpenEpoch;
-use super::{EpochTap, EpochTapEvent};
+use super::{EpochTap, EpochTapEvent, SumHistory};
 use crate::wire::announcement::{Announcement, EpochId};
 use crate::wire::frame::EpochFrame;
 use nexbridge_push_sum::gather::{Expectation, GatherMessage, LinkSets, Reset};
@@ -22,6 +22,7 @@ struct Confirmation {
 #[derive(Default)]
 pub struct OpenEpochs {
     pub tap: Option<EpochTap>,
+    pub history: SumHistory,
     /// Oldest first.
     epochs: VecDeque<OpenEpoch>,
     /// Newest first. They outlive their epochs, since later epochs may announce the same result.
@@ -41,6 +42,7 @@ impl OpenEpochs {
                 offer: epoch.offer,
             });
         }
+        (self.history).record_epoch(epoch.id, &epoch.announcement.statement);
         let successor_index = (self.epochs.iter()).position(|other| {
             other.id.rank == epoch.id.rank && other.id.sequence > epoch.id.sequence
         });
@@ -78,6 +80,7 @@ impl OpenEpochs {
             confirmation.counted_links = 0;
         }
         self.unsent_declines.clear();
+        self.history.lock_epochs().clear();
     }
 
     /// Whether the total of epoch `id` is known to count this node. The proof normally arrives with the
@@ -257,6 +260,7 @@ impl OpenEpochs {
         let Some(sum) = engine.get_sum().filter(|sum| Some(*sum) != previous_sum) else {
             return;
         };
+        self.history.record_sum(*id, sum, engine);
         if let Some(tap) = &mut self.tap {
             tap(EpochTapEvent::Summed {
                 id: *id,

@@ -4,7 +4,7 @@ use super::{Expectation, GatherMessage, LinkState, Reset, Role, Sum};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Link<const N: usize> {
-    seed: u64,
+    pub seed: u64,
     /// The version of the last state that was sent, or 0.
     version: u16,
     sent_height: u16,

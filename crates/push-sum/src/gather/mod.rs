@@ -23,9 +23,11 @@
 mod link;
 mod message;
 mod sum;
+mod terms;
 
 pub use message::{GatherMessage, LinkState, Reset, Role};
 pub use sum::Sum;
+pub use terms::LinkTerm;
 
 use link::Link;
 use rand::Rng;

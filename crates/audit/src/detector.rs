@@ -1,0 +1,146 @@
+//! The signs of a lie that a gateway can see.
+
+use crate::message::Subject;
+use nexbridge_dispatch::{FleetTotals, OfferQuantity};
+use nexbridge_protocol::{EpochSums, SumRecord};
+use nexbridge_types::{FleetParameters, Instant, Nameplate, Power, RoundReport};
+use std::collections::VecDeque;
+use std::fmt;
+use std::time::Duration;
+
+/// A sign must appear in this many successive results or epochs.
+const CONFIRMATION_COUNT: usize = 4;
+/// A fault can spoil every epoch that is open at the time.
+const STALLED_EPOCH_COUNT: usize = 8;
+/// Sites and meters may lag by this much, besides the age of a result.
+const MAX_LAG: Duration = Duration::from_secs(3);
+/// Two powers agree within this share of their magnitude, for losses and calibration,
+const RELATIVE_TOLERANCE: f64 = 0.01;
+/// plus this share of the fleet's rating.
+const RATING_TOLERANCE: f64 = 0.001;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Suspicion {
+    /// The masks of the sums that reach the gateway do not cancel.
+    UnfinishedEpochs,
+    ImplausibleTotals,
+    GridMeterMismatch,
+    /// The sites' meters miss the power that their offers imply by more than any site's rating.
+    UndeliveredOffers,
+}
+
+impl fmt::Display for Suspicion {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::UnfinishedEpochs => "Epochs do not finish",
+            Self::ImplausibleTotals => "The fleet's totals are impossible for its ratings",
+            Self::GridMeterMismatch => "The grid meter contradicts the sites' meters",
+            Self::UndeliveredOffers => "The sites do not deliver what they offer",
+        })
+    }
+}
+
+/// Compares the sites' metered power with the range of a reference's recent values.
+#[derive(Default)]
+struct Comparison {
+    references: VecDeque<(Instant, Power)>,
+    mismatch_count: usize,
+}
+
+impl Comparison {
+    fn add_sample(&mut self, now: Instant, reference: Option<Power>, report: &RoundReport, floor_w: f64) {
+        let Some(reference) = reference.filter(|_| report.holds_command) else {
+            *self = Self::default();
+            return;
+        };
+        self.references.retain(|(time, _)| now - *time <= report.age + MAX_LAG);
+        self.references.push_back((now, reference));
+        let references = self.references.iter().map(|(_, power)| *power);
+        let lowest = references.clone().fold(reference, Power::min);
+        let highest = references.fold(reference, Power::max);
+        let nearest = report.metered_power.clamp(lowest, highest);
+        let tolerance_w = RELATIVE_TOLERANCE * nearest.0.abs() as f64 + floor_w;
+        if nearest.0.abs_diff(report.metered_power.0) as f64 > tolerance_w {
+            self.mismatch_count += 1;
+        } else {
+            self.mismatch_count = 0;
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Detector {
+    grid_meter: Comparison,
+    expected_power: Comparison,
+}
+
+/// Returns the total of an epoch that this node has started, and its record.
+pub fn find_total(epoch: &EpochSums) -> Option<(FleetTotals, &SumRecord)> {
+    let record = epoch.records.last().filter(|record| record.sum.check == 0)?;
+    let totals = FleetTotals {
+        lanes: std::array::from_fn(|lane| record.sum.lanes[lane]),
+        unit: epoch.unit,
+    };
+    Some((totals, record))
+}
+
+impl Detector {
+    pub fn handle_round(
+        &mut self,
+        now: Instant,
+        report: &RoundReport,
+        grid_power: Option<Power>,
+        (total_rating, max_site_rating): (Power, Power),
+    ) {
+        let floor_w = RATING_TOLERANCE * total_rating.0 as f64;
+        self.grid_meter.add_sample(now, grid_power, report, floor_w);
+        // No audit can refute an offer that is within a site's ratings.
+        let floor_w = floor_w.max(max_site_rating.0 as f64);
+        (self.expected_power).add_sample(now, Some(report.expected_power), report, floor_w);
+    }
+
+    /// `epochs` are the gateway's own ones that have a sum, newest first.
+    pub fn find_suspicion(&self, epochs: &[&EpochSums], parameters: &FleetParameters) -> Option<Suspicion> {
+        let totals = epochs.iter().map(|epoch| find_total(epoch));
+        let implausible = (totals.clone().flatten()).take_while(|(totals, _)| !totals.is_plausible(parameters));
+        if totals.take_while(Option::is_none).count() >= STALLED_EPOCH_COUNT {
+            Some(Suspicion::UnfinishedEpochs)
+        } else if implausible.count() >= CONFIRMATION_COUNT {
+            Some(Suspicion::ImplausibleTotals)
+        } else if self.grid_meter.mismatch_count >= CONFIRMATION_COUNT {
+            Some(Suspicion::GridMeterMismatch)
+        } else if self.expected_power.mismatch_count >= CONFIRMATION_COUNT {
+            Some(Suspicion::UndeliveredOffers)
+        } else {
+            None
+        }
+    }
+
+    /// Returns the subjects in which the lie behind `suspicion` can be, the likeliest first.
+    pub fn list_subjects(
+        &self,
+        suspicion: Suspicion,
+        totals: &FleetTotals,
+        parameters: &FleetParameters,
+    ) -> Vec<Subject> {
+        let target = (self.expected_power.references.back()).map_or(Power::ZERO, |(_, power)| *power);
+        let knots = OfferQuantity::find_clearing_knots(totals, target);
+        let fleet = Nameplate {
+            capacity: parameters.total_capacity,
+            max_charge: parameters.total_rating,
+            max_discharge: parameters.total_rating,
+        };
+        let is_out_of_bounds = |quantity: &OfferQuantity| {
+            // The site count's bounds do not add up over the fleet, so it is the last candidate of all.
+            *quantity == OfferQuantity::SiteCount
+                || !(quantity.compute_bounds(&fleet, totals.unit)).contains(&quantity.evaluate(&totals.lanes))
+        };
+        let quantities = match suspicion {
+            Suspicion::UnfinishedEpochs => return vec![Subject::CheckLane],
+            Suspicion::ImplausibleTotals => OfferQuantity::iterate_all().filter(is_out_of_bounds).collect(),
+            Suspicion::GridMeterMismatch => [&[OfferQuantity::MeteredPower], &knots[..]].concat(),
+            Suspicion::UndeliveredOffers => [&knots[..], &[OfferQuantity::MeteredPower]].concat(),
+        };
+        quantities.into_iter().map(Subject::Offer).collect()
+    }
+}

@@ -1,0 +1,166 @@
+//! Connects the parts of an audit to a node's links.
+
+use crate::auditor::{Auditor, ManifestSource};
+use crate::message::{MAX_MESSAGE_LENGTH, Message, encode_value};
+use crate::responder::Responder;
+use crate::verdict::VerdictSet;
+use crate::{AuditHandle, Executor};
+use nexbridge_protocol::SumHistory;
+use nexbridge_types::{
+    Channel, FleetTime, Instant, NodeId, NodeManifest, SecretKey, Service, ServiceEvent,
+    ServiceOutput,
+};
+use std::collections::VecDeque;
+
+pub struct AuditService {
+    manifest: NodeManifest,
+    executor: Executor,
+    responder: Responder,
+    /// `None` at a site.
+    auditor: Option<Box<Auditor>>,
+    verdicts: VerdictSet,
+    outputs: VecDeque<ServiceOutput>,
+}
+
+impl AuditService {
+    /// `history` is that of the node with `manifest`.
+    pub fn for_site(
+        (manifest, secret): (&NodeManifest, &SecretKey),
+        history: SumHistory,
+        executor: Executor,
+    ) -> Self {
+        Self {
+            manifest: manifest.clone(),
+            executor,
+            responder: Responder::new(history, secret.clone()),
+            auditor: None,
+            verdicts: VerdictSet::default(),
+            outputs: VecDeque::new(),
+        }
+    }
+
+    /// `get_manifest` returns the gateway's newest full manifest.
+    pub fn for_gateway(
+        now: Instant,
+        (manifest, secret): (&NodeManifest, &SecretKey),
+        history: SumHistory,
+        executor: Executor,
+        get_manifest: ManifestSource,
+        handle: AuditHandle,
+    ) -> Self {
+        let identity = (manifest.member.id, secret.clone());
+        let auditor = Auditor::new(now, identity, history.clone(), get_manifest, handle);
+        Self {
+            auditor: Some(Box::new(auditor)),
+            ..Self::for_site((manifest, secret), history, executor)
+        }
+    }
+
+    /// `peer` may be this node.
+    fn handle_message(&mut self, now: Instant, peer: NodeId, message: Message) {
+        match (message, &mut self.auditor) {
+            (Message::Request { request, sum_id }, _) => {
+                (self.responder).handle_request(now, &self.manifest, peer, request, sum_id);
+            }
+            (Message::Report(report), Some(auditor)) if peer == self.manifest.member.id => {
+                auditor.handle_report(*report, &mut self.executor);
+            }
+            (Message::Report(report), _) => self.responder.handle_report(peer, report),
+            (Message::Verdict(verdict), _) => {
+                if (self.verdicts).insert_verdict(&verdict, &self.manifest.parameters) {
+                    let payload = encode_value(&Message::Verdict(verdict));
+                    let peers = self.manifest.neighbors.iter().map(|member| member.id);
+                    for peer in peers.filter(|other| *other != peer) {
+                        let payload = payload.clone();
+                        (self.outputs).push_back(ServiceOutput::SendReliable { peer, payload });
+                    }
+                    self.enforce_verdicts();
+                }
+            }
+        }
+    }
+
+    fn handle_time(&mut self, now: Instant, time: FleetTime) {
+        if let Some(auditor) = &mut self.auditor {
+            auditor.handle_time(now, time);
+        }
+        if self.verdicts.handle_time(time) {
+            self.enforce_verdicts();
+        }
+    }
+
+    fn enforce_verdicts(&mut self) {
+        let peers = self.verdicts.list_blocked_peers(&self.manifest);
+        self.outputs.push_back(ServiceOutput::BlockPeers(peers));
+        if let Some(auditor) = &self.auditor {
+            auditor.publish_verdicts(self.verdicts.get_verdicts());
+        }
+    }
+}
+
+impl Service for AuditService {
+    fn get_channel(&self) -> Option<Channel> {
+        Some(Channel::Audit)
+    }
+
+    fn handle_event(&mut self, now: Instant, event: &ServiceEvent) {
+        match event {
+            &ServiceEvent::LinkUp {
+                peer,
+                is_new_session: true,
+            } => {
+                for verdict in self.verdicts.get_verdicts() {
+                    let payload = encode_value(&Message::Verdict(verdict.clone()));
+                    (self.outputs).push_back(ServiceOutput::SendReliable { peer, payload });
+                }
+            }
+            ServiceEvent::Message { peer, payload } if payload.len() <= MAX_MESSAGE_LENGTH => {
+                if let Ok(message) = postcard::from_bytes(payload) {
+                    self.handle_message(now, *peer, message);
+                }
+            }
+            ServiceEvent::Round(report) => {
+                if let Some(auditor) = &mut self.auditor {
+                    auditor.handle_round(now, report);
+                }
+                if let Some(time) = report.fleet_time {
+                    self.handle_time(now, time);
+                }
+            }
+            &ServiceEvent::TimeEstimate(time) => self.handle_time(now, time),
+            ServiceEvent::ManifestChanged(manifest) => {
+                if manifest.neighbors != self.manifest.neighbors {
+                    self.responder.handle_link_change();
+                }
+                self.manifest = (**manifest).clone();
+                if let Some(auditor) = &mut self.auditor {
+                    auditor.reload_manifest();
+                }
+                self.enforce_verdicts();
+            }
+            _ => {}
+        }
+    }
+
+    fn poll_output(&mut self, now: Instant) -> Option<ServiceOutput> {
+        let id = self.manifest.member.id;
+        let messages = self.auditor.as_mut().map(|auditor| auditor.review_fleet(now));
+        for message in messages.into_iter().flatten() {
+            self.handle_message(now, id, message);
+        }
+        (self.responder).submit_due_reports(now, &self.manifest, &mut self.executor);
+        while let Some((peer, message)) = self.responder.poll_message() {
+            if peer != id {
+                let payload = encode_value(&message);
+                return Some(ServiceOutput::SendReliable { peer, payload });
+            }
+            self.handle_message(now, id, message);
+        }
+        self.outputs.pop_front()
+    }
+
+    fn poll_timeout(&self) -> Option<Instant> {
+        let review_at = self.auditor.as_ref().map(|auditor| auditor.poll_timeout());
+        review_at.into_iter().chain(self.responder.poll_timeout()).min()
+    }
+}

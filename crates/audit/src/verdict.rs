@@ -1,0 +1,126 @@
+//! The gateways' verdicts, which every node keeps and enforces.
+
+use crate::message::is_signed_by_gateway;
+use nexbridge_types::keys::SignerKey;
+use nexbridge_types::signed::Signable;
+use nexbridge_types::{FleetParameters, FleetTime, Member, NodeId, NodeManifest, Signed};
+use serde::{Deserialize, Serialize};
+use std::fmt;
+
+const MAX_VERDICT_COUNT: usize = 256;
+const SUSPENSION_MS: u64 = 10 * 60_000;
+const LINK_CUT_MS: u64 = 60 * 60_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Sanction {
+    /// The site has lied. All of its links are cut until the authority replaces its key.
+    Named,
+    /// The site has not shown its input to be valid, which a fault can cause. All of its links are cut.
+    Suspended,
+    /// The site and `peer` have signed contradicting reports, so one of them has lied. Their link is cut.
+    LinkCut { peer: NodeId },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Verdict {
+    pub fleet_id: [u8; 16],
+    pub gateway: NodeId,
+    pub issued_at: FleetTime,
+    pub site: NodeId,
+    /// The verdict applies to `site` only while it has this key.
+    pub site_key: SignerKey,
+    pub sanction: Sanction,
+}
+
+impl Signable for Verdict {
+    const DOMAIN: &'static str = "nexbridge audit verdict v1\0";
+}
+
+impl Verdict {
+    pub fn get_expiry(&self) -> Option<FleetTime> {
+        let duration_ms = match self.sanction {
+            Sanction::Named => return None,
+            Sanction::Suspended => SUSPENSION_MS,
+            Sanction::LinkCut { .. } => LINK_CUT_MS,
+        };
+        Some(FleetTime(self.issued_at.0.saturating_add(duration_ms)))
+    }
+
+    fn is_expired(&self, time: FleetTime) -> bool {
+        self.get_expiry().is_some_and(|expiry| expiry <= time)
+    }
+
+    pub(crate) fn applies_to(&self, member: &Member) -> bool {
+        (self.site, self.site_key) == (member.id, member.keys.signing)
+    }
+
+    fn cuts_link(&self, member: &Member, other_end: NodeId) -> bool {
+        self.applies_to(member)
+            && match self.sanction {
+                Sanction::Named | Sanction::Suspended => true,
+                Sanction::LinkCut { peer } => peer == other_end,
+            }
+    }
+}
+
+impl fmt::Display for Verdict {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let site = self.site;
+        match self.sanction {
+            Sanction::Named => write!(formatter, "Site {site} has lied and is cut off"),
+            Sanction::Suspended => write!(formatter, "Site {site} is suspended: it has not proved its input"),
+            Sanction::LinkCut { peer } => write!(
+                formatter,
+                "The link between {site} and {peer} is cut: their reports contradict each other"
+            ),
+        }
+    }
+}
+
+/// A node has no file for it, because its neighbors send theirs in every new session.
+#[derive(Default)]
+pub struct VerdictSet {
+    verdicts: Vec<Signed<Verdict>>,
+    /// The newest known fleet time.
+    time: FleetTime,
+}
+
+impl VerdictSet {
+    pub fn get_verdicts(&self) -> &[Signed<Verdict>] {
+        &self.verdicts
+    }
+
+    /// Returns whether the verdict is valid and new. A full set keeps the newest ones.
+    pub fn insert_verdict(&mut self, signed: &Signed<Verdict>, parameters: &FleetParameters) -> bool {
+        let verdict = signed.value;
+        if self.verdicts.iter().any(|known| known.value == verdict)
+            || verdict.is_expired(self.time)
+            || verdict.fleet_id != parameters.fleet_id
+            || !is_signed_by_gateway(signed, verdict.gateway, parameters)
+        {
+            return false;
+        }
+        self.verdicts.push(signed.clone());
+        self.verdicts.sort_by_key(|known| (known.value.issued_at, known.value.site));
+        self.verdicts.len() <= MAX_VERDICT_COUNT || self.verdicts.remove(0).value != verdict
+    }
+
+    /// Returns whether a verdict has expired.
+    pub fn handle_time(&mut self, time: FleetTime) -> bool {
+        let previous_count = self.verdicts.len();
+        self.time = time;
+        self.verdicts.retain(|known| !known.value.is_expired(time));
+        self.verdicts.len() < previous_count
+    }
+
+    pub fn list_blocked_peers(&self, manifest: &NodeManifest) -> Vec<NodeId> {
+        let own = &manifest.member;
+        let is_blocked = |neighbor: &&Member| {
+            self.verdicts.iter().any(|Signed { value, .. }| {
+                value.cuts_link(neighbor, own.id) || value.cuts_link(own, neighbor.id)
+            })
+        };
+        let blocked = manifest.neighbors.iter().filter(is_blocked);
+        blocked.map(|neighbor| neighbor.id).collect()
+    }
+}

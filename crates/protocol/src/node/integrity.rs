@@ -1,0 +1,37 @@
+//! What audits need of a node, and the hook through which a simulator rewrites its frames.
+
+use super::Node;
+use crate::SumHistory;
+#[cfg(feature = "frame-filter")]
+use crate::wire::frame::EpochFrame;
+
+/// Takes each outgoing epoch frame, and may return a further one, which is sent if the datagram has room.
+#[cfg(feature = "frame-filter")]
+pub type FrameFilter = Box<dyn FnMut(&mut EpochFrame) -> Option<EpochFrame> + Send>;
+
+impl Node {
+    pub fn get_sum_history(&self) -> SumHistory {
+        self.rounds.epochs.history.clone()
+    }
+
+    #[cfg(feature = "frame-filter")]
+    pub fn set_frame_filter(&mut self, filter: Option<FrameFilter>) {
+        self.frame_filter = filter;
+    }
+
+    #[cfg(feature = "frame-filter")]
+    pub(super) fn filter_frame(
+        &mut self,
+        mut frame: EpochFrame,
+        output: &mut &mut [u8],
+    ) -> EpochFrame {
+        use crate::wire::frame::{Frame, MAX_CONTROL_FRAME_LENGTH};
+        if let Some(filter) = &mut self.frame_filter
+            && let Some(further_frame) = filter(&mut frame)
+            && output.len() >= 2 * MAX_CONTROL_FRAME_LENGTH
+        {
+            Frame::Epoch(further_frame).encode(output);
+        }
+        frame
+    }
+}

@@ -1,0 +1,74 @@
+//! The sums that a node has computed in recent gateway epochs, for an audit to examine.
+
+use super::lanes::{DispatchEpoch, EPOCH_LANE_COUNT, EpochSum};
+use crate::wire::announcement::{EpochId, Statement};
+use nexbridge_dispatch::LaneUnit;
+use nexbridge_push_sum::gather::LinkTerm;
+use nexbridge_types::NodeId;
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+/// 24 s at the default period. The seeds of older masks are dropped.
+const MAX_EPOCH_COUNT: usize = 32;
+/// A sum changes when a link below the node is reset.
+const MAX_SUM_COUNT: usize = 16;
+
+/// It reveals the node's input, so it has no `Debug`.
+#[derive(Clone)]
+pub struct SumRecord {
+    pub sum: EpochSum,
+    pub terms: Vec<LinkTerm<EPOCH_LANE_COUNT>>,
+}
+
+pub struct EpochSums {
+    pub id: EpochId,
+    pub initiator: NodeId,
+    pub unit: LaneUnit,
+    /// The newest ones, oldest first. At the initiator, one with a zero check lane is the total.
+    pub records: Vec<SumRecord>,
+    /// Whether `records` has every sum that the node has sent in this epoch.
+    pub is_complete: bool,
+}
+
+/// Clones share it. Link indexes refer to the neighbors of the node's current manifest.
+#[derive(Clone, Default)]
+pub struct SumHistory(Arc<Mutex<VecDeque<EpochSums>>>);
+
+impl SumHistory {
+    /// The epochs are in the order in which the node joined them.
+    pub fn lock_epochs(&self) -> MutexGuard<'_, VecDeque<EpochSums>> {
+        self.0.lock().expect("no holder of the lock panics")
+    }
+
+    /// Ignores a site's epoch, so that no site can evict the evidence against it.
+    pub(super) fn record_epoch(&self, id: EpochId, statement: &Statement) {
+        if !id.rank.is_gateway_term() {
+            return;
+        }
+        let mut epochs = self.lock_epochs();
+        if epochs.len() == MAX_EPOCH_COUNT {
+            epochs.pop_front();
+        }
+        epochs.push_back(EpochSums {
+            id,
+            initiator: statement.initiator,
+            unit: statement.get_unit(),
+            records: Vec::new(),
+            is_complete: true,
+        });
+    }
+
+    pub(super) fn record_sum(&self, id: EpochId, sum: EpochSum, engine: &DispatchEpoch) {
+        let mut epochs = self.lock_epochs();
+        let Some(epoch) = epochs.iter_mut().rfind(|epoch| epoch.id == id) else {
+            return;
+        };
+        if epoch.records.len() == MAX_SUM_COUNT {
+            epoch.records.remove(0);
+            epoch.is_complete = false;
+        }
+        let terms = engine.list_link_terms();
+        epoch.records.reserve_exact(1);
+        epoch.records.push(SumRecord { sum, terms });
+    }
+}
