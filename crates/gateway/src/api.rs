@@ -241,6 +241,28 @@ pub enum Severity {
     Warning,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ExclusionKind {
+    /// The site has lied.
+    Named,
+    /// The site has not proved its input, which a fault can cause.
+    Suspended,
+    /// The site or its peer has lied, and only their link is cut.
+    LinkCut,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Exclusion {
+    pub kind: ExclusionKind,
+    pub site_id: u32,
+    /// The other end of a cut link.
+    pub peer_site_id: Option<u32>,
+    pub issued_at_ms: u64,
+    /// Null if it lasts until the authority replaces the site's key.
+    pub expires_at_ms: Option<u64>,
+}
+
 /// A condition that needs the operator's attention.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Alarm {
@@ -318,6 +340,12 @@ pub struct Status {
     pub settlement: SettlementProgress,
     /// The software of the reachable sites when they were last listed, oldest first.
     pub versions: Vec<VersionCount>,
+    /// The export at the grid connection. Null without a grid meter, or while it does not answer.
+    pub grid_meter_w: Option<i64>,
+    /// The audits that this gateway has finished since its start.
+    pub audit_count: u64,
+    /// The sites and links that audits have cut off, oldest first.
+    pub exclusions: Vec<Exclusion>,
 }
 
 impl Status {

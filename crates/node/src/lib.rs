@@ -1,5 +1,6 @@
 //! The event loop of a site or gateway process.
 
+mod background;
 mod clock;
 mod data_directory;
 mod event_loop;
@@ -11,6 +12,7 @@ mod socket;
 mod state_file;
 mod stop;
 
+pub use background::build_background_executor;
 pub use clock::{read_clock, read_wall_clock};
 pub use data_directory::lock_data_directory;
 pub use event_loop::{EventLoop, Machine, Peripherals, Socket};

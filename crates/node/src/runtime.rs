@@ -124,6 +124,10 @@ impl Runtime {
         self.services.push(service);
     }
 
+    pub fn get_sum_history(&self) -> nexbridge_protocol::SumHistory {
+        self.event_loop.node.get_sum_history()
+    }
+
     pub fn get_handle(&self) -> RuntimeHandle {
         self.handle.clone()
     }

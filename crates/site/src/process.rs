@@ -6,11 +6,12 @@ use crate::owner_service::OwnerService;
 use crate::profile::{get_profile_path, load_profile};
 use crate::settings::SettingsStore;
 use anyhow::{Result, ensure};
+use nexbridge_audit::AuditService;
 use nexbridge_battery::{BlockingDriver, DriverOptions};
 use nexbridge_fleet::update::{ManifestService, ManifestStore};
 use nexbridge_ledger::{LedgerOptions, LedgerService};
 use nexbridge_membership::MembershipService;
-use nexbridge_node::{Runtime, RuntimeOptions, lock_data_directory, read_clock};
+use nexbridge_node::{Runtime, RuntimeOptions, build_background_executor, lock_data_directory, read_clock};
 use nexbridge_protocol::PlaintextTap;
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -81,6 +82,11 @@ pub fn run_site(options: SiteOptions) -> Result<()> {
     let ledger = LedgerService::start(&secret, &manifest, ledger_options)?;
     runtime.add_service(Box::new(ledger));
     runtime.add_service(Box::new(membership));
+    runtime.add_service(Box::new(AuditService::for_site(
+        (&manifest, &secret),
+        runtime.get_sum_history(),
+        build_background_executor(handle.clone()),
+    )));
     runtime.add_service(Box::new(observer.clone()));
     let (battery_observer, watchdog_state) = (observer.clone(), site_state.clone());
     runtime.set_battery_observer(move |now, node, status| {

@@ -187,6 +187,7 @@ impl<'a> Host<'a> {
                     self.paused_ids.remove(&id);
                     self.start_metering(id);
                 }
+                NodeChange::SetLie(..) => unreachable!("a run refuses a scenario with lies"),
                 NodeChange::SetClockOffset(offset_s) => self.write_clock_offset(id, offset_s)?,
                 NodeChange::StartBatteryFault(action, value) => {
                     self.set_misbehavior(id, action, value, true)?;

@@ -8,6 +8,7 @@ mod capacity;
 mod clock;
 mod directory;
 pub mod emulator;
+mod exclusions;
 mod execution;
 mod host;
 mod interrupt;
@@ -21,6 +22,7 @@ mod single_host;
 mod summary;
 
 pub use capacity::choose_site_count;
+pub use exclusions::record_exclusions;
 pub use interrupt::{Interrupt, Interrupted};
 pub use logs::UnexpectedExit;
 pub use multi_host::{HostOptions, merge_parts, run_host_share};

@@ -1,14 +1,14 @@
 //! The grid operator: submits the setpoints and records the status, through the gateways' HTTP API.
 
 use crate::clock::{RunClock, truncate_time};
-use crate::{Interrupt, RunOptions};
+use crate::{Interrupt, RunOptions, record_exclusions};
 use anyhow::Result;
 use nexbridge_gateway::api::{BalancingState, Status};
 use nexbridge_gateway::client::{
     ClientOptions, GatewayClient, OperatorClient, RENEWAL_INTERVAL, Receipt, Submission,
 };
 use nexbridge_scenario::Scenario;
-use nexbridge_scenario::traces::{StatusRow, TraceRow, TraceWriter};
+use nexbridge_scenario::traces::{StatusRow, TraceRow, TraceWriter, write_rows};
 use nexbridge_types::{FleetParameters, SecretKey};
 use serde::{Deserialize, Serialize};
 use socket2::{Domain, Socket, Type};
@@ -203,17 +203,21 @@ impl Operator {
         stop: &Interrupt,
     ) -> Result<()> {
         let mut file = File::create(trace_directory.join("status.jsonl"))?;
+        let mut exclusions = Vec::new();
         loop {
             let second = (clock.get_time_s() - STATUS_PHASE_S).ceil().max(0.0);
             let due_s = second + STATUS_PHASE_S;
             if due_s > duration_s || clock.sleep_until(due_s, stop).is_err() {
-                return Ok(());
+                return Ok(write_rows(trace_directory, &exclusions)?);
             }
             let status = self.gateways.fetch_best_status().map(|reply| reply.1);
             let row = StatusRow {
                 time_s: truncate_time(clock.get_time_s()),
                 ..status.as_ref().map(convert_status).unwrap_or_default()
             };
+            if let Ok(status) = &status {
+                record_exclusions(&mut exclusions, row.time_s, status);
+            }
             file.write_all((serde_json::to_string(&row)? + "\n").as_bytes())?;
             if (second as u32 + 1).is_multiple_of(options.progress_interval_s) {
                 let text = status.map_or_else(|error| error.to_string(), describe_status);

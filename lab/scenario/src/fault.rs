@@ -46,6 +46,16 @@ pub enum FaultAction {
     LossOutbound,
     /// The wall clock is offset by `value` seconds.
     ClockSkew,
+    /// The site adds `value` MW (default 40) to every knot of its offer and to its metered lane.
+    LieOffer,
+    /// The same without the metered lane.
+    LieCurve,
+    /// The site puts 1 in the check lane.
+    LieCheck,
+    /// The site starts epochs with forged results.
+    LieResult,
+    /// The site announces a time `value` seconds ahead (default 3,600).
+    LieTime,
     /// The inverter delivers no power and reports that it is not operating.
     BatteryTrip,
     /// The inverter delivers at most `value` percent of its power limits.
@@ -82,12 +92,27 @@ impl FaultAction {
         self >= Self::BatteryTrip
     }
 
+    /// Whether the site is dishonest, which only the simulator supports.
+    pub fn is_lie(self) -> bool {
+        (Self::LieOffer..=Self::LieTime).contains(&self)
+    }
+
+    fn get_default_value(self) -> Option<f64> {
+        match self {
+            Self::ChargeSteps => Some(1.0),
+            Self::LieOffer | Self::LieCurve => Some(40.0),
+            Self::LieTime => Some(3_600.0),
+            _ => None,
+        }
+    }
+
     /// The valid range of `value`, or `None` if the action takes no value.
     fn get_value_range(self) -> Option<RangeInclusive<f64>> {
         match self {
             Self::Loss | Self::LossOutbound | Self::BatteryDerate => Some(0.0..=100.0),
             Self::ChargeSteps => Some(0.001..=100.0),
-            Self::ClockSkew => Some(-1e9..=1e9),
+            Self::ClockSkew | Self::LieTime => Some(-1e9..=1e9),
+            Self::LieOffer | Self::LieCurve => Some(-1e6..=1e6),
             _ => None,
         }
     }
@@ -211,9 +236,12 @@ pub fn read_faults(
         if action.is_battery() && nodes.iter().any(|id| id.is_gateway()) {
             return Err(row.reject_value("sites", "lists a gateway, which has no battery"));
         }
+        if action.is_lie() && nodes.iter().any(|id| id.is_gateway()) {
+            return Err(row.reject_value("sites", "lists a gateway, but only a site can lie"));
+        }
         let value = match action.get_value_range() {
-            Some(range) if action == FaultAction::ChargeSteps => {
-                row.get_optional_number("value", range)?.or(Some(1.0))
+            Some(range) if action.get_default_value().is_some() => {
+                row.get_optional_number("value", range)?.or(action.get_default_value())
             }
             Some(range) => Some(row.get_number("value", range)?),
             None => None,

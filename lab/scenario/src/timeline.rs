@@ -38,6 +38,8 @@ pub enum NodeChange {
     StartBatteryFault(FaultAction, Option<f64>),
     /// The last active battery fault with this action ends.
     EndBatteryFault(FaultAction),
+    /// The sum of the values of the active lies with this action, or `None` once the last has ended.
+    SetLie(FaultAction, Option<f64>),
 }
 
 /// The start or the end of one fault.
@@ -94,6 +96,9 @@ impl NodeState {
             FaultAction::Pause if is_start => vec![NodeChange::Pause],
             FaultAction::Pause => vec![NodeChange::Resume],
             FaultAction::ClockSkew => vec![NodeChange::SetClockOffset(values.sum())],
+            action if action.is_lie() => {
+                vec![NodeChange::SetLie(action, (!peers.is_empty()).then(|| values.sum()))]
+            }
             action if peers.is_empty() => vec![NodeChange::EndBatteryFault(action)],
             FaultAction::MeterReset | FaultAction::MeterRollover if !is_start => vec![],
             action => vec![NodeChange::StartBatteryFault(

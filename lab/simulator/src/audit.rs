@@ -41,6 +41,13 @@ impl Audit {
         }
     }
 
+    /// Takes the epochs in which a liar has sent a false sum, so that their results cannot be exact.
+    pub fn exempt_epochs(&mut self, keys: impl IntoIterator<Item = EpochKey>) {
+        for key in keys {
+            self.epochs.entry(key).or_default().is_falsified = true;
+        }
+    }
+
     /// Moves the observations of `other` into `self`.
     pub fn merge(&mut self, now: Instant, other: &mut Self) {
         for (key, partial) in std::mem::take(&mut other.epochs) {
@@ -57,7 +64,7 @@ impl Audit {
         let is_old =
             |_: &EpochKey, record: &mut EpochRecord| now - record.updated_at > EPOCH_RETENTION;
         let records: Vec<_> = self.epochs.extract_if(.., is_old).collect();
-        for (key, record) in records {
+        for (key, record) in records.into_iter().filter(|(_, record)| !record.is_falsified) {
             self.audited_result_count += record.get_result_count();
             if let Err(message) = record.verify_results() {
                 self.wrong_result_count += 1;

@@ -4,6 +4,7 @@ use crate::audit::{Audit, HostAudit};
 use crate::capture::{CaptureKind, Recorder};
 use crate::clock::{HostClock, NEVER, TimeBase};
 use crate::disk::Disk;
+use crate::liar::Liar;
 use crate::mailbox::{Envelope, Mailbox};
 use crate::peripherals::{SimulatedBattery, SimulatedMachine, SimulatedSocket};
 use crate::process::{Process, Role};
@@ -52,6 +53,7 @@ pub struct Host {
     process: Option<Process>,
     pub recorder: Option<Recorder>,
     audit: HostAudit,
+    liar: Liar,
     pub traffic: Traffic,
     pub disk: Disk,
     next_sequence: u32,
@@ -81,6 +83,7 @@ impl Host {
             process: None,
             recorder: None,
             audit: HostAudit::default(),
+            liar: Liar::default(),
             traffic: Traffic::default(),
             disk: Disk::default(),
             next_sequence: 0,
@@ -152,6 +155,18 @@ impl Host {
             NodeChange::Pause => self.is_paused = true,
             NodeChange::Resume => (self.is_paused, self.wake_at) = (false, now),
             NodeChange::SetClockOffset(offset_s) => self.clock.wall_offset_s = offset_s,
+            NodeChange::SetLie(action, value) => {
+                self.liar.lies.remove(&action);
+                self.liar.lies.extend(value.map(|value| (action, value)));
+                self.install_lies();
+            }
+        }
+    }
+
+    fn install_lies(&mut self) {
+        if let Some(process) = &mut self.process {
+            let filter = self.liar.build_filter(self.id, &self.manifest.parameters);
+            process.event_loop.node.set_frame_filter(filter);
         }
     }
 
@@ -288,6 +303,7 @@ impl Host {
                 .set_plaintext_tap(recorder.build_tap());
         }
         self.process = Some(process);
+        self.install_lies();
     }
 
     fn receive_datagram(
@@ -360,9 +376,10 @@ impl Host {
             origin: (local_now, time_s),
         };
         let services: &mut [&mut dyn Service] = match &mut process.role {
-            Role::Site(settlement) => &mut [&mut process.membership, &mut **settlement, log],
+            Role::Site(settlement) => &mut [&mut process.membership, &mut process.audit, &mut **settlement, log],
             Role::Gateway(gateway, settlement) => &mut [
                 &mut process.membership,
+                &mut process.audit,
                 &mut **gateway,
                 &mut **settlement,
                 log,
@@ -378,6 +395,9 @@ impl Host {
                 .check_setpoint(self.id, now, &status, world, environment.audit);
         }
         (self.audit).collect_events(self.id, time_s, environment.audit);
+        if !self.liar.lies.is_empty() {
+            (environment.audit).exempt_epochs(self.liar.take_falsified_epochs());
+        }
         if self.id.is_gateway() {
             deadline = deadline.min(process.next_background_poll_at);
         }
@@ -408,6 +428,7 @@ impl Host {
             gateway
                 .view
                 .synchronize_node(local_now, &process.event_loop.node, wall_time);
+            (gateway.view.get_audit_handle()).set_grid_power(Some(world.grid_power));
             directory.watermark = gateway.view.get_watermark();
         }
     }

@@ -11,6 +11,7 @@ mod executor;
 mod gateway;
 mod host;
 mod ledger;
+mod liar;
 mod mailbox;
 mod operator;
 mod peripherals;

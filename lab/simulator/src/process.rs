@@ -5,6 +5,7 @@ use crate::gateway::Gateway;
 use crate::ledger::LedgerService;
 use crate::peripherals::{DriverState, SimulatedMachine};
 use crate::world::World;
+use nexbridge_audit::{AuditService, Executor};
 use nexbridge_gateway::view::FleetView;
 use nexbridge_membership::MembershipService;
 use nexbridge_node::{EventLoop, Machine};
@@ -29,6 +30,7 @@ pub struct Process {
     pub clock: MonotonicClock,
     pub role: Role,
     pub membership: MembershipService,
+    pub audit: AuditService,
     /// The local time at which the process next does the work of its other threads.
     pub next_background_poll_at: Instant,
 }
@@ -100,7 +102,18 @@ impl Process {
                 )
             }
         };
+        let (identity, history) = ((manifest, secret), node.get_sum_history());
+        let executor: Executor = Box::new(|job| job());
+        let audit = match &role {
+            Role::Site(_) => AuditService::for_site(identity, history, executor),
+            Role::Gateway(gateway, _) => {
+                let (fleet, handle) = (world.manifest.clone(), gateway.view.get_audit_handle());
+                let get_manifest = Box::new(move || fleet.clone());
+                AuditService::for_gateway(local_now, identity, history, executor, get_manifest, handle)
+            }
+        };
         Self {
+            audit,
             event_loop: EventLoop::start(local_now, node, machine),
             driver: DriverState::default(),
             clock,

@@ -4,7 +4,7 @@ use crate::clock::TimeBase;
 use crate::mailbox::{Entry, Mailbox};
 use nexbridge_scenario::NetworkModel;
 use nexbridge_types::inverter::InverterProfile;
-use nexbridge_types::{Instant, Manifest, NodeId};
+use nexbridge_types::{Instant, Manifest, NodeId, Power};
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -56,6 +56,8 @@ pub struct World {
     pub replay_clock_lags_ms: BTreeMap<u64, u64>,
     /// What commissioning measured, by host index. It outlasts every fault of a disk.
     pub profiles: Vec<Option<InverterProfile>>,
+    /// What the meter at the grid connection showed at the last whole second.
+    pub grid_power: Power,
     /// A shard has 2^`shard_bits` consecutive hosts.
     pub shard_bits: u32,
     /// Per shard: one mailbox is read in the current window, while the other is filled.
@@ -81,6 +83,7 @@ impl World {
             profiles: Vec::new(),
             cut_links: Vec::new(),
             replay_clock_lags_ms: BTreeMap::new(),
+            grid_power: Power::ZERO,
             shard_bits,
             mailboxes: (0..shard_count).map(|_| Default::default()).collect(),
         }

@@ -22,9 +22,10 @@ pub use tls::TlsFiles;
 use crate::view::FleetView;
 use anyhow::{Context, Result};
 use listener::Listener;
+use nexbridge_audit::AuditService;
 use nexbridge_fleet::update::{ManifestService, ManifestStore};
 use nexbridge_membership::MembershipService;
-use nexbridge_node::{Runtime, RuntimeOptions, read_clock, read_wall_clock};
+use nexbridge_node::{Runtime, RuntimeOptions, build_background_executor, read_clock, read_wall_clock};
 use nexbridge_types::{Manifest, NodeId, SecretKey};
 use state::{GatewayState, RoundObserver, StorageRequest};
 use std::net::SocketAddr;
@@ -73,7 +74,7 @@ pub fn run_gateway(options: GatewayOptions) -> Result<()> {
     );
     let mut runtime = Runtime::new(RuntimeOptions {
         secret: options.secret.clone(),
-        manifest,
+        manifest: manifest.clone(),
         listen: options.listen,
         battery: None,
         profile: None,
@@ -82,6 +83,15 @@ pub fn run_gateway(options: GatewayOptions) -> Result<()> {
     })
     .with_context(|| format!("cannot start the node on {}", options.listen))?;
 
+    let audited_manifests = manifests.clone();
+    runtime.add_service(Box::new(AuditService::for_gateway(
+        read_clock(),
+        (&manifest, &options.secret),
+        runtime.get_sum_history(),
+        build_background_executor(runtime.get_handle()),
+        Box::new(move || (audited_manifests.get_manifest()).expect("a gateway has the full manifest")),
+        view.get_audit_handle(),
+    )));
     let (pool_service, pool) = settlement::start_pool(
         id,
         options.secret,

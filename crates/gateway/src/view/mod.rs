@@ -4,6 +4,7 @@ mod admission;
 mod alarms;
 mod commands;
 mod events;
+mod integrity;
 mod roster;
 mod status;
 
@@ -14,6 +15,7 @@ use crate::api::{Acknowledgement, Event, Outage, Refusal, RefusalCode, Settlemen
 use admission::Admission;
 use commands::{CommandTimeline, MAX_READING_AGE};
 use events::EventDetector;
+use nexbridge_audit::AuditHandle;
 use nexbridge_membership::CensusResult;
 use nexbridge_protocol::{Node, SetpointError};
 use nexbridge_types::service::SustainedPeriod;
@@ -69,6 +71,7 @@ pub struct FleetView {
     event_detector: EventDetector,
     roster: Roster,
     settlement: SettlementProgress,
+    audit: AuditHandle,
 }
 
 impl FleetView {
@@ -94,11 +97,17 @@ impl FleetView {
             event_detector: EventDetector::default(),
             roster: Roster::new(outages),
             settlement: SettlementProgress::default(),
+            audit: AuditHandle::default(),
         }
     }
 
     pub fn get_parameters(&self) -> &FleetParameters {
         &self.parameters
+    }
+
+    /// The status shows what the audit service and the grid meter put there.
+    pub fn get_audit_handle(&self) -> AuditHandle {
+        self.audit.clone()
     }
 
     pub fn get_watermark(&self) -> Option<Watermark> {

@@ -1,6 +1,7 @@
 //! The status and the outage list that follow from a view.
 
 use super::alarms::list_alarms;
+use super::integrity::add_audit_status;
 use super::{FleetView, Round};
 use crate::api::{
     ActiveSetpoint, ActiveStop, BalancingState, OutageList, SettlementProgress, Status,
@@ -98,8 +99,12 @@ impl FleetView {
                 ..self.settlement.clone()
             },
             versions: self.roster.versions.clone(),
+            grid_meter_w: None,
+            audit_count: 0,
+            exclusions: Vec::new(),
         };
         status.alarms = list_alarms(&status);
+        add_audit_status(&mut status, &self.audit.get_status());
         status
     }
 

@@ -26,8 +26,9 @@ pub(super) fn check_tolerance(run: &Run, excursions: &[Excursion]) -> Rule {
         let is_open = *end_s >= run.duration_s;
         // The margin covers a setpoint that was submitted slightly later than 10 s before the end.
         let elapsed_s = end_s - cause_s + if is_open { 0.1 } else { -1e-6 };
-        let is_late =
-            elapsed_s > DISPATCH_DEADLINE_S && elapsed_s > compute_deadline_s(run, *cause_s);
+        let is_late = elapsed_s > DISPATCH_DEADLINE_S
+            && elapsed_s > compute_deadline_s(run, *cause_s)
+            && (run.find_lie_deadline_s(*start_s)).is_none_or(|deadline_s| *end_s > deadline_s);
         if is_late || !is_open {
             rule.expect_during((*start_s, *end_s), !is_late, || {
                 let expected_w = get_expected_w(run, last_sample);

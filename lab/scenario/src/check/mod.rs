@@ -3,6 +3,7 @@
 mod balance;
 mod dispatch;
 mod expected;
+mod lies;
 mod log_outages;
 mod ramp;
 mod reference;
@@ -60,6 +61,7 @@ pub(crate) fn check_run(run: &Run) -> Report {
         dispatch::check_islands(run),
         dispatch::check_limits(run),
         status::check_status(run),
+        lies::check_accusations(run),
     ];
     let mut balance_rules = balance::check_balance(run, &mut figures);
     balance_rules.push(run.check_evidence());

@@ -2,6 +2,7 @@
 
 use super::Rule;
 use super::expected::ExpectedPower;
+use super::lies::list_isolations;
 use super::log_outages::list_log_outages;
 use super::swing::is_degraded;
 use super::tolerance::Tolerance;
@@ -39,6 +40,8 @@ pub(crate) struct Run<'a> {
     pub changes: Vec<SetpointRow>,
     /// Sorted times of the starts and ends of faults.
     pub(super) fault_times: Vec<f64>,
+    /// Sorted times of the starts of lies.
+    pub(super) lie_times: Vec<f64>,
     pub snapshots: Vec<Snapshot<'a>>,
     incomplete_snapshot_times: Vec<f64>,
     pub(super) topology: Topology,
@@ -83,8 +86,11 @@ pub(super) fn slice_by_time<T>(
 impl<'a> Run<'a> {
     pub fn new(scenario: &'a Scenario, traces: &'a Traces) -> Self {
         let duration_s = scenario.settings.duration_s;
-        let fault_times = traces
-            .faults
+        let faults = [traces.faults.clone(), list_isolations(traces)].concat();
+        let lies = faults.iter().filter(|fault| fault.action.is_lie());
+        let mut lie_times: Vec<_> = lies.map(|fault| fault.time_s).collect();
+        lie_times.sort_by(f64::total_cmp);
+        let fault_times = faults
             .iter()
             .flat_map(|fault| [fault.time_s, fault.get_end_s()]);
         let mut fault_times: Vec<_> = fault_times.filter(|time_s| *time_s < duration_s).collect();
@@ -107,7 +113,7 @@ impl<'a> Run<'a> {
                 incomplete_snapshot_times.push(time_s);
             }
         }
-        let topology = Topology::new(scenario, traces, &fault_times);
+        let topology = Topology::new(scenario, traces, &faults, &fault_times);
         Self {
             scenario,
             traces,
@@ -115,6 +121,7 @@ impl<'a> Run<'a> {
             power: slice_by_time(&traces.power, 0.0, duration_s, |row| row.time_s),
             changes: remove_repetitions(&traces.setpoints, duration_s),
             fault_times,
+            lie_times,
             expected: ExpectedPower::new(scenario, &traces.faults, &topology, &snapshots),
             tolerance: Tolerance::new(scenario, &snapshots),
             effective_sites: list_effective_sites(scenario),

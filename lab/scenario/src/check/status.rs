@@ -22,6 +22,9 @@ pub(super) fn check_status(run: &Run) -> Rule {
         check_gap(run, previous_s, row.time_s, &mut rule);
         previous_s = row.time_s;
         let outcome = check_row(run, row, &rows[..index], max_rounding_w, &mut last_exact_s);
+        if run.find_lie_deadline_s(row.time_s).is_some() {
+            continue;
+        }
         rule.expect_during((row.time_s, row.time_s), outcome.is_ok(), || {
             format!("status at {:.2} s: {}", row.time_s, outcome.unwrap_err())
         });

@@ -83,9 +83,9 @@ pub(super) struct Topology {
 }
 
 impl Topology {
-    /// `event_times` are the sorted starts and ends of the faults.
-    pub fn new(scenario: &Scenario, traces: &Traces, event_times: &[f64]) -> Self {
-        let mesh = Mesh::new(scenario, traces);
+    /// `faults` start with those of `traces`, and `event_times` are their sorted starts and ends.
+    pub fn new(scenario: &Scenario, traces: &Traces, faults: &[Fault], event_times: &[f64]) -> Self {
+        let mesh = Mesh::new(scenario, traces, faults);
         let mut start_times = [&[0.0], event_times].concat();
         start_times.dedup();
         let end_times = start_times.iter().skip(1).copied().chain([f64::INFINITY]);
@@ -148,7 +148,7 @@ fn find_node_index(scenario: &Scenario, id: NodeId) -> Option<usize> {
 }
 
 impl<'a> Mesh<'a> {
-    fn new(scenario: &'a Scenario, traces: &'a Traces) -> Self {
+    fn new(scenario: &'a Scenario, traces: &Traces, faults: &'a [Fault]) -> Self {
         // Every manifest links the gateways pairwise, which `gateway_links.csv` cannot express.
         let gateway_pairs = (0..scenario.settings.gateway_count).flat_map(|higher| {
             (0..higher).map(move |lower| [lower, higher].map(NodeId::from_gateway_index).into())
@@ -167,8 +167,8 @@ impl<'a> Mesh<'a> {
             });
         Self {
             scenario,
-            faults: &traces.faults,
-            network: NetworkModel::new(&scenario.settings, &traces.faults, 0),
+            faults,
+            network: NetworkModel::new(&scenario.settings, faults, 0),
             links: links.collect(),
         }
     }

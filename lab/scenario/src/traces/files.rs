@@ -130,6 +130,7 @@ impl Traces {
                 headers: read_rows(directory)?,
                 saves: read_rows(directory)?,
             },
+            exclusions: read_rows(directory)?,
             offsets: read_rows(directory)?,
             resources: read_rows(directory)?,
             figures: read_optional(&directory.join("run.json"), |path| {
@@ -166,6 +167,7 @@ impl Traces {
         write_rows(directory, &self.ledgers.statements)?;
         write_rows(directory, &self.ledgers.headers)?;
         write_rows(directory, &self.ledgers.saves)?;
+        write_rows(directory, &self.exclusions)?;
         write_rows(directory, &self.offsets)?;
         write_rows(directory, &self.resources)?;
         let path = directory.join("run.json");

@@ -8,7 +8,7 @@ pub use nexbridge_settlement::Counterparty;
 pub use nexbridge_settlement::rows::{
     Decimal, HeaderRow, LedgerRows, Money, RecordRow, RecordState, SaveRow, StatementRow, WattHours,
 };
-pub use rows::{BatteryRow, OffsetRow, PowerRow, ResourceRow, RunFigures, StatusRow, TraceRow};
+pub use rows::{BatteryRow, ExclusionKind, ExclusionRow, OffsetRow, PowerRow, ResourceRow, RunFigures, StatusRow, TraceRow};
 
 use crate::{Fault, SetpointRow};
 use nexbridge_types::NodeId;
@@ -29,6 +29,7 @@ pub struct Traces {
     /// Sorted by time.
     pub status: Vec<StatusRow>,
     pub ledgers: LedgerRows,
+    pub exclusions: Vec<ExclusionRow>,
     pub offsets: Vec<OffsetRow>,
     pub resources: Vec<ResourceRow>,
     pub figures: RunFigures,

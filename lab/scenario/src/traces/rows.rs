@@ -77,6 +77,27 @@ trace_row! { "offsets.csv",
     OffsetRow { site_id: NodeId, offset_percent: f64, }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ExclusionKind {
+    Named,
+    Suspended,
+    LinkCut,
+}
+
+trace_row! { "exclusions.csv",
+    /// A verdict of an audit, from when a gateway's status first showed it.
+    ExclusionRow {
+        time_s: f64,
+        kind: ExclusionKind,
+        site_id: NodeId,
+        /// The other end of a cut link.
+        peer_site_id: Option<NodeId>,
+        /// `None` means until the end of the run.
+        duration_s: Option<f64>,
+    }
+}
+
 trace_row! { "resources.csv",
     /// Optional: the mean cost of one site process during the run.
     ResourceRow {

@@ -8,6 +8,7 @@ use crate::operator::build_status_row;
 use crate::traffic::Traffic;
 use nexbridge_battery::TrueCharge;
 use nexbridge_battery_simulator::BatteryModel;
+use nexbridge_runner::record_exclusions;
 use nexbridge_scenario::traces::OffsetRow;
 use nexbridge_scenario::traces::{PowerRow, ResourceRow};
 use rayon::prelude::*;
@@ -50,6 +51,8 @@ impl Simulation<'_> {
         }
         self.merge_audits();
         self.audit.judge_epochs(now);
+        let last_samples = self.shards.iter().filter_map(|shard| shard.power_samples.last());
+        self.world.grid_power = last_samples.map(|sample| sample.total_power).sum();
         let first_row = self.traces.power.len();
         for shard in &self.shards {
             for (row_index, sample) in (first_row..)
@@ -88,8 +91,11 @@ impl Simulation<'_> {
                     .map(|(model, site)| model.to_trace_row(site.id, time_s)),
             );
         }
-        let row = build_status_row(time_s, &self.fetch_statuses());
-        self.traces.status.push(row);
+        let statuses = self.fetch_statuses();
+        for status in &statuses {
+            record_exclusions(&mut self.traces.exclusions, time_s, status);
+        }
+        self.traces.status.push(build_status_row(time_s, &statuses));
     }
 
     fn merge_audits(&mut self) {
