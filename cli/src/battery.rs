@@ -59,6 +59,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let session = Session::new(&server, trace_options, arguments.state)?;
     print_event(&Event::Ready {
         devices: server.get_devices().to_vec(),
+        grid_meter: server.start_grid_meter(arguments.listen.ip(), &sites)?,
     })?;
 
     let (sender, receiver) = mpsc::sync_channel(COMMAND_QUEUE_LENGTH);

@@ -29,7 +29,7 @@ impl AuditHandle {
         self.lock_status().clone()
     }
 
-    /// Takes each poll of the meter at the grid connection, about once a second. Export is positive, and
+    /// Takes each poll of the meter at the grid connection, at least once a second. Export is positive, and
     /// `None` means that the meter does not answer.
     pub fn set_grid_power(&self, power: Option<Power>) {
         let mut status = self.lock_status();

@@ -1,0 +1,252 @@
+//! Audits of one gather among a gateway and four sites, with reports that a site has altered.
+
+use crate::inspection::{Findings, Inspection, VerifiedReport};
+use crate::judge::decide_sanctions;
+use crate::message::*;
+use crate::proof::Claim;
+use crate::verdict::VerdictSet;
+use crate::{Sanction, Verdict};
+use nexbridge_dispatch::{LaneUnit, OfferQuantity, SITE_COUNT_LANE};
+use nexbridge_protocol::SumRecord;
+use nexbridge_protocol::lanes::{EPOCH_LANE_COUNT, EpochSum};
+use nexbridge_protocol::wire::announcement::{EpochId, Rank};
+use nexbridge_push_sum::gather::LinkTerm;
+use nexbridge_types::*;
+use std::collections::{BTreeMap, BTreeSet};
+
+const UNIT: LaneUnit = LaneUnit { exponent: 0 };
+const NAMEPLATE: Nameplate = Nameplate {
+    capacity: Energy(2_000_000),
+    max_charge: Power(1_000_000),
+    max_discharge: Power(2_000_000),
+};
+const KNOT: Subject = Subject::Offer(OfferQuantity::Knot(0));
+/// Every node has a link to every other. The last one is the gateway, and children precede their parents.
+const PARENT_INDEXES: [usize; 5] = [2, 2, 3, 4, 4];
+const SUSPECT: NodeId = NodeId(2);
+
+fn get_id(index: usize) -> NodeId {
+    match index {
+        4 => NodeId::from_gateway_index(0),
+        _ => NodeId(index as u32),
+    }
+}
+
+fn get_secret(id: NodeId) -> SecretKey {
+    SecretKey::from_bytes(derive_bytes("test key", &id))
+}
+
+fn build_member(id: NodeId) -> Member {
+    Member::new(id, get_secret(id).derive_public_keys(), None, NAMEPLATE)
+}
+
+fn build_request(subject: Subject) -> Request {
+    Request {
+        fleet_id: [0; 16],
+        id: [7; 16],
+        gateway: get_id(4),
+        epoch: EpochId {
+            rank: Rank(1),
+            sequence: 1,
+        },
+        subject,
+        is_routine: false,
+    }
+}
+
+fn build_input(first_knot: i32) -> EpochSum {
+    let mut lanes = [0; EPOCH_LANE_COUNT];
+    (lanes[0], lanes[SITE_COUNT_LANE]) = (first_knot, 1);
+    EpochSum::from_input(lanes)
+}
+
+/// Returns the reports by node. All inputs but that of `SUSPECT` are valid.
+fn build_reports(request: Request, suspect_input: EpochSum) -> BTreeMap<NodeId, Report> {
+    let peers = Vec::from_iter((0..5).map(get_id));
+    let (mut sums, mut reports) = (Vec::new(), BTreeMap::new());
+    for (index, &node) in peers.iter().enumerate() {
+        let mut sum = if node == SUSPECT { suspect_input } else { build_input(-500_000) };
+        let terms = (0..5).filter(|other| *other != index).map(|other| LinkTerm {
+            link_index: other,
+            own_seed: (10 * index + other) as u64,
+            peer_seed: (10 * other + index) as u64,
+            child_sum: (PARENT_INDEXES[other] == index).then(|| Box::new(sums[other])),
+        });
+        let terms = Vec::from_iter(terms);
+        for term in &terms {
+            sum = sum + EpochSum::derive_mask(term.own_seed, term.peer_seed);
+            sum = term.child_sum.iter().fold(sum, |sum, child_sum| sum + **child_sum);
+        }
+        sums.push(sum);
+        let claim = Claim {
+            request,
+            node,
+            nameplate: NAMEPLATE,
+            unit: UNIT,
+        };
+        let report = Report {
+            audit_id: request.id,
+            node,
+            parent: peers[PARENT_INDEXES[index]],
+            sum_id: compute_sum_id(&sum),
+            evidence: Some(claim.build_evidence(&SumRecord { sum, terms }, &peers, &get_secret(node))),
+        };
+        reports.insert(node, report);
+    }
+    reports
+}
+
+fn inspect_reports(request: Request, reports: BTreeMap<NodeId, Report>) -> Findings {
+    let mut inspection = Inspection::new(request, UNIT, reports[&request.gateway].sum_id);
+    for (node, report) in reports {
+        let encoded = encode_value(&Signed::new(report, &get_secret(node)));
+        let signed = postcard::from_bytes(&encoded).unwrap();
+        let secret = get_secret(request.gateway);
+        let verified = VerifiedReport::verify(signed, (request, UNIT), &build_member(node), &secret);
+        inspection.add_report(verified.unwrap());
+    }
+    inspection.compute_findings()
+}
+
+fn get_evidence(reports: &mut BTreeMap<NodeId, Report>) -> &mut Evidence {
+    reports.get_mut(&SUSPECT).unwrap().evidence.as_mut().unwrap()
+}
+
+fn build_verdict(site: NodeId, sanction: Sanction) -> Verdict {
+    Verdict {
+        fleet_id: [0; 16],
+        gateway: get_id(4),
+        issued_at: FleetTime(0),
+        site,
+        site_key: build_member(site).keys.signing,
+        sanction,
+    }
+}
+
+#[test]
+fn inputs_within_bounds_pass_and_others_are_admitted() {
+    let site_count = Subject::Offer(OfferQuantity::SiteCount);
+    let nonzero_check = EpochSum {
+        check: 1,
+        ..build_input(0)
+    };
+    for (subject, input, is_valid) in [
+        (KNOT, build_input(-1_100_001), true),
+        (KNOT, build_input(-1_100_002), false),
+        (KNOT, build_input(2_200_001), true),
+        (KNOT, build_input(2_200_002), false),
+        (KNOT, build_input(i32::MIN), false),
+        (site_count, build_input(0), true),
+        (site_count, build_input(0) + build_input(0), false),
+        (Subject::CheckLane, build_input(0), true),
+        (Subject::CheckLane, nonzero_check, false),
+    ] {
+        let request = build_request(subject);
+        let expected = Findings {
+            out_of_bounds_sites: BTreeSet::from_iter((!is_valid).then_some(SUSPECT)),
+            is_complete: true,
+            ..Findings::default()
+        };
+        assert_eq!(inspect_reports(request, build_reports(request, input)), expected, "{subject:?}");
+    }
+}
+
+#[test]
+fn proof_of_another_input_names_its_signer() {
+    let false_input = EpochSum {
+        check: 1,
+        ..build_input(40_000_000)
+    };
+    for request in [KNOT, Subject::CheckLane].map(build_request) {
+        let mut reports = build_reports(request, false_input);
+        let mut honest_reports = build_reports(request, build_input(0));
+        get_evidence(&mut reports).proof = get_evidence(&mut honest_reports).proof.clone();
+        let sanctions = decide_sanctions(&inspect_reports(request, reports), &BTreeSet::new(), &[]);
+        assert_eq!(sanctions, [(SUSPECT, Sanction::Named)]);
+    }
+}
+
+#[test]
+fn valid_proof_for_another_sum_disputes_the_parent_link() {
+    let request = build_request(KNOT);
+    let mut reports = build_reports(request, build_input(40_000_000));
+    *get_evidence(&mut reports) = get_evidence(&mut build_reports(request, build_input(0))).clone();
+    let findings = inspect_reports(request, reports);
+    let link_cut = Sanction::LinkCut { peer: NodeId(3) };
+    assert_eq!(decide_sanctions(&findings, &BTreeSet::new(), &[]), [(SUSPECT, link_cut)]);
+
+    let earlier_cut = build_verdict(NodeId(1), Sanction::LinkCut { peer: SUSPECT });
+    assert_eq!(decide_sanctions(&findings, &BTreeSet::new(), &[earlier_cut]), [(SUSPECT, Sanction::Named)]);
+
+    // A dispute with a site that has been named since does not count against its peer.
+    let verdicts = [earlier_cut, build_verdict(NodeId(1), Sanction::Named)];
+    assert_eq!(decide_sanctions(&findings, &BTreeSet::new(), &verdicts), [(SUSPECT, link_cut)]);
+}
+
+#[test]
+fn altered_terms_never_accuse_only_honest_sites() {
+    let request = build_request(KNOT);
+    let alterations: [fn(&mut Evidence); 6] = [
+        |evidence| evidence.masks[0].1 = evidence.sum,
+        |evidence| evidence.masks.push(evidence.masks[0]),
+        |evidence| evidence.masks.truncate(2),
+        |evidence| evidence.children[0].commitment = evidence.sum,
+        |evidence| evidence.children.clear(),
+        |evidence| evidence.carry[0] ^= 1,
+    ];
+    for alter_evidence in alterations {
+        let mut reports = build_reports(request, build_input(0));
+        alter_evidence(get_evidence(&mut reports));
+        let sanctions = decide_sanctions(&inspect_reports(request, reports), &BTreeSet::new(), &[]);
+        assert_eq!(sanctions, [(SUSPECT, Sanction::Named)]);
+    }
+}
+
+#[test]
+fn missing_report_suspends_only_when_repeated_and_never_names() {
+    let request = build_request(KNOT);
+    let mut reports = build_reports(request, build_input(0));
+    reports.remove(&NodeId(0));
+    let findings = inspect_reports(request, reports);
+    assert_eq!(decide_sanctions(&findings, &BTreeSet::new(), &[]), []);
+    let previously_unproven = BTreeSet::from([NodeId(0), NodeId(3)]);
+    assert_eq!(decide_sanctions(&findings, &previously_unproven, &[]), [(NodeId(0), Sanction::Suspended)]);
+}
+
+#[test]
+fn report_that_a_relay_has_forged_is_dropped() {
+    let request = build_request(KNOT);
+    let mut report = build_reports(request, build_input(0)).remove(&NodeId(0)).unwrap();
+    report.evidence = None;
+    let (forged, member) = (Signed::new(report, &get_secret(SUSPECT)), build_member(NodeId(0)));
+    assert!(VerifiedReport::verify(forged, (request, UNIT), &member, &get_secret(request.gateway)).is_none());
+}
+
+#[test]
+fn verdict_needs_a_gateway_and_ends_with_a_new_key_or_its_expiry() {
+    let gateway = build_member(get_id(4));
+    let mut manifest = NodeManifest {
+        parameters: FleetParameters {
+            gateways: GatewaySet(1),
+            gateway_keys: vec![gateway.keys.signing],
+            ..FleetParameters::default()
+        },
+        member: build_member(NodeId(0)),
+        neighbors: [1, 2, 3].map(NodeId).map(build_member).into(),
+    };
+    let mut verdicts = VerdictSet::default();
+    for (site, sanction, signer, is_accepted) in [
+        (1, Sanction::Named, SUSPECT, false),
+        (2, Sanction::Named, gateway.id, true),
+        (2, Sanction::Named, gateway.id, false),
+        (3, Sanction::Suspended, gateway.id, true),
+    ] {
+        let signed = Signed::new(build_verdict(NodeId(site), sanction), &get_secret(signer));
+        assert_eq!(verdicts.insert_verdict(&signed, &manifest.parameters), is_accepted);
+    }
+    assert_eq!(verdicts.list_blocked_peers(&manifest), [NodeId(2), NodeId(3)]);
+    assert!(verdicts.handle_time(FleetTime(600_000)));
+    assert_eq!(verdicts.list_blocked_peers(&manifest), [NodeId(2)]);
+    manifest.neighbors[1].keys = SecretKey::from_bytes([9; 32]).derive_public_keys();
+    assert_eq!(verdicts.list_blocked_peers(&manifest), []);
+}

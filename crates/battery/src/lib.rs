@@ -19,7 +19,7 @@ pub use description::{
 };
 pub use driver::{
     BatteryDriver, BlockingDriver, DeviceAddress, DeviceStatus, DriverOptions, MAX_POLL_INTERVAL,
-    MIN_POLL_INTERVAL,
+    MIN_POLL_INTERVAL, MeterReader,
 };
 pub use error::DeviceError;
 pub use interface::{Battery, BatteryEvent};

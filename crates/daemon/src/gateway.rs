@@ -1,6 +1,8 @@
 //! `nexbridge gateway`, and the options with which other commands find the gateways.
 
+use crate::site::resolve_address;
 use anyhow::{Context, Result, ensure};
+use nexbridge_battery::{DEFAULT_METER_DEVICE, DeviceAddress, DeviceDescription, PowerSign};
 use nexbridge_fleet::files::read_fleet_parameters;
 use nexbridge_fleet::{FleetDirectory, read_manifest, read_secret_key};
 use nexbridge_gateway::api::Status;
@@ -42,6 +44,18 @@ pub struct Arguments {
     /// A file with the access token that every request must carry
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
+    /// The Modbus TCP address of a meter of the whole fleet; a mismatch with it starts an audit
+    #[arg(long, value_name = "HOST:PORT")]
+    grid_meter: Option<String>,
+    /// The grid meter's Modbus unit id
+    #[arg(long, value_name = "ID", default_value_t = 1, requires = "grid_meter")]
+    grid_meter_unit: u8,
+    /// A device file, or sunspec-meter for SunSpec models 201 to 204
+    #[arg(long, value_name = "DEVICE", default_value = DEFAULT_METER_DEVICE, requires = "grid_meter")]
+    grid_meter_device: String,
+    /// The direction of a positive reading: discharge-positive or charge-positive
+    #[arg(long, value_name = "SIGN", default_value = "discharge-positive", requires = "grid_meter")]
+    grid_meter_sign: PowerSign,
     /// For tests: a file with the seconds to add to the wall clock
     #[arg(long, hide = true)]
     clock_offset_file: Option<PathBuf>,
@@ -49,7 +63,16 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let tls_paths = arguments.tls_certificate.zip(arguments.tls_key);
+    let build_meter = |address| -> Result<_> {
+        Ok(DeviceAddress {
+            address: resolve_address("--grid-meter", address)?,
+            unit_id: arguments.grid_meter_unit,
+            description: DeviceDescription::load(&arguments.grid_meter_device)?
+                .with_power_sign(arguments.grid_meter_sign),
+        })
+    };
     run_gateway(GatewayOptions {
+        grid_meter: arguments.grid_meter.as_deref().map(build_meter).transpose()?,
         secret: read_secret_key(&arguments.key)?,
         manifest: read_manifest(&arguments.manifest)?.value,
         data_directory: arguments.data,

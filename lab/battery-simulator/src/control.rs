@@ -35,7 +35,11 @@ pub enum Command {
 #[serde(tag = "event", rename_all = "snake_case")]
 pub enum Event {
     /// Every device accepts connections.
-    Ready { devices: Vec<DeviceAddress> },
+    Ready {
+        devices: Vec<DeviceAddress>,
+        /// The address of a meter of the sum of all devices.
+        grid_meter: SocketAddr,
+    },
     /// The traces are complete. `violations` is the sum over all devices.
     Finished { violations: LimitViolations },
 }

@@ -21,6 +21,8 @@ pub struct BatteryProcess {
     log_path: PathBuf,
     /// Sorted by site id.
     devices: Vec<DeviceAddress>,
+    /// `None` unless this process has the batteries of the whole fleet.
+    pub grid_meter: Option<std::net::SocketAddr>,
 }
 
 impl BatteryProcess {
@@ -65,11 +67,13 @@ impl BatteryProcess {
             child,
             log_path,
             devices: Vec::new(),
+            grid_meter: None,
         };
-        let Event::Ready { devices } = process.read_event()? else {
+        let Event::Ready { devices, grid_meter } = process.read_event()? else {
             bail!("the battery simulator finished before it was ready");
         };
         process.devices = devices;
+        process.grid_meter = (sites.len() == scenario.sites.len()).then_some(grid_meter);
         process.devices.sort_by_key(|device| device.site_id);
         Ok(process)
     }

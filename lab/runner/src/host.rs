@@ -37,6 +37,14 @@ pub fn raise_file_limit_for_sites(site_count: usize) -> Result<()> {
         .with_context(|| format!("this machine cannot run {site_count} sites"))
 }
 
+/// No real process can be made to lie.
+pub fn reject_lies(scenario: &Scenario) -> Result<()> {
+    match scenario.faults.iter().find(|fault| fault.action.is_lie()) {
+        Some(lie) => anyhow::bail!("faults.csv has `{}`, which only `scenario simulate` supports", lie.action),
+        None => Ok(()),
+    }
+}
+
 /// # Panics
 /// If `id` is a site whose battery `battery` does not serve.
 pub fn build_launch(
@@ -294,6 +302,10 @@ impl<'a> Host<'a> {
         }
         if !id.is_gateway() {
             (command.arg("--saved-trace-file")).arg(self.get_saved_trace_path(id));
+        }
+        let grid_meter = self.battery.as_ref().and_then(|battery| battery.grid_meter);
+        if let Some(address) = grid_meter.filter(|_| id.is_gateway()) {
+            command.args(["--grid-meter", &address.to_string()]);
         }
         command.stdout(Stdio::null());
         command.stderr(open_log(&self.directory.get_log_path(id))?);

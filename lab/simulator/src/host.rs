@@ -103,6 +103,10 @@ impl Host {
         self.process.is_some() && !self.is_paused
     }
 
+    pub fn get_counters(&self) -> Option<nexbridge_protocol::Counters> {
+        Some(self.process.as_ref()?.event_loop.node.get_counters())
+    }
+
     pub fn holds_setpoint(&self, now: Instant, setpoint: &Signed<Setpoint>) -> bool {
         (self.process.as_ref().filter(|_| !self.is_paused))
             .and_then(|process| {

@@ -4,10 +4,12 @@ mod blocking;
 mod control;
 mod integrator;
 mod link;
+mod meter_reader;
 mod range_limit;
 mod session;
 
 pub use blocking::BlockingDriver;
+pub use meter_reader::MeterReader;
 
 use crate::measurement::{MeterSample, decode_charge, find_fault};
 use crate::{

@@ -69,7 +69,7 @@ impl DeviceArguments {
     }
 }
 
-fn resolve_address(option: &str, text: &str) -> Result<SocketAddr> {
+pub(crate) fn resolve_address(option: &str, text: &str) -> Result<SocketAddr> {
     (text.to_socket_addrs().ok())
         .and_then(|mut addresses| addresses.next())
         .with_context(|| format!("{option} {text} is not a resolvable HOST:PORT"))

@@ -9,6 +9,8 @@ mod probe;
 mod serve;
 mod status;
 
+pub(crate) use device::resolve_address;
+
 use std::process::ExitCode;
 
 #[derive(clap::Args)]

@@ -3,6 +3,7 @@
 mod access;
 mod commands;
 mod dashboard;
+mod grid_meter;
 mod history;
 mod listener;
 mod metrics;
@@ -46,6 +47,8 @@ pub struct GatewayOptions {
     /// The UDP address of the mesh links.
     pub listen: SocketAddr,
     pub http: HttpOptions,
+    /// The meter at the grid connection, whose export must be positive.
+    pub grid_meter: Option<nexbridge_battery::DeviceAddress>,
     /// For tests: a file with the seconds to add to the wall clock.
     pub clock_offset_path: Option<PathBuf>,
 }
@@ -83,6 +86,9 @@ pub fn run_gateway(options: GatewayOptions) -> Result<()> {
     })
     .with_context(|| format!("cannot start the node on {}", options.listen))?;
 
+    if let Some(address) = options.grid_meter {
+        grid_meter::start_grid_meter(address, view.get_audit_handle())?;
+    }
     let audited_manifests = manifests.clone();
     runtime.add_service(Box::new(AuditService::for_gateway(
         read_clock(),

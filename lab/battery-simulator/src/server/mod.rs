@@ -1,6 +1,7 @@
 //! A SunSpec Modbus TCP server for thousands of simulated batteries.
 
 mod device;
+mod grid_meter;
 mod points;
 mod session;
 mod shard;
@@ -126,6 +127,12 @@ impl BatteryServer {
             ));
         }
         Ok(server)
+    }
+
+    /// Serves a meter of the sum of all batteries on an ephemeral port of `ip`, and returns its address.
+    pub fn start_grid_meter(&self, ip: std::net::IpAddr, sites: &[Site]) -> io::Result<SocketAddr> {
+        let rating = sites.iter().map(|site| site.nameplate.get_rating()).sum();
+        grid_meter::start_grid_meter(ip, &self.state, rating)
     }
 
     /// In the order of the sites.

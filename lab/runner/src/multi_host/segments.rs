@@ -69,6 +69,7 @@ pub fn join_segments(
         (joined.batteries).extend(batteries.filter(|row| row.time_s >= start_s));
         joined.setpoints.extend(segment.setpoints);
         joined.status.extend(segment.status);
+        traces.exclusions.extend(segment.exclusions);
     }
     (traces.power, traces.batteries) = (joined.power, joined.batteries);
     (traces.setpoints, traces.status) = (joined.setpoints, joined.status);

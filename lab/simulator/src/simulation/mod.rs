@@ -313,6 +313,12 @@ impl<'a> Simulation<'a> {
         self.shards.iter().flat_map(Shard::get_hosts)
     }
 
+    /// Sums the counters of the running processes.
+    pub fn count_rejected_announcements(&self) -> u64 {
+        let counters = self.iterate_hosts().filter_map(Host::get_counters);
+        counters.map(|counters| counters.rejected_announcements).sum()
+    }
+
     /// Of the running gateways.
     pub fn fetch_statuses(&self) -> Vec<Status> {
         let gateways = self

@@ -1,0 +1,194 @@
+//! One dishonest site in a simulated fleet.
+
+use nexbridge_gateway::api::Status;
+use nexbridge_scenario::check::{Report, Verdict, check_promises};
+use nexbridge_scenario::traces::{ExclusionKind, Traces};
+use nexbridge_scenario::{Fault, FaultAction, GeneratorOptions, Scenario, Settings, generate_scenario};
+use nexbridge_simulator::{Simulation, SimulationOptions};
+use nexbridge_types::NodeId;
+
+const LIAR: NodeId = NodeId(17);
+const LIE_START_S: f64 = 15.0;
+
+fn build_fault(time_s: f64, action: FaultAction, nodes: &[NodeId], value: Option<f64>) -> Fault {
+    Fault {
+        time_s,
+        action,
+        nodes: nodes.to_vec(),
+        duration_s: None,
+        value,
+    }
+}
+
+fn build_scenario(duration_s: f64, faults: Vec<Fault>) -> Scenario {
+    let options = GeneratorOptions {
+        site_count: 40,
+        settings: Settings {
+            duration_s,
+            ..Settings::default()
+        },
+        ..GeneratorOptions::default()
+    };
+    Scenario {
+        faults,
+        ..generate_scenario(&options).unwrap()
+    }
+}
+
+fn build_lie_scenario(action: FaultAction, value: Option<f64>) -> Scenario {
+    build_scenario(90.0, vec![build_fault(LIE_START_S, action, &[LIAR], value)])
+}
+
+struct Run {
+    traces: Traces,
+    report: Report,
+    /// Of every second and gateway.
+    statuses: Vec<Status>,
+    rejected_announcement_count: u64,
+}
+
+/// Requires P1 and the simulator's invariants.
+fn simulate_scenario(scenario: &Scenario) -> Run {
+    let mut simulation = Simulation::new(scenario, SimulationOptions::default()).unwrap();
+    let mut statuses = Vec::new();
+    for second in 1..=scenario.settings.duration_s as u32 {
+        simulation.advance_to(second.into());
+        statuses.extend(simulation.fetch_statuses());
+    }
+    let rejected_announcement_count = simulation.count_rejected_announcements();
+    let outcome = simulation.finish();
+    assert_eq!(outcome.violations, [""; 0]);
+    let report = check_promises(scenario, &outcome.traces);
+    assert_eq!(report.promises[0].verdict, Verdict::Pass, "{}", report.promises[0].reason);
+    Run {
+        traces: outcome.traces,
+        report,
+        statuses,
+        rejected_announcement_count,
+    }
+}
+
+fn list_sites(traces: &Traces, kind: ExclusionKind) -> Vec<NodeId> {
+    let rows = traces.exclusions.iter().filter(|row| row.kind == kind);
+    rows.map(|row| row.site_id).collect()
+}
+
+fn assert_liar_is_named(scenario: &Scenario, expected_alarm: &str) -> Run {
+    let run = simulate_scenario(scenario);
+    assert_eq!(list_sites(&run.traces, ExclusionKind::Named), [LIAR]);
+    assert_eq!(list_sites(&run.traces, ExclusionKind::Suspended), []);
+    let has_alarm = |status: &Status, text: &str| status.alarms.iter().any(|alarm| alarm.message.contains(text));
+    assert!(run.statuses.iter().any(|status| has_alarm(status, expected_alarm)));
+    let last = run.statuses.last().unwrap();
+    assert!(has_alarm(last, "Site 17 has lied") && !has_alarm(last, expected_alarm));
+    assert_eq!(last.unreachable_site_count, Some(1));
+    run
+}
+
+/// Without the lie in its traces, the checker allows no time for it.
+fn assert_lie_is_ignored(action: FaultAction, value: Option<f64>) {
+    let scenario = build_lie_scenario(action, value);
+    let mut run = simulate_scenario(&scenario);
+    assert!(run.rejected_announcement_count > 0);
+    assert_eq!(run.traces.exclusions, []);
+    run.traces.faults.clear();
+    let honest_scenario = Scenario {
+        faults: Vec::new(),
+        ..scenario
+    };
+    for promise in check_promises(&honest_scenario, &run.traces).promises {
+        assert_ne!(promise.verdict, Verdict::Fail, "{}", promise.reason);
+    }
+    let elapsed_ms = run.statuses.last().unwrap().fleet_time_ms - run.statuses[0].fleet_time_ms;
+    assert!(elapsed_ms.abs_diff(89_000) < 500, "{elapsed_ms} ms");
+}
+
+#[test]
+fn curve_beyond_the_fleet_rating_is_named() {
+    let scenario = build_lie_scenario(FaultAction::LieCurve, Some(400.0));
+    assert_liar_is_named(&scenario, "totals are impossible");
+}
+
+#[test]
+fn plausible_curve_that_is_not_delivered_is_named() {
+    let scenario = build_lie_scenario(FaultAction::LieCurve, Some(8.0));
+    assert_liar_is_named(&scenario, "do not deliver");
+}
+
+#[test]
+fn offer_that_only_the_grid_meter_reveals_is_named() {
+    let scenario = build_lie_scenario(FaultAction::LieOffer, Some(8.0));
+    assert_liar_is_named(&scenario, "grid meter contradicts");
+}
+
+#[test]
+fn nonzero_check_lane_is_named() {
+    let scenario = build_lie_scenario(FaultAction::LieCheck, None);
+    assert_liar_is_named(&scenario, "Epochs do not finish");
+}
+
+#[test]
+fn forged_results_are_ignored() {
+    assert_lie_is_ignored(FaultAction::LieResult, None);
+}
+
+#[test]
+fn forged_times_are_ignored() {
+    assert_lie_is_ignored(FaultAction::LieTime, Some(3_600.0));
+}
+
+#[test]
+fn named_site_stays_cut_off_after_its_neighbors_and_the_gateways_lose_their_disks() {
+    let mut scenario = build_lie_scenario(FaultAction::LieOffer, Some(8.0));
+    let links = scenario.links.iter().filter(|(a, b)| [*a, *b].contains(&LIAR));
+    let mut nodes = Vec::from_iter(links.flat_map(|(a, b)| [*a, *b]));
+    nodes.extend((0..3).map(NodeId::from_gateway_index));
+    nodes.sort();
+    nodes.dedup();
+    scenario.faults.push(Fault {
+        duration_s: Some(2.0),
+        ..build_fault(55.0, FaultAction::Wipe, &nodes, None)
+    });
+    let run = assert_liar_is_named(&scenario, "grid meter contradicts");
+    assert_eq!(run.statuses.last().unwrap().audit_count, 0);
+}
+
+#[test]
+fn routine_audit_finds_a_lie_below_the_alarms() {
+    let lie = build_fault(LIE_START_S, FaultAction::LieOffer, &[LIAR], Some(0.001));
+    let run = simulate_scenario(&build_scenario(310.0, vec![lie]));
+    assert_eq!(list_sites(&run.traces, ExclusionKind::Named), [LIAR]);
+    assert!(run.traces.exclusions[0].time_s > 280.0);
+}
+
+#[test]
+fn routine_audit_of_an_honest_fleet_accuses_nobody() {
+    let run = simulate_scenario(&build_scenario(310.0, Vec::new()));
+    assert_eq!(run.statuses.iter().map(|status| status.audit_count).max(), Some(1));
+    assert_eq!(run.traces.exclusions, []);
+    assert!(run.statuses.iter().all(|status| status.grid_meter_w.is_some()));
+}
+
+#[test]
+fn checker_rejects_an_honest_site_that_is_named_and_a_late_recovery() {
+    let scenario = build_lie_scenario(FaultAction::LieOffer, Some(8.0));
+    let run = simulate_scenario(&scenario);
+    let get_verdict = |report: &Report, name: &str| {
+        let rules = &report.promises[0].rules;
+        rules.iter().find(|rule| rule.name == name).unwrap().verdict
+    };
+    assert_eq!(get_verdict(&run.report, "only_liars_named"), Verdict::Pass);
+
+    let mut traces = run.traces.clone();
+    traces.exclusions.last_mut().unwrap().site_id = NodeId(18);
+    assert_eq!(get_verdict(&check_promises(&scenario, &traces), "only_liars_named"), Verdict::Fail);
+
+    for (delay_s, expected) in [(59.0, Verdict::Pass), (61.0, Verdict::Fail)] {
+        let mut traces = run.traces.clone();
+        let period_s = LIE_START_S..LIE_START_S + delay_s;
+        for row in traces.power.iter_mut().filter(|row| period_s.contains(&row.time_s)) {
+            row.total_power_w = 20e6;
+        }
+        assert_eq!(get_verdict(&check_promises(&scenario, &traces), "power_tolerance"), expected);
+    }
+}
