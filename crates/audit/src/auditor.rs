@@ -244,7 +244,7 @@ impl Auditor {
             findings.unproven_nodes.clear();
         }
         let sanctions = decide_sanctions(&findings, &self.unproven_nodes, &self.handle.get_status().verdicts);
-        log::debug!("{time:?} {} ends its audit with {sanctions:?}", self.id);
+        log::debug!("{time:?} {} ends its audit with {sanctions:?}; {} nodes are unproven", self.id, findings.unproven_nodes.len());
         if findings.has_culprit() || !sanctions.is_empty() {
             self.inconclusive_count = 0;
             self.unproven_nodes.clear();

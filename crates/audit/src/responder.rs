@@ -115,16 +115,21 @@ impl Responder {
     }
 
     /// Relays a report along the first request that this node has passed to `child`.
-    pub fn handle_report(&mut self, child: NodeId, report: Box<Signed<Report>>) {
-        let route = (self.inquiries.iter_mut())
-            .filter(|inquiry| inquiry.claim.request.id == report.value.audit_id)
-            .find_map(|inquiry| {
-                let (_, budget) = inquiry.children.iter_mut().find(|(id, _)| *id == child)?;
-                Some((inquiry.parent, budget))
-            });
-        if let Some((parent, budget)) = route.filter(|(_, budget)| **budget > 0) {
+    pub fn handle_report(&mut self, now: Instant, child: NodeId, report: Box<Signed<Report>>) {
+        let is_same_audit = |inquiry: &&mut Inquiry| inquiry.claim.request.id == report.value.audit_id;
+        for inquiry in self.inquiries.iter_mut().filter(is_same_audit) {
+            let mut children = inquiry.children.iter_mut();
+            let Some((_, budget)) = children.find(|(id, budget)| *id == child && *budget > 0) else {
+                continue;
+            };
             *budget -= 1;
-            self.outbox.push_back((parent, Message::Report(report)));
+            // A denial counts once the gateway has the report of every node on its path.
+            if let Some((due_at, _)) = &mut inquiry.pending
+                && report.value.evidence.is_none()
+            {
+                *due_at = now;
+            }
+            return self.outbox.push_back((inquiry.parent, Message::Report(report)));
         }
     }
 

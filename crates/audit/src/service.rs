@@ -65,7 +65,7 @@ impl AuditService {
             (Message::Report(report), Some(auditor)) if peer == self.manifest.member.id => {
                 auditor.handle_report(*report, &mut self.executor);
             }
-            (Message::Report(report), _) => self.responder.handle_report(peer, report),
+            (Message::Report(report), _) => self.responder.handle_report(now, peer, report),
             (Message::Verdict(verdict), _) => {
                 if (self.verdicts).insert_verdict(&verdict, &self.manifest.parameters) {
                     let payload = encode_value(&Message::Verdict(verdict));
