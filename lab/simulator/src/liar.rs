@@ -11,7 +11,6 @@ use nexbridge_scenario::FaultAction;
 use nexbridge_types::{FleetParameters, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
 
 /// One host's lies. They outlast its processes.
 #[derive(Default)]
@@ -98,21 +97,17 @@ fn forge_result(mut frame: EpochFrame, id: NodeId) -> Option<EpochFrame> {
     Some(frame)
 }
 
-/// Shifts the time of the true epoch, of a forged gateway epoch or of the liar's own, or the unsigned age.
+/// Shifts the time of the true epoch, of a forged gateway epoch or of the liar's own.
 fn forge_time(mut frame: EpochFrame, id: NodeId, offset_s: f64) -> Option<EpochFrame> {
     let announcement = frame.announcement.as_mut()?;
     let EpochId { rank, sequence } = &mut frame.id;
     let statement = &mut announcement.statement;
-    if *sequence % 4 == 0 {
-        announcement.age += Duration::from_secs_f64(offset_s.abs());
-        return Some(frame);
-    }
     let time = statement.time.as_mut()?;
     time.0 = time.0.saturating_add_signed((offset_s * 1e3) as i64);
-    if *sequence % 4 == 1 {
+    if *sequence % 3 == 1 {
         statement.initiator = id;
     }
-    if *sequence % 4 != 3 {
+    if *sequence % 3 != 2 {
         *rank = Rank::new(statement.initiator, 0);
     }
     Some(frame)
