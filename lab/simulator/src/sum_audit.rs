@@ -2,7 +2,7 @@
 
 use nexbridge_dispatch::{LANE_COUNT, Offer};
 use nexbridge_protocol::EpochTapEvent;
-use nexbridge_protocol::lanes::EpochSum;
+use nexbridge_protocol::lanes::{EpochSum, GATEWAY_LANE};
 use nexbridge_types::{GatewaySet, Instant, NodeId};
 use std::collections::{HashMap, HashSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
@@ -23,7 +23,7 @@ pub struct EpochRecord {
     /// The key of each sum, with its node and the keys of its terms.
     sums: Vec<(u64, (NodeId, Vec<u64>))>,
     adopters: Vec<NodeId>,
-    /// The distinct results that nodes have adopted.
+    /// The distinct results that the initiator has computed or nodes have adopted.
     results: Vec<Totals>,
     pub updated_at: Instant,
     pub is_falsified: bool,
@@ -45,6 +45,11 @@ impl EpochRecord {
                 } else {
                     compute_key(&sum)
                 };
+                // The initiator would discard an implausible total before any node adopts it.
+                if is_total {
+                    let gateways = GatewaySet(sum.lanes[GATEWAY_LANE] as u16);
+                    self.add_result((std::array::from_fn(|lane| sum.lanes[lane].into()), gateways));
+                }
                 self.sums.push((key, (node, child_keys)));
             }
             EpochTapEvent::Adopted { result, .. } => {
