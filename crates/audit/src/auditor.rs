@@ -7,8 +7,11 @@ use crate::message::*;
 use crate::worker::ResultQueue;
 use crate::{AuditHandle, Executor, Suspicion, Verdict};
 use nexbridge_dispatch::OfferQuantity;
+use nexbridge_protocol::wire::announcement::EpochId;
 use nexbridge_protocol::{EpochSums, SumHistory};
-use nexbridge_types::{FleetTime, Instant, Manifest, NodeId, Power, RoundReport, SecretKey, Signed};
+use nexbridge_types::{
+    FleetTime, Instant, Manifest, NodeId, Power, RoundReport, SecretKey, Signed,
+};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -51,6 +54,8 @@ pub struct Auditor {
     /// The successive audits of the current alarm that have led to no verdict.
     inconclusive_count: u32,
     unproven_nodes: BTreeSet<NodeId>,
+    /// This epoch and earlier ones may count links that have been cut since.
+    last_epoch_before_verdict: Option<EpochId>,
     review_at: Instant,
     routine_at: Instant,
     earliest_audit_at: Instant,
@@ -78,6 +83,7 @@ impl Auditor {
             escalation: None,
             inconclusive_count: 0,
             unproven_nodes: BTreeSet::new(),
+            last_epoch_before_verdict: None,
             review_at: now,
             routine_at: now + ROUTINE_INTERVAL,
             earliest_audit_at: now,
@@ -95,7 +101,8 @@ impl Auditor {
     /// Shows those of `verdicts` whose sites still have the same key.
     pub fn publish_verdicts(&self, verdicts: &[Signed<Verdict>]) {
         let is_in_force = |verdict: &Verdict| {
-            (self.manifest.find_member(verdict.site)).is_some_and(|member| verdict.applies_to(member))
+            (self.manifest.find_member(verdict.site))
+                .is_some_and(|member| verdict.applies_to(member))
         };
         let verdicts = verdicts.iter().map(|signed| signed.value);
         self.handle.lock_status().verdicts = verdicts.filter(is_in_force).collect();
@@ -180,20 +187,33 @@ impl Auditor {
         let finished = epochs.iter().filter(|epoch| find_total(epoch).is_some());
         let parameters = &self.manifest.parameters;
         let (epoch, subject) = match (suspicion, self.escalation) {
-            // The newest sums may yet change.
-            (Some(Suspicion::UnfinishedEpochs), _) => (epochs.get(2)?, Subject::CheckLane),
+            (Some(Suspicion::UnfinishedEpochs), _) => (epochs.first()?, Subject::CheckLane),
             (_, Some(subject)) => (finished.clone().next()?, subject),
             (Some(suspicion), None) => {
                 let epoch = finished.clone().next()?;
-                let subjects = (self.detector).list_subjects(suspicion, &find_total(epoch)?.0, parameters);
-                (epoch, subjects[self.inconclusive_count as usize % subjects.len()])
+                let subjects =
+                    (self.detector).list_subjects(suspicion, &find_total(epoch)?.0, parameters);
+                (
+                    epoch,
+                    subjects[self.inconclusive_count as usize % subjects.len()],
+                )
             }
             (None, None) => {
-                let epoch = finished.take(usize::from(id[0]) % ROUTINE_EPOCH_COUNT + 1).last()?;
+                let epoch = finished
+                    .take(usize::from(id[0]) % ROUTINE_EPOCH_COUNT + 1)
+                    .last()?;
                 let quantities = Vec::from_iter(OfferQuantity::iterate_all());
-                (epoch, Subject::Offer(quantities[usize::from(id[1]) % quantities.len()]))
+                (
+                    epoch,
+                    Subject::Offer(quantities[usize::from(id[1]) % quantities.len()]),
+                )
             }
         };
+        let is_outdated =
+            |last: EpochId| last.rank == epoch.id.rank && last.sequence >= epoch.id.sequence;
+        if self.last_epoch_before_verdict.is_some_and(is_outdated) {
+            return None;
+        }
         let request = Request {
             fleet_id: parameters.fleet_id,
             id,
@@ -202,7 +222,11 @@ impl Auditor {
             subject,
             is_routine,
         };
-        log::debug!("{time:?} {} audits {subject:?} of epoch {}", self.id, epoch.id);
+        log::debug!(
+            "{time:?} {} audits {subject:?} of epoch {}",
+            self.id,
+            epoch.id
+        );
         let sum_id = compute_sum_id(&epoch.records.last()?.sum);
         self.audit = Some(OpenAudit {
             inspection: Inspection::new(request, epoch.unit, sum_id),
@@ -224,9 +248,13 @@ impl Auditor {
             audit.verified_count += 1;
             (result.into_iter()).for_each(|report| audit.inspection.add_report(report));
         }
-        let (request, findings) = (audit.inspection.request, audit.inspection.compute_findings());
+        let (request, findings) = (
+            audit.inspection.request,
+            audit.inspection.compute_findings(),
+        );
         let has_timed_out = now >= audit.deadline && audit.verified_count == audit.submitted_count;
-        (self.audit).take_if(|_| findings.has_culprit() || findings.is_complete || has_timed_out)?;
+        (self.audit)
+            .take_if(|_| findings.has_culprit() || findings.is_complete || has_timed_out)?;
         Some((request, findings))
     }
 
@@ -243,16 +271,27 @@ impl Auditor {
             findings.out_of_bounds_sites.clear();
             findings.unproven_nodes.clear();
         }
-        let sanctions = decide_sanctions(&findings, &self.unproven_nodes, &self.handle.get_status().verdicts);
-        log::debug!("{time:?} {} ends its audit with {sanctions:?}; {} nodes are unproven", self.id, findings.unproven_nodes.len());
+        let sanctions = decide_sanctions(
+            &findings,
+            &self.unproven_nodes,
+            &self.handle.get_status().verdicts,
+        );
+        log::debug!(
+            "{time:?} {} ends its audit with {sanctions:?}; {} nodes are unproven",
+            self.id,
+            findings.unproven_nodes.len()
+        );
         if findings.has_culprit() || !sanctions.is_empty() {
+            self.last_epoch_before_verdict =
+                self.history.lock_epochs().back().map(|epoch| epoch.id);
             self.inconclusive_count = 0;
             self.unproven_nodes.clear();
         } else if !request.is_routine {
             self.inconclusive_count += 1;
             self.unproven_nodes = findings.unproven_nodes;
         }
-        let gap = MIN_AUDIT_GAP.saturating_mul(2u32.saturating_pow(self.inconclusive_count.saturating_sub(1)));
+        let gap = MIN_AUDIT_GAP
+            .saturating_mul(2u32.saturating_pow(self.inconclusive_count.saturating_sub(1)));
         self.earliest_audit_at = now + gap.min(ROUTINE_INTERVAL);
         let verdicts = sanctions.into_iter().filter_map(|(site, sanction)| {
             let verdict = Verdict {

@@ -48,12 +48,19 @@ struct Comparison {
 }
 
 impl Comparison {
-    fn add_sample(&mut self, now: Instant, reference: Option<Power>, report: &RoundReport, floor_w: f64) {
+    fn add_sample(
+        &mut self,
+        now: Instant,
+        reference: Option<Power>,
+        report: &RoundReport,
+        floor_w: f64,
+    ) {
         let Some(reference) = reference.filter(|_| report.holds_command) else {
             *self = Self::default();
             return;
         };
-        self.references.retain(|(time, _)| now - *time <= report.age + MAX_LAG);
+        self.references
+            .retain(|(time, _)| now - *time <= report.age + MAX_LAG);
         self.references.push_back((now, reference));
         let references = self.references.iter().map(|(_, power)| *power);
         let lowest = references.clone().fold(reference, Power::min);
@@ -76,7 +83,10 @@ pub struct Detector {
 
 /// Returns the total of an epoch that this node has started, and its record.
 pub fn find_total(epoch: &EpochSums) -> Option<(FleetTotals, &SumRecord)> {
-    let record = epoch.records.last().filter(|record| record.sum.check == 0)?;
+    let record = epoch
+        .records
+        .last()
+        .filter(|record| record.sum.check == 0)?;
     let totals = FleetTotals {
         lanes: std::array::from_fn(|lane| record.sum.lanes[lane]),
         unit: epoch.unit,
@@ -100,9 +110,14 @@ impl Detector {
     }
 
     /// `epochs` are the gateway's own ones that have a sum, newest first.
-    pub fn find_suspicion(&self, epochs: &[&EpochSums], parameters: &FleetParameters) -> Option<Suspicion> {
+    pub fn find_suspicion(
+        &self,
+        epochs: &[&EpochSums],
+        parameters: &FleetParameters,
+    ) -> Option<Suspicion> {
         let totals = epochs.iter().map(|epoch| find_total(epoch));
-        let implausible = (totals.clone().flatten()).take_while(|(totals, _)| !totals.is_plausible(parameters));
+        let implausible =
+            (totals.clone().flatten()).take_while(|(totals, _)| !totals.is_plausible(parameters));
         if totals.take_while(Option::is_none).count() >= STALLED_EPOCH_COUNT {
             Some(Suspicion::UnfinishedEpochs)
         } else if implausible.count() >= CONFIRMATION_COUNT {
@@ -123,7 +138,8 @@ impl Detector {
         totals: &FleetTotals,
         parameters: &FleetParameters,
     ) -> Vec<Subject> {
-        let target = (self.expected_power.references.back()).map_or(Power::ZERO, |(_, power)| *power);
+        let target =
+            (self.expected_power.references.back()).map_or(Power::ZERO, |(_, power)| *power);
         let knots = OfferQuantity::find_clearing_knots(totals, target);
         let fleet = Nameplate {
             capacity: parameters.total_capacity,
@@ -133,11 +149,14 @@ impl Detector {
         let is_out_of_bounds = |quantity: &OfferQuantity| {
             // The site count's bounds do not add up over the fleet, so it is the last candidate of all.
             *quantity == OfferQuantity::SiteCount
-                || !(quantity.compute_bounds(&fleet, totals.unit)).contains(&quantity.evaluate(&totals.lanes))
+                || !(quantity.compute_bounds(&fleet, totals.unit))
+                    .contains(&quantity.evaluate(&totals.lanes))
         };
         let quantities = match suspicion {
             Suspicion::UnfinishedEpochs => return vec![Subject::CheckLane],
-            Suspicion::ImplausibleTotals => OfferQuantity::iterate_all().filter(is_out_of_bounds).collect(),
+            Suspicion::ImplausibleTotals => OfferQuantity::iterate_all()
+                .filter(is_out_of_bounds)
+                .collect(),
             Suspicion::GridMeterMismatch => [&[OfferQuantity::MeteredPower], &knots[..]].concat(),
             Suspicion::UndeliveredOffers => [&knots[..], &[OfferQuantity::MeteredPower]].concat(),
         };

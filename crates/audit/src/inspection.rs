@@ -64,7 +64,9 @@ impl VerifiedReport {
 fn is_well_formed(node: NodeId, evidence: &Evidence) -> bool {
     let has_link = |peer| evidence.masks.iter().any(|(other, _)| *other == peer);
     evidence.masks.is_sorted_by(|left, right| left.0 < right.0)
-        && evidence.children.is_sorted_by(|left, right| left.peer < right.peer)
+        && evidence
+            .children
+            .is_sorted_by(|left, right| left.peer < right.peer)
         && evidence.children.iter().all(|child| has_link(child.peer))
         && !has_link(node)
 }
@@ -85,7 +87,9 @@ pub struct Findings {
 
 impl Findings {
     pub fn has_culprit(&self) -> bool {
-        !(self.liars.is_empty() && self.disputed_links.is_empty() && self.out_of_bounds_sites.is_empty())
+        !(self.liars.is_empty()
+            && self.disputed_links.is_empty()
+            && self.out_of_bounds_sites.is_empty())
     }
 
     fn add_dispute(&mut self, node: NodeId, peer: NodeId) {
@@ -126,8 +130,13 @@ impl Inspection {
         let gateway = self.request.gateway;
         let mut pending = vec![(gateway, gateway, self.root_sum_id, None)];
         while let Some((node, parent, sum_id, commitment)) = pending.pop() {
-            let verified = (self.reports.get(&(node, parent))).filter(|verified| verified.report.sum_id == sum_id);
-            let Some(VerifiedReport { report, proof_state }) = verified else {
+            let verified = (self.reports.get(&(node, parent)))
+                .filter(|verified| verified.report.sum_id == sum_id);
+            let Some(VerifiedReport {
+                report,
+                proof_state,
+            }) = verified
+            else {
                 // The parent may have invented the child, or dropped its report.
                 findings.unproven_nodes.extend([node, parent]);
                 findings.is_complete = false;
@@ -153,7 +162,9 @@ impl Inspection {
                 continue;
             }
             let children = evidence.children.iter();
-            pending.extend(children.map(|child| (child.peer, node, child.sum_id, Some(child.commitment))));
+            pending.extend(
+                children.map(|child| (child.peer, node, child.sum_id, Some(child.commitment))),
+            );
         }
         compare_masks(&tree, &mut findings);
         findings

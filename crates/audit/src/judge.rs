@@ -29,7 +29,12 @@ pub fn decide_sanctions(
     // A named site explains the disputes that it is part of.
     links.retain(|(site, peer)| !named.contains(site) && !named.contains(peer));
     for &(site, peer) in &links {
-        let count_disputes = |node| links.iter().filter(|link| link.0 == node || link.1 == node).count();
+        let count_disputes = |node| {
+            links
+                .iter()
+                .filter(|link| link.0 == node || link.1 == node)
+                .count()
+        };
         // Gateways are trusted, and have higher ids than sites.
         if peer.is_gateway() || count_disputes(site) > 1 {
             named.insert(site);
@@ -49,8 +54,16 @@ pub fn decide_sanctions(
         !site.is_gateway() && !verdicts.iter().any(is_same)
     };
     (named.iter().map(|site| (*site, Sanction::Named)))
-        .chain(suspended.difference(&named).map(|site| (*site, Sanction::Suspended)))
-        .chain(links.into_iter().map(|(site, peer)| (site, Sanction::LinkCut { peer })))
+        .chain(
+            suspended
+                .difference(&named)
+                .map(|site| (*site, Sanction::Suspended)),
+        )
+        .chain(
+            links
+                .into_iter()
+                .map(|(site, peer)| (site, Sanction::LinkCut { peer })),
+        )
         .filter(is_new)
         .collect()
 }

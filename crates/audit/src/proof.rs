@@ -135,7 +135,11 @@ impl Claim {
         for term in &record.terms {
             let peer = peers[term.link_index];
             let own_mask = EpochSum::derive_mask(term.own_seed, term.peer_seed);
-            let mask = if self.node < peer { own_mask } else { -own_mask };
+            let mask = if self.node < peer {
+                own_mask
+            } else {
+                -own_mask
+            };
             let opening = Opening::derive(&self.request, &mask);
             remainder.subtract(get_mask_sign(self.node, peer), opening);
             masks.push((peer, opening.commit()));

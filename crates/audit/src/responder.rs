@@ -79,7 +79,10 @@ impl Responder {
             {
                 let (request, sum_id) = (signed.clone(), compute_sum_id(child_sum));
                 (self.outbox).push_back((child.id, Message::Request { request, sum_id }));
-                children.push((child.id, parameters.site_count + parameters.gateways.0.count_ones()));
+                children.push((
+                    child.id,
+                    parameters.site_count + parameters.gateways.0.count_ones(),
+                ));
             }
         }
         if record.is_none() && epoch.is_complete {
@@ -94,7 +97,12 @@ impl Responder {
             self.outbox.push_back((parent, Message::Report(denial)));
         }
         let is_from_parent = |inquiry: &Inquiry| inquiry.parent == parent;
-        if self.inquiries.iter().filter(|inquiry| is_from_parent(inquiry)).count() == MAX_INQUIRY_COUNT
+        if self
+            .inquiries
+            .iter()
+            .filter(|inquiry| is_from_parent(inquiry))
+            .count()
+            == MAX_INQUIRY_COUNT
             && let Some(oldest_index) = self.inquiries.iter().position(is_from_parent)
         {
             self.inquiries.remove(oldest_index);
@@ -116,10 +124,12 @@ impl Responder {
 
     /// Relays a report along the first request that this node has passed to `child`.
     pub fn handle_report(&mut self, now: Instant, child: NodeId, report: Box<Signed<Report>>) {
-        let is_same_audit = |inquiry: &&mut Inquiry| inquiry.claim.request.id == report.value.audit_id;
+        let is_same_audit =
+            |inquiry: &&mut Inquiry| inquiry.claim.request.id == report.value.audit_id;
         for inquiry in self.inquiries.iter_mut().filter(is_same_audit) {
             let mut children = inquiry.children.iter_mut();
-            let Some((_, budget)) = children.find(|(id, budget)| *id == child && *budget > 0) else {
+            let Some((_, budget)) = children.find(|(id, budget)| *id == child && *budget > 0)
+            else {
                 continue;
             };
             *budget -= 1;
@@ -129,7 +139,9 @@ impl Responder {
             {
                 *due_at = now;
             }
-            return self.outbox.push_back((inquiry.parent, Message::Report(report)));
+            return self
+                .outbox
+                .push_back((inquiry.parent, Message::Report(report)));
         }
     }
 
@@ -146,7 +158,11 @@ impl Responder {
             let peers = Vec::from_iter(manifest.neighbors.iter().map(|member| member.id));
             let (claim, parent, sum_id) = (inquiry.claim, inquiry.parent, inquiry.sum_id);
             let secret = self.secret.clone();
-            if record.terms.iter().any(|term| term.link_index >= peers.len()) {
+            if record
+                .terms
+                .iter()
+                .any(|term| term.link_index >= peers.len())
+            {
                 continue;
             }
             self.reports.submit_job(executor, move || {

@@ -144,7 +144,10 @@ impl Service for AuditService {
 
     fn poll_output(&mut self, now: Instant) -> Option<ServiceOutput> {
         let id = self.manifest.member.id;
-        let messages = self.auditor.as_mut().map(|auditor| auditor.review_fleet(now));
+        let messages = self
+            .auditor
+            .as_mut()
+            .map(|auditor| auditor.review_fleet(now));
         for message in messages.into_iter().flatten() {
             self.handle_message(now, id, message);
         }
@@ -161,6 +164,9 @@ impl Service for AuditService {
 
     fn poll_timeout(&self) -> Option<Instant> {
         let review_at = self.auditor.as_ref().map(|auditor| auditor.poll_timeout());
-        review_at.into_iter().chain(self.responder.poll_timeout()).min()
+        review_at
+            .into_iter()
+            .chain(self.responder.poll_timeout())
+            .min()
     }
 }

@@ -65,17 +65,26 @@ fn build_reports(request: Request, suspect_input: EpochSum) -> BTreeMap<NodeId, 
     let peers = Vec::from_iter((0..5).map(get_id));
     let (mut sums, mut reports) = (Vec::new(), BTreeMap::new());
     for (index, &node) in peers.iter().enumerate() {
-        let mut sum = if node == SUSPECT { suspect_input } else { build_input(-500_000) };
-        let terms = (0..5).filter(|other| *other != index).map(|other| LinkTerm {
-            link_index: other,
-            own_seed: (10 * index + other) as u64,
-            peer_seed: (10 * other + index) as u64,
-            child_sum: (PARENT_INDEXES[other] == index).then(|| Box::new(sums[other])),
-        });
+        let mut sum = if node == SUSPECT {
+            suspect_input
+        } else {
+            build_input(-500_000)
+        };
+        let terms = (0..5)
+            .filter(|other| *other != index)
+            .map(|other| LinkTerm {
+                link_index: other,
+                own_seed: (10 * index + other) as u64,
+                peer_seed: (10 * other + index) as u64,
+                child_sum: (PARENT_INDEXES[other] == index).then(|| Box::new(sums[other])),
+            });
         let terms = Vec::from_iter(terms);
         for term in &terms {
             sum = sum + EpochSum::derive_mask(term.own_seed, term.peer_seed);
-            sum = term.child_sum.iter().fold(sum, |sum, child_sum| sum + **child_sum);
+            sum = term
+                .child_sum
+                .iter()
+                .fold(sum, |sum, child_sum| sum + **child_sum);
         }
         sums.push(sum);
         let claim = Claim {
@@ -89,7 +98,11 @@ fn build_reports(request: Request, suspect_input: EpochSum) -> BTreeMap<NodeId, 
             node,
             parent: peers[PARENT_INDEXES[index]],
             sum_id: compute_sum_id(&sum),
-            evidence: Some(claim.build_evidence(&SumRecord { sum, terms }, &peers, &get_secret(node))),
+            evidence: Some(claim.build_evidence(
+                &SumRecord { sum, terms },
+                &peers,
+                &get_secret(node),
+            )),
         };
         reports.insert(node, report);
     }
@@ -102,14 +115,20 @@ fn inspect_reports(request: Request, reports: BTreeMap<NodeId, Report>) -> Findi
         let encoded = encode_value(&Signed::new(report, &get_secret(node)));
         let signed = postcard::from_bytes(&encoded).unwrap();
         let secret = get_secret(request.gateway);
-        let verified = VerifiedReport::verify(signed, (request, UNIT), &build_member(node), &secret);
+        let verified =
+            VerifiedReport::verify(signed, (request, UNIT), &build_member(node), &secret);
         inspection.add_report(verified.unwrap());
     }
     inspection.compute_findings()
 }
 
 fn get_evidence(reports: &mut BTreeMap<NodeId, Report>) -> &mut Evidence {
-    reports.get_mut(&SUSPECT).unwrap().evidence.as_mut().unwrap()
+    reports
+        .get_mut(&SUSPECT)
+        .unwrap()
+        .evidence
+        .as_mut()
+        .unwrap()
 }
 
 fn build_verdict(site: NodeId, sanction: Sanction) -> Verdict {
@@ -147,7 +166,11 @@ fn inputs_within_bounds_pass_and_others_are_admitted() {
             is_complete: true,
             ..Findings::default()
         };
-        assert_eq!(inspect_reports(request, build_reports(request, input)), expected, "{subject:?}");
+        assert_eq!(
+            inspect_reports(request, build_reports(request, input)),
+            expected,
+            "{subject:?}"
+        );
     }
 }
 
@@ -173,14 +196,23 @@ fn valid_proof_for_another_sum_disputes_the_parent_link() {
     *get_evidence(&mut reports) = get_evidence(&mut build_reports(request, build_input(0))).clone();
     let findings = inspect_reports(request, reports);
     let link_cut = Sanction::LinkCut { peer: NodeId(3) };
-    assert_eq!(decide_sanctions(&findings, &BTreeSet::new(), &[]), [(SUSPECT, link_cut)]);
+    assert_eq!(
+        decide_sanctions(&findings, &BTreeSet::new(), &[]),
+        [(SUSPECT, link_cut)]
+    );
 
     let earlier_cut = build_verdict(NodeId(1), Sanction::LinkCut { peer: SUSPECT });
-    assert_eq!(decide_sanctions(&findings, &BTreeSet::new(), &[earlier_cut]), [(SUSPECT, Sanction::Named)]);
+    assert_eq!(
+        decide_sanctions(&findings, &BTreeSet::new(), &[earlier_cut]),
+        [(SUSPECT, Sanction::Named)]
+    );
 
     // A dispute with a site that has been named since does not count against its peer.
     let verdicts = [earlier_cut, build_verdict(NodeId(1), Sanction::Named)];
-    assert_eq!(decide_sanctions(&findings, &BTreeSet::new(), &verdicts), [(SUSPECT, link_cut)]);
+    assert_eq!(
+        decide_sanctions(&findings, &BTreeSet::new(), &verdicts),
+        [(SUSPECT, link_cut)]
+    );
 }
 
 #[test]
@@ -210,16 +242,32 @@ fn missing_report_suspends_only_when_repeated_and_never_names() {
     let findings = inspect_reports(request, reports);
     assert_eq!(decide_sanctions(&findings, &BTreeSet::new(), &[]), []);
     let previously_unproven = BTreeSet::from([NodeId(0), NodeId(3)]);
-    assert_eq!(decide_sanctions(&findings, &previously_unproven, &[]), [(NodeId(0), Sanction::Suspended)]);
+    assert_eq!(
+        decide_sanctions(&findings, &previously_unproven, &[]),
+        [(NodeId(0), Sanction::Suspended)]
+    );
 }
 
 #[test]
 fn report_that_a_relay_has_forged_is_dropped() {
     let request = build_request(KNOT);
-    let mut report = build_reports(request, build_input(0)).remove(&NodeId(0)).unwrap();
+    let mut report = build_reports(request, build_input(0))
+        .remove(&NodeId(0))
+        .unwrap();
     report.evidence = None;
-    let (forged, member) = (Signed::new(report, &get_secret(SUSPECT)), build_member(NodeId(0)));
-    assert!(VerifiedReport::verify(forged, (request, UNIT), &member, &get_secret(request.gateway)).is_none());
+    let (forged, member) = (
+        Signed::new(report, &get_secret(SUSPECT)),
+        build_member(NodeId(0)),
+    );
+    assert!(
+        VerifiedReport::verify(
+            forged,
+            (request, UNIT),
+            &member,
+            &get_secret(request.gateway)
+        )
+        .is_none()
+    );
 }
 
 #[test]
@@ -242,9 +290,15 @@ fn verdict_needs_a_gateway_and_ends_with_a_new_key_or_its_expiry() {
         (3, Sanction::Suspended, gateway.id, true),
     ] {
         let signed = Signed::new(build_verdict(NodeId(site), sanction), &get_secret(signer));
-        assert_eq!(verdicts.insert_verdict(&signed, &manifest.parameters), is_accepted);
+        assert_eq!(
+            verdicts.insert_verdict(&signed, &manifest.parameters),
+            is_accepted
+        );
     }
-    assert_eq!(verdicts.list_blocked_peers(&manifest), [NodeId(2), NodeId(3)]);
+    assert_eq!(
+        verdicts.list_blocked_peers(&manifest),
+        [NodeId(2), NodeId(3)]
+    );
     assert!(verdicts.handle_time(FleetTime(600_000)));
     assert_eq!(verdicts.list_blocked_peers(&manifest), [NodeId(2)]);
     manifest.neighbors[1].keys = SecretKey::from_bytes([9; 32]).derive_public_keys();

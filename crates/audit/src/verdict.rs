@@ -68,7 +68,10 @@ impl fmt::Display for Verdict {
         let site = self.site;
         match self.sanction {
             Sanction::Named => write!(formatter, "Site {site} has lied and is cut off"),
-            Sanction::Suspended => write!(formatter, "Site {site} is suspended: it has not proved its input"),
+            Sanction::Suspended => write!(
+                formatter,
+                "Site {site} is suspended: it has not proved its input"
+            ),
             Sanction::LinkCut { peer } => write!(
                 formatter,
                 "The link between {site} and {peer} is cut: their reports contradict each other"
@@ -91,7 +94,11 @@ impl VerdictSet {
     }
 
     /// Returns whether the verdict is valid and new. A full set keeps the newest ones.
-    pub fn insert_verdict(&mut self, signed: &Signed<Verdict>, parameters: &FleetParameters) -> bool {
+    pub fn insert_verdict(
+        &mut self,
+        signed: &Signed<Verdict>,
+        parameters: &FleetParameters,
+    ) -> bool {
         let verdict = signed.value;
         if self.verdicts.iter().any(|known| known.value == verdict)
             || verdict.is_expired(self.time)
@@ -101,7 +108,8 @@ impl VerdictSet {
             return false;
         }
         self.verdicts.push(signed.clone());
-        self.verdicts.sort_by_key(|known| (known.value.issued_at, known.value.site));
+        self.verdicts
+            .sort_by_key(|known| (known.value.issued_at, known.value.site));
         self.verdicts.len() <= MAX_VERDICT_COUNT || self.verdicts.remove(0).value != verdict
     }
 

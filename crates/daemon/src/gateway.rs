@@ -54,7 +54,12 @@ pub struct Arguments {
     #[arg(long, value_name = "DEVICE", default_value = DEFAULT_METER_DEVICE, requires = "grid_meter")]
     grid_meter_device: String,
     /// The direction of a positive reading: discharge-positive or charge-positive
-    #[arg(long, value_name = "SIGN", default_value = "discharge-positive", requires = "grid_meter")]
+    #[arg(
+        long,
+        value_name = "SIGN",
+        default_value = "discharge-positive",
+        requires = "grid_meter"
+    )]
     grid_meter_sign: PowerSign,
     /// For tests: a file with the seconds to add to the wall clock
     #[arg(long, hide = true)]
@@ -72,7 +77,11 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         })
     };
     run_gateway(GatewayOptions {
-        grid_meter: arguments.grid_meter.as_deref().map(build_meter).transpose()?,
+        grid_meter: arguments
+            .grid_meter
+            .as_deref()
+            .map(build_meter)
+            .transpose()?,
         secret: read_secret_key(&arguments.key)?,
         manifest: read_manifest(&arguments.manifest)?.value,
         data_directory: arguments.data,

@@ -19,10 +19,10 @@ pub use counters::Counters;
 pub use event_log::EventLog;
 pub use fleet_clock::{ClockReading, SavedClock, TimeHint, TimeSource};
 pub use flood::{SetpointError, SetpointStatus};
+#[cfg(feature = "frame-filter")]
+pub use node::FrameFilter;
 pub use node::{Direction, KeyMismatchError, LinkStatus, Node, PlaintextTap, Transmit};
 pub use rounds::lanes;
 pub use rounds::{EpochSums, SumHistory, SumRecord};
-#[cfg(feature = "frame-filter")]
-pub use node::FrameFilter;
 pub use rounds::{EpochTap, EpochTapEvent};
 pub use wire::MAX_DATAGRAM_LENGTH;

@@ -11,7 +11,9 @@ use nexbridge_battery::{BlockingDriver, DriverOptions};
 use nexbridge_fleet::update::{ManifestService, ManifestStore};
 use nexbridge_ledger::{LedgerOptions, LedgerService};
 use nexbridge_membership::MembershipService;
-use nexbridge_node::{Runtime, RuntimeOptions, build_background_executor, lock_data_directory, read_clock};
+use nexbridge_node::{
+    Runtime, RuntimeOptions, build_background_executor, lock_data_directory, read_clock,
+};
 use nexbridge_protocol::PlaintextTap;
 use std::net::SocketAddr;
 use std::path::PathBuf;

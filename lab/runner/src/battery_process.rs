@@ -69,7 +69,11 @@ impl BatteryProcess {
             devices: Vec::new(),
             grid_meter: None,
         };
-        let Event::Ready { devices, grid_meter } = process.read_event()? else {
+        let Event::Ready {
+            devices,
+            grid_meter,
+        } = process.read_event()?
+        else {
             bail!("the battery simulator finished before it was ready");
         };
         process.devices = devices;

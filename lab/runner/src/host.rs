@@ -40,7 +40,10 @@ pub fn raise_file_limit_for_sites(site_count: usize) -> Result<()> {
 /// No real process can be made to lie.
 pub fn reject_lies(scenario: &Scenario) -> Result<()> {
     match scenario.faults.iter().find(|fault| fault.action.is_lie()) {
-        Some(lie) => anyhow::bail!("faults.csv has `{}`, which only `scenario simulate` supports", lie.action),
+        Some(lie) => anyhow::bail!(
+            "faults.csv has `{}`, which only `scenario simulate` supports",
+            lie.action
+        ),
         None => Ok(()),
     }
 }

@@ -240,9 +240,9 @@ pub fn read_faults(
             return Err(row.reject_value("sites", "lists a gateway, but only a site can lie"));
         }
         let value = match action.get_value_range() {
-            Some(range) if action.get_default_value().is_some() => {
-                row.get_optional_number("value", range)?.or(action.get_default_value())
-            }
+            Some(range) if action.get_default_value().is_some() => row
+                .get_optional_number("value", range)?
+                .or(action.get_default_value()),
             Some(range) => Some(row.get_number("value", range)?),
             None => None,
         };

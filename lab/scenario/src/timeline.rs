@@ -97,7 +97,10 @@ impl NodeState {
             FaultAction::Pause => vec![NodeChange::Resume],
             FaultAction::ClockSkew => vec![NodeChange::SetClockOffset(values.sum())],
             action if action.is_lie() => {
-                vec![NodeChange::SetLie(action, (!peers.is_empty()).then(|| values.sum()))]
+                vec![NodeChange::SetLie(
+                    action,
+                    (!peers.is_empty()).then(|| values.sum()),
+                )]
             }
             action if peers.is_empty() => vec![NodeChange::EndBatteryFault(action)],
             FaultAction::MeterReset | FaultAction::MeterRollover if !is_start => vec![],

@@ -64,7 +64,10 @@ impl Audit {
         let is_old =
             |_: &EpochKey, record: &mut EpochRecord| now - record.updated_at > EPOCH_RETENTION;
         let records: Vec<_> = self.epochs.extract_if(.., is_old).collect();
-        for (key, record) in records.into_iter().filter(|(_, record)| !record.is_falsified) {
+        for (key, record) in records
+            .into_iter()
+            .filter(|(_, record)| !record.is_falsified)
+        {
             self.audited_result_count += record.get_result_count();
             if let Err(message) = record.verify_results() {
                 self.wrong_result_count += 1;

@@ -380,7 +380,12 @@ impl Host {
             origin: (local_now, time_s),
         };
         let services: &mut [&mut dyn Service] = match &mut process.role {
-            Role::Site(settlement) => &mut [&mut process.membership, &mut process.audit, &mut **settlement, log],
+            Role::Site(settlement) => &mut [
+                &mut process.membership,
+                &mut process.audit,
+                &mut **settlement,
+                log,
+            ],
             Role::Gateway(gateway, settlement) => &mut [
                 &mut process.membership,
                 &mut process.audit,

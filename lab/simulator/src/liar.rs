@@ -23,7 +23,12 @@ pub struct Liar {
 
 impl Liar {
     pub fn take_falsified_epochs(&self) -> BTreeSet<(u32, u32)> {
-        std::mem::take(&mut self.falsified_epochs.lock().expect("no holder of the lock panics"))
+        std::mem::take(
+            &mut self
+                .falsified_epochs
+                .lock()
+                .expect("no holder of the lock panics"),
+        )
     }
 
     pub fn build_filter(&self, id: NodeId, parameters: &FleetParameters) -> Option<FrameFilter> {
@@ -35,7 +40,11 @@ impl Liar {
         let convert_to_units = move |power_mw: f64| (power_mw * 1e6) as i64 >> unit.exponent;
         let mut forgery_count = 0;
         Some(Box::new(move |frame| {
-            if let GatherMessage::State(LinkState { role: Role::Child(sum), .. }) = &mut frame.message {
+            if let GatherMessage::State(LinkState {
+                role: Role::Child(sum),
+                ..
+            }) = &mut frame.message
+            {
                 let true_sum = *sum;
                 if let Some(shift_mw) = lies.get(&FaultAction::LieOffer) {
                     shift_lanes(&mut sum.lanes, convert_to_units(*shift_mw) as i32, true);
@@ -47,17 +56,23 @@ impl Liar {
                     sum.check = sum.check.wrapping_add(1);
                 }
                 if *sum != true_sum {
-                    let mut epochs = falsified_epochs.lock().expect("no holder of the lock panics");
+                    let mut epochs = falsified_epochs
+                        .lock()
+                        .expect("no holder of the lock panics");
                     epochs.insert((frame.id.rank.0, frame.id.sequence));
                 }
             }
             frame.announcement?;
             forgery_count += 1;
             match lies.get(&FaultAction::LieTime) {
-                Some(offset_s) if forgery_count % 2 == 0 || !lies.contains_key(&FaultAction::LieResult) => {
+                Some(offset_s)
+                    if forgery_count % 2 == 0 || !lies.contains_key(&FaultAction::LieResult) =>
+                {
                     forge_time(*frame, id, *offset_s)
                 }
-                _ => lies.get(&FaultAction::LieResult).and_then(|_| forge_result(*frame, id)),
+                _ => lies
+                    .get(&FaultAction::LieResult)
+                    .and_then(|_| forge_result(*frame, id)),
             }
         }))
     }

@@ -109,7 +109,14 @@ impl Process {
             Role::Gateway(gateway, _) => {
                 let (fleet, handle) = (world.manifest.clone(), gateway.view.get_audit_handle());
                 let get_manifest = Box::new(move || fleet.clone());
-                AuditService::for_gateway(local_now, identity, history, executor, get_manifest, handle)
+                AuditService::for_gateway(
+                    local_now,
+                    identity,
+                    history,
+                    executor,
+                    get_manifest,
+                    handle,
+                )
             }
         };
         Self {

@@ -3,7 +3,9 @@
 use nexbridge_gateway::api::Status;
 use nexbridge_scenario::check::{Report, Verdict, check_promises};
 use nexbridge_scenario::traces::{ExclusionKind, Traces};
-use nexbridge_scenario::{Fault, FaultAction, GeneratorOptions, Scenario, Settings, generate_scenario};
+use nexbridge_scenario::{
+    Fault, FaultAction, GeneratorOptions, Scenario, Settings, generate_scenario,
+};
 use nexbridge_simulator::{Simulation, SimulationOptions};
 use nexbridge_types::NodeId;
 
@@ -59,7 +61,12 @@ fn simulate_scenario(scenario: &Scenario) -> Run {
     let outcome = simulation.finish();
     assert_eq!(outcome.violations, [""; 0]);
     let report = check_promises(scenario, &outcome.traces);
-    assert_eq!(report.promises[0].verdict, Verdict::Pass, "{}", report.promises[0].reason);
+    assert_eq!(
+        report.promises[0].verdict,
+        Verdict::Pass,
+        "{}",
+        report.promises[0].reason
+    );
     Run {
         traces: outcome.traces,
         report,
@@ -77,8 +84,17 @@ fn assert_liar_is_named(scenario: &Scenario, expected_alarm: &str) -> Run {
     let run = simulate_scenario(scenario);
     assert_eq!(list_sites(&run.traces, ExclusionKind::Named), [LIAR]);
     assert_eq!(list_sites(&run.traces, ExclusionKind::Suspended), []);
-    let has_alarm = |status: &Status, text: &str| status.alarms.iter().any(|alarm| alarm.message.contains(text));
-    assert!(run.statuses.iter().any(|status| has_alarm(status, expected_alarm)));
+    let has_alarm = |status: &Status, text: &str| {
+        status
+            .alarms
+            .iter()
+            .any(|alarm| alarm.message.contains(text))
+    };
+    assert!(
+        run.statuses
+            .iter()
+            .any(|status| has_alarm(status, expected_alarm))
+    );
     let last = run.statuses.last().unwrap();
     assert!(has_alarm(last, "Site 17 has lied") && !has_alarm(last, expected_alarm));
     assert_eq!(last.unreachable_site_count, Some(1));
@@ -140,7 +156,10 @@ fn forged_times_are_ignored() {
 #[test]
 fn named_site_stays_cut_off_after_its_neighbors_and_the_gateways_lose_their_disks() {
     let mut scenario = build_lie_scenario(FaultAction::LieOffer, Some(8.0));
-    let links = scenario.links.iter().filter(|(a, b)| [*a, *b].contains(&LIAR));
+    let links = scenario
+        .links
+        .iter()
+        .filter(|(a, b)| [*a, *b].contains(&LIAR));
     let mut nodes = Vec::from_iter(links.flat_map(|(a, b)| [*a, *b]));
     nodes.extend((0..3).map(NodeId::from_gateway_index));
     nodes.sort();
@@ -164,9 +183,16 @@ fn routine_audit_finds_a_lie_below_the_alarms() {
 #[test]
 fn routine_audit_of_an_honest_fleet_accuses_nobody() {
     let run = simulate_scenario(&build_scenario(310.0, Vec::new()));
-    assert_eq!(run.statuses.iter().map(|status| status.audit_count).max(), Some(1));
+    assert_eq!(
+        run.statuses.iter().map(|status| status.audit_count).max(),
+        Some(1)
+    );
     assert_eq!(run.traces.exclusions, []);
-    assert!(run.statuses.iter().all(|status| status.grid_meter_w.is_some()));
+    assert!(
+        run.statuses
+            .iter()
+            .all(|status| status.grid_meter_w.is_some())
+    );
 }
 
 #[test]
@@ -181,14 +207,24 @@ fn checker_rejects_an_honest_site_that_is_named_and_a_late_recovery() {
 
     let mut traces = run.traces.clone();
     traces.exclusions.last_mut().unwrap().site_id = NodeId(18);
-    assert_eq!(get_verdict(&check_promises(&scenario, &traces), "only_liars_named"), Verdict::Fail);
+    assert_eq!(
+        get_verdict(&check_promises(&scenario, &traces), "only_liars_named"),
+        Verdict::Fail
+    );
 
     for (delay_s, expected) in [(59.0, Verdict::Pass), (61.0, Verdict::Fail)] {
         let mut traces = run.traces.clone();
         let period_s = LIE_START_S..LIE_START_S + delay_s;
-        for row in traces.power.iter_mut().filter(|row| period_s.contains(&row.time_s)) {
+        for row in traces
+            .power
+            .iter_mut()
+            .filter(|row| period_s.contains(&row.time_s))
+        {
             row.total_power_w = 20e6;
         }
-        assert_eq!(get_verdict(&check_promises(&scenario, &traces), "power_tolerance"), expected);
+        assert_eq!(
+            get_verdict(&check_promises(&scenario, &traces), "power_tolerance"),
+            expected
+        );
     }
 }

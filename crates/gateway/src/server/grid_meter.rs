@@ -25,6 +25,8 @@ pub(super) fn start_grid_meter(address: DeviceAddress, audit: AuditHandle) -> io
             thread::sleep(POLL_INTERVAL);
         }
     };
-    thread::Builder::new().name("grid-meter".into()).spawn(poll_meter)?;
+    thread::Builder::new()
+        .name("grid-meter".into())
+        .spawn(poll_meter)?;
     Ok(())
 }

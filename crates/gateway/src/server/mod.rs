@@ -26,7 +26,9 @@ use listener::Listener;
 use nexbridge_audit::AuditService;
 use nexbridge_fleet::update::{ManifestService, ManifestStore};
 use nexbridge_membership::MembershipService;
-use nexbridge_node::{Runtime, RuntimeOptions, build_background_executor, read_clock, read_wall_clock};
+use nexbridge_node::{
+    Runtime, RuntimeOptions, build_background_executor, read_clock, read_wall_clock,
+};
 use nexbridge_types::{Manifest, NodeId, SecretKey};
 use state::{GatewayState, RoundObserver, StorageRequest};
 use std::net::SocketAddr;
@@ -95,7 +97,9 @@ pub fn run_gateway(options: GatewayOptions) -> Result<()> {
         (&manifest, &options.secret),
         runtime.get_sum_history(),
         build_background_executor(runtime.get_handle()),
-        Box::new(move || (audited_manifests.get_manifest()).expect("a gateway has the full manifest")),
+        Box::new(move || {
+            (audited_manifests.get_manifest()).expect("a gateway has the full manifest")
+        }),
         view.get_audit_handle(),
     )));
     let (pool_service, pool) = settlement::start_pool(

@@ -24,21 +24,31 @@ const METER: usize = COMMON + common::SIZE;
 const END: usize = METER + METER_SIZE;
 
 /// Listens on an ephemeral port of `ip` until the process exits, and answers while `state` exists.
-pub(super) fn start_grid_meter(ip: IpAddr, state: &Arc<SharedState>, rating: Power) -> io::Result<SocketAddr> {
+pub(super) fn start_grid_meter(
+    ip: IpAddr,
+    state: &Arc<SharedState>,
+    rating: Power,
+) -> io::Result<SocketAddr> {
     let listener = TcpListener::bind((ip, 0))?;
     let (address, state) = (listener.local_addr()?, Arc::downgrade(state));
     let scale = ScaleFactor::fit(rating.0, i16::MAX.into());
-    thread::Builder::new().name("grid-meter".into()).spawn(move || {
-        for stream in listener.incoming().flatten() {
-            let state = state.clone();
-            // A failure ends only that connection, and the client reconnects.
-            drop(thread::Builder::new().spawn(move || serve_client(stream, &state, scale)));
-        }
-    })?;
+    thread::Builder::new()
+        .name("grid-meter".into())
+        .spawn(move || {
+            for stream in listener.incoming().flatten() {
+                let state = state.clone();
+                // A failure ends only that connection, and the client reconnects.
+                drop(thread::Builder::new().spawn(move || serve_client(stream, &state, scale)));
+            }
+        })?;
     Ok(address)
 }
 
-fn serve_client(mut stream: TcpStream, state: &Weak<SharedState>, scale: ScaleFactor) -> io::Result<()> {
+fn serve_client(
+    mut stream: TcpStream,
+    state: &Weak<SharedState>,
+    scale: ScaleFactor,
+) -> io::Result<()> {
     stream.set_nodelay(true)?;
     let mut buffer = FrameBuffer::new();
     loop {
@@ -48,7 +58,8 @@ fn serve_client(mut stream: TcpStream, state: &Weak<SharedState>, scale: ScaleFa
         };
         let mut output = Vec::new();
         while let Some(frame) = buffer.pop_frame().map_err(io::Error::other)? {
-            let response = (frame.decode_request()).and_then(|request| read_registers(request, &state, scale));
+            let response =
+                (frame.decode_request()).and_then(|request| read_registers(request, &state, scale));
             frame.encode_response(&response, &mut output);
         }
         stream.write_all(&output)?;
@@ -61,7 +72,11 @@ fn read_registers(request: Request, state: &SharedState, scale: ScaleFactor) -> 
         return Err(Exception::ILLEGAL_FUNCTION);
     };
     let shard_powers = state.lock_each_shard().map(|(mut shard, now)| {
-        (shard.advance_models(now).iter().map(BatteryModel::get_power)).sum::<Power>()
+        (shard
+            .advance_models(now)
+            .iter()
+            .map(BatteryModel::get_power))
+        .sum::<Power>()
     });
     let mut image = [0; END + 2];
     image[..COMMON].copy_from_slice(&MARKER);
@@ -73,7 +88,13 @@ fn read_registers(request: Request, state: &SharedState, scale: ScaleFactor) -> 
     meter[W] = (scale.encode(shard_powers.sum::<Power>().0 as f64) as i16).cast_unsigned();
     meter[W_SF] = scale.0.cast_unsigned();
     meter[TOT_WH_SF] = 0;
-    let start = usize::from(address.checked_sub(BASE_ADDRESS).ok_or(Exception::ILLEGAL_ADDRESS)?);
+    let start = usize::from(
+        address
+            .checked_sub(BASE_ADDRESS)
+            .ok_or(Exception::ILLEGAL_ADDRESS)?,
+    );
     let registers = image.get(start..start + usize::from(count));
-    registers.map(<[u16]>::to_vec).ok_or(Exception::ILLEGAL_ADDRESS)
+    registers
+        .map(<[u16]>::to_vec)
+        .ok_or(Exception::ILLEGAL_ADDRESS)
 }

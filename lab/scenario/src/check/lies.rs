@@ -9,9 +9,8 @@ use nexbridge_types::NodeId;
 const LIE_DEADLINE_S: f64 = 60.0;
 
 fn has_lied(faults: &[Fault], site: NodeId, time_s: f64) -> bool {
-    (faults.iter()).any(|fault| {
-        fault.action.is_lie() && fault.time_s <= time_s && fault.nodes.contains(&site)
-    })
+    (faults.iter())
+        .any(|fault| fault.action.is_lie() && fault.time_s <= time_s && fault.nodes.contains(&site))
 }
 
 /// Returns a partition for each time that a liar was cut off. An honest site always stays counted.
@@ -26,7 +25,12 @@ pub(super) fn list_isolations(traces: &Traces) -> Vec<Fault> {
         duration_s: row.duration_s,
         value: None,
     };
-    traces.exclusions.iter().filter(is_isolation).map(build_partition).collect()
+    traces
+        .exclusions
+        .iter()
+        .filter(is_isolation)
+        .map(build_partition)
+        .collect()
 }
 
 impl Run<'_> {
@@ -40,13 +44,19 @@ impl Run<'_> {
 
 /// Only a liar is named, and only a link with a liar at one end is cut.
 pub(super) fn check_accusations(run: &Run) -> Rule {
-    let mut rule = Rule::new("only_liars_named", "the audit named no site and cut no link");
+    let mut rule = Rule::new(
+        "only_liars_named",
+        "the audit named no site and cut no link",
+    );
     let rows = run.traces.exclusions.iter();
     for row in rows.filter(|row| row.kind != ExclusionKind::Suspended) {
         let accused = Vec::from_iter([row.site_id].into_iter().chain(row.peer_site_id));
         let has_liar = (accused.iter()).any(|site| has_lied(&run.traces.faults, *site, row.time_s));
         rule.expect(has_liar, || {
-            format!("the audit accuses {accused:?} at {} s, but none of them has lied", row.time_s)
+            format!(
+                "the audit accuses {accused:?} at {} s, but none of them has lied",
+                row.time_s
+            )
         });
     }
     rule

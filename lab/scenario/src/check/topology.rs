@@ -84,7 +84,12 @@ pub(super) struct Topology {
 
 impl Topology {
     /// `faults` start with those of `traces`, and `event_times` are their sorted starts and ends.
-    pub fn new(scenario: &Scenario, traces: &Traces, faults: &[Fault], event_times: &[f64]) -> Self {
+    pub fn new(
+        scenario: &Scenario,
+        traces: &Traces,
+        faults: &[Fault],
+        event_times: &[f64],
+    ) -> Self {
         let mesh = Mesh::new(scenario, traces, faults);
         let mut start_times = [&[0.0], event_times].concat();
         start_times.dedup();

@@ -8,7 +8,10 @@ pub use nexbridge_settlement::Counterparty;
 pub use nexbridge_settlement::rows::{
     Decimal, HeaderRow, LedgerRows, Money, RecordRow, RecordState, SaveRow, StatementRow, WattHours,
 };
-pub use rows::{BatteryRow, ExclusionKind, ExclusionRow, OffsetRow, PowerRow, ResourceRow, RunFigures, StatusRow, TraceRow};
+pub use rows::{
+    BatteryRow, ExclusionKind, ExclusionRow, OffsetRow, PowerRow, ResourceRow, RunFigures,
+    StatusRow, TraceRow,
+};
 
 use crate::{Fault, SetpointRow};
 use nexbridge_types::NodeId;

@@ -51,7 +51,10 @@ impl Simulation<'_> {
         }
         self.merge_audits();
         self.audit.judge_epochs(now);
-        let last_samples = self.shards.iter().filter_map(|shard| shard.power_samples.last());
+        let last_samples = self
+            .shards
+            .iter()
+            .filter_map(|shard| shard.power_samples.last());
         self.world.grid_power = last_samples.map(|sample| sample.total_power).sum();
         let first_row = self.traces.power.len();
         for shard in &self.shards {

@@ -316,7 +316,9 @@ impl<'a> Simulation<'a> {
     /// Sums the counters of the running processes.
     pub fn count_rejected_announcements(&self) -> u64 {
         let counters = self.iterate_hosts().filter_map(Host::get_counters);
-        counters.map(|counters| counters.rejected_announcements).sum()
+        counters
+            .map(|counters| counters.rejected_announcements)
+            .sum()
     }
 
     /// Of the running gateways.
