@@ -1,6 +1,44 @@
-# Finishing an epoch: gather or diffuse
+# Gather or diffuse
 
-## Problem
+## The second `diffuse`
+
+The first one, below, waited for every link in each of 64 exchanges. The second runs the [mixing engine](ratio-consensus.md)
+on fleet time: 25 exchanges 145 ms apart, every 4.35 s, with 14 lanes. The term's initiator supplies the only weight.
+
+- **All sites use an instance, or none.** Balancing flows cancel only if every site follows them, so a site that merely
+  skipped a bad estimate would move the fleet's power. It floods a veto instead. One veto renews the previous lease.
+- **Nodes mix only within one term**, so two initiators cannot halve every total.
+- **Epochs go on at a quarter of the rate**, for the signed time, the gateways' authority and an exact status. No
+  site's power depends on their totals.
+
+What failed on the way, in the simulator with 10% killed:
+
+| Attempt | Result |
+|---|---|
+| One error bound for all nodes, 24 exchanges | 1,000 sites stayed at 0 W after the kill. I take the cause to be the worst-connected site, whose error counts only with its own share. Gateways now keep the tight bound |
+| A bound of 1/8 of the tolerance floor per site | At 200 sites, single sites were at 1.85 times it in most instances after the kill. It is now 1/4, with a 25th exchange |
+| Every switch quick, as after an interruption | Status held its report for a whole period, and was wrong in 6 to 12% of the rows |
+| A lease latency of one period, so that a lease spans a veto | The slew budget shrinks with the latency, and fleets of 6 and 50 sites missed P2. Renewing the lease gave 42 and 50 s |
+| An island keeps its totals until it hears a lease without a quorum | It delivered 34 MW 11 s after a 50/50 partition. A site now idles when its signed lease ends |
+
+4,000 simulated sites under RegD at ±180 MW for 75 s, one run each at `48bc83b`, before that last change:
+
+| Mesh | Finish | P1, P2 | Recovery (s) | Balance (s) | Median kB/s |
+|---|---|---|---|---|---|
+| Random | gather | pass | | 50 | 3.2 |
+| | diffuse | pass | | 53 | 5.4 |
+| 10% killed | gather | pass | 1.65 | | 3.1 |
+| | diffuse | pass | 5.9 | | 5.2 |
+| 50/50 partition | gather | pass | 2.5 | | 3.0 |
+| | diffuse | P1 fails | not during the fault | | 5.1 |
+| Two regions | gather | pass | | 50 | 3.0 |
+| | diffuse | 0 W throughout, and reported | | | 4.7 |
+
+Response time is 0.16 s with both, because a setpoint waits for neither. **Gather stays the default.**
+
+## The first `diffuse`
+
+### Problem
 
 After the masked exchanges, an epoch can move all mass to one node (*gather*), or keep mixing until
 every node's ratios converge (*diffuse*). Mixing needs no initiator's tree, but its time depends on the
@@ -11,7 +49,7 @@ was added to the same engine as a switch, with a fixed 64 exchanges and no tunin
 product's figures toward gather, so a model of mixing without that limit is included too.
 Non-backtracking diffusion exists only in that model.
 
-## Measurements
+### Measurements
 
 `crates/peers/compare-finishes 4000 SEED`, for seeds 1 and 2, at commit `f2e799e` with the fix below.
 Pairs are the two seeds. A fault lasts 24 s.
@@ -49,7 +87,7 @@ the healthy mesh, 2 to 6 s after a 50% cut, 8 to 13 s after a 67% cut, and minut
 These are estimates, and masks would add to them. At best it equals gather's time with five times the
 traffic, so it was not built into the product.
 
-## Privacy
+### Privacy
 
 Gather's first link mask is uniform over the wrapping lane, so that share carries no information.
 Diffuse divides real values, and its masks must decay before the last exchange, so they are bounded:
@@ -65,7 +103,7 @@ key holder can only do better.
 | 1 Wh, as in fleets of up to about 450 sites | 7.7 | 17.2 |
 | 16 Wh, as with 4,000 sites | 17.1 | 17.3 |
 
-## A bug that the comparison found
+### A bug that the comparison found
 
 Diffuse had been tested on 4 sites only. On 300 it delivered 2.9 of 4.9 MW. Mixing leaves a few units of
 mask residue in each lane, far below the check lane's threshold, and the gateway lane is a bit set. Sites
@@ -75,7 +113,7 @@ site count, which are public, are now unmasked.
 The other lanes stay inexact. On a ring of 8 sites the power was 1.4% off with results that passed the
 check lane, and at 300 sites it was 1% off for 1.4 s.
 
-## Decision
+### Decision
 
 Gather stays the default. It was better in every measured figure. Its costs are an elected initiator,
 and an epoch that never finishes when a committed node dies. Diffuse stays behind `finish = "diffuse"`,

@@ -1,0 +1,58 @@
+# One mixing engine, and the mean by ratio consensus
+
+## Problem
+
+The cooperative asked for masked ratio consensus. The first release sent no weight and held no ratio: setting
+every share to zero changed no total. Its `diffuse` did mix, but failed P1 on a healthy mesh at 96 kB/s.
+
+## The engine
+
+`push-sum/src/mixing` serves the mean, settlement's clearing and [`diffuse`](gather-or-diffuse.md).
+
+- **A node stores no mass.** Its mass is its input minus its links' net transfers, so conservation needs no
+  bookkeeping, a reset is three assignments, and a node mask needs no retraction.
+- **Non-backtracking shares**, except below three links, where mass that must not return would circulate
+  unmixed. Two nodes would oscillate with an eigenvalue of -15/16. This was reasoned, not tried.
+- **A mask is a sum of three uniform integers.** One uniform has edges, which repeated instances locate much
+  faster than a mean. A floating-point Gaussian leaves the low bits of a 128-bit amount unmasked.
+
+## Size and decay of the masks
+
+`cargo run --release -p nexbridge-privacy --example mixing_tradeoff`: 200 equal sites on a random mesh, no loss, one
+mesh and one observer. The observer reads all of its links for 2,880 instances. The ratio is its best linear
+estimate's error on its most exposed neighbor, over the prior error. Cells are exchanges to 0.02 points / ratio.
+
+| Mask (points) | Decay 0.2 | 0.4 | 0.6 | 0.8 |
+|---|---|---|---|---|
+| 20 | 13 / 0.071 | 14 / 0.087 | 20 / 0.088 | over 40 / 0.088 |
+| 200 | 16 / 0.510 | 17 / 0.617 | 24 / 0.642 | over 40 / 0.643 |
+| 2,000 | 19 / 0.978 | **20 / 0.989** | 30 / 0.990 | over 40 / 0.991 |
+| 20,000 | 21 / 0.997 | 22 / 0.997 | 34 / 0.997 | over 40 / 0.997 |
+
+Ten times the mask costs three exchanges. A decay slower than the mesh mixes costs ten and buys almost nothing.
+2,000 points is the largest size that leaves 32-bit lanes a resolution of 1 Wh and room for large sites.
+
+## Who decides that a ratio is good
+
+| Option | Result |
+|---|---|
+| A check lane, and an initiator that publishes the gathered mean when any site reports a bad ratio | Not built. A restarted site has no ratio for 30 to 60 s, so one crash a minute would put the whole fleet on the gathered mean most of the time. A neighbor that lies in the last exchanges would go unnoticed |
+| **Each site compares its ratio with the gathered mean, and uses that if they differ by over 0.015 points** | The bound of 0.02 points holds by construction, a fault costs only the sites that it touches, and the frame has two lanes instead of three |
+
+The price is that the gathered mean is always announced. Ratio consensus therefore gives the default mode no
+privacy or accuracy that the gather lacks. It costs 14 bytes per link and epoch, and no datagram.
+
+## Moving levels
+
+A ratio is the mean of 30 to 60 s ago. Feeding changes into a running instance would send them unmasked, so each
+site moves the finished ratio on instead. 1,000 simulated sites under RegD, one crash a minute, starting 3 points apart:
+
+| Moved on by | Sites on their own ratio after the first minute |
+|---|---|
+| The command | 75% of 400 s: almost none until 140 s |
+| The command, and 5% of the fleet's gross power | 99.9% of 200 s |
+
+I expected the command to suffice once the fleet was in the band, at 45 s. Balancing goes on for another minute,
+and its losses lower the mean by more than the bound. Learning the loss fraction from successive ratios was not
+needed. At 4,000 simulated sites the share is 100% without faults, 91% in a short run with 10% killed, 1% during
+a 50/50 partition, and 0% on two regions with 8 bridges.
