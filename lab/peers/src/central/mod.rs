@@ -52,6 +52,9 @@ pub struct CentralOptions {
     /// and exponential backoff
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=1000))]
     pub min_rto_ms: Option<u32>,
+    /// Commission the inverters, so that the sites overdrive them
+    #[arg(long = "overdrive")]
+    pub is_commissioned: bool,
     /// Seeds the losses and delays
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
@@ -103,7 +106,11 @@ pub fn run_central_dispatcher(scenario: &Scenario, options: &CentralOptions) -> 
     let unit = compute_lane_unit(scenario);
     let (mut states, mut tasks) = (Vec::new(), JoinSet::new());
     for (site_index, site) in scenario.sites.iter().enumerate() {
-        let state = Arc::new(Mutex::new(SiteState::new(site_index, site, unit)));
+        let mut state = SiteState::new(site_index, site, unit);
+        if options.is_commissioned {
+            state.commission(scenario);
+        }
+        let state = Arc::new(Mutex::new(state));
         let task = run_site(context.clone(), state.clone());
         tasks.spawn_on(task, site_runtime.handle());
         states.push(state);

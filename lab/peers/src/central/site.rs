@@ -6,11 +6,11 @@ use super::messages::{FleetCommand, REPORT_TOPIC, ReportHistory, SiteReport};
 use crate::traces::{BatteryWrite, REVERT_TIMEOUT};
 use anyhow::Result;
 use nexbridge_battery::ChargeOffset;
-use nexbridge_battery_simulator::BatteryModel;
+use nexbridge_battery_simulator::{BatteryModel, commission_site};
 use nexbridge_dispatch::{
     Controller, FleetTotals, LaneUnit, Lease, LeaseTiming, Offer, OfferRequest,
 };
-use nexbridge_scenario::Site;
+use nexbridge_scenario::{Scenario, Site};
 use nexbridge_types::{GatewaySet, Instant, Power, SecretKey};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -103,7 +103,21 @@ impl SiteState {
         if self.setpoint.replace(setpoint) != Some(setpoint) {
             self.controller.handle_setpoint(now);
         }
-        let Some(power) = self.controller.poll_write(now, setpoint) else {
+        self.write_power(now);
+    }
+
+    /// Lets the controller overdrive, as a commissioned site of the product does.
+    pub fn commission(&mut self, scenario: &Scenario) {
+        if let Some(profile) = commission_site(scenario, self.site_index) {
+            self.controller.get_device_mut().set_profile(profile);
+        }
+    }
+
+    fn write_power(&mut self, now: Instant) {
+        let Some(power) = self
+            .setpoint
+            .and_then(|setpoint| self.controller.poll_write(now, setpoint))
+        else {
             return;
         };
         self.battery.set_power(now, power);
@@ -141,9 +155,25 @@ pub async fn run_site(context: Arc<Context>, state: Arc<Mutex<SiteState>>) -> Re
             (client.publish(REPORT_TOPIC, QoS::AtMostOnce, false, payload)).await?;
         }
     };
-    let handle_command = |command| lock_state().handle_command(clock.get_time(), command);
+    let command_arrival = tokio::sync::Notify::new();
+    let handle_command = |command| {
+        lock_state().handle_command(clock.get_time(), command);
+        command_arrival.notify_one();
+    };
+    // Without a profile, a site writes only when a command arrives.
+    let write_on_schedule = async {
+        loop {
+            let write_at = lock_state().controller.get_next_write_time();
+            let has_setpoint = lock_state().setpoint.is_some();
+            tokio::select! {
+                () = clock.sleep_until(write_at), if has_setpoint => lock_state().write_power(clock.get_time()),
+                () = command_arrival.notified() => {}
+            }
+        }
+    };
     tokio::select! {
         result = publish_reports => result,
+        result = write_on_schedule, if options.is_commissioned => result,
         result = receive_messages(event_loop, handle_command) => result,
     }
 }
