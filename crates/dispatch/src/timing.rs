@@ -22,7 +22,7 @@ pub(crate) const MAX_WRITE_INTERVAL: Duration = REVERT_TIMEOUT.checked_div(2).un
 pub struct LeaseTiming {
     /// The longest time between two announcements.
     pub period: Duration,
-    /// The time from the start of an epoch to its total.
+    /// The time in which an epoch crosses the mesh and returns.
     pub latency: Duration,
 }
 

@@ -123,7 +123,7 @@ impl Command {
                 age: report.age,
                 initiator: report.initiator,
                 parent: report.parent,
-                usual_age: lease.timing.latency + lease.timing.period,
+                usual_age: report.usual_age,
                 gateways: lease.gateways,
                 holds_command: lease.holds_command,
                 is_in_service: lease.offer.is_in_service(),

@@ -28,12 +28,15 @@ impl Rounds {
         if id.sequence == 0 {
             self.issuer = Issuer::new(self.id.is_gateway(), held);
         }
-        // An epoch that has yet to finish shows a longer latency before any total does.
-        let latency = (self.issuer.get_latency()).max(self.measure_unfinished_time(now, id.rank));
+        // An epoch that has yet to finish shows a longer duration before any total does.
+        let duration =
+            (self.issuer.latency.get_duration()).max(self.measure_unfinished_time(now, id.rank));
+        let latency = self.issuer.latency.limit_latency(duration);
         let mut statement = Statement {
             initiator: self.id,
             unit_exponent: LaneUnit::from_parameters(parameters).exponent,
             time,
+            duration_ms: duration.as_millis().try_into().unwrap_or(u16::MAX),
             latency_ms: latency.as_millis().try_into().unwrap_or(u16::MAX),
             basis: Basis::None,
         };
@@ -104,6 +107,7 @@ impl Rounds {
                     ),
                 gathered,
                 started_at: epoch.started_at,
+                has_loss_bursts: (context.get_link_sets)().has_loss_bursts,
             };
             log::debug!(
                 "{:?} {} sums {} in {:.2?}: {} sites",

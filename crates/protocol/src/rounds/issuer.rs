@@ -5,6 +5,7 @@
 
 use super::election::MAX_EPOCHS_PER_PERIOD;
 use super::lanes::Gathered;
+use super::latency::LatencyEstimator;
 use crate::command::HeldLease;
 use crate::wire::announcement::{AnnouncedLease, EpochResult, build_timing};
 use nexbridge_dispatch::LeaseTiming;
@@ -12,8 +13,6 @@ use nexbridge_types::{FleetParameters, Instant};
 use std::collections::VecDeque;
 use std::time::Duration;
 
-/// The latency is the median of this many epochs, so that the epochs that meet one fault do not change it.
-const LATENCY_SAMPLE_COUNT: usize = 7;
 /// A result is renewed for this many leases after the last total. Later, the initiator may have lost its
 /// gateway majority without knowing.
 const RENEWED_LEASE_COUNT: u32 = 2;
@@ -24,7 +23,7 @@ const MAX_RESULT_AGE: Duration = Duration::from_secs(60);
 const BURST_DURATION: Duration = Duration::from_millis(1_300);
 const MAX_BURST_SITE_COUNT: u32 = 16;
 /// Covers an epoch that meets the split, and the lead of its result.
-const SUCCESSION_LATENCY_COUNT: u32 = 2;
+const SUCCESSION_EPOCH_COUNT: u32 = 2;
 /// Bounds the queues. Both cover more than one lease at any latency.
 const MAX_QUEUE_LENGTH: usize = 32;
 
@@ -33,6 +32,8 @@ pub struct FinishedEpoch {
     pub gathered: Gathered,
     pub started_at: Instant,
     pub has_quorum: bool,
+    /// Whether the initiator's links lose datagrams in bursts.
+    pub has_loss_bursts: bool,
 }
 
 impl FinishedEpoch {
@@ -55,7 +56,7 @@ struct Candidate {
 
 pub struct Issuer {
     is_gateway: bool,
-    latencies: VecDeque<Duration>,
+    pub latency: LatencyEstimator,
     /// Results that are newer than `leased`, oldest first.
     candidates: VecDeque<Candidate>,
     leased: Option<FinishedEpoch>,
@@ -70,7 +71,8 @@ impl Issuer {
     pub fn new(is_gateway: bool, inherited: Option<HeldLease>) -> Self {
         Self {
             is_gateway,
-            latencies: inherited.iter().map(|lease| lease.timing.latency).collect(),
+            latency: (inherited.map(|lease| LatencyEstimator::from_latency(lease.timing.latency)))
+                .unwrap_or_default(),
             candidates: VecDeque::new(),
             leased: None,
             history: inherited.into_iter().collect(),
@@ -79,10 +81,9 @@ impl Issuer {
         }
     }
 
-    pub fn get_latency(&self) -> Duration {
-        let mut latencies = Vec::from_iter(self.latencies.iter().copied());
-        latencies.sort_unstable();
-        (latencies.get(latencies.len() / 2).copied()).unwrap_or_default()
+    fn get_usual_timing(&self, parameters: &FleetParameters) -> LeaseTiming {
+        let duration = self.latency.get_duration();
+        build_timing(parameters, duration, self.latency.limit_latency(duration))
     }
 
     /// Takes the lease that this node holds after each of its announcements.
@@ -102,15 +103,16 @@ impl Issuer {
         // The epochs of a much smaller component say nothing about this one.
         if (self.history.back()).is_some_and(|lease| epoch.get_site_count() > lease.site_count * 2)
         {
-            self.latencies.clear();
+            self.latency = LatencyEstimator::default();
         }
-        push_bounded(
-            &mut self.latencies,
+        (self.latency).add_sample(
             now - epoch.started_at,
-            LATENCY_SAMPLE_COUNT,
+            epoch.gathered.mean_age,
+            reply_timeout,
         );
-        let timing = build_timing(parameters, self.get_latency());
-        self.renewable_until = now + timing.get_length() * RENEWED_LEASE_COUNT;
+        let timing = self.get_usual_timing(parameters);
+        self.renewable_until =
+            now + timing.get_length().max(self.latency.get_duration()) * RENEWED_LEASE_COUNT;
         let EpochResult {
             sequence, totals, ..
         } = epoch.gathered.result;
@@ -158,7 +160,8 @@ impl Issuer {
             handover_at = handover_at.max(last_heard.get_end());
             // The previous initiator may be such a gateway, which renews until it has a result.
             if self.is_gateway && self.leased.is_none() && last_heard.has_quorum {
-                let displaced_at = epoch.started_at + timing.latency * SUCCESSION_LATENCY_COUNT;
+                let displaced_at =
+                    epoch.started_at + self.latency.get_duration() * SUCCESSION_EPOCH_COUNT;
                 handover_at = handover_at.max(displaced_at);
             }
         }
@@ -175,7 +178,15 @@ impl Issuer {
         let keeps_basis = epoch.gathered.result.keeps_basis
             && (self.history.back())
                 .is_some_and(|lease| epoch.get_site_count() >= lease.site_count);
-        keeps_basis || (self.leased.as_ref()).is_some_and(|leased| leased.has_same_sites(epoch))
+        // Under bursts, every epoch of a large fleet omits a few other sites, which hear its lease.
+        let is_noise = epoch.has_loss_bursts
+            && (self.history.back()).is_some_and(|lease| {
+                let lost_count = lease.site_count.saturating_sub(epoch.get_site_count());
+                is_insignificant(lost_count + MAX_BURST_SITE_COUNT, lease)
+            });
+        keeps_basis
+            || is_noise
+            || (self.leased.as_ref()).is_some_and(|leased| leased.has_same_sites(epoch))
     }
 
     fn changes_quorum(&self, epoch: &FinishedEpoch) -> bool {
@@ -195,7 +206,7 @@ impl Issuer {
         let lease = (self.history.back()).filter(|lease| epoch.started_at < lease.get_end())?;
         let lost_count = lease.site_count.saturating_sub(epoch.get_site_count());
         let may_be_burst = lost_count.min(epoch.get_site_count()) <= MAX_BURST_SITE_COUNT;
-        let is_significant = lost_count * 100 >= lease.site_count || self.changes_quorum(epoch);
+        let is_significant = !is_insignificant(lost_count, lease) || self.changes_quorum(epoch);
         // Other sites may keep coming and going, so that no two results are the same.
         let deadline = self.candidates.front()?.missed_at + BURST_DURATION * 2;
         let time = deadline.min(*missed_at + BURST_DURATION);
@@ -213,7 +224,7 @@ impl Issuer {
     /// Returns when to start an epoch that should not wait for the next period. Whether a site withholds
     /// power depends on its charge level, so that never affects the time.
     pub fn find_urgent_time(&self, parameters: &FleetParameters) -> Option<Instant> {
-        let lead = build_timing(parameters, self.get_latency()).get_lead();
+        let lead = self.get_usual_timing(parameters).get_lead();
         let urgent = self.candidates.iter().filter(|Candidate { epoch, .. }| {
             self.leased.is_none() || !self.keeps_sites(epoch) || self.changes_quorum(epoch)
         });
@@ -265,6 +276,10 @@ impl Issuer {
             is_interrupted,
         })
     }
+}
+
+fn is_insignificant(site_count: u32, lease: &HeldLease) -> bool {
+    site_count * 100 < lease.site_count
 }
 
 fn push_bounded<T>(queue: &mut VecDeque<T>, item: T, max_length: usize) {

@@ -4,6 +4,7 @@ use crate::wire::announcement::EpochResult;
 use nexbridge_dispatch::{FleetTotals, LANE_COUNT, LaneUnit, Offer};
 use nexbridge_push_sum::gather::{Gather, GatherMessage, Sum};
 use nexbridge_types::{GatewaySet, NodeId};
+use std::time::Duration;
 
 /// Gateway `g<i>` contributes 2^`i`. The upper 16 bits count the sites that withhold a part of their
 /// assignment.
@@ -11,7 +12,12 @@ pub const GATEWAY_LANE: usize = LANE_COUNT;
 /// Counts the sites that know that the epoch's basis counts them, and still follow its term's leases.
 const BASIS_LANE: usize = LANE_COUNT + 1;
 const MEMBERSHIP_LANE: usize = LANE_COUNT + 2;
-pub const EPOCH_LANE_COUNT: usize = LANE_COUNT + 3;
+/// The age of the epoch when the site joined it.
+const AGE_LANE: usize = LANE_COUNT + 3;
+pub const EPOCH_LANE_COUNT: usize = LANE_COUNT + 4;
+
+/// The sum of the ages of 500,000 sites then fits the lane.
+const AGE_UNIT: Duration = Duration::from_millis(10);
 
 pub type DispatchEpoch = Gather<EPOCH_LANE_COUNT>;
 pub type EpochSum = Sum<EPOCH_LANE_COUNT>;
@@ -23,6 +29,7 @@ pub(crate) struct Input {
     pub offer: Offer,
     pub follows_basis: bool,
     pub membership_tag: i32,
+    pub age: Duration,
     pub is_withholding: bool,
 }
 
@@ -35,6 +42,7 @@ impl Input {
         if !self.id.is_gateway() {
             lanes[BASIS_LANE] = i32::from(self.follows_basis);
             lanes[MEMBERSHIP_LANE] = self.membership_tag;
+            lanes[AGE_LANE] = self.age.div_duration_f64(AGE_UNIT).round() as i32;
         }
         lanes
     }
@@ -43,6 +51,7 @@ impl Input {
 /// The sum of an epoch's inputs.
 pub(crate) struct Gathered {
     pub result: EpochResult,
+    pub mean_age: Duration,
     pub has_withholding_site: bool,
 }
 
@@ -65,6 +74,7 @@ impl Gathered {
                 keeps_basis: basis_site_count == Some(lanes[BASIS_LANE] as u32),
                 totals,
             },
+            mean_age: AGE_UNIT * lanes[AGE_LANE] as u32 / totals.get_site_count().max(1),
             has_withholding_site: lanes[GATEWAY_LANE] >> u16::BITS != 0,
         }
     }

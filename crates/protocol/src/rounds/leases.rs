@@ -100,6 +100,7 @@ impl Rounds {
         let report = RoundReport {
             fleet_time: self.clock.report_time(context.now),
             age: context.now - epoch.started_at,
+            usual_age: epoch.announcement.statement.get_duration() + lease.timing.period,
             initiator: Some(epoch.announcement.statement.initiator),
             parent: parent_index.map(|index| context.peers[index]),
             ..RoundReport::default()

@@ -7,6 +7,7 @@ mod election;
 mod initiator;
 mod issuer;
 pub mod lanes;
+mod latency;
 mod leases;
 mod open_epoch;
 mod open_epochs;
@@ -257,7 +258,7 @@ impl Rounds {
             // A term without a result cannot renew the site's lease before this epoch has finished.
             continuity_until: match statement.get_lease() {
                 Some(_) => now,
-                None => started_at + timing.latency + timing.get_lead(),
+                None => started_at + statement.get_duration() + timing.get_lead(),
             },
             is_permitted: self.clock.get_time(now).is_some(),
         };
@@ -274,6 +275,7 @@ impl Rounds {
             follows_basis: basis_id.zip(held).is_some_and(|(basis_id, held)| {
                 basis_id.rank == held.result_id.rank && self.epochs.is_counted(basis_id)
             }),
+            age: now - started_at,
             membership_tag: *self
                 .membership_tag
                 .get_or_insert_with(|| context.rng.random()),

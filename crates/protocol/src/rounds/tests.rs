@@ -85,6 +85,7 @@ impl Site {
             initiator,
             unit_exponent: unit.exponent,
             time: initiator.is_gateway().then(|| self.get_true_time()),
+            duration_ms: 400,
             latency_ms: 400,
             basis: Basis::Lease(lease),
         };

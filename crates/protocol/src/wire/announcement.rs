@@ -10,7 +10,7 @@ use std::fmt;
 use std::time::Duration;
 
 /// Upper bound of the encoded length.
-pub const MAX_ANNOUNCEMENT_LENGTH: usize = 129 + 4 * LANE_COUNT;
+pub const MAX_ANNOUNCEMENT_LENGTH: usize = 132 + 4 * LANE_COUNT;
 
 /// Identifies one node's term as initiator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -85,6 +85,8 @@ pub struct Statement {
     /// The fleet time at the start of the epoch. Only a gateway states one.
     pub time: Option<FleetTime>,
     /// The measured duration of an epoch.
+    pub duration_ms: u16,
+    /// That duration, as far as it shows how long an announcement travels.
     pub latency_ms: u16,
     pub basis: Basis,
 }
@@ -128,8 +130,16 @@ impl Statement {
         }
     }
 
+    pub(crate) fn get_duration(&self) -> Duration {
+        Duration::from_millis(self.duration_ms.into()).min(LeaseTiming::MAX_LATENCY)
+    }
+
     pub(crate) fn get_timing(&self, parameters: &FleetParameters) -> LeaseTiming {
-        build_timing(parameters, Duration::from_millis(self.latency_ms.into()))
+        build_timing(
+            parameters,
+            self.get_duration(),
+            Duration::from_millis(self.latency_ms.into()),
+        )
     }
 }
 
@@ -156,8 +166,17 @@ impl fmt::Display for Statement {
     }
 }
 
-pub(crate) fn build_timing(parameters: &FleetParameters, latency: Duration) -> LeaseTiming {
-    LeaseTiming::new(parameters.get_epoch_period(), latency)
+/// The period follows the `duration` of an epoch, and all other times the `latency`.
+pub(crate) fn build_timing(
+    parameters: &FleetParameters,
+    duration: Duration,
+    latency: Duration,
+) -> LeaseTiming {
+    let timing = LeaseTiming::new(parameters.get_epoch_period(), duration);
+    LeaseTiming {
+        latency: timing.latency.min(latency),
+        ..timing
+    }
 }
 
 impl Announcement {

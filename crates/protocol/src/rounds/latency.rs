@@ -1,0 +1,59 @@
+//! The initiator's measurement of the mesh's delay.
+//!
+//! An epoch crosses the mesh twice, but it also waits for failed links, which an announcement bypasses.
+//! The age at which announcements reach the sites therefore limits the latency that leases allow for.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// The median of this many epochs does not change with the few that meet one fault.
+const SAMPLE_COUNT: usize = 7;
+/// The last site hears an announcement at up to twice the mean age, plus retransmissions, and a latency
+/// is about twice that.
+const MEAN_AGE_FACTOR: u32 = 4;
+const RETRANSMISSION_COUNT: u32 = 2;
+
+struct Sample {
+    duration: Duration,
+    max_latency: Duration,
+}
+
+#[derive(Default)]
+pub struct LatencyEstimator {
+    samples: VecDeque<Sample>,
+}
+
+impl LatencyEstimator {
+    /// Starts from the latency that an earlier term has stated.
+    pub fn from_latency(latency: Duration) -> Self {
+        let sample = Sample {
+            duration: latency,
+            max_latency: latency,
+        };
+        Self {
+            samples: [sample].into(),
+        }
+    }
+
+    /// Takes an epoch's `duration`, and the mean age at which its sites joined it.
+    pub fn add_sample(&mut self, duration: Duration, mean_age: Duration, reply_timeout: Duration) {
+        self.samples.truncate(SAMPLE_COUNT - 1);
+        self.samples.push_front(Sample {
+            duration,
+            max_latency: mean_age * MEAN_AGE_FACTOR + reply_timeout * RETRANSMISSION_COUNT,
+        });
+    }
+
+    /// The usual time from the start of an epoch to its total.
+    pub fn get_duration(&self) -> Duration {
+        let mut durations = Vec::from_iter(self.samples.iter().map(|sample| sample.duration));
+        durations.sort_unstable();
+        (durations.get(durations.len() / 2).copied()).unwrap_or_default()
+    }
+
+    /// Returns the latency of a mesh whose epochs take `duration`.
+    pub fn limit_latency(&self, duration: Duration) -> Duration {
+        let limit = self.samples.iter().map(|sample| sample.max_latency).max();
+        limit.map_or(duration, |limit| duration.min(limit))
+    }
+}
