@@ -199,10 +199,27 @@ impl Schedule {
 
     /// Returns the weighted mean at `time` of the site's power under each lease, and of zero.
     pub(crate) fn interpolate_power(&self, time: Instant, command: Power) -> Power {
+        self.blend_leases(time, command, |ramp| ramp.compute_weight(time))
+    }
+
+    /// The same with each ramp one step behind. None then starts with a jump, so sites that disagree slightly about
+    /// `time` still have powers that cancel.
+    pub(crate) fn compute_continuous_power(&self, time: Instant, command: Power) -> Power {
+        self.blend_leases(time, command, |ramp| {
+            (time - ramp.start).div_duration_f64(ramp.duration).min(1.0)
+        })
+    }
+
+    fn blend_leases(
+        &self,
+        time: Instant,
+        command: Power,
+        get_weight: impl Fn(&Ramp) -> f64,
+    ) -> Power {
         // Each ramp takes its weight from the earlier ones, the oldest first.
         let (mut power, mut assigned_weight) = (0.0, 0.0);
         for ramp in self.iterate_ramps().rev().filter(|ramp| ramp.start <= time) {
-            let weight = (ramp.compute_weight(time) - assigned_weight).max(0.0);
+            let weight = (get_weight(&ramp) - assigned_weight).max(0.0);
             assigned_weight += weight;
             if let Some(lease) = ramp.destination.filter(|_| weight > 0.0) {
                 let cleared =

@@ -164,8 +164,11 @@ impl Election {
         self.start_at = self.start_at.min(self.earliest_start_at.max(time));
     }
 
-    /// For a gateway that has no time to sign.
+    /// For a gateway that has no time to sign. It ends its own term, so that it follows any other.
     pub fn postpone_start(&mut self, now: Instant) {
+        if self.own_epoch.take().is_some() {
+            self.stale_at = now;
+        }
         self.start_at = now + MIN_STALE_MARGIN;
     }
 

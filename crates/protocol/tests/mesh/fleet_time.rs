@@ -122,6 +122,22 @@ fn rebooted_gateway_prefers_the_carried_time_of_its_neighbors_to_every_wall_cloc
 }
 
 #[test]
+fn gateway_that_was_isolated_without_a_time_does_not_stall_another_term() {
+    for delay_s in [3.0, 3.2, 3.4, 3.6] {
+        let mut network = start_ring(6, 2);
+        network.partition(&[6]);
+        reboot_hosts(&mut network, [6]);
+        network.run_for(delay_s);
+        // The other gateway's new term has no lease yet, so it may rank below the isolated one's.
+        network.hosts[7] = network.start_host(7);
+        network.run_for(1.0);
+        network.blocked.clear();
+        assert_error(&mut network, 8, 0..8, 0);
+        assert_eq!(network.hosts[4].observer.round.unwrap().gateways.0, 0b11);
+    }
+}
+
+#[test]
 fn gateway_whose_time_is_behind_catches_up_and_sets_no_site_back() {
     let mut network = start_ring(6, 1);
     for index in [0, 6] {
