@@ -112,6 +112,10 @@ impl Rounds {
         let previous = context.command.get_newest_lease();
         if (context.command).handle_lease(context.now, result_id, lease, Some(report)) {
             context.counters.results_adopted += 1;
+            // The previous term must see that this site has left, even if it returns before being missed.
+            if previous.is_some_and(|previous| previous.result_id.rank != result_id.rank) {
+                self.membership_tag = None;
+            }
             self.counted_digest = Some(result.membership_digest);
             if let Some(tap) = &mut self.epochs.tap {
                 tap(EpochTapEvent::Adopted {
