@@ -13,7 +13,7 @@ use crate::charge_filter::ChargeFilter;
 use crate::limits::{OwnerLimits, OwnerLimitsError, PowerRange, get_rating};
 use crate::meter::MeterAligner;
 use estimator::Estimator;
-use nexbridge_types::battery::LearnedLimits;
+use nexbridge_types::battery::{LearnedLimits, REVERT_TIMEOUT};
 use nexbridge_types::inverter::InverterProfile;
 use nexbridge_types::{BatteryReading, Instant, Nameplate, Power};
 use overdrive::{Overdrive, Step};
@@ -22,7 +22,7 @@ use std::time::Duration;
 /// A site whose newest reading is older than this leaves service. One poll may fail.
 const READING_TIMEOUT: Duration = Duration::from_millis(2400);
 /// After a longer time between two writes, the inverter may have reverted to 0 W.
-const MAX_WRITE_GAP: Duration = Duration::from_millis(1300);
+const MAX_WRITE_GAP: Duration = REVERT_TIMEOUT.saturating_sub(Duration::from_millis(100));
 /// A write never exceeds what the battery can sustain for this time and the inverter's time to stop,
 /// however old the offer is.
 const WRITE_SUSTAIN_TIME_S: f64 = 2.5;
@@ -159,7 +159,7 @@ impl Device {
                 overdrive.record_write_interval(reading.write_interval);
             }
             let setpoint = metered.map(|power| self.estimator.invert_power(power));
-            overdrive.handle_reading(setpoint, self.estimator.get_margin() / 3.0);
+            overdrive.handle_reading(now, setpoint, self.estimator.get_margin() / 3.0);
         }
         let is_continuous =
             self.get_level_percent(now).is_some() && now - self.written.time <= MAX_WRITE_GAP;
@@ -224,7 +224,8 @@ impl Device {
         if is_step {
             self.start_overdrive(now, steady, limits);
         }
-        let extra = (self.overdrive.as_mut()).map_or(0.0, |overdrive| overdrive.poll_extra(now));
+        let extra =
+            (self.overdrive.as_mut()).map_or(0.0, |overdrive| overdrive.poll_extra(now, steady));
         // Truncation keeps the setpoint within the limits.
         let setpoint = Power(limits.clamp((steady + extra).round()) as i64);
         self.meter

@@ -27,7 +27,7 @@ const MAX_FRESH_DELAY_SHARE: f64 = 0.15;
 const MAX_EXTENSION_SHARE: f64 = 0.25;
 /// One reading counts with at most this undershoot, as a share of the step.
 const MAX_UNDERSHOOT_SHARE: f64 = 0.08;
-/// The step must exceed the error of a reading by this factor.
+/// A pulse changes the trim only if its excess is this multiple of the error of a reading.
 const MIN_SIGNAL_RATIO: f64 = 50.0;
 /// The device's own write interval is the shortest of this many. The others include the host's load.
 const WRITE_INTERVAL_COUNT: usize = 8;
@@ -52,6 +52,11 @@ pub(super) struct Overdrive {
     pulse: Option<Pulse>,
     /// The previous pulse, until the reading at its end.
     ended_pulse: Option<Pulse>,
+    /// The newest setpoint without its excess, its time, and the part of the changes without a pulse that
+    /// the lag then still withheld. Balancing makes such changes during a pulse too.
+    steady: f64,
+    steady_at: Instant,
+    withheld: f64,
     is_register_fresh: bool,
     mean_lateness_s: f64,
     mean_overshoot: f64,
@@ -71,6 +76,9 @@ impl Overdrive {
             ended_pulse: None,
             is_register_fresh: profile.delay_s <= (1.0 + MAX_FRESH_DELAY_SHARE) * lag_s
                 && profile.refresh_s <= lag_s / 2.0,
+            steady: 0.0,
+            steady_at: Instant::default(),
+            withheld: 0.0,
             mean_lateness_s: 0.0,
             mean_overshoot: 0.0,
             trim: 0.0,
@@ -113,10 +121,19 @@ impl Overdrive {
             extra: if self.is_enabled() { extra } else { 0.0 },
             end_at: now + duration,
         });
+        if self.pulse.is_some_and(|pulse| pulse.extra != 0.0) {
+            self.steady += size;
+        }
     }
 
-    /// Returns the power to add to a write at `now`, and ends the pulse if that is due.
-    pub fn poll_extra(&mut self, now: Instant) -> f64 {
+    fn compute_withheld(&self, now: Instant) -> f64 {
+        self.withheld * (-(now - self.steady_at).as_secs_f64() / self.lag_s).exp()
+    }
+
+    /// Returns the power to add to a write of `steady` at `now`, and ends the pulse if that is due.
+    pub fn poll_extra(&mut self, now: Instant, steady: f64) -> f64 {
+        self.withheld = self.compute_withheld(now) + steady - self.steady;
+        (self.steady, self.steady_at) = (steady, now);
         if let Some(pulse) = self.pulse.take_if(|pulse| pulse.end_at <= now) {
             // One pause of the process does not outweigh many pulses.
             let lateness_s = (now - pulse.end_at).as_secs_f64().min(self.lag_s);
@@ -137,14 +154,15 @@ impl Overdrive {
     }
 
     /// Takes the setpoint that explains a reading, and the error of that value.
-    pub fn handle_reading(&mut self, setpoint: Option<f64>, error: f64) {
+    pub fn handle_reading(&mut self, now: Instant, setpoint: Option<f64>, error: f64) {
         let Some((Pulse { step, extra, .. }, setpoint)) = self.ended_pulse.take().zip(setpoint)
         else {
             return;
         };
         let size = step.to - step.from;
-        if MIN_SIGNAL_RATIO * error < size.abs() {
-            let overshoot = ((setpoint - step.to) / size).max(-MAX_UNDERSHOOT_SHARE);
+        if MIN_SIGNAL_RATIO * error < extra.abs() {
+            let expected = self.steady - self.compute_withheld(now);
+            let overshoot = ((setpoint - expected) / size).max(-MAX_UNDERSHOOT_SHARE);
             let excess = overshoot * (size / extra) / (size / extra).ln_1p();
             let min_trim = -f64::from(self.is_register_fresh) * MAX_EXTENSION_SHARE;
             self.trim = (self.trim + TRIM_WEIGHT * excess).clamp(min_trim, 1.0);

@@ -109,3 +109,19 @@ fn crash_between_the_two_writes_leaves_a_bounded_excess_until_the_revert() {
         assert_eq!(bench.model.get_violations(), Default::default());
     }
 }
+
+#[test]
+fn changes_during_a_pulse_do_not_distort_the_later_pulses() {
+    let mut bench = Bench::commission(Inverter::IDEAL);
+    for sign in [1.0, -1.0].repeat(4) {
+        bench.set_share(sign * COMMAND);
+        bench.run(0.04);
+        bench.share -= 0.3 * sign * COMMAND * RATING;
+        bench.run(2.0);
+    }
+    let (time_s, overshoot) = measure_reversals(&mut bench, 1)[0];
+    assert!(
+        time_s < 0.085 && overshoot < 0.01,
+        "{time_s} s, overshoot {overshoot}"
+    );
+}
