@@ -56,8 +56,10 @@ match the model's 1.4 / 2.7 s.
 
 Every reset causes two corrections, and each of their hops can meet another burst. The first version made that
 chain reaction worse: a node that had seen no burst yet took each timeout for a crash, and reset the link in all
-older epochs. The remaining second is, as far as I can reason, a reset or a correction on a link that has just lost
-that direction. Nothing can cross it until the burst ends.
+older epochs. A trace of 40 later epochs found 37 messages that changed a sum after waiting for a burst to end: 18 corrections
+and 18 resets among them. Changing the parent does not help, because the old parent must hear of it over the same link. Only fewer
+repairs would: a pending child could send heartbeats, so that a link whose other direction has failed needs none. That might halve
+them, and was not built.
 
 Acknowledged offers were first switched on by any timeout that recovered. On a busy host, stalls did that to real
 sites, and so doubled their traffic. Only a gap in the peer's counters or a one-way link counts now.
