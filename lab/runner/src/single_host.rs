@@ -24,12 +24,12 @@ use std::time::Instant;
 /// Time 0 is in the signed manifest, so it is chosen before the first process starts. A fleet that
 /// is not up by then is started again with twice the allowance.
 const MAX_ATTEMPT_COUNT: u32 = 4;
-const STARTUP_BASE_TIME_S: f64 = 2.0;
+const STARTUP_BASE_TIME_S: f64 = 4.0;
 const STARTUP_ROUND_TRIP_COUNT: f64 = 25.0;
 /// Beyond the other terms of the estimate, 250 sites on 2 cores need about 0.2 s, and 4,000 sites on
 /// 32 cores up to 3.8 s, because creating files and processes does not scale with the cores.
 const STARTUP_CPU_TIME_PER_SITE_S: f64 = 0.015;
-const STARTUP_SERIAL_TIME_PER_SITE_S: f64 = 0.001;
+const STARTUP_SERIAL_TIME_PER_SITE_S: f64 = 0.002;
 
 #[derive(Clone)]
 struct ScenarioLinks {

@@ -67,7 +67,7 @@ fn sum_saved(ledgers: &LedgerRows, id: u32) -> (f64, f64) {
 fn sites_that_never_return_leave_no_mask_in_a_live_sites_bill() {
     let mut scenario = build_scenario(30, 100.0);
     // They die while mixing, between their final sums and their receipts, and after those.
-    let kills = [20.5, 22.0, 23.45, 23.6, 25.0].into_iter().zip(0..);
+    let kills = [20.5, 22.0, 24.15, 24.3, 26.0].into_iter().zip(0..);
     scenario.faults = Vec::from_iter(
         kills.map(|(time_s, id)| build_fault(time_s, FaultAction::Kill, id..id + 1, None)),
     );
@@ -91,7 +91,7 @@ fn sites_that_never_return_leave_no_mask_in_a_live_sites_bill() {
 
 #[test]
 fn third_of_the_disks_emptied_during_a_partition_changes_no_record() {
-    for time_s in [42.9, 43.6, 44.5] {
+    for time_s in [42.9, 44.3, 44.9] {
         let mut scenario = build_scenario(30, 100.0);
         scenario.faults = vec![
             build_fault(time_s, FaultAction::Partition, 0..10, Some(12.0)),

@@ -16,8 +16,9 @@ use rand::Rng;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-pub const EXCHANGE_COUNT: u8 = 32;
-const EXCHANGE_PERIOD: Duration = Duration::from_millis(100);
+/// Few and slow exchanges keep the datagram rate near that of dispatch. See `journal/clearing-masks.md`.
+pub const EXCHANGE_COUNT: u8 = 14;
+const EXCHANGE_PERIOD: Duration = Duration::from_millis(300);
 /// How long a site waits for a link's next message. It covers several retransmissions on a mobile link.
 const MESSAGE_TIMEOUT: Duration = Duration::from_secs(4);
 /// From the last exchange, so that no peer can delay a receipt beyond the gateways' deadline.

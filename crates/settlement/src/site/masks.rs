@@ -5,19 +5,19 @@ use nexbridge_push_sum::mixing::{DecayingMasks, Lanes, MixSettings};
 use nexbridge_types::{NodeManifest, Power};
 
 /// The deviation of the first link mask, relative to the energy that the rating moves in the covered
-/// intervals. A record's RMS is about twice that deviation.
-const LINK_MASK_PERCENT: i128 = 145;
+/// intervals. A record's RMS is about 1.5 times that deviation.
+const LINK_MASK_PERCENT: i128 = 195;
 /// The first node mask, in link masks.
 const NODE_MASK_FACTOR: i128 = 3;
-const DECAY_PER_256: u8 = 192;
+const DECAY_PER_256: u8 = 102;
 /// The largest running sum, in link masks of the largest site of the neighborhood.
 const MAX_SUM_FACTOR: i128 = 64;
 /// Keeps every sum of a receipt's records within `Amount`.
 const MAX_SUM: Lanes<2> = [1 << 54, 1 << 108];
 /// Covers a header that reaches the peer one retransmission later on a mobile link.
-const SILENCE_LIMIT: u8 = 10;
-/// Leaves over half of the exchanges to mix the masks that a dead peer has not returned.
-const RESET_LIMIT: u8 = 10;
+const SILENCE_LIMIT: u8 = 5;
+/// Leaves half of the exchanges to mix the masks that a dead peer has not returned.
+const RESET_LIMIT: u8 = 3;
 
 pub(super) fn to_lanes(amount: Amount) -> Lanes<2> {
     [amount.energy_mwh.into(), amount.money_picos]

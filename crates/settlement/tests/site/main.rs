@@ -90,7 +90,7 @@ fn receipt_that_is_not_durable_matches_no_record() {
 #[test]
 fn history_survives_key_changes_and_a_later_wipe() {
     // The first change meets a clearing, a pending receipt or neither.
-    for time_s in [22.0, 23.5, 23.6, 23.7, 27.0] {
+    for time_s in [22.0, 24.1, 24.2, 24.3, 27.0] {
         let mut fleet = Fleet::start();
         for (time_s, key_byte) in [(time_s, 1), (58.0, 2)] {
             fleet.run_until(time_s);
@@ -173,7 +173,7 @@ fn migration_bills_the_old_balance_and_the_energy_since_the_last_statement_once(
 
 #[test]
 fn retiring_site_is_final_only_after_its_last_energy() {
-    for time_s in [19.0, 21.0, 22.5, 23.5, 28.0] {
+    for time_s in [19.0, 21.0, 22.5, 24.1, 28.0] {
         let mut fleet = Fleet::start();
         fleet.run_until(time_s);
         fleet.revise_manifest(|manifest| manifest.members[1].is_retiring = true);
@@ -214,7 +214,7 @@ fn long_absence_owes_every_share_and_opens_every_period() {
 #[test]
 fn saved_records_survive_the_loss_of_every_gateways_disk() {
     let mut fleet = Fleet::start();
-    fleet.run_until(53.6);
+    fleet.run_until(54.2);
     let saved = Vec::from_iter(fleet.sites[1].store.list_saved_entries().cloned());
     fleet.pool = None;
     fleet.revise_manifest(|manifest| manifest.parameters.log_generation += 1);

@@ -4,7 +4,7 @@ use crate::ideal_fleet::{IdealFleet, SITE_COUNT, build_fault};
 use crate::{assert_detected, assert_verdict};
 use nexbridge_scenario::traces::{Counterparty, Decimal, LedgerRows, RecordRow, RecordState};
 use nexbridge_scenario::{Fault, FaultAction, PriceRow, Traces, Verdict, check_promises};
-use nexbridge_types::NodeId;
+use nexbridge_types::{NodeId, Power};
 
 type Defect = fn(&mut LedgerRows);
 
@@ -255,10 +255,13 @@ fn meter_reset_excuses_only_energy_that_no_surviving_disk_held() {
         (Kill, 1_200, Verdict::Pass),
         (Kill, 1_300, Verdict::Fail),
         (Wipe, 1_500, Verdict::Pass),
-        (Wipe, 1_700, Verdict::Fail),
+        (Wipe, 1_600, Verdict::Fail),
     ] {
         let mut fleet = IdealFleet::with_fault(build_fault(action, 0..1, 14.0, 2.0));
         (fleet.scenario.faults).push(build_fault(MeterReset, 0..1, 15.0, 1.0));
+        // Near time 0, the checker takes the rating as the peak power.
+        let nameplate = &mut fleet.scenario.sites[0].nameplate;
+        (nameplate.max_charge, nameplate.max_discharge) = (Power(360_000), Power(360_000));
         let mut traces = fleet.simulate();
         plant_power(&mut traces);
         traces.ledgers.statements[0].metered_wh.0 -= lost_wh * 1_000;

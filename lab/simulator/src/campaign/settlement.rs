@@ -14,7 +14,7 @@ const FAULT_END_S: f64 = 80.0;
 /// Leaves 30 s to recover, and then one more clearing with its 30 s.
 const DURATION_S: f64 = 135.0;
 /// From an interval's end until its records are saved, without faults.
-const CLEARING_DURATION_S: f64 = 5.5;
+const CLEARING_DURATION_S: f64 = 6.0;
 
 pub fn generate_scenario(rng: &mut impl Rng) -> Result<Scenario> {
     let interval_s = choose_item(&[10, 10, 20], rng);

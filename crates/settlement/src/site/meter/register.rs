@@ -176,9 +176,15 @@ fn explain_gap_wh([from_wh, to_wh]: [i64; 2], estimate: Estimate, limits: Limits
     } else {
         likely_wh
     });
-    // A meter that loses power resumes from an older value, and counts that range again.
+    // A meter that loses power resumes from an older value, and counts that range again. If a reset
+    // fits too, a step back is believed only for a small part of the value.
+    let max_step_back_wh = if may_be_reset {
+        limits.resolution_wh.min(to_wh / 8)
+    } else {
+        limits.resolution_wh
+    };
     let step_wh =
-        Some(difference_wh).filter(|wh| (-limits.resolution_wh..=*range_wh.end()).contains(wh));
+        Some(difference_wh).filter(|wh| (-max_step_back_wh..=*range_wh.end()).contains(wh));
     let nearest_wh = (step_wh.into_iter().chain(reset_wh)).min_by_key(|wh| (wh - likely_wh).abs());
     MODULI_WH
         .into_iter()

@@ -120,8 +120,9 @@ fn restart_before_a_reset_is_confirmed_keeps_its_count() {
 }
 
 #[test]
-fn reset_during_an_outage_is_not_taken_for_a_rollover() {
+fn reset_during_an_outage_is_no_rollover_and_no_step_back() {
     assert_eq!(measure_samples_wh([(0, 60_000), (60, 500)], 0), 500);
+    assert_eq!(measure_samples_wh([(0, 9_000), (60, 5_000)], 0), 5_000);
 }
 
 #[test]

@@ -12,6 +12,8 @@ use std::ops::Range;
 pub(super) const BOUNDARY_ERROR_S: f64 = 1.5;
 /// A site stores its registers at least this often.
 const STORE_PERIOD_S: f64 = 10.0;
+/// A restarted site has the gateways' time this long after it is connected.
+const TIME_ACQUISITION_S: f64 = 5.0;
 /// Resolution of the energy registers at both ends of a difference.
 const METER_ROUNDING_WH: f64 = 2.0;
 
@@ -60,6 +62,7 @@ fn find_connection_s(run: &Run, site_index: usize, restart_s: f64) -> f64 {
     (run.topology
         .find_outage_end(site_index, restart_s, restart_s.next_up()))
     .unwrap_or(restart_s)
+        + TIME_ACQUISITION_S
 }
 
 pub(super) struct Meters<'a> {
