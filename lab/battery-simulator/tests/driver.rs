@@ -264,6 +264,32 @@ fn late_setpoint_is_written_once_and_then_reverts() {
 }
 
 #[test]
+fn setpoint_that_is_replaced_while_it_waits_is_never_written() {
+    // The setpoints wait for a connection, for their scale factor, or for a device that answers.
+    for (is_connected, is_silent) in [(false, false), (true, false), (true, true)] {
+        let mut fixture = Fixture::start(Default::default());
+        if is_connected {
+            fixture.wait_until_power(None, Power::ZERO);
+        }
+        fixture.set_misbehavior(Misbehavior::StopAnswering, is_silent);
+        (fixture.driver).send_requests(fixture.read_clock(), Some(RATING), None);
+        if is_silent {
+            assert_eq!(fixture.wait_for_reading(None), None);
+        }
+        // After a pause, the node's first power is 0 W.
+        fixture.pause_duration = Duration::from_secs(30);
+        fixture.driver.poll_event(fixture.read_clock());
+        (fixture.driver).send_requests(fixture.read_clock(), Some(Power::ZERO), None);
+        fixture.set_misbehavior(Misbehavior::StopAnswering, false);
+        for _ in 0..3 {
+            let reading = fixture.wait_until_power(None, Power::ZERO);
+            assert_eq!(reading.discharged_energy, Energy::ZERO);
+            assert!(!fixture.driver.may_be_active());
+        }
+    }
+}
+
+#[test]
 fn exit_writes_zero_to_a_device_that_ignores_its_revert_timer() {
     let mut fixture = Fixture::start(TransportFaults {
         ignores_revert_timer: true,

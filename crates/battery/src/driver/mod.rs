@@ -2,6 +2,8 @@
 
 mod blocking;
 mod control;
+#[cfg(test)]
+mod fuzz_tests;
 mod integrator;
 mod link;
 mod meter_reader;
