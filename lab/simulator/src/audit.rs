@@ -83,12 +83,15 @@ pub struct HostAudit {
     events: Arc<Mutex<Vec<EpochTapEvent>>>,
     /// The newest epochs that any process of this host has joined.
     joined_epochs: VecDeque<EpochKey>,
+    /// How many of them the running process has joined.
+    process_epoch_count: usize,
     applied_sequence: u64,
 }
 
 impl HostAudit {
     pub fn start_process(&mut self) -> EpochTap {
         self.applied_sequence = 0;
+        self.process_epoch_count = 0;
         let events = self.events.clone();
         Box::new(move |event| lock_events(&events).push(event))
     }
@@ -107,6 +110,16 @@ impl HostAudit {
                 }
                 self.joined_epochs.truncate(JOINED_HISTORY_LENGTH - 1);
                 self.joined_epochs.push_front(key);
+                self.process_epoch_count += 1;
+            }
+            // A total that counts an earlier process holds an offer that this one does not know.
+            let mut process_epochs = self.joined_epochs.iter().take(self.process_epoch_count);
+            if matches!(event, EpochTapEvent::Adopted { .. })
+                && !process_epochs.any(|joined| *joined == key)
+            {
+                audit.record_violation(format!(
+                    "adopter_counted: node {id} adopts epoch {key:?} at {time_s} s, which its process has not joined"
+                ));
             }
             audit.epochs.entry(key).or_default().add_event(id, event);
         }

@@ -1,12 +1,17 @@
 //! The quick, fixed part of the random fault campaign.
 
-use nexbridge_scenario::{FaultAction, Scenario};
+use nexbridge_scenario::{FaultAction, Scenario, check_promises};
 use nexbridge_simulator::campaign::{Campaign, generate_random_scenario, run_campaign};
+use nexbridge_simulator::{Simulation, SimulationOptions};
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Mutex;
 
 const QUICK_SEEDS: RangeInclusive<u64> = 0..=39;
+
+/// P1 allows no swing at all. These bound the known miss, which `docs/promises.md` states.
+const MAX_SWING_DURATION_S: f64 = 4.0;
+const MAX_SWINGING_SEED_COUNT: usize = 6;
 
 /// Whether the loss of a balancing flow can take over 3 s to become known everywhere: the links are slow,
 /// or the first sign is a battery that does not follow. See `journal/leases.md`.
@@ -17,21 +22,42 @@ fn may_swing(scenario: &Scenario) -> bool {
         || scenario.faults.iter().any(|fault| is_hidden(fault.action))
 }
 
+#[track_caller]
+fn assert_swings_are_short(seed: u64, failure: &str) {
+    let scenario = generate_random_scenario(Campaign::General, seed).unwrap();
+    assert!(may_swing(&scenario), "{failure} (seed {seed})");
+    let options = SimulationOptions {
+        seed,
+        ..SimulationOptions::default()
+    };
+    let traces = Simulation::new(&scenario, options).unwrap().finish().traces;
+    let report = check_promises(&scenario, &traces);
+    for (start_s, end_s) in &report.find_rule("no_swing").unwrap().failing_periods_s {
+        assert!(
+            end_s - start_s <= MAX_SWING_DURATION_S,
+            "seed {seed} swings from {start_s} s to {end_s} s"
+        );
+    }
+}
+
 #[test]
-fn quick_seeds_keep_every_invariant_and_every_promise() {
-    let all_failures = Mutex::new(Vec::new());
-    let summary = run_campaign(Campaign::General, QUICK_SEEDS, |seed, failures| {
-        let may_swing = may_swing(&generate_random_scenario(Campaign::General, seed)?);
-        let unexpected =
-            (failures.iter()).filter(|failure| !(may_swing && failure.starts_with("no_swing:")));
-        (all_failures.lock().unwrap())
-            .extend(unexpected.map(|failure| format!("{failure} (seed {seed})")));
+fn quick_seeds_keep_every_invariant_and_every_promise_except_for_short_swings() {
+    let failures = Mutex::new(Vec::new());
+    let summary = run_campaign(Campaign::General, QUICK_SEEDS, |seed, seed_failures| {
+        let seed_failures = seed_failures.iter().map(|failure| (seed, failure.clone()));
+        failures.lock().unwrap().extend(seed_failures);
         Ok(())
     })
     .unwrap();
     assert_eq!(summary.seed_count, 40);
     assert!(summary.audited_result_count > 40 * 100);
-    assert_eq!(all_failures.into_inner().unwrap(), [""; 0]);
+    let (swings, others): (Vec<_>, Vec<_>) = (failures.into_inner().unwrap().into_iter())
+        .partition(|(_, failure)| failure.starts_with("no_swing:"));
+    assert_eq!(others, []);
+    assert!(swings.len() <= MAX_SWINGING_SEED_COUNT, "{swings:?}");
+    for (seed, failure) in swings {
+        assert_swings_are_short(seed, &failure);
+    }
 }
 
 #[test]

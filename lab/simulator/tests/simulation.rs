@@ -62,7 +62,7 @@ fn ramps_of_a_small_fleet_cancel_at_a_command_of_zero_under_jitter() {
         // The tolerance is about 1.1 kW. Timing from half the round trip gives a median of 0.09 kW.
         let error_kw = figures.dispatch_error_kw.unwrap().p50;
         assert!(
-            error_kw < 0.05,
+            error_kw < 0.04,
             "median error of {error_kw} kW with seed {seed}"
         );
     }

@@ -280,7 +280,7 @@ impl Group<'_> {
                      needs {:.1} s, so the deadline is {deadline_s:.1} s",
                     self.format_name(),
                     self.measure_spread(last_outside),
-                    reference_time_s.unwrap_or(f64::INFINITY)
+                    (offset_reference_time_s.or(reference_time_s)).unwrap_or(f64::INFINITY)
                 )
             });
         }

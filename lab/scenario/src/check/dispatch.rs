@@ -1,6 +1,6 @@
 //! P1: summed power, islands and limits.
 
-use super::ramp::compute_deadline_s;
+use super::ramp::{compute_deadline_s, compute_idle_deadline_s};
 use super::timing::{Excursion, find_derate_onsets, get_expected_w};
 use super::topology::STOPPED;
 use super::{DISPATCH_DEADLINE_S, Rule, Run};
@@ -67,7 +67,7 @@ pub(super) fn check_islands(run: &Run) -> Rule {
             .chain(segment.holder)
             .collect();
         for snapshot in run.get_snapshots(
-            segment.start_s + compute_deadline_s(run, segment.start_s),
+            segment.start_s + compute_idle_deadline_s(run, segment.start_s),
             segment.end_s,
         ) {
             let mut sums_w = BTreeMap::<_, f64>::new();

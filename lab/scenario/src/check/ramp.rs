@@ -1,53 +1,97 @@
-//! P1's deadline, which grows if the inverters' ramp limits alone use most of it.
+//! P1's deadlines, which grow if the inverters' ramp limits alone use most of them.
 
 use super::{DISPATCH_DEADLINE_S, Run};
 
 /// The fleet has this much longer than its ramp limits need.
 const RAMP_MARGIN_S: f64 = 3.0;
-const BISECTION_COUNT: usize = 40;
+const BISECTION_COUNT: usize = 30;
 
-/// Returns the time that the fleet has for the setpoint change or fault event at `cause_s`. Each inverter
-/// ramps from its last recorded power to its capacity share.
-pub(super) fn compute_deadline_s(run: &Run, cause_s: f64) -> f64 {
-    if run.scenario.inverters.is_empty() {
-        return DISPATCH_DEADLINE_S;
-    }
-    let Some(snapshot) = run.get_snapshots(0.0, cause_s).last() else {
-        return DISPATCH_DEADLINE_S;
-    };
-    let powers_w = snapshot.rows.iter().map(|row| row.power_w);
-    let shares_w = powers_w.zip(compute_shares_w(run, cause_s));
-    let devices = run.scenario.sites.iter().zip(&run.scenario.inverters);
-    let ramp_times_s = shares_w
-        .zip(devices)
-        .map(|((before_w, after_w), (site, inverter))| {
-            let rating_w = site.nameplate.get_rating().0 as f64;
-            (after_w - before_w).abs() / (inverter.ramp_limit_percent_per_s / 100.0 * rating_w)
-        });
-    (ramp_times_s.fold(0.0, f64::max) + RAMP_MARGIN_S).max(DISPATCH_DEADLINE_S)
+/// One inverter, from its last recorded power.
+struct Ramp {
+    power_w: f64,
+    rate_w_per_s: f64,
+    /// The powers that it may move to. Both are 0 W unless its site is connected.
+    lowest_w: f64,
+    highest_w: f64,
+    is_connected: bool,
 }
 
-/// Splits the command at `time_s` by capacity among the connected sites, within their limits.
-fn compute_shares_w(run: &Run, time_s: f64) -> Vec<f64> {
-    let connected = run.topology.get_segment(time_s).expand_connected();
-    let list_shares_w = |c_rate: f64| {
-        let sites = run.effective_sites.iter().zip(&connected);
-        sites.map(move |(site, is_connected)| {
-            let nameplate = site.nameplate;
-            let share_w = (c_rate * nameplate.capacity.0 as f64)
-                .max(-nameplate.max_charge.0 as f64)
-                .min(nameplate.max_discharge.0 as f64);
-            f64::from(u8::from(*is_connected)) * share_w
-        })
+impl Ramp {
+    /// The power after `duration_s` on the way to `target_w`.
+    fn predict_power_w(&self, target_w: f64, duration_s: f64) -> f64 {
+        let max_change_w = self.rate_w_per_s * duration_s;
+        self.power_w + (target_w - self.power_w).clamp(-max_change_w, max_change_w)
+    }
+
+    fn compute_time_s(&self, target_w: f64) -> f64 {
+        (target_w - self.power_w).abs() / self.rate_w_per_s
+    }
+}
+
+/// Empty if the inverters are ideal.
+fn list_ramps(run: &Run, time_s: f64) -> Vec<Ramp> {
+    let snapshot = run.get_snapshots(0.0, time_s).last();
+    let Some(snapshot) = snapshot.filter(|_| !run.scenario.inverters.is_empty()) else {
+        return Vec::new();
     };
-    let (command_w, mut low, mut high) = (run.get_command_w(time_s), -100.0, 100.0);
+    let connected = run.topology.get_segment(time_s).expand_connected();
+    let ramps = connected
+        .into_iter()
+        .enumerate()
+        .map(|(index, is_connected)| {
+            let rating_w = run.scenario.sites[index].nameplate.get_rating().0.max(1) as f64;
+            let limits = run.effective_sites[index].nameplate;
+            let fraction = f64::from(u8::from(is_connected));
+            Ramp {
+                power_w: snapshot.rows[index].power_w,
+                rate_w_per_s: run.scenario.inverters[index].ramp_limit_percent_per_s / 100.0
+                    * rating_w,
+                lowest_w: -fraction * limits.max_charge.0 as f64,
+                highest_w: fraction * limits.max_discharge.0 as f64,
+                is_connected,
+            }
+        });
+    ramps.collect()
+}
+
+/// Returns the time that the summed power has for the setpoint change or fault event at `cause_s`.
+///
+/// The ramp limits need the least time in which any split of the command is reachable, so a slow
+/// inverter extends the deadline only if the others cannot cover for it.
+pub(super) fn compute_deadline_s(run: &Run, cause_s: f64) -> f64 {
+    let ramps = list_ramps(run, cause_s);
+    let expected_w = (run.expected)
+        .clamp_command(cause_s, run.get_command_w(cause_s))
+        .required_w;
+    let is_reachable = |duration_s: f64| {
+        let sum_powers_w = |get_target_w: fn(&Ramp) -> f64| -> f64 {
+            (ramps.iter())
+                .map(|ramp| ramp.predict_power_w(get_target_w(ramp), duration_s))
+                .sum()
+        };
+        (sum_powers_w(|ramp| ramp.lowest_w)..=sum_powers_w(|ramp| ramp.highest_w))
+            .contains(&expected_w)
+    };
+    let full_times_s = (ramps.iter()).flat_map(|ramp| {
+        [ramp.lowest_w, ramp.highest_w].map(|limit_w| ramp.compute_time_s(limit_w))
+    });
+    let mut low_s = DISPATCH_DEADLINE_S - RAMP_MARGIN_S;
+    let mut high_s = full_times_s.fold(low_s, f64::max);
     for _ in 0..BISECTION_COUNT {
-        let middle = f64::midpoint(low, high);
-        if list_shares_w(middle).sum::<f64>() < command_w {
-            low = middle;
+        let middle_s = f64::midpoint(low_s, high_s);
+        if is_reachable(middle_s) {
+            high_s = middle_s;
         } else {
-            high = middle;
+            low_s = middle_s;
         }
     }
-    list_shares_w(high).collect()
+    high_s + RAMP_MARGIN_S
+}
+
+/// Returns the time in which the sites that are not connected at `cause_s` must reach zero net power.
+pub(super) fn compute_idle_deadline_s(run: &Run, cause_s: f64) -> f64 {
+    (list_ramps(run, cause_s).iter())
+        .filter(|ramp| !ramp.is_connected)
+        .map(|ramp| ramp.compute_time_s(0.0) + RAMP_MARGIN_S)
+        .fold(DISPATCH_DEADLINE_S, f64::max)
 }

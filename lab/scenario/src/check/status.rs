@@ -1,5 +1,6 @@
 //! P1: the gateway's status is true, fresh, and hides no shortfall.
 
+use super::run::slice_by_time;
 use super::topology::count_visible_sites;
 use super::{DISPATCH_DEADLINE_S, Rule, Run};
 use crate::Site;
@@ -17,7 +18,7 @@ pub(super) fn check_status(run: &Run) -> Rule {
     let mut previous_s = 0.0;
     let mut last_exact_s = 0.0;
     let max_rounding_w = run.scenario.sites.iter().map(compute_max_rounding_w).sum();
-    let rows = super::run::slice_by_time(&run.traces.status, 0.0, run.duration_s, |row| row.time_s);
+    let rows = slice_by_time(&run.traces.status, 0.0, run.duration_s, |row| row.time_s);
     for (index, row) in rows.iter().enumerate() {
         check_gap(run, previous_s, row.time_s, &mut rule);
         previous_s = row.time_s;
@@ -76,17 +77,22 @@ fn check_row(
     if !must_be_fresh {
         *last_exact_s = time_s;
     }
-    let is_commanded = |power_w: i64, start_s: f64| {
-        let commands = run.list_commands(start_s, time_s + POLL_MARGIN_S);
+    let is_commanded = |power_w: i64, start_s: f64, end_s: f64| {
+        let commands = run.list_commands(start_s, end_s + POLL_MARGIN_S);
         commands
             .iter()
             .any(|(_, command_w)| (command_w - power_w as f64).abs() <= 1.0)
     };
     let commanded_w = row.commanded_w.unwrap_or(0);
+    // A fault can keep a setpoint from every gateway, but cannot create one.
+    let is_informed = is_stable && segment.max_visible_site_count > 0;
+    let earliest_command_s = if is_informed {
+        time_s - AGE_MARGIN_S
+    } else {
+        f64::MIN
+    };
     ensure!(
-        !is_stable
-            || segment.max_visible_site_count == 0
-            || is_commanded(commanded_w, time_s - AGE_MARGIN_S),
+        is_commanded(commanded_w, earliest_command_s, time_s),
         "commanded_w is {commanded_w}, but the setpoint is {} W",
         run.get_command_w(time_s)
     );
@@ -113,15 +119,17 @@ fn check_row(
     );
     let oldest_s = time_s - age_s - AGE_MARGIN_S;
     let implied_command_w = delivered_w.saturating_add(shortfall_w);
-    // A fault can keep a setpoint from every gateway. The command that they reported then stays in force.
-    let was_reported = (earlier_rows.iter().rev())
-        .take_while(|earlier| !is_stable && earlier.time_s >= oldest_s - ROW_PERIOD_S)
-        .any(|earlier| earlier.commanded_w == Some(implied_command_w));
+    // A gateway that may have missed a setpoint can only compare with one that it has reported.
+    let recent_rows = slice_by_time(earlier_rows, oldest_s - ROW_PERIOD_S, time_s, |earlier| {
+        earlier.time_s
+    });
+    let was_reported = (recent_rows.iter().chain([row]))
+        .any(|recent| recent.commanded_w.unwrap_or(0) == implied_command_w);
     ensure!(
-        implied_command_w == commanded_w
-            || was_reported
-            || is_commanded(implied_command_w, oldest_s),
-        "shortfall_w is {shortfall_w}, but commanded_w is {commanded_w} and delivered_w is {delivered_w}"
+        is_commanded(implied_command_w, oldest_s, time_s - age_s)
+            || was_reported && !(is_informed && segment.holder.is_some()),
+        "shortfall_w is {shortfall_w} and delivered_w is {delivered_w} with age_s {age_s}, but the setpoint was {} W",
+        run.get_command_w(time_s - age_s)
     );
     let sites = &run.scenario.sites;
     let reachable_count = reachable_count as usize;

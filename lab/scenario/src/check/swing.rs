@@ -1,9 +1,10 @@
 //! P1: power never swings outside the range that zero and the last two commands span.
 
+use super::ramp::compute_deadline_s;
 use super::run::slice_by_time;
 use super::timing::get_expected_w;
 use super::{DISPATCH_DEADLINE_S, Distribution, Figures, Rule, Run};
-use crate::Scenario;
+use crate::{Scenario, Settings};
 use nexbridge_fleet::topology::TopologyReport;
 
 /// The range binds from this long after a fault event.
@@ -15,19 +16,25 @@ const MOBILE_LOSS_PERCENT: f64 = 5.0;
 /// Whether the fleet may be late or short: its links are slower than mobile ones, or its mesh fails
 /// `fleet check`. Too many links fail that check too, but slow nothing.
 pub(super) fn is_degraded(scenario: &Scenario) -> bool {
-    let settings = &scenario.settings;
     let ids = scenario.sites.iter().map(|site| site.id);
     let mut report = TopologyReport::new(ids, &scenario.links).expect("links name sites");
     report.high_degree_sites.clear();
+    has_slow_links(&scenario.settings) || !report.is_healthy()
+}
+
+/// Whether the links are slower than mobile ones.
+pub(super) fn has_slow_links(settings: &Settings) -> bool {
     settings.round_trip_ms + settings.jitter_ms > MOBILE_ROUND_TRIP_MS + MOBILE_JITTER_MS
         || settings.loss_percent > MOBILE_LOSS_PERCENT
-        || !report.is_healthy()
 }
 
 /// A degraded fleet is always judged. Any other is judged under a constant command with working
 /// ideal batteries, because its deadline covers the rest.
 pub(super) fn check_swings(run: &Run) -> Rule {
     let mut rule = Rule::new("no_swing", "no period had a constant command and no fault");
+    let deadlines_s: Vec<_> = (run.changes.iter())
+        .map(|change| change.time_s + compute_deadline_s(run, change.time_s))
+        .collect();
     for sample in run.power {
         let (time_s, power_w) = (sample.time_s, sample.total_power_w);
         if run.has_fault_event(time_s - SWING_DEADLINE_S, time_s)
@@ -39,8 +46,11 @@ pub(super) fn check_swings(run: &Run) -> Rule {
         // Commands that follow each other faster than they can spread are all still in flight.
         let count_changes = |end_s| run.changes.partition_point(|change| change.time_s <= end_s);
         let end_index = count_changes(time_s);
-        let start_index = (count_changes(time_s - SWING_DEADLINE_S).saturating_sub(1))
-            .min(end_index.saturating_sub(2));
+        let mut start_index = count_changes(time_s - SWING_DEADLINE_S).saturating_sub(1);
+        // A setpoint is repeated within its deadline, and is then both of the last two commands.
+        if end_index > 0 && time_s <= deadlines_s[end_index - 1] {
+            start_index = start_index.min(end_index.saturating_sub(2));
+        }
         let commands_w = (run.changes[start_index..end_index].iter())
             .map(|change| (run.expected).clamp_to_ratings(change.power.0 as f64));
         let lowest_w = commands_w.clone().fold(0.0, f64::min);

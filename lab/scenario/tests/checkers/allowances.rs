@@ -25,6 +25,18 @@ fn slow_links_excuse_a_shortfall_but_no_swing() {
 }
 
 #[test]
+fn slow_links_excuse_a_superseded_command_only_until_its_successor_is_repeated() {
+    let mut fleet = build_balanced_fleet(&[(0.0, 500), (20.0, -500)], &[]);
+    fleet.scenario.settings.round_trip_ms = 400.0;
+    for (end_s, expected) in [(29.9, Verdict::Pass), (30.1, Verdict::Fail)] {
+        let mut traces = fleet.simulate();
+        change_power(&mut traces, 20.0..end_s, |_| 500e3);
+        let report = check_promises(&fleet.scenario, &traces);
+        assert_verdict(&report, "no_swing", expected);
+    }
+}
+
+#[test]
 fn swing_fails_from_three_seconds_after_a_fault_on_fast_links() {
     let kill = build_fault(FaultAction::Kill, 0..3, 20.0, 100.0);
     let fleet = build_balanced_fleet(&[(0.0, 500)], &[kill]);
@@ -64,6 +76,16 @@ fn ramp_limits_extend_the_deadline_to_their_time_plus_three_seconds() {
         let report = check_promises(&fleet.scenario, &traces);
         assert_verdict(&report, "power_tolerance", expected);
     }
+}
+
+#[test]
+fn slow_inverter_extends_no_deadline_if_the_others_can_cover_for_it() {
+    let mut fleet = build_balanced_fleet(&[(0.0, 0), (10.0, 600)], &[]);
+    fleet.scenario.inverters = vec![Inverter::IDEAL; SITE_COUNT];
+    fleet.scenario.inverters[0].ramp_limit_percent_per_s = 0.1;
+    assert_detected(&fleet, "power_tolerance", |traces| {
+        change_power(traces, 10.0..20.1, |_| 0.0)
+    });
 }
 
 #[test]

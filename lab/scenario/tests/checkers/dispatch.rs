@@ -380,3 +380,27 @@ fn status_may_differ_by_the_meters_resolution() {
         assert_verdict(&report, "truthful_status", expected);
     }
 }
+
+#[test]
+fn shortfall_compares_a_measurement_with_the_command_of_its_own_time() {
+    let fleet = build_balanced_fleet(&[(0.0, 500), (20.0, -500)], &[]);
+    assert_detected(&fleet, "truthful_status", |traces| {
+        let row = &mut traces.status[21];
+        row.shortfall_w = Some(row.commanded_w.unwrap() - row.delivered_w.unwrap());
+    });
+}
+
+#[test]
+fn fault_excuses_an_old_command_in_status_but_no_invented_one() {
+    let kill = build_fault(FaultAction::Kill, 0..2, 19.0, 100.0);
+    let fleet = build_balanced_fleet(&[(0.0, 500), (20.0, 600)], &[kill]);
+    for (commanded_w, expected) in [(500_000, Verdict::Pass), (550_000, Verdict::Fail)] {
+        let mut traces = fleet.simulate();
+        for row in &mut traces.status[20..28] {
+            row.commanded_w = Some(commanded_w);
+            row.shortfall_w = Some(commanded_w - row.delivered_w.unwrap());
+        }
+        let report = check_promises(&fleet.scenario, &traces);
+        assert_verdict(&report, "truthful_status", expected);
+    }
+}

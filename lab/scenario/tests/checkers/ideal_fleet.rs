@@ -187,12 +187,14 @@ impl IdealFleet {
                 traces
                     .batteries
                     .extend(rows.iter().map(|row| BatteryRow { time_s, ..*row }));
-                let (commanded_w, delivered_w) = (self.get_command_w(time_s), total_power_w as i64);
+                let age_s = self.detection_s.min(2.5);
+                let measured_index = tick.saturating_sub((age_s * 100.0) as u32) as usize;
+                let delivered_w = traces.power[measured_index].total_power_w as i64;
                 traces.status.push(StatusRow {
                     time_s,
-                    commanded_w: Some(commanded_w),
+                    commanded_w: Some(self.get_command_w(time_s)),
                     delivered_w: Some(delivered_w),
-                    shortfall_w: Some(commanded_w - delivered_w),
+                    shortfall_w: Some(self.get_command_w(time_s - age_s) - delivered_w),
                     reachable_site_count: Some(counted.len() as u32),
                     unreachable_site_count: Some((SITE_COUNT - counted.len()) as u32),
                     unreachable_capacity_wh: Some(
@@ -202,7 +204,7 @@ impl IdealFleet {
                             .sum::<i64>()
                             - capacity_wh,
                     ),
-                    age_s: Some(self.detection_s.min(2.5)),
+                    age_s: Some(age_s),
                     ratio_mean_site_count: None,
                     is_balancing_power_limited: Some(true),
                 });

@@ -1,6 +1,7 @@
 //! Without faults, neighbors carry the payments, and the pool only a small residual.
 
 use super::deadlines::SAVE_DEADLINE_S;
+use crate::check::swing::has_slow_links;
 use crate::check::{ClearingFigures, DISPATCH_DEADLINE_S, Figures, Rule, Run};
 use crate::traces::{Counterparty, RecordState};
 use nexbridge_fleet::topology::TopologyReport;
@@ -20,6 +21,7 @@ fn has_reference_mesh(run: &Run) -> bool {
     let report = TopologyReport::new(ids, &scenario.links).expect("links name sites");
     settings.round_trip_ms + settings.jitter_ms <= REFERENCE_ROUND_TRIP_MS
         && settings.loss_percent <= REFERENCE_LOSS_PERCENT
+        && !run.is_degraded
         && f64::from(report.diameter.hop_count) <= 1.0 + (scenario.sites.len() as f64).ln()
 }
 
@@ -46,7 +48,16 @@ pub(super) fn check_counterparties(run: &Run, figures: &mut Figures) -> Rule {
             link_amounts_wh.push(magnitude_wh);
         }
     }
-    let expected_count = intervals.len() * run.scenario.links.len();
+    // Without faults, only a component that has no gateway is not connected.
+    let Some(interval) = intervals.iter().next() else {
+        return rule;
+    };
+    let segment = run.topology.get_segment(run.get_interval_end_s(*interval));
+    let connected = segment.expand_connected();
+    let connected_links = (run.scenario.links.iter())
+        .filter_map(|(id, _)| run.scenario.find_site_index(*id))
+        .filter(|index| connected[*index]);
+    let expected_count = intervals.len() * connected_links.count();
     if expected_count == 0 {
         return rule;
     }
@@ -60,7 +71,7 @@ pub(super) fn check_counterparties(run: &Run, figures: &mut Figures) -> Rule {
     };
     figures.clearings = Some(clearings);
     let settings = &run.scenario.settings;
-    if run.is_degraded
+    if has_slow_links(settings)
         || run.get_interval_length_s() < MIN_INTERVAL_S
         || settings.loss_burst_s > 0.0
     {

@@ -145,8 +145,9 @@ impl<'a> Meters<'a> {
     /// The site's highest absolute power within 2 s of the interval, or its rating if the trace
     /// lacks a row per second there.
     fn find_peak_w(&self, site_index: usize, start_s: f64, end_s: f64) -> f64 {
-        let nearby = self.run.get_snapshots(start_s - 2.0, end_s + 2.0);
-        if nearby.len() as f64 + 1e-3 < (end_s - start_s + 4.0).floor() {
+        let (from_s, to_s) = ((start_s - 2.0).max(0.0), end_s + 2.0);
+        let nearby = self.run.get_snapshots(from_s, to_s);
+        if nearby.len() as f64 + 1e-3 < (to_s - from_s).floor() {
             let nameplate = self.run.scenario.sites[site_index].nameplate;
             return nameplate.get_rating().0 as f64;
         }
