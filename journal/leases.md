@@ -46,6 +46,7 @@ Campaign figures are failing seeds of the first 600, with round trips of up to 1
 | Under loss bursts, epochs of 4,000 sites took 1.5 s and stretched every lease, although announcements still took 0.25 s. Each result also omitted a few live sites, so each was a delayed step | The mean age of announcements limits the latency, and such noise ramps | Simulated median recovery from a kill: 6.8 to 3.3 s, both changes together |
 | A gateway that had started isolated without a time ignored a worse-ranked one for ever. 2 of 10,000 seeds stayed at 0 W | It ends its term when it cannot sign | |
 | A ramp's first step was a jump in the reported power, which fell on the report's instant at one latency | Reports use weights without jumps | |
+| On 24 real machines, stalls omitted up to a few hundred of 10,000 live sites from single epochs, each a glitch of 1 to 4% | A loss of under 5% needs a second epoch | Not measured on those machines |
 | Nested interpolation peaked at 1.25 times the slope | Each ramp takes its weight from the oldest | Model, three sites: 1.44 to 1.31 tolerances |
 
 ## Starting from zero

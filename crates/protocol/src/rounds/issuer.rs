@@ -22,6 +22,8 @@ const MAX_RESULT_AGE: Duration = Duration::from_secs(60);
 /// such a loss counts only once it has lasted longer, unless it is under 1% of the sites.
 const BURST_DURATION: Duration = Duration::from_millis(1_300);
 const MAX_BURST_SITE_COUNT: u32 = 16;
+/// A host that stalls omits its sites from one epoch, so a smaller loss than this needs a second one.
+const MAX_STALLED_PERCENT: u32 = 5;
 /// Covers an epoch that meets the split, and the lead of its result.
 const SUCCESSION_EPOCH_COUNT: u32 = 2;
 /// Bounds the queues. Both cover more than one lease at any latency.
@@ -207,10 +209,16 @@ impl Issuer {
         let lost_count = lease.site_count.saturating_sub(epoch.get_site_count());
         let may_be_burst = lost_count.min(epoch.get_site_count()) <= MAX_BURST_SITE_COUNT;
         let is_significant = !is_insignificant(lost_count, lease) || self.changes_quorum(epoch);
-        // Other sites may keep coming and going, so that no two results are the same.
-        let deadline = self.candidates.front()?.missed_at + BURST_DURATION * 2;
-        let time = deadline.min(*missed_at + BURST_DURATION);
-        (may_be_burst && is_significant && epoch.started_at < time).then_some(time)
+        let first_missed_at = self.candidates.front()?.missed_at;
+        let time = if may_be_burst && is_significant {
+            // Other sites may keep coming and going, so that no two results are the same.
+            (*missed_at).min(first_missed_at + BURST_DURATION) + BURST_DURATION
+        } else if lost_count > 0 && lost_count * 100 < lease.site_count * MAX_STALLED_PERCENT {
+            first_missed_at + self.latency.get_duration()
+        } else {
+            return None;
+        };
+        (epoch.started_at < time).then_some(time)
     }
 
     /// `None` while the candidate awaits confirmation.
