@@ -16,9 +16,6 @@ from battery_fleet import create_fleet
 from running_fleet import HOST, PORT_COUNT, find_free_ports
 
 PROCESSES_PER_CORE = 8
-KNOWN_FAILURES = {
-    "write_rate_and_heartbeat": "the controller keeps writing over 12 times a second",
-}
 
 
 def run_case(name: str, directory: Path, first_port: int) -> str:
@@ -55,17 +52,6 @@ def outputs(
         }
 
 
-@pytest.mark.parametrize(
-    "name",
-    [
-        pytest.param(
-            name,
-            marks=pytest.mark.xfail(
-                name in KNOWN_FAILURES, reason=KNOWN_FAILURES.get(name, "")
-            ),
-        )
-        for name in CASES
-    ],
-)
+@pytest.mark.parametrize("name", CASES)
 def test_battery(name: str, outputs: dict[str, Future[str]]) -> None:
     print(outputs[name].result())
