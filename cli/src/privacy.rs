@@ -1,11 +1,15 @@
 //! `nexbridge privacy`: the audit of the privacy bounds, and the decoder of a site's capture.
 
 use anyhow::{Context, Result};
-use nexbridge_privacy::{AuditPlan, Report, Shard, ShardIndex, decode_capture, write_plot};
+use nexbridge_privacy::{
+    AuditPlan, HostileReport, OutlierReport, Report, Shard, ShardIndex, decode_capture, write_plot,
+};
 use nexbridge_types::NodeId;
 use nexbridge_types::manifest::Finish;
+use serde::Serialize;
+use std::fmt::Display;
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 #[derive(clap::Args)]
@@ -27,9 +31,22 @@ enum Command {
     },
 }
 
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Observer {
+    /// A wiretap, and a neighbor that holds one link's key, in fleets of 8 to 16 sites
+    Link,
+    /// Any member, on unbalanced sites that join a fleet of 1,000. It uses only --sites and --seed
+    Member,
+    /// A neighbor that sends hostile frames, in both modes. It uses only --seed
+    Hostile,
+}
+
 #[derive(clap::Args)]
 struct AuditArguments {
-    /// Observed sites, in fleets of 8 to 16. With fewer than 1,000, chance may break a bound
+    /// Whose knowledge to measure
+    #[arg(long, value_enum, default_value_t = Observer::Link)]
+    observer: Observer,
+    /// Observed sites. With fewer than 1,000, chance may break a bound
     #[arg(long, value_name = "N", default_value_t = 1000, value_parser = clap::value_parser!(u32).range(60..=20_000))]
     sites: u32,
     /// Simulated seconds of traffic. The stated bounds are for 86400
@@ -60,7 +77,7 @@ struct AuditArguments {
     #[arg(long, value_name = "INDEX/COUNT")]
     shard: Option<ShardIndex>,
     /// Score the shard files of one audit instead of simulating
-    #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["sites", "duration", "settlement_interval", "cycle", "skewed", "diffuse", "seed", "shard"])]
+    #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["observer", "sites", "duration", "settlement_interval", "cycle", "skewed", "diffuse", "seed", "shard"])]
     merge: Vec<PathBuf>,
 }
 
@@ -79,11 +96,47 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
 fn run_audit(arguments: AuditArguments) -> Result<ExitCode> {
     let output_directory = &arguments.output;
     nexbridge_simulator::configure_threads(arguments.threads)?;
+    fs::create_dir_all(output_directory)
+        .with_context(|| format!("cannot create {}", output_directory.display()))?;
+    match arguments.observer {
+        Observer::Link => audit_links(&arguments),
+        Observer::Member => {
+            let report = OutlierReport::measure(arguments.sites as usize, arguments.seed)?;
+            write_report(&report, output_directory)?;
+            Ok(ExitCode::SUCCESS)
+        }
+        Observer::Hostile => {
+            let report = HostileReport::measure(arguments.seed);
+            write_report(&report, output_directory)?;
+            Ok(print_verdict(&report.list_failures()))
+        }
+    }
+}
+
+fn write_report(report: &(impl Display + Serialize), output_directory: &Path) -> Result<()> {
+    println!("{report}");
+    let path = output_directory.join("report.json");
+    fs::write(&path, serde_json::to_vec_pretty(report)?)
+        .with_context(|| format!("cannot write {}", path.display()))?;
+    println!("Wrote {}", path.display());
+    Ok(())
+}
+
+fn print_verdict(failures: &[String]) -> ExitCode {
+    for failure in failures {
+        println!("FAIL: {failure}");
+    }
+    if failures.is_empty() {
+        println!("PASS: every bound holds, and the observers break the control");
+    }
+    ExitCode::from(u8::from(!failures.is_empty()))
+}
+
+fn audit_links(arguments: &AuditArguments) -> Result<ExitCode> {
+    let output_directory = &arguments.output;
     let merged = (!arguments.merge.is_empty())
         .then(|| Shard::merge_files(&arguments.merge))
         .transpose()?;
-    fs::create_dir_all(output_directory)
-        .with_context(|| format!("cannot create {}", output_directory.display()))?;
     let plan = AuditPlan {
         site_count: arguments.sites as usize,
         duration_s: arguments.duration,
@@ -114,28 +167,12 @@ fn run_audit(arguments: AuditArguments) -> Result<ExitCode> {
         return Ok(ExitCode::SUCCESS);
     }
     let report = Report::from_shard(shard)?;
-    println!("{report}");
-    let (report_path, plot_path) = (
-        output_directory.join("report.json"),
-        output_directory.join("errors.svg"),
-    );
-    fs::write(&report_path, serde_json::to_vec_pretty(&report)?)
-        .with_context(|| format!("cannot write {}", report_path.display()))?;
+    write_report(&report, output_directory)?;
+    let plot_path = output_directory.join("errors.svg");
     write_plot(&report, &plot_path)?;
-    println!(
-        "Wrote {} and {}",
-        report_path.display(),
-        plot_path.display()
-    );
+    println!("Wrote {}", plot_path.display());
     if let Some(shortfall) = report.plan.describe_shortfall() {
         println!("{shortfall}");
     }
-    let failures = report.list_failures();
-    for failure in &failures {
-        println!("FAIL: {failure}");
-    }
-    if failures.is_empty() {
-        println!("PASS: every bound holds, and both observers break the control");
-    }
-    Ok(ExitCode::from(u8::from(!failures.is_empty())))
+    Ok(print_verdict(&report.list_failures()))
 }

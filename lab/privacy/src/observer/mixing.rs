@@ -20,18 +20,26 @@ const INNER_KNOT_COUNT: usize = 5;
 
 /// A running sum or a share, in Wh and W.
 #[derive(Clone, Copy, Default)]
-struct Mass {
-    stored_wh: f64,
-    capacity_wh: f64,
+pub struct Mass {
+    pub stored_wh: f64,
+    pub capacity_wh: f64,
     power_w: f64,
 }
 
 /// Converts a frame's lanes to a [`Mass`].
-struct LaneDecoder {
+pub struct LaneDecoder {
     lanes: Vec<RatioLane>,
 }
 
 impl LaneDecoder {
+    pub fn new(parameters: &FleetParameters) -> Self {
+        let lanes = match parameters.finish {
+            Finish::Gather => list_mean_lanes(parameters).into(),
+            Finish::Diffuse => list_diffused_lanes(parameters).into(),
+        };
+        Self { lanes }
+    }
+
     /// Returns the mean of those `offer_lanes` that the instance mixes, or zero if it mixes none.
     fn decode_mean(&self, values: &[i128], offer_lanes: &[usize]) -> f64 {
         let decode_lane = |offer_lane: &usize| {
@@ -44,7 +52,7 @@ impl LaneDecoder {
         offer_lanes.iter().map(decode_lane).sum::<f64>() / offer_lanes.len() as f64
     }
 
-    fn decode_mass(&self, values: &[i128]) -> Mass {
+    pub fn decode_mass(&self, values: &[i128]) -> Mass {
         Mass {
             stored_wh: self.decode_mean(values, &[STORED_ENERGY_LANE]),
             capacity_wh: self.decode_mean(values, &[CAPACITY_LANE]),
@@ -82,13 +90,9 @@ pub struct MixingObserver {
 
 impl MixingObserver {
     pub fn new(target: Target, parameters: &FleetParameters) -> Self {
-        let lanes = match parameters.finish {
-            Finish::Gather => list_mean_lanes(parameters).into(),
-            Finish::Diffuse => list_diffused_lanes(parameters).into(),
-        };
         Self {
             target,
-            decoder: LaneDecoder { lanes },
+            decoder: LaneDecoder::new(parameters),
             leaked_level_percent: None,
             sums: Default::default(),
             window: Default::default(),

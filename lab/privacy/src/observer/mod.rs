@@ -7,6 +7,7 @@ mod totals;
 mod wiretap;
 
 pub use dispatch::{CAPACITY_LANE, STORED_ENERGY_LANE};
+pub use mixing::LaneDecoder;
 pub use totals::TotalsObserver;
 pub use wiretap::TrafficStatistics;
 

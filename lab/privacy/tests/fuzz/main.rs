@@ -2,30 +2,37 @@
 //!
 //! `NEXBRIDGE_FUZZ_SEEDS=FIRST..END` selects other seeds, for a longer run or to repeat a failure.
 
-mod fleet;
 mod mutator;
-mod proxy;
 
-use fleet::{Fleet, SITE_COUNT};
+use mutator::Mutator;
+use nexbridge_privacy::testbed::{SITE_COUNT, Testbed};
 use nexbridge_simulator::Ledger;
 use nexbridge_types::Power;
-use rand::Rng;
+use nexbridge_types::manifest::Finish;
 use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 use std::time::Duration;
 
 const SETPOINT_PERIOD: Duration = Duration::from_secs(4);
 
+fn start_fleet(seed: u64) -> Testbed<Mutator> {
+    Testbed::new(seed, Finish::Gather, |_| {
+        Mutator::new(ChaCha8Rng::seed_from_u64(!seed))
+    })
+}
+
 /// Returns the number of changed frames.
 fn run_hostile_fleet(seed: u64) -> usize {
-    let mut fleet = Fleet::new(seed);
+    let mut fleet = start_fleet(seed);
     fleet.run_for(2 * SETPOINT_PERIOD);
     // Hostile epochs stop the rounds, and with them the services, so half of the runs have none.
-    let mutator = &mut fleet.mutator;
+    let mutator = &mut fleet.adversary;
     mutator.probabilities = [[0.0, 0.0, 0.005, 0.2], [0.02, 0.1, 0.3, 0.6]]
         .map(|choices| *choices.choose(&mut mutator.rng).unwrap());
     for _ in 0..10 {
-        let rng = &mut fleet.mutator.rng;
+        let rng = &mut fleet.adversary.rng;
         let power = Power(rng.random_range(-2_000_000..2_000_000));
         // A restart with an empty disk makes a site read the history that its neighbors relay.
         let (index, is_wiped) = (rng.random_range(0..3 * SITE_COUNT), rng.random());
@@ -43,7 +50,7 @@ fn run_hostile_fleet(seed: u64) -> usize {
     for host in &fleet.hosts {
         host.disk.list_rows();
     }
-    fleet.mutator.mutation_count
+    fleet.adversary.mutation_count
 }
 
 #[test]
@@ -67,7 +74,7 @@ fn hostile_frames_cause_no_panic_and_no_write_beyond_a_rating() {
 /// Shows that the proxy's frames are accepted, so that the changed ones reach the decoders.
 #[test]
 fn fleet_dispatches_and_settles_through_the_proxy() {
-    let mut fleet = Fleet::new(0);
+    let mut fleet = start_fleet(0);
     fleet.run_for(2 * SETPOINT_PERIOD);
     fleet.submit_setpoint(Power(3_900_000));
     fleet.run_for(3 * SETPOINT_PERIOD);

@@ -1,8 +1,9 @@
 //! Turns a dishonest member's valid plaintext into hostile plaintext, most of it still well-formed.
 
+use nexbridge_privacy::testbed::Adversary;
 use nexbridge_protocol::wire::datagram::LinkHeader;
 use nexbridge_protocol::wire::frame::Frame;
-use nexbridge_types::Channel;
+use nexbridge_types::{Channel, Instant};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
@@ -24,7 +25,7 @@ fn draw_boundary(width: usize, rng: &mut impl Rng) -> u64 {
     base.wrapping_add_signed(*[-2, -1, -1, 0, 0, 1, 2].choose(rng).unwrap())
 }
 
-pub fn mutate_bytes(bytes: &mut Vec<u8>, rng: &mut impl Rng) {
+fn mutate_bytes(bytes: &mut Vec<u8>, rng: &mut impl Rng) {
     for _ in 0..rng.random_range(1..=3) {
         if bytes.is_empty() {
             return;
@@ -62,6 +63,20 @@ fn encode_frame(frame: &Frame) -> Vec<u8> {
     bytes
 }
 
+impl Adversary for Mutator {
+    fn rewrite_sent(&mut self, _: Instant, _: usize, plaintext: &mut Vec<u8>) {
+        self.rewrite_plaintext(plaintext);
+    }
+
+    fn forge_datagram(&mut self, datagram: &[u8]) -> Option<Vec<u8>> {
+        self.rng.random_bool(self.probabilities[0]).then(|| {
+            let mut forged = datagram.to_vec();
+            mutate_bytes(&mut forged, &mut self.rng);
+            forged
+        })
+    }
+}
+
 impl Mutator {
     pub fn new(rng: ChaCha8Rng) -> Self {
         // An unchanged fleet sends no manifest messages: announce, acknowledge, request and chunk.
@@ -76,7 +91,7 @@ impl Mutator {
         }
     }
 
-    pub fn rewrite_plaintext(&mut self, plaintext: &mut Vec<u8>) {
+    fn rewrite_plaintext(&mut self, plaintext: &mut Vec<u8>) {
         let mut input = plaintext.split_off(LinkHeader::LENGTH);
         if self.rng.random_bool(self.probabilities[0] / 10.0) {
             mutate_bytes(plaintext, &mut self.rng);

@@ -1,14 +1,16 @@
 //! A fleet in memory with every service of a real node, in which site 0 is dishonest.
 
-use crate::mutator::{Mutator, mutate_bytes};
-use crate::proxy::Proxy;
+mod proxy;
+
 use nexbridge_fleet::update::{ManifestService, ManifestStore};
 use nexbridge_fleet::{FleetSettings, FleetSpecification};
 use nexbridge_membership::MembershipService;
 use nexbridge_protocol::{ClockReading, MAX_DATAGRAM_LENGTH, Node};
 use nexbridge_settlement::gateway::{MemoryStore, Pool};
 use nexbridge_simulator::{Ledger, LedgerService};
+use nexbridge_types::manifest::Finish;
 use nexbridge_types::*;
+use proxy::Proxy;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::net::SocketAddr;
@@ -26,7 +28,21 @@ pub const NAMEPLATE: Nameplate = Nameplate {
     max_discharge: Power(1_000_000),
 };
 
+/// Controls site 0, whose node itself is honest. Hosts are named by their indexes.
+pub trait Adversary {
+    fn rewrite_sent(&mut self, now: Instant, recipient: usize, plaintext: &mut Vec<u8>);
+
+    fn rewrite_received(&mut self, _sender: usize, _plaintext: &mut Vec<u8>) {}
+
+    /// May return a changed copy of any host's encrypted `datagram`, which is delivered first.
+    fn forge_datagram(&mut self, _datagram: &[u8]) -> Option<Vec<u8>> {
+        None
+    }
+}
+
 pub struct Host {
+    pub is_running: bool,
+    initial_percent: f64,
     pub node: Node,
     services: Vec<Box<dyn Service>>,
     /// `None` at the gateway.
@@ -37,7 +53,15 @@ pub struct Host {
     energies_wh: [f64; 2],
 }
 
-pub struct Fleet {
+impl Host {
+    /// Returns the offset level.
+    pub fn get_level_percent(&self) -> f64 {
+        let [discharged_wh, charged_wh] = self.energies_wh;
+        self.initial_percent + 100.0 * (charged_wh - discharged_wh) / NAMEPLATE.capacity.0 as f64
+    }
+}
+
+pub struct Testbed<A> {
     now: Instant,
     manifest: Arc<Manifest>,
     manifests: Vec<NodeManifest>,
@@ -47,7 +71,8 @@ pub struct Fleet {
     pub hosts: Vec<Host>,
     /// Per host, its link to site 0.
     proxies: Vec<Proxy>,
-    pub mutator: Mutator,
+    pub adversary: A,
+    rng: ChaCha8Rng,
     /// Sender, recipient and bytes.
     in_flight: Vec<(usize, usize, Vec<u8>)>,
     data_directory: TempDir,
@@ -58,8 +83,12 @@ fn build_address(index: usize) -> SocketAddr {
     SocketAddr::from(([127, 0, 0, 1], 1000 + index as u16))
 }
 
-impl Fleet {
-    pub fn new(seed: u64) -> Self {
+impl<A: Adversary> Testbed<A> {
+    pub fn new(
+        seed: u64,
+        finish: Finish,
+        build_adversary: impl FnOnce(&FleetParameters) -> A,
+    ) -> Self {
         let ids = || (0..SITE_COUNT as u32).map(NodeId);
         let specification = FleetSpecification {
             sites: ids().map(|id| (id, NAMEPLATE)).collect(),
@@ -69,6 +98,7 @@ impl Fleet {
             gateway_count: 1,
             settings: FleetSettings {
                 settlement_interval_s: 5,
+                finish,
                 ..FleetSettings::new(FleetTime(WALL_ORIGIN_MS + 5_000))
             },
             key_seed: Some(seed),
@@ -81,13 +111,14 @@ impl Fleet {
             |secret: &SecretKey| Proxy::new(fleet_id, [secrets[0].clone(), secret.clone()]);
         let mut fleet = Self {
             now: START,
+            adversary: build_adversary(&generated.manifest.parameters),
             manifests: generated.manifest.build_node_manifests(),
             manifest: Arc::new(generated.manifest),
             proxies: secrets.iter().map(build_proxy).collect(),
             secrets,
             operator: generated.operator,
             hosts: Vec::new(),
-            mutator: Mutator::new(ChaCha8Rng::seed_from_u64(seed)),
+            rng: ChaCha8Rng::seed_from_u64(seed),
             in_flight: Vec::new(),
             data_directory: tempfile::tempdir().unwrap(),
         };
@@ -99,7 +130,7 @@ impl Fleet {
 
     pub fn start_host(&mut self, index: usize, disk: Ledger) -> Host {
         let (manifest, secret) = (&self.manifests[index], &self.secrets[index]);
-        let rng = &mut self.mutator.rng;
+        let rng = &mut self.rng;
         let directory = self.data_directory.path().join(index.to_string());
         let store = ManifestStore::open_site(manifest.clone(), &directory);
         let mut services: Vec<Box<dyn Service>> =
@@ -130,6 +161,8 @@ impl Fleet {
             services.push(Box::new(pool.unwrap()));
         }
         Host {
+            is_running: true,
+            initial_percent: 45.0 + 3.0 * index as f64,
             node: Node::new(
                 self.now,
                 manifest.clone(),
@@ -179,21 +212,24 @@ impl Fleet {
     }
 
     fn deliver_datagram(&mut self, sender: usize, recipient: usize, mut datagram: Vec<u8>) {
-        let mutator = &mut self.mutator;
+        let (now, adversary) = (self.now, &mut self.adversary);
+        if !self.hosts[recipient].is_running {
+            return;
+        }
         if sender.min(recipient) == 0 {
             let proxy = &mut self.proxies[sender.max(recipient)];
             let forwarded = proxy.forward_datagram(sender.min(1), &datagram, |plaintext| {
                 if sender == 0 {
-                    mutator.rewrite_plaintext(plaintext);
+                    adversary.rewrite_sent(now, recipient, plaintext);
+                } else {
+                    adversary.rewrite_received(sender, plaintext);
                 }
             });
             let Some(forwarded) = forwarded else { return };
             datagram = forwarded;
         }
         let (node, source) = (&mut self.hosts[recipient].node, build_address(sender));
-        if mutator.rng.random_bool(mutator.probabilities[0]) {
-            let mut forged = datagram.clone();
-            mutate_bytes(&mut forged, &mut mutator.rng);
+        if let Some(forged) = adversary.forge_datagram(&datagram) {
             let outcome = node.handle_datagram(self.now, source, &forged);
             assert!(
                 outcome.is_err() || forged == datagram,
@@ -207,6 +243,9 @@ impl Fleet {
     fn run_host(&mut self, index: usize) {
         let (now, wall_time) = (self.now, self.read_wall_clock());
         let host = &mut self.hosts[index];
+        if !host.is_running {
+            return;
+        }
         host.energies_wh[usize::from(host.power.0 < 0)] +=
             host.power.0.abs() as f64 * STEP.as_secs_f64() / 3600.0;
         let clocks = ClockReading {
@@ -217,9 +256,8 @@ impl Fleet {
         host.node.handle_clock_reading(now, clocks);
         if now.0.is_multiple_of(1_000_000) && index != SITE_COUNT {
             let [discharged_wh, charged_wh] = host.energies_wh;
-            let change = 100.0 * (charged_wh - discharged_wh) / NAMEPLATE.capacity.0 as f64;
             let reading = BatteryReading {
-                charge: OffsetCharge::from_percent(45.0 + 3.0 * index as f64 + change),
+                charge: OffsetCharge::from_percent(host.get_level_percent()),
                 power: host.power,
                 power_step: Power(1),
                 discharged_energy: Energy(discharged_wh as i64),

@@ -1,4 +1,4 @@
-//! Terminates a link's sessions with both ends' keys, so that a test can rewrite its plaintext.
+//! Terminates a link's sessions with both ends' keys, so that an adversary can rewrite its plaintext.
 //! It follows `docs/wire-format.md`, and shares no code with the product's handshake.
 
 use curve25519_dalek::MontgomeryPoint;

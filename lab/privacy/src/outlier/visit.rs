@@ -1,0 +1,244 @@
+//! Simulates a balanced fleet that unbalanced sites join and leave one at a time, and reduces each visit to
+//! what any member computes from the totals.
+
+use crate::observer::STORED_ENERGY_LANE;
+use anyhow::Result;
+use nexbridge_dispatch::FleetTotals;
+use nexbridge_protocol::wire::datagram::LinkHeader;
+use nexbridge_protocol::wire::frame::Frame;
+use nexbridge_scenario::{
+    Fault, FaultAction, GeneratorOptions, Scenario, SetpointPattern, Settings, generate_scenario,
+};
+use nexbridge_simulator::{CaptureKind, Simulation, SimulationOptions};
+use nexbridge_types::service::SustainedPeriod;
+use nexbridge_types::{Nameplate, NodeId, Power, RoundReport};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use std::collections::BTreeMap;
+
+pub const FLEET_SITE_COUNT: usize = 1000;
+pub const VISITS_PER_FLEET: usize = 25;
+const VISIT_PERIOD_S: f64 = 30.0;
+/// Within each period, when the site starts and when it is killed.
+const JOIN_TIME_S: f64 = 8.0;
+const LEAVE_TIME_S: f64 = 24.0;
+const CENTER_KNOT_LANE: usize = 3;
+const TIME_TO_BAND_LANE: usize = 13;
+/// The number of results after which the same sustainable power is summed again.
+const STATUS_CYCLE_LENGTH: usize = SustainedPeriod::ALL.len();
+
+/// Estimates of a site's distance from the mean, or values proportional to one.
+#[derive(Clone, Copy)]
+pub struct Visit {
+    pub capacity_wh: i64,
+    /// The true distance in points when the site joined, and when it left.
+    pub distances: [f64; 2],
+    /// From the step of stored energy at the same two times.
+    pub stored_steps: [f64; 2],
+    /// The sign of the site's balancing power.
+    pub direction: f64,
+    /// The balancing power, and the gross power's step, as shares of the site's rating.
+    pub power_shares: [f64; 2],
+    pub time_to_band: f64,
+    /// From the energy that the site can deliver or absorb in an hour, whichever is less.
+    pub sustainable_step: f64,
+    /// The error of the step of available power, as an estimate of the site's limit.
+    pub limit_error_w: f64,
+}
+
+/// One result, with the fleet time at which its epoch started.
+struct Sample {
+    time_s: f64,
+    period: SustainedPeriod,
+    totals: FleetTotals,
+    report: RoundReport,
+}
+
+impl Sample {
+    fn decode_lane(&self, lane: usize) -> f64 {
+        f64::from(self.totals.lanes[lane]) * f64::from(1 << self.totals.unit.exponent)
+    }
+
+    fn get_mean_percent(&self) -> f64 {
+        100.0 * self.decode_lane(STORED_ENERGY_LANE) / self.report.in_service_capacity.0 as f64
+    }
+}
+
+/// Returns how far `sample` is from the line through the ends of `others`.
+fn measure_step(
+    sample: &Sample,
+    others: &[&Sample],
+    get_value: impl Fn(&Sample) -> f64,
+) -> Option<f64> {
+    let [first, .., last] = others else {
+        return None;
+    };
+    let slope = (get_value(last) - get_value(first)) / (last.time_s - first.time_s);
+    Some(get_value(sample) - get_value(last) - slope * (sample.time_s - last.time_s))
+}
+
+/// `None` if the results of one period do not show the site joining and leaving.
+fn analyze_visit(samples: &[Sample], nameplate: Nameplate, distances: [f64; 2]) -> Option<Visit> {
+    let get_capacity = |sample: &Sample| sample.report.in_service_capacity;
+    let full_capacity = samples.iter().map(get_capacity).max()?;
+    let present = Vec::from_iter(
+        samples
+            .iter()
+            .filter(|sample| get_capacity(sample) == full_capacity),
+    );
+    let (joined, leaving) = (present[0], present[present.len() - 1]);
+    let (before, after): (Vec<_>, Vec<_>) = (samples.iter())
+        .filter(|sample| get_capacity(sample) + nameplate.capacity == full_capacity)
+        .partition(|sample| sample.time_s < joined.time_s);
+    let (capacity_wh, rating_w) = (
+        nameplate.capacity.0 as f64,
+        nameplate.max_discharge.0 as f64,
+    );
+    let mean_percent = before.last()?.get_mean_percent();
+    let get_stored_wh = |sample: &Sample| sample.decode_lane(STORED_ENERGY_LANE);
+    let join_step_wh = measure_step(joined, &before, get_stored_wh)?;
+    let leave_step_wh = -measure_step(
+        after.first()?,
+        &present[present.len().checked_sub(STATUS_CYCLE_LENGTH)?..],
+        get_stored_wh,
+    )?;
+    let measure_change = |get_value: &dyn Fn(&Sample) -> f64| {
+        get_value(leaving) - get_value(before[before.len() - 1])
+    };
+    let balancing_w = measure_change(&|sample| sample.decode_lane(CENTER_KNOT_LANE));
+    let direction = balancing_w.signum();
+
+    let period = if direction > 0.0 {
+        SustainedPeriod::Charge60Minutes
+    } else {
+        SustainedPeriod::Discharge60Minutes
+    };
+    let has_period = |sample: &&Sample| sample.period == period;
+    let sustainable_wh = measure_step(
+        present.iter().copied().find(has_period)?,
+        &Vec::from_iter(before.iter().copied().filter(has_period)),
+        |sample| sample.report.sustainable_power.0 as f64,
+    )?;
+    let headroom_percent = 50.0 - direction * (mean_percent - 50.0);
+    Some(Visit {
+        capacity_wh: nameplate.capacity.0,
+        distances,
+        stored_steps: [join_step_wh, leave_step_wh]
+            .map(|step_wh| 100.0 * step_wh / capacity_wh - mean_percent),
+        direction,
+        power_shares: [
+            balancing_w,
+            direction * measure_change(&|sample| sample.report.gross_power.0 as f64),
+        ]
+        .map(|power_w| power_w / rating_w),
+        time_to_band: direction * f64::from(leaving.totals.lanes[TIME_TO_BAND_LANE]) * rating_w
+            / capacity_wh,
+        // A figure that may be the site's rating says nothing about its energy.
+        sustainable_step: if rating_w / capacity_wh > (headroom_percent - 5.0) / 100.0 {
+            direction * (headroom_percent - 100.0 * sustainable_wh / capacity_wh)
+        } else {
+            0.0
+        },
+        limit_error_w: measure_change(&|sample| sample.report.available_discharge.0 as f64)
+            - rating_w,
+    })
+}
+
+/// The last sites of the scenario are the visitors. A constant command favors the observer.
+fn build_scenario(visit_count: usize, rng: &mut impl Rng) -> Result<Scenario> {
+    let mean_percent = rng.random_range(40.0..60.0);
+    let mut scenario = generate_scenario(&GeneratorOptions {
+        site_count: FLEET_SITE_COUNT + visit_count,
+        seed: rng.random(),
+        settings: Settings {
+            duration_s: VISIT_PERIOD_S * (visit_count + 1) as f64,
+            ..Settings::default()
+        },
+        pattern: SetpointPattern::Constant,
+        initial_soc_percent: Some(mean_percent..=mean_percent),
+        ..GeneratorOptions::default()
+    })?;
+    for (index, site) in scenario.sites[FLEET_SITE_COUNT..].iter_mut().enumerate() {
+        site.initial_soc_percent +=
+            rng.random_range(5.0..30.0) * if rng.random() { 1.0 } else { -1.0 };
+        let start_s = VISIT_PERIOD_S * (index + 1) as f64;
+        let outages = [
+            (0.0, Some(start_s + JOIN_TIME_S)),
+            (start_s + LEAVE_TIME_S, None),
+        ];
+        scenario
+            .faults
+            .extend(outages.map(|(time_s, duration_s)| Fault {
+                time_s,
+                action: FaultAction::Kill,
+                nodes: vec![site.id],
+                duration_s,
+                value: None,
+            }));
+    }
+    (scenario.faults).sort_by(|left, right| left.time_s.total_cmp(&right.time_s));
+    Ok(scenario)
+}
+
+/// Returns the results that `observer` has seen since the last call, oldest first.
+fn drain_samples(simulation: &mut Simulation, observer: NodeId) -> Vec<Sample> {
+    let (mut start_times_s, mut samples) = (BTreeMap::new(), BTreeMap::new());
+    let captures = simulation.drain_captures(observer);
+    for capture in captures
+        .iter()
+        .filter(|capture| capture.kind == CaptureKind::Plaintext)
+    {
+        let mut plaintext = &capture.bytes[LinkHeader::LENGTH..];
+        while !plaintext.is_empty() {
+            let frame = Frame::decode(&mut plaintext).expect("a simulated node sends valid frames");
+            if let Frame::Epoch(frame) = frame
+                && let Some(announcement) = frame.announcement
+                && let Some(time) = announcement.statement.time
+            {
+                start_times_s.insert((frame.id.rank, frame.id.sequence), time.0 as f64 / 1e3);
+                if let Some(lease) = announcement.statement.get_lease()
+                    && let Some(&time_s) =
+                        start_times_s.get(&(frame.id.rank, lease.result.sequence))
+                {
+                    let sample = Sample {
+                        time_s,
+                        period: SustainedPeriod::from_epoch_sequence(lease.result.sequence),
+                        totals: lease.result.totals,
+                        report: lease.result.totals.build_report(Power::ZERO),
+                    };
+                    samples.insert(time_s.to_bits(), sample);
+                }
+            }
+        }
+    }
+    samples.into_values().collect()
+}
+
+/// Equal arguments give equal visits.
+pub fn observe_visits(visit_count: usize, seed: u64) -> Result<Vec<Visit>> {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    let scenario = build_scenario(visit_count, &mut rng)?;
+    let options = SimulationOptions {
+        seed: rng.random(),
+        is_tracing: false,
+        ..SimulationOptions::default()
+    };
+    let mut simulation = Simulation::new(&scenario, options)?;
+    let (residents, visitors) = scenario.sites.split_at(FLEET_SITE_COUNT);
+    simulation.advance_to(VISIT_PERIOD_S);
+    simulation.start_capture(residents[0].id, None);
+    let mut visits = Vec::new();
+    for (index, visitor) in visitors.iter().enumerate() {
+        let start_s = VISIT_PERIOD_S * (index + 1) as f64;
+        let distances = [JOIN_TIME_S, LEAVE_TIME_S].map(|time_s| {
+            simulation.advance_to(start_s + time_s);
+            let mut get_level = |id| simulation.inspect_battery(id).get_charge().expose_percent();
+            let level_sum: f64 = residents.iter().map(|site| get_level(site.id)).sum();
+            get_level(visitor.id) - level_sum / FLEET_SITE_COUNT as f64
+        });
+        simulation.advance_to(start_s + VISIT_PERIOD_S);
+        let samples = drain_samples(&mut simulation, residents[0].id);
+        visits.extend(analyze_visit(&samples, visitor.nameplate, distances));
+    }
+    Ok(visits)
+}
