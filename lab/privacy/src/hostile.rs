@@ -111,6 +111,7 @@ impl HostileNeighbor {
             unit_exponent: unit.exponent,
             time: None,
             latency_ms: 4_000,
+            duration_ms: 4_000,
             basis: Basis::Lease(AnnouncedLease {
                 result,
                 start_ms: 0,

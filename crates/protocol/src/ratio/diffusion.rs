@@ -191,6 +191,7 @@ impl Diffusion {
             }),
             capacity: controller.map_or(Energy::ZERO, Controller::get_capacity),
             reset_limit: RESET_LIMIT,
+            up_link_count: context.up_links.iter().filter(|is_up| **is_up).count(),
         };
         let id = derive_instance_id(term.rank, index, parameters);
         let held =

@@ -23,6 +23,8 @@ pub struct InstanceInput<const N: usize> {
     pub capacity: Energy,
     /// As in [`MixSettings`].
     pub reset_limit: u8,
+    /// Includes the links that the instance does not use.
+    pub up_link_count: usize,
 }
 
 pub struct Instance<const N: usize> {
@@ -31,6 +33,8 @@ pub struct Instance<const N: usize> {
     /// Bit `i` is set if link `i` has a frame to send.
     pub unsent_links: u64,
     link_count: usize,
+    /// False on a node's last live link, where the gather reveals its input too.
+    needs_two_peers: bool,
 }
 
 /// Nodes mix only with those that agree on the term, the instance's index and the manifest, which
@@ -75,11 +79,21 @@ impl<const N: usize> Instance<N> {
             mixer,
             unsent_links: 0,
             link_count,
+            needs_two_peers: input.up_link_count > 1,
         }
     }
 
     pub fn run_exchange(&mut self, rng: &mut impl Rng) {
         self.mixer.run_exchange(rng);
+        // On a single link the masks decay until the peer can read the input, so the node withdraws
+        // before it sends this exchange. A hostile peer can start an instance that no other one joins.
+        let open_links =
+            Vec::from_iter((0..self.link_count).filter(|index| !self.mixer.is_link_reset(*index)));
+        if let [link_index] = open_links[..]
+            && self.needs_two_peers
+        {
+            self.mixer.reset_link(link_index);
+        }
         self.mark_all_links_unsent();
     }
 

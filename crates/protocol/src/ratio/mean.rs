@@ -9,15 +9,22 @@ use crate::wire::announcement::EpochId;
 use crate::wire::mix::{MeanFrame, MixBody};
 use nexbridge_dispatch::Offer;
 use nexbridge_dispatch::ratio_lanes::{MEAN_LANE_COUNT, list_mean_lanes};
+use nexbridge_types::Instant;
 
 const EXCHANGE_COUNT: u32 = 40;
 /// Mass that a reset returns has at least 22 exchanges left to mix.
 const RESET_LIMIT: u8 = 14;
+/// The initiator sets the pace, and each instance lets a neighbor average the masks further. So a site
+/// starts at most one per this many epoch periods, apart from a burst of `MAX_BURST_COUNT`.
+const MIN_SPACING_PERIOD_COUNT: u32 = EXCHANGE_COUNT / 2;
+const MAX_BURST_COUNT: u32 = 16;
 
 #[derive(Default)]
 pub struct MeanConsensus {
     instance: Option<Instance<MEAN_LANE_COUNT>>,
     newest_id: Option<EpochId>,
+    /// When a full burst of instances is allowed again.
+    burst_restored_at: Instant,
 }
 
 impl MeanConsensus {
@@ -44,6 +51,11 @@ impl MeanConsensus {
             if !id.sequence.is_multiple_of(EXCHANGE_COUNT) {
                 return;
             }
+            let spacing = parameters.get_epoch_period() * MIN_SPACING_PERIOD_COUNT;
+            if self.burst_restored_at > context.now + spacing * MAX_BURST_COUNT {
+                return;
+            }
+            self.burst_restored_at = self.burst_restored_at.max(context.now) + spacing;
             controller.start_mean_instance(finished.and_then(|instance| {
                 let [stored, capacity] = instance.mixer.get_mass();
                 (capacity > 0).then(|| 100.0 * stored as f64 / capacity as f64)
@@ -54,6 +66,7 @@ impl MeanConsensus {
                 is_masked: lanes.map(|lane| lane.is_masked),
                 capacity: controller.get_capacity(),
                 reset_limit: RESET_LIMIT,
+                up_link_count: context.up_links.iter().filter(|is_up| **is_up).count(),
             };
             let links = context.peers.iter().zip(context.up_links);
             let usable_links = links.map(|(peer, is_up)| *is_up && !peer.is_gateway());
