@@ -79,12 +79,13 @@ impl EventLoop {
         if now >= self.node.poll_timeout() {
             self.node.handle_timeout(now);
         }
-        // A setpoint is forwarded and applied before any service runs.
-        self.send_datagrams(now, socket);
+        // A setpoint is applied and forwarded before any service runs. The battery comes first, so
+        // that its response arrives while the datagrams are sent.
         if let Some(battery) = &mut battery {
             let power = self.node.poll_power(now);
             battery.send_requests(now, power, self.node.get_battery_poll_time());
         }
+        self.send_datagrams(now, socket);
         if self.node.has_service_events() || self.service_deadline.is_some_and(|time| now >= time) {
             self.node.drive_services(now, services);
             self.service_deadline = services
