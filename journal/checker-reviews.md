@@ -3,7 +3,8 @@
 A failing fault test or checker may be replaced only by one as strict, and someone who did not write
 the change checks it. These reviews are a model's; no person has reviewed the changes. They cover every
 such change from the tag `baseline` to `6bf76cb`, a [second review](#second-review) those after `5d3c618`, a
-[third](#third-review) those after `d59022d`, and a [fourth](#fourth-review) those after `b430bfd`.
+[third](#third-review) those after `d59022d`, a [fourth](#fourth-review) those after `b430bfd`, and a
+[fifth](#fifth-review) those after release 0.1.0.
 They ask two questions of each: did the old rule demand
 something that is not promised or not possible, and does the new one still catch every real violation?
 
@@ -186,3 +187,73 @@ The patterns of all 23 mutants still match exactly once. Four were built and run
 | `restart_counts_energy_once` | 69 |
 | `fair_share` | 36 |
 | `records_survive_disk_loss` | 6 |
+
+## Fifth review
+
+It covers the changes after `f70151d`, and is by a model that wrote none of them. The tightened rules are that
+model's own work, and nobody else has reviewed them. Each has a test on planted traces, except the last three rows.
+
+| Tightened | What it accepted | Now | Effect on the product |
+|---|---|---|---|
+| The ramp allowance | The time of the slowest inverter to its capacity share. One small, slow site extended the whole fleet's deadline, and that of the islands | The least time in which any split reaches the sum. Islands get the time of their own inverters to zero | **Exposed a miss.** 30 mixed inverters reversing 26 to 32 MW (64 to 79% of the rating) take 11.7 to 17.5 s in 4 of 6 fleets. All 3 at 20 MW pass, and all 9 uniformly ramp-limited ones |
+| `no_swing` | The previous distinct command, for good. On a degraded mesh no other rule judges power, so a fleet that never left a superseded command passed | That command leaves the range at its successor's deadline | 11 of seeds 0 to 199 fail, against 12 on a slightly older build |
+| The campaign's test | Any swing, with round trips from 200 ms or a hidden battery fault. On a degraded mesh nothing then judged power | At most 6 of the 40 seeds, for at most 4 s each. The test's name says so | **Still looser than P1**, which allows none. The 11 seeds swing for 0.1 to 2.6 s; seed 61 reaches -2.5 MW under a command of 0.28 MW |
+| `truthful_status` | The new command minus an old measurement, which was release 0.1.0's false shortfall. Within 10 s of a fault, any `commanded_w` at all, and so any shortfall | In a stable mesh, only the command at the measurement. Near a fault, a command that status reported, which must have been a setpoint | None |
+| `metered_energy` | Near time 0 it took the rating as the peak power, because it looked for rows before the run | The rows from time 0 suffice | None. A test's limit had been raised from 1,600 to 1,700 Wh for it |
+| `neighbor_counterparties` | It skipped every mesh that fails `fleet check`, although P3 has no such allowance | Only slow links and bursts are skipped | None in the 200 seeds |
+| `adopter_counted` | The new audit compared nodes, so a restarted process could adopt a total with its predecessor's offer | The process itself must have joined the epoch, as before | None |
+| The pymodbus cases | 60 s, where P1 gives 10 s | 10 s, except in four cases | **Exposed a miss.** At a load average of 60 on 32 cores, `slow_replies` failed 2 of 4 runs, and `low_gain`, `low_meter` and `write_rate_and_heartbeat` 1 of 4 each, 1.1 to 2.5% off. They keep 60 s, as a listed miss. The expected failure had been removed by `06e5bc6` |
+
+A bound on the error of a small fleet under jitter had been raised from 0.04 to 0.05 kW. The product meets 0.04, so that is back.
+
+### The offset reference of P2
+
+The rule follows the promise's wording, in its stricter readings: the large command must precede the deadline on *true*
+levels, and without `offsets.csv` the old comparison stays. Is it as strict as is attainable?
+
+- **As a guarantee, yes.** A law that sees only offset levels acts alike on all fleets with the same ones. If it leaves a site
+  more than 1.25 points from the mean, one of those fleets has that site outside the band. So no earlier deadline holds for all
+  offsets. In a small fleet the mean has an offset too, which makes the rule slightly stricter than that.
+- **For one fleet, no.** Offsets are rarely the worst ones, so the rule cannot detect a moderate regression under large commands.
+
+The eight seeds that missed the old deadline were written by release 0.1.0, because the campaign now draws other fleets.
+Unchanged, none fails `balance_time`, but none reaches the band before its 110 s end either, which proves nothing. With the
+setpoints repeated for 440 s, all pass, and all still miss the old deadline of 60 s:
+
+| Seed | 2399 | 3109 | 3418 | 4828 | 5817 | 6510 | 8397 | 8902 |
+|---|---|---|---|---|---|---|---|---|
+| Central dispatcher on true levels (s) | 28.5 | 24 | 41 | 49.5 | 39 | 34.5 | 39 | 11 |
+| The fleet (s) | 67 | 84 | 88 | 146 | 105 | 68 | 73 | 97 |
+
+The dispatcher on offset levels needs 110.5 s for 5817, and over 10% longer than the fleet for the others. Seeds 3109 and 3418 now fail P3:
+they wipe every gateway, which needs `fleet rebuild-log`.
+
+Below the 60% nothing is excused, and real misses remain. Of fleets of 30 sites that reverse half their rating every 40 s, 2 of 6
+with ideal inverters were 2 and 8 s late. So were 3 of 3 with ramp-limited ones, by 1 to over 50 s.
+
+### Accepted
+
+| Change | Reason |
+|---|---|
+| The degraded-mesh allowance | It is the promise's, and too many links do not earn it. It does take `power_tolerance` from every sparse mesh of the campaign, which release 0.1.0 had to pass |
+| The floors for field inverters | They are the promise's. Circulation earns the balancing floor, so a fleet could earn it by circulating, but `no_circulation` limits that, and the report has the verdict without it |
+| The settlement rules | Each fails on a planted defect in `tests/checkers`, and each has a mutant whose pattern still matches. The mutants were not rebuilt |
+| `saved_in_time` excuses a log that waits for a restarted gateway | P4 needs that wait, because an old disk looks valid. It is narrower than P3's words, so the manual lists it as not kept |
+| The campaign wipes at most one gateway, and now any sites | That is P4's tolerance without an operator. `cli/tests/fleet/pool.rs` covers the rest |
+| 60 s after a lie | It is the audit's goal. Only a site that lied counts as cut off |
+| The fleet time and round tests were rewritten, and two settlement tests of the simulator deleted | Their mechanisms are gone. A site that crashes in every epoch must now leave the whole command delivered, which is stricter |
+| The test of a partition on mobile links multiplies its command by 5 | It then tests only that two halves never both deliver. At the original command it would show the swing above |
+
+### Gaps
+
+- S2 is checked between sites only. The rules define the pool's side as the opposite of the sites' records, so only the tests of the close add it up.
+- S6 is checked against crashes and partitions. Dishonest neighbors occur only in the settlement crate's tests.
+- No rule compares the metered throughput with the battery models, whose trace has only net energy.
+- `no_swing`, `counted_once` and `adopter_counted` have no mutant.
+
+### The driver's tests
+
+The rewrite runs on real time and covers more transport faults, but dropped the four tests that a stale setpoint is never
+written. The driver now keeps a setpoint until it is written or replaced, and relies on the controller, which renews every 500 ms and at once after a
+pause. A new test checks the replacement before a connection, behind a scale factor's read and at a silent device.
+The two deleted property tests are back as three, on today's discovery, decoding and encoding. They found no fault in 2,000 cases each.
