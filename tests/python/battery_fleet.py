@@ -12,6 +12,8 @@ from modbus_devices import UNIT_ID, Device, serve_devices
 from running_fleet import BINARY, HOST, SITE_COUNT, SITES_HEADER, TIMEOUT_S, wait_until
 
 COMMISSION_TIMEOUT_S = 600
+# P1's deadline. No case has ramp limits that need more than 7 s.
+DISPATCH_DEADLINE_S = 10
 # The power counts as right once it has stayed within 1% for this time.
 STEADY_TIME_S = 4
 
@@ -25,6 +27,7 @@ class BatteryFleet:
         # Each site's options for its battery and meter.
         self.options: list[str] = []
         self.sites: dict[int, subprocess.Popen[bytes]] = {}
+        self.deadline_s = DISPATCH_DEADLINE_S
         self._first_port = first_port
         self._stack = stack
         self._operator: subprocess.Popen[bytes] | None = None
@@ -163,7 +166,7 @@ class BatteryFleet:
             power_w = self.get_power()
             if abs(power_w - expected_w) > 0.01 * abs(expected_w):
                 settled_time = now
-                assert now < start_time + TIMEOUT_S, (
+                assert now < start_time + self.deadline_s, (
                     f"expected {expected_w} W, not {power_w:.0f} W"
                 )
             time.sleep(0.05)
