@@ -1,7 +1,7 @@
 //! Builds the first revision of a manifest. No I/O and no randomness.
 
 use crate::topology::graph::{Graph, UNREACHABLE};
-use crate::update::list_link_peers;
+use crate::topology::list_link_peers;
 use crate::validate::{update_totals, validate_manifest};
 use anyhow::Result;
 use nexbridge_types::keys::SignerKey;

@@ -3,7 +3,7 @@
 use crate::build::attach_gateways;
 use crate::topology::editor::MeshEditor;
 use crate::topology::graph::Graph;
-use crate::update::list_link_peers;
+use crate::topology::list_link_peers;
 use crate::validate::{update_totals, validate_manifest};
 use crate::version_1::is_version_1;
 use anyhow::{Context, Result, bail, ensure};

@@ -1,6 +1,6 @@
 //! `fleet init`: creates a fleet from a list of sites or from enrollment requests.
 
-use crate::directory::list_gateway_ids;
+use crate::generate::list_gateway_ids;
 use crate::host::{BATTERY_PROCESS_NAME, HostPlan, Program};
 use crate::staging::create_staged_fleet;
 use crate::topology::mesh::{MeshKind, generate_mesh};

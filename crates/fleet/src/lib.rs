@@ -6,6 +6,7 @@ pub mod change;
 pub mod directory;
 pub mod enrollment;
 pub mod files;
+pub mod generate;
 pub mod host;
 pub mod init;
 pub mod launch;
@@ -20,10 +21,11 @@ pub mod validate;
 pub mod version_1;
 
 pub use build::{DEFAULT_GATEWAY_COUNT, FleetSettings, build_manifest};
-pub use directory::{FleetDirectory, FleetSpecification, NodeSettings, create_fleet_directory};
+pub use directory::FleetDirectory;
 pub use files::{
     generate_secret_key, read_manifest, read_node_manifest, read_secret_key, replace_file,
     write_manifest, write_node_manifest, write_secret_key,
 };
+pub use generate::{FleetSpecification, NodeSettings, create_fleet_directory};
 pub use launch::{NodeLaunch, Role, build_node_command};
 pub use process_set::{ProcessSet, Signal, raise_file_limit};

@@ -1,9 +1,9 @@
 //! An owner's statement: what was metered, what the fair share was, and what is due.
 
 use crate::database::Identity;
-use crate::export::{serialize_as_nanos, serialize_as_wh};
 use crate::money::{Cents, format_fine_money, format_kwh, format_price};
 use crate::receipts::OpenedEntry;
+use crate::rows::{serialize_as_nanos, serialize_as_wh};
 use crate::selection::{Selection, format_start_time};
 use nexbridge_settlement::{Amount, Counterparty, Header, Interval, Position, Price};
 use nexbridge_types::NodeId;

@@ -2,15 +2,16 @@
 
 use crate::database::Identity;
 use crate::error::{ErrorKind, LedgerError};
-use crate::money::{PICOS_PER_NANO, divide_rounding, format_price};
+use crate::money::format_price;
 use crate::receipts::OpenedEntry;
+use crate::rows::{IntervalRow, SavedAmounts, serialize_as_nanos, serialize_as_wh};
 use crate::selection::{Selection, format_start_time};
 use nexbridge_settlement::{
     Amount, BlindingSeed, Counterparty, Interval, Period, Record, Sequence, encode,
 };
 use nexbridge_types::NodeId;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fs;
 use std::io::{self, Write};
@@ -24,22 +25,6 @@ pub enum Format {
     Json,
 }
 
-/// Writes milliwatt-hours as watt-hours with up to three decimals, exactly below a terawatt-hour.
-pub(crate) fn serialize_as_wh<S: Serializer>(mwh: &i64, serializer: S) -> Result<S::Ok, S::Error> {
-    if mwh % Amount::MWH_PER_WH == 0 {
-        serializer.serialize_i64(mwh / Amount::MWH_PER_WH)
-    } else {
-        serializer.serialize_f64(*mwh as f64 / Amount::MWH_PER_WH as f64)
-    }
-}
-
-pub(crate) fn serialize_as_nanos<S: Serializer>(
-    picos: &i128,
-    serializer: S,
-) -> Result<S::Ok, S::Error> {
-    serializer.serialize_i128(divide_rounding(*picos, PICOS_PER_NANO))
-}
-
 /// A month's net of the saved records. It does not reveal when the battery charged.
 #[derive(Debug, Serialize)]
 pub struct MonthRow {
@@ -51,9 +36,6 @@ pub struct MonthRow {
     #[serde(rename = "amount_nanos", serialize_with = "serialize_as_nanos")]
     pub money_picos: i128,
 }
-
-/// The saved records of each interval that has a statement or a record.
-pub type SavedAmounts = Vec<(Interval, Vec<Amount>)>;
 
 pub fn list_saved_amounts(entries: &[OpenedEntry]) -> SavedAmounts {
     let list_amounts = |entry: &OpenedEntry| {
@@ -80,24 +62,6 @@ pub fn build_month_rows(identity: Identity, saved: SavedAmounts) -> Vec<MonthRow
         money_picos: total.money_picos,
     };
     months.into_iter().map(build_row).collect()
-}
-
-#[derive(Debug, Serialize)]
-pub struct IntervalRow {
-    pub site_id: NodeId,
-    pub interval: Interval,
-    pub start_time: String,
-    #[serde(rename = "metered_wh", serialize_with = "serialize_as_wh")]
-    pub metered_mwh: i64,
-    #[serde(rename = "fair_share_wh", serialize_with = "serialize_as_wh")]
-    pub fair_share_mwh: i64,
-    #[serde(rename = "saved_wh", serialize_with = "serialize_as_wh")]
-    pub saved_mwh: i64,
-    #[serde(rename = "pending_wh", serialize_with = "serialize_as_wh")]
-    pub pending_mwh: i64,
-    /// The balance after this interval's records.
-    #[serde(rename = "carried_wh", serialize_with = "serialize_as_wh")]
-    pub carried_mwh: i64,
 }
 
 /// A receipt's records belong to its last interval, so the earlier ones carry their positions. The

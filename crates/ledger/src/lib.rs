@@ -20,6 +20,7 @@ mod keys;
 pub mod member_statement;
 mod money;
 mod receipts;
+pub mod rows;
 mod saved_trace;
 mod selection;
 mod service;

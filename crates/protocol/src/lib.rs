@@ -22,7 +22,7 @@ pub use flood::{SetpointError, SetpointStatus};
 #[cfg(feature = "frame-filter")]
 pub use node::FrameFilter;
 pub use node::{Direction, KeyMismatchError, LinkStatus, Node, PlaintextTap, Transmit};
-pub use rounds::lanes;
 pub use rounds::{EpochSums, SumHistory, SumRecord};
 pub use rounds::{EpochTap, EpochTapEvent};
 pub use wire::MAX_DATAGRAM_LENGTH;
+pub use wire::lanes;

@@ -77,6 +77,15 @@ impl TopologyReport {
     }
 }
 
+/// Returns the other end of each link of `id`.
+pub(crate) fn list_link_peers(
+    links: &[(NodeId, NodeId)],
+    id: NodeId,
+) -> impl Iterator<Item = NodeId> {
+    (links.iter().filter(move |&&(a, b)| a == id || b == id))
+        .map(move |&(a, b)| if a == id { b } else { a })
+}
+
 fn compute_diameter_limit(site_count: usize) -> u32 {
     site_count.max(1).ilog2() + 4
 }

@@ -1,8 +1,8 @@
 use super::graph::UNREACHABLE;
 use super::*;
 use crate::test_fleet::{build_specification, get_address, list_ids};
+use crate::topology::list_link_peers;
 use crate::topology::mesh::{MeshKind, generate_mesh};
-use crate::update::list_link_peers;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 

@@ -1,6 +1,7 @@
 //! The difference between two consecutive revisions of a manifest.
 
 use crate::files::Format;
+use crate::topology::list_link_peers;
 use crate::version_1;
 use nexbridge_types::manifest::FormerMember;
 use nexbridge_types::signed::Signable;
@@ -132,13 +133,4 @@ impl ManifestUpdate {
         excerpt.neighbors.sort_by_key(|neighbor| neighbor.id);
         excerpt.parameters = self.parameters.clone();
     }
-}
-
-/// Returns the other end of each link of `id`.
-pub(crate) fn list_link_peers(
-    links: &[(NodeId, NodeId)],
-    id: NodeId,
-) -> impl Iterator<Item = NodeId> {
-    (links.iter().filter(move |&&(a, b)| a == id || b == id))
-        .map(move |&(a, b)| if a == id { b } else { a })
 }

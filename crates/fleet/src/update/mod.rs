@@ -16,5 +16,5 @@ pub use replicator::HANDOVER_TIMEOUT;
 pub use service::ManifestService;
 pub use store::ManifestStore;
 
-pub(crate) use delta::{UPDATE, list_link_peers};
+pub(crate) use delta::UPDATE;
 pub(crate) use store::UpdateLog;

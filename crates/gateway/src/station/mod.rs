@@ -1,5 +1,5 @@
 //! An IEC 60870-5-104 controlled station that signs the grid operator's commands and reports the
-//! fleet's power. `docs/control-room.md` has the point list, and `journal/iec104-station.md` the design.
+//! fleet's power. `docs/iec104.md` has the point list, and `journal/iec104-station.md` the design.
 //!
 //! Connections are independent of each other, so a master may keep standby connections and switch over.
 

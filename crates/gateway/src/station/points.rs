@@ -1,4 +1,4 @@
-//! The points that the station reports. `docs/control-room.md` lists them.
+//! The points that the station reports. `docs/iec104.md` lists them.
 
 use super::asdu::{Asdu, type_id};
 use crate::api::Status;

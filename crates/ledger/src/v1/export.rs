@@ -2,8 +2,8 @@
 
 use super::LedgerView;
 use super::format::{FlowRecord, SignedRecord, Statement};
-use crate::export::{IntervalRow, SavedAmounts};
 use crate::money::PICOS_PER_NANO;
+use crate::rows::{IntervalRow, SavedAmounts};
 use crate::selection::format_start_time;
 use nexbridge_settlement::{Amount, Interval};
 use nexbridge_types::NodeId;

@@ -1,7 +1,7 @@
 //! Writes the receipts of a ring of sites directly, as sites and gateways would sign them. So a test
 //! chooses every reading and mask, and can make a site lie.
 
-use nexbridge_fleet::directory::GeneratedFleet;
+use nexbridge_fleet::generate::GeneratedFleet;
 use nexbridge_fleet::{FleetSettings, FleetSpecification};
 use nexbridge_ledger::{Identity, LedgerReader, LedgerWriter, Owner};
 use nexbridge_settlement::store::StoreRequest;

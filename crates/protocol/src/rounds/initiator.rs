@@ -2,9 +2,9 @@
 
 use super::election::Priority;
 use super::issuer::{FinishedEpoch, Issuer};
-use super::lanes::Gathered;
 use super::{Context, Rounds};
 use crate::wire::announcement::{Announcement, Basis, Rank, Statement};
+use crate::wire::lanes::Gathered;
 use nexbridge_dispatch::LaneUnit;
 use nexbridge_types::Instant;
 use std::time::Duration;

@@ -4,10 +4,10 @@
 //! waits until they have stopped, and then replaces it quickly. Meanwhile the previous one is renewed.
 
 use super::election::MAX_EPOCHS_PER_PERIOD;
-use super::lanes::Gathered;
 use super::latency::LatencyEstimator;
 use crate::command::HeldLease;
 use crate::wire::announcement::{AnnouncedLease, EpochResult, build_timing};
+use crate::wire::lanes::Gathered;
 use nexbridge_dispatch::LeaseTiming;
 use nexbridge_types::{FleetParameters, Instant};
 use std::collections::VecDeque;

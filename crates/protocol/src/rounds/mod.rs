@@ -6,7 +6,6 @@
 mod election;
 mod initiator;
 mod issuer;
-pub mod lanes;
 mod latency;
 mod leases;
 mod open_epoch;
@@ -24,9 +23,9 @@ use crate::fleet_clock::{ClockReading, FleetClock, Recency, SavedClock, TimeHint
 use crate::ratio::{Diffusion, MeanConsensus, Term};
 use crate::wire::announcement::{Announcement, EpochId, EpochResult, Rank};
 use crate::wire::frame::EpochFrame;
+use crate::wire::lanes::{self, DispatchEpoch, Input};
 use election::{Election, Priority};
 use issuer::Issuer;
-use lanes::{DispatchEpoch, Input};
 use leases::PendingLease;
 use nexbridge_dispatch::{Offer, OfferRequest};
 use nexbridge_types::manifest::Finish;

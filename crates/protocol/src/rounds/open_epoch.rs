@@ -1,7 +1,7 @@
 //! What a node keeps about an epoch that it has joined.
 
-use super::lanes::DispatchEpoch;
 use crate::wire::announcement::{Announcement, EpochId};
+use crate::wire::lanes::DispatchEpoch;
 use nexbridge_dispatch::Offer;
 use nexbridge_types::Instant;
 

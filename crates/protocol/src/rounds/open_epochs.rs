@@ -1,10 +1,10 @@
 //! The epochs that a node has joined and whose results it has yet to see, and the frames of their gathers.
 
-use super::lanes::EpochSum;
 use super::open_epoch::OpenEpoch;
 use super::{EpochTap, EpochTapEvent, SumHistory};
 use crate::wire::announcement::{Announcement, EpochId};
 use crate::wire::frame::EpochFrame;
+use crate::wire::lanes::EpochSum;
 use nexbridge_push_sum::gather::{Expectation, GatherMessage, LinkSets, Reset};
 use nexbridge_types::Instant;
 use std::collections::VecDeque;

@@ -1,7 +1,7 @@
 //! The sums that a node has computed in recent gateway epochs, for an audit to examine.
 
-use super::lanes::{DispatchEpoch, EPOCH_LANE_COUNT, EpochSum};
 use crate::wire::announcement::{EpochId, Statement};
+use crate::wire::lanes::{DispatchEpoch, EPOCH_LANE_COUNT, EpochSum};
 use nexbridge_dispatch::LaneUnit;
 use nexbridge_push_sum::gather::LinkTerm;
 use nexbridge_types::NodeId;

@@ -2,10 +2,10 @@
 
 use super::DatagramError;
 use super::announcement::{Announcement, EpochId, MAX_ANNOUNCEMENT_LENGTH, Rank};
+use super::lanes::{self, EpochMessage};
 use super::mix::{DiffusionFrame, MeanFrame};
 use super::stream::{Segment, StreamAcknowledgement};
 use crate::TimeHint;
-use crate::lanes::{self, EpochMessage};
 use bytes::{Buf, BufMut};
 use nexbridge_types::service::MAX_MESSAGE_LENGTH;
 use nexbridge_types::{Channel, Setpoint, Signed};

@@ -1,6 +1,6 @@
 //! The push-sum lanes of a dispatch epoch, and their conversion to fleet totals.
 
-use crate::wire::announcement::EpochResult;
+use super::announcement::EpochResult;
 use nexbridge_dispatch::{FleetTotals, LANE_COUNT, LaneUnit, Offer};
 use nexbridge_push_sum::gather::{Gather, GatherMessage, Sum};
 use nexbridge_types::{GatewaySet, NodeId};

@@ -3,6 +3,7 @@
 pub mod announcement;
 pub mod datagram;
 pub mod frame;
+pub mod lanes;
 pub mod mix;
 pub mod stream;
 

@@ -2,10 +2,11 @@
 
 use super::BatteryServer;
 use crate::model::SavedState;
+use nexbridge_fleet::files::replace_file_with_mode;
 use nexbridge_types::NodeId;
 use std::collections::BTreeMap;
-use std::fs::{self, File};
-use std::io::{self, Write};
+use std::fs;
+use std::io;
 use std::path::Path;
 
 type SavedStates = BTreeMap<NodeId, SavedState>;
@@ -17,11 +18,7 @@ impl BatteryServer {
         for (mut shard, now) in self.state.lock_each_shard() {
             states.extend(shard.save_states(now));
         }
-        let temporary_path = path.with_added_extension("tmp");
-        let mut file = File::create(&temporary_path)?;
-        file.write_all(&serde_json::to_vec(&states)?)?;
-        file.sync_all()?;
-        fs::rename(temporary_path, path)
+        replace_file_with_mode(path, &serde_json::to_vec(&states)?, 0o644)
     }
 
     /// Does nothing if `path` does not exist. The file must list exactly this server's sites.
