@@ -33,6 +33,9 @@ pub struct Arguments {
     /// With --random-faults, draw fleets of 2,500 to 4,000 sites
     #[arg(long, requires = "random_faults", conflicts_with = "settlement")]
     large_fleets: bool,
+    /// With --random-faults, give the fleets imperfect inverters
+    #[arg(long, requires = "random_faults", conflicts_with_all = ["settlement", "large_fleets"])]
+    inverters: bool,
     /// The outcome does not depend on it [default: one per core]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1024))]
     threads: Option<u16>,
@@ -57,6 +60,8 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     configure_threads(arguments.threads.map(usize::from))?;
     let campaign = if arguments.settlement {
         Campaign::Settlement
+    } else if arguments.inverters {
+        Campaign::Inverters
     } else if arguments.large_fleets {
         Campaign::Large
     } else {

@@ -34,6 +34,17 @@ const SPAN_TIME_S: f64 = 1.0;
 const CENTER_REACH_S: f64 = 2.0;
 const OUTER_REACH_S: f64 = 6.0;
 
+/// How far a site has followed its assignment, in W.
+pub(crate) struct RampState {
+    pub metered: f64,
+    pub assigned: f64,
+    /// The outer knots of the previous offer, one `period` ago.
+    pub previous: PowerRange,
+    pub period: Duration,
+    /// Whether the command exceeds all offers together.
+    pub is_fleet_saturated: bool,
+}
+
 pub(crate) struct SlowInverter {
     /// The rate at which the curve may change, which may be infinite.
     pub max_w_per_s: f64,
@@ -64,9 +75,25 @@ impl SlowInverter {
         }
     }
 
-    /// Returns the part of `range` that the inverter can reach in time from the `metered` power.
-    pub(crate) fn narrow_range(&self, range: PowerRange, metered: f64) -> PowerRange {
-        range.clamp_range(PowerRange::from_point(metered).widen(OUTER_REACH_S * self.ramp_w_per_s))
+    /// Returns the part of `range` that the inverter can reach in time from the `metered` power. While
+    /// other sites have headroom, a site that lags behind `assigned` leaves the rest of the step to them,
+    /// and then widens its `previous` range no faster than it can follow.
+    pub(crate) fn narrow_range(&self, range: PowerRange, ramp: RampState) -> PowerRange {
+        let compute_reach =
+            |time_s: f64| PowerRange::from_point(ramp.metered).widen(time_s * self.ramp_w_per_s);
+        let (near, far) = (compute_reach(CENTER_REACH_S), compute_reach(OUTER_REACH_S));
+        let reach = if ramp.is_fleet_saturated || self.ramp_w_per_s.is_infinite() {
+            far
+        } else if near.clamp(ramp.assigned) != ramp.assigned {
+            near
+        } else {
+            far.clamp_range(
+                ramp.previous
+                    .widen(self.max_w_per_s * ramp.period.as_secs_f64())
+                    .join(near),
+            )
+        };
+        range.clamp_range(reach)
     }
 
     /// Keeps the center within reach of the `metered` power. After a large

@@ -18,7 +18,7 @@ pub use check::{CentralDispatcher, Report, Verdict, check_promises};
 pub use fault::{Fault, FaultAction, read_faults, write_faults};
 pub use generate::{
     FaultPreset, GenerateError, GeneratorOptions, InverterPopulation, SetpointPattern,
-    generate_scenario,
+    generate_inverters, generate_scenario,
 };
 pub use html::write_report;
 pub use inverter::{Inverter, InverterClass, read_inverters, write_inverters};

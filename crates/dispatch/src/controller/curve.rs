@@ -2,9 +2,9 @@
 
 use super::{Controller, OfferRequest};
 use crate::balance::{BalanceInput, INNER_BAND_PERCENT};
-use crate::cover::SlowInverter;
+use crate::cover::{RampState, SlowInverter};
 use crate::knots::build_curve;
-use crate::limits::get_rating;
+use crate::limits::{PowerRange, get_rating};
 use crate::offer::*;
 use crate::slew::SlewBudget;
 use crate::timing::LeaseTiming;
@@ -112,7 +112,18 @@ impl Controller {
             }
             if is_continuous && !is_leaving {
                 inverter.follow_power(&mut self.curve, metered);
-                range = inverter.narrow_range(range, metered);
+                let is_fleet_saturated = self.get_counted_lease(now).is_some_and(|lease| {
+                    let target = lease.get_target(self.command);
+                    lease.totals.clamp_power(target) != target
+                });
+                let state = RampState {
+                    metered,
+                    assigned: self.assigned.0 as f64,
+                    previous: PowerRange::from_points(previous_curve.into_iter()),
+                    period: request.timing.period,
+                    is_fleet_saturated,
+                };
+                range = inverter.narrow_range(range, state);
             }
             inverter.withdraw_share(&mut self.curve, input, self.balancer.is_active());
         }

@@ -39,7 +39,8 @@ pub enum InverterPopulation {
     Slow,
 }
 
-pub(super) fn generate_inverters(
+/// Returns one inverter per site, or none for ideal ones.
+pub fn generate_inverters(
     population: InverterPopulation,
     site_count: usize,
     rng: &mut impl Rng,

@@ -4,7 +4,7 @@ mod faults;
 mod inverters;
 
 pub use faults::FaultPreset;
-pub use inverters::InverterPopulation;
+pub use inverters::{InverterPopulation, generate_inverters};
 
 use crate::check::BAND_POINTS;
 use crate::{FileError, MAX_SITE_COUNT, Scenario, SetpointRow, Settings, Site, read_links};
@@ -182,11 +182,7 @@ pub fn generate_scenario(options: &GeneratorOptions) -> Result<Scenario, Generat
     Ok(Scenario {
         prices: Vec::new(),
         sites: generate_sites(options, &ids, &mut options.create_rng(1))?,
-        inverters: inverters::generate_inverters(
-            options.inverters,
-            ids.len(),
-            &mut options.create_rng(4),
-        ),
+        inverters: generate_inverters(options.inverters, ids.len(), &mut options.create_rng(4)),
         links,
         setpoints: generate_setpoints(options, ids.len(), &mut options.create_rng(2))?,
         faults: faults::generate_faults(options, &ids, &mut options.create_rng(3))?,

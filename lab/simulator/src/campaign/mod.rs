@@ -7,7 +7,9 @@ mod settlement;
 
 use crate::{Simulation, SimulationOptions};
 use anyhow::{Context, Result};
-use nexbridge_scenario::{Scenario, Verdict, check_promises};
+use nexbridge_scenario::{
+    InverterPopulation, Scenario, Verdict, check_promises, generate_inverters,
+};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
@@ -23,6 +25,8 @@ pub enum Campaign {
     General,
     /// The same with thousands of sites.
     Large,
+    /// The seeds of `General` with imperfect inverters.
+    Inverters,
     /// Faults during clearings, lost disks and changing prices, judged on P3 and P4. Dispatch has no
     /// calm to meet its deadlines in.
     Settlement,
@@ -33,7 +37,7 @@ pub fn generate_random_scenario(campaign: Campaign, seed: u64) -> Result<Scenari
     let rng = &mut ChaCha8Rng::seed_from_u64(seed);
     rng.set_stream(1);
     let mut scenario = match campaign {
-        Campaign::General | Campaign::Large => {
+        Campaign::General | Campaign::Large | Campaign::Inverters => {
             let site_counts = match campaign {
                 Campaign::Large => fleet::LARGE_SITE_COUNTS,
                 _ => fleet::SMALL_SITE_COUNTS,
@@ -59,6 +63,12 @@ pub fn generate_random_scenario(campaign: Campaign, seed: u64) -> Result<Scenari
         rng,
     );
     scenario.faults.extend(partitions);
+    if campaign == Campaign::Inverters {
+        use InverterPopulation::*;
+        let vendor = fleet::choose_item(&[Fast, Standard, RampLimited, Slow], rng);
+        let population = fleet::choose_item(&[Mixed, Mixed, vendor], rng);
+        scenario.inverters = generate_inverters(population, scenario.sites.len(), rng);
+    }
     scenario
         .faults
         .sort_by(|left, right| left.time_s.total_cmp(&right.time_s));
