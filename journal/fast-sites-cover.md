@@ -46,13 +46,20 @@ one assigned -100%. Their curves now stay near the metered power, so the others 
 
 With 4 s, an offer that takes longer to apply, as on mobile links, would hold the site below its ramp limit.
 
+A reach of 6 s kept the assignment ahead of the power for the whole of a large step, although fast sites had headroom.
+The reach now drops to 2 s while the site lags and the fleet is not saturated. For 30 mixed sites, the longest response
+to reversals of 26 MW fell from 11.7 to 7.3 s, and for 32 MW from 17.5 to 16.3 s. Fleets of ramp-limited sites alone got
+slower by up to 0.9 s.
+
 ## Results
 
 | Simulated mixed fleet | p50 / p99 (s) | Balance |
 |---|---|---|
 | 4,000 sites, 9 reversals | 0.42 / 0.44 | |
 | 50 sites, one hour of RegD, four fleets | 0.09 / 0.41, worst 0.67 | One fleet entered the band after 193 s instead of 176 s. All stayed in it. |
-| 6 sites, the same | 0 / 0.31, worst 0.42 | Held |
+| 4,000 sites, two minutes of RegD | 0.10 / 0.30 | |
+| 16 sites, a whole RegD day | 0 / 0.19 | Held, with every other promise |
+| 6 sites, one hour of RegD, four fleets | 0 / 0.31, worst 0.42 | Held |
 | 50 sites commissioned to only 20%, eight fleets | 0.29 / 8.9 | One missed the 10 s deadline |
 | 50 sites without commissioning, four fleets | 2.0 / 10 | All four missed that deadline while balancing began |
 

@@ -37,12 +37,20 @@ Reversals of ideal fleets that balance:
 | 4,000 processes, first release, three runs | 0.36 to 0.38 | 0.43 to 0.54 | 0.1% |
 | The same, first version (`53a4d3c`), alternating | 0.33 to 0.36 | 1.1 to 1.8 | 1.3 to 2.2% |
 | 250 processes on 2 busy cores, trimmed both ways | 0.25 | 0.34 | 6.5% |
+| 4,000 processes, trimmed both ways (`eb84545`), three runs | 0.26 to 0.30 | 0.61 to 1.26 | 2.3 to 4.9% |
 
-The long responses of `53a4d3c` all came within 8 s of the start, while balancing ramped up.
+At `eb84545` every response above 0.4 s came in the 5 s after a settlement interval's end; the others took 0.19 to
+0.39 s. The target is therefore missed on real processes. The long responses of `53a4d3c` all came within 8 s of the start, while balancing ramped up.
 
-## Wrong guess
+## Wrong guesses
 
 The first version switched itself off if its timer was 5 ms late on average, or if any recent write had taken 40 ms.
 With 125 sites per core, all of which write at the same instants, it gained almost nothing. I did not log which of the
 two conditions held. Lateness that is steady does no harm once the meter trims it, so the limit is now 20 ms for
 devices with a current register, the write time is the shortest of eight, and measured overshoot switches it off too.
+
+The trim first compared the reading with the step's final value. A balancing ramp during the pulse, or the register's
+rounding on a small step, then passed for an error of the length, and the next reversal overshot by 2 to 3% in a
+campaign. It now subtracts what the lag withholds of such changes, and ignores small pulses. That came after the runs
+above, and is not measured on real processes. Neither is timing the pulse from the first write's acknowledgement, which
+I did not build.

@@ -51,7 +51,9 @@ impl Controller {
         } else {
             Power::ZERO
         };
-        self.device.predict_power(now, assigned.0 as f64) + self.device.meter.get_deviation()
+        let power =
+            self.device.predict_power(now, assigned.0 as f64) + self.device.meter.get_deviation();
+        self.device.clamp_to_ramp(now, power)
     }
 }
 
@@ -124,9 +126,9 @@ mod tests {
     fn start_site(metered_w: i64) -> Controller {
         let mut controller = Controller::new(NAMEPLATE);
         controller.handle_setpoint(Instant(0));
-        for second in 0..=20 {
-            let now = Instant(second * 1_000_000);
-            grant_lease(&mut controller, now, 100_000, second == 0);
+        for step in 0..=40 {
+            let now = Instant(step * 500_000);
+            grant_lease(&mut controller, now, 100_000, step == 0);
             read_and_write(&mut controller, now, metered_w);
         }
         controller

@@ -362,6 +362,20 @@ impl Device {
         (self.profile.and_then(|profile| profile.ramp_w_per_s)).unwrap_or(f64::INFINITY)
     }
 
+    /// Limits `power` to what the inverter's ramp can have reached since the newest reading's sample.
+    pub(crate) fn clamp_to_ramp(&self, now: Instant, power: f64) -> f64 {
+        let Some(((read_at, reading), profile)) = self.reading.zip(self.profile) else {
+            return power;
+        };
+        let age_s = (now - read_at).as_secs_f64() + profile.refresh_s / 2.0;
+        let reach = profile
+            .ramp_w_per_s
+            .map_or(f64::INFINITY, |rate| rate * age_s);
+        PowerRange::from_point(reading.power.0 as f64)
+            .widen(reach)
+            .clamp(power)
+    }
+
     /// Whether the battery follows its setpoint in neither direction.
     pub(crate) fn is_stuck(&self) -> bool {
         self.estimator.is_stuck()
