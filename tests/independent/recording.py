@@ -1,309 +1,116 @@
-"""Loads the traces of a run, and derives its components from the links and faults."""
+"""A finished run: its plan, the clients' events, the batteries' true state and the exported ledgers."""
 
+import csv
 import json
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from functools import cached_property
-from itertools import combinations, pairwise
 from pathlib import Path
-from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from scenario_files import (
-    GATEWAY_IDS,
-    STOP_ACTIONS,
-    Fault,
-    read_faults,
-    read_json_lines,
-    read_rows,
-    read_setpoints,
-    read_settings,
-)
+from battery import STEP_S, Parameters, draw_parameters
+from event_log import Event, read_events
+from plan import Fault, Plan
+from serve_batteries import STEPS_PER_EVENT
 
-Floats = NDArray[np.float64]
-Mask = NDArray[np.bool_]
-DEADLINE_S = 10.0
-
-
-class RecordKey(NamedTuple):
-    """For a record with the pool, `site_b` is -1 minus its column `clearing`."""
-
-    holder: int
-    site_a: int
-    site_b: int
-    interval: int
-
-
-class Statement(NamedTuple):
-    metered_wh: float
-    fair_share_wh: float
-    carried_wh: float
-
-
-def parse_site_b(row: dict[str, Any]) -> int:
-    return -1 - int(row["clearing"]) if row["site_b"] == "pool" else int(row["site_b"])
+Array = NDArray[np.float64]
+Row = dict[str, str]
+STATE_PERIOD_S = STEP_S * STEPS_PER_EVENT
+DISCHARGED, CHARGED, CHARGE_PERCENT, POWER = range(4)
 
 
 @dataclass
-class Result:
-    """The outcome of one check. With `case_count` 0 the run did not exercise it."""
-
-    case_count: int = 0
-    violations: list[str] = field(default_factory=list)
-
-    def require(self, condition: object, message: str) -> None:
-        self.case_count += 1
-        if not condition:
-            self.violations.append(message)
-
-
-@dataclass
-class Phase:
-    """A period in which no fault starts or ends. The masks are indexed like `site_ids`."""
-
-    start_s: float
-    end_s: float
-    stopped: Mask
-    connected: Mask
-    islands: list[Mask]
-    connected_gateways: set[str]
-
-
-def separates(fault: Fault, first: str, second: str) -> bool:
-    """Whether `fault` stops all traffic between two nodes."""
-    if fault.action == "partition":
-        return (first in fault.node_ids) != (second in fault.node_ids)
-    is_total = fault.action in STOP_ACTIONS or (
-        fault.action in ("loss", "loss_outbound") and fault.value >= 100
-    )
-    return is_total and (first in fault.node_ids or second in fault.node_ids)
-
-
-def find_components(node_ids: set[str], links: list[tuple[str, str]]) -> list[set[str]]:
-    neighbors: dict[str, set[str]] = {node_id: set() for node_id in node_ids}
-    for first, second in links:
-        neighbors[first].add(second)
-        neighbors[second].add(first)
-    components = []
-    unvisited = set(node_ids)
-    while unvisited:
-        frontier = {unvisited.pop()}
-        component: set[str] = set()
-        while frontier:
-            component |= frontier
-            frontier = {
-                other for node_id in frontier for other in neighbors[node_id]
-            } - component
-        unvisited -= component
-        components.append(component)
-    return components
-
-
-def read_table(path: Path) -> Floats:
-    return np.loadtxt(path, delimiter=",", skiprows=1, ndmin=2)
-
-
 class Recording:
-    """Per-site traces have the shape (len(sample_times_s), len(site_ids))."""
+    plan: Plan
+    events: dict[str, list[Event]]
+    # By content (`records` or `positions`) and site.
+    exports: dict[str, dict[str, list[Row]]]
 
-    def __init__(self, scenario_directory: Path, output_directory: Path) -> None:
-        self.duration_s, self.interval_s = read_settings(scenario_directory)
-        sites = read_table(scenario_directory / "sites.csv")
-        sites = sites[np.argsort(sites[:, 0])]
-        self.site_ids = [int(site_id) for site_id in sites[:, 0]]
-        self.capacity_wh: Floats = sites[:, 1] * 1000
-        self.max_charge_w: Floats = sites[:, 2] * 1000
-        self.max_discharge_w: Floats = sites[:, 3] * 1000
-        self.efficiency: Floats = np.sqrt(sites[:, 5] / 100)
-        self.floor_w = 1e-4 * float(self.max_discharge_w.sum())
-        self.site_links = [
-            (row["site_a"], row["site_b"])
-            for row in read_rows(scenario_directory / "links.csv")
-        ]
-        self.load_dispatch_traces(output_directory)
-        self.load_settlement_traces(output_directory)
-        self.disclosures = {
-            str(path.relative_to(output_directory)): path.read_text(errors="replace")
-            for pattern in ("logs/*.log", "responses/*")
-            for path in output_directory.glob(pattern)
-        }
-
-    def load_dispatch_traces(self, directory: Path) -> None:
-        self.gateway_links = [
-            (row["gateway_id"], row["site_id"])
-            for row in read_rows(directory / "gateway_links.csv")
-        ]
-        self.faults = read_faults(directory / "faults.csv")
-        rows = read_setpoints(directory / "setpoints.csv")
-        self.setpoints = rows[:1] + [
-            new for old, new in pairwise(rows) if new[1] != old[1]
-        ]
-        power = read_table(directory / "power.csv")
-        power = power[power[:, 0] <= self.duration_s]
-        self.power_times_s: Floats = power[:, 0]
-        self.total_power_w: Floats = power[:, 1]
-        samples = read_table(directory / "batteries.csv")
-        samples = samples[np.lexsort((samples[:, 1], samples[:, 0]))].reshape(
-            -1, len(self.site_ids), 5
-        )
-        self.sample_times_s: Floats = samples[:, 0, 0]
-        self.power_w: Floats = samples[:, :, 2]
-        self.soc_percent: Floats = samples[:, :, 3]
-        self.energy_wh: Floats = samples[:, :, 4]
-        self.statuses = read_json_lines(directory / "status.jsonl")
-        self.gateway_statuses = read_json_lines(*directory.glob("gateway-status.jsonl"))
-        self.meter_readings = [
-            row for path in directory.glob("meters.csv") for row in read_table(path)
-        ]
-        self.counters = json.loads((directory / "run.json").read_text())
-
-    def parse_record_key(self, row: dict[str, Any]) -> RecordKey:
-        return RecordKey(
-            int(row["holder"]),
-            int(row["site_a"]),
-            parse_site_b(row),
-            int(row["interval"]) - self.interval_offset,
-        )
-
-    def load_settlement_traces(self, directory: Path) -> None:
-        """Intervals are renumbered so that interval 0 begins at time 0."""
-        self.interval_offset: int = self.counters.get("interval_offset", 0)
-        rows = read_rows(directory / "records.csv")
-        self.records = {
-            self.parse_record_key(row): float(row["energy_wh"]) for row in rows
-        }
-        self.saved_keys = {
-            self.parse_record_key(row) for row in rows if row["state"] == "saved"
-        }
-        self.duplicate_count = len(rows) - len(self.records)
-        rows = read_rows(directory / "statements.csv")
-        self.statements = {
-            (
-                int(row["site_id"]),
-                int(row["interval"]) - self.interval_offset,
-            ): Statement(*(float(row[name]) for name in Statement._fields))
-            for row in rows
-        }
-        self.duplicate_count += len(rows) - len(self.statements)
-        self.saves = [
-            (float(row["time_s"]), self.parse_record_key(row), float(row["energy_wh"]))
-            for path in directory.glob("saves.csv")
-            for row in read_rows(path)
-            if row["time_s"] and row["state"] == "saved"
-        ]
-        self.snapshots = read_json_lines(*sorted(directory.glob("snapshots*.jsonl")))
-        self.crash_images = read_json_lines(*directory.glob("crash-images*.jsonl"))
-        for snapshot in (*self.snapshots, *self.crash_images):
-            for row in (*snapshot["saved"], *snapshot.get("signed", ())):
-                row[2] -= self.interval_offset
-        self.signed_records = [
-            row
-            for path in directory.glob("signed-records.csv")
-            for row in read_rows(path)
-        ]
-        self.signing_keys = {
-            row["site_id"]: row["signing_key"]
-            for path in directory.glob("keys.csv")
-            for row in read_rows(path)
-        }
-
-    @property
-    def interval_count(self) -> int:
-        return int(self.duration_s // self.interval_s)
+    def get_events(self, kind: str) -> list[Event]:
+        return self.events.get(kind, [])
 
     @cached_property
-    def fault_event_times_s(self) -> list[float]:
-        times = {
-            time_s for fault in self.faults for time_s in (fault.start_s, fault.end_s)
-        }
-        return sorted(time_s for time_s in times if time_s < self.duration_s)
+    def parameters(self) -> list[Parameters]:
+        return [draw_parameters(id) for id in range(self.plan.site_count)]
 
     @cached_property
-    def phases(self) -> list[Phase]:
-        edges = sorted({0.0, *self.fault_event_times_s, self.duration_s})
-        return [self.build_phase(start_s, end_s) for start_s, end_s in pairwise(edges)]
+    def total_power_w(self) -> Array:
+        """Index `i` is the time `i * STEP_S`."""
+        totals_w = np.zeros(round(self.plan.end_s / STEP_S))
+        for event in self.get_events("batteries"):
+            end = round(event["time_s"] / STEP_S) + 1
+            if event["time_s"] > 0:
+                totals_w[end - STEPS_PER_EVENT : end] += event["totals_w"]
+        return totals_w
 
-    def build_mask(self, node_ids: set[str]) -> Mask:
-        return np.isin(
-            self.site_ids,
-            [int(node_id) for node_id in node_ids if node_id not in GATEWAY_IDS],
-        )
+    @cached_property
+    def states(self) -> Array:
+        """Indexed by time in STATE_PERIOD_S, site and quantity."""
+        states = np.full((round(self.plan.end_s / STATE_PERIOD_S), self.plan.site_count, 4), np.nan)
+        for event in reversed(self.get_events("batteries")):
+            if event["time_s"] >= 0:
+                states[: round(event["time_s"] / STATE_PERIOD_S) + 1, event["site_ids"]] = event["states"]
+        return states
 
-    def build_phase(self, start_s: float, end_s: float) -> Phase:
-        active = [
-            fault for fault in self.faults if fault.start_s <= start_s < fault.end_s
-        ]
-        stopped = {
-            node_id
-            for fault in active
-            if fault.action in STOP_ACTIONS
-            for node_id in fault.node_ids
+    def get_states(self, time_s: float) -> Array:
+        return np.asarray(self.states[max(0, min(len(self.states) - 1, round(time_s / STATE_PERIOD_S)))])
+
+    @cached_property
+    def faults(self) -> list[Fault]:
+        """The plan's faults, and a kill for each gap in a host's heartbeats that ends with its restart."""
+        faults = list(self.plan.faults)
+        for start in self.get_events("host_start"):
+            times_s = [
+                event["time_s"]
+                for event in self.get_events("heartbeat")
+                if event["host"] == start["host"] and event["time_s"] < start["time_s"]
+            ]
+            if times_s:
+                nodes = [n for n in [*self.plan.sites, "g0", "g1", "g2"] if self.plan.get_host(n) == start["host"]]
+                # The power failed in the second after the last heartbeat.
+                faults += [Fault("kill", nodes, times_s[-1] + delay_s, start["time_s"]) for delay_s in (0, 1)]
+        return faults
+
+    @cached_property
+    def fault_edges_s(self) -> list[float]:
+        return sorted({time_s for fault in self.faults for time_s in (fault.start_s, fault.end_s)})
+
+    def list_absent_nodes(self, time_s: float) -> set[str]:
+        return {node for fault in self.faults if fault.start_s <= time_s < fault.end_s for node in fault.nodes}
+
+    def has_gateway_majority(self, time_s: float) -> bool:
+        return sum(node.startswith("g") for node in self.list_absent_nodes(time_s)) < 2
+
+    def list_disconnected_sites(self, time_s: float) -> set[str]:
+        """The absent sites, and those outside the largest component, which a gateway may or may not reach."""
+        absent = self.list_absent_nodes(time_s)
+        components = {id: {id} for id in range(self.plan.site_count) if str(id) not in absent}
+        for a, b in self.plan.links:
+            if a in components and b in components:
+                merged = components[a] | components[b]
+                components.update(dict.fromkeys(merged, merged))
+        return set(self.plan.sites) - set(map(str, max(components.values(), key=len, default=set())))
+
+    @cached_property
+    def commands(self) -> list[tuple[float, int]]:
+        """The times and powers of the setpoints that were sent, without renewals."""
+        commands: list[tuple[float, int]] = []
+        for event in self.get_events("setpoint"):
+            if not commands or commands[-1][1] != event["power_w"]:
+                commands.append((event["time_s"], event["power_w"]))
+        return commands
+
+    def get_command(self, time_s: float) -> int:
+        return next((power_w for start_s, power_w in reversed(self.commands) if start_s <= time_s), 0)
+
+
+def load_recording(plan_path: Path, output_directory: Path) -> Recording:
+    exports = {
+        content: {
+            path.name.partition(".")[0]: list(csv.DictReader(path.read_text().splitlines()))
+            for path in output_directory.rglob(f"*.{content}.csv")
         }
-        links = [
-            link
-            for link in (
-                *self.site_links,
-                *self.gateway_links,
-                *combinations(GATEWAY_IDS, 2),
-            )
-            if not any(separates(fault, *link) for fault in active)
-        ]
-        components = find_components(
-            {*map(str, self.site_ids), *GATEWAY_IDS} - stopped, links
-        )
-        holder = next(
-            (
-                nodes
-                for nodes in components
-                if len(nodes.intersection(GATEWAY_IDS)) >= 2
-            ),
-            set(),
-        )
-        islands = [
-            self.build_mask(nodes)
-            for nodes in components
-            if nodes is not holder and nodes - set(GATEWAY_IDS)
-        ]
-        return Phase(
-            start_s,
-            end_s,
-            self.build_mask(stopped),
-            self.build_mask(holder),
-            islands,
-            holder.intersection(GATEWAY_IDS),
-        )
-
-    def find_phase(self, time_s: float) -> Phase:
-        return next(
-            (phase for phase in self.phases if time_s < phase.end_s), self.phases[-1]
-        )
-
-    def find_stable_phase(self, time_s: float) -> Phase | None:
-        """Returns the phase at `time_s` if it began at least DEADLINE_S earlier."""
-        phase = self.find_phase(time_s)
-        return phase if phase.start_s + DEADLINE_S <= time_s < phase.end_s else None
-
-    def find_stopped_sites(self, start_s: float, end_s: float) -> Mask:
-        """Returns the sites that are stopped at some time between `start_s` and `end_s`."""
-        masks = [
-            phase.stopped
-            for phase in self.phases
-            if phase.start_s < end_s and phase.end_s > start_s
-        ]
-        return np.array(np.any(masks, axis=0))
-
-    def compute_moved_energy(self, start_s: float, end_s: float) -> Floats:
-        """Returns each site's charged plus discharged energy in Wh."""
-        rows = slice(self.find_sample_index(start_s), self.find_sample_index(end_s) + 1)
-        return np.array(np.abs(np.diff(self.energy_wh[rows], axis=0)).sum(axis=0))
-
-    def find_sample_index(self, time_s: float) -> int:
-        """Returns the index of the last sample at or before `time_s`, or 0."""
-        return max(0, int(np.searchsorted(self.sample_times_s, time_s, "right")) - 1)
-
-    def get_commands_w(self, times_s: Floats) -> Floats:
-        change_times_s, values_w = zip(*self.setpoints, strict=True)
-        return np.array([0.0, *values_w])[
-            np.searchsorted(change_times_s, times_s, "right")
-        ]
+        for content in ("records", "positions")
+    }
+    return Recording(Plan(**json.loads(plan_path.read_text())), read_events(output_directory), exports)

@@ -1,0 +1,117 @@
+"""The layout, setpoints and faults of a run, which every host derives from the same settings."""
+
+import random
+from dataclasses import dataclass
+from functools import cached_property
+
+from battery import draw_parameters
+
+GATEWAYS = ["g0", "g1", "g2"]
+SITES_PER_SHARD = 50
+SETPOINT_PERIOD_S = 15
+INTERVAL_S = 20
+OPERATOR_PAYMENT = 1000
+PROFILE_DURATIONS_S = {"sites": 300, "gateways": 240, "quiet": 120}
+
+
+@dataclass(frozen=True)
+class Fault:
+    """`action` is kill, pause, wipe, rollback or partition. A rollback restores the disk of the node's last kill."""
+
+    action: str
+    nodes: list[str]
+    start_s: float
+    end_s: float
+
+
+@dataclass(frozen=True)
+class Plan:
+    profile: str
+    seed: int
+    site_count: int
+    control_address: str
+    host_addresses: list[str]
+    first_port: int
+
+    @property
+    def stop_s(self) -> int:
+        return PROFILE_DURATIONS_S[self.profile]
+
+    @property
+    def end_s(self) -> int:
+        return self.stop_s + 3 * INTERVAL_S
+
+    @property
+    def sites(self) -> list[str]:
+        return [str(id) for id in range(self.site_count)]
+
+    @cached_property
+    def rating_w(self) -> int:
+        return sum(draw_parameters(id).rating_w for id in range(self.site_count))
+
+    def get_host(self, node: str) -> int:
+        return int(node.removeprefix("g")) % len(self.host_addresses)
+
+    def get_mesh_address(self, node: str) -> str:
+        offset = GATEWAYS.index(node) if node in GATEWAYS else 3 + int(node)
+        return f"{self.host_addresses[self.get_host(node)]}:{self.first_port + 100 + offset}"
+
+    def get_http_address(self, gateway: str) -> str:
+        return f"{self.host_addresses[self.get_host(gateway)]}:{self.first_port + 1 + GATEWAYS.index(gateway)}"
+
+    def get_shard(self, site_id: int) -> int:
+        return site_id // SITES_PER_SHARD
+
+    def get_unit_id(self, site_id: int) -> int:
+        return site_id % SITES_PER_SHARD + 1
+
+    def get_battery_port(self, shard: int) -> int:
+        return self.first_port + 10 + shard
+
+    def get_battery_options(self, site_id: int) -> list[str]:
+        port = self.get_battery_port(self.get_shard(site_id))
+        return [f"--battery={self.control_address}:{port}", f"--battery-unit={self.get_unit_id(site_id)}"]
+
+    @cached_property
+    def links(self) -> list[tuple[int, int]]:
+        """The union of three random cycles, so the degree is at most 6."""
+        rng = random.Random(self.seed)
+        cycles = [rng.sample(range(self.site_count), self.site_count) for _ in range(3)]
+        pairs = [(cycle[i - 1], cycle[i]) for cycle in cycles for i in range(len(cycle))]
+        return sorted({(min(pair), max(pair)) for pair in pairs})
+
+    @cached_property
+    def setpoints(self) -> list[tuple[int, int]]:
+        """Times and powers. The profile `sites` exceeds the rating once."""
+        rng = random.Random(self.seed)
+        fractions = {
+            time_s: rng.uniform(-0.25, 0.25)
+            for time_s in range(SETPOINT_PERIOD_S, self.stop_s, SETPOINT_PERIOD_S)
+        } | {60: 0}
+        if self.profile == "sites":
+            fractions |= {90: 0.4, 105: 1.2, 120: 0.35}
+        return [(time_s, int(round(value * self.rating_w, -3))) for time_s, value in fractions.items()]
+
+    @cached_property
+    def faults(self) -> list[Fault]:
+        rng = random.Random(self.seed)
+        shuffled = rng.sample(self.sites, self.site_count)
+        killed, paused, lost = (shuffled[i::10] for i in range(3))
+        third = [node for node in self.sites + GATEWAYS if int(node.removeprefix("g")) % 3 == 2]
+        if self.profile == "sites":
+            faults = [
+                Fault("kill", [*killed, "g0"], 136, 151),
+                Fault("kill", lost[:2], 151, self.end_s + 1),
+                Fault("pause", [*paused, "g1"], 166, 181),
+                Fault("wipe", third, 226, 228),
+                Fault("rollback", [*killed, "g0"], 271, 273),
+            ]
+            is_partitionable = len(self.host_addresses) % 3 == 0
+            return faults + [Fault("partition", third, 196, 241)] * is_partitionable
+        if self.profile == "gateways":
+            return [
+                Fault("wipe", [*shuffled[::2], "g1"], 91, 93),
+                Fault("kill", killed, 121, 196),
+                Fault("wipe", GATEWAYS, 136, 138),
+            ]
+        return []

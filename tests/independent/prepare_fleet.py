@@ -1,0 +1,70 @@
+"""Enrolls a plan's members as independent owners would, and commissions their inverters."""
+
+import json
+import re
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import asdict
+from pathlib import Path
+from secrets import token_hex
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from battery import draw_parameters
+from plan import GATEWAYS, INTERVAL_S, Plan
+from product import run_command, try_command
+
+
+def create_credentials(plan: Plan, directory: Path) -> None:
+    names = ",".join(f"IP:{address}" for address in plan.host_addresses)
+    options = (
+        "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 30 -subj /CN=gateway "
+        f"-keyout tls.key -out tls.pem -addext basicConstraints=critical,CA:FALSE -addext subjectAltName={names}"
+    )
+    subprocess.run(["openssl", *options.split()], cwd=directory, check=True, capture_output=True)
+    (directory / "token").write_text(token_hex(32))
+
+
+def prepare_fleet(plan: Plan, directory: Path) -> None:
+    directory.mkdir(parents=True)
+    (directory / "plan.json").write_text(json.dumps(asdict(plan)))
+    create_credentials(plan, directory)
+    for node in plan.sites + GATEWAYS:
+        options = [f"--id={node}", f"--address={plan.get_mesh_address(node)}"]
+        if node not in GATEWAYS:
+            parameters = draw_parameters(int(node))
+            options.append(f"--capacity-kwh={parameters.capacity_wh // 1000}")
+            options += [f"--max-{name}-kw={parameters.rating_w // 1000}" for name in ("charge", "discharge")]
+        run_command("site", "init", directory / "keys", *options)
+    (directory / "links.csv").write_text("site_a,site_b\n" + "".join(f"{a},{b}\n" for a, b in plan.links))
+    client_key = Ed25519PrivateKey.generate()
+    (directory / "client.key").write_bytes(client_key.private_bytes_raw())
+    text = run_command("fleet", "operator", "create-key", directory / "station.key")
+    run_command(
+        "fleet",
+        "init",
+        directory / "fleet",
+        f"--enrollments={directory}/keys",
+        f"--links={directory}/links.csv",
+        f"--settlement-interval={INTERVAL_S}",
+        f"--operator-key={re.findall('[0-9a-f]{64}', text)[0]}",
+        f"--operator-key={client_key.public_key().public_bytes_raw().hex()}",
+    )
+
+
+def commission_sites(plan: Plan, directory: Path) -> None:
+    """Writes `keys/ID.inverter.json`, and prints each report that has a failed check."""
+
+    def commission_site(site_id: int) -> None:
+        process = try_command(
+            "site",
+            "commission",
+            f"--key={directory}/keys/{site_id}.key",
+            f"--test-power-kw={draw_parameters(site_id).rating_w // 1000}",
+            *plan.get_battery_options(site_id),
+        )
+        if process.returncode:
+            print(site_id, draw_parameters(site_id), process.stdout, process.stderr, flush=True)
+
+    with ThreadPoolExecutor(plan.site_count) as pool:
+        list(pool.map(commission_site, range(plan.site_count)))

@@ -1,0 +1,111 @@
+"""Sends a plan's setpoints and prices, logs every gateway's status, and closes the period."""
+
+import random
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from event_log import EventLog
+from http_client import HttpClient
+from iec104_client import Iec104Client
+from plan import GATEWAYS, INTERVAL_S, OPERATOR_PAYMENT, SETPOINT_PERIOD_S, Plan
+from product import build_command, try_command
+
+
+class ControlRoom:
+    def __init__(self, plan: Plan, directory: Path, log: EventLog) -> None:
+        self.plan, self.directory, self.log = plan, directory, log
+        self.client = HttpClient(directory)
+        self.urls = [f"https://{plan.get_http_address(gateway)}" for gateway in GATEWAYS]
+        self.pool = ThreadPoolExecutor(24)
+        self.options = [
+            f"--fleet={directory}/fleet",
+            f"--token-file={directory}/token",
+            f"--ca-file={directory}/tls.pem",
+            *(f"--url={url}" for url in self.urls),
+        ]
+
+    def poll_status(self, url: str) -> None:
+        while self.log.get_time() < self.plan.end_s - 2:
+            code, status = self.client.send_request(f"{url}/v1/status")
+            if code == 200:
+                self.client.fleet_id = status["fleet_id"]
+                self.log.write_event("status", **status)
+            time.sleep(0.5)
+
+    def post_command(self, path: str, body: object) -> None:
+        def post_to_gateway(url: str) -> None:
+            code, response = self.client.send_request(url + path, body)
+            self.log.write_event("http_reply", url=url + path, code=code, response=response)
+
+        for url in self.urls:
+            self.pool.submit(post_to_gateway, url)
+
+    def send_setpoints(self) -> None:
+        """Alternates between the protocols, and renews each setpoint every 5 s."""
+        self.log.sleep_until(SETPOINT_PERIOD_S - 2)
+        station = Iec104Client(self.plan.first_port, self.log)
+        for index, (time_s, power_w) in enumerate(self.plan.setpoints):
+            for delay_s in range(0, SETPOINT_PERIOD_S, 5):
+                self.log.sleep_until(time_s + delay_s)
+                self.log.write_event("setpoint", power_w=power_w)
+                if index % 2:
+                    station.send_setpoint(power_w)
+                else:
+                    self.post_command("/v1/setpoints", self.client.sign_setpoint(power_w, 15_000))
+        self.log.sleep_until(self.plan.stop_s)
+        self.log.write_event("setpoint", power_w=0)
+        self.post_command("/v1/stop", self.client.sign_stop())
+
+    def publish_prices(self) -> None:
+        """Changes both prices of the running interval, in its middle."""
+        rng = random.Random(self.plan.seed)
+        for time_s in range(INTERVAL_S * 3 // 2, self.plan.stop_s, INTERVAL_S):
+            self.log.sleep_until(time_s)
+            prices = rng.randrange(-50_000, 300_000), rng.randrange(50_000)
+            for url in rng.sample(self.urls, 3):
+                code, state = self.client.send_request(f"{url}/v1/settlement")
+                self.log.write_event("log_state", url=url, state=state)
+                if code == 200 and state["state"] == "running":
+                    body = self.client.sign_prices(state["next_interval"], *prices)
+                    code, response = self.client.send_request(f"{url}/v1/prices", body)
+                    self.log.write_event("prices", code=code, response=response, prices=prices)
+                    if code == 200:
+                        break
+
+    def run_logged_command(self, *arguments: str) -> None:
+        process = try_command(*arguments, *self.options)
+        self.log.write_event(
+            "command", arguments=arguments, code=process.returncode, stdout=process.stdout, stderr=process.stderr
+        )
+
+    def administer_fleet(self) -> None:
+        for fault in self.plan.faults:
+            if fault.action == "wipe" and set(GATEWAYS) <= set(fault.nodes):
+                self.log.sleep_until(fault.end_s + 10)
+                self.run_logged_command("fleet", "rebuild-log")
+        self.log.sleep_until(self.plan.stop_s + 5)
+        self.run_logged_command("fleet", "end-period")
+        self.log.sleep_until(self.plan.end_s - 8)
+        for url in self.urls:
+            code, headers = self.client.send_request(f"{url}/v1/settlement/headers?first_interval=0")
+            self.log.write_event("headers", code=code, headers=headers)
+        month = time.strftime("--month=%Y-%m", time.gmtime())
+        for options in ([], ["--final"]):
+            self.run_logged_command("ledger", "close", month, f"--operator-payment={OPERATOR_PAYMENT}", *options)
+
+    def run_plan(self) -> None:
+        self.log.write_event("origin", unix_s=self.log.origin_unix_s)
+        self.log.sleep_until(3)
+        command = build_command(
+            "iec104", f"--listen=127.0.0.1:{self.plan.first_port}", f"--key={self.directory}/station.key", *self.options
+        )
+        with subprocess.Popen(command) as station:
+            tasks = [self.pool.submit(self.poll_status, url) for url in self.urls]
+            tasks += map(self.pool.submit, (self.send_setpoints, self.publish_prices, self.administer_fleet))
+            try:
+                for task in tasks:
+                    task.result()
+            finally:
+                station.kill()
