@@ -42,7 +42,12 @@ def draw_parameters(site_id: int) -> Parameters:
     rng = random.Random(site_id)
     capacity_kwh = round(500 * 8 ** (rng.random() ** 2))
     dead_time_s, lag_s, ramp, refresh_s = rng.choices(
-        [(0.02, 0.07, 99, 0.2), (0.15, 0.3, 99, 1), (0.05, 0.1, 0.1, 0.5), (1.2, 0.3, 99, 3)],
+        [
+            (0.02, 0.07, 99, 0.2),
+            (0.15, 0.3, 99, 1),
+            (0.05, 0.1, 0.1, 0.5),
+            (1.2, 0.3, 99, 3),
+        ],
         [55, 25, 15, 5],
     )[0]
     is_limited = site_id % 29 == 7
@@ -89,7 +94,9 @@ class Battery:
         self.store_point(713, 2, "H", parameters.capacity_wh // 1000)
         self.store_point(713, 7, "hh", 3, -1)
 
-    def store_point(self, model: int, offset: int, layout: str, *values: object) -> None:
+    def store_point(
+        self, model: int, offset: int, layout: str, *values: object
+    ) -> None:
         index = self.model_offsets[model] + 2 * offset
         struct.pack_into(">" + layout, self.registers, index, *values)
 
@@ -122,9 +129,13 @@ class Battery:
             self.target_w = self.delayed_targets.popleft()[1]
         ramp_w = parameters.ramp_fraction_per_s * parameters.rating_w * STEP_S
         self.ramped_w += max(-ramp_w, min(ramp_w, self.target_w - self.ramped_w))
-        weight = 1 - math.exp(-STEP_S * (1 + parameters.is_second_order) / parameters.lag_s)
+        weight = 1 - math.exp(
+            -STEP_S * (1 + parameters.is_second_order) / parameters.lag_s
+        )
         self.filtered_w += weight * (self.ramped_w - self.filtered_w)
-        self.power_w += (weight if parameters.is_second_order else 1) * (self.filtered_w - self.power_w)
+        self.power_w += (weight if parameters.is_second_order else 1) * (
+            self.filtered_w - self.power_w
+        )
         energy_wh = self.power_w * STEP_S / 3600
         if energy_wh > 0:
             self.discharged_wh += energy_wh
@@ -134,7 +145,9 @@ class Battery:
             self.stored_wh -= energy_wh * parameters.efficiency
         if time_s >= self.refresh_time_s:
             self.refresh_time_s = time_s + parameters.refresh_s - STEP_S / 2
-            reading_w = self.rng.gauss(self.power_w, parameters.noise_fraction * parameters.rating_w)
+            reading_w = self.rng.gauss(
+                self.power_w, parameters.noise_fraction * parameters.rating_w
+            )
             self.store_point(701, 10, "h", round(reading_w / 10**self.power_exponent))
 
     def read_registers(self, index: int, byte_count: int) -> bytes:

@@ -19,8 +19,16 @@ CHECKS = {
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("plan", type=Path, help="plan.json")
-    parser.add_argument("output", type=Path, help="a directory with the output of every host")
-    parser.add_argument("--show", nargs="*", default=[], choices=CHECKS, help="print every case of these checks")
+    parser.add_argument(
+        "output", type=Path, help="a directory with the output of every host"
+    )
+    parser.add_argument(
+        "--show",
+        nargs="*",
+        default=[],
+        choices=CHECKS,
+        help="print every case of these checks",
+    )
     args = parser.parse_args()
     run = load_recording(args.plan, args.output)
     lateness_s = max(event["max_lateness_s"] for event in run.get_events("batteries"))

@@ -13,7 +13,11 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 
 def encode_varint(value: int) -> bytes:
-    return bytes([value]) if value < 128 else bytes([value % 128 + 128]) + encode_varint(value // 128)
+    return (
+        bytes([value])
+        if value < 128
+        else bytes([value % 128 + 128]) + encode_varint(value // 128)
+    )
 
 
 def encode_zigzag(value: int) -> bytes:
@@ -22,19 +26,29 @@ def encode_zigzag(value: int) -> bytes:
 
 class HttpClient:
     def __init__(self, directory: Path) -> None:
-        self.key = Ed25519PrivateKey.from_private_bytes((directory / "client.key").read_bytes())
+        self.key = Ed25519PrivateKey.from_private_bytes(
+            (directory / "client.key").read_bytes()
+        )
         self.public_key = self.key.public_key().public_bytes_raw()
         self.token = (directory / "token").read_text()
         context = ssl.create_default_context(cafile=directory / "tls.pem")
         self.opener = urllib.request.build_opener(
-            urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context)
+            urllib.request.ProxyHandler({}),
+            urllib.request.HTTPSHandler(context=context),
         )
         self.fleet_id = ""
 
-    def send_request(self, url: str, body: object = None, timeout_s: float = 2) -> tuple[int, Any]:
+    def send_request(
+        self, url: str, body: object = None, timeout_s: float = 2
+    ) -> tuple[int, Any]:
         """Returns the status code, which is 0 without a response, and the body."""
-        headers = {"Authorization": f"Bearer {self.token}", "Content-Type": "application/json"}
-        request = urllib.request.Request(url, json.dumps(body).encode() if body else None, headers)
+        headers = {
+            "Authorization": f"Bearer {self.token}",
+            "Content-Type": "application/json",
+        }
+        request = urllib.request.Request(
+            url, json.dumps(body).encode() if body else None, headers
+        )
         try:
             with self.opener.open(request, timeout=timeout_s) as response:
                 return response.status, json.load(response)
@@ -43,9 +57,15 @@ class HttpClient:
         except (OSError, HTTPException) as error:
             return 0, str(error)
 
-    def sign_body(self, kind: str, payload: bytes, **fields: object) -> dict[str, object]:
+    def sign_body(
+        self, kind: str, payload: bytes, **fields: object
+    ) -> dict[str, object]:
         sequence = time.time_ns() // 1000
-        prefix = f"nexbridge {kind}\0".encode() + bytes.fromhex(self.fleet_id) + encode_varint(sequence)
+        prefix = (
+            f"nexbridge {kind}\0".encode()
+            + bytes.fromhex(self.fleet_id)
+            + encode_varint(sequence)
+        )
         return {
             "fleet_id": self.fleet_id,
             "sequence": sequence,
@@ -55,8 +75,16 @@ class HttpClient:
         }
 
     def sign_setpoint(self, power_w: int, lifetime_ms: int) -> dict[str, object]:
-        fields = {"issued_at_ms": time.time_ns() // 10**6, "lifetime_ms": lifetime_ms, "gateway_mask": 7}
-        payload = encode_zigzag(power_w) + b"".join(map(encode_varint, fields.values())) + self.public_key
+        fields = {
+            "issued_at_ms": time.time_ns() // 10**6,
+            "lifetime_ms": lifetime_ms,
+            "gateway_mask": 7,
+        }
+        payload = (
+            encode_zigzag(power_w)
+            + b"".join(map(encode_varint, fields.values()))
+            + self.public_key
+        )
         return self.sign_body("setpoint v1", payload, power_w=power_w, **fields)
 
     def sign_stop(self) -> dict[str, object]:
@@ -64,9 +92,16 @@ class HttpClient:
         payload = b"\1" + encode_varint(now_ms) + self.public_key
         return self.sign_body("stop v1", payload, is_stopped=True, issued_at_ms=now_ms)
 
-    def sign_prices(self, interval: int, energy_micros: int, throughput_micros: int) -> dict[str, object]:
+    def sign_prices(
+        self, interval: int, energy_micros: int, throughput_micros: int
+    ) -> dict[str, object]:
         payload = self.public_key + b"\1" + encode_varint(interval)
-        payload += b"\1" + encode_zigzag(energy_micros) + b"\1" + encode_zigzag(throughput_micros)
+        payload += (
+            b"\1"
+            + encode_zigzag(energy_micros)
+            + b"\1"
+            + encode_zigzag(throughput_micros)
+        )
         change = {
             "first_interval": interval,
             "energy_price_micros_per_kwh": energy_micros,

@@ -24,7 +24,10 @@ class Iec104Client:
     def send_setpoint(self, power_w: int) -> None:
         control = struct.pack("<HH", 2 * self.sent_count, 2 * self.received_count)
         self.sent_count += 1
-        self.send_frame(control + struct.pack("<BBHHHBfB", SETPOINT_TYPE, 1, 6, 1, 1, 0, power_w / 1e6, 0))
+        self.send_frame(
+            control
+            + struct.pack("<BBHHHBfB", SETPOINT_TYPE, 1, 6, 1, 1, 0, power_w / 1e6, 0)
+        )
 
     def receive_frames(self) -> None:
         with suppress(OSError), self.connection.makefile("rb") as stream:
@@ -36,4 +39,8 @@ class Iec104Client:
                     self.received_count += 1
                     self.send_frame(struct.pack("<HH", 1, 2 * self.received_count))
                     if body[4] == SETPOINT_TYPE:
-                        self.log.write_event("iec104_reply", cause=body[6] & 0x3F, is_negative=bool(body[6] & 0x40))
+                        self.log.write_event(
+                            "iec104_reply",
+                            cause=body[6] & 0x3F,
+                            is_negative=bool(body[6] & 0x40),
+                        )

@@ -70,14 +70,19 @@ class Plan:
 
     def get_battery_options(self, site_id: int) -> list[str]:
         port = self.get_battery_port(self.get_shard(site_id))
-        return [f"--battery={self.control_address}:{port}", f"--battery-unit={self.get_unit_id(site_id)}"]
+        return [
+            f"--battery={self.control_address}:{port}",
+            f"--battery-unit={self.get_unit_id(site_id)}",
+        ]
 
     @cached_property
     def links(self) -> list[tuple[int, int]]:
         """The union of three random cycles, so the degree is at most 6."""
         rng = random.Random(self.seed)
         cycles = [rng.sample(range(self.site_count), self.site_count) for _ in range(3)]
-        pairs = [(cycle[i - 1], cycle[i]) for cycle in cycles for i in range(len(cycle))]
+        pairs = [
+            (cycle[i - 1], cycle[i]) for cycle in cycles for i in range(len(cycle))
+        ]
         return sorted({(min(pair), max(pair)) for pair in pairs})
 
     @cached_property
@@ -90,14 +95,21 @@ class Plan:
         } | {60: 0}
         if self.profile == "sites":
             fractions |= {90: 0.4, 105: 1.2, 120: 0.35}
-        return [(time_s, int(round(value * self.rating_w, -3))) for time_s, value in fractions.items()]
+        return [
+            (time_s, int(round(value * self.rating_w, -3)))
+            for time_s, value in fractions.items()
+        ]
 
     @cached_property
     def faults(self) -> list[Fault]:
         rng = random.Random(self.seed)
         shuffled = rng.sample(self.sites, self.site_count)
         killed, paused, lost = (shuffled[i::10] for i in range(3))
-        third = [node for node in self.sites + GATEWAYS if int(node.removeprefix("g")) % 3 == 2]
+        third = [
+            node
+            for node in self.sites + GATEWAYS
+            if int(node.removeprefix("g")) % 3 == 2
+        ]
         if self.profile == "sites":
             faults = [
                 Fault("kill", [*killed, "g0"], 136, 151),

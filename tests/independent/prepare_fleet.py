@@ -21,7 +21,9 @@ def create_credentials(plan: Plan, directory: Path) -> None:
         "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 30 -subj /CN=gateway "
         f"-keyout tls.key -out tls.pem -addext basicConstraints=critical,CA:FALSE -addext subjectAltName={names}"
     )
-    subprocess.run(["openssl", *options.split()], cwd=directory, check=True, capture_output=True)
+    subprocess.run(
+        ["openssl", *options.split()], cwd=directory, check=True, capture_output=True
+    )
     (directory / "token").write_text(token_hex(32))
 
 
@@ -34,9 +36,14 @@ def prepare_fleet(plan: Plan, directory: Path) -> None:
         if node not in GATEWAYS:
             parameters = draw_parameters(int(node))
             options.append(f"--capacity-kwh={parameters.capacity_wh // 1000}")
-            options += [f"--max-{name}-kw={parameters.rating_w // 1000}" for name in ("charge", "discharge")]
+            options += [
+                f"--max-{name}-kw={parameters.rating_w // 1000}"
+                for name in ("charge", "discharge")
+            ]
         run_command("site", "init", directory / "keys", *options)
-    (directory / "links.csv").write_text("site_a,site_b\n" + "".join(f"{a},{b}\n" for a, b in plan.links))
+    (directory / "links.csv").write_text(
+        "site_a,site_b\n" + "".join(f"{a},{b}\n" for a, b in plan.links)
+    )
     client_key = Ed25519PrivateKey.generate()
     (directory / "client.key").write_bytes(client_key.private_bytes_raw())
     text = run_command("fleet", "operator", "create-key", directory / "station.key")
@@ -53,9 +60,11 @@ def prepare_fleet(plan: Plan, directory: Path) -> None:
 
 
 def commission_sites(plan: Plan, directory: Path) -> None:
-    """Writes `keys/ID.inverter.json`, and prints each report that has a failed check."""
+    """Writes each missing `keys/ID.inverter.json`, and prints each report that has a failed check."""
 
     def commission_site(site_id: int) -> None:
+        if (directory / "keys" / f"{site_id}.inverter.json").exists():
+            return
         process = try_command(
             "site",
             "commission",
@@ -64,7 +73,13 @@ def commission_sites(plan: Plan, directory: Path) -> None:
             *plan.get_battery_options(site_id),
         )
         if process.returncode:
-            print(site_id, draw_parameters(site_id), process.stdout, process.stderr, flush=True)
+            print(
+                site_id,
+                draw_parameters(site_id),
+                process.stdout,
+                process.stderr,
+                flush=True,
+            )
 
     with ThreadPoolExecutor(plan.site_count) as pool:
         list(pool.map(commission_site, range(plan.site_count)))

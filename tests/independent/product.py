@@ -14,7 +14,7 @@ def build_command(*arguments: object) -> list[str]:
 def try_command(*arguments: object) -> "subprocess.CompletedProcess[str]":
     command = build_command(*arguments)
     return subprocess.run(
-        command, capture_output=True, text=True, check=False, timeout=600
+        command, capture_output=True, text=True, check=False, timeout=1200
     )
 
 

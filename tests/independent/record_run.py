@@ -14,6 +14,8 @@ from run_control_room import ControlRoom
 from run_host import Host
 from serve_batteries import serve_batteries
 
+COMMISSIONING_TIMEOUT_S = 1200
+
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
@@ -25,40 +27,70 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--control-address", default="127.0.0.1")
     parser.add_argument("--host-addresses", nargs="+", default=["127.0.0.1"])
     parser.add_argument("--first-port", type=int, default=13000)
-    parser.add_argument("--origin", type=float, default=time.time(), help="Unix time at which the nodes start")
+    parser.add_argument(
+        "--origin",
+        type=float,
+        default=time.time(),
+        help="Unix time at which the nodes start",
+    )
     parser.add_argument("--host-index", type=int, default=0)
     parser.add_argument("--data", type=Path, help="default: DIRECTORY/data")
     parser.add_argument("--output", type=Path, help="default: DIRECTORY/output")
     return parser.parse_args()
 
 
-def run_shard(plan: Plan, shard: int, output_directory: Path, origin_unix_s: float) -> None:
+def run_shard(
+    plan: Plan, shard: int, output_directory: Path, origin_unix_s: float, end_s: float
+) -> None:
     log = EventLog(output_directory / f"batteries-{shard}.jsonl", origin_unix_s)
-    asyncio.run(serve_batteries(plan, shard, log))
+    asyncio.run(serve_batteries(plan, shard, log, end_s))
 
 
 def main() -> None:
     args = parse_arguments()
     directory = args.directory
     if args.step == "prepare":
-        plan = Plan(args.profile, args.seed, args.sites, args.control_address, args.host_addresses, args.first_port)
+        plan = Plan(
+            args.profile,
+            args.seed,
+            args.sites,
+            args.control_address,
+            args.host_addresses,
+            args.first_port,
+        )
         return prepare_fleet(plan, directory)
     plan = Plan(**json.loads((directory / "plan.json").read_text()))
     output_directory = args.output or directory / "output"
     if args.step == "host":
         log = EventLog(output_directory / f"host-{args.host_index}.jsonl", args.origin)
-        host = Host(plan, args.host_index, directory, args.data or directory / "data", output_directory, log)
+        host = Host(
+            plan,
+            args.host_index,
+            directory,
+            args.data or directory / "data",
+            output_directory,
+            log,
+        )
         try:
             return host.run_plan()
         finally:
             host.kill_nodes()
-    trace_directory = directory / "commissioning" if args.step == "commission" else output_directory
+    trace_directory = (
+        directory / "commissioning" if args.step == "commission" else output_directory
+    )
+    end_s = COMMISSIONING_TIMEOUT_S if args.step == "commission" else plan.end_s
     for shard in range(plan.get_shard(plan.site_count - 1) + 1):
-        Process(target=run_shard, args=(plan, shard, trace_directory, args.origin), daemon=True).start()
+        Process(
+            target=run_shard,
+            args=(plan, shard, trace_directory, args.origin, end_s),
+            daemon=True,
+        ).start()
     if args.step == "commission":
         time.sleep(2)
         return commission_sites(plan, directory)
-    ControlRoom(plan, directory, EventLog(output_directory / "control.jsonl", args.origin)).run_plan()
+    ControlRoom(
+        plan, directory, EventLog(output_directory / "control.jsonl", args.origin)
+    ).run_plan()
 
 
 if __name__ == "__main__":

@@ -47,14 +47,22 @@ class Recording:
     @cached_property
     def states(self) -> Array:
         """Indexed by time in STATE_PERIOD_S, site and quantity."""
-        states = np.full((round(self.plan.end_s / STATE_PERIOD_S), self.plan.site_count, 4), np.nan)
+        states = np.full(
+            (round(self.plan.end_s / STATE_PERIOD_S), self.plan.site_count, 4), np.nan
+        )
         for event in reversed(self.get_events("batteries")):
             if event["time_s"] >= 0:
-                states[: round(event["time_s"] / STATE_PERIOD_S) + 1, event["site_ids"]] = event["states"]
+                states[
+                    : round(event["time_s"] / STATE_PERIOD_S) + 1, event["site_ids"]
+                ] = event["states"]
         return states
 
     def get_states(self, time_s: float) -> Array:
-        return np.asarray(self.states[max(0, min(len(self.states) - 1, round(time_s / STATE_PERIOD_S)))])
+        return np.asarray(
+            self.states[
+                max(0, min(len(self.states) - 1, round(time_s / STATE_PERIOD_S)))
+            ]
+        )
 
     @cached_property
     def faults(self) -> list[Fault]:
@@ -67,17 +75,31 @@ class Recording:
                 if event["host"] == start["host"] and event["time_s"] < start["time_s"]
             ]
             if times_s:
-                nodes = [n for n in [*self.plan.sites, "g0", "g1", "g2"] if self.plan.get_host(n) == start["host"]]
+                nodes = [
+                    n
+                    for n in [*self.plan.sites, "g0", "g1", "g2"]
+                    if self.plan.get_host(n) == start["host"]
+                ]
                 # The power failed in the second after the last heartbeat.
-                faults += [Fault("kill", nodes, times_s[-1] + delay_s, start["time_s"]) for delay_s in (0, 1)]
+                faults += [
+                    Fault("kill", nodes, times_s[-1] + delay_s, start["time_s"])
+                    for delay_s in (0, 1)
+                ]
         return faults
 
     @cached_property
     def fault_edges_s(self) -> list[float]:
-        return sorted({time_s for fault in self.faults for time_s in (fault.start_s, fault.end_s)})
+        return sorted(
+            {time_s for fault in self.faults for time_s in (fault.start_s, fault.end_s)}
+        )
 
     def list_absent_nodes(self, time_s: float) -> set[str]:
-        return {node for fault in self.faults if fault.start_s <= time_s < fault.end_s for node in fault.nodes}
+        return {
+            node
+            for fault in self.faults
+            if fault.start_s <= time_s < fault.end_s
+            for node in fault.nodes
+        }
 
     def has_gateway_majority(self, time_s: float) -> bool:
         return sum(node.startswith("g") for node in self.list_absent_nodes(time_s)) < 2
@@ -85,12 +107,15 @@ class Recording:
     def list_disconnected_sites(self, time_s: float) -> set[str]:
         """The absent sites, and those outside the largest component, which a gateway may or may not reach."""
         absent = self.list_absent_nodes(time_s)
-        components = {id: {id} for id in range(self.plan.site_count) if str(id) not in absent}
+        components = {
+            id: {id} for id in range(self.plan.site_count) if str(id) not in absent
+        }
         for a, b in self.plan.links:
             if a in components and b in components:
                 merged = components[a] | components[b]
                 components.update(dict.fromkeys(merged, merged))
-        return set(self.plan.sites) - set(map(str, max(components.values(), key=len, default=set())))
+        largest = max([set(), *components.values()], key=len)
+        return set(self.plan.sites) - {str(id) for id in largest}
 
     @cached_property
     def commands(self) -> list[tuple[float, int]]:
@@ -102,15 +127,28 @@ class Recording:
         return commands
 
     def get_command(self, time_s: float) -> int:
-        return next((power_w for start_s, power_w in reversed(self.commands) if start_s <= time_s), 0)
+        return next(
+            (
+                power_w
+                for start_s, power_w in reversed(self.commands)
+                if start_s <= time_s
+            ),
+            0,
+        )
 
 
 def load_recording(plan_path: Path, output_directory: Path) -> Recording:
     exports = {
         content: {
-            path.name.partition(".")[0]: list(csv.DictReader(path.read_text().splitlines()))
+            path.name.partition(".")[0]: list(
+                csv.DictReader(path.read_text().splitlines())
+            )
             for path in output_directory.rglob(f"*.{content}.csv")
         }
         for content in ("records", "positions")
     }
-    return Recording(Plan(**json.loads(plan_path.read_text())), read_events(output_directory), exports)
+    return Recording(
+        Plan(**json.loads(plan_path.read_text())),
+        read_events(output_directory),
+        exports,
+    )

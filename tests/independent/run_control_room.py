@@ -17,7 +17,9 @@ class ControlRoom:
     def __init__(self, plan: Plan, directory: Path, log: EventLog) -> None:
         self.plan, self.directory, self.log = plan, directory, log
         self.client = HttpClient(directory)
-        self.urls = [f"https://{plan.get_http_address(gateway)}" for gateway in GATEWAYS]
+        self.urls = [
+            f"https://{plan.get_http_address(gateway)}" for gateway in GATEWAYS
+        ]
         self.pool = ThreadPoolExecutor(24)
         self.options = [
             f"--fleet={directory}/fleet",
@@ -37,7 +39,9 @@ class ControlRoom:
     def post_command(self, path: str, body: object) -> None:
         def post_to_gateway(url: str) -> None:
             code, response = self.client.send_request(url + path, body)
-            self.log.write_event("http_reply", url=url + path, code=code, response=response)
+            self.log.write_event(
+                "http_reply", url=url + path, code=code, response=response
+            )
 
         for url in self.urls:
             self.pool.submit(post_to_gateway, url)
@@ -53,7 +57,9 @@ class ControlRoom:
                 if index % 2:
                     station.send_setpoint(power_w)
                 else:
-                    self.post_command("/v1/setpoints", self.client.sign_setpoint(power_w, 15_000))
+                    self.post_command(
+                        "/v1/setpoints", self.client.sign_setpoint(power_w, 15_000)
+                    )
         self.log.sleep_until(self.plan.stop_s)
         self.log.write_event("setpoint", power_w=0)
         self.post_command("/v1/stop", self.client.sign_stop())
@@ -70,14 +76,20 @@ class ControlRoom:
                 if code == 200 and state["state"] == "running":
                     body = self.client.sign_prices(state["next_interval"], *prices)
                     code, response = self.client.send_request(f"{url}/v1/prices", body)
-                    self.log.write_event("prices", code=code, response=response, prices=prices)
+                    self.log.write_event(
+                        "prices", code=code, response=response, prices=prices
+                    )
                     if code == 200:
                         break
 
     def run_logged_command(self, *arguments: str) -> None:
         process = try_command(*arguments, *self.options)
         self.log.write_event(
-            "command", arguments=arguments, code=process.returncode, stdout=process.stdout, stderr=process.stderr
+            "command",
+            arguments=arguments,
+            code=process.returncode,
+            stdout=process.stdout,
+            stderr=process.stderr,
         )
 
     def administer_fleet(self) -> None:
@@ -89,21 +101,35 @@ class ControlRoom:
         self.run_logged_command("fleet", "end-period")
         self.log.sleep_until(self.plan.end_s - 8)
         for url in self.urls:
-            code, headers = self.client.send_request(f"{url}/v1/settlement/headers?first_interval=0")
+            code, headers = self.client.send_request(
+                f"{url}/v1/settlement/headers?first_interval=0"
+            )
             self.log.write_event("headers", code=code, headers=headers)
         month = time.strftime("--month=%Y-%m", time.gmtime())
         for options in ([], ["--final"]):
-            self.run_logged_command("ledger", "close", month, f"--operator-payment={OPERATOR_PAYMENT}", *options)
+            self.run_logged_command(
+                "ledger",
+                "close",
+                month,
+                f"--operator-payment={OPERATOR_PAYMENT}",
+                *options,
+            )
 
     def run_plan(self) -> None:
         self.log.write_event("origin", unix_s=self.log.origin_unix_s)
         self.log.sleep_until(3)
         command = build_command(
-            "iec104", f"--listen=127.0.0.1:{self.plan.first_port}", f"--key={self.directory}/station.key", *self.options
+            "iec104",
+            f"--listen=127.0.0.1:{self.plan.first_port}",
+            f"--key={self.directory}/station.key",
+            *self.options,
         )
         with subprocess.Popen(command) as station:
             tasks = [self.pool.submit(self.poll_status, url) for url in self.urls]
-            tasks += map(self.pool.submit, (self.send_setpoints, self.publish_prices, self.administer_fleet))
+            tasks += map(
+                self.pool.submit,
+                (self.send_setpoints, self.publish_prices, self.administer_fleet),
+            )
             try:
                 for task in tasks:
                     task.result()

@@ -12,7 +12,14 @@ from event_log import EventLog
 from plan import GATEWAYS, Fault, Plan
 from product import build_command, try_command
 
-RECORD_COLUMNS = ("sequence", "peer", "interval", "counterparty", "energy_mwh", "money_picos")
+RECORD_COLUMNS = (
+    "sequence",
+    "peer",
+    "interval",
+    "counterparty",
+    "energy_mwh",
+    "money_picos",
+)
 
 
 @dataclass
@@ -40,7 +47,10 @@ class Host:
                 f"--token-file={self.directory}/token",
             ]
         else:
-            options = ["site", f"--manifest={self.directory}/fleet/manifests/{node}.manifest"]
+            options = [
+                "site",
+                f"--manifest={self.directory}/fleet/manifests/{node}.manifest",
+            ]
             options += self.plan.get_battery_options(int(node))
         command = build_command(
             *options,
@@ -54,16 +64,27 @@ class Host:
     def kill_node(self, node: str) -> None:
         if process := self.processes.pop(node, None):
             if process.poll() is not None:
-                self.log.write_event("unplanned_exit", node=node, code=process.returncode)
+                self.log.write_event(
+                    "unplanned_exit", node=node, code=process.returncode
+                )
             process.kill()
             process.wait()
 
     def export_content(self, site: str, content: str) -> str:
-        return try_command("ledger", "export", f"--data={self.data_directory / site}", f"--content={content}").stdout
+        return try_command(
+            "ledger",
+            "export",
+            f"--data={self.data_directory / site}",
+            f"--content={content}",
+        ).stdout
 
     def read_saved_records(self, site: str) -> set[tuple[str, ...]]:
         rows = csv.DictReader(self.export_content(site, "records").splitlines())
-        return {tuple(row[name] for name in RECORD_COLUMNS) for row in rows if row["is_saved"] == "true"}
+        return {
+            tuple(row[name] for name in RECORD_COLUMNS)
+            for row in rows
+            if row["is_saved"] == "true"
+        }
 
     def watch_ledgers(self) -> None:
         while self.log.get_time() < self.plan.end_s - 3:
@@ -80,7 +101,17 @@ class Host:
         side = {self.plan.get_host(node) for node in fault.nodes}
         for index, address in enumerate(self.plan.host_addresses):
             if (index in side) != (self.index in side):
-                subprocess.run(["ip", "route", "add" if is_active else "del", address, "dev", "lo"], check=True)
+                subprocess.run(
+                    [
+                        "ip",
+                        "route",
+                        "add" if is_active else "del",
+                        address,
+                        "dev",
+                        "lo",
+                    ],
+                    check=True,
+                )
 
     def apply_fault(self, fault: Fault, is_active: bool, down_nodes: set[str]) -> None:
         if fault.action == "partition":
@@ -88,11 +119,18 @@ class Host:
         for node in self.select_local(fault.nodes):
             data, copy = self.data_directory / node, self.data_directory / f"{node}.old"
             if fault.action == "pause":
-                self.processes[node].send_signal(signal.SIGSTOP if is_active else signal.SIGCONT)
+                self.processes[node].send_signal(
+                    signal.SIGSTOP if is_active else signal.SIGCONT
+                )
             elif is_active:
                 self.kill_node(node)
                 if fault.action == "kill":
-                    shutil.copytree(data, copy, dirs_exist_ok=True, ignore=shutil.ignore_patterns("*.sock*"))
+                    shutil.copytree(
+                        data,
+                        copy,
+                        dirs_exist_ok=True,
+                        ignore=shutil.ignore_patterns("*.sock*"),
+                    )
                 elif node not in down_nodes:
                     shutil.rmtree(data)
                     if fault.action == "rollback":
@@ -101,7 +139,11 @@ class Host:
                 self.start_node(node)
 
     def list_down_nodes(self, time_s: float) -> set[str]:
-        faults = [f for f in self.plan.faults if f.action == "kill" and f.start_s <= time_s < f.end_s]
+        faults = [
+            f
+            for f in self.plan.faults
+            if f.action == "kill" and f.start_s <= time_s < f.end_s
+        ]
         return {node for fault in faults for node in fault.nodes}
 
     def run_plan(self) -> None:
@@ -110,14 +152,20 @@ class Host:
         start_s = self.log.get_time()
         for site in self.select_local(self.plan.sites):
             if (self.data_directory / site).exists():
-                self.log.write_event("crash_image", site=site, records=sorted(self.read_saved_records(site)))
+                self.log.write_event(
+                    "crash_image",
+                    site=site,
+                    records=sorted(self.read_saved_records(site)),
+                )
         for node in self.select_local(GATEWAYS + self.plan.sites):
             if node not in self.list_down_nodes(start_s):
                 self.start_node(node)
         self.log.write_event("host_start", host=self.index)
         watcher = Thread(target=self.watch_ledgers, daemon=True)
         watcher.start()
-        edges = [(f.start_s, True, f) for f in self.plan.faults] + [(f.end_s, False, f) for f in self.plan.faults]
+        edges = [(f.start_s, True, f) for f in self.plan.faults] + [
+            (f.end_s, False, f) for f in self.plan.faults
+        ]
         for second in range(int(start_s) + 1, self.plan.end_s):
             self.log.sleep_until(second)
             for time_s, is_active, fault in edges:
@@ -127,7 +175,9 @@ class Host:
         watcher.join()
         for site in self.select_local(self.plan.sites):
             for content in ("records", "positions"):
-                (self.output_directory / f"{site}.{content}.csv").write_text(self.export_content(site, content))
+                (self.output_directory / f"{site}.{content}.csv").write_text(
+                    self.export_content(site, content)
+                )
 
     def kill_nodes(self) -> None:
         for node in list(self.processes):

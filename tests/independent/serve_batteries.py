@@ -12,26 +12,35 @@ from plan import Plan
 STEPS_PER_EVENT = 50
 
 
-async def serve_batteries(plan: Plan, shard: int, log: EventLog) -> None:
+async def serve_batteries(plan: Plan, shard: int, log: EventLog, end_s: float) -> None:
     site_ids = [id for id in range(plan.site_count) if plan.get_shard(id) == shard]
     batteries = {
         plan.get_unit_id(id): Battery(draw_parameters(id), random.Random(id))
         for id in site_ids
     }
 
-    async def serve_connection(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        with suppress(OSError, EOFError):
+    async def serve_connection(
+        reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    ) -> None:
+        with suppress(OSError, EOFError, asyncio.CancelledError):
             while True:
-                transaction, _, length, unit = struct.unpack(">HHHB", await reader.readexactly(7))
+                transaction, _, length, unit = struct.unpack(
+                    ">HHHB", await reader.readexactly(7)
+                )
                 request = await reader.readexactly(length - 1)
                 response = batteries[unit].answer_request(log.get_time(), request)
-                writer.write(struct.pack(">HHHB", transaction, 0, len(response) + 1, unit) + response)
+                writer.write(
+                    struct.pack(">HHHB", transaction, 0, len(response) + 1, unit)
+                    + response
+                )
         writer.close()
 
-    server = await asyncio.start_server(serve_connection, plan.control_address, plan.get_battery_port(shard))
+    server = await asyncio.start_server(
+        serve_connection, plan.control_address, plan.get_battery_port(shard)
+    )
     first_step = (int(log.get_time() / STEP_S) // STEPS_PER_EVENT + 1) * STEPS_PER_EVENT
     totals_w, max_lateness_s = [], 0.0
-    for step in range(first_step + 1, round(plan.end_s / STEP_S)):
+    for step in range(first_step + 1, round(end_s / STEP_S)):
         await asyncio.sleep(step * STEP_S - log.get_time())
         max_lateness_s = max(max_lateness_s, log.get_time() - step * STEP_S)
         for battery in batteries.values():
@@ -44,7 +53,15 @@ async def serve_batteries(plan: Plan, shard: int, log: EventLog) -> None:
                 totals_w=totals_w,
                 site_ids=site_ids,
                 states=[
-                    [round(value, 2) for value in (b.discharged_wh, b.charged_wh, b.get_charge_percent(), b.power_w)]
+                    [
+                        round(value, 2)
+                        for value in (
+                            b.discharged_wh,
+                            b.charged_wh,
+                            b.get_charge_percent(),
+                            b.power_w,
+                        )
+                    ]
                     for b in batteries.values()
                 ],
                 violation_count=sum(b.violation_count for b in batteries.values()),
