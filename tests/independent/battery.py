@@ -79,6 +79,8 @@ class Battery:
         self.delayed_targets: deque[tuple[float, float]] = deque()
         self.revert_time_s, self.refresh_time_s = math.inf, -math.inf
         self.violation_count = 0
+        self.limit_w = math.inf
+        self.register_origins_wh = (0.0, 0.0)
         self.power_exponent = math.ceil(math.log10(parameters.rating_w / 25000))
         self.registers = bytearray(b"SunS")
         self.model_offsets = {}
@@ -115,6 +117,17 @@ class Battery:
             self.revert_time_s = time_s + (self.load_point(704, 31, "I") or math.inf)
             self.queue_target(time_s, self.parameters.compute_steady_power(setpoint_w))
 
+    def set_fault(self, action: str, is_active: bool) -> None:
+        """A trip is reported, and a derate to 5% is not."""
+        if action != "meter_reset":
+            fraction = 0.05 if action == "derate" else 0
+            self.limit_w = (
+                fraction * self.parameters.rating_w if is_active else math.inf
+            )
+            self.store_point(701, 4, "H", 6 if is_active and action == "trip" else 3)
+        elif is_active:
+            self.register_origins_wh = (self.discharged_wh, self.charged_wh)
+
     def queue_target(self, time_s: float, power_w: float) -> None:
         self.delayed_targets.append((time_s + self.parameters.dead_time_s, power_w))
 
@@ -129,6 +142,7 @@ class Battery:
             self.target_w = self.delayed_targets.popleft()[1]
         ramp_w = parameters.ramp_fraction_per_s * parameters.rating_w * STEP_S
         self.ramped_w += max(-ramp_w, min(ramp_w, self.target_w - self.ramped_w))
+        self.ramped_w = max(-self.limit_w, min(self.limit_w, self.ramped_w))
         weight = 1 - math.exp(
             -STEP_S * (1 + parameters.is_second_order) / parameters.lag_s
         )
@@ -151,7 +165,12 @@ class Battery:
             self.store_point(701, 10, "h", round(reading_w / 10**self.power_exponent))
 
     def read_registers(self, index: int, byte_count: int) -> bytes:
-        self.store_point(701, 19, "QQ", int(self.discharged_wh), int(self.charged_wh))
+        self.store_point(
+            701, 19, "Q", int(self.discharged_wh - self.register_origins_wh[0])
+        )
+        self.store_point(
+            701, 23, "Q", int(self.charged_wh - self.register_origins_wh[1])
+        )
         self.store_point(713, 4, "H", round(10 * self.get_charge_percent()))
         return bytes(self.registers[index : index + byte_count])
 

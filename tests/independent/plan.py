@@ -11,12 +11,12 @@ SITES_PER_SHARD = 50
 SETPOINT_PERIOD_S = 15
 INTERVAL_S = 20
 OPERATOR_PAYMENT = 1000
-PROFILE_DURATIONS_S = {"sites": 300, "gateways": 240, "quiet": 120}
+PROFILE_DURATIONS_S = {"sites": 300, "gateways": 240, "random": 300, "quiet": 120}
 
 
 @dataclass(frozen=True)
 class Fault:
-    """`action` is kill, pause, wipe, rollback or partition. A rollback restores the disk of the node's last kill."""
+    """`action` is kill, pause, wipe, rollback or partition. A rollback restores the disk of the node's last kill, if any."""
 
     action: str
     nodes: list[str]
@@ -93,6 +93,10 @@ class Plan:
             time_s: rng.uniform(-0.25, 0.25)
             for time_s in range(SETPOINT_PERIOD_S, self.stop_s, SETPOINT_PERIOD_S)
         } | {60: 0}
+        if self.profile == "random":
+            fractions = {
+                time_s: fractions[max(15, time_s - time_s % 45)] for time_s in fractions
+            }
         if self.profile == "sites":
             fractions |= {90: 0.4, 105: 1.2, 120: 0.35}
         return [
@@ -110,6 +114,9 @@ class Plan:
             for node in self.sites + GATEWAYS
             if int(node.removeprefix("g")) % 3 == 2
         ]
+        partitions = [Fault("partition", third, 196, 241)] * (
+            len(self.host_addresses) % 3 == 0
+        )
         if self.profile == "sites":
             faults = [
                 Fault("kill", [*killed, "g0"], 136, 151),
@@ -118,8 +125,9 @@ class Plan:
                 Fault("wipe", third, 226, 228),
                 Fault("rollback", [*killed, "g0"], 271, 273),
             ]
-            is_partitionable = len(self.host_addresses) % 3 == 0
-            return faults + [Fault("partition", third, 196, 241)] * is_partitionable
+            return faults + partitions
+        if self.profile == "random":
+            return self.draw_faults(rng) + partitions
         if self.profile == "gateways":
             return [
                 Fault("wipe", [*shuffled[::2], "g1"], 91, 93),
@@ -127,3 +135,53 @@ class Plan:
                 Fault("wipe", GATEWAYS, 136, 138),
             ]
         return []
+
+    def draw_faults(self, rng: random.Random) -> list[Fault]:
+        """Two groups fail during each clearing. A node has one fault at a time, and so do the gateways together."""
+        faults: list[Fault] = []
+        for interval_end_s in range(
+            3 * INTERVAL_S, self.stop_s - INTERVAL_S, INTERVAL_S
+        ):
+            for start_s in sorted(interval_end_s + rng.randrange(8) for _ in range(2)):
+                busy = {
+                    node
+                    for fault in faults
+                    if fault.end_s >= start_s
+                    for node in fault.nodes
+                }
+                nodes = rng.sample(
+                    self.sites, int(self.site_count * rng.uniform(0.05, 0.25))
+                )
+                nodes += rng.sample(
+                    GATEWAYS, rng.randrange(2) * busy.isdisjoint(GATEWAYS)
+                )
+                action = rng.choice(["kill", "pause", "wipe", "rollback"])
+                end_s = start_s + rng.choice([1, 2, 20])
+                faults.append(
+                    Fault(
+                        action,
+                        [node for node in nodes if node not in busy],
+                        start_s,
+                        end_s,
+                    )
+                )
+        return faults
+
+    @cached_property
+    def device_faults(self) -> list[Fault]:
+        """`action` is trip, derate or meter_reset."""
+        rng = random.Random(self.seed)
+        return [
+            Fault(
+                action,
+                rng.sample(self.sites, self.site_count // 15),
+                start_s,
+                start_s + 60,
+            )
+            for action, start_s in (
+                ("derate", 102),
+                ("trip", 122),
+                ("meter_reset", 153),
+            )
+            if self.profile == "random"
+        ]

@@ -90,7 +90,11 @@ class Recording:
     @cached_property
     def fault_edges_s(self) -> list[float]:
         return sorted(
-            {time_s for fault in self.faults for time_s in (fault.start_s, fault.end_s)}
+            {
+                time_s
+                for fault in self.faults + self.plan.device_faults
+                for time_s in (fault.start_s, fault.end_s)
+            }
         )
 
     def list_absent_nodes(self, time_s: float) -> set[str]:

@@ -109,6 +109,8 @@ class Host:
                         address,
                         "dev",
                         "lo",
+                        "metric",
+                        str(self.plan.first_port),
                     ],
                     check=True,
                 )
@@ -125,15 +127,15 @@ class Host:
             elif is_active:
                 self.kill_node(node)
                 if fault.action == "kill":
+                    shutil.rmtree(copy, ignore_errors=True)
                     shutil.copytree(
                         data,
                         copy,
-                        dirs_exist_ok=True,
                         ignore=shutil.ignore_patterns("*.sock*"),
                     )
                 elif node not in down_nodes:
                     shutil.rmtree(data)
-                    if fault.action == "rollback":
+                    if fault.action == "rollback" and copy.exists():
                         copy.rename(data)
             elif node not in down_nodes:
                 self.start_node(node)

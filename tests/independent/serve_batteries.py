@@ -47,6 +47,12 @@ async def serve_batteries(plan: Plan, shard: int, log: EventLog, end_s: float) -
             battery.advance_to(step * STEP_S)
         totals_w.append(round(sum(battery.power_w for battery in batteries.values())))
         if step % STEPS_PER_EVENT == 0:
+            for fault in plan.device_faults:
+                if (time_s := round(step * STEP_S, 2)) in (fault.start_s, fault.end_s):
+                    for id in set(map(int, fault.nodes)).intersection(site_ids):
+                        batteries[plan.get_unit_id(id)].set_fault(
+                            fault.action, time_s == fault.start_s
+                        )
             log.write_event(
                 "batteries",
                 time_s=round(step * STEP_S, 2),
