@@ -129,10 +129,12 @@ class Plan:
         if self.profile == "random":
             return self.draw_faults(rng) + partitions
         if self.profile == "gateways":
+            # Depending on the seed, the gateways fail before, during or after their acknowledgements.
+            loss_s = 124 + self.seed % 8
             return [
                 Fault("wipe", [*shuffled[::2], "g1"], 91, 93),
-                Fault("kill", killed, 121, 196),
-                Fault("wipe", GATEWAYS, 136, 138),
+                Fault("kill", shuffled[::4], loss_s, 196),
+                Fault("wipe", GATEWAYS, loss_s, 138),
             ]
         return []
 
