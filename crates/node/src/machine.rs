@@ -8,7 +8,8 @@ use nexbridge_types::battery::LearnedLimits;
 use std::path::{Path, PathBuf};
 
 const CLOCK_FILE_NAME: &str = "clock.json";
-const LIMITS_FILE_NAME: &str = "battery-limits.json";
+/// Release 0.1.0 took gain errors for limits, so its `battery-limits.json` is not read.
+const LIMITS_FILE_NAME: &str = "learned-limits.json";
 const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
 /// A wall clock that is further from fleet time is reported in the log.
 const MAX_SILENT_ERROR_MS: u64 = 5_000;

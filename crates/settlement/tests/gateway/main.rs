@@ -376,4 +376,13 @@ fn prices_change_only_intervals_without_a_header_and_cannot_be_replayed() {
             (11, 1)
         ]
     );
+
+    let get_newest_prices = |fleet: &Fleet| {
+        let header = *list_headers(fleet).last().unwrap();
+        (header.energy_price, header.throughput_price)
+    };
+    let expected = get_newest_prices(&fleet);
+    (0..3).for_each(|index| fleet.restart_gateway(index, MemoryStore::default()));
+    assert_rebuild_is_needed_and_suffices(&mut fleet);
+    assert_eq!(get_newest_prices(&fleet), expected);
 }

@@ -84,6 +84,9 @@ impl Book {
         // No restored receipt covers these intervals, so a header that no site has returned is lost for
         // good. Its substitute has indexes of zero, an error that the close cancels like any other.
         if let Some(mut following) = self.read_newest_header(store)? {
+            // A price holds until the next, so the lost price lists must not bring back the defaults.
+            (self.progress.energy_price).get_or_insert(following.energy_price);
+            (self.progress.throughput_price).get_or_insert(following.throughput_price);
             for interval in (restored_interval..following.interval).rev() {
                 following = match HEADERS.get(store, [interval, 0])? {
                     Some(header) => header,
