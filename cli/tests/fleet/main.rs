@@ -5,6 +5,7 @@ mod commands;
 mod gateway_api;
 mod harness;
 mod init;
+mod integrity;
 mod journey;
 mod ledger;
 mod lifecycle;

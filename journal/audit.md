@@ -1,0 +1,74 @@
+# Finding a site that lies in the sums
+
+## Problem
+
+Masks hide each input, so one patched site could add anything to the totals. In the first release, 400 MW on every knot
+drove 200 sites to their full rating, and a 1 in the check lane stopped dispatch. Signed leases do not help, because the
+gateway signs a total that it cannot check.
+
+## The proof
+
+| Option | Cost per site | Decision |
+|---|---|---|
+| A range proof of all lanes in every epoch | 19% of a core (reference design) | Rejected |
+| All lanes, on alarm and every 5 minutes | 144 ms each (reference design): half of the CPU target, and 10 CPU minutes per simulated audit | Rejected |
+| One proof of a random signed sum of the lanes | As the next row | Rejected: its bounds are 8 times a site's rating, so 40 MW nearly passes |
+| One quantity per audit: two 32-bit ranges | About 12 ms, with the thread and the relaying (0.085% of a core during 2 audits in 30 s) | Chosen. The alarm tells which quantity to try first |
+| Neighbors verify, and only complaints travel | No traffic near the gateway | Rejected: a liar shows each neighbor another report, and sites lack the keys to compare them |
+
+Only the chosen one was built. A routine audit has one site in 16 prove. All sites commit, because links are compared at
+both ends. Lanes wrap modulo 2^32, and commitments do not. Stating the plain carry would leak up to a few percent of a bit in a
+small fleet, and a third range would double the proof, so both ends of a link lift each term by a shared random multiple of 2^32.
+
+## Which transfers
+
+A gather repairs itself, so a node sends several sums in one epoch. Auditing the final state would let a liar send a correction
+after the total. The request therefore descends the tree, and each parent names the hash of the sum that it counted. That also
+gives the reports their route.
+
+## What names a site
+
+The first plan was that a site proves whatever its input is, so that a false input gives an invalid proof. But a faulty meter
+would then name an honest site, and no rational liar signs an invalid proof. A site now admits an input that is out of
+bounds, and is suspended. A liar's best answer is to deny the sum, which only shows that one of two neighbors lies. That
+link is cut, the liar gets another parent, and its second contradiction names it. Signing every sum would name it at once, for an
+estimated 0.01% of a core and 64 bytes per epoch at every site.
+
+The simulator rewrites a liar's outgoing frames through a filter that only the `frame-filter` feature compiles. It is off by
+default, since a daemon has no use for it. Changing the input instead cannot express a false check lane or a forged announcement.
+
+## Time to the name, 4,000 simulated sites
+
+| Version | `lie_offer` | `lie_check` |
+|---|---|---|
+| First | 26 s | 54 s |
+| Nodes on the path of a denial report at once, instead of within 10 s | not run | 38 s |
+| No audit of an epoch from before the last verdict | 14 s | 14 s |
+
+I first blamed the 54 s on the pacing alone. The log showed a second cause: stalled epochs stretch the period, so the third-newest
+epoch still counted the link that had just been cut, and its audit waited 20 s for a report that could not arrive.
+
+## Cost on 4,000 real sites
+
+Three alternating runs of 30 s with 20 setpoints each. The candidate's grid meter was offset by 400 MW, which caused three
+full audits per run, each complete after 10.5 to 11 s. The baseline is the commit before the audit.
+
+| | Without | With audits |
+|---|---|---|
+| Response time, median | 0.24, 0.23, 0.22 s | 0.23, 0.20, 0.21 s |
+| Response time, slowest | 1.43, 1.21, 1.40 s | 1.38, 1.12, 1.01 s |
+| CPU, median | 0.16% | 0.24 to 0.25% |
+| PSS, median / largest | 1.34 / 1.40 MiB | 1.57 / 1.80 MiB |
+| Traffic, largest | 8 kB/s | 19 kB/s |
+
+The slowest responses exceed 1 s on both sides. I did not find out why.
+
+## Not solved
+
+`lie_time` first also inflated the unsigned age of true announcements. Power stayed in tolerance, but with 40 sites status was
+1 to 2% off the meters, because the liar's neighbors start their leases early. Bounding the age by the node's own clock only slows a
+persistent liar down, since that clock follows the ages. It needs the median over several neighbors. The action now forges only
+the time, and the manual lists the gap.
+
+A child that never sends its sum is not traced. Following the awaited links down from the gateway would end at one link, but honest
+stalls end there too, and suspending on that evidence needs a campaign of its own.
