@@ -84,6 +84,14 @@ Round trips were sampled only while a link was up. When they jumped from 40 to 4
 estimate never moved: a ring of 6 had 313 link failures in 24 s and no result. Late replies are samples now, and the same ring has
 27 failures, all in the first 4 s.
 
+### Stalls of real hosts
+
+The figures above have a link timeout of at least 160 ms after the first request, 0.23 s in all. On 10,000 real sites on 24 machines,
+results then omitted 3 to 36 live sites now and then without any fault, and a few hundred while 435 others restarted. Each omission moved
+1 to 4% of the power for 0.5 s. A stall cannot be told from a crash until it ends, so the minimum is 350 ms again, which adds 0.2 s to an
+epoch that meets a fault. The second timeout is 0.2 s shorter in return. A timeout learned per link from its stalls was not built: one
+such site among those killed would delay the whole recovery.
+
 ## Checks
 
 `tests/gather_model_check.rs` explores every order of delivery, loss and timeouts: a triangle with two timeouts, and a

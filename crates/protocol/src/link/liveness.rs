@@ -21,12 +21,13 @@ const REQUESTS_PER_TIMEOUT: u32 = 5;
 const OVERLAPPING_REQUEST_COUNT: u32 = 3;
 /// An urgent frame is copied after this long, if that saves at least half of a reply timeout per loss.
 const COPY_DELAY: Duration = Duration::from_millis(80);
-/// From the first request. On a fast link, this outlasts the stalls of a busy host.
-const MIN_LINK_TIMEOUT: Duration = Duration::from_millis(160);
+/// From the first request. A busy host stalls for a few hundred ms, and a shorter timeout leaves its
+/// sites out of results. See journal/gather-repair.md.
+const MIN_LINK_TIMEOUT: Duration = Duration::from_millis(350);
 /// A down link is probed at most this far apart, which bounds the time to notice that a partition has healed.
 const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(300);
 /// For this long, a down link may merely be starting or in a burst of loss.
-const MAX_INTERRUPTION: Duration = Duration::from_millis(1300);
+const MAX_INTERRUPTION: Duration = Duration::from_millis(1100);
 const SEND_HISTORY_LENGTH: u64 = 32;
 
 #[derive(Clone, Copy)]
