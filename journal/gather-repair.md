@@ -82,7 +82,7 @@ tried, because it would more than double the traffic.
 
 Round trips were sampled only while a link was up. When they jumped from 40 to 400 ms, every reply came after the verdict, so the
 estimate never moved: a ring of 6 had 313 link failures in 24 s and no result. Late replies are samples now, and the same ring has
-27 failures, all in the first 4 s.
+no failure after the first 4 s.
 
 ### Stalls of real hosts
 

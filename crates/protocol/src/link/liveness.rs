@@ -28,7 +28,8 @@ const MIN_LINK_TIMEOUT: Duration = Duration::from_millis(350);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(300);
 /// For this long, a down link may merely be starting or in a burst of loss.
 const MAX_INTERRUPTION: Duration = Duration::from_millis(1100);
-const SEND_HISTORY_LENGTH: u64 = 32;
+/// Covers the probes and replies that are in flight on a link whose timeout has become far too short.
+const SEND_HISTORY_LENGTH: u64 = 128;
 
 #[derive(Clone, Copy)]
 struct Request {
@@ -78,7 +79,7 @@ impl Liveness {
             has_timed_out: false,
             wait: None,
             next_counter: 0,
-            send_times: Default::default(),
+            send_times: [now; _],
             request: None,
             is_request_due: true,
             retry_at: None,
@@ -234,7 +235,13 @@ impl Liveness {
     /// a sample counts beyond the reply timeout only as far as the previous one was that long too.
     fn record_round_trip(&mut self, now: Instant, round_trip: Duration) {
         let timeout = self.get_reply_timeout();
-        let sample = round_trip.min(self.previous_sample.clamp(timeout, timeout * 2));
+        // A link that has timed out needs the whole rise at once, or it keeps failing.
+        let max_sample = if self.is_up {
+            timeout * 2
+        } else {
+            Duration::MAX
+        };
+        let sample = round_trip.min(self.previous_sample.clamp(timeout, max_sample));
         (self.sampled_at, self.previous_sample) = (now, round_trip);
         let is_restart = self.sample_count == 0
             || (self.sample_count < EARLY_SAMPLE_COUNT && round_trip < self.round_trip / 2);
