@@ -6,6 +6,7 @@ use nexbridge_battery::{
     DriverOptions, MeterReader,
 };
 use nexbridge_battery_simulator::BatteryServer;
+use nexbridge_fleet::ProcessSet;
 use nexbridge_fleet::host::HostPlan;
 use nexbridge_gateway::client::{ClientOptions, GatewayClient};
 use nexbridge_node::read_clock;
@@ -62,7 +63,9 @@ fn mismatch_with_the_grid_meter_raises_an_alarm_and_an_audit_that_accuses_nobody
     }
     plan.save(&fleet.get_directory()).unwrap();
     fleet.run("fleet up");
-    fleet.run("setpoint 2MW --once --hold 2min");
+    let mut operator = ProcessSet::new().unwrap();
+    let command = fleet.build_command("setpoint 2MW --hold 10min");
+    operator.spawn("operator", command).unwrap();
     let status = fleet.wait_for_status("status has an alarm about the grid meter", |status| {
         (status.alarms.iter()).any(|alarm| alarm.message.contains("grid meter contradicts"))
     });
