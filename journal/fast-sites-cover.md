@@ -49,7 +49,8 @@ With 4 s, an offer that takes longer to apply, as on mobile links, would hold th
 A reach of 6 s kept the assignment ahead of the power for the whole of a large step, although fast sites had headroom.
 The reach now drops to 2 s while the site lags and the fleet is not saturated. For 30 mixed sites, the longest response
 to reversals of 26 MW fell from 11.7 to 7.3 s, and for 32 MW from 17.5 to 16.3 s. Fleets of ramp-limited sites alone got
-slower by up to 0.9 s.
+slower by up to 0.9 s. A reach of 10 s under saturation gained 0.7 s at 32 MW, but made two of eight such fleets
+leave the tolerance again after they had arrived, so it stays at 6 s.
 
 ## Results
 
