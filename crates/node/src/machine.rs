@@ -78,15 +78,3 @@ fn read_boot_id() -> Option<u64> {
     let digits = std::fs::read_to_string(BOOT_ID_PATH).ok()?.replace('-', "");
     u64::from_str_radix(digits.get(..12)?, 16).ok()
 }
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn limits_that_the_first_release_learned_are_dropped() {
-        let stored = r#"{"max_charge_w":57900,"max_discharge_w":57900}"#;
-        let limits: LearnedLimits = serde_json::from_str(stored).unwrap();
-        assert_eq!(limits, LearnedLimits::default());
-    }
-}

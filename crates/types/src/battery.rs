@@ -24,11 +24,7 @@ pub struct Nameplate {
 /// The magnitudes to which a site has found its battery derated. They outlast the site's process.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LearnedLimits {
-    /// Release 0.1.0 learned false limits on imperfect inverters. The stored names differ from its own, so
-    /// its files open without them.
-    #[serde(default, rename = "charge_limit_w")]
     pub max_charge_w: Option<Power>,
-    #[serde(default, rename = "discharge_limit_w")]
     pub max_discharge_w: Option<Power>,
     /// Why the site writes only 0 W until its owner clears the latch.
     #[serde(default)]
