@@ -24,8 +24,8 @@ const BURST_DURATION: Duration = Duration::from_millis(1_300);
 const MAX_BURST_SITE_COUNT: u32 = 16;
 /// A host that stalls omits its sites from one epoch, so a smaller loss than this needs a second one.
 const MAX_STALLED_PERCENT: u32 = 5;
-/// Covers an epoch that meets the split, and the lead of its result.
-const SUCCESSION_EPOCH_COUNT: u32 = 2;
+/// Covers an epoch that meets the split, the lead of its result and the ramp.
+const SUCCESSION_LATENCY_COUNT: u32 = 3;
 /// Bounds the queues. Both cover more than one lease at any latency.
 const MAX_QUEUE_LENGTH: usize = 32;
 
@@ -162,8 +162,8 @@ impl Issuer {
             handover_at = handover_at.max(last_heard.get_end());
             // The previous initiator may be such a gateway, which renews until it has a result.
             if self.is_gateway && self.leased.is_none() && last_heard.has_quorum {
-                let displaced_at =
-                    epoch.started_at + self.latency.get_duration() * SUCCESSION_EPOCH_COUNT;
+                let LeaseTiming { period, latency } = last_heard.timing;
+                let displaced_at = missed_at + period + latency * SUCCESSION_LATENCY_COUNT;
                 handover_at = handover_at.max(displaced_at);
             }
         }

@@ -132,7 +132,14 @@ impl Rounds {
             let oldest_id = (previous.map(|previous| previous.result_id))
                 .filter(|id| id.rank == result_id.rank)
                 .unwrap_or(result_id);
-            self.epochs.close_before(oldest_id);
+            if result_id.rank.is_gateway_term() {
+                self.epochs.close_before(oldest_id);
+            } else {
+                // A site's term may be a false alarm, after which a gateway's result still counts this node.
+                self.epochs.retain(|epoch| {
+                    epoch.id.rank != oldest_id.rank || epoch.id.sequence >= oldest_id.sequence
+                });
+            }
         }
         true
     }
