@@ -28,7 +28,8 @@ These were reasoned, and only the last was built.
 
 A successor does not renew its predecessor's lease, since it may be in the minority. On mobile links a lost initiator
 therefore costs a gap of a few seconds. The old initiator renews until it has a result without a majority, which overlapped the
-successor's first lease (227 of 180 MW) until the successor waited for two latencies.
+successor's first lease (227 of 180 MW) until the successor waited. Two durations of its own first epochs left 3 s at 0 W and a recovery of 10.6 s, so it
+now waits a period and three of the old latencies from the epoch that it missed: 9.0 s.
 
 ## What failed on the way
 
@@ -65,9 +66,32 @@ interval. Simulated, 4,000 sites balance in 50 s, against 48 s with the old step
 
 ## What no rule attains
 
-With round trips of 200 to 300 ms, about one campaign seed in five breaks `no_swing` by a little over its 3 s: a site is lost, and
+With round trips of 200 to 300 ms, about one campaign seed in six breaks `no_swing`, mostly for under 3 s: a site is lost, and
 detection, a gather and a flood take longer. A stuck or derated battery does the same on any link. Only a fleet without
 counterflows could avoid both, and it would not balance at a command of zero.
+
+## Recovery
+
+One simulated run each with 4,000 sites, on successive builds of the same hour. Kills, pauses and partitions strike 0.1 s after
+a reversal. The first release's figures are from real processes.
+
+| Slowest recovery (s) | Faults | First release | Leases | Target |
+|---|---|---|---|---|
+| 10% killed / paused | 2 / 2 | 2.2 | 1.3 / 1.7 | 1.2 |
+| 50/50 partition | 2 | 2.4 | 1.9 | 1.5 |
+| One crash a second | 33 | 4.7 | 3.6 on one build and 6.2 on a later one; not diagnosed | 2 |
+| 10% killed under loss bursts | 4 | 6.7 | Median 3.3, slowest 12.8, which includes the next setpoint | 3 |
+| Mobile links: 10% killed / partition | 3 / 1 | over 10 | 7.1 / 9.0 | 5 |
+
+A fault just after a site has reported waits 0.5 s for the next epoch, which takes 0.6 s, and the lease needs 0.25 s more. So
+the first two targets need a shorter period, which the traffic target rules out. On mobile links most of the time is the wait for
+the lost sites' lease, which a kill does not need but cannot be told from a cut.
+
+## The revert timeout
+
+A takeover waits for the revert timer, so 2 s adds a second to the first two rows, and 1 s doubles the renewals to 2.7 a second.
+1 s is in use. The commit "Use a revert timeout of 2 s, for comparison" has the other. The two were not timed against each other on real
+processes or on an overloaded host, where a site that stalls for 0.6 s now loses its power.
 
 ## Rejected
 

@@ -24,6 +24,8 @@ const BURST_DURATION: Duration = Duration::from_millis(1_300);
 const MAX_BURST_SITE_COUNT: u32 = 16;
 /// A host that stalls omits its sites from one epoch, so a smaller loss than this needs a second one.
 const MAX_STALLED_PERCENT: u32 = 5;
+/// Crashes between two epochs lose at most about this many sites. If they waited, their errors would merge.
+const MAX_CRASH_SITE_COUNT: u32 = 2;
 /// Covers an epoch that meets the split, the lead of its result and the ramp.
 const SUCCESSION_LATENCY_COUNT: u32 = 3;
 /// Bounds the queues. Both cover more than one lease at any latency.
@@ -213,7 +215,9 @@ impl Issuer {
         let time = if may_be_burst && is_significant {
             // Other sites may keep coming and going, so that no two results are the same.
             (*missed_at).min(first_missed_at + BURST_DURATION) + BURST_DURATION
-        } else if lost_count > 0 && lost_count * 100 < lease.site_count * MAX_STALLED_PERCENT {
+        } else if lost_count > MAX_CRASH_SITE_COUNT
+            && lost_count * 100 < lease.site_count * MAX_STALLED_PERCENT
+        {
             first_missed_at + self.latency.get_duration()
         } else {
             return None;
