@@ -19,7 +19,7 @@ and 3.9 s under loss bursts of 1 s.
 | Source of a link's mask | Two fresh 64-bit seeds, one in each offer | The session key and the epoch id. That saves 8 bytes an offer, but a site that joins one id twice reuses its masks, and both ends must agree on a key during a rekey |
 | Who may use a result | A proof passed along links that the sender has not reset | Having had a route. A node's neighbors can now drop it without its knowledge |
 | A node that dies between its offer and its report | The next epoch supersedes this one | A list of suspects in the next announcement. Reporting, announcing and probing take as long as a new epoch. Not built |
-| A node with one counted link and other live ones | It withdraws. If a withdrawal caused that, it waits | Withdrawing in every case. A ring unravels to a total of one node, and a random 50/50 partition would omit a tenth of the connected sites |
+| A node with one counted link and other live ones | It withdraws, unless a chain of withdrawals has reached the initiator's neighbor, which waits | Withdrawing even if the other links are dead: a random 50/50 partition would omit a tenth of the connected sites. Waiting after any peer's withdrawal: some node of a large, sparse mesh under bursts then waits in nearly every epoch |
 
 The withdrawal closes the attack in which a neighbor starts an epoch that only its target admits.
 `tests/mesh/masks.rs` creates that state 30 times and sees no unmasked input. A site whose other links are really

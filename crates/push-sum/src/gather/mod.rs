@@ -232,10 +232,13 @@ impl<const N: usize, const MAX_RISE_COUNT: u8> Gather<N, MAX_RISE_COUNT> {
         }
         let counted_links = self.get_counted_links();
         if counted_links.count_ones() == 1 && self.live_links & !counted_links != 0 {
-            // The one peer knows the only mask. A node that waits loses this epoch, whereas a chain of
-            // withdrawals could yield a total that omits most of a ring.
-            if !self.is_initiator && !self.has_withdrawn_peer {
-                self.links[counted_links.trailing_zeros() as usize].reset(Reset::Withdrawal);
+            // The one peer knows the only mask. A chain of withdrawals that reaches the initiator would
+            // leave a total that omits a whole ring, so its last node lets the epoch fail instead.
+            let link = &mut self.links[counted_links.trailing_zeros() as usize];
+            let is_end_of_chain =
+                self.has_withdrawn_peer && link.get_peer().is_none_or(|peer| peer.height == 0);
+            if !self.is_initiator && !is_end_of_chain {
+                link.reset(Reset::Withdrawal);
             }
             return;
         }
