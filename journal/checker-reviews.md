@@ -217,7 +217,7 @@ levels, and without `offsets.csv` the old comparison stays. Is it as strict as i
 - **For one fleet, no.** Offsets are rarely the worst ones, so the rule cannot detect a moderate regression under large commands.
 
 The eight seeds that missed the old deadline were written by release 0.1.0, because the campaign now draws other fleets.
-Unchanged, none fails `balance_time`, but none reaches the band before its 110 s end either, which proves nothing. With the
+Unchanged, none fails `balance_time`, but six end after 110 s and before they reach the band, which proves nothing. With the
 setpoints repeated for 440 s, all pass, and all still miss the old deadline of 60 s:
 
 | Seed | 2399 | 3109 | 3418 | 4828 | 5817 | 6510 | 8397 | 8902 |

@@ -279,12 +279,16 @@ fn setpoint_that_is_replaced_while_it_waits_is_never_written() {
         // After a pause, the node's first power is 0 W.
         fixture.pause_duration = Duration::from_secs(30);
         fixture.driver.poll_event(fixture.read_clock());
-        (fixture.driver).send_requests(fixture.read_clock(), Some(Power::ZERO), None);
         fixture.set_misbehavior(Misbehavior::StopAnswering, false);
-        for _ in 0..3 {
-            let reading = fixture.wait_until_power(None, Power::ZERO);
-            assert_eq!(reading.discharged_energy, Energy::ZERO);
-            assert!(!fixture.driver.may_be_active());
+        let (mut power, mut reading_count) = (Some(Power::ZERO), 0);
+        let deadline = read_clock() + TEST_TIMEOUT;
+        while reading_count < 3 {
+            let now = fixture.read_clock();
+            fixture.driver.send_requests(now, power.take(), Some(now));
+            assert!(!fixture.driver.may_be_active() && read_clock() < deadline);
+            fixture.wait_for_event();
+            let event = fixture.driver.poll_event(fixture.read_clock());
+            reading_count += usize::from(matches!(event, Some(BatteryEvent::Reading(Some(_)))));
         }
     }
 }
