@@ -257,3 +257,4 @@ The rewrite runs on real time and covers more transport faults, but dropped the 
 written. The driver now keeps a setpoint until it is written or replaced, and relies on the controller, which renews every 500 ms and at once after a
 pause. A new test checks the replacement before a connection, behind a scale factor's read and at a silent device.
 The two deleted property tests are back as three, on today's discovery, decoding and encoding. They found no fault in 2,000 cases each.
+All four new tests fail on a planted bug.
