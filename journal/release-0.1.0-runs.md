@@ -125,3 +125,79 @@ Measured once each with `demo` on a 32-core virtual machine that other jobs also
 | 4,000 | 132,000 | 0.25 ms / 2.0 ms | 0 |
 
 `cargo run --release -p nexbridge-runner --example emulator_load` measures the relay alone.
+
+## Command timings
+
+The figures are wall times of a release build on a 32-core AMD EPYC virtual machine, which other jobs
+kept 80 to 100% busy. A range covers 3 runs, and a single value is 1 run. They include the start of the
+process, about 5 ms.
+
+At 4,000 and 40,000 sites, the three gateways reach no site. That gives the longest outage list, but no
+mesh traffic competes with the requests.
+
+### Commands
+
+| Command | 20 sites | 4,000 sites | 40,000 sites |
+|---|---|---|---|
+| `scenario generate` | 6 to 10 ms | 12 to 17 ms | 83 to 96 ms |
+| `scenario simulate`, 70 s on 8 threads | 0.4 s | 27 s (87 s of CPU) | 228 s (831 s of CPU) |
+| `scenario check` of that run | 17 to 33 ms | 0.19 to 0.23 s | 3.3 to 4.3 s |
+| `fleet init --sites` | 44 to 60 ms | 0.5 to 0.8 s | 5.1 to 5.7 s |
+| `fleet init --hosts`, 10 hosts | 98 ms | 0.4 s | 4.5 s |
+| `fleet init --enrollments` | 61 ms | 0.4 s | 4.9 s |
+| `fleet check` | 12 to 20 ms | 13 to 16 ms | 0.36 to 0.43 s |
+| `fleet export` | 21 to 34 ms | 10 to 13 ms | 67 to 74 ms |
+| `fleet add`, until the gateways have stored it | 18 to 22 ms | 30 to 49 ms | 0.29 to 0.44 s |
+| `fleet retire` of a site on another host | 16 to 22 ms | 31 to 36 ms | 0.29 to 0.37 s |
+| `fleet publish` with nothing missing | 8 to 9 ms | 11 to 18 ms | 83 to 111 ms |
+| `setpoint --once` | 14 to 19 ms | 8 to 9 ms | 11 to 16 ms |
+| `status` | 8 to 20 ms | 8 to 9 ms | 10 to 32 ms |
+| `status --unreachable` | 10 to 12 ms | 15 to 23 ms | 0.10 to 0.18 s |
+| `status --events` | 7 to 9 ms | 10 to 13 ms | 12 to 17 ms |
+| `site init` | 8 to 9 ms | 6 to 8 ms | 4 to 6 ms |
+| `site status` | 5 to 9 ms | 5 to 8 ms | 3 to 6 ms |
+| `site limits` | 10 to 16 ms | 6 to 9 ms | 6 to 9 ms |
+| `ledger keys` | 6 to 12 ms | 9 to 12 ms | 71 to 74 ms |
+| `ledger close`, one generated statement per site | 8 to 21 ms | 0.10 s | 0.6 to 0.8 s (2.8 to 3.3 s of CPU) |
+
+`fleet init` spends about 45% of its CPU time in the kernel, creating up to two files per site. With two
+full event logs of 16 MB, `status --events` takes 0.13 to 0.15 s.
+
+These commands need every site to run. With 4,000 real sites the busy machine was overloaded, so that
+column shows the worst case rather than the commands' own cost. They were not run at 40,000 sites.
+
+| Command | 20 sites | 4,000 sites, overloaded |
+|---|---|---|
+| `fleet up` | 1.7 s | 33 s; 9.2 s under a lighter load |
+| `fleet down` | 46 ms | 1.7 s |
+| `site drain` at 45 kW per site | 25 s | 11 s |
+| `site resume` | 17 ms | 3.1 s |
+| `site backup` | 12 to 17 ms | 12 ms to 8.7 s |
+| `site restore` | 11 to 14 ms | 33 to 40 ms |
+| `ledger statement`, `export`, `sign` | 4 to 6 ms | 7 to 12 ms |
+| `ledger verify`, one interval of all ledgers | 12 to 13 ms | 1.2 to 1.5 s (3.0 to 3.3 s of CPU) |
+
+The ledgers held a few intervals. `ledger verify` checks two signatures per link and interval, so a
+month of 4,000 ledgers would take hours of CPU time: verify single sites or days.
+
+`demo` with 250 sites on 2 cores is up after
+2.6 to 3.1 s, and issues its first setpoint after 8.6 s.
+
+### Endpoints
+
+Each figure is the median of 21 requests by `curl` over loopback, each on a new connection.
+
+| Request | 20 sites | 4,000 sites | 40,000 sites |
+|---|---|---|---|
+| `GET /v1/status` | 0.6 ms | 0.6 ms | 0.4 ms |
+| `GET /v1/outages` | 0.7 ms | 1.6 ms, 0.4 MB | 9.3 ms, 4.1 MB |
+| `GET /v1/outages?limit=200` | 0.9 ms | 0.7 ms | 0.7 ms |
+| `GET /v1/events/history` | 0.7 ms | 0.9 ms | 2.2 ms |
+| `GET /v1/power/history` | 0.6 ms | 0.5 ms | 0.5 ms |
+| `GET /metrics` | 0.8 ms | 0.7 ms | 0.8 ms |
+| `GET /openapi.json` | 1.0 ms | 0.9 ms | 0.8 ms |
+| `GET /` | 0.6 ms | 0.5 ms | 0.5 ms |
+| `POST /v1/setpoints`, mean of 9 or 10 inside the gateway | 1.3 ms | 0.6 ms | 0.5 ms |
+
+`fleet add` includes `POST /v1/manifest-updates`. At 4,000 sites, `GET /v1/events` sends its first byte
+after 0.5 ms.
