@@ -48,6 +48,13 @@ default, since a daemon has no use for it. Changing the input instead cannot exp
 I first blamed the 54 s on the pacing alone. The log showed a second cause: stalled epochs stretch the period, so the third-newest
 epoch still counted the link that had just been cut, and its audit waited 20 s for a report that could not arrive.
 
+A curve of 6,000 MW, which the fleet's rating rules out, was named after 9 s. Power was at most 1.5 MW off, and in tolerance after 10 s.
+
+## Without a liar
+
+About 3,300 seeds of the general fault campaign raised alarms that led to 125 audits. None named or suspended a site or cut a
+link. The goal was 10,000 seeds, and the run was stopped for lack of CPU time.
+
 ## Cost on 4,000 real sites
 
 Three alternating runs of 30 s with 20 setpoints each. The candidate's grid meter was offset by 400 MW, which caused three
