@@ -28,15 +28,29 @@ fn merged_shards_give_the_report_and_its_exit_code() {
 
     let report = fs::read(workspace.get_path("privacy-audit/report.json")).unwrap();
     let report: Value = serde_json::from_slice(&report).unwrap();
-    let get_error = |variant: &Value| {
+    let get_figure = |variant: &Value, name: &str, pointer: &str| {
         let mut estimators = variant["estimators"].as_array().unwrap().iter();
-        let result = estimators.find(|result| result["name"] == "mean of reports");
-        result.unwrap()["errors"][0]["initial_level"]
-            .as_f64()
-            .unwrap()
+        let result = estimators.find(|result| result["name"] == name).unwrap();
+        result.pointer(pointer).unwrap().as_f64().unwrap()
     };
-    assert!(get_error(&report["controls"][0]) < 3.0, "{text}");
-    assert!(get_error(&report["product"]) > 10.0, "{text}");
+    // Every link carries shares, but only a child sends reports.
+    let (control, shares, reports) = (
+        &report["controls"][0],
+        "ratio consensus shares",
+        "mean of reports",
+    );
+    assert!(
+        get_figure(control, shares, "/initial_level/value") < 3.0,
+        "{text}"
+    );
+    assert!(
+        get_figure(control, reports, "/ratio_to_baseline/value") < 0.9,
+        "{text}"
+    );
+    for name in [shares, reports] {
+        let error = get_figure(&report["product"], name, "/errors/0/initial_level");
+        assert!(error > 10.0, "{text}");
+    }
     for exposure in report["exposures"].as_array().unwrap() {
         assert!(exposure["site_count"].as_u64() > Some(40), "{text}");
         assert!(

@@ -30,7 +30,7 @@ fn build_junk(initiation: &[u8], index: usize) -> Vec<u8> {
     match index % 5 {
         0 => {}
         kind @ 1..=3 => {
-            datagram[0] = 0x10 | kind as u8;
+            datagram[0] = initiation[0] & 0xf0 | kind as u8;
             datagram[5..13].copy_from_slice(&(index as u64).to_le_bytes());
         }
         _ => {

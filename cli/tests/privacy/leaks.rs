@@ -11,6 +11,8 @@ use std::net::{TcpStream, UdpSocket};
 use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;
 
+const MAX_SKIPPED_DATAGRAM_COUNT: usize = 500;
+
 /// Whether `value` is within the offset of one site's or the fleet's stored energy in Wh.
 fn is_stored_energy(value: f64) -> bool {
     [1.0, f64::from(SITE_COUNT)]
@@ -83,18 +85,22 @@ fn no_log_metric_reply_record_or_share_carries_a_level() {
         );
     }
 
-    // A share is a fraction of the stored energy. A masked one is that small in 0.1% of all cases.
-    let frames = fleet.list_sent_frames(&capture_name, "epoch");
-    let sums: Vec<_> = (frames.iter())
-        .filter(|frame| frame["message"]["stage"] == 1)
-        .map(|frame| {
-            frame["message"]["running_sum"][STORED_ENERGY_LANE]
-                .as_f64()
-                .unwrap()
-        })
-        .collect();
-    let small_count = sums.iter().filter(|sum| sum.abs() < CAPACITY_WH).count();
-    assert!(sums.len() >= 10 && small_count * 4 < sums.len(), "{sums:?}");
+    // A masked sum is as small as the fleet's stored energy in 0.4% of all cases.
+    let list_sums = || {
+        let frames = fleet.list_sent_frames(&capture_name, "epoch");
+        let lanes = frames
+            .iter()
+            .map(|frame| &frame["message"]["sum"]["lanes"][STORED_ENERGY_LANE]);
+        Vec::from_iter(lanes.filter_map(|lane| lane.as_f64()))
+    };
+    wait_until("site 0 has sent 10 sums", || list_sums().len() >= 10);
+    let sums = list_sums();
+    let fleet_capacity_wh = f64::from(SITE_COUNT) * CAPACITY_WH;
+    let small_count = sums
+        .iter()
+        .filter(|sum| sum.abs() < fleet_capacity_wh)
+        .count();
+    assert!(small_count * 4 < sums.len(), "{sums:?}");
 
     let directory = fleet.fleet.get_directory();
     for path in [
@@ -118,9 +124,12 @@ fn observe_ephemeral_key(fleet: &mut CapturedFleet) -> String {
         .unwrap();
     fleet.start_process("0");
     let mut datagram = [0; 2000];
-    while datagram[..5] != [0x11, 0, 0, 0, 0] {
+    let has_initiation = (0..MAX_SKIPPED_DATAGRAM_COUNT).any(|_| {
         socket.recv(&mut datagram).unwrap();
-    }
+        // The kind, below the version, and the sender.
+        datagram[0] & 15 == 1 && datagram[1..5] == [0; 4]
+    });
+    assert!(has_initiation, "site 0 sends no initiation");
     drop(socket);
     fleet.processes.kill(&["0".to_owned()]);
     fleet.start_process("1");

@@ -10,8 +10,10 @@ use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 use serde::Serialize;
 use std::fmt;
-use visit::{FLEET_SITE_COUNT, VISITS_PER_FLEET, Visit, observe_visits};
+use visit::{Visit, observe_visits};
 
+const FLEET_SITE_COUNT: usize = 1000;
+const VISITS_PER_FLEET: usize = 25;
 /// Nearer sites help to fit the estimators, but are not scored.
 const MIN_SCORED_DISTANCE: f64 = 10.0;
 const GOAL_ERROR: f64 = 5.0;
@@ -136,7 +138,7 @@ impl OutlierReport {
         );
         let fleets = jobs
             .into_par_iter()
-            .map(|(count, seed)| observe_visits(count, seed));
+            .map(|(count, seed)| observe_visits(FLEET_SITE_COUNT, count, seed));
         let visits = fleets.collect::<Result<Vec<_>>>()?.concat();
         ensure!(
             2 * visits.len() > visit_count.max(2 * FOLD_COUNT),

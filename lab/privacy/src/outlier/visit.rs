@@ -16,8 +16,6 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::collections::BTreeMap;
 
-pub const FLEET_SITE_COUNT: usize = 1000;
-pub const VISITS_PER_FLEET: usize = 25;
 const VISIT_PERIOD_S: f64 = 30.0;
 /// Within each period, when the site starts and when it is killed.
 const JOIN_TIME_S: f64 = 8.0;
@@ -35,7 +33,7 @@ pub struct Visit {
     pub distances: [f64; 2],
     /// From the step of stored energy at the same two times.
     pub stored_steps: [f64; 2],
-    /// The sign of the site's balancing power.
+    /// 1 for a site above the mean, and -1 for one below.
     pub direction: f64,
     /// The balancing power, and the gross power's step, as shares of the site's rating.
     pub power_shares: [f64; 2],
@@ -106,7 +104,7 @@ fn analyze_visit(samples: &[Sample], nameplate: Nameplate, distances: [f64; 2]) 
         get_value(leaving) - get_value(before[before.len() - 1])
     };
     let balancing_w = measure_change(&|sample| sample.decode_lane(CENTER_KNOT_LANE));
-    let direction = balancing_w.signum();
+    let direction = (100.0 * join_step_wh / capacity_wh - mean_percent).signum();
 
     let period = if direction > 0.0 {
         SustainedPeriod::Charge60Minutes
@@ -145,10 +143,14 @@ fn analyze_visit(samples: &[Sample], nameplate: Nameplate, distances: [f64; 2]) 
 }
 
 /// The last sites of the scenario are the visitors. A constant command favors the observer.
-fn build_scenario(visit_count: usize, rng: &mut impl Rng) -> Result<Scenario> {
+fn build_scenario(
+    resident_count: usize,
+    visit_count: usize,
+    rng: &mut impl Rng,
+) -> Result<Scenario> {
     let mean_percent = rng.random_range(40.0..60.0);
     let mut scenario = generate_scenario(&GeneratorOptions {
-        site_count: FLEET_SITE_COUNT + visit_count,
+        site_count: resident_count + visit_count,
         seed: rng.random(),
         settings: Settings {
             duration_s: VISIT_PERIOD_S * (visit_count + 1) as f64,
@@ -158,7 +160,7 @@ fn build_scenario(visit_count: usize, rng: &mut impl Rng) -> Result<Scenario> {
         initial_soc_percent: Some(mean_percent..=mean_percent),
         ..GeneratorOptions::default()
     })?;
-    for (index, site) in scenario.sites[FLEET_SITE_COUNT..].iter_mut().enumerate() {
+    for (index, site) in scenario.sites[resident_count..].iter_mut().enumerate() {
         site.initial_soc_percent +=
             rng.random_range(5.0..30.0) * if rng.random() { 1.0 } else { -1.0 };
         let start_s = VISIT_PERIOD_S * (index + 1) as f64;
@@ -215,16 +217,16 @@ fn drain_samples(simulation: &mut Simulation, observer: NodeId) -> Vec<Sample> {
 }
 
 /// Equal arguments give equal visits.
-pub fn observe_visits(visit_count: usize, seed: u64) -> Result<Vec<Visit>> {
+pub fn observe_visits(resident_count: usize, visit_count: usize, seed: u64) -> Result<Vec<Visit>> {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
-    let scenario = build_scenario(visit_count, &mut rng)?;
+    let scenario = build_scenario(resident_count, visit_count, &mut rng)?;
     let options = SimulationOptions {
         seed: rng.random(),
         is_tracing: false,
         ..SimulationOptions::default()
     };
     let mut simulation = Simulation::new(&scenario, options)?;
-    let (residents, visitors) = scenario.sites.split_at(FLEET_SITE_COUNT);
+    let (residents, visitors) = scenario.sites.split_at(resident_count);
     simulation.advance_to(VISIT_PERIOD_S);
     simulation.start_capture(residents[0].id, None);
     let mut visits = Vec::new();
@@ -234,11 +236,39 @@ pub fn observe_visits(visit_count: usize, seed: u64) -> Result<Vec<Visit>> {
             simulation.advance_to(start_s + time_s);
             let mut get_level = |id| simulation.inspect_battery(id).get_charge().expose_percent();
             let level_sum: f64 = residents.iter().map(|site| get_level(site.id)).sum();
-            get_level(visitor.id) - level_sum / FLEET_SITE_COUNT as f64
+            get_level(visitor.id) - level_sum / resident_count as f64
         });
         simulation.advance_to(start_s + VISIT_PERIOD_S);
         let samples = drain_samples(&mut simulation, residents[0].id);
         visits.extend(analyze_visit(&samples, visitor.nameplate, distances));
     }
     Ok(visits)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn totals_give_the_distance_and_the_limit_of_a_visitor() {
+        let visits = observe_visits(200, 3, 1).unwrap();
+        assert_eq!(visits.len(), 3);
+        for visit in visits {
+            let distance = visit.distances[1];
+            // The lane counts units of 4 s, and 1C moves a point in 36 s.
+            let travel = visit.time_to_band * 4.0 / 36.0;
+            for estimate in [visit.stored_steps[0], visit.stored_steps[1], travel] {
+                assert!(
+                    (estimate - distance).abs() < 2.5,
+                    "{estimate} points, expected {distance}"
+                );
+            }
+            assert_eq!(visit.direction, distance.signum());
+            assert!(
+                visit.limit_error_w.abs() < 100.0,
+                "{} W",
+                visit.limit_error_w
+            );
+        }
+    }
 }
