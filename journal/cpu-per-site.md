@@ -70,3 +70,10 @@ Modbus exchanges a second. None of the following was built:
 | No acknowledgement of a report | 1.3 a second | Each lost report waits for the parent's poll |
 | Setpoints only to the two neighbors that were served first last time | 2 of 6 datagrams in the flood's burst | Slow floods after a fault, which is when they matter |
 | No announcement to neighbors nearer to the initiator | 0.3 kB/s | A retransmission per hop after a partition |
+
+## Absolute deadlines
+
+`epoll_wait` rounds its timeout to 1 ms from the previous wake-up. Once battery writes had timers of their own, which depend on the
+charge level, they moved the times of datagrams by a fraction of that, and the side channel test found no two equal runs. A node now
+waits on a `timerfd` with an absolute time, and the test demands equal traffic. The cost is one system call when the deadline changes;
+it was not timed.
