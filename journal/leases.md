@@ -77,8 +77,8 @@ a reversal. The first release's figures are from real processes.
 
 | Slowest recovery (s) | Faults | First release | Leases | Target |
 |---|---|---|---|---|
-| 10% killed / paused | 2 / 2 | 2.2 | 1.3 / 1.7 | 1.2 |
-| 50/50 partition | 2 | 2.4 | 1.9 | 1.5 |
+| 10% killed / paused | 2 / 2 | 2.2 | 1.3 / 1.7, and 1.6 / 1.4 on a later build | 1.2 |
+| 50/50 partition | 2 | 2.4 | 1.9, and 2.6 on a later build; not diagnosed | 1.5 |
 | One crash a second | 33 | 4.7 | 3.6 on one build and 6.2 on a later one; not diagnosed | 2 |
 | 10% killed under loss bursts | 4 | 6.7 | Median 3.3, slowest 12.8, which includes the next setpoint | 3 |
 | Mobile links: 10% killed / partition | 3 / 1 | over 10 | 7.1 / 9.0 | 5 |
