@@ -28,3 +28,9 @@ Only a reset during an outage makes stored readings matter, because the register
 first release synchronized a checkpoint every 5 s and sent it to a neighbor. A site now stores its open
 reading every 10 s while it moves, and at once at a discontinuity. With an empty disk and a reset together,
 the unacknowledged intervals are lost, which the neighbors' copies used to prevent.
+
+## After 20,000 seeds
+
+Of the failures that I analyzed, one took a reset for a step back of 7 kWh, which is now believed only for an eighth
+of the value if a reset fits too. Two were resets in the seconds before a reconnected site had the time. Two remain: a
+site of over 50 MW with 16-bit registers wraps every few seconds, and the estimate replaces the registers with an error of up to 6%.
