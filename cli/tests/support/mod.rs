@@ -24,4 +24,15 @@ pub fn send_signal(signal: &str, process_id: u32) {
             .unwrap()
             .success()
     );
+    // A signal arrives asynchronously, and other threads run on until each has handled it.
+    while signal == "STOP" && !is_stopped(process_id) {
+        std::thread::sleep(std::time::Duration::from_millis(1));
+    }
+}
+
+fn is_stopped(process_id: u32) -> bool {
+    let threads = std::fs::read_dir(format!("/proc/{process_id}/task")).unwrap();
+    let mut statuses =
+        threads.filter_map(|entry| std::fs::read_to_string(entry.ok()?.path().join("status")).ok());
+    statuses.all(|status| status.contains("State:\tT"))
 }

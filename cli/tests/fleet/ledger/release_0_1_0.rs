@@ -2,8 +2,8 @@
 
 use crate::harness::{TestFleet, assert_contains};
 use serde_json::Value;
-use std::fs::{self, Permissions};
-use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 
@@ -151,8 +151,16 @@ fn verify_reads_directories_that_it_cannot_write() {
     // Modes do not restrict root.
     if root.metadata().unwrap().uid() == 0 {
         let program = fleet.get_path("nexbridge");
-        fs::copy(command.get_program(), &program).unwrap();
-        fs::set_permissions(&program, Permissions::from_mode(0o755)).unwrap();
+        // A copy by this process could still be open in another test's child, and then cannot be run.
+        let mut install = Command::new("install");
+        assert!(
+            install
+                .arg(command.get_program())
+                .arg(&program)
+                .status()
+                .unwrap()
+                .success()
+        );
         command = Command::new(program);
         command
             .args(VERIFY_ALL.split_whitespace())
