@@ -244,6 +244,19 @@ with ideal inverters were 2 and 8 s late. So were 3 of 3 with ramp-limited ones,
 | The fleet time and round tests were rewritten, and two settlement tests of the simulator deleted | Their mechanisms are gone. A site that crashes in every epoch must now leave the whole command delivered, which is stricter |
 | The test of a partition on mobile links multiplies its command by 5 | It then tests only that two halves never both deliver. At the original command it would show the swing above |
 
+### Later changes
+
+The review was repeated at `3beadaa`.
+
+- `58b906e` and `bad7410` let `metered_energy` excuse a meter reset until 5 s after a restarted site has reconnected, because the site stores no
+  reading without the gateways' time. That is a limit of the product and not of physics, so it is looser than P4. It needs a reset and a
+  restart together, and the manual lists it.
+- `f8e8983` adds a campaign with imperfect inverters, on the general one's seeds. Its author reports 47 failures in seeds 0 to 199:
+  23 `no_swing`, 16 `metered_energy`, 9 `power_tolerance` and 4 `truthful_status`. No test runs it, and this review diagnosed none.
+- With that commit, 3 of the 4 late mixed fleets above pass. The fourth takes 16.0 s. The misses of P2 remain.
+- Those honest fleets can raise the audit's alarm that the sites do not deliver what they offer. Nobody was named.
+- `3beadaa` waits until a stopped process has stopped, and copies a binary in a child process. Both establish preconditions.
+
 ### Gaps
 
 - S2 is checked between sites only. The rules define the pool's side as the opposite of the sites' records, so only the tests of the close add it up.
