@@ -203,7 +203,7 @@ impl SiteSettlement {
             return;
         };
         if let Some(reading) = reading {
-            account.handle_reading(time, reading);
+            account.handle_reading(self.manifest.member.id, time, reading);
         }
         let is_moving =
             reading.is_some_and(|reading| !account.limits.is_idle_power(reading.power.0));

@@ -5,11 +5,17 @@
 
 use super::meter::{Limits, Meter};
 use crate::{Interval, Reading, Registers, Sample};
-use nexbridge_types::{BatteryReading, FleetTime};
+use nexbridge_types::{BatteryReading, FleetTime, NodeId};
 use std::ops::Range;
 
 /// A meter that is reset while the site is down loses the energy of at most this time.
 const STORE_PERIOD_MS: u64 = 10_000;
+
+/// Returns the index of the period in which `site` stores once. Sites that share a host or a disk would
+/// saturate it if their periods began together. The factor spreads successive ids evenly.
+fn compute_store_period(site: NodeId, time: FleetTime) -> u64 {
+    (time.0 + u64::from(site.0) * 6_181) / STORE_PERIOD_MS
+}
 
 pub(super) struct Recorder {
     /// The end of the last acknowledged receipt.
@@ -138,7 +144,13 @@ impl Recorder {
     }
 
     /// Adds the energy up to `reading` to the open interval.
-    pub fn handle_reading(&mut self, time: FleetTime, reading: &BatteryReading, limits: Limits) {
+    pub fn handle_reading(
+        &mut self,
+        site: NodeId,
+        time: FleetTime,
+        reading: &BatteryReading,
+        limits: Limits,
+    ) {
         let previous_total = self.meter.get_total();
         self.meter.handle_reading(time, reading, limits);
         let open = self.readings.last_mut().expect("a reading is open");
@@ -148,7 +160,8 @@ impl Recorder {
         let is_discontinuous =
             open.metered - stored.metered != open.end.registers - stored.end.registers;
         let is_due = open.metered != stored.metered
-            && open.end.time.0 >= stored.end.time.0 + STORE_PERIOD_MS;
+            && compute_store_period(site, open.end.time)
+                > compute_store_period(site, stored.end.time);
         if is_discontinuous || is_due {
             self.store_open_reading();
         }
