@@ -54,3 +54,18 @@ rounding on a small step, then passed for an error of the length, and the next r
 campaign. It now subtracts what the lag withholds of such changes, and ignores small pulses. That came after the runs
 above, and is not measured on real processes. Neither is timing the pulse from the first write's acknowledgement, which
 I did not build.
+
+## The cost of the writes
+
+800 processes on 8 cores, each option on four machines. The figure is the mean response time.
+
+| Option | Response (ms) | Kept |
+|---|---|---|
+| Before | 255 | |
+| The battery's request is sent before the datagrams of the flood | 239 | Yes |
+| No read of the scale factor before a write | 220 | No: a device that changes its factor would get ten times the power. `fixed_scale` in a device file omits the read |
+| An excess of 12% of the step | 262, with half the overshoot | No |
+| An excess of 6% | 274 | No |
+| 12% and no read of the scale factor | 214 | No |
+
+I expected a smaller excess to win on a busy host, because it is less sensitive to timing. It does only when the read is gone too.

@@ -82,3 +82,17 @@ their power limits. The number of injection points therefore decides the result.
 The mesh's gateways link to 48 sites, so 48 is the fair default, and the ratio is 16. Rounds of 50 ms
 give 0.42 s, at 120 datagrams per site and second against the mesh's 23, and still without masks,
 balancing or tolerance of crashes.
+
+## The dispatcher with overdrive
+
+Release 0.2.0 [overdrives](overdrive.md) the inverters, which has nothing to do with the mesh. A comparison with
+the old dispatcher would credit the mesh with that gain, so the dispatcher got the same feature. These are four runs of 24
+reversals each, on 8-core machines, with 4 brokers and the 10 ms timeout.
+
+| Dispatcher | p50 (s) | p99 (s) | Largest overshoot |
+|---|---|---|---|
+| As before | 0.30 to 0.31 | 0.31 | |
+| `--overdrive` | 0.20 | 0.23 | 0.42% |
+
+The mesh's median is below the first row, and its tail is not. It loses to the second row on both. A failure of a broker or
+of sites was not measured.

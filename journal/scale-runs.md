@@ -35,3 +35,18 @@ fleet arrived, power overshot by 40% for about 0.5 s until the island stood down
 The run cannot show when each machine applied the partition, so its P1 verdict depends on a date that
 comes from the mesh itself. Each machine should have logged that time. The budget allowed one run of
 this size.
+
+## Release 0.2.0: 10,000 and 100,000 sites
+
+The runs above are of release 0.1.0, which reached a median of 0.40 s at 40,000 sites. The next ones used fewer and larger
+machines, so that a partition arrives at once, and each machine dated it with its own probes.
+
+| Run | Result | What followed |
+|---|---|---|
+| Settlement with 32 exchanges 100 ms apart | The exchanges saturated the machines, and responses took up to 9 s | 14 exchanges 300 ms apart |
+| 10,000 sites on 24 machines | Median 0.24 s, maximum 0.66 s, saves in 8.4 s. P1 failed once by 1%: a machine stalled for longer than the link timeout of 175 ms, and its live sites were counted as lost | A timeout of at least 0.44 s |
+| 100,000 sites on 156 machines, 645 sites each | Median 0.33 s, maximum 0.44 s. The partition reached all machines between 150.88 and 151.08 s. P1 failed on five brief excursions. The median save took 59 s, which breaks P3 | Open. The run was not repeated |
+
+From 10,000 to 100,000 sites the median rose by 0.09 s. Depth explains about 0.03 s of that. The machines also ran 645
+sites instead of about 430, and the two causes were not separated. Settlement's fixed deadline of 15 s for matching a link's
+amounts is too short at that size. The partition began 31 s after the interval's end, and delayed whatever was unsaved by then.

@@ -34,3 +34,10 @@ the unacknowledged intervals are lost, which the neighbors' copies used to preve
 Of the failures that I analyzed, one took a reset for a step back of 7 kWh, which is now believed only for an eighth
 of the value if a reset fits too. Two were resets in the seconds before a reconnected site had the time. Two remain: a
 site of over 50 MW with 16-bit registers wraps every few seconds, and the estimate replaces the registers with an error of up to 6%.
+
+## All sites stored at the same time
+
+The period of 10 s first ran from a site's last store, and all sites start to move at the same setpoint. On one machine, 4,000
+sites then synchronized their ledgers within the same second. Responses took up to 3.0 s, power was 8 to 15 MW short, and the
+gateways suspected a lie. I first blamed the settlement's exchanges, but the slow setpoints recurred every 10 s. The periods now
+begin at a phase that depends on the site's id. That reveals nothing, and needs no coordination.
