@@ -91,3 +91,48 @@ and 0.999 for the wiretap, in 119 CPU-minutes.
 **Not tried.** The inner knots of the total are subset sums of the capacities of the sites above and
 below the mean. In a fleet of a few tens of sites that should reveal each site's side. Timing below a
 millisecond on real processes was not examined either.
+
+## After the move to ratio consensus
+
+The mean and `diffuse` send bounded, decaying masks, so the key holder gained one estimator: the mean share of each
+of the first 8 exchanges and of the rest, in both directions, less the fleet's mean times the unmasked capacity lane.
+
+| Fleets, 1,008 sites and 1,830 s | Its ratio | Lowest ratio of any estimator | In the control |
+|---|---|---|---|
+| Gather, 4 MWh sites among 0.5 MWh ones | 1.000 | 0.997, and 0.982 on the largest fifth, from settlement's 32-exchange clearing | 0.055 |
+| The same with `diffuse` on a ring | 0.999 | 0.997 on the largest fifth | 0.169 |
+
+No mask needed a change. The ring was meant as the worst case, but `diffuse` cannot converge there and the fleet
+idles, so settlement's control had nothing to show.
+
+A gather's reports travel only from child to parent. Its estimators therefore reach a part of the links, and their
+control shows 0.68 where the first release's offers showed 0.03.
+
+**A size leak between gateways.** A header's two indexes were variable-length integers, so a log entry grew by a byte
+with the fleet's throughput, which depends on the levels. They now have a fixed length.
+
+## A hostile neighbor, again
+
+The gather withdraws from an epoch that leaves it one counted link, and a unit test showed that with restarts. The audit
+now sends real frames: 36 terms overflow every term history, then the claimed start of an epoch advances by 10 ms
+until the target admits it. One more hop makes it too old for the other neighbors.
+
+| Level found, of 30 trials, the same in both modes | From the gather | From ratio consensus | After the fix |
+|---|---|---|---|
+| A gateway leads | 0 | 0 | 0 |
+| In an island | 0 | **30** | 0 |
+| Control: the target's last link | 30 | 30 | 30 |
+
+The withdrawal covered only the gather. The same epochs start an instance of the mean, or set the rank from which `diffuse`
+derives one. The target resets its silent links after four exchanges, the masks decay on the one that remains, and
+the running sum converges to its input.
+
+| Option | Verdict |
+|---|---|
+| Mix only in a gateway's term | Islands would lose `diffuse`, and a site whose other neighbors have all just restarted would still leak. Not built |
+| Never reset a silent link | The early masks would stay lost, which spoils every instance beside a dead peer. Not built |
+| **Reset the last open link too, if the node had another link up** | Chosen. The mean falls back to the gathered one, and `diffuse` vetoes the instance |
+
+The first four exchanges still go out, and an island's initiator sets the pace, so it could average over far more than
+2,880 instances a day. A site now starts at most one instance of the mean per 20 epoch periods, after a burst of 16.
+That limit is reasoned; no estimator was run against repeated instances.
