@@ -12,6 +12,7 @@ pub mod commission;
 mod controller;
 mod cover;
 mod device;
+mod disclosure;
 mod history;
 mod knots;
 mod limits;

@@ -9,6 +9,7 @@ pub use status::StatusNoise;
 
 use crate::balance::Balancer;
 use crate::device::Device;
+use crate::disclosure::compute_hidden_distance;
 use crate::limits::{OwnerLimits, OwnerLimitsError};
 use crate::mean::MeanEstimate;
 use crate::offer::*;
@@ -246,7 +247,13 @@ impl Controller {
             lanes[SLEW_DEMAND_LANE] =
                 (self.tracker.get_demand().powi(2) * SLEW_DEMAND_SCALE).round() as i32;
             if !self.has_left() && !self.device.is_stuck() && (totals.is_some() || !is_suspect) {
-                write_balance_lanes(&mut lanes, unit, claimed_level, &input);
+                let hidden_distance = self.schedule.get_newest_lease(now).map_or(0.0, |lease| {
+                    compute_hidden_distance(claimed_level, input.capacity, &lease.totals)
+                });
+                if totals.is_some() {
+                    input.distance -= hidden_distance;
+                }
+                write_balance_lanes(&mut lanes, unit, claimed_level - hidden_distance, &input);
                 lanes[UNBALANCED_COUNT_LANE] |= i32::from(is_suspect);
             }
         } else {

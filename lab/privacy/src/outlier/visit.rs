@@ -249,12 +249,18 @@ pub fn observe_visits(resident_count: usize, visit_count: usize, seed: u64) -> R
 mod tests {
     use super::*;
 
+    /// A site of a fleet this small hides only a part of its distance, so the estimators must find the rest.
     #[test]
-    fn totals_give_the_distance_and_the_limit_of_a_visitor() {
+    fn totals_give_the_claimed_distance_and_the_limit_of_a_visitor() {
         let visits = observe_visits(200, 3, 1).unwrap();
         assert_eq!(visits.len(), 3);
         for visit in visits {
+            // The budget of 0.05 points on the mean of 200 sites of 2.25 MWh.
+            let hidden_distance = 0.05 * 200.0 * 2.25e6 / visit.capacity_wh as f64;
             let distance = visit.distances[1];
+            let distance = (distance.abs() - hidden_distance)
+                .max(5.0)
+                .copysign(distance);
             // The lane counts units of 4 s, and 1C moves a point in 36 s.
             let travel = visit.time_to_band * 4.0 / 36.0;
             for estimate in [visit.stored_steps[0], visit.stored_steps[1], travel] {
