@@ -1,0 +1,53 @@
+# What the totals disclose about one unbalanced site
+
+## Problem
+
+A site that returns from maintenance was readable by every member. With 100 sites joining 1,000 balanced ones, the
+step of stored energy gave the level to 0.52 points, on joining and on leaving, where a blind guess has 21. Its time to
+the band was the fleet's. The goal is 5 points for sites 5 to 30 points from the mean.
+
+The side of the mean cannot be hidden, because the other sites supply the balancing power. It alone leaves about 6.6
+points, so a defense may give away almost nothing else.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A persistent secret of up to 10 points on the claimed level | By calculation it leaves about 4 points once the side is known. Not built |
+| Every site claims at most 5 points of distance | In a fleet that starts at 20 to 80%, the claimed mean would be a median that balancing flows move, so the ratio mean would drift from the gathered one. Not built |
+| A secret balancing speed | P2 allows 5% of slack, which hides 5% of the distance. Not built |
+| **Claim at most 5 points, as far as a shared budget of 0.05 points on the mean allows** | Chosen |
+
+The budget is divided by the number of unbalanced sites. It hides 28 points of a 4 MWh site that is alone among 1,000,
+and next to nothing in a small fleet or at a common start. Both means sum the same claims, so they still agree. They
+can now be 0.05 points from the mean of the offset levels, while a site is over 5 points out.
+
+My first version used only totals that count the site. Its first offer has none, and a test with 200 sites showed that
+offer unhidden. The linear estimator had missed it and reported 8.6 points, probably because it cannot use a mixture of
+exact and clamped steps. The site now uses any announced totals. With `diffuse` it has none before it takes part.
+
+## Result
+
+200 visits, all sites / smallest fifth / largest fifth:
+
+| Estimator | RMS error (points) |
+|---|---|
+| The side alone | 6.60 / 7.26 / 5.70 |
+| Stored energy on joining | 6.65 / 7.28 / 5.72 |
+| Balancing and gross power | 7.09 / 7.55 / 5.84 |
+| Sustainable power | 5.68 / 6.23 / 4.80 |
+| All together | 6.15 / 6.71 / 4.71 |
+
+The time to the band gives 6.58. What remains beyond the side is the sustainable power lane, and it keeps the largest
+sites below the goal. A fifth is only about 32 sites. The step of available power still gives the power limit exactly.
+
+## Cost
+
+| Fleet model, time until balanced | Before | After |
+|---|---|---|
+| One site 20 points below 199 others | 2,695 s | 2,696 s |
+| 100 sites at 20 to 80% | 3,823 s | 3,823 s |
+| 12 sites at 20 to 80%, 6 seeds | 2,181 to 4,495 s | the same in each seed |
+
+Of campaign seeds 0 to 999, 54 failed before and 53 after: one on the tolerance, the rest on the swing check, and none on
+balance. Those fleets are small, so they hide little. Balance time was not measured at 1,000 sites.
