@@ -91,7 +91,10 @@ impl EpochRecord {
             if !counted_nodes.insert(*node) {
                 return Err(format!("counted_once: the total counts node {node} twice"));
             }
-            for (total, lane) in lanes.iter_mut().zip(offers[node].lanes) {
+            let offer = offers.get(node).ok_or_else(|| {
+                format!("exact_sum: the total counts node {node}, whose offer was not recorded")
+            })?;
+            for (total, lane) in lanes.iter_mut().zip(offer.lanes) {
                 *total += i64::from(lane);
             }
             pending_keys.extend(child_keys);
