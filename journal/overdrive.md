@@ -69,3 +69,18 @@ I did not build.
 | 12% and no read of the scale factor | 214 | No |
 
 I expected a smaller excess to win on a busy host, because it is less sensitive to timing. It does only when the read is gone too.
+
+## Against the first release, at the end of the round
+
+1,000 processes on each of six 8-core machines, which is the density of the headline case. Each run has 35 reversals and one settlement.
+
+| Build | Runs | p50 (s) | Longest (s) | Largest overshoot | Median error | CPU per site |
+|---|---|---|---|---|---|---|
+| `f70151d` | 2 | 0.36 | 0.39, 0.41 | | 1.3 kW | 0.28 to 0.30% |
+| `4a88d05` | 4 | 0.25 to 0.32 | 0.39, 0.43, 0.59, 1.07 | 7 to 12% | 58 to 69 kW | 0.20 to 0.25% |
+
+The median improved and the tail did not. The simulator gives 0.16 s for the same scenario, so the rest is the host: all
+sites read, write twice and poll within the same 0.1 s, and a late second write overshoots.
+
+The error is a regression too. I took it for a drift of the gain estimates, but the simulator shows it with exact timing. It grows to
+0.4% of the command while the fleet balances, and falls below 0.1% once balancing has ended. That is within P1's tolerance. Its cause is not known.
