@@ -1,4 +1,4 @@
-//! A small JSON file in the data directory that helps the next process, and whose loss does no harm.
+//! A small JSON file in the data directory that passes state to the next process.
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -6,7 +6,7 @@ use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::thread::JoinHandle;
 
-pub(crate) struct StateFile<T> {
+pub(crate) struct StateFile<T: Serialize + DeserializeOwned> {
     path: PathBuf,
     /// A slow disk must not delay the event loop.
     writer: Option<JoinHandle<()>>,
@@ -62,6 +62,16 @@ impl<T: Serialize + DeserializeOwned> StateFile<T> {
     }
 }
 
+/// Blocks until the newest value is on disk, so that an orderly shutdown cannot lose a latch.
+impl<T: Serialize + DeserializeOwned> Drop for StateFile<T> {
+    fn drop(&mut self) {
+        while let Some(writer) = self.writer.take() {
+            writer.join().expect("the writer thread does not panic");
+            self.flush_value();
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -79,5 +89,15 @@ mod tests {
         assert_eq!(StateFile::new(path.clone()).read_value(), Some(100_u32));
         std::fs::write(&path, "{").unwrap();
         assert_eq!(file.read_value(), None);
+    }
+
+    #[test]
+    fn drop_writes_the_pending_value() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("state.json");
+        let mut file = StateFile::new(path.clone());
+        (1..=100_u32).for_each(|value| file.write_value(value));
+        drop(file);
+        assert_eq!(StateFile::new(path).read_value(), Some(100_u32));
     }
 }
