@@ -42,13 +42,16 @@ def test_export_verifies_and_pays_each_position(tmp_path: Path) -> None:
     for site in range(SITE_COUNT):
         rows = export_ledger(fleet / "data" / str(site), "records")
         assert list_problems(rows, keys) == []
-        positions = export_ledger(fleet / "data" / str(site), "positions")[:2]
-        assert [row["price_per_kwh"] for row in positions] == ["0.12", "-0.0355"]
-        records = [row for row in rows if int(row["interval"]) < 2]
+        positions = export_ledger(fleet / "data" / str(site), "positions")
+        assert [row["price_per_kwh"] for row in positions[:2]] == ["0.12", "-0.0355"]
+        # A late site's receipt for interval 1 also covers later intervals, and names the last.
+        last_interval = min({int(row["interval"]) for row in rows} - {0})
+        positions = positions[: last_interval + 1]
+        records = [row for row in rows if int(row["interval"]) <= last_interval]
         paid_picos = sum(int(row["money_picos"]) for row in records)
         assert paid_picos == sum(map(compute_money_picos, positions)) != 0
         for row in records:
-            if row["counterparty"] != "pool":
+            if row["counterparty"] != "pool" and int(row["interval"]) < 2:
                 link = frozenset((row["holder"], row["peer"]))
                 link_sums[link] += int(row["money_picos"])
     assert set(link_sums.values()) == {0}

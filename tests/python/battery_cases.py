@@ -195,7 +195,8 @@ def check_live_limit_and_standby(fleet: BatteryFleet) -> None:
         0, "discharging derated to 200.0 kW: the device reports a limit"
     )
     fleet.wait_for_power(3_000_000)
-    assert 0 < device.inverter.setpoints[-1][1] <= 200_000
+    setpoints = device.inverter.setpoints
+    assert 0 < setpoints[-1][1] <= 200_000, setpoints[-20:]
     device.set_point("701.InvSt", 7)
     device.inverter.deviation = replace(IDEAL, override_w=0)
     fleet.wait_for_cause(0, "the inverter is in standby")
