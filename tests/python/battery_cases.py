@@ -194,9 +194,11 @@ def check_live_limit_and_standby(fleet: BatteryFleet) -> None:
     fleet.wait_for_cause(
         0, "discharging derated to 200.0 kW: the device reports a limit"
     )
+    write_count = len(device.inverter.setpoints)
     fleet.wait_for_power(3_000_000)
-    setpoints = device.inverter.setpoints
-    assert 0 < setpoints[-1][1] <= 200_000, setpoints[-20:]
+    # Balancing the secret offsets can make the site charge, so there is no lower bound.
+    setpoints_w = [power_w for _, power_w in device.inverter.setpoints[write_count:]]
+    assert any(setpoints_w) and max(setpoints_w) <= 200_000, setpoints_w
     device.set_point("701.InvSt", 7)
     device.inverter.deviation = replace(IDEAL, override_w=0)
     fleet.wait_for_cause(0, "the inverter is in standby")
