@@ -69,7 +69,11 @@ impl Estimator {
             });
             self.outliers.clear();
         } else if outlier == Outlier::Steady {
-            self.trial.get_or_insert(Trial { setpoint, reading });
+            // `reading` may follow any of `setpoints`, so only a write beyond all of them must yield more.
+            self.trial.get_or_insert(Trial {
+                setpoint: setpoints.clamp(sign * f64::INFINITY),
+                reading,
+            });
             self.calibration.reset_covariance();
             let residual = power - self.calibration.predict_power(setpoint);
             (self.calibration).update_estimate(setpoint, residual, self.register_step);
