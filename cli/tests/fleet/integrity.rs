@@ -1,6 +1,6 @@
 //! The grid meter and the audit, on real processes.
 
-use crate::harness::{TestFleet, assert_contains, wait_until};
+use crate::harness::{TestFleet, wait_until};
 use nexbridge_battery::{
     BlockingDriver, DEFAULT_BATTERY_DEVICE, DEFAULT_METER_DEVICE, DeviceAddress, DeviceDescription,
     DriverOptions, MeterReader,
@@ -70,11 +70,11 @@ fn mismatch_with_the_grid_meter_raises_an_alarm_and_an_audit_that_accuses_nobody
         (status.alarms.iter()).any(|alarm| alarm.message.contains("grid meter contradicts"))
     });
     assert_eq!(status.grid_meter_w, Some(0));
-    let output = fleet.build_command("status").output().unwrap();
-    assert_contains(
-        &String::from_utf8(output.stdout).unwrap(),
-        &["grid meter contradicts"],
-    );
+    // `status` may choose another gateway, whose alarm starts later.
+    wait_until("`status` prints the alarm about the grid meter", || {
+        let output = fleet.build_command("status").output().unwrap();
+        String::from_utf8_lossy(&output.stdout).contains("grid meter contradicts")
+    });
 
     let ports = fleet.first_port..fleet.first_port + 3;
     let options = ClientOptions {
