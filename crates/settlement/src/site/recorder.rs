@@ -159,7 +159,10 @@ impl Recorder {
         let stored = self.stored;
         let is_discontinuous =
             open.metered - stored.metered != open.end.registers - stored.end.registers;
-        let is_due = open.metered != stored.metered
+        // A write during the clearing could delay the receipt, which would show that the battery has moved.
+        let is_after_clearing = open.end.time.0 >= open.start.time.0 + STORE_PERIOD_MS;
+        let is_due = is_after_clearing
+            && open.metered != stored.metered
             && compute_store_period(site, open.end.time)
                 > compute_store_period(site, stored.end.time);
         if is_discontinuous || is_due {
