@@ -53,6 +53,10 @@ fn setpoint_is_streamed_renewed_superseded_and_expires() {
 fn one_gateway_of_three_delivers_only_a_setpoint_that_names_it() {
     let fleet = TestFleet::create(5, "");
     fleet.run("fleet up");
+    // A site moves no power until a majority of the gateways has acknowledged its opening receipt.
+    fleet.wait_for_status("all sites are in service", |status| {
+        status.available_discharge_w > Some(4_500_000)
+    });
     fleet.stop_process("g0");
     fleet.wait_for_status("two gateways hold the command", |status| {
         status.reachable_gateways == ["g1", "g2"]
