@@ -31,8 +31,8 @@ const MAX_SIZE_GAIN: f64 = 4.0;
 /// takes 16 s at 4,000 sites. See `journal/leases.md`.
 const START_RAMP_TIME_S: f64 = 6.0;
 const START_STEP_INTERVAL_S: f64 = 0.05;
-/// The root of the summed squares of the changes that the sites have yet to write, as shares of the
-/// tolerance's floor and of the part above it. Ramps need most of the floor.
+/// The bound on the sum of the changes that the sites have yet to write, as shares of the tolerance's floor
+/// and of the part above it. They do not cancel: many small ones balance a few that are written at once.
 const DEFERRED_FLOOR_SHARE: f64 = 0.02;
 const DEFERRED_TOLERANCE_SHARE: f64 = 0.15;
 
@@ -83,7 +83,7 @@ impl SlewBudget {
     pub(crate) fn compute_write_deadband(&self) -> f64 {
         let budget = DEFERRED_FLOOR_SHARE * self.tolerance_floor
             + DEFERRED_TOLERANCE_SHARE * (self.tolerance - self.tolerance_floor);
-        budget / self.site_count.sqrt()
+        budget / self.site_count
     }
 
     /// Returns the magnitude of the mean level's speed, in points per second.

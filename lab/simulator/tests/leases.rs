@@ -108,3 +108,14 @@ fn nearly_empty_fleet_is_never_commanded_past_its_limit() {
     scenario.setpoints[0].power.0 *= 25;
     assert_dispatch_holds(&scenario);
 }
+
+#[test]
+fn deferred_writes_of_a_balancing_fleet_sum_to_a_small_share_of_the_tolerance() {
+    let site_count = 400;
+    let mut scenario = build_scenario(site_count, 40.0, 0.0);
+    scenario.settings.duration_s = 70.0;
+    let error_kw = assert_dispatch_holds(&scenario).figures.dispatch_error_kw;
+    let tolerance_kw = 0.45 * site_count as f64;
+    let p99_kw = error_kw.unwrap().p99;
+    assert!(p99_kw < 0.15 * tolerance_kw, "p99 is {p99_kw} kW");
+}
