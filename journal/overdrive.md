@@ -82,5 +82,15 @@ I expected a smaller excess to win on a busy host, because it is less sensitive 
 The median improved and the tail did not. The simulator gives 0.16 s for the same scenario, so the rest is the host: all
 sites read, write twice and poll within the same 0.1 s, and a late second write overshoots.
 
-The error is a regression too. I took it for a drift of the gain estimates, but the simulator shows it with exact timing. It grows to
-0.4% of the command while the fleet balances, and falls below 0.1% once balancing has ended. That is within P1's tolerance. Its cause is not known.
+The error was a regression too. I took it for a drift of the gain estimates, but the simulator showed it with exact timing, and only
+while the fleet balanced. A site deferred changes below 15% of the tolerance over the root of the site count, as if they were
+independent. They are not: many small changes of one sign balance a few large ones, which are written at once. The bound now divides by the site count.
+
+| 1,000 sites | Before | After |
+|---|---|---|
+| Simulated error, median and maximum | 57 and 263 kW | 0.4 and 23 kW |
+| Real processes, median error (4 and 7 runs) | 55 to 75 kW | 2.4 to 4.3 kW |
+| Their response time, median and longest of 50 | 0.27 to 0.38 s, 0.43 to 1.49 s | 0.25 to 0.34 s, 0.37 to 1.14 s |
+
+The real runs had only the part above the tolerance's floor removed. The error grew with the site count, so it may explain
+the brief excursions of the [run of 100,000 sites](scale-runs.md), which was not repeated.
