@@ -139,7 +139,7 @@ class Plan:
         return []
 
     def draw_faults(self, rng: random.Random) -> list[Fault]:
-        """Two groups fail during each clearing. A node has one fault at a time, and so do the gateways together."""
+        """Two groups fail during each clearing. A node has one fault at a time, and gateway faults are 20 s apart."""
         faults: list[Fault] = []
         for interval_end_s in range(
             3 * INTERVAL_S, self.stop_s - INTERVAL_S, INTERVAL_S
@@ -154,9 +154,11 @@ class Plan:
                 nodes = rng.sample(
                     self.sites, int(self.site_count * rng.uniform(0.05, 0.25))
                 )
-                nodes += rng.sample(
-                    GATEWAYS, rng.randrange(2) * busy.isdisjoint(GATEWAYS)
+                is_gateway_recovering = any(
+                    f.end_s + 20 >= start_s and set(f.nodes) & set(GATEWAYS)
+                    for f in faults
                 )
+                nodes += rng.sample(GATEWAYS, 0 if is_gateway_recovering else 1)
                 action = rng.choice(["kill", "pause", "wipe", "rollback"])
                 end_s = start_s + rng.choice([1, 2, 20])
                 faults.append(
