@@ -1,5 +1,72 @@
 # Independent check of the promises
 
+## Release 0.2.0
+
+A model that wrote none of the product made this check from the promises and the user documentation. It read neither the
+project's checkers nor its battery model, only the driver's table of SunSpec offsets and its device file. No person has
+reviewed it. It replaced most of [tests/independent](../tests/independent), because the earlier checks used the product's
+own batteries and the first release's settlement.
+
+Its batteries have 0.5 to 4 MWh, gain and offset errors, droop, dead times, ramp limits, noisy and slow readings and
+hidden limits. Their own meters are the truth. Setpoints alternate between HTTP and IEC 104, both prices change in every
+interval of 20 s, and every ledger is read every 2 s. Each run ends with a close, whose amounts are recomputed from the
+meters and prices alone.
+
+"Mobile" is 150 commissioned sites on 6 machines of 4 cores, with round trips of 200 ms, 100 ms of jitter and 5% loss. Up to
+three such fleets shared the machines. "Local" is 30 to 45 sites on one loaded machine.
+
+| Commit | Where | Profile and seeds | Slowest recovery | Findings |
+|---|---|---|---|---|
+| `2481184` | Local | `gateways` 1, not commissioned; `sites` 2 | 3.3 s | 2, 7; the first setpoint without profiles took 11.0 s |
+| `2481184` | Mobile | `sites` 1; `gateways` 2 with two power losses of all machines. 4 sites had no profile | 8.7 s | 2, 7; after the rebuild, 22 sites saved in 34 s |
+| `f4a73af` | Local | `random` 3 and 4 | Under 10 s | 5, 6 |
+| `935247f` | Mobile | `sites` 6 | 7.9 s | 7 |
+| `935247f` | Mobile | `random` 5, before gateway faults were spaced | Never | 8 |
+| `3d5e939` | Mobile | `gateways` 2, 3 and 4 | Under 10 s | None |
+| `1f06ee0` | Mobile | `random` 5, 8 and 9 | 15.6 s | 3 to 7 |
+
+No saved record changed, was lost or lacked its counterparty's copy in any run that reached its close. That includes a third
+of the disks and one gateway's emptied during a partition, and the loss of every gateway's disk.
+
+Two fleets of 20 sites were upgraded from `f70151d` by the changelog's steps, without the commissioning; in the second,
+one site migrated late. Old records stayed, `ledger verify` found nothing, and in the second the billed energy
+was within 26 Wh of each meter. In 24 simulations of 200 sites with one liar, only the liar was named. A false offer or check
+lane kept the power out of tolerance for 11 to 25 s, and a forged result or time never did.
+
+| | Finding | State |
+|---|---|---|
+| 1 | Release 0.1.0 learned false limits at 9 of 20 imperfect inverters, and the upgrade kept them | Fixed by `9963bb0`, and repeated |
+| 2 | After `fleet rebuild-log`, the outage's intervals got the default prices | Fixed by `0c2bc46`, and repeated |
+| 3 | P1: 3 of 71 windows of the last `random` runs were late, at 10.1, 11.6 and 15.6 s. In the last, sites that were back from a rollback began to balance while others were silently derated, and the error was 3.4 tolerances. The cause was not traced | **Open** |
+| 4 | P3: a gateway that restarts while another is cut off stops all saving until the partition ends, although a majority is connected. Saves took 50 s | **Open** |
+| 5 | P4: a meter reset and the loss of that site's disk before the acknowledgement, in either order, lose energy: up to 5.6 kWh | **Open**; nothing holds that reading |
+| 6 | P3: energy whose readings were on a lost disk gets another interval's price. 37 of 450 amounts in the last `random` runs were outside the timing margin, the worst by 1.11 of 11.38 | **Open**; the same |
+| 7 | P1: about 10 s after a fault, the shortfall in status is 0.2 to 0.65 MW from the meters at its stated age. After a kill of 10% and one gateway, the other two deny their majority for 2.5 s, and a delivered IEC 104 command is terminated negatively | **Open** |
+| 8 | P1: two gateways' disks were emptied 4 s apart, and nobody rebuilt the log. Sites that then lost their disks stayed idle, and the fleet ended 6 MW short. Only one gateway at a time said `data_lost` | **Open** |
+
+Commissioning at the full rating took 7 minutes on 4 slow inverters.
+
+Each of these corrections followed a failure of the check:
+
+| Change | Reason |
+|---|---|
+| `metered_energy` accepts opening registers from the first 8 s | An inverter's offset moved 3 to 5 Wh before the opening receipt |
+| It skips an interval's end at which the site was down, or whose reading was on a lost disk | No such reading exists. Later totals and `close` still judge that energy, which gives findings 5 and 6 |
+| `power` grants the ramp limits' time plus 3 s | P1 says so. A saturation took 11.4 s of 14.3 s |
+| `random` spaces gateway faults by 20 s | P4 covers one gateway's disk together with the sites'. Finding 8 remains |
+
+One local run is partly void: three paused nodes exited when the shell that had started them ended, probably on its SIGHUP.
+
+Not checked: P5; consensus mass and drift; more than 150 real sites; the response-time targets; balance from a wide start,
+after faults or in islands; circulation; full and empty batteries; expiry of setpoints; clock skew; full disks; one-way
+partitions; `diffuse`; other register maps; changes of membership or keys; a liar on real processes or in settlement; the
+loss of every gateway's disk after only some sites have an acknowledgement, which the runs aimed at and missed; the amounts
+of the upgrade's month, beyond their energy; the dashboard; and the README's commands in a fresh clone.
+
+## Release 0.1.0
+
+The rest of this page describes checks that have since been replaced.
+
 This is the check of four models, in four rounds. None wrote any of the product. The first read the user
 documentation and not the project's checkers, and wrote its own workloads, clients and checks in
 `tests/independent`. The one exception is `check/throughput.rs`, which it reviewed after its own checks were
@@ -9,14 +76,14 @@ and read product code only to find the causes of findings 16 and 17. The fourth 
 fixes, and did not read the project's checkers either. No person has reviewed any of it. [docs/promises.md](../docs/promises.md) lists the promises
 and the current results.
 
-## Method
+### Method
 
 Ground truth is the battery models' traces, Modbus reads of their meters, HTTP reads of every gateway,
 and `ledger export`. Signatures and hash chains are verified in Python. On the operator's path, up to 16
 ledgers per machine are also read throughout the run, so that a record seen as saved before a wipe must
 be there afterward. The meshes are random with degrees up to 8; a few sites have fewer than 4 neighbors. `test_checks.py` plants at least one defect for each of the 23 checks.
 
-## Runs of the first round
+### Runs of the first round
 
 The 32-core machine ran other jobs, so its times are no benchmark. "Error" is the network emulator's p99
 timing error, and "load" the one-minute load average at the start. Recovery is the longest in the run.
@@ -58,7 +125,7 @@ have a battery sample every 10 s and no final interval without faults. Power, li
 metered energy passed. `status` failed: it named 2 unreachable sites in one row and 14 in two rows without a
 listed fault, and it disagreed during the partition whose time is unknown.
 
-## Runs of the second round
+### Runs of the second round
 
 | Path | Seed, sites, length | Commit | Conditions | Recovery | Broken checks |
 |---|---|---|---|---|---|
@@ -128,7 +195,7 @@ Simulated seeds have 60 sites and 240 s unless stated. The numbers in brackets a
 Of the 560 seeds on either commit, the project's own rules fail in 13 others: `fair_share` in 11, first at interval 0 or 1
 and by up to 671 Wh there, and `metered_energy` in 2, by 6 and 11 Wh at one boundary. Their final totals pass here.
 
-## Runs of the third round
+### Runs of the third round
 
 Epochs, ramps, battery health, metering, fair shares, clearing and the exposure had changed since `d59022d`, whose
 product is that of `8acbcdb`.
@@ -176,7 +243,7 @@ shares passed. In 9722 the fleet entered the band after 35 s, where water-fillin
 These counts use the corrected `exposure`. The uncorrected one also fails in 72031 on `d59022d`, and in 72009 and
 72031 on `4dd4973` and `3a2fefd`. The earlier rounds' counts of finding 11 can include such false alarms.
 
-## Runs of the fourth round
+### Runs of the fourth round
 
 Since `3a2fefd`, flows are never revoked, gateways store the checkpoints that they hold, a checkpoint holds several
 interval ends, and an island whose epochs do not finish stops sooner. No check changed. `e4d77be` differs from `a477e04` in the links' cipher
@@ -216,7 +283,7 @@ Each set of 560 new seeds has 10 of `balance` (100 sites, 1,020 s), 140 each of 
 | `e4d77be` | 560 from 110000 | 114040 (12), by 20 Wh | None |
 | Each of these | Nine earlier failures | 71001 (3) by 6.7 s, 48104 (3) by 0.5 s. 44043, 48128, 48132, 52019, 61057 and 61071 pass | `metered_energy` in 61090, by 12 Wh where 9 are allowed |
 
-## Findings
+### Findings
 
 | | Finding | Reproduction | State |
 |---|---|---|---|
@@ -246,7 +313,7 @@ are lost within one interval of a save, the link can sign that interval again wi
 `saved_records_never_change` fails in 15 of the 200 seeds on `243aedf`, all of which `permanence` excuses.
 Its `fair_share` fails in 4 of them, whose final totals pass here.
 
-## Corrections to the independent checks
+### Corrections to the independent checks
 
 Each followed a failure, so each is listed.
 
@@ -262,7 +329,7 @@ Each followed a failure, so each is listed.
 | The injector synchronizes the files of a rollback | A later power loss dropped them, which was an unlisted wipe. All 105 violations of `durability` in seed 9711 were on those 11 sites |
 | `exposure` dates a permanent stop from the start of the site's uninterrupted downtime | It took the time of the permanent kill even if the site was already down, and so counted intervals as settled that the site had no time to settle. In 72031 the others carried -12,052 Wh, and the battery models give the absent sites a position of 11,800 Wh. The bound grows in such seeds, and the ban on further flows begins earlier. The third [review](checker-reviews.md) accepts it |
 
-## Not checked
+### Not checked
 
 - The estimators of P5, and the contents of datagrams.
 - Consensus mass, and drift over 86,400 rounds, which only the simulator can see.
