@@ -24,6 +24,7 @@ three such fleets shared the machines. "Local" is 30 to 45 sites on one loaded m
 | `935247f` | Mobile | `random` 5, before gateway faults were spaced | Never | 8 |
 | `3d5e939` | Mobile | `gateways` 2, 3 and 4 | Under 10 s | None |
 | `1f06ee0` | Mobile | `random` 5, 8 and 9 | 15.6 s | 3 to 7 |
+| `7574e9f` | Mobile | `sites` 11 and 12, until a power loss of all machines at about 260 s | 7.6 s | None in power, status, balance or saved records. The check's own restart command then started nothing, so these runs have no close |
 
 No saved record changed, was lost or lacked its counterparty's copy in any run that reached its close. That includes a third
 of the disks and one gateway's emptied during a partition, and the loss of every gateway's disk.
@@ -61,7 +62,7 @@ Not checked: P5; consensus mass and drift; more than 150 real sites; the respons
 after faults or in islands; circulation; full and empty batteries; expiry of setpoints; clock skew; full disks; one-way
 partitions; `diffuse`; other register maps; changes of membership or keys; a liar on real processes or in settlement; the
 loss of every gateway's disk after only some sites have an acknowledgement, which the runs aimed at and missed; the amounts
-of the upgrade's month, beyond their energy; the dashboard; and the README's commands in a fresh clone.
+of the upgrade's month, beyond their energy; the dashboard; the README's commands in a fresh clone; and any commit after `7574e9f`.
 
 ## Release 0.1.0
 
