@@ -41,3 +41,6 @@ The period of 10 s first ran from a site's last store, and all sites start to mo
 sites then synchronized their ledgers within the same second. Responses took up to 3.0 s, power was 8 to 15 MW short, and the
 gateways suspected a lie. I first blamed the settlement's exchanges, but the slow setpoints recurred every 10 s. The periods now
 begin at a phase that depends on the site's id. That reveals nothing, and needs no coordination.
+
+The first version of that leaked: a periodic write occurs only if the battery has moved, and during the clearing it delayed a receipt by
+58 ms. The test of non-interference caught it. There is now no periodic write in an interval's first 10 s, so the sites' writes still coincide once per interval.
