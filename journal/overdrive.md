@@ -94,3 +94,6 @@ independent. They are not: many small changes of one sign balance a few large on
 
 The real runs had only the part above the tolerance's floor removed. The error grew with the site count, so it may explain
 the brief excursions of the [run of 100,000 sites](scale-runs.md), which was not repeated.
+
+With the final bound, six runs of 104 reversals and one settlement on those machines kept P1 to P3. Their medians were 0.25 to 0.35 s,
+their p99s 0.36 to 0.51 s and their maxima 0.41 to 0.75 s. The median error was 1.2 to 1.8 kW. The same 600 campaign seeds had 36 failures before and after.
