@@ -55,7 +55,7 @@ No write without a fresh read is strictly safe: only a register value of 0 is wi
 `WSetPct` has a scale factor too. Nor is an unchanged renewal safe, because a device that rescales the value it holds
 would multiply the repeated one.
 
-One strictly safe option is written but not timed, and therefore not merged (891b23f): send the read before forwarding
+One strictly safe option was [timed and kept](overdrive.md#the-cost-of-the-writes): send the read before forwarding
 the setpoint's datagrams, so that its response is there before the site sleeps. It may delay each hop of the flood.
 
 ## Pipelining
