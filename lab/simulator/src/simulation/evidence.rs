@@ -11,6 +11,7 @@ use nexbridge_battery_simulator::BatteryModel;
 use nexbridge_runner::record_exclusions;
 use nexbridge_scenario::traces::OffsetRow;
 use nexbridge_scenario::traces::{PowerRow, ResourceRow};
+use nexbridge_types::Power;
 use rayon::prelude::*;
 
 /// P3 allows this long after the end of an interval or a reconnection.
@@ -37,6 +38,7 @@ impl Simulation<'_> {
         self.traces.figures.wrong_result_count = Some(self.audit.wrong_result_count);
         Outcome {
             traffic: self.iterate_hosts().map(|host| host.traffic).sum(),
+            has_audit: self.has_audit,
             traces: self.traces,
             violations: self.audit.violations,
         }
@@ -55,7 +57,9 @@ impl Simulation<'_> {
             .shards
             .iter()
             .filter_map(|shard| shard.power_samples.last());
-        self.world.grid_power = last_samples.map(|sample| sample.total_power).sum();
+        let offset = Power((self.scenario.settings.grid_meter_offset_mw * 1e6) as i64);
+        self.world.grid_power =
+            offset + last_samples.map(|sample| sample.total_power).sum::<Power>();
         let first_row = self.traces.power.len();
         for shard in &self.shards {
             for (row_index, sample) in (first_row..)
@@ -97,6 +101,7 @@ impl Simulation<'_> {
         let statuses = self.fetch_statuses();
         for status in &statuses {
             record_exclusions(&mut self.traces.exclusions, time_s, status);
+            self.has_audit |= status.audit_count > 0;
         }
         self.traces.status.push(build_status_row(time_s, &statuses));
     }
