@@ -162,6 +162,7 @@ impl Node {
                     self.events
                         .push_back((Some(channel), ServiceEvent::Drained { peer }));
                 }
+                self.neighbors[link_index].repeat_overdue_segments(now);
             }
         }
         Ok(())

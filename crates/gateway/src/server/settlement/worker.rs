@@ -8,6 +8,7 @@ use nexbridge_node::{RuntimeHandle, read_clock, read_wall_clock};
 use nexbridge_settlement::gateway::{Pool, PoolStatus, build_withdrawal};
 use nexbridge_types::{Instant, Manifest, NodeId, SecretKey, ServiceEvent, ServiceOutput};
 use std::collections::BTreeSet;
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
@@ -18,6 +19,12 @@ use std::{fs, io};
 /// The sites' messages wait for everything else, and a step takes only this many, about 30 ms of work.
 const MAX_STEP_SITE_MESSAGE_COUNT: usize = 256;
 const RESTART_DELAY: Duration = Duration::from_secs(5);
+
+/// Leaves half of the cores to dispatch and the API.
+pub(super) fn choose_thread_count() -> NonZeroUsize {
+    let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+    NonZeroUsize::new(core_count / 2).unwrap_or(NonZeroUsize::MIN)
+}
 
 pub(super) type Job = Box<dyn FnOnce(&mut Pool<DiskStore>) -> io::Result<()> + Send>;
 
@@ -121,6 +128,7 @@ impl Worker {
             rand::random(),
             store,
         )?;
+        pool.set_thread_count(choose_thread_count());
         for &peer in &self.up_peers {
             pool.process_event(
                 read_clock(),

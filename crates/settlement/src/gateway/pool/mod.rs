@@ -4,7 +4,7 @@ mod apply;
 mod propose;
 mod receive;
 
-use super::book::Book;
+use super::book::{Book, Decision};
 use super::certificates::Certifier;
 use super::delivery::Delivery;
 use super::inbox::Inbox;
@@ -24,6 +24,7 @@ use nexbridge_types::{
 };
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
+use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -55,10 +56,13 @@ pub struct PoolStatus {
 pub struct Pool<S> {
     own_index: u8,
     signing_key: SigningKey,
+    thread_count: NonZeroUsize,
     manifest: Arc<Manifest>,
     store: S,
     replica: Replica,
     book: Book,
+    /// A deadline can decide more receipts than one step signs.
+    unsigned_decisions: VecDeque<Decision>,
     delivery: Delivery,
     inbox: Inbox,
     requests: Requests,
@@ -99,6 +103,7 @@ impl<S: Store> Pool<S> {
         Ok(Self {
             own_index,
             signing_key: secret.derive_signing_key(),
+            thread_count: NonZeroUsize::MIN,
             replica: Replica::new(
                 now,
                 own_index,
@@ -110,6 +115,7 @@ impl<S: Store> Pool<S> {
             manifest,
             store,
             book,
+            unsigned_decisions: VecDeque::new(),
             inbox: Inbox::default(),
             requests: Requests::default(),
             links: Links::default(),
@@ -128,6 +134,11 @@ impl<S: Store> Pool<S> {
             step_deadline: now,
             outputs: VecDeque::new(),
         })
+    }
+
+    /// Lets a step verify and sign on this many threads, instead of only the caller's.
+    pub fn set_thread_count(&mut self, thread_count: NonZeroUsize) {
+        self.thread_count = thread_count;
     }
 
     pub fn get_store(&self) -> &S {
@@ -202,6 +213,9 @@ impl<S: Store> Pool<S> {
             self.repeat_deadline = now + Duration::from_secs(1);
         }
         self.apply_committed_entries(now)?;
+        self.sign_new_decisions()?;
+        self.inbox
+            .verify_receipts(now, &self.manifest, self.thread_count);
         self.check_unknown_header()?;
         self.pass_to_leader(now, is_repeat_due)?;
         self.propose_commands(now)?;
@@ -229,7 +243,7 @@ impl<S: Store> Pool<S> {
     }
 
     fn compute_step_deadline(&self, now: Instant) -> Instant {
-        if self.can_apply_entry() {
+        if self.can_apply_entry() || !self.unsigned_decisions.is_empty() {
             return now;
         }
         let cursor = self.book.progress.cursor.filter(|_| self.leader.is_some());
