@@ -19,6 +19,16 @@ const MIN_WINDOW: usize = 4;
 const MAX_WINDOW: usize = 256;
 /// The window keeps growing under the few percent of loss that a link has without congestion.
 const WINDOW_DECREASE_PER_LOSS: usize = 8;
+/// A gap before fewer received segments may be mere reordering (RFC 5681, section 3.2).
+const REORDERING_THRESHOLD: u32 = 3;
+
+impl StreamAcknowledgement {
+    /// Whether the sender should repeat its overdue segments without waiting for its timer.
+    pub fn shows_loss(&self) -> bool {
+        let received_counts = self.received_bits.iter().map(|bits| bits.count_ones());
+        received_counts.sum::<u32>() >= REORDERING_THRESHOLD
+    }
+}
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct BacklogOverflow;

@@ -162,7 +162,9 @@ impl Node {
                     self.events
                         .push_back((Some(channel), ServiceEvent::Drained { peer }));
                 }
-                self.neighbors[link_index].repeat_overdue_segments(now);
+                if acknowledgement.shows_loss() {
+                    self.neighbors[link_index].repeat_overdue_segments(now);
+                }
             }
         }
         Ok(())
