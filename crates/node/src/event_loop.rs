@@ -82,7 +82,10 @@ impl EventLoop {
         // A setpoint is applied and forwarded before any service runs. The battery comes first, so
         // that its response arrives while the datagrams are sent.
         if let Some(battery) = &mut battery {
-            let power = self.node.poll_power(now);
+            let revised_power = (self.node.get_controller_mut())
+                .filter(|_| battery.has_unsent_power())
+                .and_then(|controller| controller.get_device_mut().revise_unsent_write(now));
+            let power = self.node.poll_power(now).or(revised_power);
             battery.send_requests(now, power, self.node.get_battery_poll_time());
         }
         self.send_datagrams(now, socket);
