@@ -144,7 +144,7 @@ fn simulate_seeds(
         Ok(())
     })?;
     println!(
-        "Audits for a liar ran in {} seeds: {} sites named, {} suspended, {} links cut",
+        "False alarms of a lie in {} seeds; {} sites named, {} suspended, {} links cut",
         summary.false_alarm_seed_count,
         summary.named_site_count,
         summary.suspended_site_count,

@@ -246,9 +246,9 @@ pub enum Severity {
 pub enum ExclusionKind {
     /// The site has lied.
     Named,
-    /// The site has not proved its input, which a fault can cause.
+    /// The site has not sent its sum or not proved its input, which a fault can cause.
     Suspended,
-    /// The site or its peer has lied, and only their link is cut.
+    /// The site or its peer is faulty, and only their link is cut.
     LinkCut,
 }
 

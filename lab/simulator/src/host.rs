@@ -379,16 +379,12 @@ impl Host {
             id: self.id,
             origin: (local_now, time_s),
         };
+        let audit = &mut self.liar.filter_audit(&mut process.audit);
         let services: &mut [&mut dyn Service] = match &mut process.role {
-            Role::Site(settlement) => &mut [
-                &mut process.membership,
-                &mut process.audit,
-                &mut **settlement,
-                log,
-            ],
+            Role::Site(settlement) => &mut [&mut process.membership, audit, &mut **settlement, log],
             Role::Gateway(gateway, settlement) => &mut [
                 &mut process.membership,
-                &mut process.audit,
+                audit,
                 &mut **gateway,
                 &mut **settlement,
                 log,

@@ -230,7 +230,13 @@ impl Rounds {
             });
         }
         let started_at = match statement.time {
-            Some(time) => (self.clock).handle_signed_time(now, time, announcement.age, timing),
+            Some(time) => (self.clock).handle_signed_time(
+                now,
+                time,
+                announcement.age,
+                statement.get_duration(),
+                timing,
+            ),
             None => now - announcement.age,
         };
         context.counters.epochs_joined += 1;
@@ -287,7 +293,7 @@ impl Rounds {
             is_initiator,
             context.rng,
         );
-        self.epochs.push(OpenEpoch {
+        let epoch = OpenEpoch {
             id,
             announcement,
             started_at,
@@ -298,6 +304,7 @@ impl Rounds {
             engine,
             is_detached: false,
             is_collected: false,
-        });
+        };
+        self.epochs.push(epoch, timing.period);
     }
 }

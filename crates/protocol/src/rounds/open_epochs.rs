@@ -8,6 +8,7 @@ use crate::wire::lanes::EpochSum;
 use nexbridge_push_sum::gather::{Expectation, GatherMessage, LinkSets, Reset};
 use nexbridge_types::Instant;
 use std::collections::VecDeque;
+use std::time::Duration;
 
 /// At the default period this lets an epoch take 24 s, several times what a mesh of diameter 80 needs.
 const MAX_OPEN_EPOCH_COUNT: usize = 32;
@@ -32,7 +33,7 @@ pub struct OpenEpochs {
 
 impl OpenEpochs {
     /// Keeps the epochs of one term in the order of their sequences.
-    pub fn push(&mut self, epoch: OpenEpoch) {
+    pub fn push(&mut self, epoch: OpenEpoch, period: Duration) {
         if self.epochs.len() == MAX_OPEN_EPOCH_COUNT {
             self.epochs.pop_front();
         }
@@ -42,7 +43,7 @@ impl OpenEpochs {
                 offer: epoch.offer,
             });
         }
-        (self.history).record_epoch(epoch.id, &epoch.announcement.statement);
+        self.history.record_epoch(&epoch, period);
         let successor_index = (self.epochs.iter()).position(|other| {
             other.id.rank == epoch.id.rank && other.id.sequence > epoch.id.sequence
         });
@@ -257,10 +258,9 @@ impl OpenEpochs {
     /// Acts on a change of a gather's sum from `previous_sum`.
     fn handle_step(&mut self, index: usize, previous_sum: Option<EpochSum>) {
         let OpenEpoch { id, engine, .. } = &self.epochs[index];
-        let Some(sum) = engine.get_sum().filter(|sum| Some(*sum) != previous_sum) else {
-            return;
-        };
-        self.history.record_sum(*id, sum, engine);
+        let new_sum = engine.get_sum().filter(|sum| Some(*sum) != previous_sum);
+        self.history.record_step(*id, new_sum, engine);
+        let Some(sum) = new_sum else { return };
         if let Some(tap) = &mut self.tap {
             tap(EpochTapEvent::Summed {
                 id: *id,

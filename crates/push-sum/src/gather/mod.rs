@@ -22,10 +22,12 @@
 
 mod link;
 mod message;
+mod progress;
 mod sum;
 mod terms;
 
 pub use message::{GatherMessage, LinkState, Reset, Role};
+pub use progress::{Awaited, Progress};
 pub use sum::Sum;
 pub use terms::LinkTerm;
 

@@ -82,7 +82,7 @@ pub struct CampaignSummary {
     pub failed_seed_count: u64,
     pub fault_count: u64,
     pub audited_result_count: u64,
-    /// The seeds in which a gateway has looked for a liar. No campaign has one.
+    /// The seeds in which status has reported a possible lie. No campaign has a liar.
     pub false_alarm_seed_count: u64,
     pub named_site_count: u64,
     pub suspended_site_count: u64,
@@ -139,7 +139,7 @@ fn run_seed(campaign: Campaign, seed: u64) -> Result<(CampaignSummary, Vec<Strin
         failed_seed_count: u64::from(!failures.is_empty()),
         fault_count: scenario.faults.len() as u64,
         audited_result_count: outcome.traces.figures.audited_result_count.unwrap_or(0),
-        false_alarm_seed_count: outcome.has_audit.into(),
+        false_alarm_seed_count: outcome.has_lie_alarm.into(),
         named_site_count: count_exclusions(ExclusionKind::Named),
         suspended_site_count: count_exclusions(ExclusionKind::Suspended),
         cut_link_count: count_exclusions(ExclusionKind::LinkCut),

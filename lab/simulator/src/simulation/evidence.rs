@@ -6,6 +6,7 @@ use crate::disk::Disk;
 use crate::host::Host;
 use crate::operator::build_status_row;
 use crate::traffic::Traffic;
+use nexbridge_audit::Suspicion;
 use nexbridge_battery::TrueCharge;
 use nexbridge_battery_simulator::BatteryModel;
 use nexbridge_runner::record_exclusions;
@@ -13,6 +14,7 @@ use nexbridge_scenario::traces::OffsetRow;
 use nexbridge_scenario::traces::{PowerRow, ResourceRow};
 use nexbridge_types::Power;
 use rayon::prelude::*;
+use strum::VariantArray;
 
 /// P3 allows this long after the end of an interval or a reconnection.
 const SETTLEMENT_TIMEOUT_S: f64 = 30.0;
@@ -38,7 +40,7 @@ impl Simulation<'_> {
         self.traces.figures.wrong_result_count = Some(self.audit.wrong_result_count);
         Outcome {
             traffic: self.iterate_hosts().map(|host| host.traffic).sum(),
-            has_audit: self.has_audit,
+            has_lie_alarm: self.has_lie_alarm,
             traces: self.traces,
             violations: self.audit.violations,
         }
@@ -101,7 +103,9 @@ impl Simulation<'_> {
         let statuses = self.fetch_statuses();
         for status in &statuses {
             record_exclusions(&mut self.traces.exclusions, time_s, status);
-            self.has_audit |= status.audit_count > 0;
+            self.has_lie_alarm |= status.alarms.iter().any(|alarm| {
+                (Suspicion::VARIANTS.iter()).any(|suspicion| alarm.message == suspicion.to_string())
+            });
         }
         self.traces.status.push(build_status_row(time_s, &statuses));
     }
