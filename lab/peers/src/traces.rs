@@ -35,6 +35,7 @@ pub(crate) fn build_traces(
     let mut writes = writes.into_iter().peekable();
     let mut traces = Traces {
         setpoints,
+        faults: scenario.faults.clone(),
         // The checker expects the command from the sites that a majority of the gateways reach.
         gateway_links: (0..scenario.settings.gateway_count)
             .map(|index| (NodeId::from_gateway_index(index), sites[0].id))
