@@ -16,7 +16,7 @@ use crate::context::Context;
 use crate::link::{Identity, Liveness};
 use crate::rounds::Rounds;
 use crate::{ClockReading, Counters, EpochTap, SavedClock, SetpointError, SetpointStatus};
-use neighbor::{Neighbor, build_link_sets};
+use neighbor::{Neighbor, build_link_sets, has_slow_links};
 use nexbridge_dispatch::{Controller, StatusNoise};
 use nexbridge_types::battery::LearnedLimits;
 use nexbridge_types::{
@@ -247,6 +247,9 @@ impl Node {
                 &self.identity,
                 &mut self.entropy,
             ) {
+                if self.neighbors[link_index].link.liveness.has_become_silent() {
+                    self.rounds.handle_silent_link(now, link_index);
+                }
                 self.update_link_state(now, link_index);
                 // While the link is down, a gather may have come to need it, or the failure may have lasted.
                 if !self.up_links[link_index] {
@@ -256,8 +259,7 @@ impl Node {
                 self.repeat_awaited_frames(now, link_index);
             }
         }
-        // If a partition keeps the epoch away, the links then time out during the election, not after it.
-        if self.rounds.poll_overdue_epoch(now) {
+        if self.rounds.poll_probe(now) {
             for neighbor in &mut self.neighbors {
                 neighbor.link.liveness.request_reply();
             }
@@ -376,6 +378,7 @@ impl Node {
         let mut context = Context {
             get_link_sets: &|| build_link_sets(now, &self.neighbors),
             get_reply_timeout: &get_reply_timeout,
+            has_slow_links: &|| has_slow_links(&self.neighbors),
             now,
             parameters: &self.manifest.parameters,
             peers: &self.peers,

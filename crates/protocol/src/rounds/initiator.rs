@@ -53,6 +53,10 @@ impl Rounds {
         );
         let priority = Priority::new(id.rank, &statement, parameters);
         self.election.start_epoch(now, id, priority, timing.period);
+        // A gateway's neighbors are a sample of the fleet. Under bursts of loss their silence means nothing.
+        if self.id.is_gateway() && !(context.get_link_sets)().has_loss_bursts {
+            self.election.start_probes(now, timing.period);
+        }
         context.counters.epochs_initiated += 1;
         let announcement = Announcement::new(id, statement, parameters, self.secret.as_ref());
         self.open_epoch(context, id, announcement, now);
@@ -63,6 +67,19 @@ impl Rounds {
         }
         self.hasten_urgent_result(context);
         self.collect_results(context);
+    }
+
+    /// Starts the next epoch at once if the silent peer has joined the newest one, which then cannot show
+    /// its loss. A fault that strikes one neighbor of the initiator has probably struck many other sites.
+    pub fn handle_silent_link(&mut self, now: Instant, link_index: usize) {
+        let own_rank = self.election.get_own_rank();
+        let newest =
+            (self.epochs.iterate_attached()).rfind(|epoch| Some(epoch.id.rank) == own_rank);
+        if self.election.is_probing()
+            && newest.is_some_and(|epoch| epoch.engine.has_peer_joined(link_index))
+        {
+            self.election.hasten_start(now);
+        }
     }
 
     /// Returns the age of the oldest epoch of the term `rank` that no finished one has overtaken.

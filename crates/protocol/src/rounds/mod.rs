@@ -117,9 +117,9 @@ impl Rounds {
         self.diffusion.discard_instance();
     }
 
-    /// Returns true once when the initiator's next epoch has become overdue.
-    pub fn poll_overdue_epoch(&mut self, now: Instant) -> bool {
-        self.election.poll_overdue_epoch(now)
+    /// Returns whether the node is to test each of its links with a request.
+    pub fn poll_probe(&mut self, now: Instant) -> bool {
+        self.election.poll_probe(now)
     }
 
     pub fn handle_clock_reading(
@@ -267,6 +267,9 @@ impl Rounds {
             },
             is_permitted: self.clock.get_time(now).is_some(),
         };
+        if let Some(controller) = &mut context.command.controller {
+            controller.allow_counterflow(!(context.has_slow_links)());
+        }
         let offer = context.command.build_offer(now, id, request, parameters);
         match parameters.finish {
             Finish::Gather => self.mean.handle_epoch(context, id, &offer),
