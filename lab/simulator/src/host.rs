@@ -144,12 +144,16 @@ impl Host {
                             time_base.to_seconds(now),
                         );
                     }
-                    Some(Role::Gateway(_, pool)) => directory.pool = pool.get_store().clone(),
+                    Some(Role::Gateway(_, pool)) => {
+                        directory.pool = pool.get_store().clone();
+                        directory.pool.set_current(true);
+                    }
                     _ => {}
                 }
                 self.socket_queue.clear();
                 if self.rng.random_bool(POWER_LOSS_PROBABILITY) {
                     self.clock.reboot(now);
+                    directory.pool.set_current(false);
                 }
             }
             NodeChange::Restart(state) => {

@@ -15,7 +15,7 @@ use super::queries::Queries;
 use super::requests::{Context, Requests};
 use super::store::{MemoryStore, Store};
 use crate::transport::message::Message;
-use crate::transport::routes::compute_standby_distance;
+use crate::transport::routes::{UNREACHABLE, compute_standby_distance};
 use crate::{Certified, GatewayKeys, Header, Interval, Period, Schedule};
 use ed25519_dalek::SigningKey;
 use nexbridge_log::{Membership, Replica, State};
@@ -93,7 +93,7 @@ impl<S: Store> Pool<S> {
         id: NodeId,
         secret: &SecretKey,
         seed: [u8; 32],
-        store: S,
+        mut store: S,
     ) -> io::Result<Self> {
         let own_index = id.get_gateway_index().expect("a pool runs at a gateway");
         let book = Book::open(&store)?;
@@ -109,7 +109,7 @@ impl<S: Store> Pool<S> {
                 own_index,
                 Membership::new(&manifest.parameters),
                 seed,
-                &store,
+                &mut store,
             )?,
             delivery: Delivery::new(Schedule::new(&manifest.parameters)),
             manifest,
@@ -162,14 +162,15 @@ impl<S: Store> Pool<S> {
     }
 
     /// Takes each new revision. [`ServiceEvent::ManifestChanged`] has only an excerpt.
-    pub fn set_manifest(&mut self, now: Instant, manifest: Arc<Manifest>) {
+    pub fn set_manifest(&mut self, now: Instant, manifest: Arc<Manifest>) -> io::Result<()> {
         if GatewayKeys::new(&manifest.parameters) != GatewayKeys::new(&self.manifest.parameters) {
             self.newest_header = None;
         }
         self.replica
-            .set_membership(now, Membership::new(&manifest.parameters));
+            .set_membership(now, Membership::new(&manifest.parameters), &mut self.store)?;
         self.manifest = manifest;
         self.step_deadline = now;
+        Ok(())
     }
 
     /// [`Queries::find_price_outcome`] tells whether the log has accepted the list.
@@ -297,10 +298,14 @@ impl<S: Store> Pool<S> {
             self.last_leader_contact = now;
         }
         let is_standby = now - self.last_leader_contact >= STANDBY_DELAY;
-        let distance = if is_standby {
-            compute_standby_distance(&self.manifest.parameters)
-        } else {
+        let standby_distance = compute_standby_distance(&self.manifest.parameters);
+        let distance = if !is_standby {
             0
+        } else if self.book.progress.cursor.is_some() {
+            standby_distance
+        } else {
+            // A site with an empty ledger stays idle until it reaches a gateway that has its receipt.
+            UNREACHABLE
         };
         if std::mem::replace(&mut self.announced_distance, distance) != distance {
             self.links.send_to_sites(&Message::Distance(distance));
@@ -310,7 +315,7 @@ impl<S: Store> Pool<S> {
 
 /// Tells a site to route around this gateway, whose pool has failed.
 pub fn build_withdrawal(peer: NodeId) -> ServiceOutput {
-    Message::Distance(u32::MAX).build_output(peer)
+    Message::Distance(UNREACHABLE).build_output(peer)
 }
 
 /// Runs the pool inside a simulated node's event loop.
