@@ -3,6 +3,7 @@
 mod integrity;
 mod manifest;
 mod neighbor;
+mod pruning;
 mod receive;
 mod services;
 mod transmit;
@@ -331,6 +332,7 @@ impl Node {
         } else {
             self.counters.link_failures += 1;
             neighbor.outbox = VecDeque::new();
+            neighbor.pruning = Default::default();
             self.events
                 .push_back((None, ServiceEvent::LinkDown { peer }));
             self.report_link_failure(now, link_index);

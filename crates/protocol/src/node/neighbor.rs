@@ -1,5 +1,6 @@
 //! A link to one neighbor, with the service messages that wait for it.
 
+use super::pruning::AnnouncementPruning;
 use crate::flood::PeerFloodState;
 use crate::link::{Link, Stream};
 use crate::wire::frame::{Frame, MESSAGE_OVERHEAD};
@@ -16,6 +17,7 @@ const MAX_SITE_DEGREE: usize = 8;
 pub struct Neighbor {
     pub link: Link,
     pub flood: PeerFloodState,
+    pub pruning: AnnouncementPruning,
     /// Unreliable messages.
     pub outbox: VecDeque<(Channel, Vec<u8>)>,
     /// Of the channels that this session has used.
@@ -29,6 +31,7 @@ impl Neighbor {
         Self {
             link,
             flood: PeerFloodState::default(),
+            pruning: AnnouncementPruning::default(),
             outbox: VecDeque::new(),
             streams: Vec::new(),
             is_new_session: true,

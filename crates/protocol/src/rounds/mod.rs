@@ -3,6 +3,7 @@
 //! The initiator starts an epoch once per period, whether or not earlier ones have finished. Its
 //! announcement carries a lease of an earlier result, so results need no datagrams of their own.
 
+mod early_offers;
 mod election;
 mod initiator;
 mod issuer;
@@ -157,10 +158,18 @@ impl Rounds {
         is_request: bool,
     ) {
         self.epochs.handle_confirmation(link_index, frame);
-        if let Some(announcement) = frame.announcement
-            && self.epochs.find_mut(frame.id).is_none()
-        {
-            self.consider_epoch(context, link_index, frame.id, announcement);
+        if self.epochs.find_mut(frame.id).is_none() {
+            let early_offers = self.epochs.early_offers.handle_frame(link_index, frame);
+            for (index, offer) in &early_offers {
+                self.epochs.handle_confirmation(*index, offer);
+            }
+            if let Some(announcement) = frame.announcement {
+                self.consider_epoch(context, link_index, frame.id, announcement);
+            }
+            // The first sender becomes the parent, and so sends the next announcements.
+            for (index, offer) in &early_offers {
+                self.epochs.handle_frame(*index, offer, false);
+            }
         }
         self.epochs.handle_frame(link_index, frame, is_request);
         self.collect_results(context);

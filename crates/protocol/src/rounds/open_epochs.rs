@@ -1,5 +1,6 @@
 //! The epochs that a node has joined and whose results it has yet to see, and the frames of their gathers.
 
+use super::early_offers::EarlyOffers;
 use super::open_epoch::OpenEpoch;
 use super::{EpochTap, EpochTapEvent, SumHistory};
 use crate::wire::announcement::{Announcement, EpochId};
@@ -24,6 +25,7 @@ struct Confirmation {
 pub struct OpenEpochs {
     pub tap: Option<EpochTap>,
     pub history: SumHistory,
+    pub(super) early_offers: EarlyOffers,
     /// Oldest first.
     epochs: VecDeque<OpenEpoch>,
     /// Newest first. They outlive their epochs, since later epochs may announce the same result.
@@ -66,6 +68,7 @@ impl OpenEpochs {
 
     pub fn clear(&mut self) {
         self.epochs.clear();
+        self.early_offers = EarlyOffers::default();
     }
 
     /// Closes every epoch that was joined before `id`.
@@ -81,6 +84,7 @@ impl OpenEpochs {
             confirmation.counted_links = 0;
         }
         self.unsent_declines.clear();
+        self.early_offers = EarlyOffers::default();
         self.history.lock_epochs().clear();
     }
 
@@ -160,6 +164,7 @@ impl OpenEpochs {
     }
 
     pub fn handle_link_failure(&mut self, link_index: usize, links: LinkSets) {
+        self.early_offers.discard_offer(link_index);
         for index in 0..self.epochs.len() {
             let OpenEpoch {
                 engine,
