@@ -62,6 +62,7 @@ impl Node {
         }
         if output.len() >= DiffusionFrame::MAX_LENGTH
             && let Some(frame) = self.rounds.diffusion.poll_frame(link_index)
+            && self.up_links[link_index]
         {
             Frame::Diffusion(frame).encode(&mut output);
         }

@@ -60,6 +60,18 @@ fn diffuse_follows_the_command_and_covers_for_a_lost_site() {
     network.hosts[8].is_paused = true;
     network.run_for(10.0);
     network.assert_power(0..8, COMMAND_W);
+
+    // A down link carries only probes and handshakes.
+    network.capture = Some(Vec::new());
+    network.run_for(5.0);
+    let datagrams = network.capture.take().unwrap();
+    let probe_count = (datagrams.iter())
+        .filter(|(sender, recipient, _)| (*sender, *recipient) == (0, 8))
+        .count();
+    assert!(
+        probe_count < 25,
+        "{probe_count} datagrams, expected fewer than the exchanges of one instance"
+    );
 }
 
 #[test]
