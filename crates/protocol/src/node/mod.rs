@@ -394,6 +394,12 @@ impl Node {
         if self.rng.get_word_pos() > 0 {
             self.rng = ChaCha12Rng::from_rng(&mut self.rng);
         }
+        if let Some(links) = self.rounds.diffusion.poll_silent_links() {
+            for index in (0..self.neighbors.len()).filter(|index| links >> index & 1 != 0) {
+                self.neighbors[index].link.liveness.request_reply();
+            }
+            self.pending_links |= links;
+        }
         self.pending_links |=
             self.rounds.epochs.get_unsent_links() | self.rounds.diffusion.get_unsent_links();
         self.collect_round_event();
