@@ -77,12 +77,16 @@ has absent sites, so a rebuild remains a person's decision.
 
 | Proposals, elections, further restarts | States | Result |
 |---|---|---|
-| 1, 0, 0 | 2,324 | Holds; in every test run |
-| 0, 1, 0 | 13,205 | Holds; in every test run |
-| 1, 0, 1 | 43,084 | Holds |
-| 0, 1, 1 | 302,812 | Holds |
-| 1, 1, 0 | 999,137 | Holds, in 200 s |
-| 0, 2, 0 | 2,148,354 | Holds, in 790 s |
+| 0, 0, 1 | 1,417 | Holds; in every test run |
+| 1, 0, 0 | 2,144 | Holds; in every test run |
+| 0, 1, 0 | 13,383 | Holds; in every test run |
+| 0, 0, 2 | 48,941 | Holds |
+| 1, 0, 1 | 95,231 | Holds |
+| 0, 1, 1 | 714,402 | Holds |
+| 1, 1, 0 and 0, 2, 0 | 999,137 and 2,148,354 | Held before replicas could resume |
+
+A restart is explored with and without a reboot, and the bad disk may be that of a former machine. By mistake, the model at
+first declared an older backup current. It then found a majority without a committed entry, which is the cost of trusting a disk blindly.
 
 | Planted bug | Caught as |
 |---|---|
