@@ -406,6 +406,9 @@ impl Node {
     }
 
     fn collect_round_event(&mut self) {
+        if let Some(report) = self.rounds.poll_total() {
+            self.events.push_back((None, ServiceEvent::Total(report)));
+        }
         self.events
             .extend(self.command.poll_event().map(|event| (None, event)));
     }

@@ -6,7 +6,8 @@ use super::{Context, Rounds};
 use crate::wire::announcement::{Announcement, Basis, Rank, Statement};
 use crate::wire::lanes::Gathered;
 use nexbridge_dispatch::LaneUnit;
-use nexbridge_types::Instant;
+use nexbridge_types::service::SustainedPeriod;
+use nexbridge_types::{Instant, RoundReport};
 use std::time::Duration;
 
 impl Rounds {
@@ -98,6 +99,11 @@ impl Rounds {
         }
     }
 
+    /// Returns the report of each epoch that this gateway has initiated, once it has finished.
+    pub fn poll_total(&mut self) -> Option<RoundReport> {
+        self.unsent_total.take().map(|report| *report)
+    }
+
     /// Reads the totals of this node's epochs that have just finished.
     pub(super) fn collect_results(&mut self, context: &mut Context) {
         let Some(own_rank) = self.election.get_own_rank() else {
@@ -135,11 +141,23 @@ impl Rounds {
                 finished.gathered.result.totals.get_site_count()
             );
             let reply_timeout = (context.get_reply_timeout)();
-            if !self
-                .issuer
-                .handle_total(now, finished, reply_timeout, parameters)
-            {
+            let commanded_power = context.command.flood.get_commanded_power(now);
+            let target = commanded_power.filter(|_| finished.has_quorum);
+            let (statement, result) = (&epoch.announcement.statement, &finished.gathered.result);
+            let report = RoundReport {
+                age: now - epoch.started_at,
+                usual_age: statement.get_duration() + statement.get_timing(parameters).period,
+                initiator: Some(self.id),
+                gateways: result.gateways,
+                holds_command: finished.has_quorum,
+                commanded_power,
+                sustained_period: SustainedPeriod::from_epoch_sequence(result.sequence),
+                ..result.totals.build_report(target.unwrap_or_default())
+            };
+            if !(self.issuer).handle_total(now, finished, reply_timeout, parameters) {
                 context.counters.implausible_results += 1;
+            } else if self.id.is_gateway() {
+                self.unsent_total = Some(Box::new(report));
             }
             has_new_total = true;
         }

@@ -30,7 +30,7 @@ use issuer::Issuer;
 use leases::PendingLease;
 use nexbridge_dispatch::{Offer, OfferRequest};
 use nexbridge_types::manifest::Finish;
-use nexbridge_types::{FleetParameters, Instant, NodeId, SecretKey};
+use nexbridge_types::{FleetParameters, Instant, NodeId, RoundReport, SecretKey};
 use open_epoch::OpenEpoch;
 use rand::Rng;
 use std::collections::VecDeque;
@@ -76,6 +76,7 @@ pub struct Rounds {
     membership_tag: Option<i32>,
     /// The digest of the newest result that is known to count this node.
     counted_digest: Option<i32>,
+    unsent_total: Option<Box<RoundReport>>,
 }
 
 impl Rounds {
@@ -94,6 +95,7 @@ impl Rounds {
             pending_leases: VecDeque::new(),
             membership_tag: None,
             counted_digest: None,
+            unsent_total: None,
         }
     }
 
