@@ -71,7 +71,12 @@ impl Delivery {
             self.command_change_time =
                 previous_clock.map(|(_, previous)| FleetTime(previous.0.midpoint(time.0)));
         }
-        self.reachable_site_count = report.site_count;
+        let previous_site_count =
+            std::mem::replace(&mut self.reachable_site_count, report.site_count);
+        // The first result without a site lacks its power, although its battery still runs.
+        if report.site_count < previous_site_count {
+            return;
+        }
         self.sample_range_ms = report.usual_age.as_millis() as u64 + SAMPLE_MARGIN_MS;
         let sample_time = FleetTime(time.0.saturating_sub(report.age.as_millis() as u64));
         let mut start = FleetTime(sample_time.0.saturating_sub(self.sample_range_ms));
@@ -161,12 +166,14 @@ mod tests {
             (9, 0, 0),
             (11, 3_600_000, 0),
             (17, 3_600_000, 3_600_000),
-            (19, 3_600_000, 3_600_000),
+            (18, 3_600_000, 3_600_000),
+            (19, 3_600_000, -9_000_000),
         ] {
             let report = RoundReport {
                 fleet_time: Some(FleetTime(time_s * 1_000)),
                 age: Duration::from_secs(3),
                 usual_age: Duration::from_secs(3),
+                site_count: if time_s < 19 { 2 } else { 1 },
                 commanded_power: Some(Power(commanded_w)),
                 metered_power: Power(metered_w),
                 ..RoundReport::default()

@@ -43,6 +43,12 @@ impl Estimate {
         }
     }
 
+    /// Keeps only the upper bound.
+    pub fn assume_zero(&mut self) {
+        self.likely = 0.0;
+        self.low = 0.0;
+    }
+
     pub fn get_likely_wh(self) -> i64 {
         self.likely.round() as i64
     }

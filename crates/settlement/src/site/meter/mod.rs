@@ -121,6 +121,9 @@ impl Meter {
             } else {
                 register.handle_value(value_wh, limits);
             }
+            if value_wh == 0 && values_wh != [0, 0] {
+                register.confirm_zero();
+            }
         }
         self.time = self.time.max(time);
         self.power_w = power_w;

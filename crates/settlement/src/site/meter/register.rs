@@ -190,6 +190,13 @@ impl Register {
         }
     }
 
+    /// Takes a zero from a meter that works. A register that has never counted then bills no estimate.
+    pub fn confirm_zero(&mut self) {
+        if self.accepted.value_wh == 0 {
+            self.accepted.estimate.assume_zero();
+        }
+    }
+
     fn start_run(&mut self, cause: Discontinuity, value_wh: i64, increase_wh: i64) {
         let first = (self.get_current_anchor()).build_successor(value_wh, increase_wh);
         self.is_interrupted = true;

@@ -227,3 +227,9 @@ fn register_that_stays_zero_after_a_reset_counts_from_zero_after_a_restart() {
     .chain([(60, 0, [1_800, 5_000])]);
     assert_eq!(measure_registers_wh(readings), [1_800, 5_000]);
 }
+
+#[test]
+fn noisy_power_bills_nothing_to_a_register_that_has_never_counted() {
+    let readings = (0..=100).map(|second| (second, 8_000 * (second % 2), [0, 50 + second]));
+    assert_eq!(measure_registers_wh(readings), [0, 100]);
+}
