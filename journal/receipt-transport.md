@@ -50,7 +50,7 @@ which missed the receipts that were still waiting for verification at the other 
 
 | Change | Gain |
 |---|---|
-| Only the verifying gateway sums a receipt's commitments, and the log carries the sum. Verification and signing use half of the cores | Together, 30,000 receipts take 9.3 to 12.0 s instead of 4.4 to 6.6 s per gateway, in one run each on a shared machine |
+| Only the verifying gateway sums a receipt's commitments, and the log carries the sum. Verification and signing use half of the cores | The gain on idle cores is unmeasured. At a load of 60 on 32 cores, three alternating runs of 4,000 receipts took 1.2 to 1.9 s per gateway instead of 1.3 to 2.7 s |
 | A stream's window shrinks by 8 segments per loss instead of by half, and an acknowledgement triggers the repetition | Together, the simulated median save of 4,000 sites fell from 8.4 s to 7.4 s, and the maximum from 8.9 s to 8.3 s |
 | A step signs at most 1,000 decisions, and steps are at least 10 ms apart | Not measured. A deadline could otherwise stall the leader beyond an election timeout |
 
