@@ -82,11 +82,13 @@ impl EventLoop {
         // A setpoint is applied and forwarded before any service runs. The battery comes first, so
         // that its response arrives while the datagrams are sent.
         if let Some(battery) = &mut battery {
-            let revised_power = (self.node.get_controller_mut())
-                .filter(|_| battery.has_unsent_power())
-                .and_then(|controller| controller.get_device_mut().revise_unsent_write(now));
-            let power = self.node.poll_power(now).or(revised_power);
+            let power = self.node.poll_power(now);
             battery.send_requests(now, power, self.node.get_battery_poll_time());
+            if let Some(controller) = self.node.get_controller_mut()
+                && !battery.has_unsent_power()
+            {
+                controller.get_device_mut().handle_write_sent(now);
+            }
         }
         self.send_datagrams(now, socket);
         if self.node.has_service_events() || self.service_deadline.is_some_and(|time| now >= time) {

@@ -16,7 +16,7 @@ use estimator::Estimator;
 use nexbridge_types::battery::{LearnedLimits, REVERT_TIMEOUT};
 use nexbridge_types::inverter::InverterProfile;
 use nexbridge_types::{BatteryReading, Instant, Nameplate, Power};
-use overdrive::Overdrive;
+use overdrive::{Overdrive, Step};
 use std::time::Duration;
 
 /// A site whose newest reading is older than this leaves service. One poll may fail.
@@ -159,7 +159,7 @@ impl Device {
                 overdrive.record_write_interval(reading.write_interval);
             }
             let setpoint = metered.map(|power| self.estimator.invert_power(power));
-            overdrive.handle_reading(setpoint, self.estimator.get_margin() / 3.0);
+            overdrive.handle_reading(now, setpoint, self.estimator.get_margin() / 3.0);
         }
         let is_continuous =
             self.get_level_percent(now).is_some() && now - self.written.time <= MAX_WRITE_GAP;
@@ -244,31 +244,31 @@ impl Device {
         Some(setpoint)
     }
 
-    /// Takes a time until which the newest setpoint has not been sent, before any other write at that time.
-    /// Returns the setpoint that replaces it, if any.
-    pub fn revise_unsent_write(&mut self, now: Instant) -> Option<Power> {
-        if !self.overdrive.as_mut()?.handle_unsent_write(now) {
-            return None;
-        }
-        self.is_correction_due = true;
-        self.poll_write(now, self.written.assigned, false)
-    }
-
     fn start_overdrive(&mut self, now: Instant, setpoint: f64, limits: PowerRange) {
-        let step = setpoint - (self.written.setpoint.0 as f64 - self.written.extra);
+        let step = Step {
+            from: self.written.setpoint.0 as f64 - self.written.extra,
+            to: setpoint,
+        };
         let min_size = (MIN_OVERDRIVE_STEP_SHARE * setpoint.abs()).max(self.estimator.get_margin());
         if let Some(overdrive) = &mut self.overdrive
-            && step.abs() > min_size
+            && (step.to - step.from).abs() > min_size
             && !self.estimator.is_stuck()
         {
             let limits = limits.clamp_range(self.estimator.get_range());
-            overdrive.start_step(now, setpoint, limits);
+            overdrive.start_pulse(now, step, limits);
+        }
+    }
+
+    /// Takes a time at which the newest setpoint is no longer waiting in the driver.
+    pub fn handle_write_sent(&mut self, now: Instant) {
+        if let Some(overdrive) = &mut self.overdrive {
+            overdrive.handle_write_sent(now);
         }
     }
 
     /// Returns when the device needs a write although its assignment is constant.
     pub(crate) fn get_next_write_time(&self) -> Option<Instant> {
-        self.overdrive.as_ref()?.get_write_time()
+        self.overdrive.as_ref()?.get_end_time()
     }
 
     /// Returns when the battery is to be polled, if that is sooner than usual.

@@ -1,6 +1,5 @@
-//! Cancels most of a first-order lag. The first write of a step exceeds the final value until the power
-//! is due to reach that value. If that pulse ends early or late, a second one removes the error that a
-//! model of the lag then shows. `journal/overdrive.md` has the measurements.
+//! Cancels most of a first-order lag: the first write of a step exceeds the final value until the
+//! power is due to reach that value. `journal/overdrive.md` has the measurements.
 
 use crate::limits::PowerRange;
 use nexbridge_types::Instant;
@@ -8,22 +7,23 @@ use nexbridge_types::inverter::InverterProfile;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-/// The first pulse exceeds the final value by this share of the step, as far as the limits allow. The
-/// second one exceeds it by the remaining error, and by no more than the first.
+/// The first write exceeds the final one by this share of the step, as far as the limits allow.
 const EXTRA_SHARE: f64 = 0.25;
-/// With less than this share of the error, a pulse would last about as long as the lag needs by itself.
+/// With less than this share, the pulse would last about as long as the lag needs by itself.
 const MIN_EXTRA_SHARE: f64 = 0.03;
-/// An error of up to this share of the step decays too soon to be worth a third write.
-const MAX_ERROR_SHARE: f64 = 0.02;
-/// Overdrive is off while the mean overshoot exceeds this share of the step.
+/// Overdrive is off while the timer that ends it is later than this share of the lag, on average. The
+/// second share applies if the meter can trim that lateness away.
+const MAX_LATENESS_SHARE: f64 = 0.1;
+const MAX_TRIMMED_LATENESS_SHARE: f64 = 0.4;
+/// It is also off while the meter shows a mean overshoot of more than this share of the step.
 const MAX_OVERSHOOT_SHARE: f64 = 0.05;
-/// The weight of one step in the means, and in the trim.
+/// The weight of one pulse in those means, and in the trim.
 const MEAN_WEIGHT: f64 = 0.25;
 const TRIM_WEIGHT: f64 = 0.5;
 /// A register shows the power at the end of a pulse if the delay exceeds the lag by at most this share.
 const MAX_FRESH_DELAY_SHARE: f64 = 0.15;
-/// Only such a register may extend the model's lag, by at most this share. A stale reading always looks
-/// like an undershoot.
+/// Only such a register may extend the pulses, by at most this share. A stale reading always looks like
+/// an undershoot.
 const MAX_EXTENSION_SHARE: f64 = 0.25;
 /// One reading counts with at most this undershoot, as a share of the step.
 const MAX_UNDERSHOOT_SHARE: f64 = 0.08;
@@ -32,74 +32,38 @@ const MIN_SIGNAL_RATIO: f64 = 50.0;
 /// The device's own write interval is the shortest of this many. The others include the host's load.
 const WRITE_INTERVAL_COUNT: usize = 8;
 
-/// The response of a first-order lag to the setpoints, at the times at which they were sent.
-#[derive(Default)]
-struct LagModel {
-    lag_s: f64,
-    time: Instant,
-    power: f64,
-    /// The setpoint in force before `time`.
-    input: f64,
-    /// The setpoint that was decided at `time`.
-    next_input: f64,
-}
-
-impl LagModel {
-    fn advance(&mut self, now: Instant, is_next_input_sent: bool) {
-        if now <= self.time {
-            return;
-        }
-        if is_next_input_sent {
-            self.input = self.next_input;
-        }
-        self.power = self.input + (self.power - self.input) * self.compute_decay(now - self.time);
-        self.time = now;
-    }
-
-    fn compute_decay(&self, duration: Duration) -> f64 {
-        (-duration.as_secs_f64() / self.lag_s).exp()
-    }
+/// A change of the setpoint, in W.
+#[derive(Clone, Copy)]
+pub(super) struct Step {
+    pub from: f64,
+    pub to: f64,
 }
 
 #[derive(Clone, Copy)]
 struct Pulse {
+    step: Step,
     /// Zero for a pulse that only measures the timer.
     extra: f64,
-    /// When the power reaches the final value.
+    /// When the first write was given to the driver, until the driver has sent it.
+    unsent_since: Option<Instant>,
     end_at: Instant,
-    /// Precedes `end_at` by the usual time until a write is sent.
-    write_at: Instant,
-}
-
-#[derive(Clone, Copy)]
-struct Step {
-    size: f64,
-    limits: PowerRange,
-    first_pulse: Pulse,
-    /// When the first pulse started or, with `correction`, ended.
-    planned_at: Instant,
-    correction: Option<Correction>,
-}
-
-/// The part of a step after its first pulse.
-#[derive(Clone, Copy)]
-struct Correction {
-    pulse: Option<Pulse>,
-    /// The model's power at the end of the first pulse, until the reading of that time.
-    expected_reading: Option<f64>,
 }
 
 pub(super) struct Overdrive {
-    /// The meter trims its lag.
-    model: LagModel,
-    max_lag_s: f64,
-    /// The newest setpoint without its excess.
+    lag_s: f64,
+    pulse: Option<Pulse>,
+    /// The previous pulse, until the reading at its end.
+    ended_pulse: Option<Pulse>,
+    /// The newest setpoint without its excess, its time, and the part of the changes without a pulse that
+    /// the lag then still withheld. Balancing makes such changes during a pulse too.
     steady: f64,
-    step: Option<Step>,
-    step_count: f64,
-    /// From the timer of a write until it is sent.
+    steady_at: Instant,
+    withheld: f64,
+    is_register_fresh: bool,
     mean_lateness_s: f64,
     mean_overshoot: f64,
+    /// The share by which pulses are shortened, so that the meter shows the final value at their end.
+    trim: f64,
     /// Those of the newest readings.
     write_intervals: VecDeque<Duration>,
 }
@@ -108,19 +72,18 @@ impl Overdrive {
     /// Returns `None` unless commissioning found a first-order lag.
     pub fn from_profile(profile: &InverterProfile) -> Option<Self> {
         let lag_s = profile.first_order_lag_s?;
-        let is_register_fresh = profile.delay_s <= (1.0 + MAX_FRESH_DELAY_SHARE) * lag_s
-            && profile.refresh_s <= lag_s / 2.0;
         Some(Self {
-            model: LagModel {
-                lag_s,
-                ..LagModel::default()
-            },
-            max_lag_s: lag_s * (1.0 + f64::from(is_register_fresh) * MAX_EXTENSION_SHARE),
+            lag_s,
+            pulse: None,
+            ended_pulse: None,
+            is_register_fresh: profile.delay_s <= (1.0 + MAX_FRESH_DELAY_SHARE) * lag_s
+                && profile.refresh_s <= lag_s / 2.0,
             steady: 0.0,
-            step: None,
-            step_count: 0.0,
+            steady_at: Instant::default(),
+            withheld: 0.0,
             mean_lateness_s: 0.0,
             mean_overshoot: 0.0,
+            trim: 0.0,
             write_intervals: VecDeque::new(),
         })
     }
@@ -130,134 +93,92 @@ impl Overdrive {
         self.write_intervals.truncate(WRITE_INTERVAL_COUNT);
     }
 
-    /// Starts a step to the setpoint `steady`.
-    pub fn start_step(&mut self, now: Instant, steady: f64, limits: PowerRange) {
-        if let Some(step) = self.step.filter(|step| step.correction.is_some()) {
-            self.record_lateness(step.first_pulse, step.planned_at);
+    fn is_enabled(&self) -> bool {
+        let max_share = if self.is_register_fresh {
+            MAX_TRIMMED_LATENESS_SHARE
+        } else {
+            MAX_LATENESS_SHARE
+        };
+        self.mean_lateness_s <= max_share * self.lag_s && self.mean_overshoot <= MAX_OVERSHOOT_SHARE
+    }
+
+    /// Starts a pulse, unless the previous one is incomplete or the device cannot take two writes in time.
+    pub fn start_pulse(&mut self, now: Instant, step: Step, limits: PowerRange) {
+        let size = step.to - step.from;
+        let extra = limits.clamp(step.to + EXTRA_SHARE * size) - step.to;
+        self.ended_pulse = None;
+        if self.pulse.take().is_some() || extra / size < MIN_EXTRA_SHARE {
+            return;
         }
-        self.model.advance(now, true);
-        self.steady = steady;
-        self.plan_first_pulse(now, limits);
-    }
-
-    fn record_lateness(&mut self, pulse: Pulse, ended_at: Instant) {
-        // One pause of the process does not outweigh many pulses.
-        let lateness_s = (ended_at - pulse.write_at)
-            .as_secs_f64()
-            .min(self.model.lag_s);
-        self.step_count += 1.0;
-        let weight = self.step_count.recip().max(MEAN_WEIGHT);
-        self.mean_lateness_s += weight * (lateness_s - self.mean_lateness_s);
-        let overshoot = EXTRA_SHARE * (1.0 - self.model.compute_decay(ended_at - pulse.end_at));
-        self.mean_overshoot += MEAN_WEIGHT * (overshoot - self.mean_overshoot);
-    }
-
-    fn plan_first_pulse(&mut self, now: Instant, limits: PowerRange) {
-        let size = self.steady - self.model.power;
-        let pulse = self.plan_pulse(now, EXTRA_SHARE * size, limits);
-        self.step = pulse.map(|mut first_pulse| {
-            if self.mean_overshoot > MAX_OVERSHOOT_SHARE {
-                first_pulse.extra = 0.0;
-            }
-            Step {
-                size,
-                limits,
-                first_pulse,
-                planned_at: now,
-                correction: None,
-            }
-        });
-    }
-
-    fn plan_correction(&mut self, now: Instant, step: Step) {
-        let error = self.steady - self.model.power;
-        let max_extra = step.first_pulse.extra.abs();
-        let pulse = self.plan_pulse(now, error.clamp(-max_extra, max_extra), step.limits);
-        self.step = Some(Step {
-            planned_at: now,
-            correction: Some(Correction {
-                pulse: pulse.filter(|_| error.abs() > MAX_ERROR_SHARE * step.size.abs()),
-                expected_reading: (max_extra > 0.0).then_some(self.model.power),
-            }),
-            ..step
-        });
-    }
-
-    /// Returns `None` if `limits` leave too little of `extra`, or the device cannot take two writes in time.
-    fn plan_pulse(&self, now: Instant, extra: f64, limits: PowerRange) -> Option<Pulse> {
-        let extra = limits.clamp(self.steady + extra) - self.steady;
-        let share = Some(extra / (self.steady - self.model.power))
-            .filter(|share| *share >= MIN_EXTRA_SHARE)?;
-        let duration = Duration::from_secs_f64(self.model.lag_s * share.recip().ln_1p());
-        let lead = Duration::from_secs_f64(self.mean_lateness_s).min(duration / 2);
-        let write_interval = self.write_intervals.iter().min().copied();
-        (duration > 2 * write_interval.unwrap_or_default()).then_some(Pulse {
-            extra,
+        let duration_s = (1.0 - self.trim) * self.lag_s * (size / extra).ln_1p();
+        let duration = Duration::from_secs_f64(duration_s);
+        let write_interval = self
+            .write_intervals
+            .iter()
+            .min()
+            .copied()
+            .unwrap_or_default();
+        self.pulse = (duration > 2 * write_interval).then_some(Pulse {
+            step,
+            extra: if self.is_enabled() { extra } else { 0.0 },
+            unsent_since: Some(now),
             end_at: now + duration,
-            write_at: now + (duration - lead),
-        })
+        });
+        if self.pulse.is_some_and(|pulse| pulse.extra != 0.0) {
+            self.steady += size;
+        }
+    }
+
+    /// Extends a pulse by the time for which its first write has waited.
+    pub fn handle_write_sent(&mut self, now: Instant) {
+        if let Some(pulse) = &mut self.pulse
+            && let Some(unsent_since) = pulse.unsent_since.take()
+        {
+            pulse.end_at = pulse.end_at + (now - unsent_since);
+        }
+    }
+
+    fn compute_withheld(&self, now: Instant) -> f64 {
+        self.withheld * (-(now - self.steady_at).as_secs_f64() / self.lag_s).exp()
     }
 
     /// Returns the power to add to a write of `steady` at `now`, and ends the pulse if that is due.
     pub fn poll_extra(&mut self, now: Instant, steady: f64) -> f64 {
-        self.model.advance(now, true);
-        self.steady = steady;
-        if self.get_write_time().is_some_and(|time| time <= now)
-            && let Some(step) = &mut self.step
-        {
-            if let Some(correction) = &mut step.correction {
-                correction.pulse = None;
-            } else {
-                let step = *step;
-                self.plan_correction(now, step);
-            }
+        self.withheld = self.compute_withheld(now) + steady - self.steady;
+        (self.steady, self.steady_at) = (steady, now);
+        if let Some(pulse) = self.pulse.take_if(|pulse| pulse.end_at <= now) {
+            // One pause of the process does not outweigh many pulses.
+            let lateness_s = (now - pulse.end_at).as_secs_f64().min(self.lag_s);
+            self.mean_lateness_s += MEAN_WEIGHT * (lateness_s - self.mean_lateness_s);
+            self.mean_overshoot *= 1.0 - MEAN_WEIGHT;
+            self.ended_pulse = Some(pulse).filter(|pulse| pulse.extra != 0.0);
         }
-        let extra = self.get_pulse().map_or(0.0, |pulse| pulse.extra);
-        self.model.next_input = steady + extra;
-        extra
+        self.pulse.map_or(0.0, |pulse| pulse.extra)
     }
 
-    /// Takes a time until which the newest write has not been sent. If that write starts or ends the first
-    /// pulse, plans it again and returns true.
-    pub fn handle_unsent_write(&mut self, now: Instant) -> bool {
-        let step = self.step.filter(|step| step.planned_at == self.model.time);
-        self.model.advance(now, false);
-        match step {
-            Some(step) if step.correction.is_some() => self.plan_correction(now, step),
-            Some(step) => self.plan_first_pulse(now, step.limits),
-            None => {}
-        }
-        step.is_some()
+    pub fn get_end_time(&self) -> Option<Instant> {
+        self.pulse.map(|pulse| pulse.end_at)
     }
 
-    fn get_pulse(&self) -> Option<Pulse> {
-        let step = self.step.as_ref()?;
-        (step.correction).map_or(Some(step.first_pulse), |correction| correction.pulse)
-    }
-
-    pub fn get_write_time(&self) -> Option<Instant> {
-        Some(self.get_pulse()?.write_at)
-    }
-
-    /// The poll accompanies the write that ends the first pulse.
+    /// The poll accompanies the write that ends the pulse.
     pub fn get_poll_time(&self) -> Option<Instant> {
-        let step = self.step.as_ref()?;
-        (step.correction?.expected_reading).map(|_| step.first_pulse.write_at)
+        self.ended_pulse.map(|pulse| pulse.end_at)
     }
 
     /// Takes the setpoint that explains a reading, and the error of that value.
-    pub fn handle_reading(&mut self, setpoint: Option<f64>, error: f64) {
-        if let Some(step) = &mut self.step
-            && let Some(correction) = &mut step.correction
-            && let Some((expected, setpoint)) = correction.expected_reading.take().zip(setpoint)
-            && MIN_SIGNAL_RATIO * error < step.first_pulse.extra.abs()
-        {
-            let ratio = step.size / step.first_pulse.extra;
-            let overshoot =
-                ((setpoint - expected) / step.size).clamp(-MAX_UNDERSHOOT_SHARE, ratio.recip());
-            let trim = TRIM_WEIGHT * overshoot * ratio / ratio.ln_1p();
-            self.model.lag_s = (self.model.lag_s * (1.0 - trim)).min(self.max_lag_s);
-            self.mean_overshoot += MEAN_WEIGHT * overshoot.max(0.0);
+    pub fn handle_reading(&mut self, now: Instant, setpoint: Option<f64>, error: f64) {
+        let Some((Pulse { step, extra, .. }, setpoint)) = self.ended_pulse.take().zip(setpoint)
+        else {
+            return;
+        };
+        let size = step.to - step.from;
+        if MIN_SIGNAL_RATIO * error < extra.abs() {
+            let expected = self.steady - self.compute_withheld(now);
+            let overshoot = ((setpoint - expected) / size).max(-MAX_UNDERSHOOT_SHARE);
+            let excess = overshoot * (size / extra) / (size / extra).ln_1p();
+            let min_trim = -f64::from(self.is_register_fresh) * MAX_EXTENSION_SHARE;
+            self.trim = (self.trim + TRIM_WEIGHT * excess).clamp(min_trim, 1.0);
+            self.mean_overshoot += MEAN_WEIGHT * overshoot.clamp(0.0, EXTRA_SHARE);
         }
     }
 }

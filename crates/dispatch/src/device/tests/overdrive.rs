@@ -60,49 +60,21 @@ fn wrong_lag_is_never_slower_than_no_overdrive_and_its_overshoot_ends() {
 }
 
 #[test]
-fn steady_lateness_is_compensated() {
-    for lateness_ms in [10, 30] {
-        let mut bench = Bench::commission(Inverter::IDEAL);
-        bench.timer_lateness = Duration::from_millis(lateness_ms);
-        for (time_s, overshoot) in measure_reversals(&mut bench, 10).split_off(5) {
-            assert!(
-                time_s < 0.09 && overshoot < 0.01,
-                "{time_s} s, overshoot {overshoot}"
-            );
-        }
+fn slightly_late_timer_is_trimmed_away() {
+    let mut bench = Bench::commission(Inverter::IDEAL);
+    bench.timer_lateness = Duration::from_millis(10);
+    for (time_s, overshoot) in measure_reversals(&mut bench, 10).split_off(5) {
+        assert!(
+            time_s < 0.09 && overshoot < 0.01,
+            "{time_s} s, overshoot {overshoot}"
+        );
     }
-}
-
-#[test]
-fn unexpected_lateness_is_corrected_by_a_second_pulse() {
-    let mut bench = Bench::commission(Inverter::IDEAL);
-    bench.timer_lateness = Duration::from_millis(20);
-    bench.set_share(COMMAND);
-    bench.run(0.105);
-    bench.timer_lateness = Duration::ZERO;
-    assert!(bench.get_power() > 1.05 * COMMAND * RATING);
-    // The lag alone would need over 0.08 s.
-    let time_s = bench.measure_response(1.0, COMMAND, 0.01 * COMMAND);
-    assert!(time_s < 0.03, "{time_s} s");
-}
-
-#[test]
-fn pulse_starts_when_its_write_is_sent() {
-    let mut bench = Bench::commission(Inverter::IDEAL);
-    bench.set_share(COMMAND);
-    let assigned = Power(bench.get_assignment() as i64);
-    bench.device.poll_write(bench.now, assigned, false).unwrap();
-    let end_at = bench.device.get_next_write_time().unwrap();
-    let delay = Duration::from_millis(30);
-    bench.device.revise_unsent_write(bench.now + delay);
-    let error_us = (bench.device.get_next_write_time().unwrap().0).abs_diff((end_at + delay).0);
-    assert!(error_us < 100, "{error_us} µs");
 }
 
 #[test]
 fn late_timer_disables_overdrive_until_it_is_punctual_again() {
     let mut bench = Bench::commission(Inverter::IDEAL);
-    bench.timer_lateness = Duration::from_millis(70);
+    bench.timer_lateness = Duration::from_millis(30);
     for (time_s, overshoot) in measure_reversals(&mut bench, 8).split_off(4) {
         assert!(
             (time_s - UNAIDED_TIME_S).abs() < 0.002 && overshoot < 1e-4,
@@ -152,4 +124,16 @@ fn changes_during_a_pulse_do_not_distort_the_later_pulses() {
         time_s < 0.085 && overshoot < 0.01,
         "{time_s} s, overshoot {overshoot}"
     );
+}
+
+#[test]
+fn pulse_starts_when_its_write_is_sent() {
+    let mut bench = Bench::commission(Inverter::IDEAL);
+    bench.set_share(COMMAND);
+    let assigned = Power(bench.get_assignment() as i64);
+    bench.device.poll_write(bench.now, assigned, false).unwrap();
+    let end_at = bench.device.get_next_write_time().unwrap();
+    let delay = Duration::from_millis(30);
+    bench.device.handle_write_sent(bench.now + delay);
+    assert_eq!(bench.device.get_next_write_time(), Some(end_at + delay));
 }
