@@ -104,11 +104,13 @@ impl Node {
         let neighbor = &mut self.neighbors[link_index];
         neighbor.write_segments(now, output);
         let expectation = self.rounds.epochs.get_expectation(link_index);
-        let wait = if expectation == Some(Expectation::SumAcknowledgement) {
+        let wait = if self.command.flood.is_awaiting_reply(&neighbor.flood) {
+            // A new setpoint makes all nodes busy at once, and an early repetition would add to that.
+            Some(Wait::Poll)
+        } else if expectation == Some(Expectation::SumAcknowledgement) {
             Some(Wait::Urgent)
         } else if expectation == Some(Expectation::Reply)
             || neighbor.has_unacknowledged_segments()
-            || self.command.flood.is_awaiting_reply(&neighbor.flood)
         {
             Some(Wait::Reply)
         } else {
