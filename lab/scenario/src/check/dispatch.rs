@@ -1,6 +1,7 @@
 //! P1: summed power, islands and limits.
 
-use super::ramp::{compute_deadline_s, compute_idle_deadline_s};
+use super::ramp::{compute_idle_deadline_s, find_excursion_deadline_s};
+use super::stopping::subtract_stopping_power_w;
 use super::timing::{Excursion, find_derate_onsets, get_expected_w};
 use super::topology::STOPPED;
 use super::{DISPATCH_DEADLINE_S, Rule, Run};
@@ -10,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// Every excursion ends within 10 s of the setpoint change or fault event that precedes it.
 ///
-/// Neither a later event nor the repetition of a setpoint extends that deadline.
+/// Neither a later event nor the repetition of a setpoint extends that deadline, except for ramp limits.
 pub(super) fn check_tolerance(run: &Run, excursions: &[Excursion]) -> Rule {
     let mut rule = Rule::new(
         "power_tolerance",
@@ -27,7 +28,7 @@ pub(super) fn check_tolerance(run: &Run, excursions: &[Excursion]) -> Rule {
         // The margin covers a setpoint that was submitted slightly later than 10 s before the end.
         let elapsed_s = end_s - cause_s + if is_open { 0.1 } else { -1e-6 };
         let is_late = elapsed_s > DISPATCH_DEADLINE_S
-            && elapsed_s > compute_deadline_s(run, *cause_s)
+            && has_error_after_deadline(run, *cause_s, *start_s, last_sample.time_s, elapsed_s)
             && (run.find_lie_deadline_s(*start_s)).is_none_or(|deadline_s| *end_s > deadline_s);
         if is_late || !is_open {
             rule.expect_during((*start_s, *end_s), !is_late, || {
@@ -45,6 +46,25 @@ pub(super) fn check_tolerance(run: &Run, excursions: &[Excursion]) -> Rule {
         rule.expect(true, String::new);
     }
     rule
+}
+
+/// Whether an excursion with samples from `start_s` to `last_s`, which lasts until `elapsed_s` after
+/// `cause_s`, has an error beyond its deadline that no stopping inverter explains.
+fn has_error_after_deadline(
+    run: &Run,
+    cause_s: f64,
+    start_s: f64,
+    last_s: f64,
+    elapsed_s: f64,
+) -> bool {
+    let deadline_s = find_excursion_deadline_s(run, cause_s);
+    let late_samples = run.get_power(deadline_s.clamp(start_s, last_s), last_s);
+    cause_s + elapsed_s > deadline_s
+        && late_samples.iter().any(|sample| {
+            let expected_w = get_expected_w(run, sample);
+            subtract_stopping_power_w(run, sample.time_s, sample.total_power_w - expected_w).abs()
+                > run.tolerance.compute_w(sample.time_s, expected_w)
+        })
 }
 
 /// From 10 s after a fault event, each island and the set of stopped sites have zero net power. The

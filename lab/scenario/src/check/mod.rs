@@ -11,6 +11,7 @@ mod report;
 mod run;
 mod settlement;
 mod status;
+mod stopping;
 mod swing;
 mod throughput;
 mod timing;

@@ -1,6 +1,7 @@
 //! P1: the gateway's status is true, fresh, and hides no shortfall.
 
 use super::run::slice_by_time;
+use super::stopping::compute_stopping_powers_w;
 use super::topology::count_visible_sites;
 use super::{DISPATCH_DEADLINE_S, Rule, Run};
 use crate::Site;
@@ -215,8 +216,11 @@ fn check_row(
         .tolerance
         .compute_w(time_s, lowest_w.abs().max(highest_w.abs()))
         .max(max_rounding_w);
+    // No reachable site meters this power.
+    let (charge_w, discharge_w) = compute_stopping_powers_w(run, time_s - age_s);
     ensure!(
-        (lowest_w - tolerance_w..=highest_w + tolerance_w).contains(&(delivered_w as f64)),
+        (lowest_w - discharge_w - tolerance_w..=highest_w - charge_w + tolerance_w)
+            .contains(&(delivered_w as f64)),
         "delivered_w is {delivered_w} with age_s {age_s}, but the meters show {lowest_w:.0} to {highest_w:.0} W"
     );
     Ok(())

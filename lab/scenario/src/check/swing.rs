@@ -2,6 +2,7 @@
 
 use super::ramp::compute_deadline_s;
 use super::run::slice_by_time;
+use super::stopping::subtract_stopping_power_w;
 use super::timing::get_expected_w;
 use super::{DISPATCH_DEADLINE_S, Distribution, Figures, Rule, Run};
 use crate::{Scenario, Settings};
@@ -56,8 +57,10 @@ pub(super) fn check_swings(run: &Run) -> Rule {
         let lowest_w = commands_w.clone().fold(0.0, f64::min);
         let highest_w = commands_w.fold(0.0, f64::max);
         let tolerance_w = run.tolerance.compute_w(time_s, highest_w.max(-lowest_w));
+        let excess_w = power_w - power_w.clamp(lowest_w, highest_w);
         rule.expect_during((time_s, time_s),
-            (lowest_w - tolerance_w..=highest_w + tolerance_w).contains(&power_w),
+            excess_w.abs() <= tolerance_w
+                || subtract_stopping_power_w(run, time_s, excess_w).abs() <= tolerance_w,
             || {
                 format!(
                     "power is {power_w:.0} W at {time_s:.2} s, more than {tolerance_w:.0} W outside the \

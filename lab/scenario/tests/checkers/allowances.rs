@@ -142,3 +142,87 @@ fn offset_levels_set_the_balance_deadline_only_under_large_commands() {
         assert_verdict(&report, "balance_time", expected);
     }
 }
+
+#[test]
+fn setpoint_during_a_long_ramp_starts_its_own_deadline_only_if_the_fleet_has_kept_up() {
+    let commands = [
+        (0.0, 0),
+        (10.0, 1_200),
+        (20.0, -1_200),
+        (30.0, 1_200),
+        (40.0, 0),
+    ];
+    let mut fleet = build_balanced_fleet(&commands, &[]);
+    let nameplate = fleet.scenario.sites[0].nameplate;
+    (fleet.scenario.sites.iter_mut()).for_each(|site| site.nameplate = nameplate);
+    let (fleet_w_per_s, site_count) = (50e3, SITE_COUNT as f64);
+    let inverter = Inverter {
+        ramp_limit_percent_per_s: 100.0 * fleet_w_per_s
+            / site_count
+            / nameplate.get_rating().0 as f64,
+        ..Inverter::IDEAL
+    };
+    fleet.scenario.inverters = vec![inverter; SITE_COUNT];
+    for (rate_share, expected) in [
+        (1.0, Verdict::Pass),
+        (0.5, Verdict::Fail),
+        (0.0, Verdict::Fail),
+    ] {
+        let compute_power_w = |time_s: f64| {
+            let ramps_s = [20.0, 40.0].map(|peak_s| (10.0 - (time_s - peak_s).abs()).max(0.0));
+            rate_share * fleet_w_per_s * (ramps_s[0] + ramps_s[1])
+        };
+        let mut traces = fleet.simulate();
+        for row in &mut traces.power {
+            row.total_power_w = compute_power_w(row.time_s);
+        }
+        for row in &mut traces.batteries {
+            row.power_w = compute_power_w(row.time_s) / site_count;
+        }
+        assert_verdict(
+            &check_promises(&fleet.scenario, &traces),
+            "power_tolerance",
+            expected,
+        );
+    }
+}
+
+#[test]
+fn ramp_of_a_dead_site_excuses_only_its_own_power() {
+    let kill = build_fault(FaultAction::Kill, 0..1, 20.0, 100.0);
+    let mut fleet = build_balanced_fleet(&[(0.0, 500)], &[kill]);
+    let rating_w = fleet.scenario.sites[0].nameplate.get_rating().0 as f64;
+    fleet.scenario.inverters = vec![Inverter::IDEAL; SITE_COUNT];
+    fleet.scenario.inverters[0].ramp_limit_percent_per_s = 3.0;
+    for (round_trip_ms, rule_name) in [
+        (40.0, "power_tolerance"),
+        (40.0, "truthful_status"),
+        (400.0, "no_swing"),
+    ] {
+        fleet.scenario.settings.round_trip_ms = round_trip_ms;
+        // The site ramps, it holds its power, or the connected sites add an error of either sign.
+        for (share_per_s, error_factor, expected) in [
+            (0.03, 1.0, Verdict::Pass),
+            (0.0, 1.0, Verdict::Fail),
+            (0.03, 2.0, Verdict::Fail),
+            (0.03, -2.0, Verdict::Fail),
+        ] {
+            let compute_power_w =
+                |time_s: f64| rating_w * (1.0 - share_per_s * (time_s - 20.0)).max(0.0);
+            let mut traces = fleet.simulate();
+            for row in traces.power.iter_mut().filter(|row| row.time_s >= 20.0) {
+                row.total_power_w += error_factor * compute_power_w(row.time_s);
+            }
+            for row in &mut traces.batteries {
+                if row.time_s >= 20.0 && row.site_id == fleet.scenario.sites[0].id {
+                    row.power_w = compute_power_w(row.time_s);
+                }
+            }
+            assert_verdict(
+                &check_promises(&fleet.scenario, &traces),
+                rule_name,
+                expected,
+            );
+        }
+    }
+}
