@@ -70,12 +70,44 @@ full audits per run, each complete after 10.5 to 11 s. The baseline is the commi
 
 The slowest responses exceed 1 s on both sides. I did not find out why.
 
-## Not solved
+## Withheld sums and reports
 
-`lie_time` first also inflated the unsigned age of true announcements. Power stayed in tolerance, but with 40 sites status was
-1 to 2% off the meters, because the liar's neighbors start their leases early. Bounding the age by the node's own clock only slows a
-persistent liar down, since that clock follows the ages. It needs the median over several neighbors. The action now forges only
-the time, and the manual lists the gap.
+A child that never sent its sum stopped the fleet for good. By reading the code I found three related holes: a site that selects no
+parent, a relay that drops reports, both of which made honest sites the suspects, and a site that subtracts the gateways from the total.
 
-A child that never sends its sum is not traced. Following the awaited links down from the gateway would end at one link, but honest
-stalls end there too, and suspending on that evidence needs a campaign of its own.
+| Option | Decision |
+|---|---|
+| A parent resets the link of a late child | Rejected: the child's masks with its other neighbors still spoil the total |
+| Each parent reports its awaited child along the tree | Rejected: the liar relays one report and drops the next, so the trace ends on an honest link |
+| Sites flood complaints | Rejected: a site has only its neighbors' keys, so it cannot filter forged ones |
+| **The gateway floods a signed query with the addressee's key, and the answer is flooded too** | Chosen. Two signature checks per site and query, with one query in flight |
+
+Only the last was built. Evidence now ends on a link, and a site is suspended when it is common to two such links or twice silent.
+
+| Failure on the way | Cause and fix |
+|---|---|
+| `lie_sink` got honest links at the gateway cut | The liar named a parent, and the trace climbed on to the root. It now ends where it enters the counted tree |
+| `lie_sink` took 58 s at 4,000 sites | Three audits, paced for range proofs that the check lane does not have. 37 s at 1 ms per report |
+| `lie_offer` with `lie_mute` was never suspended at 4,000 sites, but was at 200 | Each setpoint step exceeded the 40 MW and concealed it, which ended the incident. Agreement now counts only while the meter's range is narrower than the error |
+| The simulator reported `exact_sum` after a stall of 45 s | It dropped an epoch's offers after 30 s, and the epoch finished later. It now keeps them longer |
+
+## False alarms
+
+Every sign was an alarm, although a fleet has 10 s to recover from a fault: 6 of 200 seeds had an audit with one. Delaying the audit
+would prolong a real lie, so only the alarm waits. A stall now takes 10 s instead of 8 epochs, which costs `lie_check` about 3 s at 200 sites.
+
+Seeds 0 to 9,999 of the general campaign, shortly before `4aa90dc`, then had 6,212 audits, 135 of them with a gap, and no alarm, name,
+suspension or cut link. Audits are far more frequent than before, because a lasting loss of the gateway majority now starts one. Of 300
+seeds with field inverters, 3 raised the grid meter's alarm; I did not examine why. These fleets have 5 to 24 sites.
+
+## The unsigned age
+
+Each hop adds its transit time, so the age cannot be signed. A median over the neighbors fails, because those downstream of the liar echo
+its value. A rate limit on the clock only slows it down. Neither was built. An epoch's signed duration covers the way to every site and
+back, so half of it bounds an honest age, where one period did before. The node's own clock explains a late retransmission.
+
+| Worst power error with `lie_age`, in tolerances | Before | After |
+|---|---|---|
+| 18 sites, 4 seeds | 6.0, 0.3, 20.7, 26.7 | 0.2, 0.02, 1.7, 1.3 |
+| 40 sites, 3 seeds | 2.3, 1.4, 4.3 | 0.1, 0.1, 0.4 |
+| 4,000 sites, 2 seeds | not run | 0.03, 0.09 |

@@ -20,7 +20,7 @@ remainder, so the wrapper keeps one message with entries in flight per follower,
 
 ## Recovery
 
-At every start, a replica probes all other gateways with a nonce, copies the newest log, takes the
+Unless its disk is known to be current, a starting replica probes all other gateways with a nonce, copies the newest log, takes the
 highest term, and abstains in it. An entry that it once confirmed is in the log of the leader that sent
 it, and a term in which it voted is on the candidate's disk. A majority of the answers is not enough,
 because the one missing may be exactly that leader. Votes are never stored, since every start abstains.
@@ -31,14 +31,45 @@ because the one missing may be exactly that leader. Votes are never stored, sinc
 | Rejoin as a new member through a change of the configuration | Needs a leader, so it deadlocks when all restart at once |
 | Snapshots | The receipts must be kept anyway, so a new gateway has to copy them all. Without compaction there is one transfer path instead of two. The cost is a replay of the whole history |
 
-The price is availability: with one gateway down, the restart of a second stops settlement until the
-first returns or is waived. Dispatch is unaffected.
-
 A generation is the upper half of the term, so the newest-log rule covers it without a special case.
 With all disks empty, the gateways cannot tell a loss from a first start. The sites can: each shows its
 newest certified header when a link comes up, and a leader that lacks it proposes nothing. Rebuilding by
 itself at that point was rejected, because its result depends on which sites are present, and a person
 can wait for them.
+
+## Restarts with a majority
+
+At first every start recovered. On real machines, a gateway that was killed for 1 s while another was cut off then
+stopped all saving for 50 s. Now each commit also writes a keyed hash of the log's state to a file in memory. That file
+is either current or absent, so a disk that matches it has lost nothing on this machine, and the replica resumes as in plain Raft.
+
+The gateway may have run on another machine meanwhile. It would have recovered there, which registers a random
+incarnation with all gateways. So a resuming replica first has a majority confirm its incarnation.
+
+| Alternative, none of them built | Why not |
+|---|---|
+| The sites' signed headers and acknowledgements as a fence | The sites that hold them may be cut off with the missing gateway |
+| The inode's change time | It detects a copied file, but not a restored volume |
+| Trust the disk if the reachable neighbors have seen nothing newer | It is always live, and fails exactly in the execution below. P3 allows a delay, but no change |
+| Two gateways that run alone promise not to pair with the third | A reboot of either then needs only the other, but another connected majority is blocked instead |
+| The same promise as a lease | It must expire within P3's 30 s, which is shorter than a reboot |
+
+A replica also remembers the newest position of its first complete answers. If a second disk is emptied during its copy, which
+takes hours for a month's log, any log that is as new suffices. A gateway without a log and without a leader withdraws its route,
+so that sites with empty ledgers reach one that has their receipts, instead of staying idle.
+
+## What no design can do
+
+Sites `s` and `t` have signed a record, and `t` has filed its receipt.
+
+1. g2 is cut off. g0 and g1 accept the receipt of `s`, and acknowledge `t` as its counterparty. Then g0 and `s` are
+   cut off instead, and g1 reboots from a snapshot taken just before that receipt.
+2. g1 is down for that whole time and reboots with its disk intact. g0 and `s` are cut off, and `s` has lost its receipt in a crash.
+
+g1, g2 and every connected site are in the same state in both. S1 requires the counterparty of `t` to be `s` in the first,
+and the pool in the second. So they must wait in both, unless something outside the disk survives the reboot, such as a
+hardware counter. With two empty disks, the first execution needs no cut-off gateway, only an absent `s`. A real fleet always
+has absent sites, so a rebuild remains a person's decision.
 
 ## Evidence
 
@@ -46,12 +77,16 @@ can wait for them.
 
 | Proposals, elections, further restarts | States | Result |
 |---|---|---|
-| 1, 0, 0 | 2,324 | Holds; in every test run |
-| 0, 1, 0 | 13,205 | Holds; in every test run |
-| 1, 0, 1 | 43,084 | Holds |
-| 0, 1, 1 | 302,812 | Holds |
-| 1, 1, 0 | 999,137 | Holds, in 200 s |
-| 0, 2, 0 | 2,148,354 | Holds, in 790 s |
+| 0, 0, 1 | 1,417 | Holds; in every test run |
+| 1, 0, 0 | 2,144 | Holds; in every test run |
+| 0, 1, 0 | 13,383 | Holds; in every test run |
+| 0, 0, 2 | 48,941 | Holds |
+| 1, 0, 1 | 95,231 | Holds |
+| 0, 1, 1 | 714,402 | Holds |
+| 1, 1, 0 and 0, 2, 0 | 999,137 and 2,148,354 | Held before replicas could resume |
+
+A restart is explored with and without a reboot, and the bad disk may be that of a former machine. By mistake, the model at
+first declared an older backup current. It then found a majority without a committed entry, which is the cost of trusting a disk blindly.
 
 | Planted bug | Caught as |
 |---|---|

@@ -64,6 +64,22 @@ them, and was not built.
 Acknowledged offers were first switched on by any timeout that recovered. On a busy host, stalls did that to real
 sites, and so doubled their traffic. Only a gap in the peer's counters or a one-way link counts now.
 
+### Resets that never ended
+
+At 5% loss in bursts of 1 s, 3,400 sites finished four epochs in a whole run, in 12 to 17 s each (seed 611005). A link that stayed
+down for 1.1 s was reset in every open epoch. That happens dozens of times a second, so some correction was always in flight.
+Each cell is one simulated run of 20 s with 4,000 sites.
+
+| Rule | Median duration at 2% / 5% loss (s) | Mean omitted sites at 2% / 5% | Datagrams a second at 2% |
+|---|---|---|---|
+| No reset of a link that has done its part | 2.1 / 3.5 | 0.6 / 4.1 | 34 |
+| **The same, and for 1.1 s only the end that lacks an offer or a sum resets** | 2.0 / 3.8 | 0.2 / 1.3 | 35 |
+| That without acknowledged offers | 2.4 / 3.9 | 0.3 / 1.5 | 20 |
+| That without polls too | 2.3 / 4.1 | 0.2 / 1.2 | 21 |
+
+I expected fewer resets to shorten epochs at 2% loss, and they did not. The last row would delete a mode and 40% of the
+datagrams for 0.3 s. Omissions remain, because a site with one usable link must withdraw.
+
 ### Mobile links
 
 | 200 ms round trips with 100 ms of jitter | Median duration (s) |

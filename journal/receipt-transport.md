@@ -43,5 +43,16 @@ is requested again, which is also how lost ones are replaced.
 Curve arithmetic is more than half of the profile, and SQLite under a tenth. The largest part is
 decompressing seven commitments per receipt for the period's sum. That work is why the pool has its own
 thread, takes the sites' messages in batches of 256 behind the gateways', and extends the deadline above
-30,000 sites. The first version instead doubled the deadline while the leader's queue was not empty,
+75,000 sites. The first version instead doubled the deadline while the leader's queue was not empty,
 which missed the receipts that were still waiting for verification at the other gateways.
+
+## Throughput
+
+| Change | Gain |
+|---|---|
+| Only the verifying gateway sums a receipt's commitments, and the log carries the sum. Verification and signing use half of the cores | The gain on idle cores is unmeasured. At a load of 60 on 32 cores, three alternating runs of 4,000 receipts took 1.2 to 1.9 s per gateway instead of 1.3 to 2.7 s |
+| A stream's window shrinks by 8 segments per loss instead of by half, and an acknowledgement triggers the repetition | Together, the simulated median save of 4,000 sites fell from 8.4 s to 7.4 s, and the maximum from 8.9 s to 8.3 s |
+| A step signs at most 1,000 decisions, and steps are at least 10 ms apart | Not measured. A deadline could otherwise stall the leader beyond an election timeout |
+
+At first every acknowledgement repeated the overdue segments, which broke a test of dispatch under jitter. Now it must show
+three segments after a gap. With 20% loss and round trips of 300 ms, the median save of 200 sites only fell from 28.5 s to 28.1 s.

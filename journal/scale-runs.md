@@ -50,3 +50,17 @@ machines, so that a partition arrives at once, and each machine dated it with it
 From 10,000 to 100,000 sites the median rose by 0.09 s. Depth explains about 0.03 s of that. The machines also ran 645
 sites instead of about 430, and the two causes were not separated. Settlement's fixed deadline of 15 s for matching a link's
 amounts is too short at that size. The partition began 31 s after the interval's end, and delayed whatever was unsaved by then.
+
+## The second attempt at 100,000 sites
+
+The deadline for matching was in fact 50 s at that size, so the median of 59 s suggests that most receipts waited for it.
+It is now 20 s, and the [pool uses several cores](receipt-transport.md#throughput). 10,000 sites then kept every promise.
+100,000 did not, and the budget allowed one run.
+
+| Observation | Reading |
+|---|---|
+| The median save fell from 59 s to 30 s. The pools' threads were 60 to 70% busy, and all three network threads 100% | I had fixed the second bottleneck. The smaller run already showed 3.7 s on that thread per 10,000 sites, which I wrongly expected larger batches to absorb |
+| The gateways' machine moved 4.7 million datagrams, and its sockets' send buffers overflowed | Replication sends each receipt to two gateways in datagrams of 1.2 kB, on the thread and socket of dispatch. A separate transport between gateways is the next step |
+| No epoch finished for about a minute while the opening receipts arrived, and status was stale during the settlement | Probably the same cause |
+| Distributing the program took 35 s of the 100 s before time 0 | My mistake. It caused the first P1 failure and 25 of the 41 wrong status rows, and took 16 s from P2 |
+| Status was 3 to 8 s old without faults, and the median response 1.2 s | Not traced. The host took up to 47% of a machine's time, and 800 sites on one slow machine are nearly the whole tolerance. The code had changed too |

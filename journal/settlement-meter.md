@@ -44,3 +44,27 @@ begin at a phase that depends on the site's id. That reveals nothing, and needs 
 
 The first version of that leaked: a periodic write occurs only if the battery has moved, and during the clearing it delayed a receipt by
 58 ms. The test of non-interference caught it. There is now no periodic write in an interval's first 10 s, so the sites' writes still coincide once per interval.
+
+The write is now unconditional, so it reveals nothing and needs no such pause. An idle site pays one write per 10 s.
+Rounds and readings wait in the settlement thread's queue until that write, the interval's end or a register's decrease,
+which leaves about 0.2 of 2.3 wake-ups a second. Both figures are computed; I did not time either change by itself.
+
+## Estimates, joint resets and undated readings
+
+Of up to 40,000 seeds (a time limit cut the runs short), 16 failed `metered_energy` and 2 `fair_share`. With field inverters, 17 of 200 failed.
+
+| Cause | Change |
+|---|---|
+| A sample held a register plus its estimate, and forgot the outage. After a restart the returning register looked like a jump | The sample stores the estimate and the outage's duration: 24 bytes per receipt |
+| Each register chose the explanation nearest to the power readings, which is arbitrary at low values | Both registers decide together. Power refutes a continuation only beyond its error. The capacity bounds the net count, so one zero register cannot bill the other's lifetime value |
+| A site without the time dropped its readings | It keeps the highest one, and dates it later |
+| The index counted zero from 2 s after a measurement, although results on slow links are 3 s old | A sample reaches 2 s beyond the usual age, and steps with the command |
+| That longer reach amplified one result that omitted a very large site | The first result with fewer sites is skipped |
+| With inverters, the rule omitted the standby energy between the opening receipt and time 0 | The rule accepts it, up to the inverter's offset. The first guess, a noisy power register, was wrong for the six seeds examined |
+
+Afterwards 0 of 10,000 seeds failed `metered_energy`, but under a draft of the rule that also excused rollovers that only a lost
+disk had seen, and resets hidden by a pause. The review accepted neither, so those still fail: they were 5 of the 16. With inverters,
+5 of 300 seeds were 3 to 7 Wh off before a register that has never counted stopped billing estimates.
+
+Not built: the charge level as a third witness, because ledgers would then hold it; a receipt at each discontinuity, which fails in a
+partition; and dividing a lost disk's energy among its intervals by the headers' indexes, which would remove most of its price error.

@@ -79,3 +79,28 @@ row is seeds 0 to 9,999, and a seed counts once per column.
 The debounce removed the false exclusions, but delays every small takeover, and several seeds with a
 battery fault then ended just past 10 s. They passed again once results that relieve a shortfall stopped
 ramping.
+
+## Large fleets
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 611002, 611103, 611111 | Status showed the leased result. One that has lost sites waits for their lease, so status was up to 16 s old | The initiating gateway shows each total at once |
+| The same | An epoch takes 4 to 6 s there, and a fault voids those in flight, so the newest total can be 12 s old | On a degraded mesh the rule allows 10 s plus two round trips across the diameter |
+| 611005 | [No epoch finished](gather-repair.md#resets-that-never-ended) | Fewer resets |
+| "Offer was not recorded" | Not reproduced. The audit kept an idle epoch for 30 s, and a node keeps one for up to 96 s | It keeps them for 120 s |
+
+Those seeds were not rerun. Fresh ones ran at `fb1c31a` for a fixed time, which cut off the slowest large fleets.
+
+| Seeds | Finished | Failing | `no_swing` | `power_tolerance` | `truthful_status` | `metered_energy` | `saved_in_time` | `balance_time` | Other |
+|---|---|---|---|---|---|---|---|---|---|
+| Small, 800000 to 819999 | about 19,500 | 625 | 576 | 14 | 27 | 11 | 1 | 7 | `islands_idle`: 804392 |
+| Large, 820000 to 820299 | 202 | 28 | 7 | 9 | 6 | 1 | 6 | 1 | `adopter_counted`: 820007 |
+
+No honest site was named. One was suspended, in a seed from 800000 to 800999.
+
+- In 820007 the audit rejects 70 of 183,559 results, the first in epoch 0 of a site's term. Two islands probably drew the same
+  31-bit rank, which the audit takes for one term. That is not confirmed.
+- In 810802 a gateway without a majority showed a total that omitted a live, balancing site. The leased result had hidden such
+  totals. Only 7 of the 27 small status seeds fail on an earlier build, although any change redraws marginal seeds.
+- The rest is not diagnosed. The longest excursions are in 820142 (42 s), 820076 and 813967. 820026, 820100 and 820125 compare
+  the power with the wrong setpoint. 811331, 813336 and 819815 misstate 8 to 21 kWh, and in 800319 a site never saves.

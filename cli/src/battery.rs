@@ -3,6 +3,7 @@
 use anyhow::Context;
 use nexbridge_battery_simulator::control::{Command, Event};
 use nexbridge_battery_simulator::{BatteryServer, Session, TraceOptions};
+use nexbridge_types::Power;
 use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::num::{NonZeroU32, NonZeroUsize};
@@ -37,6 +38,14 @@ pub struct Arguments {
     /// Maximum number of server threads; each port is served by one
     #[arg(long, value_name = "COUNT", default_value = "8")]
     threads: NonZeroUsize,
+    /// Add this to every reading of the grid meter
+    #[arg(
+        long,
+        value_name = "MW",
+        default_value_t = 0.0,
+        allow_negative_numbers = true
+    )]
+    grid_meter_offset: f64,
     /// Read JSON commands from standard input, and exit when it closes
     #[arg(long)]
     control: bool,
@@ -57,9 +66,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         row_interval_s: arguments.trace_interval,
     });
     let session = Session::new(&server, trace_options, arguments.state)?;
+    let offset = Power((arguments.grid_meter_offset * 1e6) as i64);
     print_event(&Event::Ready {
         devices: server.get_devices().to_vec(),
-        grid_meter: server.start_grid_meter(arguments.listen.ip(), &sites)?,
+        grid_meter: server.start_grid_meter(arguments.listen.ip(), &sites, offset)?,
     })?;
 
     let (sender, receiver) = mpsc::sync_channel(COMMAND_QUEUE_LENGTH);

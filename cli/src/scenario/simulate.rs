@@ -144,6 +144,13 @@ fn simulate_seeds(
         Ok(())
     })?;
     println!(
+        "False alarms of a lie in {} seeds; {} sites named, {} suspended, {} links cut",
+        summary.false_alarm_seed_count,
+        summary.named_site_count,
+        summary.suspended_site_count,
+        summary.cut_link_count
+    );
+    println!(
         "{} of {} seeds failed; {} faults, {} epoch results audited",
         summary.failed_seed_count,
         summary.seed_count,

@@ -15,11 +15,13 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZeroUsize;
 
 /// Returns batteries that belong to no running fleet, and the address of their grid meter.
-fn start_other_batteries(fleet: &TestFleet) -> (BatteryServer, SocketAddr) {
+fn start_other_batteries(fleet: &TestFleet, offset: Power) -> (BatteryServer, SocketAddr) {
     let sites = nexbridge_scenario::read_sites(&fleet.get_path("sites.csv")).unwrap();
     let listen = SocketAddr::from((Ipv4Addr::LOCALHOST, 0));
     let server = BatteryServer::start(&sites, &[], listen, NonZeroUsize::MIN).unwrap();
-    let address = server.start_grid_meter(listen.ip(), &sites).unwrap();
+    let address = server
+        .start_grid_meter(listen.ip(), &sites, offset)
+        .unwrap();
     (server, address)
 }
 
@@ -34,9 +36,10 @@ fn build_device(address: SocketAddr, name: &str) -> DeviceAddress {
 #[test]
 fn grid_meter_shows_the_batteries_power_and_fails_without_them() {
     const POWER: Power = Power(-700_000);
+    const OFFSET: Power = Power(200_000);
     let fleet = TestFleet::create_empty();
     fleet.write_sites("sites.csv", 0..3);
-    let (server, address) = start_other_batteries(&fleet);
+    let (server, address) = start_other_batteries(&fleet, OFFSET);
     let options = DriverOptions {
         battery: build_device(server.get_devices()[0].address, DEFAULT_BATTERY_DEVICE),
         meter: None,
@@ -46,7 +49,10 @@ fn grid_meter_shows_the_batteries_power_and_fails_without_them() {
         MeterReader::open(build_device(address, DEFAULT_METER_DEVICE), read_clock).unwrap();
     wait_until("the meter shows the battery's power", || {
         driver.run_pass(Some(POWER), None, read_clock()).unwrap();
-        driver.wait_for_reading().is_ok() && reader.read_power().is_ok_and(|power| power == POWER)
+        driver.wait_for_reading().is_ok()
+            && reader
+                .read_power()
+                .is_ok_and(|power| power == POWER + OFFSET)
     });
     drop(server);
     assert!(reader.read_power().is_err());
@@ -55,7 +61,7 @@ fn grid_meter_shows_the_batteries_power_and_fails_without_them() {
 #[test]
 fn mismatch_with_the_grid_meter_raises_an_alarm_and_an_audit_that_accuses_nobody() {
     let fleet = TestFleet::create(5, "");
-    let (_server, address) = start_other_batteries(&fleet);
+    let (_server, address) = start_other_batteries(&fleet, Power::ZERO);
     let mut plan = HostPlan::load(&fleet.get_directory()).unwrap();
     for name in ["g0", "g1", "g2"] {
         plan.processes.get_mut(name).unwrap().extra_arguments =

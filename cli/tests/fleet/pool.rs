@@ -93,24 +93,24 @@ fn receipts_survive_an_old_an_empty_and_a_corrupt_gateway_disk() {
     let mut history = Vec::new();
     extend_history(&fleet, 0, &mut history);
     let backup_path = fleet.get_path("backup");
-    change_disks(&fleet, &["g0"], |path| {
-        assert!(
-            Command::new("cp")
-                .arg("-a")
-                .arg(path)
-                .arg(&backup_path)
-                .status()
-                .unwrap()
-                .success()
-        )
-    });
+    let create_backup = |path: &Path| {
+        let status = Command::new("cp")
+            .arg("-a")
+            .args([path, &backup_path])
+            .status();
+        assert!(status.unwrap().success());
+    };
+    let restore_backup = |path: &Path| {
+        remove_directory(path);
+        fs::rename(&backup_path, path).unwrap();
+    };
+    change_disks(&fleet, &["g0"], create_backup);
     extend_history(&fleet, 0, &mut history);
 
     // All restart at once, and one of them from its backup.
     change_disks(&fleet, &["g0", "g1", "g2"], |path| {
         if path.ends_with("g0") {
-            remove_directory(path);
-            fs::rename(&backup_path, path).unwrap();
+            restore_backup(path);
         }
     });
     extend_history(&fleet, 0, &mut history);
@@ -129,9 +129,12 @@ fn receipts_survive_an_old_an_empty_and_a_corrupt_gateway_disk() {
     );
     assert!(history.iter().any(|saved| saved.matched_links != 0));
 
-    // With g2 lost, a restart of g1 needs a waiver.
+    // With g2 lost, a restart of the others needs no waiver, but an old disk does.
     fleet.stop_process("g2");
-    change_disks(&fleet, &["g1"], |_| {});
+    change_disks(&fleet, &["g0"], |_| {});
+    change_disks(&fleet, &["g1"], create_backup);
+    (0..2).for_each(|index| extend_history(&fleet, index, &mut history));
+    change_disks(&fleet, &["g1"], restore_backup);
     wait_for_state(&fleet, &[1], SettlementState::Recovering);
     fleet.run("fleet waive g2");
     extend_history(&fleet, 1, &mut history);

@@ -1,41 +1,32 @@
 //! A gateway's part: when to audit what, and the verdicts. Only an epoch's initiator can audit it.
 
 use crate::detector::{Detector, find_total};
-use crate::inspection::{Findings, Inspection, VerifiedReport};
+use crate::incident::Incident;
+use crate::inspection::Findings;
+use crate::investigation::{Investigation, Step};
 use crate::judge::decide_sanctions;
 use crate::message::*;
-use crate::worker::ResultQueue;
+use crate::query::Answer;
 use crate::{AuditHandle, Executor, Suspicion, Verdict};
 use nexbridge_dispatch::OfferQuantity;
-use nexbridge_protocol::wire::announcement::EpochId;
 use nexbridge_protocol::{EpochSums, SumHistory};
 use nexbridge_types::{
     FleetTime, Instant, Manifest, NodeId, Power, RoundReport, SecretKey, Signed,
 };
-use std::collections::BTreeSet;
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
 const ROUTINE_INTERVAL: Duration = Duration::from_secs(300);
-/// A routine audit draws one of this many epochs, which is half of those that a node keeps.
-const ROUTINE_EPOCH_COUNT: usize = 16;
-/// For the request and the last report to cross the mesh, and for a slow site to prove its input.
-const REPORT_TIMEOUT: Duration = Duration::from_secs(10);
+/// An audit examines one of this many epochs, which is half of those that a node keeps.
+const CANDIDATE_EPOCH_COUNT: usize = 16;
+/// By this age, honest nodes have done all that they can in an unfinished epoch.
+const SETTLED_AGE: Duration = Duration::from_secs(4);
 /// Lets a verdict take effect before the next audit. It doubles after each audit without a verdict.
 const MIN_AUDIT_GAP: Duration = Duration::from_secs(4);
-/// Bounds the reports that a gateway verifies and keeps in one audit.
-const MAX_REPORTS_PER_MEMBER: usize = 4;
 
 pub type ManifestSource = Box<dyn Fn() -> Arc<Manifest> + Send>;
-
-struct OpenAudit {
-    inspection: Inspection,
-    deadline: Instant,
-    results: ResultQueue<Option<VerifiedReport>>,
-    submitted_count: usize,
-    verified_count: usize,
-}
 
 pub struct Auditor {
     id: NodeId,
@@ -48,14 +39,16 @@ pub struct Auditor {
     detector: Detector,
     /// The newest fleet time, and when it arrived.
     clock: Option<(FleetTime, Instant)>,
-    audit: Option<OpenAudit>,
+    audit: Option<Investigation>,
     /// What a routine audit has found a culprit in. A full audit of it follows.
     escalation: Option<Subject>,
     /// The successive audits of the current alarm that have led to no verdict.
     inconclusive_count: u32,
-    unproven_nodes: BTreeSet<NodeId>,
-    /// This epoch and earlier ones may count links that have been cut since.
-    last_epoch_before_verdict: Option<EpochId>,
+    incident: Option<Incident>,
+    /// Those of the last audit with a gap, until the next routine audit. A liar gains nothing by pausing.
+    previous_findings: Findings,
+    /// The end of the last audit. Earlier epochs may count links that have been cut since.
+    concluded_at: Instant,
     review_at: Instant,
     routine_at: Instant,
     earliest_audit_at: Instant,
@@ -82,8 +75,9 @@ impl Auditor {
             audit: None,
             escalation: None,
             inconclusive_count: 0,
-            unproven_nodes: BTreeSet::new(),
-            last_epoch_before_verdict: None,
+            incident: None,
+            previous_findings: Findings::default(),
+            concluded_at: now,
             review_at: now,
             routine_at: now + ROUTINE_INTERVAL,
             earliest_audit_at: now,
@@ -119,17 +113,15 @@ impl Auditor {
     }
 
     pub fn handle_report(&mut self, report: Signed<Report>, executor: &mut Executor) {
-        let Some(audit) = &mut self.audit else { return };
-        let (request, unit) = (audit.inspection.request, audit.inspection.unit);
-        let Some(member) = self.manifest.find_member(report.value.node).cloned() else {
-            return;
-        };
-        let max_count = MAX_REPORTS_PER_MEMBER * self.manifest.members.len();
-        if report.value.audit_id == request.id && audit.submitted_count < max_count {
-            audit.submitted_count += 1;
-            let secret = self.secret.clone();
-            let verify = move || VerifiedReport::verify(report, (request, unit), &member, &secret);
-            audit.results.submit_job(executor, verify);
+        if let Some(audit) = &mut self.audit {
+            audit.handle_report(report, executor);
+        }
+    }
+
+    pub fn handle_answer(&mut self, now: Instant, answer: Answer, executor: &mut Executor) {
+        if let Some(audit) = &mut self.audit {
+            audit.handle_answer(answer, executor);
+            self.review_at = now;
         }
     }
 
@@ -137,7 +129,7 @@ impl Auditor {
         self.review_at
     }
 
-    /// Returns messages for this node: verdicts, or the request for the root of a new audit.
+    /// Returns messages for this node: verdicts, a query, or the request for the root of a new audit.
     pub fn review_fleet(&mut self, now: Instant) -> Vec<Message> {
         if now < self.review_at {
             return Vec::new();
@@ -147,75 +139,78 @@ impl Auditor {
             return Vec::new();
         };
         let time = FleetTime(time.0 + (now - read_at).as_millis() as u64);
-        if let Some((request, findings)) = self.poll_findings(now) {
-            return self.conclude_audit((now, time), &request, findings);
-        }
         let history = self.history.clone();
         let epochs = history.lock_epochs();
-        let own_epochs = (epochs.iter().rev()).take_while(|epoch| epoch.initiator == self.id);
-        let own_epochs = Vec::from_iter(own_epochs.filter(|epoch| !epoch.records.is_empty()));
-        let suspicion = (self.detector).find_suspicion(&own_epochs, &self.manifest.parameters);
-        let previous = std::mem::replace(&mut self.handle.lock_status().suspicion, suspicion);
-        if let Some(suspicion) = suspicion.filter(|_| previous != suspicion) {
-            log::warn!("gateway {} suspects a lie: {suspicion}", self.id);
+        let own_epochs = self.list_own_epochs(now, &epochs);
+        self.update_suspicion(now, &own_epochs);
+        match (self.audit.as_mut())
+            .and_then(|audit| Some((audit.request, audit.poll_step(now, time)?)))
+        {
+            Some((_, Step::SendQuery(query))) => {
+                vec![Message::Query(Signed::new(query, &self.secret))]
+            }
+            Some((request, Step::Conclude(findings))) => {
+                self.conclude_audit((now, time), &request, findings)
+            }
+            None => Vec::from_iter(self.start_audit((now, time), &own_epochs)),
+        }
+    }
+
+    /// Returns the epochs that this gateway has started without an interruption, newest first.
+    fn list_own_epochs<'a>(
+        &self,
+        now: Instant,
+        epochs: &'a VecDeque<EpochSums>,
+    ) -> Vec<&'a EpochSums> {
+        let mut next_started_at = now;
+        let own_epochs = epochs.iter().rev().take_while(|epoch| {
+            let interval =
+                std::mem::replace(&mut next_started_at, epoch.started_at) - epoch.started_at;
+            epoch.initiator == self.id && interval < epoch.period * 2
+        });
+        own_epochs.collect()
+    }
+
+    fn update_suspicion(&mut self, now: Instant, epochs: &[&EpochSums]) {
+        let suspicion = (self.detector).find_suspicion(now, epochs, &self.manifest.parameters);
+        self.incident = match suspicion {
+            Some(suspicion) => Some(Incident::new(now, suspicion, self.incident)),
+            None => (self.incident).filter(|incident| incident.is_continuing(now, &self.detector)),
+        };
+        let alarm = (self.incident.filter(Incident::is_alarm)).map(|incident| incident.suspicion);
+        let previous = std::mem::replace(&mut self.handle.lock_status().alarm, alarm);
+        if let Some(alarm) = alarm.filter(|_| previous != alarm) {
+            log::warn!("gateway {} suspects a lie: {alarm}", self.id);
         }
         if suspicion.is_none() && self.audit.is_none() && now >= self.earliest_audit_at {
             self.inconclusive_count = 0;
-            self.unproven_nodes.clear();
         }
-        Vec::from_iter(self.start_audit((now, time), suspicion, &own_epochs))
     }
 
-    /// `epochs` are this gateway's ones that have a sum, newest first.
+    /// `epochs` are this gateway's, newest first.
     fn start_audit(
         &mut self,
         (now, time): (Instant, FleetTime),
-        suspicion: Option<Suspicion>,
         epochs: &[&EpochSums],
     ) -> Option<Message> {
-        let is_routine = suspicion.is_none() && self.escalation.is_none();
+        let is_routine = self.incident.is_none() && self.escalation.is_none();
         let is_due = match &self.audit {
-            Some(audit) => audit.inspection.request.is_routine && !is_routine,
+            Some(audit) => audit.request.is_routine && !is_routine,
             None if is_routine => now >= self.routine_at,
             None => now >= self.earliest_audit_at,
         };
-        if !is_due {
+        if !is_due
+            || self
+                .incident
+                .is_some_and(|incident| !incident.requires_audit())
+        {
             return None;
         }
         let key = self.secret.derive_secret("nexbridge v1 audit ids");
         let id: AuditId = derive_bytes("nexbridge audit id", &(key, time, now.0));
-        let finished = epochs.iter().filter(|epoch| find_total(epoch).is_some());
-        let parameters = &self.manifest.parameters;
-        let (epoch, subject) = match (suspicion, self.escalation) {
-            (Some(Suspicion::UnfinishedEpochs), _) => (epochs.first()?, Subject::CheckLane),
-            (_, Some(subject)) => (finished.clone().next()?, subject),
-            (Some(suspicion), None) => {
-                let epoch = finished.clone().next()?;
-                let subjects =
-                    (self.detector).list_subjects(suspicion, &find_total(epoch)?.0, parameters);
-                (
-                    epoch,
-                    subjects[self.inconclusive_count as usize % subjects.len()],
-                )
-            }
-            (None, None) => {
-                let epoch = finished
-                    .take(usize::from(id[0]) % ROUTINE_EPOCH_COUNT + 1)
-                    .last()?;
-                let quantities = Vec::from_iter(OfferQuantity::iterate_all());
-                (
-                    epoch,
-                    Subject::Offer(quantities[usize::from(id[1]) % quantities.len()]),
-                )
-            }
-        };
-        let is_outdated =
-            |last: EpochId| last.rank == epoch.id.rank && last.sequence >= epoch.id.sequence;
-        if self.last_epoch_before_verdict.is_some_and(is_outdated) {
-            return None;
-        }
+        let (epoch, subject) = self.select_subject(now, id, epochs)?;
         let request = Request {
-            fleet_id: parameters.fleet_id,
+            fleet_id: self.manifest.parameters.fleet_id,
             id,
             gateway: self.id,
             epoch: epoch.id,
@@ -227,35 +222,55 @@ impl Auditor {
             self.id,
             epoch.id
         );
-        let sum_id = compute_sum_id(&epoch.records.last()?.sum);
-        self.audit = Some(OpenAudit {
-            inspection: Inspection::new(request, epoch.unit, sum_id),
-            deadline: now + request.compute_max_report_delay(parameters) + REPORT_TIMEOUT,
-            results: ResultQueue::new(),
-            submitted_count: 0,
-            verified_count: 0,
-        });
+        let audit = Investigation::new(
+            now,
+            request,
+            epoch,
+            self.manifest.clone(),
+            self.secret.clone(),
+        );
         self.escalation = None;
         self.routine_at = now + ROUTINE_INTERVAL;
+        let sum_id = self.audit.insert(audit).get_root_sum_id()?;
         let request = Signed::new(request, &self.secret);
         Some(Message::Request { request, sum_id })
     }
 
-    /// Ends the audit once it has a culprit, all reports, or all that have arrived in time.
-    fn poll_findings(&mut self, now: Instant) -> Option<(Request, Findings)> {
-        let audit = self.audit.as_mut()?;
-        while let Some(result) = audit.results.poll_result() {
-            audit.verified_count += 1;
-            (result.into_iter()).for_each(|report| audit.inspection.add_report(report));
+    /// `id` supplies the randomness of a routine audit.
+    fn select_subject<'a>(
+        &self,
+        now: Instant,
+        id: AuditId,
+        epochs: &[&'a EpochSums],
+    ) -> Option<(&'a EpochSums, Subject)> {
+        let candidates = (epochs.iter().copied().take(CANDIDATE_EPOCH_COUNT))
+            .filter(|epoch| epoch.started_at > self.concluded_at);
+        let mut finished = (candidates.clone()).filter(|epoch| find_total(epoch).is_some());
+        let suspicion = self.incident.map(|incident| incident.suspicion);
+        match (suspicion, self.escalation) {
+            (Some(Suspicion::UnfinishedEpochs), _) => {
+                let oldest = (candidates.take_while(|epoch| find_total(epoch).is_none())).last()?;
+                (now - oldest.started_at >= SETTLED_AGE).then_some((oldest, Subject::CheckLane))
+            }
+            (_, Some(subject)) => Some((finished.next()?, subject)),
+            (Some(suspicion), None) => {
+                let epoch = finished.next()?;
+                let (totals, _) = find_total(epoch)?;
+                let subjects =
+                    (self.detector).list_subjects(suspicion, &totals, &self.manifest.parameters);
+                Some((
+                    epoch,
+                    subjects[self.inconclusive_count as usize % subjects.len()],
+                ))
+            }
+            (None, None) => {
+                let epoch =
+                    (finished.take(usize::from(id[0]) % CANDIDATE_EPOCH_COUNT + 1)).last()?;
+                let quantities = Vec::from_iter(OfferQuantity::iterate_all());
+                let quantity = quantities[usize::from(id[1]) % quantities.len()];
+                Some((epoch, Subject::Offer(quantity)))
+            }
         }
-        let (request, findings) = (
-            audit.inspection.request,
-            audit.inspection.compute_findings(),
-        );
-        let has_timed_out = now >= audit.deadline && audit.verified_count == audit.submitted_count;
-        (self.audit)
-            .take_if(|_| findings.has_culprit() || findings.is_complete || has_timed_out)?;
-        Some((request, findings))
     }
 
     fn conclude_audit(
@@ -264,31 +279,36 @@ impl Auditor {
         request: &Request,
         mut findings: Findings,
     ) -> Vec<Message> {
+        log::debug!(
+            "{time:?} {} ends its audit with the gaps {:?} and the silent node {:?}",
+            self.id,
+            findings.gaps,
+            findings.silent_node
+        );
+        self.audit = None;
+        self.concluded_at = now;
         self.handle.lock_status().audit_count += 1;
+        let status = self.handle.get_status();
         if request.is_routine {
             // Suspensions take a full audit. Contradictions are evidence in any audit, and may not recur.
             self.escalation = findings.has_culprit().then_some(request.subject);
+            self.previous_findings = Findings::default();
             findings.out_of_bounds_sites.clear();
-            findings.unproven_nodes.clear();
         }
-        let sanctions = decide_sanctions(
-            &findings,
-            &self.unproven_nodes,
-            &self.handle.get_status().verdicts,
-        );
-        log::debug!(
-            "{time:?} {} ends its audit with {sanctions:?}; {} nodes are unproven",
-            self.id,
-            findings.unproven_nodes.len()
-        );
+        if !self.incident.is_some_and(|incident| incident.is_persistent) {
+            findings.gaps.clear();
+        }
+        let sanctions = decide_sanctions(&findings, &self.previous_findings, &status.verdicts);
+        if let Some(incident) = &mut self.incident {
+            incident.has_culprit |= findings.has_culprit();
+        }
         if findings.has_culprit() || !sanctions.is_empty() {
-            self.last_epoch_before_verdict =
-                self.history.lock_epochs().back().map(|epoch| epoch.id);
             self.inconclusive_count = 0;
-            self.unproven_nodes.clear();
         } else if !request.is_routine {
             self.inconclusive_count += 1;
-            self.unproven_nodes = findings.unproven_nodes;
+        }
+        if !findings.gaps.is_empty() {
+            self.previous_findings = findings;
         }
         let gap = MIN_AUDIT_GAP
             .saturating_mul(2u32.saturating_pow(self.inconclusive_count.saturating_sub(1)));

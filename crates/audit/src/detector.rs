@@ -2,16 +2,17 @@
 
 use crate::message::Subject;
 use nexbridge_dispatch::{FleetTotals, OfferQuantity};
+use nexbridge_protocol::lanes::GATEWAY_LANE;
 use nexbridge_protocol::{EpochSums, SumRecord};
-use nexbridge_types::{FleetParameters, Instant, Nameplate, Power, RoundReport};
+use nexbridge_types::{FleetParameters, GatewaySet, Instant, Nameplate, Power, RoundReport};
 use std::collections::VecDeque;
 use std::fmt;
 use std::time::Duration;
 
 /// A sign must appear in this many successive results or epochs.
 const CONFIRMATION_COUNT: usize = 4;
-/// A fault can spoil every epoch that is open at the time.
-const STALLED_EPOCH_COUNT: usize = 8;
+/// The fleet has this long to recover from a fault, which can cause any of the signs meanwhile.
+pub const RECOVERY_TIMEOUT: Duration = Duration::from_secs(10);
 /// Sites and meters may lag by this much, besides the age of a result.
 const MAX_LAG: Duration = Duration::from_secs(3);
 /// Two powers agree within this share of their magnitude, for losses and calibration,
@@ -19,10 +20,12 @@ const RELATIVE_TOLERANCE: f64 = 0.01;
 /// plus this share of the fleet's rating.
 const RATING_TOLERANCE: f64 = 0.001;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::VariantArray)]
 pub enum Suspicion {
-    /// The masks of the sums that reach the gateway do not cancel.
+    /// No sum reaches the gateway, or the masks of those that do are not cancelled.
     UnfinishedEpochs,
+    /// The totals count no majority of the gateways, which a partition causes too.
+    MissingGateways,
     ImplausibleTotals,
     GridMeterMismatch,
     /// The sites' meters miss the power that their offers imply by more than any site's rating.
@@ -33,6 +36,7 @@ impl fmt::Display for Suspicion {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         formatter.write_str(match self {
             Self::UnfinishedEpochs => "Epochs do not finish",
+            Self::MissingGateways => "The fleet's totals miscount the gateways",
             Self::ImplausibleTotals => "The fleet's totals are impossible for its ratings",
             Self::GridMeterMismatch => "The grid meter contradicts the sites' meters",
             Self::UndeliveredOffers => "The sites do not deliver what they offer",
@@ -45,6 +49,8 @@ impl fmt::Display for Suspicion {
 struct Comparison {
     references: VecDeque<(Instant, Power)>,
     mismatch_count: usize,
+    /// The largest confirmed mismatch, until the powers agree while the range is too narrow to contain it.
+    unrefuted_error_w: Option<u64>,
 }
 
 impl Comparison {
@@ -67,10 +73,16 @@ impl Comparison {
         let highest = references.fold(reference, Power::max);
         let nearest = report.metered_power.clamp(lowest, highest);
         let tolerance_w = RELATIVE_TOLERANCE * nearest.0.abs() as f64 + floor_w;
-        if nearest.0.abs_diff(report.metered_power.0) as f64 > tolerance_w {
+        let error_w = nearest.0.abs_diff(report.metered_power.0);
+        if error_w as f64 > tolerance_w {
             self.mismatch_count += 1;
+            if self.mismatch_count >= CONFIRMATION_COUNT {
+                self.unrefuted_error_w = self.unrefuted_error_w.max(Some(error_w));
+            }
         } else {
             self.mismatch_count = 0;
+            let range_w = highest.0.abs_diff(lowest.0) as f64;
+            (self.unrefuted_error_w).take_if(|error_w| range_w + tolerance_w < *error_w as f64);
         }
     }
 }
@@ -109,16 +121,21 @@ impl Detector {
         (self.expected_power).add_sample(now, Some(report.expected_power), report, floor_w);
     }
 
-    /// `epochs` are the gateway's own ones that have a sum, newest first.
+    /// `epochs` are the gateway's own ones, newest first.
     pub fn find_suspicion(
         &self,
+        now: Instant,
         epochs: &[&EpochSums],
         parameters: &FleetParameters,
     ) -> Option<Suspicion> {
         let totals = epochs.iter().map(|epoch| find_total(epoch));
         let implausible =
             (totals.clone().flatten()).take_while(|(totals, _)| !totals.is_plausible(parameters));
-        if totals.take_while(Option::is_none).count() >= STALLED_EPOCH_COUNT {
+        let without_majority = totals.flatten().take_while(|(_, record)| {
+            !GatewaySet(record.sum.lanes[GATEWAY_LANE] as u16).is_majority_of(parameters.gateways)
+        });
+        let mut unfinished = (epochs.iter()).take_while(|epoch| find_total(epoch).is_none());
+        if unfinished.any(|epoch| now - epoch.started_at >= RECOVERY_TIMEOUT) {
             Some(Suspicion::UnfinishedEpochs)
         } else if implausible.count() >= CONFIRMATION_COUNT {
             Some(Suspicion::ImplausibleTotals)
@@ -126,8 +143,19 @@ impl Detector {
             Some(Suspicion::GridMeterMismatch)
         } else if self.expected_power.mismatch_count >= CONFIRMATION_COUNT {
             Some(Suspicion::UndeliveredOffers)
+        } else if without_majority.count() >= CONFIRMATION_COUNT {
+            Some(Suspicion::MissingGateways)
         } else {
             None
+        }
+    }
+
+    /// Whether a change of the fleet's power may be all that has ended `suspicion`.
+    pub fn is_unrefuted(&self, suspicion: Suspicion) -> bool {
+        match suspicion {
+            Suspicion::GridMeterMismatch => self.grid_meter.unrefuted_error_w.is_some(),
+            Suspicion::UndeliveredOffers => self.expected_power.unrefuted_error_w.is_some(),
+            _ => false,
         }
     }
 
@@ -154,6 +182,7 @@ impl Detector {
         };
         let quantities = match suspicion {
             Suspicion::UnfinishedEpochs => return vec![Subject::CheckLane],
+            Suspicion::MissingGateways => return vec![Subject::Gateways],
             Suspicion::ImplausibleTotals => OfferQuantity::iterate_all()
                 .filter(is_out_of_bounds)
                 .collect(),

@@ -4,7 +4,7 @@ use crate::message::*;
 use crate::proof::Claim;
 use nexbridge_dispatch::LaneUnit;
 use nexbridge_types::{Member, NodeId, SecretKey, Signed};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum ProofState {
@@ -71,6 +71,24 @@ fn is_well_formed(node: NodeId, evidence: &Evidence) -> bool {
         && !has_link(node)
 }
 
+/// A link that `referrer` claims to use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Reference {
+    pub referrer: NodeId,
+    pub node: NodeId,
+}
+
+impl Reference {
+    pub fn new(referrer: NodeId, node: NodeId) -> Self {
+        Self { referrer, node }
+    }
+
+    /// The lower id is first.
+    pub fn to_link(self) -> (NodeId, NodeId) {
+        (self.referrer.min(self.node), self.referrer.max(self.node))
+    }
+}
+
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Findings {
     /// Sites that have signed an invalid proof.
@@ -79,10 +97,15 @@ pub struct Findings {
     pub disputed_links: BTreeSet<(NodeId, NodeId)>,
     /// Sites that admit an input that is out of bounds.
     pub out_of_bounds_sites: BTreeSet<NodeId>,
-    /// Nodes at which the evidence has a gap. A crash or a reset link can cause that.
-    pub unproven_nodes: BTreeSet<NodeId>,
-    /// Whether every sum of the tree has a report.
-    pub is_complete: bool,
+    /// Links on which the evidence ends, so one end is faulty. A crash or a reset link can cause that.
+    pub gaps: BTreeSet<Reference>,
+    /// A node that has not answered a query.
+    pub silent_node: Option<NodeId>,
+    /// The sum nearest to the root that has no report. Any relay may have dropped it.
+    pub missing_report: Option<(Reference, SumId)>,
+    /// A peer that shares a mask with a node of the tree, but is not in the tree.
+    pub uncounted_peer: Option<Reference>,
+    pub counted_nodes: BTreeSet<NodeId>,
 }
 
 impl Findings {
@@ -100,9 +123,9 @@ impl Findings {
 pub struct Inspection {
     pub request: Request,
     pub unit: LaneUnit,
-    root_sum_id: SumId,
-    /// By node and parent.
-    reports: BTreeMap<(NodeId, NodeId), VerifiedReport>,
+    pub root_sum_id: SumId,
+    /// By node, parent and sum.
+    reports: BTreeMap<(NodeId, NodeId, SumId), VerifiedReport>,
 }
 
 impl Inspection {
@@ -116,35 +139,36 @@ impl Inspection {
     }
 
     pub fn add_report(&mut self, verified: VerifiedReport) {
-        let Report { node, parent, .. } = verified.report;
-        self.reports.entry((node, parent)).or_insert(verified);
+        let Report {
+            node,
+            parent,
+            sum_id,
+            ..
+        } = verified.report;
+        self.reports
+            .entry((node, parent, sum_id))
+            .or_insert(verified);
     }
 
     /// Walks the tree of sums from the root, as far as its reports have arrived.
     pub fn compute_findings(&self) -> Findings {
-        let mut findings = Findings {
-            is_complete: true,
-            ..Findings::default()
-        };
+        let mut findings = Findings::default();
         let mut tree = BTreeMap::new();
         let gateway = self.request.gateway;
-        let mut pending = vec![(gateway, gateway, self.root_sum_id, None)];
-        while let Some((node, parent, sum_id, commitment)) = pending.pop() {
-            let verified = (self.reports.get(&(node, parent)))
-                .filter(|verified| verified.report.sum_id == sum_id);
+        let mut pending = VecDeque::from([(gateway, gateway, self.root_sum_id, None)]);
+        while let Some((node, parent, sum_id, commitment)) = pending.pop_front() {
+            let reference = Reference::new(parent, node);
+            let verified = self.reports.get(&(node, parent, sum_id));
             let Some(VerifiedReport {
                 report,
                 proof_state,
             }) = verified
             else {
-                // The parent may have invented the child, or dropped its report.
-                findings.unproven_nodes.extend([node, parent]);
-                findings.is_complete = false;
+                findings.missing_report.get_or_insert((reference, sum_id));
                 continue;
             };
             let Some(evidence) = &report.evidence else {
                 findings.add_dispute(node, parent);
-                findings.is_complete = false;
                 continue;
             };
             if commitment.is_some_and(|commitment| commitment != evidence.sum) {
@@ -154,11 +178,11 @@ impl Inspection {
                 ProofState::Valid => false,
                 ProofState::Invalid => findings.liars.insert(node),
                 ProofState::Absent => findings.out_of_bounds_sites.insert(node),
-                ProofState::Inconclusive => findings.unproven_nodes.insert(node),
+                ProofState::Inconclusive => findings.gaps.insert(reference),
             };
             // A sum whose masks do not cancel can count a node twice.
             if tree.insert(node, evidence).is_some() {
-                findings.unproven_nodes.insert(node);
+                findings.gaps.insert(reference);
                 continue;
             }
             let children = evidence.children.iter();
@@ -167,6 +191,7 @@ impl Inspection {
             );
         }
         compare_masks(&tree, &mut findings);
+        findings.counted_nodes = tree.into_keys().collect();
         findings
     }
 }
@@ -174,16 +199,15 @@ impl Inspection {
 fn compare_masks(tree: &BTreeMap<NodeId, &Evidence>, findings: &mut Findings) {
     for (&node, evidence) in tree {
         for (peer, mask) in &evidence.masks {
+            let reference = Reference::new(node, *peer);
             let Some(peer_evidence) = tree.get(peer) else {
-                if findings.is_complete {
-                    findings.unproven_nodes.insert(node);
-                }
+                findings.uncounted_peer.get_or_insert(reference);
                 continue;
             };
             match peer_evidence.masks.iter().find(|(other, _)| *other == node) {
                 Some((_, peer_mask)) if peer_mask == mask => {}
                 Some(_) => findings.add_dispute(node, *peer),
-                None => findings.unproven_nodes.extend([node, *peer]),
+                None => drop(findings.gaps.insert(reference)),
             }
         }
     }

@@ -8,13 +8,13 @@ use crate::{Sanction, Verdict};
 use nexbridge_types::NodeId;
 use std::collections::BTreeSet;
 
-/// More repeated gaps than this come from the network, and suspensions would worsen them.
+/// More suspensions for gaps than this come from the network, and would worsen its state.
 const MAX_SUSPENSION_COUNT: usize = 4;
 
-/// `verdicts` are in force, and `previously_unproven` is from the previous audit of the same alarm.
+/// `verdicts` are in force, and `previous` is from the last recent audit that had a gap.
 pub fn decide_sanctions(
     findings: &Findings,
-    previously_unproven: &BTreeSet<NodeId>,
+    previous: &Findings,
     verdicts: &[Verdict],
 ) -> Vec<(NodeId, Sanction)> {
     let mut links = findings.disputed_links.clone();
@@ -23,7 +23,7 @@ pub fn decide_sanctions(
         match verdict.sanction {
             Sanction::Named => drop(named.insert(verdict.site)),
             Sanction::LinkCut { peer } => drop(links.insert((verdict.site, peer))),
-            Sanction::Suspended => {}
+            Sanction::Suspended | Sanction::LinkSuspended { .. } => {}
         }
     }
     // A named site explains the disputes that it is part of.
@@ -44,26 +44,73 @@ pub fn decide_sanctions(
         }
     }
     links.retain(|(site, peer)| !named.contains(site) && !named.contains(peer));
-    let mut suspended = findings.out_of_bounds_sites.clone();
-    let repeated = findings.unproven_nodes.intersection(previously_unproven);
-    if !findings.has_culprit() && repeated.clone().count() <= MAX_SUSPENSION_COUNT {
-        suspended.extend(repeated);
+    let mut suspensions = Vec::from_iter(
+        (findings.out_of_bounds_sites.difference(&named)).map(|site| (*site, Sanction::Suspended)),
+    );
+    if !findings.has_culprit() {
+        suspensions = decide_gap_sanctions(findings, previous, verdicts);
     }
     let is_new = |(site, sanction): &(NodeId, Sanction)| {
         let is_same = |verdict: &Verdict| (verdict.site, verdict.sanction) == (*site, *sanction);
         !site.is_gateway() && !verdicts.iter().any(is_same)
     };
     (named.iter().map(|site| (*site, Sanction::Named)))
-        .chain(
-            suspended
-                .difference(&named)
-                .map(|site| (*site, Sanction::Suspended)),
-        )
+        .chain(suspensions)
         .chain(
             links
                 .into_iter()
                 .map(|(site, peer)| (site, Sanction::LinkCut { peer })),
         )
         .filter(is_new)
+        .collect()
+}
+
+/// Every gap has a faulty end. So with one faulty site, no other has gaps with two peers.
+fn decide_gap_sanctions(
+    findings: &Findings,
+    previous: &Findings,
+    verdicts: &[Verdict],
+) -> Vec<(NodeId, Sanction)> {
+    let (mut cut_links, mut isolated_sites) = (BTreeSet::new(), BTreeSet::new());
+    for verdict in verdicts {
+        match verdict.sanction {
+            Sanction::Named | Sanction::Suspended => isolated_sites.insert(verdict.site),
+            Sanction::LinkCut { peer } | Sanction::LinkSuspended { peer } => {
+                cut_links.insert((verdict.site, peer))
+            }
+        };
+    }
+    let mut earlier_links = cut_links.clone();
+    earlier_links.extend(previous.gaps.iter().map(|gap| gap.to_link()));
+    // An isolated site explains the gaps that it is part of.
+    earlier_links
+        .retain(|(site, peer)| !isolated_sites.contains(site) && !isolated_sites.contains(peer));
+    let (mut sites, mut links) = (BTreeSet::new(), BTreeSet::new());
+    for gap in &findings.gaps {
+        let link = gap.to_link();
+        let has_other_gap = |node: &NodeId| {
+            let mut other_links = earlier_links.iter().filter(|other| **other != link);
+            !node.is_gateway() && other_links.any(|(site, peer)| site == node || peer == node)
+        };
+        if cut_links.contains(&link) || isolated_sites.contains(&gap.node) {
+            // The referrer claims to use a link that a verdict has cut.
+            sites.extend(previous.gaps.contains(gap).then_some(gap.referrer));
+        } else if [findings.silent_node, previous.silent_node] == [Some(gap.node); 2] {
+            sites.insert(gap.node);
+        } else {
+            sites.extend([gap.referrer, gap.node].into_iter().filter(has_other_gap));
+            links.extend(earlier_links.get(&link));
+        }
+    }
+    links.retain(|(site, peer): &(NodeId, NodeId)| {
+        site != peer && !sites.contains(site) && !sites.contains(peer)
+    });
+    if sites.len() + links.len() > MAX_SUSPENSION_COUNT {
+        return Vec::new();
+    }
+    let link_sanctions =
+        (links.into_iter()).map(|(site, peer)| (site, Sanction::LinkSuspended { peer }));
+    (sites.into_iter().map(|site| (site, Sanction::Suspended)))
+        .chain(link_sanctions)
         .collect()
 }

@@ -1,6 +1,7 @@
 //! The messages of `Channel::Audit`, in postcard encoding. All are sent reliably.
 
 use crate::Verdict;
+use crate::query::{Answer, Query};
 use bulletproofs::RangeProof;
 use curve25519_dalek::Scalar;
 use curve25519_dalek::ristretto::CompressedRistretto;
@@ -18,6 +19,8 @@ pub const MAX_MESSAGE_LENGTH: usize = 10_000;
 const ROUTINE_SAMPLE_PERIOD: u64 = 16;
 /// Paces the reports, so that the sites near the gateway relay at most 0.4 MB/s together.
 const REPORT_SPACING: Duration = Duration::from_micros(2_500);
+/// The same rate for reports without a range proof.
+const SHORT_REPORT_SPACING: Duration = Duration::from_millis(1);
 const ROUTINE_SPACING_FACTOR: u32 = 4;
 
 /// Random, and never used twice.
@@ -56,6 +59,8 @@ pub fn is_signed_by_gateway(
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Subject {
     CheckLane,
+    /// The set of gateways, to which no site adds.
+    Gateways,
     Offer(OfferQuantity),
 }
 
@@ -91,7 +96,11 @@ impl Request {
         } else {
             1
         };
-        REPORT_SPACING * factor * parameters.site_count
+        let spacing = match self.subject {
+            Subject::CheckLane | Subject::Gateways => SHORT_REPORT_SPACING,
+            Subject::Offer(_) => REPORT_SPACING,
+        };
+        spacing * factor * parameters.site_count
     }
 
     pub fn compute_report_delay(&self, node: NodeId, parameters: &FleetParameters) -> Duration {
@@ -157,4 +166,6 @@ pub enum Message {
     /// Each node passes it to its parent.
     Report(Box<Signed<Report>>),
     Verdict(Signed<Verdict>),
+    Query(Signed<Query>),
+    Answer(Signed<Answer>),
 }

@@ -11,7 +11,7 @@ use curve25519_dalek::{RistrettoPoint, Scalar};
 use merlin::Transcript;
 use nexbridge_dispatch::LaneUnit;
 use nexbridge_protocol::SumRecord;
-use nexbridge_protocol::lanes::EpochSum;
+use nexbridge_protocol::lanes::{EpochSum, GATEWAY_LANE};
 use nexbridge_types::{Nameplate, NodeId, SecretKey};
 use rand_chacha::ChaCha12Rng;
 use rand_chacha::rand_core::SeedableRng;
@@ -31,20 +31,21 @@ impl Subject {
     fn get_bit_count(self) -> u32 {
         match self {
             Self::CheckLane => u64::BITS,
-            Self::Offer(_) => u32::BITS,
+            Self::Gateways | Self::Offer(_) => u32::BITS,
         }
     }
 
     fn evaluate(self, sum: &EpochSum) -> i128 {
         match self {
             Self::CheckLane => sum.check.into(),
+            Self::Gateways => (sum.lanes[GATEWAY_LANE] << u16::BITS).into(),
             Self::Offer(quantity) => quantity.evaluate(&sum.lanes).into(),
         }
     }
 
     fn compute_bounds(self, nameplate: &Nameplate, unit: LaneUnit) -> RangeInclusive<i128> {
         match self {
-            Self::CheckLane => 0..=0,
+            Self::CheckLane | Self::Gateways => 0..=0,
             Self::Offer(quantity) => {
                 let (lowest, highest) = quantity.compute_bounds(nameplate, unit).into_inner();
                 lowest.into()..=highest.into()

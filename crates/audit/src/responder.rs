@@ -3,8 +3,9 @@
 use crate::Executor;
 use crate::message::*;
 use crate::proof::Claim;
+use crate::query::{Answer, AnswerContent, Query, Question};
 use crate::worker::ResultQueue;
-use nexbridge_protocol::{SumHistory, SumRecord};
+use nexbridge_protocol::{EpochSums, SumHistory, SumRecord};
 use nexbridge_types::{Instant, NodeId, NodeManifest, SecretKey, Signed};
 use std::collections::VecDeque;
 
@@ -28,6 +29,7 @@ pub struct Responder {
     /// Oldest first.
     inquiries: Vec<Inquiry>,
     reports: ResultQueue<Signed<Report>>,
+    answers: ResultQueue<Signed<Answer>>,
     /// The recipient may be this node, at the root.
     outbox: VecDeque<(NodeId, Message)>,
 }
@@ -39,6 +41,7 @@ impl Responder {
             secret,
             inquiries: Vec::new(),
             reports: ResultQueue::new(),
+            answers: ResultQueue::new(),
             outbox: VecDeque::new(),
         }
     }
@@ -71,7 +74,8 @@ impl Responder {
             return;
         }
         let node = manifest.member.id;
-        let record = (epoch.records.iter()).find(|record| compute_sum_id(&record.sum) == sum_id);
+        let record = find_record(epoch, sum_id);
+        let claim = build_claim(request, manifest, epoch);
         let mut children = Vec::new();
         for term in record.iter().flat_map(|record| &record.terms) {
             if let Some(child_sum) = &term.child_sum
@@ -86,14 +90,7 @@ impl Responder {
             }
         }
         if record.is_none() && epoch.is_complete {
-            let denial = Report {
-                audit_id: request.id,
-                node,
-                parent,
-                sum_id,
-                evidence: None,
-            };
-            let denial = Box::new(Signed::new(denial, &self.secret));
+            let denial = Box::new(sign_report(&claim, (parent, sum_id), None, &self.secret));
             self.outbox.push_back((parent, Message::Report(denial)));
         }
         let is_from_parent = |inquiry: &Inquiry| inquiry.parent == parent;
@@ -109,17 +106,31 @@ impl Responder {
         }
         let due_at = now + request.compute_report_delay(node, parameters);
         self.inquiries.push(Inquiry {
-            claim: Claim {
-                request,
-                node,
-                nameplate: manifest.member.nameplate,
-                unit: epoch.unit,
-            },
+            claim,
             parent,
             sum_id,
             children,
             pending: record.map(|record| (due_at, record.clone())),
         });
+    }
+
+    /// `query` must be for this node, and have a gateway's signature.
+    pub fn handle_query(&self, manifest: &NodeManifest, query: Query, executor: &mut Executor) {
+        let epochs = self.history.lock_epochs();
+        let epoch = epochs.iter().find(|epoch| epoch.id == query.request.epoch);
+        let (epoch, manifest, secret) = (epoch.cloned(), manifest.clone(), self.secret.clone());
+        self.answers.submit_job(executor, move || {
+            let content = epoch.and_then(|epoch| build_answer(&query, &epoch, &manifest, &secret));
+            let answer = Answer {
+                query_id: query.compute_id(),
+                content: content.unwrap_or(AnswerContent::NoRecord),
+            };
+            Signed::new(answer, &secret)
+        });
+    }
+
+    pub fn poll_answer(&self) -> Option<Signed<Answer>> {
+        self.answers.poll_result()
     }
 
     /// Relays a report along the first request that this node has passed to `child`.
@@ -155,25 +166,14 @@ impl Responder {
             let Some((_, record)) = inquiry.pending.take_if(|(due_at, _)| *due_at <= now) else {
                 continue;
             };
-            let peers = Vec::from_iter(manifest.neighbors.iter().map(|member| member.id));
+            let Some(peers) = list_peers(manifest, &record) else {
+                continue;
+            };
             let (claim, parent, sum_id) = (inquiry.claim, inquiry.parent, inquiry.sum_id);
             let secret = self.secret.clone();
-            if record
-                .terms
-                .iter()
-                .any(|term| term.link_index >= peers.len())
-            {
-                continue;
-            }
             self.reports.submit_job(executor, move || {
-                let report = Report {
-                    audit_id: claim.request.id,
-                    node: claim.node,
-                    parent,
-                    sum_id,
-                    evidence: Some(claim.build_evidence(&record, &peers, &secret)),
-                };
-                Signed::new(report, &secret)
+                let evidence = claim.build_evidence(&record, &peers, &secret);
+                sign_report(&claim, (parent, sum_id), Some(evidence), &secret)
             });
         }
     }
@@ -189,4 +189,60 @@ impl Responder {
         let pending = (self.inquiries.iter()).filter_map(|inquiry| inquiry.pending.as_ref());
         pending.map(|(due_at, _)| *due_at).min()
     }
+}
+
+fn find_record(epoch: &EpochSums, sum_id: SumId) -> Option<&SumRecord> {
+    (epoch.records.iter()).find(|record| compute_sum_id(&record.sum) == sum_id)
+}
+
+fn build_claim(request: Request, manifest: &NodeManifest, epoch: &EpochSums) -> Claim {
+    Claim {
+        request,
+        node: manifest.member.id,
+        nameplate: manifest.member.nameplate,
+        unit: epoch.unit,
+    }
+}
+
+/// Returns the neighbors by link index, unless `record` has an index beyond them.
+fn list_peers(manifest: &NodeManifest, record: &SumRecord) -> Option<Vec<NodeId>> {
+    let peers = Vec::from_iter(manifest.neighbors.iter().map(|member| member.id));
+    let is_covered = (record.terms.iter()).all(|term| term.link_index < peers.len());
+    is_covered.then_some(peers)
+}
+
+fn sign_report(
+    claim: &Claim,
+    (parent, sum_id): (NodeId, SumId),
+    evidence: Option<Evidence>,
+    secret: &SecretKey,
+) -> Signed<Report> {
+    let report = Report {
+        audit_id: claim.request.id,
+        node: claim.node,
+        parent,
+        sum_id,
+        evidence,
+    };
+    Signed::new(report, secret)
+}
+
+fn build_answer(
+    query: &Query,
+    epoch: &EpochSums,
+    manifest: &NodeManifest,
+    secret: &SecretKey,
+) -> Option<AnswerContent> {
+    let Question::Report(sum_id) = query.question else {
+        let get_peer = |link_index: usize| Some(manifest.neighbors.get(link_index)?.id);
+        return Some(AnswerContent::Progress(epoch.progress.map_links(get_peer)));
+    };
+    let claim = build_claim(query.request, manifest, epoch);
+    let evidence = match find_record(epoch, sum_id) {
+        Some(record) => Some(claim.build_evidence(record, &list_peers(manifest, record)?, secret)),
+        None if epoch.is_complete => None,
+        None => return None,
+    };
+    let report = sign_report(&claim, (query.referrer, sum_id), evidence, secret);
+    Some(AnswerContent::Report(Box::new(report)))
 }

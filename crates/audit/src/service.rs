@@ -2,6 +2,7 @@
 
 use crate::auditor::{Auditor, ManifestSource};
 use crate::message::{MAX_MESSAGE_LENGTH, Message, encode_value};
+use crate::query::QuerySet;
 use crate::responder::Responder;
 use crate::verdict::VerdictSet;
 use crate::{AuditHandle, Executor};
@@ -19,6 +20,7 @@ pub struct AuditService {
     /// `None` at a site.
     auditor: Option<Box<Auditor>>,
     verdicts: VerdictSet,
+    queries: QuerySet,
     outputs: VecDeque<ServiceOutput>,
 }
 
@@ -35,6 +37,7 @@ impl AuditService {
             responder: Responder::new(history, secret.clone()),
             auditor: None,
             verdicts: VerdictSet::default(),
+            queries: QuerySet::default(),
             outputs: VecDeque::new(),
         }
     }
@@ -68,15 +71,39 @@ impl AuditService {
             (Message::Report(report), _) => self.responder.handle_report(now, peer, report),
             (Message::Verdict(verdict), _) => {
                 if (self.verdicts).insert_verdict(&verdict, &self.manifest.parameters) {
-                    let payload = encode_value(&Message::Verdict(verdict));
-                    let peers = self.manifest.neighbors.iter().map(|member| member.id);
-                    for peer in peers.filter(|other| *other != peer) {
-                        let payload = payload.clone();
-                        (self.outputs).push_back(ServiceOutput::SendReliable { peer, payload });
-                    }
+                    self.flood_message(peer, &Message::Verdict(verdict));
                     self.enforce_verdicts();
                 }
             }
+            (Message::Query(query), _) => {
+                if self.queries.insert_query(&query, &self.manifest.parameters) {
+                    if query.value.node == self.manifest.member.id {
+                        (self.responder).handle_query(
+                            &self.manifest,
+                            query.value,
+                            &mut self.executor,
+                        );
+                    }
+                    self.flood_message(peer, &Message::Query(query));
+                }
+            }
+            (Message::Answer(answer), auditor) => {
+                if self.queries.insert_answer(&answer) {
+                    if let Some(auditor) = auditor {
+                        auditor.handle_answer(now, answer.value.clone(), &mut self.executor);
+                    }
+                    self.flood_message(peer, &Message::Answer(answer));
+                }
+            }
+        }
+    }
+
+    fn flood_message(&mut self, sender: NodeId, message: &Message) {
+        let payload = encode_value(message);
+        let peers = self.manifest.neighbors.iter().map(|member| member.id);
+        for peer in peers.filter(|peer| *peer != sender) {
+            let payload = payload.clone();
+            (self.outputs).push_back(ServiceOutput::SendReliable { peer, payload });
         }
     }
 
@@ -84,6 +111,7 @@ impl AuditService {
         if let Some(auditor) = &mut self.auditor {
             auditor.handle_time(now, time);
         }
+        self.queries.handle_time(time);
         if self.verdicts.handle_time(time) {
             self.enforce_verdicts();
         }
@@ -152,6 +180,9 @@ impl Service for AuditService {
             self.handle_message(now, id, message);
         }
         (self.responder).submit_due_reports(now, &self.manifest, &mut self.executor);
+        while let Some(answer) = self.responder.poll_answer() {
+            self.handle_message(now, id, Message::Answer(answer));
+        }
         while let Some((peer, message)) = self.responder.poll_message() {
             if peer != id {
                 let payload = encode_value(&message);

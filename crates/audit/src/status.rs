@@ -6,7 +6,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 #[derive(Clone, Debug, Default)]
 pub struct AuditStatus {
-    pub suspicion: Option<Suspicion>,
+    /// A suspicion that no recovery from a fault explains.
+    pub alarm: Option<Suspicion>,
     /// Those in force, oldest first.
     pub verdicts: Vec<Verdict>,
     pub has_grid_meter: bool,

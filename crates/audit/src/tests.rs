@@ -1,16 +1,18 @@
 //! Audits of one gather among a gateway and four sites, with reports that a site has altered.
 
-use crate::inspection::{Findings, Inspection, VerifiedReport};
+use crate::inspection::{Findings, Inspection, Reference, VerifiedReport};
 use crate::judge::decide_sanctions;
 use crate::message::*;
 use crate::proof::Claim;
+use crate::query::{Answer, AnswerContent, Query, QuerySet, Question};
+use crate::trace::Trace;
 use crate::verdict::VerdictSet;
 use crate::{Sanction, Verdict};
 use nexbridge_dispatch::{LaneUnit, OfferQuantity, SITE_COUNT_LANE};
 use nexbridge_protocol::SumRecord;
 use nexbridge_protocol::lanes::{EPOCH_LANE_COUNT, EpochSum};
 use nexbridge_protocol::wire::announcement::{EpochId, Rank};
-use nexbridge_push_sum::gather::LinkTerm;
+use nexbridge_push_sum::gather::{Awaited, LinkTerm, Progress};
 use nexbridge_types::*;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -163,7 +165,7 @@ fn inputs_within_bounds_pass_and_others_are_admitted() {
         let request = build_request(subject);
         let expected = Findings {
             out_of_bounds_sites: BTreeSet::from_iter((!is_valid).then_some(SUSPECT)),
-            is_complete: true,
+            counted_nodes: (0..5).map(get_id).collect(),
             ..Findings::default()
         };
         assert_eq!(
@@ -184,7 +186,11 @@ fn proof_of_another_input_names_its_signer() {
         let mut reports = build_reports(request, false_input);
         let mut honest_reports = build_reports(request, build_input(0));
         get_evidence(&mut reports).proof = get_evidence(&mut honest_reports).proof.clone();
-        let sanctions = decide_sanctions(&inspect_reports(request, reports), &BTreeSet::new(), &[]);
+        let sanctions = decide_sanctions(
+            &inspect_reports(request, reports),
+            &Findings::default(),
+            &[],
+        );
         assert_eq!(sanctions, [(SUSPECT, Sanction::Named)]);
     }
 }
@@ -197,20 +203,20 @@ fn valid_proof_for_another_sum_disputes_the_parent_link() {
     let findings = inspect_reports(request, reports);
     let link_cut = Sanction::LinkCut { peer: NodeId(3) };
     assert_eq!(
-        decide_sanctions(&findings, &BTreeSet::new(), &[]),
+        decide_sanctions(&findings, &Findings::default(), &[]),
         [(SUSPECT, link_cut)]
     );
 
     let earlier_cut = build_verdict(NodeId(1), Sanction::LinkCut { peer: SUSPECT });
     assert_eq!(
-        decide_sanctions(&findings, &BTreeSet::new(), &[earlier_cut]),
+        decide_sanctions(&findings, &Findings::default(), &[earlier_cut]),
         [(SUSPECT, Sanction::Named)]
     );
 
     // A dispute with a site that has been named since does not count against its peer.
     let verdicts = [earlier_cut, build_verdict(NodeId(1), Sanction::Named)];
     assert_eq!(
-        decide_sanctions(&findings, &BTreeSet::new(), &verdicts),
+        decide_sanctions(&findings, &Findings::default(), &verdicts),
         [(SUSPECT, link_cut)]
     );
 }
@@ -229,23 +235,150 @@ fn altered_terms_never_accuse_only_honest_sites() {
     for alter_evidence in alterations {
         let mut reports = build_reports(request, build_input(0));
         alter_evidence(get_evidence(&mut reports));
-        let sanctions = decide_sanctions(&inspect_reports(request, reports), &BTreeSet::new(), &[]);
+        let sanctions = decide_sanctions(
+            &inspect_reports(request, reports),
+            &Findings::default(),
+            &[],
+        );
         assert_eq!(sanctions, [(SUSPECT, Sanction::Named)]);
     }
 }
 
 #[test]
-fn missing_report_suspends_only_when_repeated_and_never_names() {
+fn missing_report_accuses_nobody() {
     let request = build_request(KNOT);
     let mut reports = build_reports(request, build_input(0));
-    reports.remove(&NodeId(0));
+    let dropped = reports.remove(&NodeId(0)).unwrap();
     let findings = inspect_reports(request, reports);
-    assert_eq!(decide_sanctions(&findings, &BTreeSet::new(), &[]), []);
-    let previously_unproven = BTreeSet::from([NodeId(0), NodeId(3)]);
+    let expected = (Reference::new(SUSPECT, NodeId(0)), dropped.sum_id);
+    assert_eq!(findings.missing_report, Some(expected));
+    assert_eq!(decide_sanctions(&findings, &findings, &[]), []);
+}
+
+fn build_gap(referrer: u32, node: u32) -> Findings {
+    Findings {
+        gaps: BTreeSet::from([Reference::new(NodeId(referrer), NodeId(node))]),
+        ..Findings::default()
+    }
+}
+
+#[test]
+fn repeated_gap_suspends_its_link_unless_one_end_is_known_to_be_faulty() {
+    let gap = build_gap(3, 2);
+    let link_sanction = Sanction::LinkSuspended { peer: NodeId(3) };
+    let suspension = [(SUSPECT, Sanction::Suspended)];
+    assert_eq!(decide_sanctions(&gap, &Findings::default(), &[]), []);
+    assert_eq!(decide_sanctions(&gap, &build_gap(0, 1), &[]), []);
     assert_eq!(
-        decide_sanctions(&findings, &previously_unproven, &[]),
-        [(NodeId(0), Sanction::Suspended)]
+        decide_sanctions(&gap, &gap, &[]),
+        [(SUSPECT, link_sanction)]
     );
+    assert_eq!(decide_sanctions(&gap, &build_gap(2, 1), &[]), suspension);
+
+    let silence = Findings {
+        silent_node: Some(SUSPECT),
+        ..build_gap(3, 2)
+    };
+    assert_eq!(decide_sanctions(&silence, &Findings::default(), &[]), []);
+    assert_eq!(decide_sanctions(&silence, &silence, &[]), suspension);
+
+    let false_reference = build_gap(2, 3);
+    for verdict in [
+        build_verdict(SUSPECT, link_sanction),
+        build_verdict(NodeId(3), Sanction::Suspended),
+    ] {
+        assert_eq!(
+            decide_sanctions(&false_reference, &false_reference, &[verdict]),
+            suspension
+        );
+    }
+}
+
+/// Returns the link on which `trace` ends in the chain 4, 3, 2, 1, 0, in which each node awaits the next.
+fn run_trace(mut trace: Trace, suspect_answer: Progress<NodeId>) -> Reference {
+    loop {
+        let NodeId(index) = trace.reference.node;
+        let honest_answer = Progress {
+            height: 8 * (4 - index as u16),
+            parent: (index < 4).then_some(NodeId(index + 1)),
+            awaited: Some(match index {
+                0 => Awaited::Reply(SUSPECT),
+                _ => Awaited::ChildSum(NodeId(index - 1)),
+            }),
+        };
+        let answer = if index == SUSPECT.0 {
+            suspect_answer
+        } else {
+            honest_answer
+        };
+        if !trace.handle_progress(answer) {
+            return trace.reference;
+        }
+    }
+}
+
+#[test]
+fn trace_ends_at_the_faulty_site_whatever_it_answers() {
+    let nodes = (0..5).map(NodeId);
+    let claims = (nodes.clone()).flat_map(|node| [Awaited::Reply(node), Awaited::ChildSum(node)]);
+    for awaited in claims.map(Some).chain([None]) {
+        for parent in nodes.clone().map(Some).chain([None]) {
+            for height in 0..40 {
+                let answer = Progress {
+                    height,
+                    parent,
+                    awaited,
+                };
+                let uncounted_peer = Reference::new(NodeId(4), NodeId(1));
+                for trace in [
+                    Trace::from_initiator(NodeId(4)),
+                    Trace::from_uncounted_peer(uncounted_peer, [3, 4].map(NodeId).into()),
+                ] {
+                    let Reference { referrer, node } = run_trace(trace, answer);
+                    assert!([referrer, node].contains(&SUSPECT), "{answer:?}");
+                }
+            }
+        }
+    }
+}
+
+fn build_parameters() -> FleetParameters {
+    FleetParameters {
+        gateways: GatewaySet(1),
+        gateway_keys: vec![build_member(get_id(4)).keys.signing],
+        ..FleetParameters::default()
+    }
+}
+
+#[test]
+fn recent_query_of_a_gateway_and_its_authentic_answer_are_relayed_once() {
+    let query = Query {
+        request: build_request(KNOT),
+        issued_at: FleetTime(0),
+        node: NodeId(0),
+        node_key: build_member(NodeId(0)).keys.signing,
+        referrer: SUSPECT,
+        question: Question::Progress,
+    };
+    let sign_query = |signer| Signed::new(query, &get_secret(signer));
+    let answer = Answer {
+        query_id: query.compute_id(),
+        content: AnswerContent::NoRecord,
+    };
+    let sign_answer = |signer| Signed::new(answer.clone(), &get_secret(signer));
+    let (mut queries, parameters) = (QuerySet::default(), build_parameters());
+    assert!(!queries.insert_answer(&sign_answer(query.node)));
+    for (signer, expected) in [(SUSPECT, false), (get_id(4), true), (get_id(4), false)] {
+        assert_eq!(
+            queries.insert_query(&sign_query(signer), &parameters),
+            expected
+        );
+    }
+    for (signer, expected) in [(SUSPECT, false), (query.node, true), (query.node, false)] {
+        assert_eq!(queries.insert_answer(&sign_answer(signer)), expected);
+    }
+    queries.handle_time(FleetTime(30_001));
+    assert!(!queries.insert_query(&sign_query(get_id(4)), &parameters));
 }
 
 #[test]
@@ -274,11 +407,7 @@ fn report_that_a_relay_has_forged_is_dropped() {
 fn verdict_needs_a_gateway_and_ends_with_a_new_key_or_its_expiry() {
     let gateway = build_member(get_id(4));
     let mut manifest = NodeManifest {
-        parameters: FleetParameters {
-            gateways: GatewaySet(1),
-            gateway_keys: vec![gateway.keys.signing],
-            ..FleetParameters::default()
-        },
+        parameters: build_parameters(),
         member: build_member(NodeId(0)),
         neighbors: [1, 2, 3].map(NodeId).map(build_member).into(),
     };

@@ -19,6 +19,8 @@ pub enum Sanction {
     Suspended,
     /// The site and `peer` have signed contradicting reports, so one of them has lied. Their link is cut.
     LinkCut { peer: NodeId },
+    /// The evidence has repeatedly ended between the site and `peer`, which a fault can cause. Their link is cut.
+    LinkSuspended { peer: NodeId },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,7 +42,7 @@ impl Verdict {
     pub fn get_expiry(&self) -> Option<FleetTime> {
         let duration_ms = match self.sanction {
             Sanction::Named => return None,
-            Sanction::Suspended => SUSPENSION_MS,
+            Sanction::Suspended | Sanction::LinkSuspended { .. } => SUSPENSION_MS,
             Sanction::LinkCut { .. } => LINK_CUT_MS,
         };
         Some(FleetTime(self.issued_at.0.saturating_add(duration_ms)))
@@ -58,7 +60,7 @@ impl Verdict {
         self.applies_to(member)
             && match self.sanction {
                 Sanction::Named | Sanction::Suspended => true,
-                Sanction::LinkCut { peer } => peer == other_end,
+                Sanction::LinkCut { peer } | Sanction::LinkSuspended { peer } => peer == other_end,
             }
     }
 }
@@ -70,11 +72,15 @@ impl fmt::Display for Verdict {
             Sanction::Named => write!(formatter, "Site {site} has lied and is cut off"),
             Sanction::Suspended => write!(
                 formatter,
-                "Site {site} is suspended: it has not proved its input"
+                "Site {site} is suspended: it has not sent its sum or not proved its input"
             ),
             Sanction::LinkCut { peer } => write!(
                 formatter,
                 "The link between {site} and {peer} is cut: their reports contradict each other"
+            ),
+            Sanction::LinkSuspended { peer } => write!(
+                formatter,
+                "The link between {site} and {peer} is cut: sums or reports do not cross it"
             ),
         }
     }

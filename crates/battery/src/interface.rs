@@ -16,6 +16,11 @@ pub trait Battery {
     /// sooner than usual, unless one has started since.
     fn send_requests(&mut self, now: Instant, power: Option<Power>, poll_time: Option<Instant>);
 
+    /// Whether the newest power has yet to be sent, as while its scale factor is read.
+    fn has_unsent_power(&self) -> bool {
+        false
+    }
+
     /// The latest time of the next pass.
     fn poll_timeout(&self) -> Instant;
 }

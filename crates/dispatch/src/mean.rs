@@ -6,12 +6,15 @@
 //! whenever the two disagree, so neither slow mixing nor a dishonest neighbor can mislead the site.
 
 use crate::SECONDS_PER_POINT_AT_1C;
+use crate::disclosure::compute_max_mean_shift;
 use crate::offer::FleetTotals;
 use nexbridge_types::{Instant, Power};
 
-/// The largest accepted difference from the gathered mean. The rest of the promised 0.02 points
-/// covers the age of that mean.
-const MAX_DISAGREEMENT_PERCENT: f64 = 0.015;
+/// Bounds the ratio's difference from the gathered mean, plus the shift by hidden distances that both
+/// have. The rest of the promised 0.02 points covers the age of the gathered mean.
+const MAX_ERROR_PERCENT: f64 = 0.018;
+/// Applies in a fleet of under 4,000 sites, where the shift alone can use up `MAX_ERROR_PERCENT`.
+const MIN_DISAGREEMENT_LIMIT_PERCENT: f64 = 0.0055;
 
 /// The share of the batteries' throughput that is lost at a typical round-trip efficiency of 90%. A fleet
 /// that is far from it uses the gathered mean while it moves much power.
@@ -47,8 +50,12 @@ impl MeanEstimate {
     /// Returns the mean from ratio consensus, unless the gathered one in `totals` must stand in.
     pub(crate) fn get_ratio_percent(&self, totals: &FleetTotals) -> Option<f64> {
         let gathered_percent = totals.get_mean_charge_percent()?;
-        (self.ratio_percent)
-            .filter(|percent| (percent - gathered_percent).abs() <= MAX_DISAGREEMENT_PERCENT)
+        let limit_percent = if totals.get_unbalanced_share() > 0.0 {
+            (MAX_ERROR_PERCENT - compute_max_mean_shift(totals)).max(MIN_DISAGREEMENT_LIMIT_PERCENT)
+        } else {
+            MAX_ERROR_PERCENT
+        };
+        (self.ratio_percent).filter(|percent| (percent - gathered_percent).abs() <= limit_percent)
     }
 }
 
@@ -88,5 +95,17 @@ mod tests {
         extrapolate(&mut mean, 54);
         assert_eq!(mean.get_ratio_percent(&build_totals(48.51)), Some(48.5));
         assert_eq!(mean.get_ratio_percent(&build_totals(48.52)), None);
+    }
+
+    #[test]
+    fn accepted_ratio_and_hidden_distances_stay_within_the_promised_error_at_4000_sites() {
+        let mut totals = build_totals(50.0);
+        totals.lanes[SITE_COUNT_LANE] = 4000;
+        totals.lanes[UNBALANCED_COUNT_LANE] = 1;
+        for (error_percent, is_accepted) in [(0.017, true), (0.019, false)] {
+            let mut mean = MeanEstimate::default();
+            mean.start_instance(Some(50.0 + error_percent - compute_max_mean_shift(&totals)));
+            assert_eq!(mean.get_ratio_percent(&totals).is_some(), is_accepted);
+        }
     }
 }

@@ -1,6 +1,7 @@
 //! The lanes of a dispatch epoch, and the clearing of a setpoint against their sums.
 
 use nexbridge_types::{Energy, FleetParameters, Power, RoundReport};
+use std::cmp::Ordering;
 
 /// The first lanes hold the offer curve, from full charge power to full discharge power.
 pub(crate) const KNOT_COUNT: usize = 7;
@@ -38,6 +39,15 @@ const REVISION_MARGIN: f64 = 1.25;
 
 /// Power in W at each knot, non-decreasing.
 pub(crate) type Curve = [f64; KNOT_COUNT];
+
+/// Returns the part of `curve` that has the sign of the command.
+pub(crate) fn remove_counterflow(curve: Curve) -> Curve {
+    std::array::from_fn(|knot| match knot.cmp(&CENTER_KNOT) {
+        Ordering::Less => curve[knot].min(0.0),
+        Ordering::Equal => 0.0,
+        Ordering::Greater => curve[knot].max(0.0),
+    })
+}
 
 /// The position at which the summed curve equals a fleet power.
 #[derive(Clone, Copy)]

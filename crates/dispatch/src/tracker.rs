@@ -5,10 +5,9 @@
 //! power is in proportion to the rate.
 
 use crate::balance::{BalanceInput, INNER_BAND_PERCENT};
-use crate::offer::{CENTER_KNOT, Curve, KNOT_COUNT};
+use crate::offer::{CENTER_KNOT, Curve, KNOT_COUNT, remove_counterflow};
 use crate::slew::{SlewBudget, SlewLimiter};
 use nexbridge_types::Instant;
-use std::cmp::Ordering;
 use std::time::Duration;
 
 /// A curve that lags for this long within the band is ramped to the desired one within
@@ -64,11 +63,7 @@ impl CurveTracker {
             has_started: true,
             ..Self::default()
         };
-        *curve = std::array::from_fn(|knot| match knot.cmp(&CENTER_KNOT) {
-            Ordering::Less => desired[knot].min(0.0),
-            Ordering::Equal => 0.0,
-            Ordering::Greater => desired[knot].max(0.0),
-        });
+        *curve = remove_counterflow(desired);
     }
 
     pub(crate) fn advance_curve(

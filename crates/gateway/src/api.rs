@@ -246,9 +246,9 @@ pub enum Severity {
 pub enum ExclusionKind {
     /// The site has lied.
     Named,
-    /// The site has not proved its input, which a fault can cause.
+    /// The site has not sent its sum or not proved its input, which a fault can cause.
     Suspended,
-    /// The site or its peer has lied, and only their link is cut.
+    /// The site or its peer is faulty, and only their link is cut.
     LinkCut,
 }
 
@@ -353,8 +353,10 @@ impl Status {
     /// holds the command, it may have missed the newest setpoint, which then comes from another one.
     pub fn select_best(statuses: &[Self]) -> Option<(usize, Self)> {
         let (index, best) = statuses.iter().enumerate().max_by_key(|(_, status)| {
-            let site_count = status.reachable_site_count;
-            (status.holds_command, status.is_fresh, site_count)
+            // The gateways that hold the command describe one component, so the newest figures win.
+            let site_count = (status.reachable_site_count).filter(|_| !status.holds_command);
+            let recency = (status.age_s).map(|age_s| std::cmp::Reverse((age_s * 1e3) as u64));
+            (status.holds_command, status.is_fresh, site_count, recency)
         })?;
         let get_sequence = |status: &Self| Some(status.setpoint.as_ref()?.sequence);
         let newest = (statuses.iter())

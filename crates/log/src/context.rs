@@ -1,10 +1,11 @@
-//! What the two phases of a replica share.
+//! What the phases of a replica share.
 
 use crate::Membership;
 use crate::message::{Body, Transmit};
-use crate::storage::DurableState;
+use crate::storage::{DurableState, Incarnation, Storage};
 use rand_chacha::ChaCha8Rng;
 use std::collections::VecDeque;
+use std::io;
 
 #[derive(Clone)]
 pub(crate) struct Context {
@@ -17,6 +18,24 @@ pub(crate) struct Context {
 }
 
 impl Context {
+    pub fn get_incarnation(&self, gateway_index: u8) -> Option<Incarnation> {
+        self.state.incarnations.get(&gateway_index).copied()
+    }
+
+    pub fn store_incarnation(
+        &mut self,
+        gateway_index: u8,
+        incarnation: Option<Incarnation>,
+        storage: &mut impl Storage,
+    ) -> io::Result<()> {
+        if let Some(incarnation) = incarnation
+            && self.state.incarnations.insert(gateway_index, incarnation) != Some(incarnation)
+        {
+            storage.write_state(&self.state)?;
+        }
+        Ok(())
+    }
+
     pub fn send(&mut self, peer: u8, body: Body) {
         self.transmits.push_back(Transmit::new(peer, body));
     }

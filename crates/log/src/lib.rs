@@ -1,8 +1,8 @@
 //! The gateways' replicated log, free of I/O.
 //!
 //! `noraft` implements Raft (Ongaro and Ousterhout, USENIX ATC 2014), which assumes that no disk loses
-//! what it has confirmed. An old disk looks valid, so a [`Replica`] distrusts its own at every start:
-//! it takes the newest log and the highest term among all gateways before it takes part.
+//! what it has confirmed. An old disk looks valid, so unless [`Storage::is_current`], a starting
+//! [`Replica`] takes the newest log and the highest term among all gateways before it takes part.
 //! `journal/gateway-log.md` has the argument and the alternatives.
 //!
 //! The log is never compacted, because it is also the archive of the receipts.
@@ -15,6 +15,7 @@ mod model_check;
 mod outline;
 mod recovery;
 mod replica;
+mod resumption;
 mod storage;
 
 pub use message::{Message, Transmit};
@@ -43,6 +44,11 @@ impl Membership {
             gateways: parameters.gateways,
             waived: parameters.waived_gateways,
         }
+    }
+
+    /// The gateways whose answers a recovery needs.
+    fn get_required_gateways(self) -> GatewaySet {
+        GatewaySet(self.gateways.0 & !self.waived.0)
     }
 
     /// The generation is the upper half of a term. No leader is elected in its first term.

@@ -1,10 +1,13 @@
 //! The messages between replicas.
 
+use crate::Membership;
 use crate::outline::{Marker, Outline, Position};
+use crate::storage::Incarnation;
 use nexbridge_types::GatewaySet;
 use serde::{Deserialize, Serialize};
 
-/// Safety does not depend on delivery: messages may be lost, delayed, reordered or duplicated.
+/// Messages may be lost, delayed, reordered or duplicated. Only if a gateway moves to another machine
+/// must those from the old one not arrive after those from the new one, which a link's sessions ensure.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Message(pub(crate) Body);
 
@@ -41,6 +44,8 @@ pub(crate) enum Body {
     /// Asks for a `Status`. The nonce proves that the answer was given after this start.
     Probe {
         nonce: u64,
+        /// `None` from a replica that resumes its stored incarnation.
+        new_incarnation: Option<Incarnation>,
     },
     Status(Status),
     /// Asks for the entries after `previous_index` of the log that ends at `target`.
@@ -78,6 +83,18 @@ pub(crate) struct Status {
     pub gateways: GatewaySet,
     pub term: u64,
     pub outline: Outline,
+    /// `None` while the sender's own is unconfirmed.
+    pub sender_incarnation: Option<Incarnation>,
+    pub receiver_incarnation: Option<Incarnation>,
+}
+
+impl Status {
+    /// A peer with another manifest may still extend the previous generation, or know other voters.
+    pub fn is_answer_to(&self, nonce: u64, membership: Membership) -> bool {
+        self.nonce == nonce
+            && self.generation == membership.generation
+            && self.gateways == membership.gateways
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -22,6 +22,7 @@ const MEMBERSHIP: Membership = Membership {
 struct Budget {
     proposal_count: u8,
     election_count: u8,
+    /// With or without a reboot.
     restart_count: u8,
     /// A restart with the disk from before the exploration, or with an empty one.
     disk_loss_count: u8,
@@ -34,6 +35,8 @@ struct World {
     /// Each with its sender and receiver, by its hash.
     messages: BTreeMap<u64, Rc<(u8, u8, Message)>>,
     budget: Budget,
+    /// A reboot may be a move to another machine, which leaves a disk that seems current.
+    former_disks: [Option<MemoryStorage>; 3],
     /// The greatest committed position, with the term of the replica that first reported it.
     committed: (Position, u64),
     leaders: BTreeMap<u64, u8>,
@@ -48,10 +51,17 @@ fn compute_hash(value: &impl Hash) -> u64 {
 impl World {
     /// g0 leads, and all have committed its first entry.
     fn new(budget: Budget) -> Self {
-        let disks = vec![MemoryStorage::default(); 3];
+        let mut disks = vec![MemoryStorage::default(); 3];
         let replicas = (0..3)
             .map(|index| {
-                Replica::new(Instant(0), index, MEMBERSHIP, [index; 32], &disks[0]).unwrap()
+                Replica::new(
+                    Instant(0),
+                    index,
+                    MEMBERSHIP,
+                    [index; 32],
+                    &mut disks[usize::from(index)],
+                )
+                .unwrap()
             })
             .collect();
         let mut world = Self {
@@ -59,6 +69,7 @@ impl World {
             disks,
             messages: BTreeMap::new(),
             budget,
+            former_disks: Default::default(),
             committed: Default::default(),
             leaders: BTreeMap::new(),
         };
@@ -87,9 +98,22 @@ impl World {
             .handle_message(Instant(0), sender, message, &mut self.disks[index])
             .unwrap();
         self.finish_step(index);
+        // A resumption that has failed continues with a probe.
+        let replica = &self.replicas[index];
+        if replica.poll_timeout() == Instant(0)
+            && matches!(replica.get_state(Instant(0)), State::Probing { .. })
+        {
+            self.expire_timer(index);
+        }
     }
 
-    fn restart(&mut self, index: usize) {
+    fn restart(&mut self, index: usize, is_disk_current: bool) {
+        self.disks[index].is_current = is_disk_current;
+        if self.budget.disk_loss_count == 0 {
+            self.former_disks = Default::default();
+        } else if !is_disk_current {
+            self.former_disks[index] = Some(self.disks[index].clone());
+        }
         let mut seed = [index as u8; 32];
         seed[..2].copy_from_slice(&[self.budget.restart_count + 100, self.budget.disk_loss_count]);
         self.replicas[index] = Replica::new(
@@ -97,7 +121,7 @@ impl World {
             index as u8,
             MEMBERSHIP,
             seed,
-            &self.disks[index],
+            &mut self.disks[index],
         )
         .unwrap();
         self.expire_timer(index);
@@ -187,10 +211,13 @@ impl World {
                     world.finish_step(index);
                 });
             }
-            if self.budget.restart_count > 0 {
+            for is_disk_current in [false, true]
+                .into_iter()
+                .filter(|_| self.budget.restart_count > 0)
+            {
                 add(&|world| {
                     world.budget.restart_count -= 1;
-                    world.restart(index);
+                    world.restart(index, is_disk_current);
                 });
             }
             for disk in [&backups[index], &MemoryStorage::default()]
@@ -200,7 +227,16 @@ impl World {
                 add(&|world| {
                     world.budget.disk_loss_count -= 1;
                     world.disks[index] = disk.clone();
-                    world.restart(index);
+                    world.restart(index, false);
+                });
+            }
+            if let Some(disk) = &self.former_disks[index]
+                && self.budget.disk_loss_count > 0
+            {
+                add(&|world| {
+                    world.budget.disk_loss_count -= 1;
+                    world.disks[index] = disk.clone();
+                    world.restart(index, true);
                 });
             }
         }
@@ -213,7 +249,13 @@ impl World {
         self.replicas
             .iter()
             .for_each(|replica| replica.hash_state(&mut hasher));
-        (self.budget, self.committed, &self.leaders).hash(&mut hasher);
+        (
+            self.budget,
+            &self.former_disks,
+            self.committed,
+            &self.leaders,
+        )
+            .hash(&mut hasher);
         hasher.finish()
     }
 }
@@ -261,7 +303,7 @@ fn explore_states([proposal_count, election_count, restart_count]: [u8; 3]) -> u
 /// `NEXBRIDGE_LOG_BUDGET=1,1,1` sets the numbers of proposals, elections and further restarts.
 #[test]
 fn one_bad_disk_changes_no_committed_entry_and_gives_no_term_two_leaders() {
-    let budgets = std::env::var("NEXBRIDGE_LOG_BUDGET").unwrap_or("1,0,0 0,1,0".into());
+    let budgets = std::env::var("NEXBRIDGE_LOG_BUDGET").unwrap_or("1,0,0 0,1,0 0,0,1".into());
     for budget in budgets.split(' ') {
         let counts = Vec::from_iter(budget.split(',').map(|count| count.parse().unwrap()));
         let state_count = explore_states(counts.try_into().unwrap());

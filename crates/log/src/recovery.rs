@@ -1,4 +1,4 @@
-//! The phase after every start, in which a replica replaces whatever its disk may have forgotten.
+//! The phase after a start on a disk that may be old, in which a replica replaces what it may have forgotten.
 //!
 //! Every entry that this replica has ever confirmed is in the log of the leader that sent it, and every
 //! term in which it has voted is stored at the candidate. So the newest log and the highest term among
@@ -6,7 +6,7 @@
 
 use crate::context::Context;
 use crate::message::{Body, Entry, Status, Suffix};
-use crate::outline::{Marker, Outline};
+use crate::outline::{Marker, Outline, Position};
 use crate::storage::Storage;
 use nexbridge_types::{GatewaySet, Instant};
 use rand::Rng;
@@ -14,7 +14,9 @@ use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
-const PROBE_PERIOD: Duration = Duration::from_millis(250);
+pub(crate) const PROBE_PERIOD: Duration = Duration::from_millis(250);
+/// Another gateway with an empty disk may yet finish its copy.
+const BLOCKED_PROBE_PERIOD: Duration = Duration::from_secs(5);
 /// A source ignores a fetch if its log no longer contains the target. Probing then starts again.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -34,22 +36,48 @@ pub(crate) enum Step {
     Finished,
 }
 
+impl Step {
+    fn start_probing(context: &mut Context) -> Self {
+        Self::Probing {
+            nonce: context.rng.random(),
+            answers: BTreeMap::new(),
+        }
+    }
+}
+
 #[derive(Clone)]
 pub(crate) struct Recovery {
     pub step: Step,
     pub deadline: Instant,
+    /// The newest log's end and the highest term in the first complete answers that did not block. Any
+    /// log that is as new covers the lost promises, even if a second disk is lost during the copy.
+    pub promise_bound: Option<(Position, u64)>,
 }
 
 impl Recovery {
-    pub fn new(now: Instant, context: &mut Context) -> Self {
-        let step = Step::Probing {
-            nonce: context.rng.random(),
-            answers: BTreeMap::new(),
-        };
-        Self {
-            step,
+    /// Begins a new incarnation.
+    pub fn new(
+        now: Instant,
+        context: &mut Context,
+        storage: &mut impl Storage,
+    ) -> io::Result<Self> {
+        let incarnation = context.rng.random();
+        context
+            .state
+            .incarnations
+            .insert(context.own_index, incarnation);
+        context.state.is_recovered = false;
+        storage.write_state(&context.state)?;
+        Ok(Self {
+            step: Step::start_probing(context),
             deadline: now,
-        }
+            promise_bound: None,
+        })
+    }
+
+    fn restart_probing(&mut self, now: Instant, context: &mut Context) {
+        self.step = Step::start_probing(context);
+        self.deadline = now;
     }
 
     /// Returns the gateways whose answers are outstanding.
@@ -60,7 +88,7 @@ impl Recovery {
         let answered = answers
             .keys()
             .fold(1 << context.own_index, |bits, index| bits | 1 << index);
-        GatewaySet(context.membership.gateways.0 & !context.membership.waived.0 & !answered)
+        GatewaySet(context.membership.get_required_gateways().0 & !answered)
     }
 
     pub fn handle_timeout(
@@ -70,12 +98,16 @@ impl Recovery {
         storage: &mut impl Storage,
     ) -> io::Result<()> {
         let Step::Probing { nonce, .. } = self.step else {
-            *self = Self::new(now, context);
+            self.restart_probing(now, context);
             return Ok(());
         };
         self.deadline = now + PROBE_PERIOD;
         for peer in self.get_awaited_gateways(context).iterate_indexes() {
-            context.send(peer, Body::Probe { nonce });
+            let probe = Body::Probe {
+                nonce,
+                new_incarnation: context.get_incarnation(context.own_index),
+            };
+            context.send(peer, probe);
         }
         self.select_newest_log(now, context, storage)
     }
@@ -83,7 +115,7 @@ impl Recovery {
     pub fn handle_new_session(&mut self, now: Instant, peer: u8, context: &mut Context) {
         match self.step {
             Step::Probing { .. } => self.deadline = now,
-            Step::Copying { source, .. } if source == peer => *self = Self::new(now, context),
+            Step::Copying { source, .. } if source == peer => self.restart_probing(now, context),
             _ => {}
         }
     }
@@ -99,11 +131,8 @@ impl Recovery {
         let Step::Probing { nonce, answers } = &mut self.step else {
             return Ok(());
         };
-        // A peer with another manifest may still extend the previous generation, or know other voters.
-        let membership = context.membership;
-        if status.nonce == *nonce
-            && (status.generation, status.gateways) == (membership.generation, membership.gateways)
-        {
+        if status.is_answer_to(*nonce, context.membership) {
+            context.store_incarnation(peer, status.sender_incarnation, storage)?;
             answers.insert(peer, status);
         }
         self.select_newest_log(now, context, storage)
@@ -135,18 +164,25 @@ impl Recovery {
             .max_by_key(|(_, _, outline)| outline.get_last_position()))
         .expect("the own disk is among them");
         let last_term = target.get_last_position().term;
-        let term = disks
+        let mut term = disks
             .clone()
             .map(|(_, term, _)| term)
             .fold(last_term, u64::max);
-        let intact_bits = (disks.filter(|(_, term, _)| *term > 0))
+        let mut intact_bits = (disks.filter(|(_, term, _)| *term > 0))
             .fold(0, |bits, (index, _, _)| bits | 1 << index);
+        if let Some((bound_position, bound_term)) = self.promise_bound {
+            term = term.max(bound_term);
+            if target.get_last_position() >= bound_position {
+                intact_bits |= 1 << context.own_index;
+            }
+        }
         let has_had_leader = last_term > context.membership.get_first_term();
         if has_had_leader && GatewaySet(!intact_bits).is_majority_of(target.get_voters()) {
             self.step = Step::Blocked;
-            self.deadline = now + FETCH_TIMEOUT;
+            self.deadline = now + BLOCKED_PROBE_PERIOD;
             return Ok(());
         }
+        (self.promise_bound).get_or_insert((target.get_last_position(), term));
         self.step = Step::Copying {
             source,
             target: target.clone(),
@@ -220,6 +256,7 @@ impl Recovery {
             &[]
         };
         context.state.term = term.max(first_term);
+        context.state.is_recovered = true;
         self.step = Step::Finished;
         context
             .state

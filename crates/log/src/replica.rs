@@ -5,6 +5,7 @@ use crate::context::Context;
 use crate::message::{Body, Message, Status, Transmit};
 use crate::outline::Outline;
 use crate::recovery::{Recovery, Step};
+use crate::resumption::Resumption;
 use crate::storage::Storage;
 use crate::{MAX_COMMAND_LENGTH, Membership};
 use nexbridge_types::{GatewaySet, Instant};
@@ -27,6 +28,7 @@ pub enum State {
 
 #[derive(Clone)]
 enum Phase {
+    Resuming(Resumption),
     Recovering(Recovery),
     Running(Box<Consensus>),
 }
@@ -46,7 +48,7 @@ impl Replica {
         own_index: u8,
         membership: Membership,
         seed: [u8; 32],
-        storage: &impl Storage,
+        storage: &mut impl Storage,
     ) -> io::Result<Self> {
         let mut context = Context {
             own_index,
@@ -55,7 +57,14 @@ impl Replica {
             transmits: VecDeque::new(),
             rng: ChaCha8Rng::from_seed(seed),
         };
-        let phase = Phase::Recovering(Recovery::new(now, &mut context));
+        let can_resume = storage.is_current()
+            && context.state.is_recovered
+            && membership.contains_term(context.state.term);
+        let phase = if can_resume {
+            Phase::Resuming(Resumption::new(now, &mut context))
+        } else {
+            Phase::Recovering(Recovery::new(now, &mut context, storage)?)
+        };
         Ok(Self { context, phase })
     }
 
@@ -63,6 +72,9 @@ impl Replica {
         match &self.phase {
             Phase::Running(consensus) => State::Running {
                 leader: consensus.get_leader(now, &self.context),
+            },
+            Phase::Resuming(resumption) => State::Probing {
+                awaited: resumption.get_awaited_gateways(&self.context),
             },
             Phase::Recovering(recovery) => match &recovery.step {
                 Step::Blocked => State::Blocked,
@@ -84,7 +96,7 @@ impl Replica {
     /// Entries up to this index never change. It restarts from zero with the replica.
     pub fn get_commit_index(&self) -> u64 {
         match &self.phase {
-            Phase::Recovering(_) => 0,
+            Phase::Resuming(_) | Phase::Recovering(_) => 0,
             Phase::Running(consensus) => consensus.node.commit_index().get(),
         }
     }
@@ -123,18 +135,25 @@ impl Replica {
         consensus.propose(now, command, &mut self.context, storage)
     }
 
-    pub fn set_membership(&mut self, now: Instant, membership: Membership) {
+    pub fn set_membership(
+        &mut self,
+        now: Instant,
+        membership: Membership,
+        storage: &mut impl Storage,
+    ) -> io::Result<()> {
         let previous = std::mem::replace(&mut self.context.membership, membership);
         let is_recovering = matches!(self.phase, Phase::Recovering(_));
         if membership.generation != previous.generation || (is_recovering && membership != previous)
         {
-            self.phase = Phase::Recovering(Recovery::new(now, &mut self.context));
+            self.phase = Phase::Recovering(Recovery::new(now, &mut self.context, storage)?);
         }
+        Ok(())
     }
 
     /// The link to `peer` has discarded its reliable messages.
     pub fn handle_new_session(&mut self, now: Instant, peer: u8) {
         match &mut self.phase {
+            Phase::Resuming(resumption) => resumption.deadline = now,
             Phase::Recovering(recovery) => {
                 recovery.handle_new_session(now, peer, &mut self.context)
             }
@@ -164,13 +183,24 @@ impl Replica {
             _ => {}
         }
         match (message.0, &mut self.phase) {
-            (Body::Probe { nonce }, _) => {
+            (
+                Body::Probe {
+                    nonce,
+                    new_incarnation,
+                },
+                phase,
+            ) => {
+                context.store_incarnation(peer, new_incarnation, storage)?;
+                let is_resuming = matches!(phase, Phase::Resuming(_));
+                let own_incarnation = context.get_incarnation(context.own_index);
                 let status = Status {
                     nonce,
                     generation: context.membership.generation,
                     gateways: context.membership.gateways,
                     term: context.state.term,
                     outline: context.state.outline.clone(),
+                    sender_incarnation: own_incarnation.filter(|_| !is_resuming),
+                    receiver_incarnation: context.get_incarnation(peer),
                 };
                 context.send(peer, Body::Status(status));
             }
@@ -189,18 +219,21 @@ impl Replica {
                     context.send(peer, Body::Fetched(suffix));
                 }
             }
+            (Body::Status(status), Phase::Resuming(resumption)) => {
+                resumption.handle_status(peer, &status, context, storage)?
+            }
             (Body::Status(status), Phase::Recovering(recovery)) => {
                 recovery.handle_status(now, peer, status, context, storage)?
             }
             (Body::Fetched(suffix), Phase::Recovering(recovery)) => {
                 recovery.handle_fetched(now, peer, &suffix, context, storage)?
             }
-            (_, Phase::Recovering(_)) => {}
+            (_, Phase::Resuming(_) | Phase::Recovering(_)) => {}
             (body, Phase::Running(consensus)) => {
                 consensus.handle_message(now, peer, &body, context, storage)?
             }
         }
-        self.finish_recovery(now, storage)
+        self.advance_phase(now, storage)
     }
 
     /// Does nothing before [`Self::poll_timeout`].
@@ -209,6 +242,7 @@ impl Replica {
             return Ok(());
         }
         match &mut self.phase {
+            Phase::Resuming(resumption) => resumption.handle_timeout(now, &mut self.context),
             Phase::Recovering(recovery) => {
                 recovery.handle_timeout(now, &mut self.context, storage)?
             }
@@ -216,18 +250,28 @@ impl Replica {
                 consensus.handle_timeout(now, &mut self.context, storage)?
             }
         }
-        self.finish_recovery(now, storage)
+        self.advance_phase(now, storage)
     }
 
-    fn finish_recovery(&mut self, now: Instant, storage: &mut impl Storage) -> io::Result<()> {
-        if matches!(&self.phase, Phase::Recovering(recovery) if recovery.step == Step::Finished) {
-            self.phase = Phase::Running(Box::new(Consensus::new(now, &mut self.context, storage)?));
+    fn advance_phase(&mut self, now: Instant, storage: &mut impl Storage) -> io::Result<()> {
+        let context = &mut self.context;
+        let is_ready = match &self.phase {
+            Phase::Resuming(resumption) => resumption.is_confirmed(context),
+            Phase::Recovering(recovery) => recovery.step == Step::Finished,
+            Phase::Running(_) => false,
+        };
+        if is_ready {
+            self.phase = Phase::Running(Box::new(Consensus::new(now, context, storage)?));
+        } else if matches!(&self.phase, Phase::Resuming(resumption) if resumption.can_recover(context))
+        {
+            self.phase = Phase::Recovering(Recovery::new(now, context, storage)?);
         }
         Ok(())
     }
 
     pub fn poll_timeout(&self) -> Instant {
         match &self.phase {
+            Phase::Resuming(resumption) => resumption.deadline,
             Phase::Recovering(recovery) => recovery.deadline,
             Phase::Running(consensus) => consensus.deadline,
         }
@@ -253,7 +297,13 @@ impl Replica {
         use std::hash::Hash;
         self.context.state.hash(hasher);
         match &self.phase {
-            Phase::Recovering(recovery) => recovery.step.hash(hasher),
+            Phase::Resuming(resumption) => (
+                resumption.nonce,
+                resumption.confirming_gateways,
+                resumption.answered_gateways,
+            )
+                .hash(hasher),
+            Phase::Recovering(recovery) => (&recovery.step, recovery.promise_bound).hash(hasher),
             Phase::Running(consensus) => {
                 let node = &consensus.node;
                 let match_indexes =

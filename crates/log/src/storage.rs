@@ -12,17 +12,28 @@ const MAX_SUFFIX_LENGTH: usize = (1 << 20) - 2 * MAX_COMMAND_LENGTH;
 /// An upper bound of the bytes that encoding adds to an entry.
 const ENTRY_OVERHEAD: usize = 16;
 
+/// A random number that a gateway draws whenever it distrusts its disk.
+pub(crate) type Incarnation = u64;
+
 /// It holds no vote, because a replica abstains in the term in which it starts.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct DurableState {
     /// Zero until the first recovery on this disk has finished.
     pub(crate) term: u64,
     pub(crate) outline: Outline,
+    /// The newest known incarnation by gateway index, this gateway's included.
+    pub(crate) incarnations: BTreeMap<u8, Incarnation>,
+    /// Whether the recovery of this gateway's incarnation has finished.
+    pub(crate) is_recovered: bool,
 }
 
 /// The caller of a [`crate::Replica`] makes all writes durable, atomically, before it sends a message
 /// or acts on a committed entry. After an error it discards the replica and the writes.
 pub trait Storage {
+    /// Whether evidence outside the disk shows that, when opened, it held the last state that this
+    /// gateway had written on this machine.
+    fn is_current(&self) -> bool;
+
     /// Returns the default on an empty disk.
     fn read_state(&self) -> io::Result<DurableState>;
 
@@ -38,9 +49,14 @@ pub trait Storage {
 pub struct MemoryStorage {
     state: DurableState,
     commands: BTreeMap<u64, Vec<u8>>,
+    pub is_current: bool,
 }
 
 impl Storage for MemoryStorage {
+    fn is_current(&self) -> bool {
+        self.is_current
+    }
+
     fn read_state(&self) -> io::Result<DurableState> {
         Ok(self.state.clone())
     }

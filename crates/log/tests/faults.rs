@@ -45,15 +45,21 @@ impl Cluster {
         cluster
     }
 
+    /// As after a reboot, the replica cannot tell whether its disk is current.
     fn restart(&mut self, index: u8) {
+        self.start_replica(index, false);
+    }
+
+    fn start_replica(&mut self, index: u8, is_disk_current: bool) {
         let slot = usize::from(index);
+        self.disks[slot].is_current = is_disk_current;
         self.replicas[slot] = Some(
             Replica::new(
                 self.now,
                 index,
                 self.membership,
                 self.rng.random(),
-                &self.disks[slot],
+                &mut self.disks[slot],
             )
             .unwrap(),
         );
@@ -70,8 +76,11 @@ impl Cluster {
 
     fn change_membership(&mut self, change: impl FnOnce(&mut Membership)) {
         change(&mut self.membership);
-        for replica in self.replicas.iter_mut().flatten() {
-            replica.set_membership(self.now, self.membership);
+        for (replica, disk) in self.replicas.iter_mut().zip(&mut self.disks) {
+            let Some(replica) = replica else { continue };
+            replica
+                .set_membership(self.now, self.membership, disk)
+                .unwrap();
         }
     }
 
@@ -176,6 +185,8 @@ fn committed_entries_survive_restarts_and_one_bad_disk_at_a_time() {
             let slot = usize::from(index);
             let may_lose_disk = bad_disk.is_none_or(|bad| bad == index);
             match cluster.rng.random_range(0..400) {
+                25..=26 => cluster.start_replica(index, true),
+                27..=34 if cluster.replicas[slot].is_none() => cluster.start_replica(index, true),
                 0 => (0..gateway_count).for_each(|index| cluster.restart(index)),
                 1 => cluster.replicas[slot] = None,
                 2..=3 => cluster.restart(index),
@@ -211,7 +222,58 @@ fn single_gateway_commits_alone() {
 }
 
 #[test]
-fn restart_waits_for_a_lost_gateway_until_it_is_waived() {
+fn majority_of_current_disks_commits_without_the_other_gateways() {
+    let mut cluster = Cluster::new(4, 3);
+    cluster.assert_progress();
+    for lost_index in [2, 0, 1] {
+        cluster.replicas.fill(None);
+        for index in (0..3).filter(|index| *index != lost_index) {
+            cluster.start_replica(index, true);
+        }
+        cluster.assert_progress();
+    }
+}
+
+#[test]
+fn gateway_that_returns_to_its_former_machine_does_not_resume() {
+    let mut cluster = Cluster::new(5, 3);
+    cluster.assert_progress();
+    let former_disk = cluster.disks[1].clone();
+    cluster.restart(1);
+    cluster.assert_progress();
+    cluster.replicas[2] = None;
+    cluster.assert_progress();
+    cluster.replicas[0] = None;
+    cluster.disks[1] = former_disk;
+    (1..3).for_each(|index| cluster.start_replica(index, true));
+    assert_eq!(cluster.run_for(60), 0);
+    cluster.start_replica(0, true);
+    cluster.assert_progress();
+}
+
+#[test]
+fn second_empty_disk_during_the_first_ones_copy_does_not_block_the_log() {
+    let mut cluster = Cluster::new(6, 3);
+    cluster.assert_progress();
+    let Some(State::Running {
+        leader: Some(leader),
+    }) = cluster.get_state(0)
+    else {
+        panic!("g0 has no leader");
+    };
+    let [first_index, second_index] = [1, 2].map(|offset| (leader + offset) % 3);
+    cluster.wipe(first_index);
+    while matches!(cluster.get_state(first_index), Some(State::Probing { .. })) {
+        cluster.run_tick();
+    }
+    cluster.messages.clear();
+    cluster.start_replica(leader, true);
+    cluster.wipe(second_index);
+    cluster.assert_progress();
+}
+
+#[test]
+fn reboot_waits_for_a_lost_gateway_until_it_is_waived() {
     let mut cluster = Cluster::new(1, 3);
     cluster.assert_progress();
     cluster.replicas[2] = None;

@@ -84,6 +84,11 @@ impl EventLoop {
         if let Some(battery) = &mut battery {
             let power = self.node.poll_power(now);
             battery.send_requests(now, power, self.node.get_battery_poll_time());
+            if let Some(controller) = self.node.get_controller_mut()
+                && !battery.has_unsent_power()
+            {
+                controller.get_device_mut().handle_write_sent(now);
+            }
         }
         self.send_datagrams(now, socket);
         if self.node.has_service_events() || self.service_deadline.is_some_and(|time| now >= time) {

@@ -1,5 +1,6 @@
 //! The single-threaded loop that connects a node to its socket, battery, services and timers.
 
+use crate::background::build_background_executor;
 use crate::clock::DeadlineTimer;
 use crate::handle::Job;
 use crate::machine::LocalMachine;
@@ -7,6 +8,7 @@ use crate::service_manager::ServiceManager;
 use crate::socket::MeshSocket;
 use crate::stop::{StopHandle, StopService};
 use crate::{EventLoop, Peripherals, RuntimeHandle, read_clock, read_wall_clock};
+use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token, Waker};
 use nexbridge_battery::{BatteryDriver, BlockingDriver, ChargeOffset, DeviceStatus, DriverOptions};
 use nexbridge_protocol::{EventLog, Node};
@@ -18,8 +20,11 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM};
 use signal_hook_mio::v1_0::Signals;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
+use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::PathBuf;
 use std::sync::mpsc::Receiver;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 const SOCKET_TOKEN: Token = Token(0);
@@ -27,6 +32,7 @@ const BATTERY_TOKEN: Token = Token(1);
 const WAKER_TOKEN: Token = Token(2);
 const SIGNAL_TOKEN: Token = Token(3);
 const TIMER_TOKEN: Token = Token(4);
+const LISTENER_TOKEN: Token = Token(5);
 const MAX_DRAIN_DURATION: Duration = Duration::from_secs(60);
 
 type BatteryObserver = Box<dyn FnMut(Instant, &mut Node, &DeviceStatus)>;
@@ -56,6 +62,7 @@ pub struct Runtime {
     handle: RuntimeHandle,
     stop_handle: StopHandle,
     jobs: Receiver<Job>,
+    listener_handler: Box<dyn FnMut()>,
     drain_handler: Option<Box<dyn FnOnce()>>,
     /// Set while the site drains before it stops.
     drain_deadline: Option<Instant>,
@@ -115,6 +122,7 @@ impl Runtime {
             handle,
             stop_handle,
             jobs,
+            listener_handler: Box::new(|| {}),
             drain_handler: None,
             drain_deadline: None,
         })
@@ -150,6 +158,35 @@ impl Runtime {
         self.battery_observer = Box::new(observer);
     }
 
+    /// Serves the connections of `listener` in order, on a thread that exists only meanwhile.
+    pub fn serve_connections(
+        &mut self,
+        listener: UnixListener,
+        handle_connection: impl FnMut(UnixStream) + Send + 'static,
+    ) -> io::Result<()> {
+        listener.set_nonblocking(true)?;
+        let descriptor = listener.as_raw_fd();
+        (self.poll.registry()).register(
+            &mut SourceFd(&descriptor),
+            LISTENER_TOKEN,
+            Interest::READABLE,
+        )?;
+        let server = Arc::new((listener, Mutex::new(handle_connection)));
+        let mut queue_job = build_background_executor(self.get_handle());
+        self.listener_handler = Box::new(move || {
+            let server = server.clone();
+            queue_job(Box::new(move || {
+                let (listener, handler) = &*server;
+                let mut handler = handler.lock().expect("the handler does not panic");
+                listener
+                    .incoming()
+                    .map_while(Result::ok)
+                    .for_each(&mut *handler);
+            }));
+        });
+        Ok(())
+    }
+
     /// Runs until a signal or [`RuntimeHandle::stop`], and then writes 0 W.
     pub fn run(mut self) -> io::Result<()> {
         let mut service_manager = ServiceManager::report_ready(read_clock());
@@ -165,7 +202,7 @@ impl Runtime {
     }
 
     fn run_loop(&mut self, service_manager: &mut ServiceManager) -> io::Result<()> {
-        let mut events = Events::with_capacity(5);
+        let mut events = Events::with_capacity(6);
         let mut timer = DeadlineTimer::new(self.poll.registry(), TIMER_TOKEN)?;
         let mut deadline = read_clock();
         while !self.handle.is_stopped() {
@@ -186,6 +223,7 @@ impl Runtime {
                     (SOCKET_TOKEN, _) => self.socket.is_readable = true,
                     (BATTERY_TOKEN, Some(battery)) => battery.handle_ready(),
                     (WAKER_TOKEN, _) => is_woken = true,
+                    (LISTENER_TOKEN, _) => (self.listener_handler)(),
                     (SIGNAL_TOKEN, _) => self.handle_signals(now),
                     _ => {}
                 }

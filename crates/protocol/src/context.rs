@@ -16,6 +16,8 @@ pub struct Context<'a> {
     pub get_link_sets: &'a dyn Fn() -> LinkSets,
     /// Returns the median reply timeout of the links that are up.
     pub get_reply_timeout: &'a dyn Fn() -> Duration,
+    /// Returns whether most links are too slow for counterflows.
+    pub has_slow_links: &'a dyn Fn() -> bool,
     pub command: &'a mut Command,
     pub counters: &'a mut Counters,
     pub rng: &'a mut ChaCha12Rng,

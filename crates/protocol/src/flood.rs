@@ -204,7 +204,7 @@ impl Flood {
         peer.told = Some(held.id);
         Some(if self.is_awaiting_reply(peer) {
             Frame::Setpoint {
-                setpoint: held.signed.clone(),
+                setpoint: (&held.signed).into(),
                 remaining_lifetime_ms: (held.expires_at - arrival).as_millis() as u32,
             }
         } else {

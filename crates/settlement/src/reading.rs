@@ -16,11 +16,43 @@ pub struct Registers {
     pub charged_wh: i64,
 }
 
-/// The registers as the meter showed them at `time`.
+/// The time since a register's last valid value. It is zero while the register works.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RegisterOutage {
+    #[serde(with = "postcard::fixint::le")]
+    pub duration_s: u32,
+    /// The energy billed from power readings, which the register's next valid value replaces.
+    #[serde(with = "postcard::fixint::le")]
+    pub estimated_wh: i64,
+}
+
+/// The state of the meter at `time`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sample {
     pub time: FleetTime,
+    /// The last valid values, plus the `estimated_wh` of `outages`.
     pub registers: Registers,
+    /// Of the discharge register and the charge register.
+    pub outages: [RegisterOutage; 2],
+}
+
+impl Sample {
+    /// The meter showed `registers` at `time`.
+    pub fn new(time: FleetTime, registers: Registers) -> Self {
+        Self {
+            time,
+            registers,
+            outages: Default::default(),
+        }
+    }
+
+    /// Returns the last valid values of the discharge register and the charge register.
+    pub fn get_valid_values_wh(&self) -> [i64; 2] {
+        [
+            self.registers.discharged_wh - self.outages[0].estimated_wh,
+            self.registers.charged_wh - self.outages[1].estimated_wh,
+        ]
+    }
 }
 
 /// The energy between two samples, which is billed in `interval`.

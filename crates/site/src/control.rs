@@ -7,7 +7,7 @@ use crate::settings::SettingsStore;
 use anyhow::{Context, Result, anyhow};
 use nexbridge_dispatch::Device;
 use nexbridge_membership::SiteStateHandle;
-use nexbridge_node::RuntimeHandle;
+use nexbridge_node::{Runtime, RuntimeHandle};
 use nexbridge_protocol::{Counters, Node};
 use nexbridge_types::{Instant, Power};
 use serde::de::DeserializeOwned;
@@ -102,9 +102,9 @@ pub(crate) struct ControlServer {
 }
 
 impl ControlServer {
-    /// Serves requests on a thread of its own, so that storing the settings never delays a round.
+    /// Serves requests on another thread, so that storing the settings never delays a round.
     /// `locked_directory` shows that no other site uses the socket file.
-    pub fn start(mut self, locked_directory: &File) -> Result<()> {
+    pub fn start(mut self, runtime: &mut Runtime, locked_directory: &File) -> Result<()> {
         self.apply_settings()?;
         let path = build_socket_path(locked_directory);
         fs::remove_file(&path).ok();
@@ -115,16 +115,10 @@ impl ControlServer {
             )
         })?;
         fs::set_permissions(&path, Permissions::from_mode(0o600))?;
-        std::thread::Builder::new()
-            .name("control".into())
-            .spawn(move || {
-                for stream in listener.incoming().flatten() {
-                    let response =
-                        read_line(&stream).and_then(|request| self.handle_request(request));
-                    write_line(&stream, &response.map_err(|error| format!("{error:#}"))).ok();
-                }
-            })?;
-        Ok(())
+        Ok(runtime.serve_connections(listener, move |stream| {
+            let response = read_line(&stream).and_then(|request| self.handle_request(request));
+            write_line(&stream, &response.map_err(|error| format!("{error:#}"))).ok();
+        })?)
     }
 
     fn handle_request(&mut self, request: Request) -> Result<SiteStatus> {

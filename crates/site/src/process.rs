@@ -107,7 +107,7 @@ pub fn run_site(options: SiteOptions) -> Result<()> {
         observer,
         membership: site_state.clone(),
     };
-    control.start(&locked_directory)?;
+    control.start(&mut runtime, &locked_directory)?;
     runtime.set_drain_handler(move || site_state.set_drained(true));
     Ok(runtime.run()?)
 }

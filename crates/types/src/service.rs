@@ -129,6 +129,9 @@ pub enum ServiceEvent {
     /// The node has adopted a result that counts it. Until the next `Round` or `RoundExpired`, it
     /// dispatches on that result.
     Round(RoundReport),
+    /// An epoch that this gateway initiated has finished. On a slow mesh its `Round` follows many seconds
+    /// later, if at all.
+    Total(RoundReport),
     /// The node has no usable result, so its battery idles.
     RoundExpired,
     /// The fleet time that gateways have signed, about once a second while the node has no result.

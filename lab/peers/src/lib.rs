@@ -14,7 +14,7 @@ pub use traces::format_summary;
 
 use nexbridge_scenario::Scenario;
 
-/// Rejects a scenario with faults, which the peers do not inject.
+/// Rejects a scenario with faults, for a peer that does not inject them.
 fn ensure_no_faults(scenario: &Scenario) -> anyhow::Result<()> {
     anyhow::ensure!(
         scenario.faults.is_empty(),

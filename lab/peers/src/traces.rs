@@ -35,9 +35,11 @@ pub(crate) fn build_traces(
     let mut writes = writes.into_iter().peekable();
     let mut traces = Traces {
         setpoints,
+        faults: scenario.faults.clone(),
         // The checker expects the command from the sites that a majority of the gateways reach.
         gateway_links: (0..scenario.settings.gateway_count)
-            .map(|index| (NodeId::from_gateway_index(index), sites[0].id))
+            .map(NodeId::from_gateway_index)
+            .flat_map(|gateway_id| sites.iter().map(move |site| (gateway_id, site.id)))
             .collect(),
         ..Traces::default()
     };

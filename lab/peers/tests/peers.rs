@@ -39,14 +39,20 @@ fn push_sum_reaches_every_setpoint_despite_loss() {
 }
 
 #[test]
-fn peers_reject_a_scenario_with_faults() {
-    let scenario = build_scenario(|options| options.fault_presets = vec![FaultPreset::Kill]);
-    for result in [
-        simulate_push_sum(&scenario, &PushSumOptions::parse_from(["push_sum"])),
-        run_central_dispatcher(&scenario, &CentralOptions::parse_from(["central"])),
+fn peers_reject_faults_that_they_cannot_inject() {
+    let scenario = build_scenario(|options| options.fault_presets = vec![FaultPreset::Pause]);
+    for (result, expected) in [
+        (
+            simulate_push_sum(&scenario, &PushSumOptions::parse_from(["push_sum"])),
+            "faults.csv has 2 rows",
+        ),
+        (
+            run_central_dispatcher(&scenario, &CentralOptions::parse_from(["central"])),
+            "supports only `kill`",
+        ),
     ] {
         let message = result.unwrap_err().to_string();
-        assert!(message.contains("faults.csv has 2 rows"), "{message}");
+        assert!(message.contains(expected), "{message}");
     }
 }
 

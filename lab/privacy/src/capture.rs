@@ -63,8 +63,8 @@ fn describe_frame(frame: &Frame) -> Value {
             remaining_lifetime_ms,
         } => json!({
             "type": "setpoint",
-            "sequence": setpoint.value.sequence,
-            "power_w": setpoint.value.power.0,
+            "sequence": setpoint.sequence,
+            "power_w": setpoint.power.0,
             "remaining_lifetime_ms": remaining_lifetime_ms,
         }),
         Frame::Mean(frame) => describe_mix_frame("mean", frame),

@@ -52,6 +52,10 @@ impl BatteryProcess {
         let mut child = process::Command::new(&options.program)
             .args(["battery", "--control", "--listen", "127.0.0.1:0"])
             .args(["--trace-interval", &options.trace_interval_s.to_string()])
+            .arg(format!(
+                "--grid-meter-offset={}",
+                scenario.settings.grid_meter_offset_mw
+            ))
             .args(["--sites".as_ref(), sites_path.as_path()])
             .args(["--output".as_ref(), trace_directory])
             .args(inverter_arguments.into_iter().flatten())

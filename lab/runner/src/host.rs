@@ -6,7 +6,7 @@ use crate::directory::{RunDirectory, copy_directory, remove_path};
 use crate::logs::open_log;
 use crate::operator::HttpPorts;
 use crate::resources::ResourceMeter;
-use crate::scheduling::lower_site_priority;
+use crate::scheduling::{disable_address_randomization, lower_site_priority};
 use crate::{RunOptions, UnexpectedExit};
 use anyhow::{Context, Result};
 use nexbridge_battery::{ChargeOffset, TrueCharge};
@@ -128,6 +128,9 @@ impl<'a> Host<'a> {
             let fleet = &host.fleet;
             |id| store_commissioned_profile(fleet, scenario, *id)
         })?;
+        if host.is_dense() {
+            disable_address_randomization();
+        }
         host.spawn_nodes(&ids)?;
         Ok(host)
     }
@@ -280,13 +283,17 @@ impl<'a> Host<'a> {
         }
     }
 
+    fn is_dense(&self) -> bool {
+        self.launches.len() > MAX_UNPRIORITIZED_SITES_PER_CORE * count_cores()
+    }
+
     fn spawn_nodes(&mut self, ids: &[NodeId]) -> Result<()> {
         for batch in ids.chunks(SPAWN_BATCH_SIZE) {
             self.options.interrupt.check()?;
             let commands = batch.iter().map(|&id| Ok((id, self.build_command(id)?)));
             let commands = commands.collect::<Result<_>>()?;
             self.processes.spawn_all(commands)?;
-            if self.launches.len() > MAX_UNPRIORITIZED_SITES_PER_CORE * count_cores() {
+            if self.is_dense() {
                 let site_ids = batch.iter().filter(|id| !id.is_gateway());
                 for process_id in site_ids.filter_map(|id| self.processes.get_process_id(id)) {
                     lower_site_priority(process_id)

@@ -1,10 +1,21 @@
-//! Lowers the priority of a site process. See `journal/network-emulator.md`.
+//! Reduces the interference between site processes that share a core. See `journal/network-emulator.md`.
 
 use anyhow::Result;
 use nix::Error;
+use nix::sys::personality::{self, Persona};
 use std::fs;
 
 const MAX_NICE: i32 = 19;
+
+/// Gives all processes that are started later the same addresses, so that a core's branch predictor
+/// stays trained from one site to the next. See `journal/cpu-per-site.md`.
+pub fn disable_address_randomization() {
+    // The setting belongs to the spawning thread. A container may refuse it, which only costs time.
+    let disable_for_thread = || personality::set(personality::get()? | Persona::ADDR_NO_RANDOMIZE);
+    if disable_for_thread().is_ok() {
+        rayon::broadcast(|_| disable_for_thread());
+    }
+}
 
 /// Gives the main thread `SCHED_IDLE`, and the other threads the next higher priority. With their
 /// default one, the ledger threads of all sites starve dispatch during a settlement; with

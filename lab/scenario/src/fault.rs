@@ -52,6 +52,16 @@ pub enum FaultAction {
     LieCurve,
     /// The site puts 1 in the check lane.
     LieCheck,
+    /// The site answers on its links, but never sends its sum.
+    LieStall,
+    /// The site takes its children's sums, but selects no parent.
+    LieSink,
+    /// The site removes the gateways from its sum.
+    LieQuorum,
+    /// The site neither answers nor relays the messages of an audit.
+    LieMute,
+    /// The site adds `value` seconds (default 0.7) to the age of the announcements that it relays.
+    LieAge,
     /// The site starts epochs with forged results.
     LieResult,
     /// The site announces a time `value` seconds ahead (default 3,600).
@@ -101,6 +111,7 @@ impl FaultAction {
         match self {
             Self::ChargeSteps => Some(1.0),
             Self::LieOffer | Self::LieCurve => Some(40.0),
+            Self::LieAge => Some(0.7),
             Self::LieTime => Some(3_600.0),
             _ => None,
         }
@@ -111,7 +122,7 @@ impl FaultAction {
         match self {
             Self::Loss | Self::LossOutbound | Self::BatteryDerate => Some(0.0..=100.0),
             Self::ChargeSteps => Some(0.001..=100.0),
-            Self::ClockSkew | Self::LieTime => Some(-1e9..=1e9),
+            Self::ClockSkew | Self::LieAge | Self::LieTime => Some(-1e9..=1e9),
             Self::LieOffer | Self::LieCurve => Some(-1e6..=1e6),
             _ => None,
         }

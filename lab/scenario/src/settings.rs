@@ -34,6 +34,8 @@ pub struct Settings {
     /// The share of its rating up to which each inverter is tested before time 0. With 0, the sites run
     /// without a profile.
     pub commissioning_percent: f64,
+    /// Added to the grid meter's readings. A large one causes audits and leaves the power unchanged.
+    pub grid_meter_offset_mw: f64,
 }
 
 impl Default for Settings {
@@ -52,6 +54,7 @@ impl Default for Settings {
             finish: Finish::default(),
             epoch_period_ms: DEFAULT_EPOCH_PERIOD_MS,
             commissioning_percent: 100.0,
+            grid_meter_offset_mw: 0.0,
         }
     }
 }
@@ -102,6 +105,7 @@ impl Settings {
                 0.0,
                 100.0,
             ),
+            ("grid_meter_offset_mw", self.grid_meter_offset_mw, -1e6, 1e6),
             ("loss_burst_s", self.loss_burst_s, 0.0, 3_600.0),
             ("duplicate_percent", self.duplicate_percent, 0.0, 100.0),
             ("reorder_percent", self.reorder_percent, 0.0, 100.0),

@@ -10,8 +10,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-/// An epoch is judged once it has had no event for this long. Nodes close theirs sooner.
-const EPOCH_RETENTION: Duration = Duration::from_secs(30);
+/// An epoch is judged once it has had no event for this long. A node keeps 32 epochs open, which is 96 s
+/// at the longest period.
+const EPOCH_RETENTION: Duration = Duration::from_secs(120);
 /// Twice the number of epochs that a node keeps open.
 const JOINED_HISTORY_LENGTH: usize = 64;
 /// Delay that a node cannot measure: jitter, and a pause that is too short to be detected.

@@ -36,6 +36,7 @@ impl Disk {
     pub fn take_snapshot(&mut self, pool: Option<MemoryStore>) {
         let mut snapshot = self.directory.clone();
         snapshot.pool = pool.unwrap_or(snapshot.pool);
+        snapshot.pool.set_current(false);
         self.snapshots.push_back(snapshot);
     }
 

@@ -144,12 +144,16 @@ impl Host {
                             time_base.to_seconds(now),
                         );
                     }
-                    Some(Role::Gateway(_, pool)) => directory.pool = pool.get_store().clone(),
+                    Some(Role::Gateway(_, pool)) => {
+                        directory.pool = pool.get_store().clone();
+                        directory.pool.set_current(true);
+                    }
                     _ => {}
                 }
                 self.socket_queue.clear();
                 if self.rng.random_bool(POWER_LOSS_PROBABILITY) {
                     self.clock.reboot(now);
+                    directory.pool.set_current(false);
                 }
             }
             NodeChange::Restart(state) => {
@@ -379,16 +383,12 @@ impl Host {
             id: self.id,
             origin: (local_now, time_s),
         };
+        let audit = &mut self.liar.filter_audit(&mut process.audit);
         let services: &mut [&mut dyn Service] = match &mut process.role {
-            Role::Site(settlement) => &mut [
-                &mut process.membership,
-                &mut process.audit,
-                &mut **settlement,
-                log,
-            ],
+            Role::Site(settlement) => &mut [&mut process.membership, audit, &mut **settlement, log],
             Role::Gateway(gateway, settlement) => &mut [
                 &mut process.membership,
-                &mut process.audit,
+                audit,
                 &mut **gateway,
                 &mut **settlement,
                 log,

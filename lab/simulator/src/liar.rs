@@ -4,13 +4,17 @@
 
 use nexbridge_dispatch::{LaneUnit, OfferQuantity};
 use nexbridge_protocol::FrameFilter;
+use nexbridge_protocol::lanes::GATEWAY_LANE;
 use nexbridge_protocol::wire::announcement::{Basis, EpochId, Rank};
 use nexbridge_protocol::wire::frame::EpochFrame;
 use nexbridge_push_sum::gather::{GatherMessage, LinkState, Role};
 use nexbridge_scenario::FaultAction;
-use nexbridge_types::{FleetParameters, NodeId};
+use nexbridge_types::{
+    Channel, FleetParameters, Instant, NodeId, Service, ServiceEvent, ServiceOutput,
+};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 /// One host's lies. They outlast its processes.
 #[derive(Default)]
@@ -31,6 +35,11 @@ impl Liar {
         )
     }
 
+    pub fn filter_audit<'a>(&self, service: &'a mut dyn Service) -> AuditFilter<'a> {
+        let is_mute = self.lies.contains_key(&FaultAction::LieMute);
+        AuditFilter { service, is_mute }
+    }
+
     pub fn build_filter(&self, id: NodeId, parameters: &FleetParameters) -> Option<FrameFilter> {
         if self.lies.is_empty() {
             return None;
@@ -38,8 +47,19 @@ impl Liar {
         let (lies, falsified_epochs) = (self.lies.clone(), self.falsified_epochs.clone());
         let unit = LaneUnit::from_parameters(parameters);
         let convert_to_units = move |power_mw: f64| (power_mw * 1e6) as i64 >> unit.exponent;
+        let gateways = parameters.gateways;
         let mut forgery_count = 0;
         Some(Box::new(move |frame| {
+            if let GatherMessage::State(state) = &mut frame.message
+                && state.role != Role::Neighbor
+            {
+                if lies.contains_key(&FaultAction::LieStall) {
+                    state.role = Role::PendingChild;
+                }
+                if lies.contains_key(&FaultAction::LieSink) {
+                    state.role = Role::Neighbor;
+                }
+            }
             if let GatherMessage::State(LinkState {
                 role: Role::Child(sum),
                 ..
@@ -55,6 +75,10 @@ impl Liar {
                 if lies.contains_key(&FaultAction::LieCheck) {
                     sum.check = sum.check.wrapping_add(1);
                 }
+                if lies.contains_key(&FaultAction::LieQuorum) {
+                    let lane = &mut sum.lanes[GATEWAY_LANE];
+                    *lane = lane.wrapping_sub(gateways.0.into());
+                }
                 if *sum != true_sum {
                     let mut epochs = falsified_epochs
                         .lock()
@@ -62,7 +86,11 @@ impl Liar {
                     epochs.insert((frame.id.rank.0, frame.id.sequence));
                 }
             }
-            frame.announcement?;
+            let announcement = frame.announcement.as_mut()?;
+            if let Some(shift_s) = lies.get(&FaultAction::LieAge) {
+                let age_s = announcement.age.as_secs_f64() + shift_s;
+                announcement.age = Duration::from_secs_f64(age_s.max(0.0));
+            }
             forgery_count += 1;
             match lies.get(&FaultAction::LieTime) {
                 Some(offset_s)
@@ -75,6 +103,32 @@ impl Liar {
                     .and_then(|_| forge_result(*frame, id)),
             }
         }))
+    }
+}
+
+/// A process's audit service, whose incoming messages are dropped if `is_mute`.
+pub struct AuditFilter<'a> {
+    service: &'a mut dyn Service,
+    is_mute: bool,
+}
+
+impl Service for AuditFilter<'_> {
+    fn get_channel(&self) -> Option<Channel> {
+        self.service.get_channel()
+    }
+
+    fn handle_event(&mut self, now: Instant, event: &ServiceEvent) {
+        if !(self.is_mute && matches!(event, ServiceEvent::Message { .. })) {
+            self.service.handle_event(now, event);
+        }
+    }
+
+    fn poll_output(&mut self, now: Instant) -> Option<ServiceOutput> {
+        self.service.poll_output(now)
+    }
+
+    fn poll_timeout(&self) -> Option<Instant> {
+        self.service.poll_timeout()
     }
 }
 

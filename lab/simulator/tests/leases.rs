@@ -100,6 +100,41 @@ fn halves_of_a_mesh_on_mobile_links_never_both_deliver() {
 }
 
 #[test]
+fn losing_the_emptiest_sites_causes_no_swing_on_links_slower_than_mobile_ones() {
+    let mut scenario = build_scenario(20, 300.0, 5.0);
+    for site in &mut scenario.sites[..3] {
+        site.initial_soc_percent = 20.0;
+    }
+    scenario.faults = vec![build_fault(FaultAction::Kill, (0..3).map(NodeId))];
+    let figures = assert_dispatch_holds(&scenario).figures;
+    assert!(figures.over_delivery_percent.unwrap().max < 1.0);
+}
+
+#[test]
+fn takeover_after_an_outage_does_not_wait_for_the_next_period() {
+    let mut scenario = build_scenario(300, 40.0, 2.0);
+    scenario.settings.duration_s = 16.0;
+    // Every site then delivers a part of the command.
+    scenario.setpoints[0].power.0 *= 10;
+    for site in &mut scenario.sites {
+        site.initial_soc_percent = 50.0;
+    }
+    for time_s in [12.0, 12.25, 12.5] {
+        scenario.faults = vec![Fault {
+            time_s,
+            ..build_fault(FaultAction::Kill, (0..300).step_by(10).map(NodeId))
+        }];
+        let figures = assert_dispatch_holds(&scenario).figures;
+        let recovery_s = figures.recovery_time_s_by_event["kill start"].max;
+        assert!(
+            recovery_s <= 1.6,
+            "{recovery_s} s after a kill at {time_s} s"
+        );
+        assert!(figures.over_delivery_percent.unwrap().max < 1.0);
+    }
+}
+
+#[test]
 fn nearly_empty_fleet_is_never_commanded_past_its_limit() {
     let mut scenario = build_scenario(60, 40.0, 2.0);
     for (index, site) in scenario.sites.iter_mut().enumerate() {

@@ -84,12 +84,6 @@ fn assert_liar_is_named(scenario: &Scenario, expected_alarm: &str) -> Run {
     let run = simulate_scenario(scenario);
     assert_eq!(list_sites(&run.traces, ExclusionKind::Named), [LIAR]);
     assert_eq!(list_sites(&run.traces, ExclusionKind::Suspended), []);
-    let has_alarm = |status: &Status, text: &str| {
-        status
-            .alarms
-            .iter()
-            .any(|alarm| alarm.message.contains(text))
-    };
     assert!(
         run.statuses
             .iter()
@@ -102,10 +96,9 @@ fn assert_liar_is_named(scenario: &Scenario, expected_alarm: &str) -> Run {
 }
 
 /// Without the lie in its traces, the checker allows no time for it.
-fn assert_lie_is_ignored(action: FaultAction, value: Option<f64>) {
+fn assert_promises_hold_throughout(action: FaultAction, value: Option<f64>) -> Run {
     let scenario = build_lie_scenario(action, value);
     let mut run = simulate_scenario(&scenario);
-    assert!(run.rejected_announcement_count > 0);
     assert_eq!(run.traces.exclusions, []);
     run.traces.faults.clear();
     let honest_scenario = Scenario {
@@ -117,6 +110,12 @@ fn assert_lie_is_ignored(action: FaultAction, value: Option<f64>) {
     }
     let elapsed_ms = run.statuses.last().unwrap().fleet_time_ms - run.statuses[0].fleet_time_ms;
     assert!(elapsed_ms.abs_diff(89_000) < 500, "{elapsed_ms} ms");
+    run
+}
+
+fn assert_lie_is_ignored(action: FaultAction, value: Option<f64>) {
+    let run = assert_promises_hold_throughout(action, value);
+    assert!(run.rejected_announcement_count > 0);
 }
 
 #[test]
@@ -141,6 +140,70 @@ fn offer_that_only_the_grid_meter_reveals_is_named() {
 fn nonzero_check_lane_is_named() {
     let scenario = build_lie_scenario(FaultAction::LieCheck, None);
     assert_liar_is_named(&scenario, "Epochs do not finish");
+}
+
+#[test]
+fn removal_of_the_gateways_from_the_total_is_named() {
+    let scenario = build_lie_scenario(FaultAction::LieQuorum, None);
+    assert_liar_is_named(&scenario, "miscount the gateways");
+}
+
+fn assert_liar_is_suspended(actions: &[FaultAction]) {
+    let faults = (actions.iter()).map(|action| build_fault(LIE_START_S, *action, &[LIAR], None));
+    let run = simulate_scenario(&build_scenario(90.0, faults.collect()));
+    assert_eq!(list_sites(&run.traces, ExclusionKind::Suspended), [LIAR]);
+    assert_eq!(run.statuses.last().unwrap().unreachable_site_count, Some(1));
+}
+
+#[test]
+fn site_that_withholds_its_sum_is_suspended() {
+    assert_liar_is_suspended(&[FaultAction::LieStall]);
+}
+
+#[test]
+fn site_that_selects_no_parent_is_suspended() {
+    assert_liar_is_suspended(&[FaultAction::LieSink]);
+}
+
+#[test]
+fn liar_that_drops_audit_messages_is_suspended_alone() {
+    assert_liar_is_suspended(&[FaultAction::LieCheck, FaultAction::LieMute]);
+}
+
+#[test]
+fn false_ages_leave_power_and_status_in_tolerance() {
+    for shift_s in [-1.0, 0.7] {
+        assert_promises_hold_throughout(FaultAction::LieAge, Some(shift_s));
+    }
+}
+
+fn has_alarm(status: &Status, text: &str) -> bool {
+    (status.alarms.iter()).any(|alarm| alarm.message.contains(text))
+}
+
+#[test]
+fn grid_meter_offset_below_the_setpoint_steps_raises_an_alarm_and_accuses_nobody() {
+    let mut scenario = build_scenario(60.0, Vec::new());
+    scenario.settings.grid_meter_offset_mw = 0.3;
+    let run = simulate_scenario(&scenario);
+    let statuses = run.statuses.iter().step_by(3);
+    let alarm_states =
+        Vec::from_iter(statuses.map(|status| has_alarm(status, "grid meter contradicts")));
+    assert!(
+        alarm_states[20] && alarm_states.is_sorted(),
+        "{alarm_states:?}"
+    );
+    assert_eq!(run.traces.exclusions, []);
+}
+
+#[test]
+fn loss_of_the_gateway_majority_is_audited_without_an_alarm_of_a_lie() {
+    let gateways = [0, 1].map(NodeId::from_gateway_index);
+    let kill = build_fault(5.0, FaultAction::Kill, &gateways, None);
+    let run = simulate_scenario(&build_scenario(30.0, vec![kill]));
+    assert!(run.statuses.last().unwrap().audit_count > 0);
+    assert!(!(run.statuses.iter()).any(|status| has_alarm(status, "miscount the gateways")));
+    assert_eq!(run.traces.exclusions, []);
 }
 
 #[test]

@@ -44,6 +44,7 @@ fn simulate(scenario: &Scenario, options: SimulationOptions) -> Outcome {
 
 #[test]
 fn ramps_of_a_small_fleet_cancel_at_a_command_of_zero_under_jitter() {
+    let mut errors_kw = Vec::new();
     for seed in [2, 3] {
         let options = GeneratorOptions {
             site_count: 8,
@@ -57,15 +58,22 @@ fn ramps_of_a_small_fleet_cancel_at_a_command_of_zero_under_jitter() {
             ..GeneratorOptions::default()
         };
         let scenario = generate_scenario(&options).unwrap();
-        let outcome = simulate(&scenario, SimulationOptions::default());
-        let figures = check_promises(&scenario, &outcome.traces).figures;
-        // The tolerance is about 1.1 kW. Timing from half the round trip gives a median of 0.09 kW.
-        let error_kw = figures.dispatch_error_kw.unwrap().p50;
-        assert!(
-            error_kw < 0.04,
-            "median error of {error_kw} kW with seed {seed}"
-        );
+        errors_kw.extend((0..16).map(|seed| {
+            let options = SimulationOptions {
+                seed,
+                ..SimulationOptions::default()
+            };
+            let figures = check_promises(&scenario, &simulate(&scenario, options).traces).figures;
+            figures.dispatch_error_kw.unwrap().p50
+        }));
     }
+    // The tolerance is about 1.1 kW. Timing from half the round trip gives a median of 0.09 kW. Single runs
+    // differ by a factor of three, and any change to the protocol redraws their delays.
+    errors_kw.sort_by(f64::total_cmp);
+    assert!(
+        errors_kw[errors_kw.len() / 2] < 0.04,
+        "median errors of {errors_kw:?} kW"
+    );
 }
 
 #[test]

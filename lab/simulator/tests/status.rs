@@ -2,7 +2,8 @@
 
 use nexbridge_gateway::api::{Status, SustainablePower};
 use nexbridge_scenario::{
-    GeneratorOptions, Scenario, SetpointPattern, SetpointRow, Settings, generate_scenario,
+    Fault, FaultAction, GeneratorOptions, Scenario, SetpointPattern, SetpointRow, Settings,
+    generate_scenario,
 };
 use nexbridge_simulator::{Simulation, SimulationOptions};
 use nexbridge_types::Power;
@@ -140,4 +141,30 @@ fn at_most_one_status_row_per_setpoint_shows_a_shortfall() {
             .collect();
         assert!(short_rows.len() <= 1, "{short_rows:#?}");
     }
+}
+
+#[test]
+fn status_of_a_slow_mesh_shows_lost_sites_before_their_lease_ends() {
+    let mut scenario = build_scenario(60, 40.0, 50.0..=50.0);
+    scenario.settings.round_trip_ms = 600.0;
+    scenario.settings.loss_percent = 0.0;
+    scenario.setpoints.truncate(1);
+    scenario.faults = vec![Fault {
+        time_s: 20.0,
+        action: FaultAction::Kill,
+        nodes: (scenario.sites.iter().map(|site| site.id).step_by(6)).collect(),
+        duration_s: None,
+        value: None,
+    }];
+    let mut simulation = simulate_until(&scenario, 20.0);
+    let shows_loss = |status: &Status| status.unreachable_site_count == Some(10);
+    let shown_at_s = (200..400)
+        .map(|step| f64::from(step) / 10.0)
+        .find(|time_s| {
+            simulation.advance_to(*time_s);
+            shows_loss(&fetch_status(&simulation))
+        });
+    // The other gateways learn of the loss from the lease, one hop after its announcement.
+    simulation.advance_to(shown_at_s.unwrap() + 0.35);
+    assert!(!simulation.fetch_statuses().iter().all(shows_loss));
 }

@@ -243,6 +243,10 @@ impl Battery for BatteryDriver {
         }
     }
 
+    fn has_unsent_power(&self) -> bool {
+        self.battery.has_unsent_setpoint()
+    }
+
     fn poll_timeout(&self) -> Instant {
         let deadline = self.report_deadline;
         (std::iter::once(&self.battery).chain(&self.meter))

@@ -123,6 +123,10 @@ impl Session {
         self.next_heartbeat_at.get_or_insert(now);
     }
 
+    pub fn has_unsent_setpoint(&self) -> bool {
+        self.pending_setpoint.is_some()
+    }
+
     pub fn is_writing(&self) -> bool {
         self.pending_setpoint.is_some() || self.batch.setpoint.is_some()
     }

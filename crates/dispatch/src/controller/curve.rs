@@ -71,7 +71,10 @@ impl Controller {
             [range.clamp(0.0); KNOT_COUNT]
         } else {
             self.balancer.handle_power(input, self.curve[CENTER_KNOT]);
-            let curve = build_curve(input, self.balancer.compute_bias(input), range);
+            let mut curve = build_curve(input, self.balancer.compute_bias(input), range);
+            if !self.allows_counterflow {
+                curve = remove_counterflow(curve);
+            }
             let test_power =
                 f64::from(self.device.is_level_suspect()) * SENSOR_TEST_SHARE * range.lowest;
             curve.map(|power| range.clamp(power + test_power))

@@ -48,6 +48,7 @@ pub struct Controller {
     is_fleet_active: bool,
     /// If true, an idle fleet may be one that has lost its setpoint in a blackout.
     has_restarted: bool,
+    allows_counterflow: bool,
     is_drain_requested: bool,
     drain_started_at: Option<Instant>,
     /// The last time at which an offer or an assignment had power.
@@ -87,6 +88,7 @@ impl Controller {
             balancing_since: Instant::default(),
             is_fleet_active: false,
             has_restarted: false,
+            allows_counterflow: true,
             is_drain_requested: false,
             drain_started_at: None,
             active_at: Instant::default(),
@@ -135,6 +137,12 @@ impl Controller {
     /// Ramps the site's offers to zero and takes it out of service, or returns it to service.
     pub fn set_drained(&mut self, is_drained: bool) {
         self.is_drain_requested = is_drained;
+    }
+
+    /// Sets whether the site may offer a *counterflow*: a power whose sign is not the command's. Without
+    /// any, every part of the fleet delivers between zero and the command, and only its split balances.
+    pub fn allow_counterflow(&mut self, is_allowed: bool) {
+        self.allows_counterflow = is_allowed;
     }
 
     /// Whether a drain has finished, so that the site can stop without affecting the fleet's power.

@@ -259,6 +259,13 @@ impl Device {
         }
     }
 
+    /// Takes a time at which the newest setpoint is no longer waiting in the driver.
+    pub fn handle_write_sent(&mut self, now: Instant) {
+        if let Some(overdrive) = &mut self.overdrive {
+            overdrive.handle_write_sent(now);
+        }
+    }
+
     /// Returns when the device needs a write although its assignment is constant.
     pub(crate) fn get_next_write_time(&self) -> Option<Instant> {
         self.overdrive.as_ref()?.get_end_time()

@@ -44,6 +44,8 @@ struct Pulse {
     step: Step,
     /// Zero for a pulse that only measures the timer.
     extra: f64,
+    /// When the first write was given to the driver, until the driver has sent it.
+    unsent_since: Option<Instant>,
     end_at: Instant,
 }
 
@@ -119,10 +121,20 @@ impl Overdrive {
         self.pulse = (duration > 2 * write_interval).then_some(Pulse {
             step,
             extra: if self.is_enabled() { extra } else { 0.0 },
+            unsent_since: Some(now),
             end_at: now + duration,
         });
         if self.pulse.is_some_and(|pulse| pulse.extra != 0.0) {
             self.steady += size;
+        }
+    }
+
+    /// Extends a pulse by the time for which its first write has waited.
+    pub fn handle_write_sent(&mut self, now: Instant) {
+        if let Some(pulse) = &mut self.pulse
+            && let Some(unsent_since) = pulse.unsent_since.take()
+        {
+            pulse.end_at = pulse.end_at + (now - unsent_since);
         }
     }
 

@@ -8,7 +8,7 @@ pub(super) fn add_audit_status(status: &mut Status, audit: &AuditStatus) {
     status.audit_count = audit.audit_count;
     status.exclusions = audit.verdicts.iter().map(convert_verdict).collect();
     let mut add_alarm = |severity, message| status.alarms.push(Alarm { severity, message });
-    if let Some(suspicion) = audit.suspicion {
+    if let Some(suspicion) = audit.alarm {
         add_alarm(Severity::Critical, suspicion.to_string());
     }
     if audit.has_grid_meter && audit.grid_power.is_none() {
@@ -24,7 +24,9 @@ fn convert_verdict(verdict: &Verdict) -> Exclusion {
     let (kind, peer) = match verdict.sanction {
         Sanction::Named => (ExclusionKind::Named, None),
         Sanction::Suspended => (ExclusionKind::Suspended, None),
-        Sanction::LinkCut { peer } => (ExclusionKind::LinkCut, Some(peer.0)),
+        Sanction::LinkCut { peer } | Sanction::LinkSuspended { peer } => {
+            (ExclusionKind::LinkCut, Some(peer.0))
+        }
     };
     Exclusion {
         kind,

@@ -121,7 +121,9 @@ impl FleetView {
 
     pub fn handle_event(&mut self, now: Instant, event: &ServiceEvent) {
         match (event, &mut self.round) {
-            (&ServiceEvent::Round(report), _) => self.handle_round(now, report),
+            (&(ServiceEvent::Round(report) | ServiceEvent::Total(report)), _) => {
+                self.handle_round(now, report)
+            }
             (ServiceEvent::RoundExpired, Some(round)) => round.is_expired = true,
             (ServiceEvent::ManifestChanged(manifest), _) => {
                 self.parameters = manifest.parameters.clone()
@@ -131,6 +133,15 @@ impl FleetView {
     }
 
     fn handle_round(&mut self, now: Instant, report: RoundReport) {
+        // Epochs finish out of order, and a lease may be of an older one than the newest total.
+        if let Some(round) = &mut self.round
+            && round.report.initiator == Some(self.id)
+            && report.initiator == Some(self.id)
+            && round.get_age(now) <= report.age
+        {
+            round.is_expired = false;
+            return;
+        }
         let previous = self.round.as_ref();
         let grown_at = previous
             .filter(|previous| previous.report.in_service_capacity >= report.in_service_capacity)

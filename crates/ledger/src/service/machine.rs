@@ -4,9 +4,9 @@ use nexbridge_settlement::store::{StoreRequest, StoreResponse};
 use nexbridge_settlement::{Interval, SiteSettlement};
 use nexbridge_types::{Instant, Service, ServiceEvent, ServiceOutput};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
-use std::time::Duration;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::mpsc::{Receiver, Sender, TryRecvError};
+use std::thread;
 
 /// A reading of the node's clock, from which this thread extrapolates.
 #[derive(Clone, Copy)]
@@ -39,7 +39,8 @@ pub(super) enum Input {
 pub(super) struct MachineThread {
     pub settlement: SiteSettlement,
     pub inputs: Receiver<Input>,
-    pub deferred_inputs: Receiver<Input>,
+    /// The `Instant` before which periodic events do not unpark this thread.
+    pub deferral_deadline: Arc<AtomicU64>,
     pub outputs: Sender<ServiceOutput>,
     pub requests: Sender<StoreRequest>,
     pub queued_event_count: Arc<AtomicUsize>,
@@ -91,26 +92,24 @@ impl MachineThread {
             self.handle_input(&mut progress, input);
         }
         loop {
+            // A timeout must not overtake the events that precede it, so those in the queue go first.
+            // Besides them, the queue holds at most a store response and `Input::Stop`.
+            for _ in 0..self.queued_event_count.load(Ordering::Relaxed) + 2 {
+                match self.inputs.try_recv() {
+                    Ok(input) => self.handle_input(&mut progress, input),
+                    Err(TryRecvError::Empty) => break,
+                    Err(TryRecvError::Disconnected) => return None,
+                }
+            }
             self.flush_outputs(&mut progress)?;
             if progress.is_stopping && !progress.is_store_busy {
                 return Some(());
             }
-            let deadline = self.settlement.poll_timeout();
-            let timeout = deadline.map_or(Duration::MAX, |time| time - progress.advance_time());
-            match self.inputs.recv_timeout(timeout) {
-                Ok(input) => self.handle_input(&mut progress, input),
-                Err(RecvTimeoutError::Timeout) => {}
-                Err(RecvTimeoutError::Disconnected) => return None,
-            }
-            // A timeout must not overtake the events that precede it, so those in the queue go first.
-            for _ in 0..self.queued_event_count.load(Ordering::Relaxed) {
-                if let Ok(input) = self
-                    .inputs
-                    .try_recv()
-                    .or_else(|_| self.deferred_inputs.try_recv())
-                {
-                    self.handle_input(&mut progress, input);
-                }
+            let deadline = self.settlement.get_deferral_deadline().unwrap_or_default();
+            self.deferral_deadline.store(deadline.0, Ordering::Relaxed);
+            match self.settlement.poll_timeout() {
+                Some(time) => thread::park_timeout(time - progress.advance_time()),
+                None => thread::park(),
             }
         }
     }

@@ -6,13 +6,14 @@ mod store;
 
 use crate::database::{Identity, Owner};
 use machine::{Input, MachineThread, TimedEvent};
+use nexbridge_settlement::site::WakeFilter;
 use nexbridge_settlement::{Interval, Price, SiteSettlement};
 use nexbridge_types::{
     Channel, Instant, NodeManifest, SecretKey, Service, ServiceEvent, ServiceOutput,
 };
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Duration;
 use std::{io, thread};
@@ -37,8 +38,10 @@ pub struct LedgerOptions {
 
 pub struct LedgerService {
     inputs: Sender<Input>,
-    /// The thread reads these when it next wakes. Six in seven of a clearing's wake-ups would be theirs.
-    deferred_inputs: Sender<Input>,
+    /// Reads `inputs` when it is unparked or a timeout expires.
+    machine_thread: thread::Thread,
+    wake_filter: WakeFilter,
+    deferral_deadline: Arc<AtomicU64>,
     outputs: Receiver<ServiceOutput>,
     queued_event_count: Arc<AtomicUsize>,
 }
@@ -51,10 +54,22 @@ impl LedgerService {
         options: LedgerOptions,
     ) -> io::Result<Self> {
         let (input_sender, input_receiver) = channel();
-        let (deferred_sender, deferred_receiver) = channel();
         let (output_sender, output_receiver) = channel();
         let (request_sender, request_receiver) = channel();
         let queued_event_count = Arc::new(AtomicUsize::new(0));
+        let deferral_deadline = Arc::new(AtomicU64::new(0));
+        let machine = MachineThread {
+            settlement: SiteSettlement::new(secret, manifest, rand::random()),
+            inputs: input_receiver,
+            deferral_deadline: deferral_deadline.clone(),
+            outputs: output_sender,
+            requests: request_sender,
+            queued_event_count: queued_event_count.clone(),
+            wake: options.wake,
+            observe_saved_interval: options.observe_saved_interval,
+        };
+        let machine_thread = spawn_background_thread("settlement", move || _ = machine.run())?;
+        let response_thread = machine_thread.clone();
         let response_sender = input_sender.clone();
         let store = StoreThread {
             directory: options.data_directory,
@@ -67,31 +82,26 @@ impl LedgerService {
             requests: request_receiver,
             respond: Box::new(move |response| {
                 _ = response_sender.send(Input::Stored(Box::new(response)));
+                response_thread.unpark();
             }),
         };
-        let machine = MachineThread {
-            settlement: SiteSettlement::new(secret, manifest, rand::random()),
-            inputs: input_receiver,
-            deferred_inputs: deferred_receiver,
-            outputs: output_sender,
-            requests: request_sender,
-            queued_event_count: queued_event_count.clone(),
-            wake: options.wake,
-            observe_saved_interval: options.observe_saved_interval,
-        };
         spawn_background_thread("ledger", move || _ = store.run())?;
-        spawn_background_thread("settlement", move || _ = machine.run())?;
         Ok(Self {
             inputs: input_sender,
-            deferred_inputs: deferred_sender,
+            machine_thread,
+            wake_filter: WakeFilter::default(),
+            deferral_deadline,
             outputs: output_receiver,
             queued_event_count,
         })
     }
 }
 
-fn spawn_background_thread(name: &str, run: impl FnOnce() + Send + 'static) -> io::Result<()> {
-    thread::Builder::new().name(name.into()).spawn(move || {
+fn spawn_background_thread(
+    name: &str,
+    run: impl FnOnce() + Send + 'static,
+) -> io::Result<thread::Thread> {
+    let handle = thread::Builder::new().name(name.into()).spawn(move || {
         // On Linux this affects the calling thread only, so that dispatch wins a contended core.
         if cfg!(target_os = "linux")
             && let Err(error) = rustix::process::nice(NICE_INCREMENT)
@@ -100,7 +110,7 @@ fn spawn_background_thread(name: &str, run: impl FnOnce() + Send + 'static) -> i
         }
         run();
     })?;
-    Ok(())
+    Ok(handle.thread().clone())
 }
 
 impl Service for LedgerService {
@@ -117,17 +127,15 @@ impl Service for LedgerService {
         );
         let is_full = self.queued_event_count.load(Ordering::Relaxed) >= MAX_QUEUED_EVENT_COUNT;
         if is_full && !is_state_change {
-            return;
+            return self.machine_thread.unpark();
         }
         self.queued_event_count.fetch_add(1, Ordering::Relaxed);
         let input = Input::Event(Box::new(TimedEvent::new(now, event.clone())));
-        let is_deferred = SiteSettlement::can_defer_event(event);
-        let inputs = if is_deferred {
-            &self.deferred_inputs
-        } else {
-            &self.inputs
-        };
-        inputs.send(input).expect("the settlement thread runs");
+        self.inputs.send(input).expect("the settlement thread runs");
+        let deadline = Instant(self.deferral_deadline.load(Ordering::Relaxed));
+        if self.wake_filter.requires_wake(now, event, deadline) {
+            self.machine_thread.unpark();
+        }
     }
 
     fn poll_output(&mut self, _now: Instant) -> Option<ServiceOutput> {
@@ -143,6 +151,7 @@ impl Drop for LedgerService {
     /// Stores the meter's last reading. The thread closes the channel of outputs when it has.
     fn drop(&mut self) {
         _ = self.inputs.send(Input::Stop);
+        self.machine_thread.unpark();
         let deadline = std::time::Instant::now() + STOP_TIMEOUT;
         let compute_timeout = || deadline.saturating_duration_since(std::time::Instant::now());
         while self.outputs.recv_timeout(compute_timeout()).is_ok() {}

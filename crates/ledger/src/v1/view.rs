@@ -56,6 +56,7 @@ impl Summary {
                     discharged_wh,
                     charged_wh,
                 },
+                ..Sample::default()
             },
             balance: Amount {
                 energy_mwh,

@@ -109,18 +109,21 @@ impl FleetClock {
     }
 
     /// Takes the signed `time` of an epoch that the node joins, and returns the start of that epoch. Peers
-    /// state `age` without a signature, so it counts only as far as the latency or this clock explains it.
+    /// state `age` without a signature, so it counts only as far as this clock or the signed `duration` of
+    /// an epoch explains it. That duration includes the path to every site and back.
     pub fn handle_signed_time(
         &mut self,
         now: Instant,
         time: FleetTime,
         age: Duration,
+        duration: Duration,
         timing: LeaseTiming,
     ) -> Instant {
-        let explained_age = timing.latency.max(timing.period);
-        let own_age =
-            (self.get_time(now)).map(|own| Duration::from_millis(own.0.saturating_sub(time.0)));
-        let started_at = now - age.min(explained_age.max(own_age.unwrap_or_default()));
+        let explained_age = match self.get_time(now) {
+            Some(own) => Duration::from_millis(own.0.saturating_sub(time.0)).max(duration / 2),
+            None => timing.latency.max(timing.period),
+        };
+        let started_at = now - age.min(explained_age);
         let sample_us = compute_offset_us(started_at, time);
         self.offset_us = match self.offset_us {
             None => (age <= explained_age).then_some(sample_us),

@@ -132,6 +132,11 @@ impl Liveness {
         !self.is_up && !self.has_timed_out && now - self.down_at < MAX_INTERRUPTION
     }
 
+    /// Whether the latest timeout was that of the last request before a verdict is possible.
+    pub fn has_become_silent(&self) -> bool {
+        (self.request).is_some_and(|request| request.retry_count == REQUESTS_PER_TIMEOUT)
+    }
+
     fn mark_down(&mut self, now: Instant, has_timed_out: bool) {
         self.is_up = false;
         self.down_at = now;

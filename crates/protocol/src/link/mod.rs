@@ -224,7 +224,10 @@ impl Link {
             .handle_datagram(now, header.sent_at, round_trip);
         // A timeout alone proves no loss. An overloaded host would cause them, and then more traffic.
         let is_one_way = !self.liveness.is_up() && self.liveness.has_recent_timeout(now);
-        if was_working && (missing_count >= MIN_BURST_LENGTH || is_one_way) {
+        // Jitter also leaves gaps, by reordering a batch of datagrams. Only a loss makes an end repeat them.
+        let is_burst = missing_count >= MIN_BURST_LENGTH
+            && (header.is_request || self.liveness.has_recent_timeout(now));
+        if was_working && (is_burst || is_one_way) {
             self.loss_bursts_expected_until = now + LOSS_BURST_MEMORY;
         }
         // A down link answers at once, because every datagram that it sends is a request.

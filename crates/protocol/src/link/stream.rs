@@ -13,10 +13,22 @@ use std::collections::VecDeque;
 
 const MAX_SEGMENT_LENGTH: usize = MAX_MESSAGE_LENGTH;
 const PREFIX_LENGTH: usize = size_of::<u32>();
-/// In segments. The window grows with each acknowledgement and halves at each retransmission, so that
+/// In segments. The window grows with each acknowledged segment and shrinks with each lost one, so that
 /// bulk data does not fill a slow link's queue ahead of dispatch frames.
 const MIN_WINDOW: usize = 4;
 const MAX_WINDOW: usize = 256;
+/// The window keeps growing under the few percent of loss that a link has without congestion.
+const WINDOW_DECREASE_PER_LOSS: usize = 8;
+/// A gap before fewer received segments may be mere reordering (RFC 5681, section 3.2).
+const REORDERING_THRESHOLD: u32 = 3;
+
+impl StreamAcknowledgement {
+    /// Whether the sender should repeat its overdue segments without waiting for its timer.
+    pub fn shows_loss(&self) -> bool {
+        let received_counts = self.received_bits.iter().map(|bits| bits.count_ones());
+        received_counts.sum::<u32>() >= REORDERING_THRESHOLD
+    }
+}
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct BacklogOverflow;
@@ -120,16 +132,15 @@ impl Stream {
 
     /// Queues every unacknowledged segment again that was sent at `latest_send_time` or earlier.
     pub fn repeat_segments(&mut self, latest_send_time: Instant) {
-        let mut has_loss = false;
+        let mut lost_count = 0;
         for segment in self.outgoing.iter_mut().take(MAX_WINDOW) {
             if matches!(segment.state, SegmentState::SentAt(time) if time <= latest_send_time) {
                 segment.state = SegmentState::Unsent;
-                has_loss = true;
+                lost_count += 1;
             }
         }
-        if has_loss {
-            self.window = (self.window / 2).max(MIN_WINDOW);
-        }
+        let decrease = (lost_count * WINDOW_DECREASE_PER_LOSS).min(self.window / 2);
+        self.window = (self.window - decrease).max(MIN_WINDOW);
     }
 
     /// Returns whether this acknowledgement has emptied the backlog.

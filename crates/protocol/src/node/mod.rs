@@ -3,6 +3,7 @@
 mod integrity;
 mod manifest;
 mod neighbor;
+mod pruning;
 mod receive;
 mod services;
 mod transmit;
@@ -16,7 +17,7 @@ use crate::context::Context;
 use crate::link::{Identity, Liveness};
 use crate::rounds::Rounds;
 use crate::{ClockReading, Counters, EpochTap, SavedClock, SetpointError, SetpointStatus};
-use neighbor::{Neighbor, build_link_sets};
+use neighbor::{Neighbor, build_link_sets, has_slow_links};
 use nexbridge_dispatch::{Controller, StatusNoise};
 use nexbridge_types::battery::LearnedLimits;
 use nexbridge_types::{
@@ -247,6 +248,9 @@ impl Node {
                 &self.identity,
                 &mut self.entropy,
             ) {
+                if self.neighbors[link_index].link.liveness.has_become_silent() {
+                    self.rounds.handle_silent_link(now, link_index);
+                }
                 self.update_link_state(now, link_index);
                 // While the link is down, a gather may have come to need it, or the failure may have lasted.
                 if !self.up_links[link_index] {
@@ -256,8 +260,7 @@ impl Node {
                 self.repeat_awaited_frames(now, link_index);
             }
         }
-        // If a partition keeps the epoch away, the links then time out during the election, not after it.
-        if self.rounds.poll_overdue_epoch(now) {
+        if self.rounds.poll_probe(now) {
             for neighbor in &mut self.neighbors {
                 neighbor.link.liveness.request_reply();
             }
@@ -329,6 +332,7 @@ impl Node {
         } else {
             self.counters.link_failures += 1;
             neighbor.outbox = VecDeque::new();
+            neighbor.pruning = Default::default();
             self.events
                 .push_back((None, ServiceEvent::LinkDown { peer }));
             self.report_link_failure(now, link_index);
@@ -376,6 +380,7 @@ impl Node {
         let mut context = Context {
             get_link_sets: &|| build_link_sets(now, &self.neighbors),
             get_reply_timeout: &get_reply_timeout,
+            has_slow_links: &|| has_slow_links(&self.neighbors),
             now,
             parameters: &self.manifest.parameters,
             peers: &self.peers,
@@ -389,12 +394,21 @@ impl Node {
         if self.rng.get_word_pos() > 0 {
             self.rng = ChaCha12Rng::from_rng(&mut self.rng);
         }
+        if let Some(links) = self.rounds.diffusion.poll_silent_links() {
+            for index in (0..self.neighbors.len()).filter(|index| links >> index & 1 != 0) {
+                self.neighbors[index].link.liveness.request_reply();
+            }
+            self.pending_links |= links;
+        }
         self.pending_links |=
             self.rounds.epochs.get_unsent_links() | self.rounds.diffusion.get_unsent_links();
         self.collect_round_event();
     }
 
     fn collect_round_event(&mut self) {
+        if let Some(report) = self.rounds.poll_total() {
+            self.events.push_back((None, ServiceEvent::Total(report)));
+        }
         self.events
             .extend(self.command.poll_event().map(|event| (None, event)));
     }

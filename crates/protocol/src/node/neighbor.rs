@@ -1,5 +1,6 @@
 //! A link to one neighbor, with the service messages that wait for it.
 
+use super::pruning::AnnouncementPruning;
 use crate::flood::PeerFloodState;
 use crate::link::{Link, Stream};
 use crate::wire::frame::{Frame, MESSAGE_OVERHEAD};
@@ -8,9 +9,15 @@ use nexbridge_push_sum::gather::LinkSets;
 use nexbridge_types::{Channel, Instant};
 use std::collections::VecDeque;
 
+/// The longest round trip of a mobile link. On slower links P1 bounds the power from 3 s after a fault,
+/// and replacing a lost counterflow takes longer. See `journal/leases.md`.
+const MAX_COUNTERFLOW_ROUND_TRIP_MS: u128 = 300;
+const MAX_SITE_DEGREE: usize = 8;
+
 pub struct Neighbor {
     pub link: Link,
     pub flood: PeerFloodState,
+    pub pruning: AnnouncementPruning,
     /// Unreliable messages.
     pub outbox: VecDeque<(Channel, Vec<u8>)>,
     /// Of the channels that this session has used.
@@ -24,6 +31,7 @@ impl Neighbor {
         Self {
             link,
             flood: PeerFloodState::default(),
+            pruning: AnnouncementPruning::default(),
             outbox: VecDeque::new(),
             streams: Vec::new(),
             is_new_session: true,
@@ -87,11 +95,20 @@ impl Neighbor {
     }
 }
 
-/// A burst on one link predicts bursts on the others, which may have had none yet.
+/// A burst on one link predicts bursts on the others, which may have had none yet. A gateway has
+/// several times a site's links, so it needs as many times the evidence.
 pub fn has_loss_bursts(now: Instant, neighbors: &[Neighbor]) -> bool {
-    neighbors
-        .iter()
-        .any(|neighbor| neighbor.link.has_loss_bursts(now))
+    let bursty_links = (neighbors.iter()).filter(|neighbor| neighbor.link.has_loss_bursts(now));
+    bursty_links.count() > neighbors.len().saturating_sub(1) / MAX_SITE_DEGREE
+}
+
+/// Whether most of the links that are up have a round trip above [`MAX_COUNTERFLOW_ROUND_TRIP_MS`].
+pub fn has_slow_links(neighbors: &[Neighbor]) -> bool {
+    let livenesses = neighbors.iter().map(|neighbor| &neighbor.link.liveness);
+    let up_links = livenesses.filter(|liveness| liveness.is_up());
+    let slow_links = (up_links.clone())
+        .filter(|liveness| liveness.get_round_trip().as_millis() > MAX_COUNTERFLOW_ROUND_TRIP_MS);
+    slow_links.count() * 2 > up_links.count()
 }
 
 pub fn build_link_sets(now: Instant, neighbors: &[Neighbor]) -> LinkSets {

@@ -2,7 +2,7 @@
 
 use super::{Direction, Node};
 use crate::wire::datagram::{Header, LinkHeader};
-use crate::wire::frame::{Frame, SetpointId};
+use crate::wire::frame::Frame;
 use crate::wire::{DatagramError, MAX_DATAGRAM_LENGTH};
 use nexbridge_types::{Instant, ServiceEvent};
 use std::net::SocketAddr;
@@ -103,26 +103,25 @@ impl Node {
     ) -> Result<(), DatagramError> {
         let peer = self.peers[link_index];
         match frame {
-            Frame::Epoch(frame) => self.run_rounds(now, |rounds, context| {
-                rounds.handle_frame(context, link_index, &frame, is_request)
-            }),
+            Frame::Epoch(frame) => {
+                self.neighbors[link_index].pruning.handle_frame(&frame);
+                self.run_rounds(now, |rounds, context| {
+                    rounds.handle_frame(context, link_index, &frame, is_request)
+                });
+            }
             Frame::Setpoint {
                 setpoint,
                 remaining_lifetime_ms,
             } => {
-                let id = SetpointId::from(&setpoint);
+                let id = setpoint.get_id();
                 if self.command.flood.is_new(id) {
-                    if self
-                        .command
-                        .flood
-                        .accept(
-                            now,
-                            setpoint,
-                            remaining_lifetime_ms,
-                            &self.manifest.parameters,
-                        )
-                        .is_err()
-                    {
+                    let (flood, parameters) = (&mut self.command.flood, &self.manifest.parameters);
+                    let is_accepted = setpoint.iterate_candidates(parameters).any(|signed| {
+                        flood
+                            .accept(now, signed, remaining_lifetime_ms, parameters)
+                            .is_ok()
+                    });
+                    if !is_accepted {
                         self.counters.rejected_setpoints += 1;
                         return Ok(());
                     }
@@ -161,6 +160,9 @@ impl Node {
                 if stream.handle_acknowledgement(acknowledgement) {
                     self.events
                         .push_back((Some(channel), ServiceEvent::Drained { peer }));
+                }
+                if acknowledgement.shows_loss() {
+                    self.neighbors[link_index].repeat_overdue_segments(now);
                 }
             }
         }

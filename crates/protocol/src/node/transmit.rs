@@ -1,6 +1,6 @@
 //! Packs each link's pending frames into datagrams.
 
-use super::neighbor::has_loss_bursts;
+use super::neighbor::{Neighbor, has_loss_bursts};
 use super::{Direction, Node};
 use crate::link::Wait;
 use crate::wire::MAX_DATAGRAM_LENGTH;
@@ -62,6 +62,7 @@ impl Node {
         }
         if output.len() >= DiffusionFrame::MAX_LENGTH
             && let Some(frame) = self.rounds.diffusion.poll_frame(link_index)
+            && self.up_links[link_index]
         {
             Frame::Diffusion(frame).encode(&mut output);
         }
@@ -124,8 +125,12 @@ impl Node {
 
     fn write_epoch_frames(&mut self, now: Instant, link_index: usize, output: &mut &mut [u8]) {
         while output.len() >= MAX_CONTROL_FRAME_LENGTH
-            && let Some(frame) = self.rounds.epochs.poll_frame(now, link_index)
+            && let Some(mut frame) = self.rounds.epochs.poll_frame(now, link_index)
         {
+            if !has_loss_bursts(now, &self.neighbors) {
+                let Neighbor { pruning, link, .. } = &mut self.neighbors[link_index];
+                pruning.prune_frame(&mut frame, &link.liveness);
+            }
             #[cfg(feature = "frame-filter")]
             let frame = self.filter_frame(frame, output);
             Frame::Epoch(frame).encode(output);

@@ -53,6 +53,7 @@ struct OpenInstance {
     /// Those of the signed lease that the node held at the start.
     gateways: GatewaySet,
     verdict: Verdict,
+    has_reported_silent_links: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -202,6 +203,7 @@ impl Diffusion {
             offer,
             gateways: held.map_or_else(GatewaySet::default, |held| held.gateways),
             verdict: Verdict::Mixing,
+            has_reported_silent_links: false,
         });
     }
 
@@ -253,6 +255,14 @@ impl Diffusion {
             MixBody::Veto if frame.instance_id == open.instance.id => open.veto(),
             MixBody::Message(_) | MixBody::Veto => {}
         }
+    }
+
+    /// Returns the links to probe, once per instance, so that a dead peer spoils no further one.
+    pub fn poll_silent_links(&mut self) -> Option<u64> {
+        let open = (self.open.as_mut())
+            .filter(|open| open.verdict != Verdict::Mixing && !open.has_reported_silent_links)?;
+        open.has_reported_silent_links = true;
+        Some(open.instance.find_silent_links(EXCHANGE_COUNT))
     }
 
     /// Bit `i` is set if link `i` has a frame to send.

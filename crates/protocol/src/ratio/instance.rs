@@ -109,6 +109,13 @@ impl<const N: usize> Instance<N> {
         })
     }
 
+    /// Bit `i` is set if link `i` has delivered fewer than `exchange_count` exchanges.
+    pub fn find_silent_links(&self, exchange_count: u8) -> u64 {
+        (0..self.link_count)
+            .filter(|index| self.mixer.get_peer_exchange_count(*index) < exchange_count)
+            .fold(0, |links, index| links | 1 << index)
+    }
+
     pub fn handle_message(&mut self, link_index: usize, instance_id: u32, message: MixMessage<N>) {
         if instance_id == self.id {
             self.mixer.handle_message(link_index, message);

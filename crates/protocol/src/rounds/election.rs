@@ -20,6 +20,8 @@ const GATEWAY_TAKEOVER_DELAY: f64 = 0.2;
 const SITE_TAKEOVER_DELAY: Range<f64> = 1.3..2.6;
 /// Limits how far an urgent result can hasten the next epoch.
 pub const MAX_EPOCHS_PER_PERIOD: u32 = 8;
+/// With this many, a takeover is ready about when the lost sites' inverters revert.
+const PROBES_PER_PERIOD: u32 = 4;
 
 /// The lower one wins when two terms meet. Only a term can renew its own leases, so the one on which
 /// more depends continues.
@@ -52,8 +54,11 @@ pub struct Election {
     own_epoch: Option<EpochId>,
     /// From when a worse initiator is accepted.
     stale_at: Instant,
-    /// Whether `poll_overdue_epoch` has yet to report `stale_at`.
-    is_awaiting_epoch: bool,
+    /// When the node next tests its links. A follower does so once its epoch is overdue, so that after a
+    /// partition they time out during the election, not after it.
+    probe_at: Option<Instant>,
+    /// Set while the node repeats that test between its own epochs.
+    probe_interval: Option<Duration>,
     earliest_start_at: Instant,
     /// When this node starts its next epoch, unless another initiator's arrives first.
     start_at: Instant,
@@ -71,7 +76,8 @@ impl Election {
             current: None,
             own_epoch: None,
             stale_at: now,
-            is_awaiting_epoch: false,
+            probe_at: None,
+            probe_interval: None,
             earliest_start_at: now,
             start_at: now + period * 2,
         }
@@ -98,15 +104,26 @@ impl Election {
     }
 
     pub fn poll_timeout(&self) -> Instant {
-        if self.is_awaiting_epoch {
-            self.start_at.min(self.stale_at)
-        } else {
-            self.start_at
-        }
+        (self.probe_at).map_or(self.start_at, |time| time.min(self.start_at))
     }
 
-    pub fn poll_overdue_epoch(&mut self, now: Instant) -> bool {
-        now >= self.stale_at && std::mem::take(&mut self.is_awaiting_epoch)
+    pub fn poll_probe(&mut self, now: Instant) -> bool {
+        let is_due = self.probe_at.is_some_and(|time| now >= time);
+        if is_due {
+            let interval = self.probe_interval.filter(|_| self.own_epoch.is_some());
+            self.probe_at = interval.map(|interval| now + interval);
+        }
+        is_due
+    }
+
+    pub fn is_probing(&self) -> bool {
+        self.own_epoch.is_some() && self.probe_at.is_some()
+    }
+
+    /// Makes the initiator test its links until its next epoch, which is due after `period`.
+    pub fn start_probes(&mut self, now: Instant, period: Duration) {
+        let interval = period / PROBES_PER_PERIOD;
+        (self.probe_at, self.probe_interval) = (Some(now + interval), Some(interval));
     }
 
     /// Takes another initiator's epoch. The margin grows with `reply_timeout` and with the latency, so
@@ -125,7 +142,7 @@ impl Election {
         self.current = Some(priority);
         self.own_epoch = None;
         self.stale_at = now + timing.period + margin;
-        self.is_awaiting_epoch = true;
+        self.probe_at = Some(self.stale_at);
         self.start_at = match self.id.get_gateway_index() {
             Some(_) if priority.is_site_term => now,
             Some(index) => {
@@ -154,7 +171,7 @@ impl Election {
     pub fn start_epoch(&mut self, now: Instant, id: EpochId, priority: Priority, period: Duration) {
         self.current = Some(priority);
         self.own_epoch = Some(id);
-        self.is_awaiting_epoch = false;
+        self.probe_at = None;
         self.earliest_start_at = now + period / MAX_EPOCHS_PER_PERIOD;
         self.start_at = now + period;
     }

@@ -6,7 +6,8 @@ use super::{Context, Rounds};
 use crate::wire::announcement::{Announcement, Basis, Rank, Statement};
 use crate::wire::lanes::Gathered;
 use nexbridge_dispatch::LaneUnit;
-use nexbridge_types::Instant;
+use nexbridge_types::service::SustainedPeriod;
+use nexbridge_types::{Instant, RoundReport};
 use std::time::Duration;
 
 impl Rounds {
@@ -53,6 +54,10 @@ impl Rounds {
         );
         let priority = Priority::new(id.rank, &statement, parameters);
         self.election.start_epoch(now, id, priority, timing.period);
+        // A gateway's neighbors are a sample of the fleet. Under bursts of loss their silence means nothing.
+        if self.id.is_gateway() && !(context.get_link_sets)().has_loss_bursts {
+            self.election.start_probes(now, timing.period);
+        }
         context.counters.epochs_initiated += 1;
         let announcement = Announcement::new(id, statement, parameters, self.secret.as_ref());
         self.open_epoch(context, id, announcement, now);
@@ -63,6 +68,19 @@ impl Rounds {
         }
         self.hasten_urgent_result(context);
         self.collect_results(context);
+    }
+
+    /// Starts the next epoch at once if the silent peer has joined the newest one, which then cannot show
+    /// its loss. A fault that strikes one neighbor of the initiator has probably struck many other sites.
+    pub fn handle_silent_link(&mut self, now: Instant, link_index: usize) {
+        let own_rank = self.election.get_own_rank();
+        let newest =
+            (self.epochs.iterate_attached()).rfind(|epoch| Some(epoch.id.rank) == own_rank);
+        if self.election.is_probing()
+            && newest.is_some_and(|epoch| epoch.engine.has_peer_joined(link_index))
+        {
+            self.election.hasten_start(now);
+        }
     }
 
     /// Returns the age of the oldest epoch of the term `rank` that no finished one has overtaken.
@@ -79,6 +97,11 @@ impl Rounds {
         if let Some(time) = self.issuer.find_urgent_time(context.parameters) {
             self.election.hasten_start(time);
         }
+    }
+
+    /// Returns the report of each epoch that this gateway has initiated, once it has finished.
+    pub fn poll_total(&mut self) -> Option<RoundReport> {
+        self.unsent_total.take().map(|report| *report)
     }
 
     /// Reads the totals of this node's epochs that have just finished.
@@ -118,11 +141,23 @@ impl Rounds {
                 finished.gathered.result.totals.get_site_count()
             );
             let reply_timeout = (context.get_reply_timeout)();
-            if !self
-                .issuer
-                .handle_total(now, finished, reply_timeout, parameters)
-            {
+            let commanded_power = context.command.flood.get_commanded_power(now);
+            let target = commanded_power.filter(|_| finished.has_quorum);
+            let (statement, result) = (&epoch.announcement.statement, &finished.gathered.result);
+            let report = RoundReport {
+                age: now - epoch.started_at,
+                usual_age: statement.get_duration() + statement.get_timing(parameters).period,
+                initiator: Some(self.id),
+                gateways: result.gateways,
+                holds_command: finished.has_quorum,
+                commanded_power,
+                sustained_period: SustainedPeriod::from_epoch_sequence(result.sequence),
+                ..result.totals.build_report(target.unwrap_or_default())
+            };
+            if !(self.issuer).handle_total(now, finished, reply_timeout, parameters) {
                 context.counters.implausible_results += 1;
+            } else if self.id.is_gateway() {
+                self.unsent_total = Some(Box::new(report));
             }
             has_new_total = true;
         }

@@ -45,6 +45,11 @@ impl FinishedEpoch {
         self.gathered.result.totals.get_site_count()
     }
 
+    /// A lower bound, since other sites may have joined.
+    fn count_lost_sites(&self, lease: &HeldLease) -> u32 {
+        lease.site_count.saturating_sub(self.get_site_count())
+    }
+
     fn has_same_sites(&self, other: &Self) -> bool {
         self.gathered.result.membership_digest == other.gathered.result.membership_digest
     }
@@ -96,7 +101,7 @@ impl Issuer {
     }
 
     /// Returns whether the total is one that the manifest allows. A failed link has been silent for at
-    /// least `reply_timeout`.
+    /// least twice `reply_timeout`.
     pub fn handle_total(
         &mut self,
         now: Instant,
@@ -105,8 +110,7 @@ impl Issuer {
         parameters: &FleetParameters,
     ) -> bool {
         // The epochs of a much smaller component say nothing about this one.
-        if (self.history.back()).is_some_and(|lease| epoch.get_site_count() > lease.site_count * 2)
-        {
+        if self.is_merge(&epoch) {
             self.latency = LatencyEstimator::default();
         }
         (self.latency).add_sample(
@@ -128,12 +132,14 @@ impl Issuer {
         if newest.is_some_and(|newest| newest.gathered.result.sequence > sequence) {
             return true;
         }
-        let same = self.candidates.pop_back_if(|candidate| {
+        let same_index = self.candidates.iter().position(|candidate| {
             candidate.epoch.has_same_sites(&epoch) && candidate.epoch.has_quorum == epoch.has_quorum
         });
+        // The results in between have omitted sites that are back.
+        let same = same_index.and_then(|index| self.candidates.drain(index..).next());
         let candidate = match same {
             Some(same) => Candidate { epoch, ..same },
-            None => self.build_candidate(epoch, now - reply_timeout, timing),
+            None => self.build_candidate(epoch, now - reply_timeout * 2, timing),
         };
         push_bounded(&mut self.candidates, candidate, MAX_QUEUE_LENGTH);
         true
@@ -185,8 +191,7 @@ impl Issuer {
         // Under bursts, every epoch of a large fleet omits a few other sites, which hear its lease.
         let is_noise = epoch.has_loss_bursts
             && (self.history.back()).is_some_and(|lease| {
-                let lost_count = lease.site_count.saturating_sub(epoch.get_site_count());
-                is_insignificant(lost_count + MAX_BURST_SITE_COUNT, lease)
+                is_insignificant(epoch.count_lost_sites(lease) + MAX_BURST_SITE_COUNT, lease)
             });
         keeps_basis
             || is_noise
@@ -197,31 +202,51 @@ impl Issuer {
         (self.history.back()).is_none_or(|lease| lease.has_quorum != epoch.has_quorum)
     }
 
+    fn interrupts_lease(&self, epoch: &FinishedEpoch) -> bool {
+        !self.keeps_sites(epoch) || self.changes_quorum(epoch) || self.is_merge(epoch)
+    }
+
     /// Whether `epoch` can replace the newest lease without waiting for anyone to stop.
     fn loses_nothing(&self, epoch: &FinishedEpoch) -> bool {
         self.keeps_sites(epoch) && (epoch.has_quorum || !self.changes_quorum(epoch))
     }
 
-    /// Returns the earliest start of an epoch that confirms the loss of `candidate`, if none has yet.
-    fn find_confirmation_time(&self, candidate: &Candidate) -> Option<Instant> {
-        let Candidate {
-            epoch, missed_at, ..
-        } = candidate;
-        let lease = (self.history.back()).filter(|lease| epoch.started_at < lease.get_end())?;
-        let lost_count = lease.site_count.saturating_sub(epoch.get_site_count());
+    /// Whether most sites of `epoch` have followed another lease or none, so that their sum is unknown.
+    fn is_merge(&self, epoch: &FinishedEpoch) -> bool {
+        (self.history.back()).is_some_and(|lease| epoch.get_site_count() > lease.site_count * 2)
+    }
+
+    /// Returns how long the loss in `epoch` must last before it counts, since it may be transient.
+    fn get_confirmation_delay(&self, epoch: &FinishedEpoch, lease: &HeldLease) -> Duration {
+        let lost_count = epoch.count_lost_sites(lease);
         let may_be_burst = lost_count.min(epoch.get_site_count()) <= MAX_BURST_SITE_COUNT;
         let is_significant = !is_insignificant(lost_count, lease) || self.changes_quorum(epoch);
-        let first_missed_at = self.candidates.front()?.missed_at;
-        let time = if may_be_burst && is_significant {
-            // Other sites may keep coming and going, so that no two results are the same.
-            (*missed_at).min(first_missed_at + BURST_DURATION) + BURST_DURATION
-        } else if lost_count > MAX_CRASH_SITE_COUNT
-            && lost_count * 100 < lease.site_count * MAX_STALLED_PERCENT
-        {
-            first_missed_at + self.latency.get_duration()
+        // Such an island moves only its own power by stopping too early.
+        let is_small_island = !self.is_gateway && is_insignificant(epoch.get_site_count(), lease);
+        if may_be_burst && is_significant && !is_small_island {
+            BURST_DURATION
+        } else if lost_count > MAX_CRASH_SITE_COUNT && may_be_stall(lost_count, lease) {
+            self.latency.get_duration()
         } else {
-            return None;
-        };
+            Duration::ZERO
+        }
+    }
+
+    /// Whether `epoch` has lost more sites than a burst or a stall explains. The fleet's power is then wrong
+    /// already, so a common start gains nothing, and each site switches when the lease arrives.
+    fn is_outage(&self, epoch: &FinishedEpoch) -> bool {
+        self.history.back().is_some_and(|lease| {
+            !may_be_stall(epoch.count_lost_sites(lease), lease)
+                && self.get_confirmation_delay(epoch, lease).is_zero()
+        })
+    }
+
+    /// Returns the earliest start of an epoch that confirms the loss of `candidate`, if none has yet.
+    fn find_confirmation_time(&self, candidate: &Candidate) -> Option<Instant> {
+        let epoch = &candidate.epoch;
+        let lease = (self.history.back()).filter(|lease| epoch.started_at < lease.get_end())?;
+        // Other sites may keep coming and going, so the delay counts from the first loss.
+        let time = self.candidates.front()?.missed_at + self.get_confirmation_delay(epoch, lease);
         (epoch.started_at < time).then_some(time)
     }
 
@@ -238,7 +263,7 @@ impl Issuer {
     pub fn find_urgent_time(&self, parameters: &FleetParameters) -> Option<Instant> {
         let lead = self.get_usual_timing(parameters).get_lead();
         let urgent = self.candidates.iter().filter(|Candidate { epoch, .. }| {
-            self.leased.is_none() || !self.keeps_sites(epoch) || self.changes_quorum(epoch)
+            self.leased.is_none() || self.interrupts_lease(epoch)
         });
         let times = urgent.filter_map(|candidate| match self.get_earliest_start(candidate) {
             Some(start) => Some(start - lead),
@@ -271,12 +296,13 @@ impl Issuer {
             let earliest_start = self.get_earliest_start(&self.candidates[index])?;
             let candidate = self.candidates.drain(..=index).next_back()?;
             let epoch = &candidate.epoch;
-            if !self.keeps_sites(epoch)
-                || self.changes_quorum(epoch)
-                || epoch.gathered.has_withholding_site
-            {
+            if self.interrupts_lease(epoch) || epoch.gathered.has_withholding_site {
                 is_interrupted = true;
-                start = urgent_start.max(earliest_start);
+                start = if self.is_outage(epoch) && now < previous_end {
+                    now.max(earliest_start)
+                } else {
+                    urgent_start.max(earliest_start)
+                };
             }
             self.leased = Some(candidate.epoch);
         }
@@ -292,6 +318,10 @@ impl Issuer {
 
 fn is_insignificant(site_count: u32, lease: &HeldLease) -> bool {
     site_count * 100 < lease.site_count
+}
+
+fn may_be_stall(lost_count: u32, lease: &HeldLease) -> bool {
+    lost_count * 100 < lease.site_count.max(1) * MAX_STALLED_PERCENT
 }
 
 fn push_bounded<T>(queue: &mut VecDeque<T>, item: T, max_length: usize) {

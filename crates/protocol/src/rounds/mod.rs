@@ -3,6 +3,7 @@
 //! The initiator starts an epoch once per period, whether or not earlier ones have finished. Its
 //! announcement carries a lease of an earlier result, so results need no datagrams of their own.
 
+mod early_offers;
 mod election;
 mod initiator;
 mod issuer;
@@ -29,7 +30,7 @@ use issuer::Issuer;
 use leases::PendingLease;
 use nexbridge_dispatch::{Offer, OfferRequest};
 use nexbridge_types::manifest::Finish;
-use nexbridge_types::{FleetParameters, Instant, NodeId, SecretKey};
+use nexbridge_types::{FleetParameters, Instant, NodeId, RoundReport, SecretKey};
 use open_epoch::OpenEpoch;
 use rand::Rng;
 use std::collections::VecDeque;
@@ -75,6 +76,7 @@ pub struct Rounds {
     membership_tag: Option<i32>,
     /// The digest of the newest result that is known to count this node.
     counted_digest: Option<i32>,
+    unsent_total: Option<Box<RoundReport>>,
 }
 
 impl Rounds {
@@ -93,6 +95,7 @@ impl Rounds {
             pending_leases: VecDeque::new(),
             membership_tag: None,
             counted_digest: None,
+            unsent_total: None,
         }
     }
 
@@ -117,9 +120,9 @@ impl Rounds {
         self.diffusion.discard_instance();
     }
 
-    /// Returns true once when the initiator's next epoch has become overdue.
-    pub fn poll_overdue_epoch(&mut self, now: Instant) -> bool {
-        self.election.poll_overdue_epoch(now)
+    /// Returns whether the node is to test each of its links with a request.
+    pub fn poll_probe(&mut self, now: Instant) -> bool {
+        self.election.poll_probe(now)
     }
 
     pub fn handle_clock_reading(
@@ -157,10 +160,18 @@ impl Rounds {
         is_request: bool,
     ) {
         self.epochs.handle_confirmation(link_index, frame);
-        if let Some(announcement) = frame.announcement
-            && self.epochs.find_mut(frame.id).is_none()
-        {
-            self.consider_epoch(context, link_index, frame.id, announcement);
+        if self.epochs.find_mut(frame.id).is_none() {
+            let early_offers = self.epochs.early_offers.handle_frame(link_index, frame);
+            for (index, offer) in &early_offers {
+                self.epochs.handle_confirmation(*index, offer);
+            }
+            if let Some(announcement) = frame.announcement {
+                self.consider_epoch(context, link_index, frame.id, announcement);
+            }
+            // The first sender becomes the parent, and so sends the next announcements.
+            for (index, offer) in &early_offers {
+                self.epochs.handle_frame(*index, offer, false);
+            }
         }
         self.epochs.handle_frame(link_index, frame, is_request);
         self.collect_results(context);
@@ -230,7 +241,13 @@ impl Rounds {
             });
         }
         let started_at = match statement.time {
-            Some(time) => (self.clock).handle_signed_time(now, time, announcement.age, timing),
+            Some(time) => (self.clock).handle_signed_time(
+                now,
+                time,
+                announcement.age,
+                statement.get_duration(),
+                timing,
+            ),
             None => now - announcement.age,
         };
         context.counters.epochs_joined += 1;
@@ -261,6 +278,9 @@ impl Rounds {
             },
             is_permitted: self.clock.get_time(now).is_some(),
         };
+        if let Some(controller) = &mut context.command.controller {
+            controller.allow_counterflow(!(context.has_slow_links)());
+        }
         let offer = context.command.build_offer(now, id, request, parameters);
         match parameters.finish {
             Finish::Gather => self.mean.handle_epoch(context, id, &offer),
@@ -287,7 +307,7 @@ impl Rounds {
             is_initiator,
             context.rng,
         );
-        self.epochs.push(OpenEpoch {
+        let epoch = OpenEpoch {
             id,
             announcement,
             started_at,
@@ -298,6 +318,7 @@ impl Rounds {
             engine,
             is_detached: false,
             is_collected: false,
-        });
+        };
+        self.epochs.push(epoch, timing.period);
     }
 }

@@ -1,5 +1,6 @@
 //! The epochs that a node has joined and whose results it has yet to see, and the frames of their gathers.
 
+use super::early_offers::EarlyOffers;
 use super::open_epoch::OpenEpoch;
 use super::{EpochTap, EpochTapEvent, SumHistory};
 use crate::wire::announcement::{Announcement, EpochId};
@@ -8,6 +9,7 @@ use crate::wire::lanes::EpochSum;
 use nexbridge_push_sum::gather::{Expectation, GatherMessage, LinkSets, Reset};
 use nexbridge_types::Instant;
 use std::collections::VecDeque;
+use std::time::Duration;
 
 /// At the default period this lets an epoch take 24 s, several times what a mesh of diameter 80 needs.
 const MAX_OPEN_EPOCH_COUNT: usize = 32;
@@ -23,6 +25,7 @@ struct Confirmation {
 pub struct OpenEpochs {
     pub tap: Option<EpochTap>,
     pub history: SumHistory,
+    pub(super) early_offers: EarlyOffers,
     /// Oldest first.
     epochs: VecDeque<OpenEpoch>,
     /// Newest first. They outlive their epochs, since later epochs may announce the same result.
@@ -32,7 +35,7 @@ pub struct OpenEpochs {
 
 impl OpenEpochs {
     /// Keeps the epochs of one term in the order of their sequences.
-    pub fn push(&mut self, epoch: OpenEpoch) {
+    pub fn push(&mut self, epoch: OpenEpoch, period: Duration) {
         if self.epochs.len() == MAX_OPEN_EPOCH_COUNT {
             self.epochs.pop_front();
         }
@@ -42,7 +45,7 @@ impl OpenEpochs {
                 offer: epoch.offer,
             });
         }
-        (self.history).record_epoch(epoch.id, &epoch.announcement.statement);
+        self.history.record_epoch(&epoch, period);
         let successor_index = (self.epochs.iter()).position(|other| {
             other.id.rank == epoch.id.rank && other.id.sequence > epoch.id.sequence
         });
@@ -65,6 +68,7 @@ impl OpenEpochs {
 
     pub fn clear(&mut self) {
         self.epochs.clear();
+        self.early_offers = EarlyOffers::default();
     }
 
     /// Closes every epoch that was joined before `id`.
@@ -80,6 +84,7 @@ impl OpenEpochs {
             confirmation.counted_links = 0;
         }
         self.unsent_declines.clear();
+        self.early_offers = EarlyOffers::default();
         self.history.lock_epochs().clear();
     }
 
@@ -159,6 +164,7 @@ impl OpenEpochs {
     }
 
     pub fn handle_link_failure(&mut self, link_index: usize, links: LinkSets) {
+        self.early_offers.discard_offer(link_index);
         for index in 0..self.epochs.len() {
             let OpenEpoch {
                 engine,
@@ -257,10 +263,9 @@ impl OpenEpochs {
     /// Acts on a change of a gather's sum from `previous_sum`.
     fn handle_step(&mut self, index: usize, previous_sum: Option<EpochSum>) {
         let OpenEpoch { id, engine, .. } = &self.epochs[index];
-        let Some(sum) = engine.get_sum().filter(|sum| Some(*sum) != previous_sum) else {
-            return;
-        };
-        self.history.record_sum(*id, sum, engine);
+        let new_sum = engine.get_sum().filter(|sum| Some(*sum) != previous_sum);
+        self.history.record_step(*id, new_sum, engine);
+        let Some(sum) = new_sum else { return };
         if let Some(tap) = &mut self.tap {
             tap(EpochTapEvent::Summed {
                 id: *id,

@@ -1,12 +1,14 @@
 //! The sums that a node has computed in recent gateway epochs, for an audit to examine.
 
-use crate::wire::announcement::{EpochId, Statement};
+use super::open_epoch::OpenEpoch;
+use crate::wire::announcement::EpochId;
 use crate::wire::lanes::{DispatchEpoch, EPOCH_LANE_COUNT, EpochSum};
 use nexbridge_dispatch::LaneUnit;
-use nexbridge_push_sum::gather::LinkTerm;
-use nexbridge_types::NodeId;
+use nexbridge_push_sum::gather::{LinkTerm, Progress};
+use nexbridge_types::{Instant, NodeId};
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 /// 24 s at the default period. The seeds of older masks are dropped.
 const MAX_EPOCH_COUNT: usize = 32;
@@ -20,10 +22,15 @@ pub struct SumRecord {
     pub terms: Vec<LinkTerm<EPOCH_LANE_COUNT>>,
 }
 
+#[derive(Clone)]
 pub struct EpochSums {
     pub id: EpochId,
     pub initiator: NodeId,
     pub unit: LaneUnit,
+    pub started_at: Instant,
+    /// The longest time until the next epoch of the term.
+    pub period: Duration,
+    pub progress: Progress<usize>,
     /// The newest ones, oldest first. At the initiator, one with a zero check lane is the total.
     pub records: Vec<SumRecord>,
     /// Whether `records` has every sum that the node has sent in this epoch.
@@ -41,7 +48,8 @@ impl SumHistory {
     }
 
     /// Ignores a site's epoch, so that no site can evict the evidence against it.
-    pub(super) fn record_epoch(&self, id: EpochId, statement: &Statement) {
+    pub(super) fn record_epoch(&self, epoch: &OpenEpoch, period: Duration) {
+        let (id, statement) = (epoch.id, &epoch.announcement.statement);
         if !id.rank.is_gateway_term() {
             return;
         }
@@ -53,16 +61,27 @@ impl SumHistory {
             id,
             initiator: statement.initiator,
             unit: statement.get_unit(),
+            started_at: epoch.started_at,
+            period,
+            progress: Progress::default(),
             records: Vec::new(),
             is_complete: true,
         });
     }
 
-    pub(super) fn record_sum(&self, id: EpochId, sum: EpochSum, engine: &DispatchEpoch) {
+    /// `new_sum` is the sum of `engine`, if its last step has changed that.
+    pub(super) fn record_step(
+        &self,
+        id: EpochId,
+        new_sum: Option<EpochSum>,
+        engine: &DispatchEpoch,
+    ) {
         let mut epochs = self.lock_epochs();
         let Some(epoch) = epochs.iter_mut().rfind(|epoch| epoch.id == id) else {
             return;
         };
+        epoch.progress = engine.get_progress();
+        let Some(sum) = new_sum else { return };
         if epoch.records.len() == MAX_SUM_COUNT {
             epoch.records.remove(0);
             epoch.is_complete = false;

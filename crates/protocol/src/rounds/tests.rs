@@ -110,6 +110,7 @@ impl Site {
                 ..LinkSets::default()
             },
             get_reply_timeout: &|| Duration::from_millis(60),
+            has_slow_links: &|| false,
             command: &mut self.command,
             counters: &mut self.counters,
             rng: &mut ChaCha12Rng::seed_from_u64(self.now.0),

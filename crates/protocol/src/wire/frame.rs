@@ -4,10 +4,12 @@ use super::DatagramError;
 use super::announcement::{Announcement, EpochId, MAX_ANNOUNCEMENT_LENGTH, Rank};
 use super::lanes::{self, EpochMessage};
 use super::mix::{DiffusionFrame, MeanFrame};
+use super::setpoint::CompactSetpoint;
 use super::stream::{Segment, StreamAcknowledgement};
 use crate::TimeHint;
 use bytes::{Buf, BufMut};
 use nexbridge_types::service::MAX_MESSAGE_LENGTH;
+use nexbridge_types::signed::Signature;
 use nexbridge_types::{Channel, Setpoint, Signed};
 use serde::{Deserialize, Serialize};
 
@@ -35,12 +37,18 @@ pub struct SetpointId {
     pub signature_prefix: u32,
 }
 
+impl SetpointId {
+    pub(super) fn new(sequence: u64, signature: &Signature) -> Self {
+        Self {
+            sequence,
+            signature_prefix: signature.r_bytes().as_slice().get_u32_le(),
+        }
+    }
+}
+
 impl From<&Signed<Setpoint>> for SetpointId {
     fn from(signed: &Signed<Setpoint>) -> Self {
-        Self {
-            sequence: signed.value.sequence,
-            signature_prefix: signed.signature.r_bytes().as_slice().get_u32_le(),
-        }
+        Self::new(signed.value.sequence, &signed.signature)
     }
 }
 
@@ -56,7 +64,7 @@ pub struct EpochFrame {
 pub enum Frame<'a> {
     Epoch(EpochFrame),
     Setpoint {
-        setpoint: Signed<Setpoint>,
+        setpoint: CompactSetpoint,
         remaining_lifetime_ms: u32,
     },
     /// Names the newest setpoint that the sender holds.

@@ -5,6 +5,7 @@ pub mod datagram;
 pub mod frame;
 pub mod lanes;
 pub mod mix;
+pub mod setpoint;
 pub mod stream;
 
 /// Fits the minimum IPv6 MTU of 1,280 bytes.

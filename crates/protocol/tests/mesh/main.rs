@@ -5,6 +5,7 @@ mod leases;
 mod links;
 mod masks;
 mod network;
+mod pruning;
 mod ratio;
 mod rounds;
 mod setpoints;

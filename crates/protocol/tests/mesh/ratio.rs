@@ -1,13 +1,13 @@
 //! The mean from ratio consensus, and dispatch by ratio consensus alone.
 
 use crate::network::{Network, build_ring_manifest};
-use nexbridge_types::NodeId;
 use nexbridge_types::manifest::Finish;
+use nexbridge_types::{Manifest, NodeId};
 
 const COMMAND_W: i64 = 600_000;
 
-/// Starts sites at unequal levels. With `is_well_connected`, each has six neighbors instead of two.
-fn start_fleet(site_count: u32, finish: Finish, is_well_connected: bool) -> Network {
+/// With `is_well_connected`, each site has six neighbors instead of two.
+fn build_manifest(site_count: u32, finish: Finish, is_well_connected: bool) -> Manifest {
     let mut manifest = build_ring_manifest(site_count, 1);
     manifest.parameters.finish = finish;
     if is_well_connected {
@@ -16,7 +16,12 @@ fn start_fleet(site_count: u32, finish: Finish, is_well_connected: bool) -> Netw
         let links = chords.map(|(a, b)| (NodeId(a.min(b)), NodeId(a.max(b))));
         manifest.links.extend(links);
     }
-    let mut network = Network::start(manifest);
+    manifest
+}
+
+/// Starts sites at unequal levels.
+fn start_fleet(site_count: u32, finish: Finish, is_well_connected: bool) -> Network {
+    let mut network = Network::start(build_manifest(site_count, finish, is_well_connected));
     for index in 0..site_count as usize {
         network.machines[index].charge_excess = index as f64 / f64::from(site_count);
         network.hosts[index] = network.start_host(index);
@@ -60,6 +65,40 @@ fn diffuse_follows_the_command_and_covers_for_a_lost_site() {
     network.hosts[8].is_paused = true;
     network.run_for(10.0);
     network.assert_power(0..8, COMMAND_W);
+
+    // A down link carries only probes and handshakes.
+    network.capture = Some(Vec::new());
+    network.run_for(5.0);
+    let datagrams = network.capture.take().unwrap();
+    let probe_count = (datagrams.iter())
+        .filter(|(sender, recipient, _)| (*sender, *recipient) == (0, 8))
+        .count();
+    assert!(
+        probe_count < 25,
+        "{probe_count} datagrams, expected fewer than the exchanges of one instance"
+    );
+}
+
+#[test]
+fn fault_between_epochs_that_leaves_a_site_one_link_spoils_at_most_one_instance() {
+    for delay_s in 0..8 {
+        let mut manifest = build_manifest(9, Finish::Diffuse, true);
+        manifest.parameters.epoch_period_ms = 2_000;
+        let mut network = Network::start(manifest);
+        network.run_for(50.0 + f64::from(delay_s));
+        let count_vetoes =
+            |network: &Network| network.hosts[0].node.get_counters().vetoed_instances;
+        let previous_count = count_vetoes(&network);
+        network
+            .blocked
+            .extend((1..8).flat_map(|index| [(index, 8), (8, index)]));
+        network.run_for(20.0);
+        assert!(
+            count_vetoes(&network) <= previous_count + 1,
+            "delay_s {delay_s}: {} vetoes",
+            count_vetoes(&network) - previous_count
+        );
+    }
 }
 
 #[test]

@@ -149,3 +149,15 @@ fn stop_idles_every_battery_until_a_setpoint_follows_the_release() {
     network.run_for(0.2);
     network.assert_power(0..6, 600_000);
 }
+
+#[test]
+fn setpoint_floods_although_another_operator_key_has_the_same_prefix() {
+    let mut manifest = build_ring_manifest(2, 1);
+    let mut other_key = manifest.parameters.operator_keys[0];
+    other_key.0[20] ^= 1;
+    manifest.parameters.operator_keys.insert(0, other_key);
+    let mut network = Network::start(manifest);
+    network.submit_setpoint(2, network.build_setpoint(1, 100_000, 60_000));
+    network.run_for(1.0);
+    network.assert_power(0..2, 100_000);
+}

@@ -8,8 +8,6 @@ pub(super) struct Link<const N: usize> {
     /// The version of the last state that was sent, or 0.
     version: u16,
     sent_height: u16,
-    /// The first version that carried a sum.
-    first_sum_version: Option<u16>,
     acknowledged_version: u16,
     /// Whether the node's state has changed since `version`.
     is_changed: bool,
@@ -27,7 +25,6 @@ impl<const N: usize> Link<N> {
             seed,
             version: 0,
             sent_height: 0,
-            first_sum_version: None,
             acknowledged_version: 0,
             is_changed: true,
             is_unsent: is_up,
@@ -52,10 +49,6 @@ impl<const N: usize> Link<N> {
             && (self.acknowledged_version > 0 || !self.is_offer_acknowledged)
     }
 
-    pub fn has_delivered_sum(&self) -> bool {
-        (self.first_sum_version).is_some_and(|version| version <= self.acknowledged_version)
-    }
-
     pub fn derive_mask(&self) -> Option<Sum<N>> {
         Some(Sum::derive_mask(self.seed, self.peer?.seed))
     }
@@ -76,6 +69,16 @@ impl<const N: usize> Link<N> {
             |peer: &LinkState<_>| peer.role != Role::Neighbor && peer.height <= height;
         if self.sent_height != height && self.peer.as_ref().is_some_and(is_displaced) {
             self.mark_changed();
+        }
+    }
+
+    /// During an interruption only an end that lacks the peer's offer or sum resets the link. A missing
+    /// acknowledgement may mean that only the other direction has failed.
+    pub fn handle_failure(&mut self, is_interrupted: bool) {
+        self.is_offer_acknowledged = false;
+        let is_peer_pending = (self.peer).is_none_or(|peer| peer.role == Role::PendingChild);
+        if is_peer_pending || (self.needs_acknowledgement() && !is_interrupted) {
+            self.reset(Reset::Link);
         }
     }
 
@@ -131,9 +134,6 @@ impl<const N: usize> Link<N> {
         if std::mem::take(&mut self.is_changed) {
             self.version += 1;
             self.sent_height = height;
-            if matches!(role, Role::Child(_)) {
-                self.first_sum_version.get_or_insert(self.version);
-            }
         }
         Some(GatherMessage::State(LinkState {
             version: self.version,

@@ -22,10 +22,12 @@
 
 mod link;
 mod message;
+mod progress;
 mod sum;
 mod terms;
 
 pub use message::{GatherMessage, LinkState, Reset, Role};
+pub use progress::{Awaited, Progress};
 pub use sum::Sum;
 pub use terms::LinkTerm;
 
@@ -121,15 +123,13 @@ impl<const N: usize, const MAX_RISE_COUNT: u8> Gather<N, MAX_RISE_COUNT> {
         }
     }
 
-    /// Resets a link that has gone down. An interruption is instead waited out on a link that has done its
-    /// part, because a reset causes two more reports, and each hop of those may meet another burst of loss.
+    /// Takes a link that is down. A reset causes two more reports, and the initiator has no total while any
+    /// is in flight, so a link that has done its part stays counted. If its peer has died before reporting,
+    /// a later epoch supersedes this one.
     pub fn handle_link_failure(&mut self, link_index: usize, links: LinkSets) {
         self.live_links = links.live;
-        let link = &mut self.links[link_index];
-        let is_awaited = link.get_expectation().is_some() && !link.has_delivered_sum();
-        if is_awaited || links.interrupted >> link_index & 1 == 0 {
-            link.reset(Reset::Link);
-        }
+        let is_interrupted = links.interrupted >> link_index & 1 != 0;
+        self.links[link_index].handle_failure(is_interrupted);
         self.advance();
     }
 
@@ -205,21 +205,6 @@ impl<const N: usize, const MAX_RISE_COUNT: u8> Gather<N, MAX_RISE_COUNT> {
                 Role::Child(sum) => Some(sum),
                 Role::Neighbor | Role::PendingChild => None,
             })
-    }
-
-    /// Mass sent minus mass received on a counted link, once the peer's offer has arrived. After the
-    /// last message, the two ends hold opposite values, and a node's values sum to its input (at the
-    /// initiator, to its input minus the total).
-    pub fn compute_net_transfer(&self, link_index: usize) -> Option<Sum<N>> {
-        let link = &self.links[link_index];
-        let mut transfer = -link.derive_mask()?;
-        if let Role::Child(sum) = link.get_peer()?.role {
-            transfer = transfer + -sum;
-        }
-        if let Some(sum) = self.sum.filter(|_| self.parent == Some(link_index)) {
-            transfer = transfer + sum;
-        }
-        Some(transfer)
     }
 
     fn select_links(&self, is_selected: impl Fn(&Link<N>) -> bool) -> u64 {

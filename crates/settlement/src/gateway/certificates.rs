@@ -69,13 +69,12 @@ fn compute_fingerprint(key: SignerKey, signed_bytes: &[u8]) -> [u8; 8] {
         .expect("a hash has 32 bytes")
 }
 
-/// Signs `decision` as gateway `signer`, and stores the signature.
+/// Signs `decision` as gateway `signer`.
 pub(super) fn sign_decision(
-    store: &mut impl Store,
     signer: u8,
     key: &SigningKey,
     decision: &Decision,
-) -> io::Result<(Subject, StoredSignature)> {
+) -> (Subject, StoredSignature) {
     let (subject, bytes) = match decision {
         Decision::Header(header) => (header.get_subject(), header.to_signed_bytes()),
         Decision::Acknowledgement(acknowledgement) => (
@@ -89,8 +88,7 @@ pub(super) fn sign_decision(
         fingerprint,
         signature: key.sign(&bytes),
     };
-    store_signature(store, subject, signature)?;
-    Ok((subject, signature))
+    (subject, signature)
 }
 
 /// A signature may arrive before this gateway has applied its subject.

@@ -1,7 +1,7 @@
 //! The commands in the log. They are stored for good, so variants may only be appended.
 
 use super::prices::PriceList;
-use crate::{Acknowledgement, Header, Interval, Receipt, decode};
+use crate::{Acknowledgement, Commitment, Header, Interval, Receipt, decode};
 use nexbridge_log::Storage;
 use nexbridge_types::Signed;
 use serde::{Deserialize, Serialize};
@@ -32,7 +32,8 @@ pub(super) enum Command {
 /// What reaches the log from a site.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Item {
-    Receipt(Signed<Receipt>),
+    /// With its [`Receipt::sum_commitments`], which only the verifying gateway computes.
+    Receipt(Signed<Receipt>, Commitment),
     RestoredReceipt(Signed<Receipt>, Acknowledgement),
     RestoredHeader(Header),
 }
@@ -81,7 +82,9 @@ impl ReceiptReader {
             .get(location.item_index)
             .filter(|_| self.log_index == location.log_index)
         {
-            Some(Item::Receipt(receipt) | Item::RestoredReceipt(receipt, _)) => Ok(receipt.clone()),
+            Some(Item::Receipt(receipt, _) | Item::RestoredReceipt(receipt, _)) => {
+                Ok(receipt.clone())
+            }
             _ => Err(build_corruption_error(format_args!(
                 "the receipt at {location:?}"
             ))),

@@ -5,8 +5,9 @@ use nexbridge_types::{FleetTime, Instant, Power, RoundReport};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-/// A sample stands for at most this much time on each side. Unobserved delivery counts as zero.
-const MAX_SAMPLE_REACH_MS: u64 = 2_000;
+/// A sample stands for at most the usual age of a result plus this much time on each side. Unobserved
+/// delivery counts as zero.
+const SAMPLE_MARGIN_MS: u64 = 2_000;
 /// Bounds the memory while the log issues no headers.
 const MAX_INTERVAL_COUNT: usize = 20_000;
 const WATT_MILLISECONDS_PER_MWH: i128 = 3_600;
@@ -24,6 +25,10 @@ pub(super) struct Delivery {
     schedule: Schedule,
     clock: Option<(Instant, FleetTime)>,
     last_sample: Option<(FleetTime, Power)>,
+    /// The time for which `last_sample` may stand on each side.
+    sample_range_ms: u64,
+    commanded_power: Option<Power>,
+    command_change_time: Option<FleetTime>,
     /// Everything before this time is in `integrals`.
     integrated_until: FleetTime,
     integrals: BTreeMap<Interval, Integral>,
@@ -36,6 +41,9 @@ impl Delivery {
             schedule,
             clock: None,
             last_sample: None,
+            sample_range_ms: 0,
+            commanded_power: None,
+            command_change_time: None,
             integrated_until: schedule.origin,
             integrals: BTreeMap::new(),
             reachable_site_count: 0,
@@ -57,19 +65,31 @@ impl Delivery {
         let Some(time) = report.fleet_time else {
             return;
         };
-        self.clock = Some((now, time));
-        self.reachable_site_count = report.site_count;
+        let previous_clock = self.clock.replace((now, time));
+        if self.commanded_power != report.commanded_power {
+            self.commanded_power = report.commanded_power;
+            self.command_change_time =
+                previous_clock.map(|(_, previous)| FleetTime(previous.0.midpoint(time.0)));
+        }
+        let previous_site_count =
+            std::mem::replace(&mut self.reachable_site_count, report.site_count);
+        // The first result without a site lacks its power, although its battery still runs.
+        if report.site_count < previous_site_count {
+            return;
+        }
+        self.sample_range_ms = report.usual_age.as_millis() as u64 + SAMPLE_MARGIN_MS;
         let sample_time = FleetTime(time.0.saturating_sub(report.age.as_millis() as u64));
-        let mut start = sample_time;
+        let mut start = FleetTime(sample_time.0.saturating_sub(self.sample_range_ms));
         if let Some((previous_time, _)) = self.last_sample {
-            start = FleetTime(previous_time.0.midpoint(sample_time.0));
+            // Between two samples, the power has most likely stepped with the command.
+            let step_time = match self.command_change_time {
+                Some(change_time) if change_time <= sample_time => change_time.max(previous_time),
+                _ => FleetTime(previous_time.0.midpoint(sample_time.0)),
+            };
+            start = start.max(step_time);
             self.extend_last_sample(start);
         }
-        self.integrated_until = self.integrated_until.max(FleetTime(
-            start
-                .0
-                .max(sample_time.0.saturating_sub(MAX_SAMPLE_REACH_MS)),
-        ));
+        self.integrated_until = self.integrated_until.max(start);
         self.last_sample = Some((sample_time, report.metered_power));
     }
 
@@ -77,7 +97,7 @@ impl Delivery {
         let Some((sample_time, power)) = self.last_sample else {
             return;
         };
-        let end = end.min(FleetTime(sample_time.0 + MAX_SAMPLE_REACH_MS));
+        let end = end.min(FleetTime(sample_time.0 + self.sample_range_ms));
         while self.integrated_until < end {
             let interval = self.schedule.get_interval(self.integrated_until);
             let step_end = end.min(self.schedule.get_end_time(interval));
@@ -134,5 +154,32 @@ mod tests {
         }
         assert_eq!(delivery.compute_indexes(0, 1000), [-277, 10_000]);
         assert_eq!(delivery.compute_indexes(1, 1000), [-277, 2_500]);
+    }
+
+    #[test]
+    fn sparse_and_old_results_cover_the_interval_and_step_with_the_command() {
+        let mut delivery = Delivery::new(Schedule {
+            origin: FleetTime(10_000),
+            interval_ms: 10_000,
+        });
+        for (time_s, commanded_w, metered_w) in [
+            (9, 0, 0),
+            (11, 3_600_000, 0),
+            (17, 3_600_000, 3_600_000),
+            (18, 3_600_000, 3_600_000),
+            (19, 3_600_000, -9_000_000),
+        ] {
+            let report = RoundReport {
+                fleet_time: Some(FleetTime(time_s * 1_000)),
+                age: Duration::from_secs(3),
+                usual_age: Duration::from_secs(3),
+                site_count: if time_s < 19 { 2 } else { 1 },
+                commanded_power: Some(Power(commanded_w)),
+                metered_power: Power(metered_w),
+                ..RoundReport::default()
+            };
+            delivery.handle_round(Instant(time_s * 1_000_000), &report);
+        }
+        assert_eq!(delivery.compute_indexes(0, 1_000), [10_000, 10_000]);
     }
 }

@@ -1,13 +1,17 @@
 //! Verifies what sites send, and holds it until it is in the log.
 
 use super::command::Item;
-use crate::{AcknowledgedReceipt, Certified, GatewayKeys, Header, Receipt, ReceiptHash, encode};
+use super::parallel::map_in_parallel;
+use crate::transport::call::compute_retry_period;
+use crate::{
+    AcknowledgedReceipt, Certified, Commitment, GatewayKeys, Header, Receipt, ReceiptHash, encode,
+};
 use nexbridge_types::{Instant, Manifest, NodeId, Signed};
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
+use std::num::NonZeroUsize;
 
-/// After this long, a poll makes the site send its receipt again.
-const PENDING_TIMEOUT: Duration = Duration::from_secs(10);
+/// After this many of a site's retry periods, a poll makes it send its receipt again.
+const PENDING_RETRY_COUNT: u32 = 5;
 const MAX_BATCH_LENGTH: usize = 256 << 10;
 /// Bounds the queue, with the number of sites, while no leader takes it.
 const MAX_SPARE_ITEM_COUNT: usize = 10_000;
@@ -15,23 +19,27 @@ const MAX_SPARE_ITEM_COUNT: usize = 10_000;
 /// A site has at most one receipt here, so none can crowd out another.
 #[derive(Default)]
 pub(super) struct Inbox {
-    /// Each with its arrival time.
+    unverified_receipts: Vec<Signed<Receipt>>,
+    /// Each with its expiry time.
     pending: BTreeMap<NodeId, (ReceiptHash, Instant)>,
     queue: VecDeque<Item>,
 }
 
 impl Inbox {
     pub fn is_pending(&self, now: Instant, site: NodeId, hash: &ReceiptHash) -> bool {
-        self.pending
-            .get(&site)
-            .is_some_and(|(pending, time)| pending == hash && now - *time < PENDING_TIMEOUT)
+        self.find_pending_hash(now, site) == Some(hash)
+    }
+
+    fn find_pending_hash(&self, now: Instant, site: NodeId) -> Option<&ReceiptHash> {
+        let (hash, expires_at) = self.pending.get(&site)?;
+        (now < *expires_at).then_some(hash)
     }
 
     /// What was forwarded may be lost. Polls then bring the receipts in again.
     pub fn forget_forwarded(&mut self) {
         let pending = std::mem::take(&mut self.pending);
         for item in &self.queue {
-            if let Item::Receipt(receipt) = item {
+            if let Item::Receipt(receipt, _) = item {
                 self.pending
                     .extend(pending.get_key_value(&receipt.value.site));
             }
@@ -42,25 +50,35 @@ impl Inbox {
         self.pending.remove(&site);
     }
 
-    pub fn push_receipt(&mut self, now: Instant, manifest: &Manifest, receipt: Signed<Receipt>) {
-        let (site, hash) = (receipt.value.site, receipt.value.compute_hash());
-        if self
-            .pending
-            .get(&site)
-            .is_some_and(|(_, time)| now - *time < PENDING_TIMEOUT)
-        {
-            return;
+    pub fn push_receipt(&mut self, now: Instant, receipt: Signed<Receipt>) {
+        if self.find_pending_hash(now, receipt.value.site).is_none() {
+            self.unverified_receipts.push(receipt);
         }
-        let is_valid = self.has_room(manifest)
-            && receipt.value.fleet_id == manifest.parameters.fleet_id
-            && receipt.value.is_well_formed()
-            && manifest
-                .find_member(site)
-                .is_some_and(|member| receipt.is_signed_by(&member.keys.signing))
-            && receipt.value.sum_commitments().is_some();
-        if is_valid {
-            self.pending.insert(site, (hash, now));
-            self.queue.push_back(Item::Receipt(receipt));
+    }
+
+    /// Queues the valid receipts among those pushed since the last call.
+    pub fn verify_receipts(
+        &mut self,
+        now: Instant,
+        manifest: &Manifest,
+        thread_count: NonZeroUsize,
+    ) {
+        let receipts = std::mem::take(&mut self.unverified_receipts);
+        let sums = map_in_parallel(&receipts, thread_count, |receipt| {
+            verify_receipt(manifest, receipt)
+        });
+        let expires_at =
+            now + PENDING_RETRY_COUNT * compute_retry_period(manifest.parameters.site_count);
+        for (receipt, sum) in receipts.into_iter().zip(sums) {
+            let site = receipt.value.site;
+            if let Some(sum) = sum
+                && self.has_room(manifest)
+                && self.find_pending_hash(now, site).is_none()
+            {
+                let hash = receipt.value.compute_hash();
+                self.pending.insert(site, (hash, expires_at));
+                self.queue.push_back(Item::Receipt(receipt, sum));
+            }
         }
     }
 
@@ -106,6 +124,18 @@ impl Inbox {
         }
         (length > 0).then_some((items, length))
     }
+}
+
+/// Returns the sum of the commitments if `receipt` is valid.
+fn verify_receipt(manifest: &Manifest, receipt: &Signed<Receipt>) -> Option<Commitment> {
+    let member = manifest.find_member(receipt.value.site)?;
+    let is_valid = receipt.value.fleet_id == manifest.parameters.fleet_id
+        && receipt.value.is_well_formed()
+        && receipt.is_signed_by(&member.keys.signing);
+    if !is_valid {
+        return None;
+    }
+    Some(receipt.value.sum_commitments()?.compress())
 }
 
 pub(super) fn is_genuine_header(manifest: &Manifest, header: &Certified<Header>) -> bool {

@@ -17,8 +17,8 @@ use std::time::Duration;
 
 /// From a header to its deadline.
 const MATCH_TIMEOUT: Duration = Duration::from_secs(15);
-/// More than a gateway's work per receipt. It extends the timeout above 30,000 sites.
-const MATCH_TIMEOUT_PER_SITE: Duration = Duration::from_micros(500);
+/// More than a gateway's work per receipt. It extends the timeout above 75,000 sites.
+const MATCH_TIMEOUT_PER_SITE: Duration = Duration::from_micros(200);
 /// A restoration ends once no site has returned a newer receipt for this long.
 const RESTORATION_TIMEOUT: Duration = Duration::from_secs(15);
 /// Further items wait in the inbox.

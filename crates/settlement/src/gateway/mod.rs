@@ -9,6 +9,7 @@
 //! | `certificates` | Signatures on headers and acknowledgements |
 //! | `inbox`, `requests`, `replies` | Receipts on their way into the log, and the answers to sites |
 //! | `links` | The neighbors, and the messages between gateways |
+//! | `parallel` | Verification and signing on several cores |
 //! | `queries` | What the treasurer and the operator read |
 //! | `pool` | [`Pool`], which connects them |
 
@@ -19,6 +20,7 @@ mod delivery;
 mod inbox;
 mod leader;
 mod links;
+mod parallel;
 mod pool;
 mod prices;
 mod queries;

@@ -101,9 +101,7 @@ impl Requests {
         let waiter = Waiter { peer, id, query };
         let mut reply = find_reply(context, query, true)?;
         if let Some(receipt) = submitted.filter(|_| reply == Some(Reply::Missing)) {
-            context
-                .inbox
-                .push_receipt(context.now, context.manifest, receipt);
+            context.inbox.push_receipt(context.now, receipt);
             reply = None;
         }
         if let Some(reply) = reply {

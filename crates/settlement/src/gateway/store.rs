@@ -28,7 +28,18 @@ pub struct MemoryStore {
     rows: BTreeMap<Vec<u8>, Vec<u8>>,
 }
 
+impl MemoryStore {
+    /// Sets the result of [`Storage::is_current`].
+    pub fn set_current(&mut self, is_current: bool) {
+        self.log.is_current = is_current;
+    }
+}
+
 impl Storage for MemoryStore {
+    fn is_current(&self) -> bool {
+        self.log.is_current
+    }
+
     fn read_state(&self) -> io::Result<DurableState> {
         self.log.read_state()
     }

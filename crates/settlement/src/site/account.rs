@@ -91,7 +91,12 @@ impl Account {
                 .map_or(self.schedule.get_interval(time), |saved| {
                     saved.acknowledgement.next_interval
                 });
-            Recorder::new(Sample { time, registers }, next_interval, &[], self.limits)
+            Recorder::new(
+                Sample::new(time, registers),
+                next_interval,
+                &[],
+                self.limits,
+            )
         });
         recorder.handle_reading(site, time, reading, self.limits);
         self.is_meter_current = true;

@@ -4,9 +4,9 @@ use super::account::Account;
 use super::clearing::{Clearing, SignedLink};
 use super::draft::Draft;
 use super::headers::{HeaderBatch, HeaderBuffer};
-use super::meter::Limits;
+use super::meter::{Limits, has_decreased};
 use super::retirement::Retirement;
-use super::wire::{ClearingMessage, ClearingStep};
+use super::wire::ClearingMessage;
 use crate::store::{Gap, StoreRequest, StoreResponse, StoredState};
 use crate::transport::{Event, Uplink};
 use crate::{AcknowledgedReceipt, Entry, Interval, Schedule};
@@ -30,7 +30,8 @@ struct Clock(Instant, FleetTime);
 
 impl Clock {
     fn read(self, now: Instant) -> FleetTime {
-        FleetTime(self.1.0 + (now - self.0).as_millis() as u64)
+        let elapsed_ms = (now.0 as i64 - self.0.0 as i64) / 1_000;
+        FleetTime(self.1.0.saturating_add_signed(elapsed_ms))
     }
 }
 
@@ -47,6 +48,8 @@ pub struct SiteSettlement {
     headers: HeaderBuffer,
     clearing: Option<(Draft, Clearing)>,
     retirement: Retirement,
+    /// The highest registers that were read without the time or the store. A meter reset would lose them.
+    undated_reading: Option<(Instant, BatteryReading)>,
     /// Set while the account waits for a reading.
     reading_deadline: Option<Instant>,
     /// The entries of the outstanding store request.
@@ -80,6 +83,7 @@ impl SiteSettlement {
             headers: HeaderBuffer::default(),
             clearing: None,
             retirement: Retirement::default(),
+            undated_reading: None,
             reading_deadline: None,
             unstored_entries: None,
             gap: None,
@@ -95,13 +99,14 @@ impl SiteSettlement {
         self.saved_interval
     }
 
-    /// Whether `event` has no effect before [`Service::poll_timeout`], so that it need not wake a thread.
-    pub fn can_defer_event(event: &ServiceEvent) -> bool {
-        let ServiceEvent::Message { payload, .. } = event else {
-            return false;
-        };
-        ClearingMessage::from_payload(payload)
-            .is_some_and(|message| matches!(message.step, ClearingStep::RunningSum { .. }))
+    /// Returns the time from which periodic events have an effect again. See [`super::WakeFilter`].
+    pub fn get_deferral_deadline(&self) -> Option<Instant> {
+        let Clock(instant, time) = self.clock?;
+        let account = (self.account.as_ref()).filter(|account| account.is_meter_current)?;
+        let recorder = account.recorder.as_ref()?;
+        let deadline = (recorder.get_next_store_time(self.manifest.member.id))
+            .min(self.schedule.get_end_time(recorder.get_open_interval()));
+        Some(instant + Duration::from_millis(deadline.0.saturating_sub(time.0)))
     }
 
     /// Makes the next store request include the newest registers. Call it before an exit.
@@ -195,6 +200,11 @@ impl SiteSettlement {
 
     /// Battery events come every second, so intervals need no timer of their own.
     fn handle_battery(&mut self, now: Instant, reading: Option<&BatteryReading>) {
+        if let Some(reading) = reading.filter(|_| self.clock.is_none() || self.account.is_none())
+            && (self.undated_reading).is_none_or(|(_, old)| !has_decreased(&old, reading))
+        {
+            self.undated_reading = Some((now, *reading));
+        }
         let Some(time) = self.clock.map(|clock| clock.read(now)) else {
             return;
         };
@@ -242,6 +252,9 @@ impl SiteSettlement {
         let (Some(account), Some(clock)) = (&mut self.account, self.clock) else {
             return false;
         };
+        if let Some((read_at, reading)) = self.undated_reading.take() {
+            account.handle_reading(self.manifest.member.id, clock.read(read_at), &reading);
+        }
         if account.is_meter_current {
             self.reading_deadline = None;
         } else if now

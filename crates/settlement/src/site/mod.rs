@@ -7,6 +7,7 @@
 //! | `headers` | Buffers the headers of unsettled intervals |
 //! | `clearing`, `masks`, `wire` | Mix the balance with the neighbors, and sign the links |
 //! | `retirement` | Decides whether a receipt is final |
+//! | `wake_filter` | Selects the events that cannot wait in a queue |
 //! | `machine` | [`SiteSettlement`], which connects them to the store and the gateways |
 
 mod account;
@@ -18,9 +19,11 @@ mod masks;
 mod meter;
 mod recorder;
 mod retirement;
+mod wake_filter;
 mod wire;
 
 pub use clearing::EXCHANGE_COUNT;
 pub use machine::SiteSettlement;
 pub use masks::build_mix_settings;
+pub use wake_filter::WakeFilter;
 pub use wire::{ClearingMessage, ClearingStep};

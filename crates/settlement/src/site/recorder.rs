@@ -11,10 +11,11 @@ use std::ops::Range;
 /// A meter that is reset while the site is down loses the energy of at most this time.
 const STORE_PERIOD_MS: u64 = 10_000;
 
-/// Returns the index of the period in which `site` stores once. Sites that share a host or a disk would
-/// saturate it if their periods began together. The factor spreads successive ids evenly.
-fn compute_store_period(site: NodeId, time: FleetTime) -> u64 {
-    (time.0 + u64::from(site.0) * 6_181) / STORE_PERIOD_MS
+/// Returns the first time after `time` at which `site` stores its open reading. Sites that share a host
+/// or a disk would saturate it if they stored together. The factor spreads successive ids evenly.
+fn find_next_store_time(site: NodeId, time: FleetTime) -> FleetTime {
+    let phase_ms = (time.0 + u64::from(site.0) * 6_181) % STORE_PERIOD_MS;
+    FleetTime(time.0 + STORE_PERIOD_MS - phase_ms)
 }
 
 pub(super) struct Recorder {
@@ -49,7 +50,8 @@ fn connect_samples(
     let metered = end.registers - start.registers;
     let is_plausible = limits.is_plausible(metered.discharged_wh, elapsed_ms)
         && limits.is_plausible(metered.charged_wh, elapsed_ms);
-    is_plausible.then_some(Reading {
+    // A meter that has shown only zeros may have had no value.
+    (is_plausible && end.get_valid_values_wh() != [0, 0]).then_some(Reading {
         interval,
         start,
         end,
@@ -103,7 +105,7 @@ impl Recorder {
         let open = readings[readings.len() - 1];
         Self {
             billed,
-            meter: Meter::new(open.end),
+            meter: Meter::new(open.end, limits),
             stored: open,
             unstored_interval: (readings != stored).then_some(next_interval),
             readings,
@@ -143,6 +145,10 @@ impl Recorder {
         self.readings[self.readings.len() - 1].interval
     }
 
+    pub fn get_next_store_time(&self, site: NodeId) -> FleetTime {
+        find_next_store_time(site, self.stored.end.time)
+    }
+
     /// Adds the energy up to `reading` to the open interval.
     pub fn handle_reading(
         &mut self,
@@ -159,12 +165,8 @@ impl Recorder {
         let stored = self.stored;
         let is_discontinuous =
             open.metered - stored.metered != open.end.registers - stored.end.registers;
-        // A write during the clearing could delay the receipt, which would show that the battery has moved.
-        let is_after_clearing = open.end.time.0 >= open.start.time.0 + STORE_PERIOD_MS;
-        let is_due = is_after_clearing
-            && open.metered != stored.metered
-            && compute_store_period(site, open.end.time)
-                > compute_store_period(site, stored.end.time);
+        // A write can delay a receipt, so its time must not depend on whether the battery has moved.
+        let is_due = open.end.time >= find_next_store_time(site, stored.end.time);
         if is_discontinuous || is_due {
             self.store_open_reading();
         }

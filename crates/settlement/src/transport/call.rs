@@ -14,6 +14,10 @@ const MAX_DETOUR_HOP_COUNT: u32 = 4;
 /// Replies to this many of the latest transmissions are recognized.
 const MAX_ID_COUNT: usize = 16;
 
+pub(crate) fn compute_retry_period(site_count: u32) -> Duration {
+    MIN_RETRY_PERIOD.max(Duration::from_secs(1) * site_count / MAX_FLEET_RETRY_RATE)
+}
+
 #[derive(Clone, Copy)]
 pub(super) struct Transmission {
     pub id: RequestId,
@@ -46,8 +50,7 @@ impl Call {
     pub fn start_attempt(&mut self, now: Instant, site_count: u32) -> (Request, Route) {
         let attempt_index = self.attempt_count;
         self.attempt_count = attempt_index.saturating_add(1);
-        let period =
-            MIN_RETRY_PERIOD.max(Duration::from_secs(1) * site_count / MAX_FLEET_RETRY_RATE);
+        let period = compute_retry_period(site_count);
         self.deadline = now
             + period
                 * if attempt_index < FAST_ATTEMPT_COUNT {

@@ -10,7 +10,7 @@
 //!
 //! Relays are not trusted: a site acts only on what the gateways have certified.
 
-mod call;
+pub(crate) mod call;
 pub(crate) mod message;
 mod relay;
 pub(crate) mod routes;

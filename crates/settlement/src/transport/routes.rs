@@ -7,7 +7,7 @@ use nexbridge_types::{FleetParameters, Instant, NodeId, NodeManifest, ServiceOut
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-const UNREACHABLE: u32 = u32::MAX;
+pub(crate) const UNREACHABLE: u32 = u32::MAX;
 /// Sites that have lost every gateway count their distances up to the limit. The delay before an
 /// increase is announced doubles with each step, which bounds that traffic.
 const MIN_INCREASE_DELAY: Duration = Duration::from_millis(250);

@@ -204,7 +204,8 @@ impl Fleet {
         self.manifest.parameters.revision += 1;
         change(&mut self.manifest);
         for pool in self.pools.values_mut() {
-            pool.set_manifest(self.now, Arc::new(self.manifest.clone()));
+            pool.set_manifest(self.now, Arc::new(self.manifest.clone()))
+                .unwrap();
         }
         for excerpt in self.manifest.build_node_manifests() {
             self.deliver_event(

@@ -12,6 +12,7 @@ use nexbridge_settlement::{Header, Price};
 use nexbridge_types::manifest::WeightChange;
 use nexbridge_types::{Energy, NodeId, SecretKey, Signed};
 use rand::Rng;
+use std::collections::BTreeSet;
 
 /// Returns a fleet 18 s into its third interval, which is after the second one's deadline.
 fn start_fleet(seed: u64) -> Fleet {
@@ -73,6 +74,18 @@ fn first_receipt_wins_and_restores_an_empty_site_from_one_gateway() {
         Some(FIRST_INTERVAL + 1),
         "a minority issues no header"
     );
+}
+
+#[test]
+fn empty_sites_get_their_receipts_from_the_only_gateway_with_a_disk() {
+    let mut fleet = start_fleet(11);
+    (0..2).for_each(|index| fleet.restart_gateway(index, MemoryStore::default()));
+    (0..SITE_COUNT).for_each(|id| fleet.wipe_site(NodeId(id)));
+    fleet.run_for(10);
+    for (id, site) in &fleet.sites {
+        let sequence = site.get_last().map(|last| last.sequence);
+        assert_eq!(sequence, Some(2), "site {id}");
+    }
 }
 
 #[test]
@@ -162,12 +175,21 @@ fn sites_restore_the_log_after_the_loss_of_most_or_all_disks() {
         let first_index = seed as u8 % 2;
         (first_index..3).for_each(|index| fleet.restart_gateway(index, MemoryStore::default()));
         fleet.run_for(1);
-        let saved_count = fleet.saved.len();
+        let mut expected_keys = BTreeSet::from_iter(fleet.saved.keys().copied());
+        for site in (0..SITE_COUNT).map(NodeId) {
+            let certified = (fleet.get_pool(0))
+                .run_query(|queries| queries.list_period_receipts(1, site, 1))
+                .unwrap();
+            let receipts = certified.into_iter().flat_map(|(receipts, _)| receipts);
+            expected_keys.extend(
+                receipts.map(|saved| (saved.receipt.value.site, saved.receipt.value.sequence)),
+            );
+        }
         fleet.run_for(2 * INTERVAL_S);
         assert_eq!(
-            fleet.saved.len(),
-            saved_count,
-            "nothing is saved before the revision"
+            BTreeSet::from_iter(fleet.saved.keys().copied()),
+            expected_keys,
+            "before the revision, sites save exactly what was certified at the loss"
         );
         let now = fleet.now;
         let statuses = [0, 1, 2].map(|index| fleet.get_pool(index).get_status(now));

@@ -29,6 +29,10 @@ pub struct Site {
     /// What the battery discharges per second while it may.
     pub rate_wh: i64,
     pub discharged_wh: i64,
+    /// The value of `discharged_wh` at the register's last reset.
+    pub reset_wh: i64,
+    pub has_zero_registers: bool,
+    pub has_fleet_time: bool,
 }
 
 impl Site {
@@ -77,6 +81,9 @@ impl Fleet {
             is_power_held: true,
             rate_wh: 50 * number,
             discharged_wh: INITIAL_WH,
+            reset_wh: 0,
+            has_zero_registers: false,
+            has_fleet_time: true,
         }));
         let nameplate = Nameplate {
             capacity: Energy(1_000_000),
@@ -174,7 +181,8 @@ impl Fleet {
         self.manifest.parameters.revision += 1;
         change(&mut self.manifest);
         if let Some(pool) = &mut self.pool {
-            pool.set_manifest(self.now, Arc::new(self.manifest.clone()));
+            pool.set_manifest(self.now, Arc::new(self.manifest.clone()))
+                .unwrap();
         }
         for excerpt in self.manifest.build_node_manifests() {
             self.deliver_event(
@@ -247,8 +255,9 @@ impl Fleet {
     }
 
     fn report_second(&mut self, id: NodeId) {
+        let has_fleet_time = (self.sites.get(id.0 as usize)).is_none_or(|site| site.has_fleet_time);
         let report = RoundReport {
-            fleet_time: Some(FleetTime(self.now.0 / 1_000)),
+            fleet_time: has_fleet_time.then_some(FleetTime(self.now.0 / 1_000)),
             metered_power: Power(1_500_000),
             site_count: SITE_COUNT as u32,
             ..RoundReport::default()
@@ -257,10 +266,11 @@ impl Fleet {
         if let Some(site) = self.sites.get_mut(id.0 as usize) {
             let energy_wh = site.rate_wh * i64::from(site.machine.is_some() && !site.is_power_held);
             site.discharged_wh += energy_wh;
+            let read_register = |wh| Energy(if site.has_zero_registers { 0 } else { wh });
             let reading = BatteryReading {
                 power: Power(energy_wh * 3_600),
-                discharged_energy: Energy(site.discharged_wh),
-                charged_energy: Energy(INITIAL_WH),
+                discharged_energy: read_register(site.discharged_wh - site.reset_wh),
+                charged_energy: read_register(INITIAL_WH),
                 ..BatteryReading::default()
             };
             self.deliver_event(id, &ServiceEvent::Battery(Some(reading)));

@@ -71,6 +71,34 @@ fn failed_disk_suspends_settlement_but_not_power() {
 }
 
 #[test]
+fn meter_reset_before_a_wiped_site_has_the_time_loses_no_energy() {
+    let mut fleet = Fleet::start();
+    fleet.run_until(29.5);
+    fleet.sites[1].has_fleet_time = false;
+    fleet.wipe_site(1);
+    fleet.run_until(33.0);
+    fleet.sites[1].reset_wh = fleet.sites[1].discharged_wh;
+    fleet.run_until(36.0);
+    fleet.sites[1].has_fleet_time = true;
+    fleet.run_until(50.0);
+    fleet.settle_all_energy();
+    fleet.assert_billed_once(1);
+}
+
+#[test]
+fn wipe_while_the_registers_read_zero_loses_no_energy() {
+    let mut fleet = Fleet::start();
+    fleet.run_until(15.0);
+    fleet.sites[1].has_zero_registers = true;
+    fleet.run_until(32.0);
+    fleet.wipe_site(1);
+    fleet.run_until(48.0);
+    fleet.sites[1].has_zero_registers = false;
+    fleet.settle_all_energy();
+    fleet.assert_billed_once(1);
+}
+
+#[test]
 fn receipt_that_is_not_durable_matches_no_record() {
     let mut fleet = Fleet::start();
     fleet.run_until(11.0);
@@ -148,6 +176,7 @@ fn migration_bills_the_old_balance_and_the_energy_since_the_last_statement_once(
                 discharged_wh: INITIAL_WH,
                 charged_wh: INITIAL_WH,
             },
+            ..Sample::default()
         },
         balance,
     };

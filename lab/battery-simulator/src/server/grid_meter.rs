@@ -28,17 +28,24 @@ pub(super) fn start_grid_meter(
     ip: IpAddr,
     state: &Arc<SharedState>,
     rating: Power,
+    offset: Power,
 ) -> io::Result<SocketAddr> {
     let listener = TcpListener::bind((ip, 0))?;
     let (address, state) = (listener.local_addr()?, Arc::downgrade(state));
-    let scale = ScaleFactor::fit(rating.0, i16::MAX.into());
+    let scale = ScaleFactor::fit(
+        rating.0.saturating_add(offset.0.saturating_abs()),
+        i16::MAX.into(),
+    );
     thread::Builder::new()
         .name("grid-meter".into())
         .spawn(move || {
             for stream in listener.incoming().flatten() {
                 let state = state.clone();
                 // A failure ends only that connection, and the client reconnects.
-                drop(thread::Builder::new().spawn(move || serve_client(stream, &state, scale)));
+                drop(
+                    thread::Builder::new()
+                        .spawn(move || serve_client(stream, &state, scale, offset)),
+                );
             }
         })?;
     Ok(address)
@@ -48,6 +55,7 @@ fn serve_client(
     mut stream: TcpStream,
     state: &Weak<SharedState>,
     scale: ScaleFactor,
+    offset: Power,
 ) -> io::Result<()> {
     stream.set_nodelay(true)?;
     let mut buffer = FrameBuffer::new();
@@ -58,8 +66,8 @@ fn serve_client(
         };
         let mut output = Vec::new();
         while let Some(frame) = buffer.pop_frame().map_err(io::Error::other)? {
-            let response =
-                (frame.decode_request()).and_then(|request| read_registers(request, &state, scale));
+            let response = (frame.decode_request())
+                .and_then(|request| read_registers(request, &state, scale, offset));
             frame.encode_response(&response, &mut output);
         }
         stream.write_all(&output)?;
@@ -67,7 +75,12 @@ fn serve_client(
 }
 
 /// The energy counters stay at zero.
-fn read_registers(request: Request, state: &SharedState, scale: ScaleFactor) -> Response {
+fn read_registers(
+    request: Request,
+    state: &SharedState,
+    scale: ScaleFactor,
+    offset: Power,
+) -> Response {
     let Request::Read { address, count } = request else {
         return Err(Exception::ILLEGAL_FUNCTION);
     };
@@ -85,7 +98,8 @@ fn read_registers(request: Request, state: &SharedState, scale: ScaleFactor) -> 
     let meter = &mut image[METER..END];
     meter[..2].copy_from_slice(&[METER_ID, METER_SIZE as u16 - 2]);
     meter[2..TOT_WH_EXP].fill(UNIMPLEMENTED_SIGNED);
-    meter[W] = (scale.encode(shard_powers.sum::<Power>().0 as f64) as i16).cast_unsigned();
+    let power_w = shard_powers.sum::<Power>().0 as f64 + offset.0 as f64;
+    meter[W] = (scale.encode(power_w) as i16).cast_unsigned();
     meter[W_SF] = scale.0.cast_unsigned();
     meter[TOT_WH_SF] = 0;
     let start = usize::from(

@@ -21,6 +21,7 @@ use nexbridge_battery::UNITS_PER_PORT;
 use nexbridge_scenario::{Inverter, Site};
 use nexbridge_types::{Instant, NodeId};
 
+use nexbridge_types::Power;
 use socket2::{Domain, Socket, Type};
 use std::io;
 use std::net::SocketAddr;
@@ -129,10 +130,15 @@ impl BatteryServer {
         Ok(server)
     }
 
-    /// Serves a meter of the sum of all batteries on an ephemeral port of `ip`, and returns its address.
-    pub fn start_grid_meter(&self, ip: std::net::IpAddr, sites: &[Site]) -> io::Result<SocketAddr> {
+    /// Serves a meter of the sum of all batteries plus `offset` on an ephemeral port of `ip`, and returns its address.
+    pub fn start_grid_meter(
+        &self,
+        ip: std::net::IpAddr,
+        sites: &[Site],
+        offset: Power,
+    ) -> io::Result<SocketAddr> {
         let rating = sites.iter().map(|site| site.nameplate.get_rating()).sum();
-        grid_meter::start_grid_meter(ip, &self.state, rating)
+        grid_meter::start_grid_meter(ip, &self.state, rating, offset)
     }
 
     /// In the order of the sites.

@@ -14,6 +14,7 @@ const FIRST_PORT: u16 = 1883;
 const START_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_START_POLL_COUNT: u32 = 500;
 const CONNECTION_TIMEOUT_S: u64 = 60;
+const RECONNECT_DELAY: Duration = Duration::from_millis(250);
 const MAX_REQUEST_COUNT: u16 = 1024;
 /// No Nagle delay, no disk, no flow control and no `$SYS` traffic.
 const CONFIGURATION: &str = "\
@@ -61,26 +62,47 @@ pub async fn subscribe_client(
     client_id: String,
     topic: String,
     qos: QoS,
-) -> Result<(AsyncClient, EventLoop)> {
+) -> Result<(AsyncClient, Subscription)> {
     let port = FIRST_PORT + broker_index;
     let mut options = MqttOptions::new(client_id, BROKER_ADDRESS.to_string(), port);
     options.set_inflight(MAX_REQUEST_COUNT);
     let (client, mut event_loop) = AsyncClient::new(options, MAX_REQUEST_COUNT.into());
     event_loop.network_options.set_tcp_nodelay(true);
     (event_loop.network_options).set_connection_timeout(CONNECTION_TIMEOUT_S);
-    client.subscribe(topic, qos).await?;
+    client.subscribe(&topic, qos).await?;
     while !matches!(event_loop.poll().await?, Event::Incoming(Packet::SubAck(_))) {}
-    Ok((client, event_loop))
+    let subscription = Subscription {
+        client: client.clone(),
+        event_loop,
+        topic,
+        qos,
+    };
+    Ok((client, subscription))
 }
 
-/// Drives the connection, and passes every received message to `handle_message`. Ends only with an error.
+pub struct Subscription {
+    client: AsyncClient,
+    event_loop: EventLoop,
+    topic: String,
+    qos: QoS,
+}
+
+/// Drives the connection, reconnects after a failure, and passes every received message to
+/// `handle_message`. Ends only with an error.
 pub async fn receive_messages<T: serde::de::DeserializeOwned>(
-    mut event_loop: EventLoop,
+    mut subscription: Subscription,
     mut handle_message: impl FnMut(T),
 ) -> Result<()> {
     loop {
-        if let Event::Incoming(Packet::Publish(publish)) = event_loop.poll().await? {
-            handle_message(postcard::from_bytes(&publish.payload)?);
+        match subscription.event_loop.poll().await {
+            Ok(Event::Incoming(Packet::Publish(publish))) => {
+                handle_message(postcard::from_bytes(&publish.payload)?);
+            }
+            Ok(Event::Incoming(Packet::ConnAck(_))) => {
+                (subscription.client).try_subscribe(&subscription.topic, subscription.qos)?;
+            }
+            Ok(_) => {}
+            Err(_) => tokio::time::sleep(RECONNECT_DELAY).await,
         }
     }
 }

@@ -32,11 +32,11 @@ impl Dispatcher {
         let mut clients = Vec::new();
         for broker_index in 0..context.options.broker_count {
             let (id, topic) = ("dispatcher".to_owned(), REPORT_TOPIC.to_owned());
-            let (client, event_loop) =
+            let (client, subscription) =
                 subscribe_client(broker_index, id, topic, QoS::AtMostOnce).await?;
             clients.push(client);
             let histories = histories.clone();
-            tasks.spawn(receive_messages(event_loop, move |report: SiteReport| {
+            tasks.spawn(receive_messages(subscription, move |report: SiteReport| {
                 let mut histories = histories.lock().expect("the dispatcher panicked");
                 histories[report.site_index].push_report(report);
             }));

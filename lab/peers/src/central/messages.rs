@@ -16,7 +16,7 @@ pub struct SiteReport {
     pub lanes: [i32; LANE_COUNT],
 }
 
-/// The setpoint, and the sum of each site's newest report up to `round`.
+/// The setpoint, and the sum of the reports of `round`.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct FleetCommand {
     /// `None` before the first setpoint.
@@ -57,9 +57,8 @@ impl ReportHistory {
         self.0.push_back(report);
     }
 
-    /// Returns the newest report up to `round`.
     pub fn find_report(&self, round: u64) -> Option<&SiteReport> {
-        self.0.iter().rfind(|report| report.round <= round)
+        self.0.iter().rfind(|report| report.round == round)
     }
 }
 

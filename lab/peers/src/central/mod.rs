@@ -5,6 +5,7 @@
 
 mod broker;
 mod dispatcher;
+mod faults;
 mod messages;
 mod network;
 mod site;
@@ -13,6 +14,7 @@ use crate::traces::build_traces;
 use anyhow::{Context as _, Result, anyhow};
 use broker::Broker;
 use dispatcher::{Dispatcher, WARM_UP_ROUND_COUNT};
+use faults::FaultTargets;
 use messages::Clock;
 use network::{LATENESS_THRESHOLD, Network};
 use nexbridge_dispatch::LaneUnit;
@@ -90,12 +92,15 @@ struct Context {
 
 /// Runs `scenario`, whose links it uses only to tell the checker that all sites are connected.
 pub fn run_central_dispatcher(scenario: &Scenario, options: &CentralOptions) -> Result<Traces> {
-    crate::ensure_no_faults(scenario)?;
+    faults::ensure_only_kills(scenario)?;
     let (_, max_file_count) = getrlimit(Resource::RLIMIT_NOFILE)?;
     setrlimit(Resource::RLIMIT_NOFILE, max_file_count, max_file_count)?;
     let mut network = Network::start(&scenario.settings, options.min_rto_ms, options.seed)?;
-    let brokers: Vec<_> = (network.broker_namespace)
-        .run_job(|| (0..options.broker_count).map(Broker::start).collect())?;
+    let mut brokers: Vec<_> = (network.broker_namespace).run_job(|| {
+        (0..options.broker_count)
+            .map(|index| Broker::start(index).map(Some))
+            .collect()
+    })?;
     let site_runtime = (network.site_namespace).run_job(|| build_runtime(SITE_THREAD_COUNT))?;
     let context = Arc::new(Context {
         options: options.clone(),
@@ -115,18 +120,20 @@ pub fn run_central_dispatcher(scenario: &Scenario, options: &CentralOptions) -> 
         tasks.spawn_on(task, site_runtime.handle());
         states.push(state);
     }
-    let (origin, setpoints) = network.broker_namespace.run_job(|| {
-        build_runtime(DISPATCHER_THREAD_COUNT)?.block_on(async {
+    let (origin, setpoints) =
+        network.broker_namespace.run_job(|| {
+            build_runtime(DISPATCHER_THREAD_COUNT)?.block_on(async {
             let dispatcher = Dispatcher::connect(context.clone(), &mut tasks).await?;
+let targets = FaultTargets { sites: &states, brokers: &mut brokers };
             tokio::select! {
-                result = drive_run(scenario, &context, &dispatcher, &network) => result,
+                result = drive_run(scenario, &context, &dispatcher, &network, targets) => result,
                 Some(result) = tasks.join_next() => {
                     result?.context("an MQTT client failed")?;
                     Err(anyhow!("an MQTT client ended before the scenario"))
                 }
             }
         })
-    })?;
+        })?;
     network.stop()?;
     drop((site_runtime, brokers));
     let writes = states
@@ -159,6 +166,7 @@ async fn drive_run(
     context: &Context,
     dispatcher: &Dispatcher,
     network: &Network,
+    mut targets: FaultTargets<'_>,
 ) -> Result<(Instant, Vec<SetpointRow>)> {
     let clock = context.clock;
     while context.subscribed_count.load(Relaxed) < context.site_count {
@@ -172,14 +180,15 @@ async fn drive_run(
     }
     let origin_round = clock.get_round() + 1 + u64::from(WARM_UP_ROUND_COUNT);
     let origin = Instant(0) + Duration::from_secs(origin_round);
-    let reset_counters = async {
+    let inject_faults = async {
         clock.sleep_until(origin).await;
         network.downlink.reset();
         network.uplink.reset();
+        targets.inject_faults(scenario, clock, origin).await
     };
     let (setpoints, ()) =
-        tokio::join!(dispatcher.follow_scenario(scenario, origin), reset_counters);
-    Ok((origin, setpoints?))
+        tokio::try_join!(dispatcher.follow_scenario(scenario, origin), inject_faults)?;
+    Ok((origin, setpoints))
 }
 
 fn summarize_traffic(scenario: &Scenario, network: &Network) -> BTreeMap<String, f64> {

@@ -30,6 +30,8 @@ const TIMING: LeaseTiming = LeaseTiming {
 
 pub struct SiteState {
     pub writes: Vec<BatteryWrite>,
+    /// A dead site is silent, as after a power loss.
+    pub is_dead: bool,
     site_index: usize,
     unit: LaneUnit,
     battery: BatteryModel,
@@ -45,6 +47,7 @@ impl SiteState {
         let mut rng = ChaCha8Rng::seed_from_u64(site_index as u64);
         Self {
             writes: Vec::new(),
+            is_dead: false,
             site_index,
             unit,
             battery: BatteryModel::new(site.into()).with_revert_timeout(REVERT_TIMEOUT),
@@ -120,6 +123,9 @@ impl SiteState {
         else {
             return;
         };
+        if self.is_dead {
+            return;
+        }
         self.battery.set_power(now, power);
         self.writes.push(BatteryWrite {
             time: now,
@@ -135,7 +141,7 @@ pub async fn run_site(context: Arc<Context>, state: Arc<Mutex<SiteState>>) -> Re
     let lock_state = || state.lock().expect("a site panicked");
     let site_index = lock_state().site_index;
     tokio::time::sleep(CONNECTION_INTERVAL * site_index as u32).await;
-    let (client, event_loop) = subscribe_client(
+    let (client, subscription) = subscribe_client(
         options.get_broker_index(site_index),
         format!("site-{site_index}"),
         options.format_command_topic(site_index),
@@ -150,6 +156,9 @@ pub async fn run_site(context: Arc<Context>, state: Arc<Mutex<SiteState>>) -> Re
         loop {
             round += 1;
             (clock.sleep_until(Instant(0) + Duration::from_secs(round) + phase)).await;
+            if lock_state().is_dead {
+                continue;
+            }
             let report = lock_state().build_report(clock.get_time(), round);
             let payload = postcard::to_stdvec(&report)?;
             (client.publish(REPORT_TOPIC, QoS::AtMostOnce, false, payload)).await?;
@@ -174,7 +183,7 @@ pub async fn run_site(context: Arc<Context>, state: Arc<Mutex<SiteState>>) -> Re
     tokio::select! {
         result = publish_reports => result,
         result = write_on_schedule, if options.is_commissioned => result,
-        result = receive_messages(event_loop, handle_command) => result,
+        result = receive_messages(subscription, handle_command) => result,
     }
 }
 

@@ -5,6 +5,7 @@ use super::topology::count_visible_sites;
 use super::{DISPATCH_DEADLINE_S, Rule, Run};
 use crate::Site;
 use crate::traces::StatusRow;
+use nexbridge_fleet::topology::TopologyReport;
 
 const ROW_PERIOD_S: f64 = 1.0;
 const MAX_ROW_GAP_S: f64 = 5.0;
@@ -18,11 +19,19 @@ pub(super) fn check_status(run: &Run) -> Rule {
     let mut previous_s = 0.0;
     let mut last_exact_s = 0.0;
     let max_rounding_w = run.scenario.sites.iter().map(compute_max_rounding_w).sum();
+    let max_age_s = compute_max_age_s(run);
     let rows = slice_by_time(&run.traces.status, 0.0, run.duration_s, |row| row.time_s);
     for (index, row) in rows.iter().enumerate() {
         check_gap(run, previous_s, row.time_s, &mut rule);
         previous_s = row.time_s;
-        let outcome = check_row(run, row, &rows[..index], max_rounding_w, &mut last_exact_s);
+        let outcome = check_row(
+            run,
+            row,
+            &rows[..index],
+            max_rounding_w,
+            max_age_s,
+            &mut last_exact_s,
+        );
         if run.find_lie_deadline_s(row.time_s).is_some() {
             continue;
         }
@@ -32,6 +41,19 @@ pub(super) fn check_status(run: &Run) -> Rule {
     }
     check_gap(run, previous_s, run.duration_s, &mut rule);
     rule
+}
+
+/// A degraded mesh gets two more round trips across its diameter: that of the last sum before a fault,
+/// and that of the sums which the fault voids.
+fn compute_max_age_s(run: &Run) -> f64 {
+    if !run.is_degraded {
+        return DISPATCH_DEADLINE_S;
+    }
+    let ids = run.scenario.sites.iter().map(|site| site.id);
+    let report = TopologyReport::new(ids, &run.scenario.links).expect("links name sites");
+    let settings = &run.scenario.settings;
+    let round_trip_s = (settings.round_trip_ms + settings.jitter_ms) / 1e3;
+    DISPATCH_DEADLINE_S + 2.0 * f64::from(report.diameter.hop_count) * round_trip_s
 }
 
 /// Half a step of the site's power register, which has 16 bits and a decimal scale factor. It exceeds
@@ -68,6 +90,7 @@ fn check_row(
     row: &StatusRow,
     earlier_rows: &[StatusRow],
     max_rounding_w: f64,
+    max_age_s: f64,
     last_exact_s: &mut f64,
 ) -> Result<(), String> {
     let time_s = row.time_s;
@@ -114,7 +137,7 @@ fn check_row(
     };
     ensure!(age_s >= 0.0, "age_s is {age_s}");
     ensure!(
-        !must_be_fresh || age_s <= DISPATCH_DEADLINE_S,
+        !must_be_fresh || age_s <= max_age_s,
         "age_s is {age_s} although the mesh has been stable for 10 s"
     );
     let oldest_s = time_s - age_s - AGE_MARGIN_S;

@@ -108,6 +108,22 @@ fn field_inverters_get_the_wider_floor_only_while_they_balance() {
 }
 
 #[test]
+fn only_a_mean_round_trip_above_300_ms_lifts_the_balance_deadline() {
+    let mut fleet = IdealFleet::new();
+    fleet.limit_fraction = 0.3;
+    fleet.scenario.settings.loss_percent = 20.0;
+    for (round_trip_ms, jitter_ms, expected) in [
+        (200.0, 100.0, Verdict::Fail),
+        (300.0, 0.0, Verdict::Fail),
+        (300.0, 10.0, Verdict::NotApplicable),
+    ] {
+        fleet.scenario.settings.round_trip_ms = round_trip_ms;
+        fleet.scenario.settings.jitter_ms = jitter_ms;
+        assert_verdict(&fleet.check(), "balance_time", expected);
+    }
+}
+
+#[test]
 fn offset_levels_set_the_balance_deadline_only_under_large_commands() {
     let mut fleet = IdealFleet::new();
     fleet.scenario.settings.duration_s = 400.0;

@@ -303,6 +303,22 @@ fn battery_beyond_a_limit_fails() {
 }
 
 #[test]
+fn only_a_degraded_mesh_may_have_a_status_older_than_10_s() {
+    for (round_trip_ms, age_s, expected) in [
+        (200.0, 10.1, Verdict::Fail),
+        (400.0, 10.1, Verdict::Pass),
+        (400.0, 20.0, Verdict::Fail),
+    ] {
+        let mut fleet = build_balanced_fleet(&[(0.0, 3_000_000)], &[]);
+        fleet.scenario.settings.round_trip_ms = round_trip_ms;
+        let mut traces = fleet.simulate();
+        traces.status[30].age_s = Some(age_s);
+        let report = check_promises(&fleet.scenario, &traces);
+        assert_verdict(&report, "truthful_status", expected);
+    }
+}
+
+#[test]
 fn untrue_status_fails() {
     let fleet = build_balanced_fleet(
         &[(0.0, 3_000_000)],

@@ -272,3 +272,61 @@ fn meter_reset_excuses_only_energy_that_no_surviving_disk_held() {
         );
     }
 }
+
+/// Site 0 discharges `rate_wh` per second until 20 s after `startup_wh`, and states `error_wh` too much.
+#[track_caller]
+fn assert_meter_verdict(
+    faults: &[(FaultAction, f64, f64)],
+    [startup_wh, rate_wh, error_wh]: [i32; 3],
+    expected: Verdict,
+) {
+    let build = |&(action, time_s, duration_s)| build_fault(action, 0..1, time_s, duration_s);
+    let mut fleet = IdealFleet::with_fault(build(&faults[0]));
+    fleet.scenario.faults.extend(faults[1..].iter().map(build));
+    let mut traces = fleet.simulate();
+    let nameplate = &mut fleet.scenario.sites[0].nameplate;
+    nameplate.max_charge = Power(i64::from(rate_wh) * 3_600);
+    nameplate.max_discharge = nameplate.max_charge;
+    let inverter = nexbridge_scenario::Inverter {
+        offset_percent: -1.0,
+        ..nexbridge_scenario::Inverter::IDEAL
+    };
+    fleet.scenario.inverters = vec![inverter; SITE_COUNT];
+    plant_power(&mut traces);
+    for row in traces.batteries.iter_mut().step_by(SITE_COUNT) {
+        row.net_energy_wh = f64::from(startup_wh) + row.net_energy_wh * f64::from(rate_wh) / 100.0;
+    }
+    traces.ledgers.statements[0].metered_wh.0 = i128::from(20 * rate_wh + error_wh) * 1_000;
+    assert_verdict(
+        &check_promises(&fleet.scenario, &traces),
+        "metered_energy",
+        expected,
+    );
+}
+
+#[test]
+fn statement_may_include_only_the_standby_energy_before_time_0() {
+    for (startup_wh, error_wh, expected) in [
+        (-50, 5, Verdict::Fail),
+        (-50, 0, Verdict::Pass),
+        (-50, -50, Verdict::Pass),
+        (-50, -55, Verdict::Fail),
+        (-500, -500, Verdict::Fail),
+    ] {
+        let faults = [(FaultAction::Kill, 14.0, 2.0)];
+        assert_meter_verdict(&faults, [startup_wh, 100, error_wh], expected);
+    }
+}
+
+#[test]
+fn reset_is_hidden_only_if_the_register_regains_its_value_before_a_disk_is_lost() {
+    use FaultAction::{MeterReset, Partition, Wipe};
+    for (action, error_wh, expected) in [
+        (Wipe, -600, Verdict::Pass),
+        (Wipe, -700, Verdict::Fail),
+        (Partition, -600, Verdict::Fail),
+    ] {
+        let faults = [(action, 14.0, 2.0), (MeterReset, 6.0, 1.0)];
+        assert_meter_verdict(&faults, [0, 100, error_wh], expected);
+    }
+}

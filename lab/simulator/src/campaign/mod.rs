@@ -7,6 +7,7 @@ mod settlement;
 
 use crate::{Simulation, SimulationOptions};
 use anyhow::{Context, Result};
+use nexbridge_scenario::traces::ExclusionKind;
 use nexbridge_scenario::{
     InverterPopulation, Scenario, Verdict, check_promises, generate_inverters,
 };
@@ -81,6 +82,11 @@ pub struct CampaignSummary {
     pub failed_seed_count: u64,
     pub fault_count: u64,
     pub audited_result_count: u64,
+    /// The seeds in which status has reported a possible lie. No campaign has a liar.
+    pub false_alarm_seed_count: u64,
+    pub named_site_count: u64,
+    pub suspended_site_count: u64,
+    pub cut_link_count: u64,
 }
 
 /// Simulates the seeds in parallel, and checks every promise and invariant.
@@ -124,11 +130,19 @@ fn run_seed(campaign: Campaign, seed: u64) -> Result<(CampaignSummary, Vec<Strin
             .map(|rule| format!("{}: {}", rule.name, rule.reason)),
     );
     failures.dedup_by(|later, earlier| later.split(':').next() == earlier.split(':').next());
+    let count_exclusions = |kind| {
+        let rows = outcome.traces.exclusions.iter();
+        rows.filter(|row| row.kind == kind).count() as u64
+    };
     let summary = CampaignSummary {
         seed_count: 1,
         failed_seed_count: u64::from(!failures.is_empty()),
         fault_count: scenario.faults.len() as u64,
         audited_result_count: outcome.traces.figures.audited_result_count.unwrap_or(0),
+        false_alarm_seed_count: outcome.has_lie_alarm.into(),
+        named_site_count: count_exclusions(ExclusionKind::Named),
+        suspended_site_count: count_exclusions(ExclusionKind::Suspended),
+        cut_link_count: count_exclusions(ExclusionKind::LinkCut),
     };
     Ok((summary, failures))
 }

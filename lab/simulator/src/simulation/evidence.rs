@@ -6,12 +6,15 @@ use crate::disk::Disk;
 use crate::host::Host;
 use crate::operator::build_status_row;
 use crate::traffic::Traffic;
+use nexbridge_audit::Suspicion;
 use nexbridge_battery::TrueCharge;
 use nexbridge_battery_simulator::BatteryModel;
 use nexbridge_runner::record_exclusions;
 use nexbridge_scenario::traces::OffsetRow;
 use nexbridge_scenario::traces::{PowerRow, ResourceRow};
+use nexbridge_types::Power;
 use rayon::prelude::*;
+use strum::VariantArray;
 
 /// P3 allows this long after the end of an interval or a reconnection.
 const SETTLEMENT_TIMEOUT_S: f64 = 30.0;
@@ -37,6 +40,7 @@ impl Simulation<'_> {
         self.traces.figures.wrong_result_count = Some(self.audit.wrong_result_count);
         Outcome {
             traffic: self.iterate_hosts().map(|host| host.traffic).sum(),
+            has_lie_alarm: self.has_lie_alarm,
             traces: self.traces,
             violations: self.audit.violations,
         }
@@ -55,7 +59,9 @@ impl Simulation<'_> {
             .shards
             .iter()
             .filter_map(|shard| shard.power_samples.last());
-        self.world.grid_power = last_samples.map(|sample| sample.total_power).sum();
+        let offset = Power((self.scenario.settings.grid_meter_offset_mw * 1e6) as i64);
+        self.world.grid_power =
+            offset + last_samples.map(|sample| sample.total_power).sum::<Power>();
         let first_row = self.traces.power.len();
         for shard in &self.shards {
             for (row_index, sample) in (first_row..)
@@ -97,6 +103,9 @@ impl Simulation<'_> {
         let statuses = self.fetch_statuses();
         for status in &statuses {
             record_exclusions(&mut self.traces.exclusions, time_s, status);
+            self.has_lie_alarm |= status.alarms.iter().any(|alarm| {
+                (Suspicion::VARIANTS.iter()).any(|suspicion| alarm.message == suspicion.to_string())
+            });
         }
         self.traces.status.push(build_status_row(time_s, &statuses));
     }

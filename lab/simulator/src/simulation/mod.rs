@@ -67,6 +67,8 @@ pub struct Outcome {
     pub traffic: Traffic,
     /// Broken invariants that only full knowledge reveals.
     pub violations: Vec<String>,
+    /// Whether a status has shown an alarm about a possible lie.
+    pub has_lie_alarm: bool,
 }
 
 /// Sizes the process's thread pool, once. `None` is one thread per core.
@@ -89,6 +91,7 @@ pub struct Simulation<'a> {
     /// Each host's traffic at time 0.
     initial_traffic: Vec<Traffic>,
     audit: Audit,
+    has_lie_alarm: bool,
     traces: Traces,
 }
 
@@ -203,6 +206,7 @@ impl<'a> Simulation<'a> {
             window_index: 0,
             next_sample_s: 0,
             initial_traffic: Vec::new(),
+            has_lie_alarm: false,
             audit: Audit::default(),
             traces,
         })

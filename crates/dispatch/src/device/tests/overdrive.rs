@@ -125,3 +125,15 @@ fn changes_during_a_pulse_do_not_distort_the_later_pulses() {
         "{time_s} s, overshoot {overshoot}"
     );
 }
+
+#[test]
+fn pulse_starts_when_its_write_is_sent() {
+    let mut bench = Bench::commission(Inverter::IDEAL);
+    bench.set_share(COMMAND);
+    let assigned = Power(bench.get_assignment() as i64);
+    bench.device.poll_write(bench.now, assigned, false).unwrap();
+    let end_at = bench.device.get_next_write_time().unwrap();
+    let delay = Duration::from_millis(30);
+    bench.device.handle_write_sent(bench.now + delay);
+    assert_eq!(bench.device.get_next_write_time(), Some(end_at + delay));
+}

@@ -1,9 +1,11 @@
 //! The pool's store: `pool.sqlite`, and the archive files beside it.
 
 use super::archive::Archive;
+use super::state_witness::StateWitness;
 use nexbridge_log::{DurableState, Storage};
 use nexbridge_settlement::gateway::Store;
-use nexbridge_settlement::{Period, decode, encode};
+use nexbridge_settlement::{FleetId, Period, decode, encode};
+use nexbridge_types::SecretKey;
 use rusqlite::{Connection, ErrorCode, OptionalExtension, Params};
 use std::fs::{self, File};
 use std::io;
@@ -42,6 +44,10 @@ fn compute_checksum(command: &[u8]) -> [u8; CHECKSUM_LENGTH] {
 pub(super) struct DiskStore {
     connection: Connection,
     archive: Archive,
+    witness: Option<StateWitness>,
+    is_current: bool,
+    /// The encoded state of the log, if the open transaction has changed it.
+    uncommitted_state: Option<Vec<u8>>,
 }
 
 impl DiskStore {
@@ -53,7 +59,31 @@ impl DiskStore {
         Ok(Self {
             connection,
             archive: Archive::new(directory.join("archive")),
+            witness: None,
+            is_current: false,
+            uncommitted_state: None,
         })
+    }
+
+    /// Call it before the first write. A reboot must empty `memory_directory`.
+    pub fn attach_witness(
+        &mut self,
+        memory_directory: &Path,
+        fleet_id: FleetId,
+        secret: &SecretKey,
+    ) -> io::Result<()> {
+        let state = self.get(STATE_KEY)?.unwrap_or_default();
+        match StateWitness::open(memory_directory, fleet_id, secret, &state) {
+            Ok((witness, is_current)) => {
+                self.witness = Some(witness);
+                self.is_current = is_current;
+            }
+            Err(error) => log::warn!(
+                "cannot write in {}: {error}; after a restart, settlement waits for all gateways",
+                memory_directory.display()
+            ),
+        }
+        Ok(())
     }
 
     /// Moves some of the commands that were applied before `current_period` to the archive.
@@ -90,6 +120,10 @@ impl DiskStore {
 }
 
 impl Storage for DiskStore {
+    fn is_current(&self) -> bool {
+        self.is_current
+    }
+
     fn read_state(&self) -> io::Result<DurableState> {
         let state = self
             .get(STATE_KEY)?
@@ -99,7 +133,10 @@ impl Storage for DiskStore {
     }
 
     fn write_state(&mut self, state: &DurableState) -> io::Result<()> {
-        self.put(STATE_KEY, &encode(state))
+        let state = encode(state);
+        self.put(STATE_KEY, &state)?;
+        self.uncommitted_state = Some(state);
+        Ok(())
     }
 
     fn read_command(&self, index: u64) -> io::Result<Vec<u8>> {
@@ -165,9 +202,15 @@ impl Store for DiskStore {
         if self.connection.is_autocommit() {
             return Ok(());
         }
-        self.connection
-            .execute_batch("COMMIT")
-            .map_err(convert_error)
+        let commit = || {
+            self.connection
+                .execute_batch("COMMIT")
+                .map_err(convert_error)
+        };
+        match (&mut self.witness, self.uncommitted_state.take()) {
+            (Some(witness), Some(state)) => witness.record_commit(&state, commit),
+            _ => commit(),
+        }
     }
 }
 

@@ -29,6 +29,7 @@ fn measure_work_per_interval() {
         let store = DiskStore::open(&directory.path().join(id.to_string())).unwrap();
         let mut pool =
             Pool::new(now, manifest.clone(), id, &secret, [id.0 as u8; 32], store).unwrap();
+        pool.set_thread_count(super::worker::choose_thread_count());
         for peer in gateways.into_iter().filter(|peer| *peer != id) {
             pool.process_event(
                 now,

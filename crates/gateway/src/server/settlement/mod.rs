@@ -7,6 +7,7 @@ mod load_test;
 pub(super) mod routes;
 mod service;
 mod site_queue;
+mod state_witness;
 mod status;
 mod worker;
 

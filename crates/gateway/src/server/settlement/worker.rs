@@ -2,13 +2,15 @@
 
 use super::disk::DiskStore;
 use super::site_queue::SiteQueue;
+use super::state_witness::MEMORY_DIRECTORY;
 use nexbridge_fleet::update::ManifestStore;
 use nexbridge_fleet::version_1::is_version_1;
 use nexbridge_node::{RuntimeHandle, read_clock, read_wall_clock};
 use nexbridge_settlement::gateway::{Pool, PoolStatus, build_withdrawal};
 use nexbridge_types::{Instant, Manifest, NodeId, SecretKey, ServiceEvent, ServiceOutput};
 use std::collections::BTreeSet;
-use std::path::PathBuf;
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
 use std::sync::{Arc, Mutex};
@@ -17,7 +19,15 @@ use std::{fs, io};
 
 /// The sites' messages wait for everything else, and a step takes only this many, about 30 ms of work.
 const MAX_STEP_SITE_MESSAGE_COUNT: usize = 256;
+/// The inputs of this period share one commit, one log entry and one message to each gateway.
+const MIN_STEP_PERIOD: Duration = Duration::from_millis(10);
 const RESTART_DELAY: Duration = Duration::from_secs(5);
+
+/// Leaves half of the cores to dispatch and the API.
+pub(super) fn choose_thread_count() -> NonZeroUsize {
+    let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+    NonZeroUsize::new(core_count / 2).unwrap_or(NonZeroUsize::MIN)
+}
 
 pub(super) type Job = Box<dyn FnOnce(&mut Pool<DiskStore>) -> io::Result<()> + Send>;
 
@@ -112,7 +122,12 @@ impl Worker {
                 "the manifest is from release 0.1.0; run `nexbridge fleet upgrade` and `fleet publish`",
             ));
         }
-        let store = DiskStore::open(&self.directory)?;
+        let mut store = DiskStore::open(&self.directory)?;
+        store.attach_witness(
+            Path::new(MEMORY_DIRECTORY),
+            manifest.parameters.fleet_id,
+            &self.secret,
+        )?;
         let mut pool = Pool::new(
             read_clock(),
             manifest.clone(),
@@ -121,6 +136,7 @@ impl Worker {
             rand::random(),
             store,
         )?;
+        pool.set_thread_count(choose_thread_count());
         for &peer in &self.up_peers {
             pool.process_event(
                 read_clock(),
@@ -130,6 +146,7 @@ impl Worker {
                 },
             )?;
         }
+        let mut earliest_step_time = read_clock();
         loop {
             let timeout = if self.site_messages.is_empty() {
                 pool.poll_timeout() - read_clock()
@@ -140,10 +157,12 @@ impl Worker {
                 Err(RecvTimeoutError::Disconnected) => return Ok(()),
                 first => first.ok(),
             };
+            std::thread::sleep(earliest_step_time - read_clock());
+            earliest_step_time = read_clock() + MIN_STEP_PERIOD;
             let newest_manifest = self.get_manifest();
             if !Arc::ptr_eq(&manifest, &newest_manifest) {
                 manifest = newest_manifest;
-                pool.set_manifest(read_clock(), manifest.clone());
+                pool.set_manifest(read_clock(), manifest.clone())?;
             }
             let mut jobs = Vec::new();
             let mut outcome = Ok(());

@@ -90,7 +90,7 @@ impl Book {
     /// Whether applying `item` now would change anything.
     pub fn is_acceptable(&self, store: &impl Store, item: &Item) -> io::Result<bool> {
         match item {
-            Item::Receipt(receipt) => self.is_next_receipt(store, &receipt.value),
+            Item::Receipt(receipt, _) => self.is_next_receipt(store, &receipt.value),
             Item::RestoredReceipt(receipt, _) => self.lacks_receipt(store, &receipt.value),
             Item::RestoredHeader(header) => self.lacks_header(store, header),
         }
@@ -107,8 +107,8 @@ impl Book {
             return Ok(());
         }
         match item {
-            Item::Receipt(receipt) => {
-                self.accept_receipt(store, manifest, location, &receipt.value)
+            Item::Receipt(receipt, sum) => {
+                self.accept_receipt(store, manifest, location, &receipt.value, *sum)
             }
             Item::RestoredReceipt(receipt, acknowledgement) => {
                 self.restore_receipt(store, location, &receipt.value, acknowledgement)

@@ -7,7 +7,7 @@ use crate::gateway::tables::{
     CHAINS, Chain, Cursor, HEADERS, PERIOD_RECEIPTS, PERIODS, RECEIPTS, ReceiptRow,
     read_last_receipt,
 };
-use crate::{Acknowledgement, CommitmentSum, Receipt};
+use crate::{Acknowledgement, Commitment, CommitmentSum, Receipt};
 use nexbridge_types::{Manifest, NodeId};
 use std::io;
 
@@ -43,6 +43,7 @@ impl Book {
         manifest: &Manifest,
         location: Location,
         receipt: &Receipt,
+        sum: Commitment,
     ) -> io::Result<()> {
         let site = receipt.site;
         let (period, next) = match receipt.get_last_interval() {
@@ -61,7 +62,7 @@ impl Book {
             }
             _ => Some(CommitmentSum::default()),
         };
-        let (Some(previous_sum), Some(sum)) = (previous_sum, receipt.sum_commitments()) else {
+        let (Some(previous_sum), Some(sum)) = (previous_sum, sum.decompress()) else {
             return Err(build_corruption_error(format_args!(
                 "a commitment of site {site}"
             )));

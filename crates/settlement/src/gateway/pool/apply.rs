@@ -2,8 +2,9 @@
 
 use super::Pool;
 use crate::gateway::book::Decision;
-use crate::gateway::certificates::{Certifier, Subject, sign_decision};
+use crate::gateway::certificates::{Certifier, Subject, sign_decision, store_signature};
 use crate::gateway::command::Command;
+use crate::gateway::parallel::map_in_parallel;
 use crate::gateway::store::Store;
 use crate::gateway::tables::{HEADERS, StoredSignature};
 use crate::transport::message::Message;
@@ -50,7 +51,7 @@ impl<S: Store> Pool<S> {
             )?;
             let is_recent = self.replica.get_commit_index() - index < MAX_SIGNING_LAG;
             for decision in std::mem::take(&mut self.book.decisions) {
-                self.handle_decision(now, &decision, is_recent)?;
+                self.handle_decision(now, decision, is_recent);
             }
         }
         self.header_times = self
@@ -62,27 +63,51 @@ impl<S: Store> Pool<S> {
         Ok(())
     }
 
-    fn handle_decision(
-        &mut self,
-        now: Instant,
-        decision: &Decision,
-        is_recent: bool,
-    ) -> io::Result<()> {
+    fn handle_decision(&mut self, now: Instant, decision: Decision, is_recent: bool) {
         match decision {
             Decision::Header(header) => {
                 self.header_times.insert(header.interval, now);
             }
             Decision::Acknowledgement(acknowledgement) => {
                 self.inbox.handle_decided(acknowledgement.site);
-                self.requests.changed_sites.insert(acknowledgement.site);
             }
         }
         if is_recent {
-            let signature =
-                sign_decision(&mut self.store, self.own_index, &self.signing_key, decision)?;
-            self.links.signatures.push(signature);
+            self.unsigned_decisions.push_back(decision);
         }
+    }
+
+    pub(super) fn sign_new_decisions(&mut self) -> io::Result<()> {
+        let decision_count = self.unsigned_decisions.len().min(MAX_STEP_ITEM_COUNT);
+        let decisions = Vec::from_iter(self.unsigned_decisions.drain(..decision_count));
+        let signatures = self.sign_decisions(&decisions)?;
+        self.links.signatures.extend(signatures);
         Ok(())
+    }
+
+    /// Stores the signatures too.
+    fn sign_decisions(
+        &mut self,
+        decisions: &[Decision],
+    ) -> io::Result<Vec<(Subject, StoredSignature)>> {
+        let signatures = map_in_parallel(decisions, self.thread_count, |decision| {
+            sign_decision(self.own_index, &self.signing_key, decision)
+        });
+        for &(subject, signature) in &signatures {
+            self.add_signature(subject, signature)?;
+        }
+        Ok(signatures)
+    }
+
+    pub(super) fn add_signature(
+        &mut self,
+        subject: Subject,
+        signature: StoredSignature,
+    ) -> io::Result<()> {
+        if let Subject::Acknowledgement(site, _) = subject {
+            self.requests.changed_sites.insert(site);
+        }
+        store_signature(&mut self.store, subject, signature)
     }
 
     fn is_log_running(&self, now: Instant) -> bool {
@@ -95,20 +120,13 @@ impl<S: Store> Pool<S> {
         now: Instant,
         subjects: &[Subject],
     ) -> io::Result<Vec<(Subject, StoredSignature)>> {
-        let mut signatures = Vec::new();
+        let mut decisions = Vec::new();
         if self.is_log_running(now) {
             for subject in subjects {
-                if let Some(decision) = subject.read_decision(&self.store)? {
-                    signatures.push(sign_decision(
-                        &mut self.store,
-                        self.own_index,
-                        &self.signing_key,
-                        &decision,
-                    )?);
-                }
+                decisions.extend(subject.read_decision(&self.store)?);
             }
         }
-        Ok(signatures)
+        self.sign_decisions(&decisions)
     }
 
     /// This gateway's own signature may be among those that it is about to request.

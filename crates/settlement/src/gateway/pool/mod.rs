@@ -4,7 +4,7 @@ mod apply;
 mod propose;
 mod receive;
 
-use super::book::Book;
+use super::book::{Book, Decision};
 use super::certificates::Certifier;
 use super::delivery::Delivery;
 use super::inbox::Inbox;
@@ -15,7 +15,7 @@ use super::queries::Queries;
 use super::requests::{Context, Requests};
 use super::store::{MemoryStore, Store};
 use crate::transport::message::Message;
-use crate::transport::routes::compute_standby_distance;
+use crate::transport::routes::{UNREACHABLE, compute_standby_distance};
 use crate::{Certified, GatewayKeys, Header, Interval, Period, Schedule};
 use ed25519_dalek::SigningKey;
 use nexbridge_log::{Membership, Replica, State};
@@ -24,6 +24,7 @@ use nexbridge_types::{
 };
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
+use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -55,10 +56,13 @@ pub struct PoolStatus {
 pub struct Pool<S> {
     own_index: u8,
     signing_key: SigningKey,
+    thread_count: NonZeroUsize,
     manifest: Arc<Manifest>,
     store: S,
     replica: Replica,
     book: Book,
+    /// A deadline can decide more receipts than one step signs.
+    unsigned_decisions: VecDeque<Decision>,
     delivery: Delivery,
     inbox: Inbox,
     requests: Requests,
@@ -89,7 +93,7 @@ impl<S: Store> Pool<S> {
         id: NodeId,
         secret: &SecretKey,
         seed: [u8; 32],
-        store: S,
+        mut store: S,
     ) -> io::Result<Self> {
         let own_index = id.get_gateway_index().expect("a pool runs at a gateway");
         let book = Book::open(&store)?;
@@ -99,17 +103,19 @@ impl<S: Store> Pool<S> {
         Ok(Self {
             own_index,
             signing_key: secret.derive_signing_key(),
+            thread_count: NonZeroUsize::MIN,
             replica: Replica::new(
                 now,
                 own_index,
                 Membership::new(&manifest.parameters),
                 seed,
-                &store,
+                &mut store,
             )?,
             delivery: Delivery::new(Schedule::new(&manifest.parameters)),
             manifest,
             store,
             book,
+            unsigned_decisions: VecDeque::new(),
             inbox: Inbox::default(),
             requests: Requests::default(),
             links: Links::default(),
@@ -128,6 +134,11 @@ impl<S: Store> Pool<S> {
             step_deadline: now,
             outputs: VecDeque::new(),
         })
+    }
+
+    /// Lets a step verify and sign on this many threads, instead of only the caller's.
+    pub fn set_thread_count(&mut self, thread_count: NonZeroUsize) {
+        self.thread_count = thread_count;
     }
 
     pub fn get_store(&self) -> &S {
@@ -151,14 +162,15 @@ impl<S: Store> Pool<S> {
     }
 
     /// Takes each new revision. [`ServiceEvent::ManifestChanged`] has only an excerpt.
-    pub fn set_manifest(&mut self, now: Instant, manifest: Arc<Manifest>) {
+    pub fn set_manifest(&mut self, now: Instant, manifest: Arc<Manifest>) -> io::Result<()> {
         if GatewayKeys::new(&manifest.parameters) != GatewayKeys::new(&self.manifest.parameters) {
             self.newest_header = None;
         }
         self.replica
-            .set_membership(now, Membership::new(&manifest.parameters));
+            .set_membership(now, Membership::new(&manifest.parameters), &mut self.store)?;
         self.manifest = manifest;
         self.step_deadline = now;
+        Ok(())
     }
 
     /// [`Queries::find_price_outcome`] tells whether the log has accepted the list.
@@ -202,6 +214,9 @@ impl<S: Store> Pool<S> {
             self.repeat_deadline = now + Duration::from_secs(1);
         }
         self.apply_committed_entries(now)?;
+        self.sign_new_decisions()?;
+        self.inbox
+            .verify_receipts(now, &self.manifest, self.thread_count);
         self.check_unknown_header()?;
         self.pass_to_leader(now, is_repeat_due)?;
         self.propose_commands(now)?;
@@ -229,7 +244,7 @@ impl<S: Store> Pool<S> {
     }
 
     fn compute_step_deadline(&self, now: Instant) -> Instant {
-        if self.can_apply_entry() {
+        if self.can_apply_entry() || !self.unsigned_decisions.is_empty() {
             return now;
         }
         let cursor = self.book.progress.cursor.filter(|_| self.leader.is_some());
@@ -283,10 +298,14 @@ impl<S: Store> Pool<S> {
             self.last_leader_contact = now;
         }
         let is_standby = now - self.last_leader_contact >= STANDBY_DELAY;
-        let distance = if is_standby {
-            compute_standby_distance(&self.manifest.parameters)
-        } else {
+        let standby_distance = compute_standby_distance(&self.manifest.parameters);
+        let distance = if !is_standby {
             0
+        } else if self.book.progress.cursor.is_some() {
+            standby_distance
+        } else {
+            // A site with an empty ledger stays idle until it reaches a gateway that has its receipt.
+            UNREACHABLE
         };
         if std::mem::replace(&mut self.announced_distance, distance) != distance {
             self.links.send_to_sites(&Message::Distance(distance));
@@ -296,7 +315,7 @@ impl<S: Store> Pool<S> {
 
 /// Tells a site to route around this gateway, whose pool has failed.
 pub fn build_withdrawal(peer: NodeId) -> ServiceOutput {
-    Message::Distance(u32::MAX).build_output(peer)
+    Message::Distance(UNREACHABLE).build_output(peer)
 }
 
 /// Runs the pool inside a simulated node's event loop.

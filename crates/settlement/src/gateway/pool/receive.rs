@@ -1,7 +1,6 @@
 //! Dispatches the node's events and the neighbors' messages.
 
 use super::Pool;
-use crate::gateway::certificates::{Subject, store_signature};
 use crate::gateway::inbox::is_genuine_header;
 use crate::gateway::links::{PEER_TAG, PeerMessage};
 use crate::gateway::store::Store;
@@ -126,10 +125,7 @@ impl<S: Store> Pool<S> {
                     .into_iter()
                     .filter(|(_, signature)| signature.signer == index)
                 {
-                    store_signature(&mut self.store, subject, signature)?;
-                    if let Subject::Acknowledgement(site, _) = subject {
-                        self.requests.changed_sites.insert(site);
-                    }
+                    self.add_signature(subject, signature)?;
                 }
             }
             PeerMessage::SignatureRequest(subjects) => {

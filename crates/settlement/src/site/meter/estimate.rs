@@ -1,6 +1,6 @@
 //! Integrates power readings, to bound the energy that a discontinuous register has not shown.
 
-use derive_more::{AddAssign, Sub};
+use derive_more::AddAssign;
 use std::ops::RangeInclusive;
 
 const MS_PER_HOUR: f64 = 3_600_000.0;
@@ -11,7 +11,7 @@ const RELATIVE_ERROR: f64 = 0.1;
 const ROUNDING_WH: f64 = 2.0;
 
 /// The energy in one direction, in watt-hours.
-#[derive(Clone, Copy, Debug, Default, AddAssign, Sub)]
+#[derive(Clone, Copy, Debug, Default, AddAssign)]
 pub(super) struct Estimate {
     likely: f64,
     low: f64,
@@ -33,6 +33,20 @@ impl Estimate {
                 ..Self::default()
             },
         }
+    }
+
+    /// Restores an estimate of which only `likely_wh` and `elapsed_ms` were stored.
+    pub fn from_stored(likely_wh: i64, elapsed_ms: u64, max_power_w: i64) -> Self {
+        Self {
+            likely: likely_wh as f64,
+            ..Self::new(None, elapsed_ms, max_power_w)
+        }
+    }
+
+    /// Keeps only the upper bound.
+    pub fn assume_zero(&mut self) {
+        self.likely = 0.0;
+        self.low = 0.0;
     }
 
     pub fn get_likely_wh(self) -> i64 {

@@ -18,6 +18,7 @@ const MAX_REGISTER_WH: i64 = 1 << 50;
 #[derive(Clone, Copy)]
 pub(super) struct Limits {
     rated_power_w: i64,
+    capacity_wh: i64,
     /// The coarsest step that is accepted regardless of the elapsed time.
     resolution_wh: i64,
 }
@@ -27,6 +28,7 @@ impl Limits {
         Self {
             // The manifest lowers a retiring site's rating to zero while its battery may still move.
             rated_power_w: nameplate.get_rating().0.max(nameplate.capacity.0),
+            capacity_wh: nameplate.capacity.0,
             resolution_wh: (nameplate.capacity.0 / 100).clamp(1_000, 10_000),
         }
     }
@@ -35,12 +37,18 @@ impl Limits {
     pub fn widen(self, other: Self) -> Self {
         Self {
             rated_power_w: self.rated_power_w.max(other.rated_power_w),
+            capacity_wh: self.capacity_wh.max(other.capacity_wh),
             resolution_wh: self.resolution_wh.max(other.resolution_wh),
         }
     }
 
     fn get_max_power_w(self) -> i64 {
         self.rated_power_w * 3 / 2
+    }
+
+    /// The energy of a power peak between two readings, which are a second apart.
+    fn get_sampling_error_wh(self) -> i64 {
+        self.get_max_power_w() / 3_600
     }
 
     /// Whether a register can rise by `increase_wh` within `elapsed_ms`.
@@ -63,19 +71,26 @@ pub(super) fn read_registers(reading: &BatteryReading) -> Registers {
     }
 }
 
+/// Whether a register is lower in `reading` than in `previous`.
+pub(super) fn has_decreased(previous: &BatteryReading, reading: &BatteryReading) -> bool {
+    let increase = read_registers(reading) - read_registers(previous);
+    increase.discharged_wh < 0 || increase.charged_wh < 0
+}
+
 pub(super) struct Meter {
-    discharged: Register,
-    charged: Register,
+    /// The discharge register and the charge register.
+    registers: [Register; 2],
     time: FleetTime,
     /// The power at `time`, if it is known.
     power_w: Option<i64>,
 }
 
 impl Meter {
-    pub fn new(baseline: Sample) -> Self {
+    pub fn new(baseline: Sample, limits: Limits) -> Self {
+        let values_wh = baseline.get_valid_values_wh();
         Self {
-            discharged: Register::new(baseline.registers.discharged_wh),
-            charged: Register::new(baseline.registers.charged_wh),
+            registers: [0, 1]
+                .map(|index| Register::new(values_wh[index], baseline.outages[index], limits)),
             time: baseline.time,
             power_w: None,
         }
@@ -93,36 +108,56 @@ impl Meter {
                     power_w
                 }
             });
-        let values = read_registers(reading);
-        let registers = [
-            (&mut self.discharged, values.discharged_wh, 1),
-            (&mut self.charged, values.charged_wh, -1),
-        ];
-        for (register, value_wh, sign) in registers {
+        for (register, sign) in self.registers.iter_mut().zip([1, -1]) {
             let powers_w = (self.power_w.zip(power_w)).map(|(old, new)| [sign * old, sign * new]);
-            let estimate = Estimate::new(powers_w, elapsed_ms, max_power_w);
-            register.handle_value(value_wh, elapsed_ms, estimate, limits);
+            register.advance(elapsed_ms, Estimate::new(powers_w, elapsed_ms, max_power_w));
+        }
+        let values = read_registers(reading);
+        let values_wh = [values.discharged_wh, values.charged_wh];
+        let is_reset = self.is_reset(values_wh, limits);
+        for (register, value_wh) in self.registers.iter_mut().zip(values_wh) {
+            if is_reset {
+                register.handle_reset(value_wh);
+            } else {
+                register.handle_value(value_wh, limits);
+            }
+            if value_wh == 0 && values_wh != [0, 0] {
+                register.confirm_zero();
+            }
         }
         self.time = self.time.max(time);
         self.power_w = power_w;
     }
 
+    /// Whether both registers have restarted from zero. A single register does not show that if it
+    /// stays at zero, or has already passed its old value.
+    fn is_reset(&self, values_wh: [i64; 2], limits: Limits) -> bool {
+        let iterate_registers = || self.registers.iter().zip(values_wh);
+        values_wh != [0, 0]
+            && (values_wh[0] - values_wh[1]).abs() <= limits.capacity_wh
+            && iterate_registers().any(|(register, wh)| register.indicates_reset(wh, limits))
+            && iterate_registers().all(|(register, wh)| register.permits_reset(wh, limits))
+    }
+
     /// A meter that starts from the result continues this one.
     pub fn get_sample(&self) -> Sample {
+        let [discharged, charged] = &self.registers;
         Sample {
             time: self.time,
             registers: Registers {
-                discharged_wh: self.discharged.get_state_wh().0,
-                charged_wh: self.charged.get_state_wh().0,
+                discharged_wh: discharged.get_value_wh(),
+                charged_wh: charged.get_value_wh(),
             },
+            outages: [discharged.get_outage(), charged.get_outage()],
         }
     }
 
     /// The energy since the baseline.
     pub fn get_total(&self) -> Registers {
+        let [discharged, charged] = &self.registers;
         Registers {
-            discharged_wh: self.discharged.get_state_wh().1,
-            charged_wh: self.charged.get_state_wh().1,
+            discharged_wh: discharged.get_total_wh(),
+            charged_wh: charged.get_total_wh(),
         }
     }
 }

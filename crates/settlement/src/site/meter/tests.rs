@@ -23,10 +23,11 @@ fn measure_samples_wh(samples: impl IntoIterator<Item = (i64, i64)>, power_w: i6
             ..BatteryReading::default()
         };
         let (time, registers) = (FleetTime(second as u64 * 1_000), read_registers(&reading));
-        let meter = meter.get_or_insert_with(|| Meter::new(Sample { time, registers }));
+        let meter =
+            meter.get_or_insert_with(|| Meter::new(Sample::new(time, registers), build_limits()));
         if time.0 > meter.time.0 + 3_000 {
             earlier_wh += meter.get_total().discharged_wh;
-            *meter = Meter::new(meter.get_sample());
+            *meter = Meter::new(meter.get_sample(), build_limits());
         }
         meter.handle_reading(time, &reading, build_limits());
     }
@@ -158,4 +159,77 @@ fn replaced_meter_books_no_jump() {
         let distort = |second, wh| if second > 50 { wh + jump_wh } else { wh };
         assert_eq!(measure_wh(5_000_000, distort), 20_000);
     }
+}
+
+/// Feeds `(second, power_w, [discharged_wh, charged_wh])`, with a restart before each gap of over 3 s.
+fn measure_registers_wh(readings: impl IntoIterator<Item = (i64, i64, [i64; 2])>) -> [i64; 2] {
+    let (mut meter, mut total) = (None::<Meter>, Registers::default());
+    for (second, power_w, [discharged_wh, charged_wh]) in readings {
+        let reading = BatteryReading {
+            power: Power(power_w),
+            discharged_energy: Energy(discharged_wh),
+            charged_energy: Energy(charged_wh),
+            ..BatteryReading::default()
+        };
+        let sample = Sample::new(FleetTime(second as u64 * 1_000), read_registers(&reading));
+        let meter = meter.get_or_insert_with(|| Meter::new(sample, build_limits()));
+        if sample.time.0 > meter.time.0 + 3_000 {
+            total += meter.get_total();
+            *meter = Meter::new(meter.get_sample(), build_limits());
+        }
+        meter.handle_reading(sample.time, &reading, build_limits());
+    }
+    total += meter.unwrap().get_total();
+    [total.discharged_wh, total.charged_wh]
+}
+
+#[test]
+fn register_replaces_the_estimate_after_restarts_during_zero_readings() {
+    let seconds = (0..30).chain(90..100).chain(104..=120);
+    let readings = seconds.map(|second| match second {
+        10..110 => (second, 700_000, [0, 0]),
+        _ => (second, 700_000, [5_000_000 + 200 * second, 7_000_000]),
+    });
+    assert_eq!(measure_registers_wh(readings), [24_000, 0]);
+}
+
+#[test]
+fn zero_readings_of_a_new_meter_are_no_reset_although_the_power_reads_high() {
+    let readings = (0..=50).map(|second| match second {
+        2..40 => (second, 740_000, [0, 0]),
+        _ => (second, 740_000, [200 * second, 0]),
+    });
+    assert_eq!(measure_registers_wh(readings), [10_000, 0]);
+}
+
+#[test]
+fn decrease_of_one_register_reveals_the_reset_of_the_other() {
+    for charged_wh in [0, 300] {
+        let later = (60..80).map(|second| (second, 0, [9_000, charged_wh]));
+        let readings = [(0, 0, [6_000, 4_000])].into_iter().chain(later);
+        assert_eq!(measure_registers_wh(readings), [9_000, charged_wh]);
+    }
+}
+
+#[test]
+fn one_zero_register_after_a_long_outage_is_no_reset_of_the_other() {
+    let later = (0..20).map(|second| (10_000_000 + second, 0, [5_000_100, 0]));
+    let readings = [(0, 0, [5_000_000, 6_000_000])].into_iter().chain(later);
+    assert_eq!(measure_registers_wh(readings), [100, 0]);
+}
+
+#[test]
+fn register_that_stays_zero_after_a_reset_counts_from_zero_after_a_restart() {
+    let after_reset = (1..10).map(|second| (second, POWER_W, [200 * second, 0]));
+    let readings = ([(0, POWER_W, [50_000, 2_500])]
+        .into_iter()
+        .chain(after_reset))
+    .chain([(60, 0, [1_800, 5_000])]);
+    assert_eq!(measure_registers_wh(readings), [1_800, 5_000]);
+}
+
+#[test]
+fn noisy_power_bills_nothing_to_a_register_that_has_never_counted() {
+    let readings = (0..=100).map(|second| (second, 8_000 * (second % 2), [0, 50 + second]));
+    assert_eq!(measure_registers_wh(readings), [0, 100]);
 }

@@ -16,6 +16,8 @@ const STORE_PERIOD_S: f64 = 10.0;
 const TIME_ACQUISITION_S: f64 = 5.0;
 /// Resolution of the energy registers at both ends of a difference.
 const METER_ROUNDING_WH: f64 = 2.0;
+/// The opening receipt is assumed to precede time 0 by at most this long.
+const MAX_STARTUP_S: f64 = 60.0;
 
 /// The faults of one site that affect its readings.
 #[derive(Default)]
@@ -24,6 +26,8 @@ struct MeterFaults {
     register_outages: Vec<Range<f64>>,
     /// The site is dead or paused, has a register outage, or has readings that only a lost disk held.
     reading_gaps: Vec<Range<f64>>,
+    /// The reading gaps that a lost disk causes.
+    disk_gaps: Vec<Range<f64>>,
     reset_times: Vec<f64>,
 }
 
@@ -41,6 +45,17 @@ impl MeterFaults {
             .find(|gap| gap.end > reading_s && gap.start < reading_s + BOUNDARY_ERROR_S - 1e-6)
         {
             reading_s = gap.start - BOUNDARY_ERROR_S;
+        }
+        reading_s
+    }
+
+    /// The time by which a site has a valid reading after `time_s`.
+    fn find_next_reading_s(&self, time_s: f64) -> f64 {
+        let mut reading_s = time_s;
+        while let Some(gap) = (self.reading_gaps.iter())
+            .find(|gap| gap.start <= reading_s && gap.end + BOUNDARY_ERROR_S > reading_s)
+        {
+            reading_s = gap.end + BOUNDARY_ERROR_S;
         }
         reading_s
     }
@@ -91,9 +106,9 @@ impl<'a> Meters<'a> {
                 }
                 if matches!(fault.action, Wipe | Rollback) {
                     let start_s = find_acknowledged_end_s(run, index, fault.time_s);
-                    site_faults
-                        .reading_gaps
-                        .push(start_s..find_connection_s(run, index, period.end));
+                    let gap = start_s..find_connection_s(run, index, period.end);
+                    site_faults.disk_gaps.push(gap.clone());
+                    site_faults.reading_gaps.push(gap);
                 } else if fault.action.is_kill() {
                     let end_s = find_connection_s(run, index, period.end);
                     (site_faults.reading_gaps).push(period.start - STORE_PERIOD_S..end_s);
@@ -105,8 +120,8 @@ impl<'a> Meters<'a> {
         Self { run, faults }
     }
 
-    /// The site's true net energy since time 0, and the error that its readings allow. `None` if
-    /// the registers cannot be read near `time_s`.
+    /// The site's true net energy since its opening receipt, and the error that its readings allow.
+    /// `None` if the registers cannot be read near `time_s`.
     pub fn read_meter(&self, site_index: usize, time_s: f64) -> Option<(f64, f64)> {
         let run = self.run;
         let snapshot = run.get_snapshots(time_s - 1e-3, time_s + 1e-3).first()?;
@@ -118,11 +133,67 @@ impl<'a> Meters<'a> {
             - run.snapshots[0].rows[site_index].net_energy_wh;
         let timing_wh = self.find_peak_w(site_index, time_s, time_s) * BOUNDARY_ERROR_S / 3600.0;
         let destroyed_wh = self.bound_destroyed_wh(site_index, time_s);
-        Some((energy_wh, METER_ROUNDING_WH + timing_wh + destroyed_wh))
+        // The opening receipt precedes time 0, so any part of the standby energy until then is billed.
+        let standby_wh = self.compute_standby_wh(site_index) / 2.0;
+        let tolerance_wh = METER_ROUNDING_WH + timing_wh + destroyed_wh + standby_wh.abs();
+        Some((energy_wh + standby_wh, tolerance_wh))
+    }
+
+    /// The net energy before time 0, as far as the inverter's offset explains it.
+    fn compute_standby_wh(&self, site_index: usize) -> f64 {
+        let scenario = self.run.scenario;
+        let offset_percent =
+            (scenario.inverters.get(site_index)).map_or(0.0, |inverter| inverter.offset_percent);
+        let rating_w = scenario.sites[site_index].nameplate.get_rating().0 as f64;
+        let limit_wh = offset_percent.abs() / 100.0 * rating_w * MAX_STARTUP_S / 3600.0;
+        (self.run.snapshots[0].rows[site_index].net_energy_wh).clamp(-limit_wh, limit_wh)
+    }
+
+    /// A reset that only a lost disk has recorded leaves no trace if both registers regain their last
+    /// acknowledged values. The statements then lack exactly the net value that was reset. Returns each
+    /// such value until `time_s`, with its error.
+    pub fn list_hidden_resets_wh(&self, site_index: usize, time_s: f64) -> Vec<(f64, f64)> {
+        let Some(faults) = self.faults.get(&site_index) else {
+            return Vec::new();
+        };
+        let find_hidden_wh = |&reset_s: &f64| {
+            let earlier_times = faults
+                .reset_times
+                .iter()
+                .filter(|other_s| **other_s < reset_s);
+            let origin_s = earlier_times.copied().fold(0.0, f64::max);
+            let [old_wh, reset_wh, new_wh] = [
+                origin_s..faults.find_last_reading_s(reset_s),
+                origin_s..reset_s,
+                reset_s.floor()..faults.find_next_reading_s(reset_s),
+            ]
+            .map(|period| self.sum_directions_wh(site_index, period));
+            let is_hidden = reset_s <= time_s
+                && faults.disk_gaps.iter().any(|gap| gap.contains(&reset_s))
+                && (0..2).all(|index| new_wh[index] + METER_ROUNDING_WH >= old_wh[index]);
+            let error_wh = self.bound_energy_wh(site_index, reset_s.floor(), reset_s);
+            is_hidden.then_some((reset_wh[0] - reset_wh[1], error_wh))
+        };
+        faults
+            .reset_times
+            .iter()
+            .filter_map(find_hidden_wh)
+            .collect()
+    }
+
+    /// The discharged and the charged energy between the rows in `period`.
+    fn sum_directions_wh(&self, site_index: usize, period: Range<f64>) -> [f64; 2] {
+        let mut sums_wh = [0.0; 2];
+        for pair in self.run.get_snapshots(period.start, period.end).windows(2) {
+            let step_wh =
+                pair[1].rows[site_index].net_energy_wh - pair[0].rows[site_index].net_energy_wh;
+            sums_wh[usize::from(step_wh < 0.0)] += step_wh.abs();
+        }
+        sums_wh
     }
 
     /// A reset destroys what the registers have counted since the site's last valid reading.
-    fn bound_destroyed_wh(&self, site_index: usize, time_s: f64) -> f64 {
+    pub fn bound_destroyed_wh(&self, site_index: usize, time_s: f64) -> f64 {
         let Some(faults) = self.faults.get(&site_index) else {
             return 0.0;
         };

@@ -178,7 +178,15 @@ impl<'a> Accounts<'a> {
                 let Some((expected_wh, tolerance_wh)) = meters.read_meter(index, end_s) else {
                     continue;
                 };
-                let is_correct = row.is_some() && (stated_wh - expected_wh).abs() <= tolerance_wh;
+                let missing_wh = expected_wh - stated_wh;
+                let is_hidden_reset = |(hidden_wh, error_wh): (f64, f64)| {
+                    let reading_error_wh = tolerance_wh - meters.bound_destroyed_wh(index, end_s);
+                    (missing_wh - hidden_wh).abs() <= reading_error_wh + error_wh
+                };
+                let is_correct = row.is_some()
+                    && (missing_wh.abs() <= tolerance_wh
+                        || (meters.list_hidden_resets_wh(index, end_s).into_iter())
+                            .any(is_hidden_reset));
                 let describe = || {
                     format!(
                         "site {id} states {stated_wh} Wh up to interval {interval}, but its meter shows {expected_wh:.0} Wh within {tolerance_wh:.0} Wh"

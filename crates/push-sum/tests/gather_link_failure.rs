@@ -1,0 +1,51 @@
+//! Which failures of a link make a gather reset it.
+
+use nexbridge_push_sum::gather::{Gather, LinkSets};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+fn build_link_sets(up: u64, interrupted: u64) -> LinkSets {
+    LinkSets {
+        link_count: 1,
+        up,
+        interrupted,
+        ..LinkSets::default()
+    }
+}
+
+/// Returns an initiator and its only child, which has received the initiator's offer.
+fn start_pair() -> [Gather<1>; 2] {
+    let mut rng = ChaCha8Rng::seed_from_u64(0);
+    let [mut parent, mut child] = [true, false]
+        .map(|is_initiator| Gather::new([1], build_link_sets(1, 0), is_initiator, &mut rng));
+    child.handle_message(0, &parent.poll_message(0).unwrap());
+    [parent, child]
+}
+
+#[test]
+fn end_that_lacks_an_offer_resets_an_interrupted_link() {
+    let [mut parent, _] = start_pair();
+    parent.handle_link_failure(0, build_link_sets(0, 1));
+    assert_eq!(parent.get_total(), Some([1]));
+}
+
+#[test]
+fn end_that_lacks_an_acknowledgement_resets_only_after_the_interruption() {
+    let [_, mut child] = start_pair();
+    child.poll_message(0).unwrap();
+    child.repeat_message_reliably(0);
+    child.poll_message(0).unwrap();
+    child.handle_link_failure(0, build_link_sets(0, 1));
+    assert_eq!(child.get_counted_links(), 1);
+    child.handle_link_failure(0, build_link_sets(0, 0));
+    assert_eq!(child.get_counted_links(), 0);
+}
+
+#[test]
+fn link_without_an_expectation_stays_counted_after_a_lasting_failure() {
+    let [mut parent, mut child] = start_pair();
+    parent.handle_message(0, &child.poll_message(0).unwrap());
+    assert_eq!(parent.get_total(), Some([2]));
+    child.handle_link_failure(0, build_link_sets(0, 0));
+    assert_eq!(child.get_counted_links(), 1);
+}
