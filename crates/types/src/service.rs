@@ -129,8 +129,8 @@ pub enum ServiceEvent {
     /// The node has adopted a result that counts it. Until the next `Round` or `RoundExpired`, it
     /// dispatches on that result.
     Round(RoundReport),
-    /// An epoch that this gateway initiated has finished. On a slow mesh its `Round` follows many seconds
-    /// later, if at all.
+    /// An epoch that this gateway initiated has finished with a quorum. On a slow mesh its `Round` follows
+    /// many seconds later, if at all.
     Total(RoundReport),
     /// The node has no usable result, so its battery idles.
     RoundExpired,

@@ -99,7 +99,7 @@ impl Rounds {
         }
     }
 
-    /// Returns the report of each epoch that this gateway has initiated, once it has finished.
+    /// Returns the report of each epoch that this gateway has initiated, once it has finished with a quorum.
     pub fn poll_total(&mut self) -> Option<RoundReport> {
         self.unsent_total.take().map(|report| *report)
     }
@@ -156,7 +156,7 @@ impl Rounds {
             };
             if !(self.issuer).handle_total(now, finished, reply_timeout, parameters) {
                 context.counters.implausible_results += 1;
-            } else if self.id.is_gateway() {
+            } else if report.holds_command {
                 self.unsent_total = Some(Box::new(report));
             }
             has_new_total = true;
