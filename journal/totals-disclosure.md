@@ -41,6 +41,9 @@ exact and clamped steps. The site now uses any announced totals. With `diffuse` 
 The time to the band gives 6.58. What remains beyond the side is the sustainable power lane, and it keeps the largest
 sites below the goal. A fifth is only about 32 sites. The step of available power still gives the power limit exactly.
 
+That lane was then computed from the claimed level too, which moves its total by no more than the mean's budget and changes no
+power. With 1,000 visits it gives 6.34 / 6.63 / 6.21, all together 6.33 / 6.69 / 6.19, and the side alone 6.33 / 6.63 / 6.17.
+
 ## Cost
 
 | Fleet model, time until balanced | Before | After |

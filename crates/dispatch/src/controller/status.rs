@@ -2,6 +2,7 @@
 //! `journal/status-lanes.md` has the alternatives.
 
 use super::Controller;
+use crate::disclosure::compute_hidden_distance;
 use crate::offer::*;
 use nexbridge_types::service::SustainedPeriod;
 use nexbridge_types::{Instant, SecretKey};
@@ -54,6 +55,10 @@ impl Controller {
         let Some(level) = level.filter(|_| offer.is_in_service()) else {
             return;
         };
+        let capacity_wh = unit.decode(offer.lanes[IN_SERVICE_CAPACITY_LANE]) as f64;
+        let hidden_distance = self.schedule.get_newest_lease(now).map_or(0.0, |lease| {
+            compute_hidden_distance(level, capacity_wh, &lease.totals)
+        });
         let period = SustainedPeriod::from_epoch_sequence(epoch_sequence);
         let duration_s =
             period.get_duration().as_secs_f64() * (1.0 + ENERGY_RESERVE) + TAPER_TIME_S;
@@ -62,11 +67,69 @@ impl Controller {
         } else {
             (-1.0, duration_s * ONE_WAY_EFFICIENCY)
         };
-        let range = self.device.compute_offer_range(level, duration_s);
+        let range = self
+            .device
+            .compute_offer_range(level - hidden_distance, duration_s);
         let derating = UNBALANCED_DERATING * f64::from(offer.lanes[UNBALANCED_COUNT_LANE] & 1);
         let bound = (NOISE_PER_ROOT_SITE * f64::from(site_count).sqrt()).min(MAX_NOISE);
         let noise = bound * self.status_noise.0[period as usize];
         let power = range.get_limit(sign) * (1.0 - derating) * (1.0 + noise);
         offer.lanes[SUSTAINABLE_POWER_LANE] = unit.encode(power);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Lease, LeaseTiming, OfferRequest};
+    use nexbridge_types::{BatteryReading, Energy, GatewaySet, Nameplate, OffsetCharge, Power};
+    use std::time::Duration;
+
+    /// Returns the lane of a site that joins 1,000 others at 50%.
+    fn compute_sustainable_lane(level_percent: f64) -> i32 {
+        let (now, unit) = (Instant(0), LaneUnit { exponent: 0 });
+        let timing = LeaseTiming::new(Duration::from_secs(1), Duration::ZERO);
+        let mut controller = Controller::new(Nameplate {
+            capacity: Energy(2_000_000),
+            max_charge: Power(2_000_000),
+            max_discharge: Power(2_000_000),
+        });
+        let reading = BatteryReading {
+            charge: OffsetCharge::from_percent(level_percent),
+            ..BatteryReading::default()
+        };
+        controller.handle_reading(now, Some(reading));
+        let mut lanes = [0; LANE_COUNT];
+        lanes[IN_SERVICE_CAPACITY_LANE] = 2_000_000_000;
+        lanes[STORED_ENERGY_LANE] = 1_000_000_000;
+        let lease = Lease {
+            announced_at: now,
+            start: now,
+            timing,
+            is_interrupted: false,
+            totals: FleetTotals { lanes, unit },
+            offer: Offer::EMPTY,
+            gateways: GatewaySet(1),
+            holds_command: true,
+        };
+        controller.handle_lease(now, lease);
+        let request = OfferRequest {
+            unit,
+            timing,
+            started_at: now,
+            continuity_until: now,
+            is_permitted: true,
+        };
+        let mut offer = controller.build_offer(now, request, Power::ZERO);
+        let sequence = SustainedPeriod::Discharge60Minutes as u32;
+        controller.write_status_lanes(now, &mut offer, unit, sequence, 1_000);
+        offer.lanes[SUSTAINABLE_POWER_LANE]
+    }
+
+    #[test]
+    fn sustainable_power_shows_at_most_five_points_of_distance() {
+        let [far, nearer, balanced] = [20.0, 40.0, 50.0].map(compute_sustainable_lane);
+        assert_eq!(far, nearer);
+        assert!(nearer < balanced);
     }
 }
