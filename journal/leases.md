@@ -64,11 +64,31 @@ In use is 6 s at up to that change itself, which fell from 0.8 to 0.6 tolerances
 to 2.2 tolerances, because 375 ms steps are large and 4,000 writes queue. The time now grows with the root of the step
 interval. Simulated, 4,000 sites balance in 50 s, against 48 s with the old step and 38.5 s centrally.
 
-## What no rule attains
+## Swings on slow links
 
-With round trips of 200 to 300 ms, about one campaign seed in six breaks `no_swing`, mostly for under 3 s: a site is lost, and
-detection, a gather and a flood take longer. A stuck or derated battery does the same on any link. Only a fleet without
-counterflows could avoid both, and it would not balance at a command of zero.
+A lost site's counterflow is missing for a period, a link timeout, a gather and a flood: 3.2 to 5.7 s at round trips of 300 ms.
+I expected the issuer's waits to be most of that. They are not. Of the 313 seeds below 1,000 with round trips from 200 ms:
+
+| Variant | Seeds that break `no_swing` |
+|---|---|
+| Before | 41 |
+| A second epoch only after known bursts, and a shorter wait for the lease | 35 |
+| The same, with takeovers on arrival | 37 |
+| No second epoch, almost no wait, on arrival | 27, and 3 miss the deadline |
+| No counterflows | 0, and 4 miss P2's deadline |
+
+P1 states the range for links slower than mobile ones, and P2 is promised only up to mobile ones. So a site with round trips above
+300 ms offers no counterflow. The cost is real: 200 such sites under a constant 9 MW were still 2.6 points from the mean after 950 s.
+
+| Not in use | Why |
+|---|---|
+| A second epoch only after known bursts | A mesh's first burst then moves power, which a test caught |
+| An alarm that any site floods (reasoned) | A burst of 1 s looks like a crash, and a large mesh still needs over 3 s |
+| Flows between neighbors, which end with their link (reasoned) | They need no flood, but tell the neighbor the charge level |
+| A revert timeout that outlasts the flood (reasoned) | The instant of the revert is known only to a step, and the tolerance needs milliseconds |
+
+Of all 1,000 seeds, 53 swung before and 24 after. In 13 of those, power overshoots within 0.4 s of a setpoint; overdrive is suspected.
+Five have a battery that stops following. In the other six a takeover is late or needless, mostly under bursts or on links of up to 300 ms.
 
 ## Recovery
 
@@ -83,9 +103,21 @@ a reversal. The first release's figures are from real processes.
 | 10% killed under loss bursts | 4 | 6.7 | Median 3.3, slowest 12.8, which includes the next setpoint | 3 |
 | Mobile links: 10% killed / partition | 3 / 1 | over 10 | 7.1 / 9.0 | 5 |
 
-A fault just after a site has reported waits 0.5 s for the next epoch, which takes 0.6 s, and the lease needs 0.25 s more. So
-the first two targets need a shorter period, which the traffic target rules out. On mobile links most of the time is the wait for
-the lost sites' lease, which a kill does not need but cannot be told from a cut.
+A fault just after a site has reported waited 0.6 s for the next epoch. I had concluded that only a shorter period helps. But the
+initiating gateway's 48 neighbors are a sample of the fleet, so it now probes them and starts the epoch early.
+
+| Slowest simulated recovery (s), two faults each | Before | Probes, and takeovers on arrival |
+|---|---|---|
+| 10% killed / paused | 1.85 / 1.84 | 1.33 / 1.12 |
+| 50/50 partition; tiny islands also skip the second epoch | 2.13 | 1.58 |
+| One crash during balancing (one fault) | 1.98 | 1.11 |
+| Mobile links: 10% killed / partition (one) | 7.1 / 9.0 | 7.3 / 6.9 |
+
+The changes were not measured alone. The single crash had its own cause: a link's gap in the counters, probably from reordering,
+passed for a burst of loss, so the crash counted as noise and ramped. What remains is the epoch of 0.8 s, half of it the link timeout.
+
+On mobile links the takeover waits for the lost sites' lease, which a kill does not need but cannot be told from a cut. Assuming that they heard
+nothing after one latency from the missed epoch's start gave 6.6 / 7.3 s. That has not been through a campaign, and is not in use.
 
 ## The revert timeout
 
