@@ -4,7 +4,7 @@ use super::{Controller, OfferRequest};
 use crate::balance::{BalanceInput, INNER_BAND_PERCENT};
 use crate::cover::{RampState, SlowInverter};
 use crate::knots::build_curve;
-use crate::limits::{PowerRange, get_rating};
+use crate::limits::get_rating;
 use crate::offer::*;
 use crate::slew::SlewBudget;
 use crate::timing::LeaseTiming;

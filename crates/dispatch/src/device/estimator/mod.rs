@@ -183,9 +183,10 @@ impl Estimator {
             (MIN_STEP_SHARE * self.rating).max(MIN_STEP_MARGIN_COUNT * self.get_margin());
         let [from, to] =
             [previous, setpoint].map(|setpoint| self.calibration.predict_power(setpoint));
+        self.timing.handle_write(to);
         if (to - from).abs() > min_size && (self.read_power - from).abs() < min_size {
             self.timing
-                .handle_step(now, from, self.get_range().clamp(to));
+                .handle_step(now, from, self.get_range().clamp(to), self.read_power);
         }
     }
 

@@ -18,6 +18,8 @@ const OBSERVATION_TIME: Duration = Duration::from_secs(10);
 struct Step {
     written_at: Instant,
     arrival_power: f64,
+    /// The error of the prediction before the step, which the step does not remove.
+    bias: f64,
     sign: f64,
 }
 
@@ -49,17 +51,24 @@ impl Timing {
         }
     }
 
-    /// Takes a step of the expected power that is far larger than the noise.
-    pub fn handle_step(&mut self, now: Instant, from: f64, to: f64) {
+    /// Takes a step of the expected power that is far larger than the noise. `metered` is the newest reading.
+    pub fn handle_step(&mut self, now: Instant, from: f64, to: f64, metered: f64) {
         // A step that interrupts another one could arrive by the response to that one.
         if self.is_learning && self.step.is_none() {
             self.first_step_at.get_or_insert(now);
             self.step = Some(Step {
                 written_at: now,
                 arrival_power: from + ARRIVAL_SHARE * (to - from),
+                bias: metered - from,
                 sign: (to - from).signum(),
             });
         }
+    }
+
+    /// Takes the expected power of every write. A step that it takes back may never arrive.
+    pub fn handle_write(&mut self, power: f64) {
+        self.step
+            .take_if(|step| step.sign * (power - step.arrival_power) < 0.0);
     }
 
     /// `previous` is the time and the power of the previous reading.
@@ -74,7 +83,7 @@ impl Timing {
             self.refresh = self.refresh.min(now - time);
         }
         let finished = self.step.take_if(|step| {
-            step.sign * (power - step.arrival_power) >= 0.0
+            step.sign * (power - step.arrival_power) >= (step.sign * step.bias).min(0.0)
                 || now - step.written_at > DEFAULT_SETTLING_TIME
         });
         self.longest_arrival = self
@@ -94,5 +103,26 @@ impl Timing {
     pub fn needs_frequent_polls(&self, now: Instant) -> bool {
         self.step.is_some()
             || (self.first_step_at).is_some_and(|time| now - time < OBSERVATION_TIME)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn step_that_is_taken_back_or_offset_by_a_gain_error_does_not_extend_the_settling_time() {
+        for (final_write, final_reading) in [(500.0, 485.0), (530.0, 514.0)] {
+            let mut timing = Timing::new(None);
+            timing.handle_step(Instant(0), 0.0, 500.0, 0.0);
+            timing.handle_reading(Instant(200_000), 485.0, (Instant(0), 0.0));
+            let expected = timing.settling_time;
+            timing.handle_step(Instant(1_000_000), 500.0, 530.0, 485.0);
+            timing.handle_write(final_write);
+            for time in [Instant(1_200_000), Instant(9_000_000)] {
+                timing.handle_reading(time, final_reading, (time, final_reading));
+            }
+            assert_eq!(timing.settling_time, expected);
+        }
     }
 }
