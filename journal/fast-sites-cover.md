@@ -52,6 +52,23 @@ to reversals of 26 MW fell from 11.7 to 7.3 s, and for 32 MW from 17.5 to 16.3 s
 slower by up to 0.9 s. A reach of 10 s under saturation gained 0.7 s at 32 MW, but made two of eight such fleets
 leave the tolerance again after they had arrived, so it stays at 6 s.
 
+### One reach, equal to the delay of an offer
+
+An offer applies about 3 s after it is made. A reach of 2 s from a stale reading therefore slowed the ramp, and one of
+6 s hid the shortfall from the fast sites. A model of the ramp now gives the present power, and the reach is that delay.
+Longest response of a run in seconds, as the median / worst of six fleets, with a reversal every 25 s:
+
+| Fleet, command per site | 2 s and 6 s | Delay of an offer |
+|---|---|---|
+| 30 mixed, 0.9 MW | 3.46 / 7.45 | 2.68 / 5.27 |
+| 30 mixed, 1.1 MW | 10.98 / 17.57 | 7.60 / 17.16 |
+| 12 ramp-limited, 0.7 MW | 12.59 / 15.54 | 11.39 / 14.56 |
+
+Of 84 mixed runs, 4 missed P1's deadline before and none after. Of all 162 runs, 21 missed P2's before and 20 after.
+
+Swings in campaigns have two causes that remain, judging by twelve traces: second-order inverters overshoot a step, and
+sites with unequal delays do not change leases together. Shaping the steps of the former was not tried.
+
 ## Results
 
 | Simulated mixed fleet | p50 / p99 (s) | Balance |

@@ -34,6 +34,11 @@ The fleet model's fault tests passed unchanged, except that its sites are now co
   that power, and was latched off. The reading must now be steady.
 - **A reserve of exactly the largest offset.** A site with an offset of 0.7497 points ran empty on rounding alone, and got
   893 setpoints beyond the limit. The reserve now includes the charge estimate's error.
+- **Timing every step without a profile.** A step that balancing took back, or that a gain error offset, never arrived
+  and fixed the settling time at 5.5 s. Without those, ten real fleets with a 3% error were within 1% at most 7 s after
+  their second setpoint, instead of 10 s. The first setpoint still took up to 11 s.
+- **Treating a long write interval as a delay** (not kept). With replies of 0.3 s, the largest error after the first
+  setpoint rose from 5% to 10%, in five fleets each. The second five ran on a busier host.
 
 ## What remains
 
