@@ -36,6 +36,19 @@ What failed on the way, in the simulator with 10% killed:
 
 Response time is 0.16 s with both, because a setpoint waits for neither. **Gather stays the default.**
 
+### A second spoiled instance
+
+With 4,000 simulated sites, a 10% kill late in an instance took 10.21 s. Only epochs detected dead links, and they are 3 s apart, so
+the next instance began with those links up and was vetoed too. A node now probes each link that did not deliver the last exchange,
+and the same kill takes 5.86 s.
+
+Frames on down links, which the recipient discards, were 1.6 datagrams a second in a run with kills. Without them and the
+[redundant announcements](traffic.md), the median of 4,000 sites sends 4.64 kB/s over 105 s of RegD with a 10% kill and no settlement.
+The busiest sends 8.5.
+
+`Command::handle_lease` and `Diffusion::review_authority` both discard the leases of a site that has lost the quorum. By reading, the first
+is not redundant: it acts at once when the proof of a lease follows its announcement, where the second waits for a timeout.
+
 ## The first `diffuse`
 
 ### Problem

@@ -56,3 +56,20 @@ I expected the command to suffice once the fleet was in the band, at 45 s. Balan
 and its losses lower the mean by more than the bound. Learning the loss fraction from successive ratios was not
 needed. At 4,000 simulated sites the share is 100% without faults, 91% in a short run with 10% killed, 1% during
 a 50/50 partition, and 0% on two regions with 8 bridges.
+
+## The error of the mean in use
+
+[Hiding distances](totals-disclosure.md) shifted both means by up to 0.05 points, against a bound of 0.02. A fleet above 1,000 sites
+now hides the same energy as one of 1,000, which is 0.0125 points at 4,000. It therefore hides one of the largest sites, no longer four.
+While a site is unbalanced, the ratio may differ from the gathered mean by 0.0055 points, and otherwise by 0.018. Below 4,000 sites
+the two goals still conflict, and privacy wins.
+
+With 4,000 simulated sites under RegD for 300 s and one crash a minute, sites used their ratio 100.0% of the time after the first minute. In 1,376
+sampled offers it differed from the gathered mean by 0.0007 points at the median, and at most 0.0026. The gathered mean's own age
+adds about 0.001 at 180 MW, by calculation, and more than the bound near the fleet's rating.
+
+## A day
+
+60 simulated sites followed a day of RegD with 2% loss and 1,440 crashes, before the changes of [traffic](traffic.md). P4 and the
+invariants held in both modes, so the drift was zero. `gather` kept P1 to P3, with the ratio in use 98.0% of the time. `diffuse` kept P2 and P3, but had
+4 wrong status rows, and two recoveries took 10.2 and 16.1 s. The longer one had two crashes 5.6 s apart.
