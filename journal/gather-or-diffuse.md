@@ -44,7 +44,8 @@ and the same kill takes 5.86 s.
 
 Frames on down links, which the recipient discards, were 1.6 datagrams a second in a run with kills. Without them and the
 [redundant announcements](traffic.md), the median of 4,000 sites sends 4.64 kB/s over 105 s of RegD with a 10% kill and no settlement.
-The busiest sends 8.5.
+The busiest sends 8.5. On 500 real processes, one such run kept P1 and P2 with a recovery of 5.76 s and a median of 5.004 kB/s. Its first
+start-up had no site in service after 30 s, for a reason that was not found.
 
 `Command::handle_lease` and `Diffusion::review_authority` both discard the leases of a site that has lost the quorum. By reading, the first
 is not redundant: it acts at once when the proof of a lease follows its announcement, where the second waits for a timeout.

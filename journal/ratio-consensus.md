@@ -68,8 +68,13 @@ With 4,000 simulated sites under RegD for 300 s and one crash a minute, sites us
 sampled offers it differed from the gathered mean by 0.0007 points at the median, and at most 0.0026. The gathered mean's own age
 adds about 0.001 at 180 MW, by calculation, and more than the bound near the fleet's rating.
 
+1,000 real processes on an idle 8-core machine, under the same conditions for 150 s, used their ratio 99.9% of the time, kept P1 and P2,
+and sent 2.13 kB/s at the median. 4,000 real processes were not run. On a host at three times its capacity, whose relay was 107 ms late at the median,
+300 processes broke P1 and P2 with a share of 10.7%, and a fleet with `diffuse` never came up.
+
 ## A day
 
 60 simulated sites followed a day of RegD with 2% loss and 1,440 crashes, before the changes of [traffic](traffic.md). P4 and the
 invariants held in both modes, so the drift was zero. `gather` kept P1 to P3, with the ratio in use 98.0% of the time. `diffuse` kept P2 and P3, but had
-4 wrong status rows, and two recoveries took 10.2 and 16.1 s. The longer one had two crashes 5.6 s apart.
+4 wrong status rows, and two recoveries took 10.2 and 16.1 s. The longer one had two crashes 5.6 s apart. With the traffic changes, but
+before `diffuse` probed silent links, the drift was zero again, no status row was wrong, and two recoveries were late, by up to 0.8 s.
