@@ -1,9 +1,10 @@
-"""An imperfect battery and its SunSpec registers (models 1, 701, 702, 704 and 713)."""
+"""An imperfect battery and its SunSpec registers (models 1, 701, 702, 704 and 713), and a grid meter."""
 
 import math
 import random
 import struct
 from collections import deque
+from ctypes import Array, c_double
 from dataclasses import dataclass
 
 STEP_S = 0.01
@@ -69,32 +70,14 @@ def draw_parameters(site_id: int) -> Parameters:
     )
 
 
-class Battery:
-    def __init__(self, parameters: Parameters, rng: random.Random) -> None:
-        self.parameters, self.rng = parameters, rng
-        self.stored_wh = parameters.capacity_wh * parameters.charge_percent / 100
-        self.discharged_wh = rng.uniform(1e6, 1e9)
-        self.charged_wh = self.discharged_wh * 1.1
-        self.power_w = self.ramped_w = self.filtered_w = self.target_w = 0.0
-        self.delayed_targets: deque[tuple[float, float]] = deque()
-        self.revert_time_s, self.refresh_time_s = math.inf, -math.inf
-        self.violation_count = 0
-        self.limit_w = math.inf
-        self.register_origins_wh = (0.0, 0.0)
-        self.power_exponent = math.ceil(math.log10(parameters.rating_w / 25000))
+class SunSpecDevice:
+    def __init__(self, model_lengths: dict[int, int]) -> None:
         self.registers = bytearray(b"SunS")
         self.model_offsets = {}
-        for model, length in MODEL_LENGTHS.items():
+        for model, length in model_lengths.items():
             self.model_offsets[model] = len(self.registers)
             self.registers += struct.pack(">HH", model, length) + bytes(2 * length)
         self.store_point(1, 2, "32s", b"Independent")
-        self.store_point(701, 3, "HHH", 1, 3, 1)
-        self.store_point(701, 116, "h", self.power_exponent)
-        for offset in (2, 10, 11, 26, 34, 35):
-            self.store_point(702, offset, "H", parameters.rating_w // 1000)
-        self.store_point(702, 45, "h", 3)
-        self.store_point(713, 2, "H", parameters.capacity_wh // 1000)
-        self.store_point(713, 7, "hh", 3, -1)
 
     def store_point(
         self, model: int, offset: int, layout: str, *values: object
@@ -106,11 +89,68 @@ class Battery:
         index = self.model_offsets[model] + 2 * offset
         return int(struct.unpack_from(">" + layout, self.registers, index)[0])
 
+    def read_registers(self, index: int, byte_count: int) -> bytes:
+        return bytes(self.registers[index : index + byte_count])
+
+    def write_registers(self, time_s: float, index: int, data: bytes) -> None:
+        self.registers[index : index + len(data)] = data
+
+    def answer_request(self, time_s: float, request: bytes) -> bytes:
+        """Maps a Modbus request PDU to its response PDU."""
+        function, address, count = struct.unpack_from(">BHH", request)
+        index = 2 * (address - BASE_ADDRESS)
+        if function not in (3, 16):
+            return bytes([function | 0x80, 1])
+        if index < 0 or index + 2 * count > len(self.registers):
+            return bytes([function | 0x80, 2])
+        if function == 3:
+            return bytes([3, 2 * count]) + self.read_registers(index, 2 * count)
+        self.write_registers(time_s, index, request[6:])
+        return request[:5]
+
+
+class GridMeter(SunSpecDevice):
+    """Model 203, which measures the sum of `shard_powers_w`."""
+
+    def __init__(self, rating_w: int, shard_powers_w: "Array[c_double]") -> None:
+        super().__init__({1: 66, 203: 105, 0xFFFF: 0})
+        self.shard_powers_w = shard_powers_w
+        self.power_exponent = math.ceil(math.log10(rating_w / 25000))
+        self.store_point(203, 22, "h", self.power_exponent)
+
+    def read_registers(self, index: int, byte_count: int) -> bytes:
+        power_w = sum(self.shard_powers_w)
+        self.store_point(203, 18, "h", round(power_w / 10**self.power_exponent))
+        return super().read_registers(index, byte_count)
+
+
+class Battery(SunSpecDevice):
+    def __init__(self, parameters: Parameters, rng: random.Random) -> None:
+        super().__init__(MODEL_LENGTHS)
+        self.parameters, self.rng = parameters, rng
+        self.stored_wh = parameters.capacity_wh * parameters.charge_percent / 100
+        self.discharged_wh = rng.uniform(1e6, 1e9)
+        self.charged_wh = self.discharged_wh * 1.1
+        self.power_w = self.ramped_w = self.filtered_w = self.target_w = 0.0
+        self.delayed_targets: deque[tuple[float, float]] = deque()
+        self.revert_time_s, self.refresh_time_s = math.inf, -math.inf
+        self.violation_count = 0
+        self.limit_w = math.inf
+        self.register_origins_wh = (0.0, 0.0)
+        self.power_exponent = math.ceil(math.log10(parameters.rating_w / 25000))
+        self.store_point(701, 3, "HHH", 1, 3, 1)
+        self.store_point(701, 116, "h", self.power_exponent)
+        for offset in (2, 10, 11, 26, 34, 35):
+            self.store_point(702, offset, "H", parameters.rating_w // 1000)
+        self.store_point(702, 45, "h", 3)
+        self.store_point(713, 2, "H", parameters.capacity_wh // 1000)
+        self.store_point(713, 7, "hh", 3, -1)
+
     def get_charge_percent(self) -> float:
         return 100 * self.stored_wh / self.parameters.capacity_wh
 
     def write_registers(self, time_s: float, index: int, data: bytes) -> None:
-        self.registers[index : index + len(data)] = data
+        super().write_registers(time_s, index, data)
         if index <= self.model_offsets[704] + 2 * 24 < index + len(data):
             setpoint_w = self.load_point(704, 24, "i") * self.load_point(704, 22, "H")
             self.violation_count += abs(setpoint_w) > self.parameters.rating_w
@@ -172,17 +212,4 @@ class Battery:
             701, 23, "Q", int(self.charged_wh - self.register_origins_wh[1])
         )
         self.store_point(713, 4, "H", round(10 * self.get_charge_percent()))
-        return bytes(self.registers[index : index + byte_count])
-
-    def answer_request(self, time_s: float, request: bytes) -> bytes:
-        """Maps a Modbus request PDU to its response PDU."""
-        function, address, count = struct.unpack_from(">BHH", request)
-        index = 2 * (address - BASE_ADDRESS)
-        if function not in (3, 16):
-            return bytes([function | 0x80, 1])
-        if index < 0 or index + 2 * count > len(self.registers):
-            return bytes([function | 0x80, 2])
-        if function == 3:
-            return bytes([3, 2 * count]) + self.read_registers(index, 2 * count)
-        self.write_registers(time_s, index, request[6:])
-        return request[:5]
+        return super().read_registers(index, byte_count)

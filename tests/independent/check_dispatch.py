@@ -6,20 +6,29 @@ from itertools import pairwise
 import numpy as np
 
 from battery import STEP_S
-from recording import CHARGE_PERCENT, POWER, STATE_PERIOD_S, Recording
+from recording import (
+    CHARGE_PERCENT,
+    CHARGED,
+    DISCHARGED,
+    POWER,
+    STATE_PERIOD_S,
+    Recording,
+)
 
 Cases = Iterator[tuple[bool, str]]
 DEADLINE_S = 10
 BALANCE_DEADLINE_S = 80
 
 
-def compute_tolerance(run: Recording, expected_w: float) -> float:
-    """The floor is that of field inverters that are balancing."""
-    fraction = max(0.0003, 0.0015 / run.plan.site_count**0.5)
-    largest_w = max(parameters.rating_w for parameters in run.parameters)
-    return float(
-        max(0.01 * abs(expected_w), fraction * run.plan.rating_w, 0.05 * largest_w)
-    )
+def compute_tolerance(
+    run: Recording, expected_w: float, has_balancing_floor: bool = True
+) -> float:
+    """The floors are those of field inverters."""
+    floor_w = max(0.0001, 0.0015 / run.plan.site_count**0.5) * run.plan.rating_w
+    if has_balancing_floor:
+        largest_w = max(parameters.rating_w for parameters in run.parameters)
+        floor_w = max(floor_w, 0.0003 * run.plan.rating_w, 0.05 * largest_w)
+    return float(max(0.01 * abs(expected_w), floor_w))
 
 
 def compute_expected_power(run: Recording, time_s: float) -> float:
@@ -59,7 +68,7 @@ def compute_deadline(
     return float(ramp_s + 3)
 
 
-def check_power(run: Recording) -> Cases:
+def check_power(run: Recording, has_balancing_floor: bool = True) -> Cases:
     """Between consecutive setpoints or fault edges, the power is within tolerance after the deadline."""
     times_s = sorted(
         {
@@ -75,7 +84,7 @@ def check_power(run: Recording) -> Cases:
             and run.has_gateway_majority(start_s)
         ):
             expected_w = compute_expected_power(run, start_s)
-            tolerance_w = compute_tolerance(run, expected_w)
+            tolerance_w = compute_tolerance(run, expected_w, has_balancing_floor)
             errors_w = (
                 run.total_power_w[round(start_s / STEP_S) : round(end_s / STEP_S) - 5]
                 - expected_w
@@ -83,7 +92,10 @@ def check_power(run: Recording) -> Cases:
             settling_s = (
                 np.flatnonzero(abs(errors_w) > tolerance_w).max(initial=-1) + 1
             ) * STEP_S
-            deadline_s = compute_deadline(run, start_s, expected_w, tolerance_w)
+            deadline_s = max(
+                compute_deadline(run, start_s, expected_w, tolerance_w),
+                run.compute_audit_time_left_s(start_s),
+            )
             late_error_w = abs(errors_w[round(deadline_s / STEP_S) :]).max(initial=0)
             yield (
                 settling_s <= deadline_s,
@@ -110,6 +122,8 @@ def check_status(run: Recording) -> Cases:
         time_s = status["time_s"]
         if any(-0.2 <= time_s - change_s <= DEADLINE_S for change_s in changes_s):
             continue
+        if run.compute_audit_time_left_s(time_s):
+            continue
         prefix = f"{time_s:.1f} s, {status['gateway']}"
         is_expected = run.has_gateway_majority(time_s) and status[
             "gateway"
@@ -132,6 +146,101 @@ def check_status(run: Recording) -> Cases:
                 lowest <= count <= len(run.list_disconnected_sites(time_s)),
                 f"{prefix}: unreachable_site_count is {count}, and {lowest} sites are absent",
             )
+            lowest_wh, highest_wh = (
+                sum(
+                    run.parameters[int(site)].capacity_wh
+                    for site in nodes & set(run.plan.sites)
+                )
+                for nodes in (
+                    run.list_absent_nodes(time_s),
+                    run.list_disconnected_sites(time_s),
+                )
+            )
+            capacity_wh = status["unreachable_capacity_wh"]
+            yield (
+                lowest_wh <= capacity_wh <= highest_wh,
+                f"{prefix}: unreachable_capacity_wh is {capacity_wh}, expected {lowest_wh}",
+            )
+            commands_w = {
+                status["commanded_w"],
+                status["delivered_w"] + status["shortfall_w"],
+            }
+            # IEC 104 carries a setpoint as a 32-bit float.
+            yield (
+                all(
+                    abs(power_w - run.get_command(time_s)) <= 1e-6 * run.plan.rating_w
+                    for power_w in commands_w
+                ),
+                f"{prefix}: the figures imply the commands {commands_w}, expected {run.get_command(time_s)}",
+            )
+
+
+def check_refusals(run: Recording) -> Cases:
+    """No gateway accepts an invalid setpoint. Each is sent after a deadline, so `power` shows a delivery."""
+    for reply in run.get_events("invalid_setpoint_reply"):
+        yield reply["code"] // 100 != 2, str(reply)
+
+
+def check_exclusions(run: Recording) -> Cases:
+    """Audits cut off every dishonest site, and no honest site or link between honest sites."""
+    dishonest_ids = {int(site) for lie in run.lies for site in lie.nodes}
+    exclusions = {
+        (exclusion["kind"], exclusion["site_id"], exclusion["peer_site_id"])
+        for status in run.get_events("status")
+        for exclusion in status["exclusions"]
+    }
+    excluded_ids = {site_id for kind, site_id, _ in exclusions if kind != "link_cut"}
+    yield (
+        excluded_ids == dishonest_ids
+        and all(dishonest_ids & set(ids) for _, *ids in exclusions),
+        f"the exclusions are {exclusions}, and the dishonest sites {dishonest_ids}",
+    )
+
+
+def check_islands(run: Recording) -> Cases:
+    """The absent sites have zero net power, from DEADLINE_S after a fault or 3 s after their ramps to 0 W."""
+    for start_s, end_s in pairwise(
+        [0, *(t for t in run.fault_edges_s if t < run.plan.end_s), run.plan.end_s - 2]
+    ):
+        ids = [
+            int(site) for site in run.list_absent_nodes(start_s) & set(run.plan.sites)
+        ]
+        rates_w_per_s = [
+            run.parameters[id].ramp_fraction_per_s * run.parameters[id].rating_w
+            for id in ids
+        ]
+        ramp_s = (abs(run.get_states(start_s)[ids, POWER]) / rates_w_per_s).max(
+            initial=0
+        )
+        deadline_s = max(DEADLINE_S, ramp_s + 3, run.compute_audit_time_left_s(start_s))
+        for time_s in map(
+            float,
+            np.arange(start_s + deadline_s, end_s - STATE_PERIOD_S, STATE_PERIOD_S),
+        ):
+            power_w = run.get_states(time_s)[ids, POWER].sum()
+            yield (
+                abs(power_w) <= compute_tolerance(run, run.get_command(time_s)),
+                f"{time_s:.1f} s: {len(ids)} absent sites deliver {power_w:.0f} W",
+            )
+
+
+def check_circulation(run: Recording) -> Cases:
+    """From 600 s after entering the band, 5 minutes of throughput are at most 1.02 times the command's, plus the floor."""
+    levels = run.states[:, :, CHARGE_PERCENT]
+    means = np.average(levels, axis=1, weights=[p.capacity_wh for p in run.parameters])
+    entry_s = STATE_PERIOD_S * np.argmax(abs(levels - means[:, None]).max(axis=1) <= 2)
+    floor_w = compute_tolerance(run, 0, has_balancing_floor=False)
+    for start_s in range(int(entry_s) + 600, run.plan.stop_s - 300, 5):
+        energies_wh = run.get_states(start_s + 300) - run.get_states(start_s)
+        throughput_wh = energies_wh[:, [DISCHARGED, CHARGED]].sum()
+        times_s = map(float, np.arange(start_s, start_s + 300, 0.1))
+        limit_wh = (
+            sum(1.02 * abs(run.get_command(t)) + floor_w for t in times_s) / 36_000
+        )
+        yield (
+            throughput_wh <= limit_wh,
+            f"from {start_s} s: the throughput is {throughput_wh:.0f} Wh, and the limit {limit_wh:.0f} Wh",
+        )
 
 
 def check_balance(run: Recording) -> Cases:

@@ -16,6 +16,18 @@ CHECKS = {
 }
 
 
+def report_cases(
+    name: str, cases: check_dispatch.Cases, shows_all: bool = False
+) -> int:
+    """Prints the first failures, and returns the count of all."""
+    verdicts = list(cases)
+    failures = [case for case in verdicts if not case[0]]
+    print(f"{name}: {len(failures)} of {len(verdicts)} cases fail")
+    for is_kept, description in verdicts if shows_all else failures[:8]:
+        print("   ", "ok" if is_kept else "FAIL", description[:300])
+    return len(failures)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("plan", type=Path, help="plan.json")
@@ -35,12 +47,14 @@ def main() -> None:
     print(f"The battery servers were up to {lateness_s} s late.")
     failure_count = 0
     for name, check in CHECKS.items():
-        cases = list(check(run))
-        failures = [case for case in cases if not case[0]]
-        failure_count += len(failures)
-        print(f"{name}: {len(failures)} of {len(cases)} cases fail")
-        for is_kept, description in cases if name in args.show else failures[:8]:
-            print("   ", "ok" if is_kept else "FAIL", description[:300])
+        failure_count += report_cases(name, check(run), name in args.show)
+    late_count = sum(
+        not is_kept
+        for is_kept, _ in check_dispatch.check_power(run, has_balancing_floor=False)
+    )
+    print(
+        f"Without the tolerance floor for balancing, {late_count} cases of power fail."
+    )
     sys.exit(failure_count > 0)
 
 

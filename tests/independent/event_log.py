@@ -2,6 +2,7 @@
 
 import json
 import time
+from collections.abc import Iterable
 from pathlib import Path
 from threading import Lock
 from typing import Any
@@ -12,6 +13,7 @@ Event = dict[str, Any]
 class EventLog:
     def __init__(self, path: Path, origin_unix_s: float) -> None:
         path.parent.mkdir(parents=True, exist_ok=True)
+        self.path = path
         self.file = path.open("a", buffering=1)
         self.origin_unix_s = origin_unix_s
         self.lock = Lock()
@@ -28,12 +30,10 @@ class EventLog:
             self.file.write(json.dumps(event, separators=(",", ":")) + "\n")
 
 
-def read_events(directory: Path) -> dict[str, list[Event]]:
-    """Returns the events of every log below `directory` by kind, in order of time."""
+def read_events(paths: Iterable[Path]) -> dict[str, list[Event]]:
+    """Returns the events of the logs at `paths` by kind, in order of time."""
     events = [
-        json.loads(line)
-        for path in directory.rglob("*.jsonl")
-        for line in path.read_text().splitlines()
+        json.loads(line) for path in paths for line in path.read_text().splitlines()
     ]
     by_kind: dict[str, list[Event]] = {}
     for event in sorted(events, key=lambda event: event["time_s"]):

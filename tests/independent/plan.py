@@ -11,12 +11,25 @@ SITES_PER_SHARD = 50
 SETPOINT_PERIOD_S = 15
 INTERVAL_S = 20
 OPERATOR_PAYMENT = 1000
-PROFILE_DURATIONS_S = {"sites": 300, "gateways": 240, "random": 300, "quiet": 120}
+GRID_METER_UNIT_ID = 200
+LIES = ("lie_stall", "lie_offer", "lie_sink", "lie_check")
+PROFILE_DURATIONS_S = {
+    "sites": 300,
+    "gateways": 240,
+    "random": 300,
+    "dishonest": 300,
+    "quiet": 120,
+    "steady": 1020,
+    "upgrade": 240,
+}
 
 
 @dataclass(frozen=True)
 class Fault:
-    """`action` is kill, pause, wipe, rollback or partition. A rollback restores the disk of the node's last kill, if any."""
+    """`action` is kill, pause, wipe, rollback, partition or a lie of dishonest_site.patch.
+
+    A rollback restores the disk of the node's last kill, if any.
+    """
 
     action: str
     nodes: list[str]
@@ -87,7 +100,7 @@ class Plan:
 
     @cached_property
     def setpoints(self) -> list[tuple[int, int]]:
-        """Times and powers. The profile `sites` exceeds the rating once."""
+        """Times and powers. `sites` exceeds the rating once, and `steady` lets a setpoint expire."""
         rng = random.Random(self.seed)
         fractions = {
             time_s: rng.uniform(-0.25, 0.25)
@@ -99,6 +112,8 @@ class Plan:
             }
         if self.profile == "sites":
             fractions |= {90: 0.4, 105: 1.2, 120: 0.35}
+        if self.profile == "steady":
+            del fractions[150], fractions[165]
         return [
             (time_s, int(round(value * self.rating_w, -3)))
             for time_s, value in fractions.items()
@@ -128,6 +143,12 @@ class Plan:
             return faults + partitions
         if self.profile == "random":
             return self.draw_faults(rng) + partitions
+        if self.profile == "dishonest":
+            return [
+                Fault(LIES[self.seed % 2], lost[:1], 106, self.end_s + 1),
+                Fault(LIES[self.seed % 2 + 2], lost[1:2], 196, self.end_s + 1),
+                Fault("kill", [*killed, "g0"], 203, 211),
+            ]
         if self.profile == "gateways":
             # Depending on the seed, the gateways fail before, during or after their acknowledgements.
             loss_s = 124 + self.seed % 8

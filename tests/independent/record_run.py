@@ -1,10 +1,8 @@
 """The command line of a run. README.md has an example."""
 
 import argparse
-import asyncio
 import json
 import time
-from multiprocessing import Process
 from pathlib import Path
 
 from event_log import EventLog
@@ -12,7 +10,7 @@ from plan import PROFILE_DURATIONS_S, Plan
 from prepare_fleet import commission_sites, prepare_fleet
 from run_control_room import ControlRoom
 from run_host import Host
-from serve_batteries import serve_batteries
+from serve_batteries import start_battery_servers
 
 COMMISSIONING_TIMEOUT_S = 1200
 
@@ -21,7 +19,11 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("step", choices=["prepare", "commission", "control", "host"])
     parser.add_argument("directory", type=Path, help="plan, keys and manifests")
-    parser.add_argument("--profile", choices=PROFILE_DURATIONS_S, default="sites")
+    parser.add_argument(
+        "--profile",
+        choices=sorted(PROFILE_DURATIONS_S.keys() - {"upgrade"}),
+        default="sites",
+    )
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--sites", type=int, default=30)
     parser.add_argument("--control-address", default="127.0.0.1")
@@ -37,13 +39,6 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--data", type=Path, help="default: DIRECTORY/data")
     parser.add_argument("--output", type=Path, help="default: DIRECTORY/output")
     return parser.parse_args()
-
-
-def run_shard(
-    plan: Plan, shard: int, output_directory: Path, origin_unix_s: float, end_s: float
-) -> None:
-    log = EventLog(output_directory / f"batteries-{shard}.jsonl", origin_unix_s)
-    asyncio.run(serve_batteries(plan, shard, log, end_s))
 
 
 def main() -> None:
@@ -79,12 +74,7 @@ def main() -> None:
         directory / "commissioning" if args.step == "commission" else output_directory
     )
     end_s = COMMISSIONING_TIMEOUT_S if args.step == "commission" else plan.end_s
-    for shard in range(plan.get_shard(plan.site_count - 1) + 1):
-        Process(
-            target=run_shard,
-            args=(plan, shard, trace_directory, args.origin, end_s),
-            daemon=True,
-        ).start()
+    start_battery_servers(plan, trace_directory, args.origin, end_s)
     if args.step == "commission":
         time.sleep(2)
         return commission_sites(plan, directory)

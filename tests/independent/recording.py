@@ -17,6 +17,7 @@ from serve_batteries import STEPS_PER_EVENT
 Array = NDArray[np.float64]
 Row = dict[str, str]
 STATE_PERIOD_S = STEP_S * STEPS_PER_EVENT
+AUDIT_DEADLINE_S = 60
 DISCHARGED, CHARGED, CHARGE_PERCENT, POWER = range(4)
 
 
@@ -105,6 +106,17 @@ class Recording:
             for node in fault.nodes
         }
 
+    @cached_property
+    def lies(self) -> list[Fault]:
+        return [fault for fault in self.faults if fault.action.startswith("lie_")]
+
+    def compute_audit_time_left_s(self, time_s: float) -> float:
+        """Returns how much longer a lie that began by `time_s` may disturb the fleet."""
+        ends_s = [
+            lie.start_s + AUDIT_DEADLINE_S for lie in self.lies if lie.start_s <= time_s
+        ]
+        return max([time_s, *ends_s]) - time_s
+
     def has_gateway_majority(self, time_s: float) -> bool:
         return sum(node.startswith("g") for node in self.list_absent_nodes(time_s)) < 2
 
@@ -153,6 +165,6 @@ def load_recording(plan_path: Path, output_directory: Path) -> Recording:
     }
     return Recording(
         Plan(**json.loads(plan_path.read_text())),
-        read_events(output_directory),
+        read_events(output_directory.rglob("*.jsonl")),
         exports,
     )

@@ -36,21 +36,28 @@ class ControlRoom:
                 self.log.write_event("status", **status)
             time.sleep(0.5)
 
-    def post_command(self, path: str, body: object) -> None:
+    def post_command(self, path: str, body: object, kind: str = "http_reply") -> None:
         def post_to_gateway(url: str) -> None:
             code, response = self.client.send_request(url + path, body)
-            self.log.write_event(
-                "http_reply", url=url + path, code=code, response=response
-            )
+            self.log.write_event(kind, url=url + path, code=code, response=response)
 
         for url in self.urls:
             self.pool.submit(post_to_gateway, url)
+
+    def post_invalid_setpoints(self, superseded: object) -> None:
+        """Also posts one with a wrong signature, and one above 10 times the rating."""
+        altered = self.client.sign_setpoint(0, 15_000) | {"power_w": self.plan.rating_w}
+        excessive = self.client.sign_setpoint(11 * self.plan.rating_w, 15_000)
+        for body in (superseded, altered, excessive):
+            self.post_command("/v1/setpoints", body, "invalid_setpoint_reply")
 
     def send_setpoints(self) -> None:
         """Alternates between the protocols, and renews each setpoint every 5 s."""
         self.log.sleep_until(SETPOINT_PERIOD_S - 2)
         station = Iec104Client(self.plan.first_port, self.log)
         for index, (time_s, power_w) in enumerate(self.plan.setpoints):
+            self.log.sleep_until(time_s - 0.1)
+            superseded = self.client.sign_setpoint(self.plan.rating_w // 2, 30_000)
             for delay_s in range(0, SETPOINT_PERIOD_S, 5):
                 self.log.sleep_until(time_s + delay_s)
                 self.log.write_event("setpoint", power_w=power_w)
@@ -60,6 +67,13 @@ class ControlRoom:
                     self.post_command(
                         "/v1/setpoints", self.client.sign_setpoint(power_w, 15_000)
                     )
+            self.log.sleep_until(time_s + 11)
+            self.post_invalid_setpoints(superseded)
+            next_s = time_s + SETPOINT_PERIOD_S
+            if next_s < self.plan.stop_s and next_s not in dict(self.plan.setpoints):
+                assert index % 2 == 0, "only an HTTP setpoint has a lifetime of 15 s"
+                self.log.sleep_until(next_s + 10)
+                self.log.write_event("setpoint", power_w=0, is_expiry=True)
         self.log.sleep_until(self.plan.stop_s)
         self.log.write_event("setpoint", power_w=0)
         self.post_command("/v1/stop", self.client.sign_stop())

@@ -1,6 +1,7 @@
 """Runs one host's nodes, applies the plan's faults to them, and logs each change of their saved records."""
 
 import csv
+import os
 import shutil
 import signal
 import subprocess
@@ -8,8 +9,8 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from threading import Thread
 
-from event_log import EventLog
-from plan import GATEWAYS, Fault, Plan
+from event_log import EventLog, read_events
+from plan import GATEWAYS, GRID_METER_UNIT_ID, LIES, Fault, Plan
 from product import build_command, try_command
 
 RECORD_COLUMNS = (
@@ -20,6 +21,14 @@ RECORD_COLUMNS = (
     "energy_mwh",
     "money_picos",
 )
+
+PARTITION_ROUTING_TABLE = 100
+
+
+def copy_durably(source: str, destination: str) -> None:
+    shutil.copy2(source, destination)
+    with open(destination, "rb") as file:
+        os.fsync(file.fileno())
 
 
 @dataclass
@@ -36,7 +45,7 @@ class Host:
     def select_local(self, nodes: list[str]) -> list[str]:
         return [node for node in nodes if self.plan.get_host(node) == self.index]
 
-    def start_node(self, node: str) -> None:
+    def start_node(self, node: str, lie: str = "") -> None:
         if node in GATEWAYS:
             options = [
                 "gateway",
@@ -46,6 +55,11 @@ class Host:
                 f"--tls-key={self.directory}/tls.key",
                 f"--token-file={self.directory}/token",
             ]
+            if self.plan.profile != "upgrade":
+                options += [
+                    f"--grid-meter={self.plan.control_address}:{self.plan.get_battery_port(0)}",
+                    f"--grid-meter-unit={GRID_METER_UNIT_ID}",
+                ]
         else:
             options = [
                 "site",
@@ -58,8 +72,12 @@ class Host:
             f"--data={self.data_directory / node}",
             f"--listen={self.plan.get_mesh_address(node)}",
         )
+        if lie:
+            command[0] = os.environ["NEXBRIDGE_DISHONEST_BINARY"]
         with (self.output_directory / f"{node}.log").open("a") as file:
-            self.processes[node] = subprocess.Popen(command, stdout=file, stderr=file)
+            self.processes[node] = subprocess.Popen(
+                command, stdout=file, stderr=file, env=os.environ | {"LIE": lie}
+            )
 
     def kill_node(self, node: str) -> None:
         if process := self.processes.pop(node, None):
@@ -97,61 +115,84 @@ class Host:
             self.log.sleep_until(start_s + 2)
 
     def set_partition(self, fault: Fault, is_active: bool) -> None:
-        """Routes the other side's addresses to the loopback device, which drops their packets. Needs root."""
+        """Routes this fleet's datagrams for the other side to the loopback device, which drops them. Needs root."""
         side = {self.plan.get_host(node) for node in fault.nodes}
-        for index, address in enumerate(self.plan.host_addresses):
-            if (index in side) != (self.index in side):
-                subprocess.run(
-                    [
-                        "ip",
-                        "route",
-                        "add" if is_active else "del",
-                        address,
-                        "dev",
-                        "lo",
-                        "metric",
-                        str(self.plan.first_port),
-                    ],
-                    check=True,
-                )
-
-    def apply_fault(self, fault: Fault, is_active: bool, down_nodes: set[str]) -> None:
-        if fault.action == "partition":
-            return self.set_partition(fault, is_active)
-        for node in self.select_local(fault.nodes):
-            data, copy = self.data_directory / node, self.data_directory / f"{node}.old"
-            if fault.action == "pause":
-                self.processes[node].send_signal(
-                    signal.SIGSTOP if is_active else signal.SIGCONT
-                )
-            elif is_active:
-                self.kill_node(node)
-                if fault.action == "kill":
-                    shutil.rmtree(copy, ignore_errors=True)
-                    shutil.copytree(
-                        data,
-                        copy,
-                        ignore=shutil.ignore_patterns("*.sock*"),
-                    )
-                elif node not in down_nodes:
-                    shutil.rmtree(data)
-                    if fault.action == "rollback" and copy.exists():
-                        copy.rename(data)
-            elif node not in down_nodes:
-                self.start_node(node)
-
-    def list_down_nodes(self, time_s: float) -> set[str]:
-        faults = [
-            f
-            for f in self.plan.faults
-            if f.action == "kill" and f.start_s <= time_s < f.end_s
+        ports = "-".join(
+            self.plan.get_mesh_address(node).partition(":")[2]
+            for node in (GATEWAYS[0], self.plan.sites[-1])
+        )
+        commands = ["route replace default dev lo"] + [
+            f"rule {'add' if is_active else 'del'} to {address} ipproto udp dport {ports}"
+            for index, address in enumerate(self.plan.host_addresses)
+            if (index in side) != (self.index in side)
         ]
-        return {node for fault in faults for node in fault.nodes}
+        for command in commands:
+            subprocess.run(
+                f"ip {command} table {PARTITION_ROUTING_TABLE}".split(), check=True
+            )
+
+    def start_fault(self, fault: Fault) -> None:
+        if fault.action == "partition":
+            return self.set_partition(fault, True)
+        killed_nodes = self.list_affected_nodes(fault.start_s, ("kill",))
+        for node in self.select_local(fault.nodes):
+            data, copy = self.data_directory / node, self.directory / "old-disks" / node
+            if fault.action == "pause":
+                self.signal_node(node, signal.SIGSTOP)
+                continue
+            self.kill_node(node)
+            if fault.action == "kill":
+                shutil.rmtree(copy, ignore_errors=True)
+                shutil.copytree(data, copy, ignore=shutil.ignore_patterns("*.sock*"))
+            elif fault.action in ("wipe", "rollback") and node not in killed_nodes:
+                # A concurrent `ledger export` can create a file while the directory is being deleted.
+                lost = data.rename(f"{data}.lost-{fault.start_s}")
+                shutil.rmtree(lost, ignore_errors=True)
+                if fault.action == "rollback" and copy.exists():
+                    shutil.copytree(copy, data, copy_function=copy_durably)
+
+    def end_fault(self, fault: Fault) -> None:
+        if fault.action == "partition":
+            self.set_partition(fault, False)
+        elif fault.action == "pause":
+            for node in fault.nodes:
+                self.signal_node(node, signal.SIGCONT)
+
+    def apply_faults(self, time_s: int) -> None:
+        for fault in self.plan.faults:
+            if fault.start_s == time_s:
+                self.start_fault(fault)
+            elif fault.end_s == time_s:
+                self.end_fault(fault)
+
+    def signal_node(self, node: str, signal_number: int) -> None:
+        if process := self.processes.get(node):
+            process.send_signal(signal_number)
+
+    def list_affected_nodes(
+        self, time_s: float, actions: tuple[str, ...]
+    ) -> dict[str, str]:
+        """Returns the action by node, for the faults of `actions` that are active at `time_s`."""
+        return {
+            node: fault.action
+            for fault in self.plan.faults
+            if fault.action in actions and fault.start_s <= time_s < fault.end_s
+            for node in fault.nodes
+        }
+
+    def start_due_nodes(self, time_s: int) -> None:
+        down_nodes = self.list_affected_nodes(
+            time_s, ("kill", "pause", "wipe", "rollback")
+        )
+        lies = self.list_affected_nodes(time_s, LIES)
+        for node in self.select_local(GATEWAYS + self.plan.sites):
+            if node not in down_nodes and node not in self.processes:
+                self.start_node(node, lies.get(node, ""))
 
     def run_plan(self) -> None:
-        """After a power loss, call it again outside the plan's pauses, wipes and partitions."""
+        """After a power loss, call it again. It then applies the faults that it has missed."""
         self.log.sleep_until(0)
-        start_s = self.log.get_time()
+        start_s = int(self.log.get_time())
         for site in self.select_local(self.plan.sites):
             if (self.data_directory / site).exists():
                 self.log.write_event(
@@ -159,22 +200,23 @@ class Host:
                     site=site,
                     records=sorted(self.read_saved_records(site)),
                 )
-        for node in self.select_local(GATEWAYS + self.plan.sites):
-            if node not in self.list_down_nodes(start_s):
-                self.start_node(node)
+        heartbeats = read_events([self.log.path]).get("heartbeat", [])
+        last_s = max((event["plan_time_s"] for event in heartbeats), default=0)
+        for second in range(last_s + 1, start_s + 1):
+            self.apply_faults(second)
+        self.start_due_nodes(start_s)
         self.log.write_event("host_start", host=self.index)
         watcher = Thread(target=self.watch_ledgers, daemon=True)
         watcher.start()
-        edges = [(f.start_s, True, f) for f in self.plan.faults] + [
-            (f.end_s, False, f) for f in self.plan.faults
-        ]
-        for second in range(int(start_s) + 1, self.plan.end_s):
+        for second in range(start_s + 1, self.plan.end_s):
             self.log.sleep_until(second)
-            for time_s, is_active, fault in edges:
-                if time_s == second:
-                    self.apply_fault(fault, is_active, self.list_down_nodes(second))
-            self.log.write_event("heartbeat", host=self.index)
+            self.apply_faults(second)
+            self.start_due_nodes(second)
+            self.log.write_event("heartbeat", host=self.index, plan_time_s=second)
         watcher.join()
+        self.write_exports()
+
+    def write_exports(self) -> None:
         for site in self.select_local(self.plan.sites):
             for content in ("records", "positions"):
                 (self.output_directory / f"{site}.{content}.csv").write_text(

@@ -4,19 +4,32 @@ import asyncio
 import random
 import struct
 from contextlib import suppress
+from ctypes import Array, c_double
+from multiprocessing import RawArray, get_context
+from pathlib import Path
 
-from battery import STEP_S, Battery, draw_parameters
+from battery import STEP_S, Battery, GridMeter, draw_parameters
 from event_log import EventLog
-from plan import Plan
+from plan import GRID_METER_UNIT_ID, Plan
 
 STEPS_PER_EVENT = 50
 
 
-async def serve_batteries(plan: Plan, shard: int, log: EventLog, end_s: float) -> None:
+async def serve_batteries(
+    plan: Plan,
+    shard: int,
+    log: EventLog,
+    end_s: float,
+    shard_powers_w: "Array[c_double]",
+) -> None:
     site_ids = [id for id in range(plan.site_count) if plan.get_shard(id) == shard]
     batteries = {
         plan.get_unit_id(id): Battery(draw_parameters(id), random.Random(id))
         for id in site_ids
+    }
+    devices = {
+        GRID_METER_UNIT_ID: GridMeter(plan.rating_w, shard_powers_w),
+        **batteries,
     }
 
     async def serve_connection(
@@ -28,7 +41,7 @@ async def serve_batteries(plan: Plan, shard: int, log: EventLog, end_s: float) -
                     ">HHHB", await reader.readexactly(7)
                 )
                 request = await reader.readexactly(length - 1)
-                response = batteries[unit].answer_request(log.get_time(), request)
+                response = devices[unit].answer_request(log.get_time(), request)
                 writer.write(
                     struct.pack(">HHHB", transaction, 0, len(response) + 1, unit)
                     + response
@@ -46,6 +59,7 @@ async def serve_batteries(plan: Plan, shard: int, log: EventLog, end_s: float) -
         for battery in batteries.values():
             battery.advance_to(step * STEP_S)
         totals_w.append(round(sum(battery.power_w for battery in batteries.values())))
+        shard_powers_w[shard] = totals_w[-1]
         if step % STEPS_PER_EVENT == 0:
             for fault in plan.device_faults:
                 if (time_s := round(step * STEP_S, 2)) in (fault.start_s, fault.end_s):
@@ -75,3 +89,20 @@ async def serve_batteries(plan: Plan, shard: int, log: EventLog, end_s: float) -
             )
             totals_w, max_lateness_s = [], 0.0
     server.close()
+
+
+def start_battery_servers(
+    plan: Plan, output_directory: Path, origin_unix_s: float, end_s: float
+) -> None:
+    """Starts one process per shard, which ends at `end_s` or with the caller."""
+    shard_count = plan.get_shard(plan.site_count - 1) + 1
+    shard_powers_w = RawArray(c_double, shard_count)
+
+    def run_shard(shard: int) -> None:
+        log = EventLog(output_directory / f"batteries-{shard}.jsonl", origin_unix_s)
+        asyncio.run(serve_batteries(plan, shard, log, end_s, shard_powers_w))
+
+    for shard in range(shard_count):
+        get_context("fork").Process(
+            target=run_shard, args=(shard,), daemon=True
+        ).start()

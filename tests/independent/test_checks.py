@@ -11,7 +11,7 @@ from plan import INTERVAL_S, OPERATOR_PAYMENT, Plan
 from recording import Recording, Row
 from run_host import RECORD_COLUMNS
 
-PLAN = Plan("quiet", 1, 2, "127.0.0.1", ["127.0.0.1"], 13000)
+PLAN = Plan("steady", 1, 2, "127.0.0.1", ["127.0.0.1"], 13000)
 INTERVALS = range(1, 7)
 
 
@@ -59,12 +59,19 @@ def build_idle_recording() -> Recording:
         for id, weight in enumerate(weights)
     )
     status = {"gateway": "g0", "holds_command": True, "is_fresh": True, "age_s": 1}
+    status |= {
+        "commanded_w": 0,
+        "delivered_w": 0,
+        "unreachable_capacity_wh": 0,
+        "exclusions": [],
+    }
     events: dict[str, list[Event]] = {
         "origin": [{"unix_s": 0}],
         "setpoint": [{"time_s": 15, "power_w": 0}],
         "status": [
             status | {"time_s": 50, "shortfall_w": 0, "unreachable_site_count": 0}
         ],
+        "invalid_setpoint_reply": [{"code": 403}],
         "headers": [{"code": 200, "headers": headers}],
         "prices": [
             {
@@ -100,6 +107,17 @@ def build_idle_recording() -> Recording:
 def add_unbilled_energy(run: Recording) -> None:
     for event in run.events["batteries"][100:]:
         event["states"][0][0] = 1000
+
+
+def add_circulation(run: Recording) -> None:
+    for event in run.events["batteries"][1600:]:
+        event["states"][0][0] = event["states"][1][1] = 1000
+
+
+def add_power_of_stopped_site(run: Recording) -> None:
+    run.events["heartbeat"] = [{"host": 0, "time_s": 200}]
+    run.events["host_start"] = [{"host": 0, "time_s": 230}]
+    run.events["batteries"][430]["states"][0][3] = 10**6
 
 
 DEFECTS: list[tuple[str, Callable[[Recording], object]]] = [
@@ -144,6 +162,18 @@ DEFECTS: list[tuple[str, Callable[[Recording], object]]] = [
         lambda run: run.exports["records"]["0"][3].update(energy_mwh="5000001"),
     ),
     ("prices", lambda run: run.events["prices"][0].update(prices=[1, 30_000])),
+    ("status", lambda run: run.events["status"][0].update(unreachable_capacity_wh=1)),
+    ("status", lambda run: run.events["status"][0].update(commanded_w=1000)),
+    ("status", lambda run: run.events["status"][0].update(delivered_w=1000)),
+    ("refusals", lambda run: run.events["invalid_setpoint_reply"][0].update(code=200)),
+    (
+        "exclusions",
+        lambda run: run.events["status"][0]["exclusions"].append(
+            {"kind": "link_cut", "site_id": 0, "peer_site_id": 1}
+        ),
+    ),
+    ("islands", add_power_of_stopped_site),
+    ("circulation", add_circulation),
     ("close", add_unbilled_energy),
 ]
 
