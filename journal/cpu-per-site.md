@@ -77,3 +77,28 @@ Modbus exchanges a second. None of the following was built:
 charge level, they moved the times of datagrams by a fraction of that, and the side channel test found no two equal runs. A node now
 waits on a `timerfd` with an absolute time, and the test demands equal traffic. The cost is one system call when the deadline changes;
 it was not timed.
+
+## Address randomization
+
+Since the profile is flat, I tried what changes the cost of every instruction. Each row is one run of 4,000 processes with 13
+reversals, one every 1.28 s. The CPU figure is the main thread's.
+
+| Option | CPU (% of a core) | Mean response (ms) |
+|---|---|---|
+| None | 0.149 | 237 |
+| **No address randomization** | 0.131 | 225 |
+| A static executable at a fixed address, with one code generation unit | 0.129 | 217 |
+| The same, with its code in huge pages | 0.131 | 220 |
+| Relays and batteries on 8 cores of their own | 0.147 | 249 |
+| The same, with each site pinned to a core | 0.174 | 290 |
+| `SCHED_FIFO` for everything, which needs root | 0.187 | 211 |
+
+I had expected huge pages to win. Equal addresses presumably let a core's branch predictor serve all of its 125 sites. That removes a
+cost of the test rig, which a site on its own machine does not pay, so only dense scenario runs disable randomization. Comparisons with
+the first release run both under `setarch -R`.
+
+## Threads
+
+10,000 sites with four threads each exceed Linux's default of 32,768 process ids, so the control thread now exists only during a request.
+Starts of 10,000 sites still failed on a contended host, presumably because each site also had a thread waiting for its state file's
+`fsync`. The first release failed one of three starts there, and had a p99 of 0.51 and 1.25 s in the others.

@@ -33,3 +33,17 @@ response fell from 0.35 to 0.36 s to 0.33 s, and the slowest from 0.39 to 0.41 s
 has the new gather, which loads the host less; the median's gain equals the model's 20 ms.
 
 The price is one more link at 3.6% of the sites instead of 1.2%. Fleets below 1,360 sites keep their entry sites.
+
+## Repetitions during the flood
+
+A link repeats a frame 20 ms after its usual round trip. While a setpoint saturates a shared host, replies are later than that, and
+each repetition adds load. One run each of 4,000 processes and 28 reversals:
+
+| Option | Datagrams | Mean response (ms) | Longest (ms) |
+|---|---|---|---|
+| A margin of 20 ms | 3.30 million | 241 | 340 |
+| 80 ms for all frames | 2.90 million | 228 | 260 |
+| The same, and the socket is not watched for 55 ms after a new setpoint | 2.89 million | 231 | 290 |
+
+Not watching the socket saves the wake-ups for duplicates, but gained nothing. A wide margin for all frames would slow every epoch
+and the detection of failures, so a link doubles its timeout only while its setpoint is unacknowledged. That variant was not timed by itself.
