@@ -9,8 +9,9 @@ use crate::SECONDS_PER_POINT_AT_1C;
 use crate::balance::BalanceInput;
 use crate::device::Device;
 use crate::knots::FIRST_SHARE;
-use crate::limits::{PowerRange, get_rating};
+use crate::limits::get_rating;
 use crate::offer::{CENTER_KNOT, Curve};
+use crate::timing::LeaseTiming;
 use std::time::Duration;
 
 /// An inverter is slow if it needs more than this time, on average, for its share at the first knot.
@@ -28,28 +29,23 @@ const SHARE_DISTANCES_PERCENT: [f64; 2] = [0.2, 0.05];
 /// what it can ramp in this time. The balancing of other sites then asks no long ramp of it.
 const SPAN_SHARE_COUNT: f64 = 3.0;
 const SPAN_TIME_S: f64 = 1.0;
-/// The center and the outer knots are at most these times of ramping from the metered power. The first is
-/// less than the age of a reading by the time that its offer applies, so that the power catches up. The
-/// second is more, so that a large command gets the full ramp rate.
-const CENTER_REACH_S: f64 = 2.0;
-const OUTER_REACH_S: f64 = 6.0;
 
-/// How far a site has followed its assignment, in W.
-pub(crate) struct RampState {
-    pub metered: f64,
-    pub assigned: f64,
-    /// The outer knots of the previous offer, one `period` ago.
-    pub previous: PowerRange,
-    pub period: Duration,
-    /// Whether the command exceeds all offers together.
-    pub is_fleet_saturated: bool,
+/// Returns the time for which a ramp-limited site may count on its ramp in an offer.
+///
+/// That is the delay from the offer to its effect. The site then ramps at its full rate and still delivers
+/// its assignment, so the others cover exactly what it has yet to reach. If they have nothing left to cover
+/// with, a further period keeps a late result from slowing the ramp.
+pub(crate) fn compute_reach_time(timing: LeaseTiming, is_fleet_saturated: bool) -> Duration {
+    let result_delay = timing.period.max(timing.latency);
+    // An offer applies for one period, and is blended in over the ramp.
+    let mean_lease_delay = (timing.period + timing.get_ramp_duration()) / 2;
+    let margin = timing.period * u32::from(is_fleet_saturated);
+    result_delay + timing.get_regular_lead() + mean_lease_delay + margin
 }
 
 pub(crate) struct SlowInverter {
     /// The rate at which the curve may change, which may be infinite.
     pub max_w_per_s: f64,
-    /// The inverter's own limit, which may be infinite.
-    ramp_w_per_s: f64,
 }
 
 impl SlowInverter {
@@ -61,10 +57,7 @@ impl SlowInverter {
         let late_s = (device.get_delay().as_secs_f64() - KNOWN_TIME_S).max(0.0);
         let max_w_per_s = (RAMP_RATE_SHARE * ramp_w_per_s)
             .min(MAX_LAG_SHARE * get_rating(device.get_nameplate()) / late_s);
-        (delay_s > MAX_FAST_DELAY_S).then_some(Self {
-            max_w_per_s,
-            ramp_w_per_s,
-        })
+        (delay_s > MAX_FAST_DELAY_S).then_some(Self { max_w_per_s })
     }
 
     /// Keeps `curve` within what the inverter can follow in one `period` from `previous`.
@@ -73,34 +66,6 @@ impl SlowInverter {
         for (power, previous) in curve.iter_mut().zip(previous) {
             *power = power.clamp(previous - max_change, previous + max_change);
         }
-    }
-
-    /// Returns the part of `range` that the inverter can reach in time from the `metered` power. While
-    /// other sites have headroom, a site that lags behind `assigned` leaves the rest of the step to them,
-    /// and then widens its `previous` range no faster than it can follow.
-    pub(crate) fn narrow_range(&self, range: PowerRange, ramp: RampState) -> PowerRange {
-        let compute_reach =
-            |time_s: f64| PowerRange::from_point(ramp.metered).widen(time_s * self.ramp_w_per_s);
-        let (near, far) = (compute_reach(CENTER_REACH_S), compute_reach(OUTER_REACH_S));
-        let reach = if ramp.is_fleet_saturated || self.ramp_w_per_s.is_infinite() {
-            far
-        } else if near.clamp(ramp.assigned) != ramp.assigned {
-            near
-        } else {
-            far.clamp_range(
-                ramp.previous
-                    .widen(self.max_w_per_s * ramp.period.as_secs_f64())
-                    .join(near),
-            )
-        };
-        range.clamp_range(reach)
-    }
-
-    /// Keeps the center within reach of the `metered` power. After a large
-    /// command the site then returns by a ramp that the others cover for, instead of lagging behind a step.
-    pub(crate) fn follow_power(&self, curve: &mut Curve, metered: f64) {
-        let reach = CENTER_REACH_S * self.ramp_w_per_s;
-        curve[CENTER_KNOT] = curve[CENTER_KNOT].clamp(metered - reach, metered + reach);
     }
 
     /// Moves the first knots to the center, except as far as the site's share keeps it from having to

@@ -1,10 +1,44 @@
 //! Fleets of commissioned inverters keep their promises and their response times, in virtual time.
 
 use nexbridge_scenario::{
-    GeneratorOptions, InverterPopulation, SetpointPattern, Settings, Verdict, check_promises,
-    generate_scenario,
+    GeneratorOptions, InverterPopulation, Report, SetpointPattern, Settings, Verdict,
+    check_promises, generate_scenario,
 };
 use nexbridge_simulator::{Simulation, SimulationOptions};
+
+fn build_reversal_options(inverters: InverterPopulation) -> GeneratorOptions {
+    GeneratorOptions {
+        site_count: 30,
+        inverters,
+        pattern: SetpointPattern::Reversal,
+        settings: Settings {
+            duration_s: 100.0,
+            ..Settings::default()
+        },
+        ..GeneratorOptions::default()
+    }
+}
+
+/// Panics if the run breaks a rule or an invariant.
+fn simulate_fleet(options: &GeneratorOptions) -> Report {
+    let scenario = generate_scenario(options).unwrap();
+    let outcome = Simulation::new(&scenario, SimulationOptions::default())
+        .unwrap()
+        .finish();
+    assert_eq!(outcome.violations, Vec::<String>::new());
+    let report = check_promises(&scenario, &outcome.traces);
+    for rule in report.promises.iter().flat_map(|promise| &promise.rules) {
+        assert_ne!(
+            rule.verdict,
+            Verdict::Fail,
+            "{}: {}: {}",
+            options.inverters,
+            rule.name,
+            rule.reason
+        );
+    }
+    report
+}
 
 #[test]
 fn reversals_are_overdriven_and_fast_sites_cover_for_slow_ones_while_the_fleet_balances() {
@@ -15,32 +49,21 @@ fn reversals_are_overdriven_and_fast_sites_cover_for_slow_ones_while_the_fleet_b
         (InverterPopulation::RampLimited, 2.0),
         (InverterPopulation::Slow, 3.0),
     ] {
-        let scenario = generate_scenario(&GeneratorOptions {
-            site_count: 30,
-            inverters,
-            pattern: SetpointPattern::Reversal,
-            settings: Settings {
-                duration_s: 100.0,
-                ..Settings::default()
-            },
-            ..GeneratorOptions::default()
-        })
-        .unwrap();
-        let outcome = Simulation::new(&scenario, SimulationOptions::default())
-            .unwrap()
-            .finish();
-        assert_eq!(outcome.violations, Vec::<String>::new());
-        let report = check_promises(&scenario, &outcome.traces);
-        for rule in report.promises.iter().flat_map(|promise| &promise.rules) {
-            assert_ne!(
-                rule.verdict,
-                Verdict::Fail,
-                "{inverters}: {}: {}",
-                rule.name,
-                rule.reason
-            );
-        }
+        let report = simulate_fleet(&build_reversal_options(inverters));
         let median_s = report.figures.response_time_s.unwrap().p50;
         assert!(median_s < max_median_s, "{inverters}: {median_s} s");
+    }
+}
+
+#[test]
+fn reversal_that_needs_the_ramp_limited_sites_meets_the_deadline() {
+    for (seed, peak_mw) in [(5, 33.0), (2, 39.0)] {
+        let report = simulate_fleet(&GeneratorOptions {
+            seed,
+            peak_mw: Some(peak_mw),
+            setpoint_spacing_s: 25.0,
+            ..build_reversal_options(InverterPopulation::Mixed)
+        });
+        assert_eq!(report.figures.unfinished_response_count, 0, "seed {seed}");
     }
 }

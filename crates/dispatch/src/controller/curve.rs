@@ -2,7 +2,7 @@
 
 use super::{Controller, OfferRequest};
 use crate::balance::{BalanceInput, INNER_BAND_PERCENT};
-use crate::cover::{RampState, SlowInverter};
+use crate::cover::{SlowInverter, compute_reach_time};
 use crate::knots::build_curve;
 use crate::limits::get_rating;
 use crate::offer::*;
@@ -108,25 +108,19 @@ impl Controller {
         }
         let mut range = range;
         if let Some(inverter) = SlowInverter::detect(&self.device) {
-            let metered =
-                (self.device.get_fresh_reading(now)).map_or(0.0, |reading| reading.power.0 as f64);
             if is_continuous {
                 inverter.limit_change(&mut self.curve, &previous_curve, request.timing.period);
             }
             if is_continuous && !is_leaving {
-                inverter.follow_power(&mut self.curve, metered);
                 let is_fleet_saturated = self.get_counted_lease(now).is_some_and(|lease| {
                     let target = lease.get_target(self.command);
                     lease.totals.clamp_power(target) != target
                 });
-                let state = RampState {
-                    metered,
-                    assigned: self.assigned.0 as f64,
-                    previous: PowerRange::from_points(previous_curve.into_iter()),
-                    period: request.timing.period,
-                    is_fleet_saturated,
-                };
-                range = inverter.narrow_range(range, state);
+                let time = compute_reach_time(request.timing, is_fleet_saturated);
+                if let Some(reach) = self.device.compute_reach(now, time) {
+                    range = range.clamp_range(reach);
+                    self.curve = self.curve.map(|power| range.clamp(power));
+                }
             }
             inverter.withdraw_share(&mut self.curve, input, self.balancer.is_active());
         }

@@ -4,6 +4,7 @@ mod condition;
 mod envelope;
 mod estimator;
 mod overdrive;
+mod ramp;
 #[cfg(test)]
 mod tests;
 
@@ -17,6 +18,7 @@ use nexbridge_types::battery::{LearnedLimits, REVERT_TIMEOUT};
 use nexbridge_types::inverter::InverterProfile;
 use nexbridge_types::{BatteryReading, Instant, Nameplate, Power};
 use overdrive::{Overdrive, Step};
+use ramp::RampModel;
 use std::time::Duration;
 
 /// A site whose newest reading is older than this leaves service. One poll may fail.
@@ -48,6 +50,8 @@ pub struct Device {
     estimator: Estimator,
     /// `None` unless commissioning found a first-order lag.
     overdrive: Option<Overdrive>,
+    /// `None` unless commissioning found a ramp limit.
+    ramp: Option<RampModel>,
     pub(crate) meter: MeterAligner,
     /// The power by which an offer may be rounded.
     offer_unit: f64,
@@ -69,6 +73,7 @@ impl Device {
             charge_filter: None,
             estimator: Estimator::new(&nameplate, None),
             overdrive: None,
+            ramp: None,
             meter: MeterAligner::new(None),
             offer_unit: 1.0,
             written: Write::default(),
@@ -99,6 +104,7 @@ impl Device {
         self.profile = Some(profile);
         self.estimator = Estimator::new(&self.nameplate, self.profile);
         self.overdrive = Overdrive::from_profile(&profile);
+        self.ramp = RampModel::from_profile(&profile);
         self.meter = MeterAligner::new(self.profile);
     }
 
@@ -178,6 +184,9 @@ impl Device {
             None => self.charge_filter = Some(ChargeFilter::new(now, reading)),
         }
         self.reading = Some((now, reading));
+        if let Some(ramp) = &mut self.ramp {
+            ramp.handle_reading(now, metered);
+        }
         (self.meter).handle_reading(
             now,
             metered,
@@ -228,8 +237,11 @@ impl Device {
             (self.overdrive.as_mut()).map_or(0.0, |overdrive| overdrive.poll_extra(now, steady));
         // Truncation keeps the setpoint within the limits.
         let setpoint = Power(limits.clamp((steady + extra).round()) as i64);
-        self.meter
-            .handle_write(now, self.predict_power(now, assigned.0 as f64));
+        let power = self.predict_power(now, assigned.0 as f64);
+        self.meter.handle_write(now, power);
+        if let Some(ramp) = &mut self.ramp {
+            ramp.handle_write(now, power);
+        }
         self.written.assigned = assigned;
         if setpoint == previous.setpoint && !is_renewal_due {
             return None;
@@ -369,18 +381,19 @@ impl Device {
         (self.profile.and_then(|profile| profile.ramp_w_per_s)).unwrap_or(f64::INFINITY)
     }
 
-    /// Limits `power` to what the inverter's ramp can have reached since the newest reading's sample.
+    /// Returns the powers that the inverter's ramp can reach within `duration` from `now`, if it has a limit.
+    pub(crate) fn compute_reach(&self, now: Instant, duration: Duration) -> Option<PowerRange> {
+        let power = self.ramp.as_ref()?.predict_power(now);
+        Some(PowerRange::from_point(power).widen(self.get_ramp_rate() * duration.as_secs_f64()))
+    }
+
+    /// Limits `power` to the part of the inverter's ramp between the newest reading and `now`.
     pub(crate) fn clamp_to_ramp(&self, now: Instant, power: f64) -> f64 {
-        let Some(((read_at, reading), profile)) = self.reading.zip(self.profile) else {
+        let Some(((_, reading), ramp)) = self.reading.zip(self.ramp.as_ref()) else {
             return power;
         };
-        let age_s = (now - read_at).as_secs_f64() + profile.refresh_s / 2.0;
-        let reach = profile
-            .ramp_w_per_s
-            .map_or(f64::INFINITY, |rate| rate * age_s);
-        PowerRange::from_point(reading.power.0 as f64)
-            .widen(reach)
-            .clamp(power)
+        let ends = [reading.power.0 as f64, ramp.predict_power(now)];
+        PowerRange::from_points(ends.into_iter()).clamp(power)
     }
 
     /// Whether the battery follows its setpoint in neither direction.
