@@ -101,9 +101,9 @@ their p99s 0.36 to 0.51 s and their maxima 0.41 to 0.75 s. The median error was 
 ## Timing by the writes that were sent
 
 Traces of 75 reversals on 4,000 processes showed that most slow responses were *undershoots*; I had blamed late second writes.
-The first write waited for its scale factor while the pulse's timer was already running. A model of the lag now follows the
-times at which writes leave the driver, the meter trims that model's lag, and the timer leads by its usual lateness. If the
-first pulse still misses, a second one removes the error.
+The first write waited for its scale factor while the pulse's timer was already running. The pulse now starts when its write is sent.
+Commit `f1467c7` went further: a model of the lag followed the times at which writes left the driver, the meter trimmed that
+model's lag, the timer led by its usual lateness, and a second pulse removed what the first had missed.
 
 Each row is one run of 4,000 processes on 32 cores, without settlement. The hosts differ between the groups, and a
 difference of 10 ms in the mean is within the noise.
@@ -111,12 +111,13 @@ difference of 10 ms in the mean is within the noise.
 | Option | Reversals | Mean (ms) | Longest (ms) | Overshoot |
 |---|---|---|---|---|
 | Before | 13 | 258 | 330 | 5% |
-| The pulse starts when its write is sent | 13 | 237 | 290 | 2% |
+| **The pulse starts when its write is sent** | 13 | 237 | 290 | 2% |
 | With the model and [equal addresses](cpu-per-site.md#address-randomization), one pulse | 28 | 237 | 320 | 4% |
 | A second pulse from an error of 0.5% of the step | 28 | 233 | 320 | 4% |
-| **A second pulse from 2%** | 28 | 222 | 270 | 3% |
+| A second pulse from 2% | 28 | 222 | 270 | 3% |
 | An excess of 12%, one pulse | 28 | 240 | 280 | 2% |
 | An excess of 12%, two pulses | 28 | 238 | 390 | 2% |
 
-The second pulse's own gain is not established by these runs. For one device whose timer is 20 ms late, it ends the
-overshoot in under 30 ms instead of over 80. Steady lateness no longer switches overdrive off; modelled or metered overshoot does.
+The model's and the second pulse's own gains are not established by these runs. For one device whose timer was 20 ms late, the
+second pulse ended the overshoot in under 30 ms instead of over 80. But small simulated fleets then overshot by up to 22%, and about
+half of a campaign's swings came within 0.4 s of a setpoint. Both were removed again.
