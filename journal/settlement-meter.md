@@ -49,6 +49,10 @@ The write is now unconditional, so it reveals nothing and needs no such pause. A
 Rounds and readings wait in the settlement thread's queue until that write, the interval's end or a register's decrease,
 which leaves about 0.2 of 2.3 wake-ups a second. Both figures are computed; I did not time either change by itself.
 
+That version leaked too. The first battery reading after the due time started the write, and the times of readings depend on the
+charge level: by up to 0.4 s in the failing seed. A write then delayed a receipt by 18 ms at one level and not at another. A timer
+now starts the periodic write and the one at an interval's end.
+
 ## Estimates, joint resets and undated readings
 
 Of up to 40,000 seeds (a time limit cut the runs short), 16 failed `metered_energy` and 2 `fair_share`. With field inverters, 17 of 200 failed.

@@ -8,7 +8,7 @@ use crate::{
     AcknowledgedReceipt, Acknowledgement, Amount, Certified, Entry, Header, Interval, Opening,
     Receipt, Sample, Schedule, Sequence, Statement, StatementKey,
 };
-use nexbridge_types::{BatteryReading, FleetTime, NodeId, SecretKey, Signed};
+use nexbridge_types::{BatteryReading, FleetTime, SecretKey, Signed};
 
 struct SavedReceipt {
     acknowledgement: Acknowledgement,
@@ -84,7 +84,7 @@ impl Account {
         self.pending.as_ref().map(|entry| &entry.receipt)
     }
 
-    pub fn handle_reading(&mut self, site: NodeId, time: FleetTime, reading: &BatteryReading) {
+    pub fn handle_reading(&mut self, time: FleetTime, reading: &BatteryReading) {
         let recorder = self.recorder.get_or_insert_with(|| {
             let registers = read_registers(reading);
             let next_interval = (self.saved.as_ref())
@@ -98,7 +98,7 @@ impl Account {
                 self.limits,
             )
         });
-        recorder.handle_reading(site, time, reading, self.limits);
+        recorder.handle_reading(time, reading, self.limits);
         self.is_meter_current = true;
     }
 

@@ -23,6 +23,8 @@ use std::time::Duration;
 /// How long intervals stay open for the meter's first reading, so that the energy of an outage gets
 /// the price of the interval in which it began.
 const FIRST_READING_TIMEOUT: Duration = Duration::from_secs(5);
+/// A meter that is reset while the site is down loses the energy of at most this time.
+const STORE_PERIOD_MS: u64 = 10_000;
 
 /// A fleet time, and when it was.
 #[derive(Clone, Copy)]
@@ -52,6 +54,8 @@ pub struct SiteSettlement {
     undated_reading: Option<(Instant, BatteryReading)>,
     /// Set while the account waits for a reading.
     reading_deadline: Option<Instant>,
+    /// `None` while `clock` is.
+    next_store_time: Option<FleetTime>,
     /// The entries of the outstanding store request.
     unstored_entries: Option<Vec<Entry>>,
     /// The part of the history that is being fetched.
@@ -85,6 +89,7 @@ impl SiteSettlement {
             retirement: Retirement::default(),
             undated_reading: None,
             reading_deadline: None,
+            next_store_time: None,
             unstored_entries: None,
             gap: None,
             saved_interval: None,
@@ -101,12 +106,32 @@ impl SiteSettlement {
 
     /// Returns the time from which periodic events have an effect again. See [`super::WakeFilter`].
     pub fn get_deferral_deadline(&self) -> Option<Instant> {
-        let Clock(instant, time) = self.clock?;
         let account = (self.account.as_ref()).filter(|account| account.is_meter_current)?;
-        let recorder = account.recorder.as_ref()?;
-        let deadline = (recorder.get_next_store_time(self.manifest.member.id))
-            .min(self.schedule.get_end_time(recorder.get_open_interval()));
-        Some(instant + Duration::from_millis(deadline.0.saturating_sub(time.0)))
+        account.recorder.as_ref().and(self.get_store_deadline())
+    }
+
+    fn get_store_deadline(&self) -> Option<Instant> {
+        let Clock(instant, time) = self.clock?;
+        Some(instant + Duration::from_millis(self.next_store_time?.0.saturating_sub(time.0)))
+    }
+
+    /// Stores the open reading once per `STORE_PERIOD_MS` and at each interval's end. A write can delay a
+    /// receipt, and the times of battery readings depend on the charge level, so only the clock starts one.
+    fn store_if_due(&mut self, now: Instant) {
+        let Some(time) = self.clock.map(|clock| clock.read(now)) else {
+            return;
+        };
+        if self
+            .next_store_time
+            .is_some_and(|due_time| time >= due_time)
+        {
+            self.store_open_reading();
+        }
+        // Sites that share a disk would saturate it if they stored together. The factor spreads their ids.
+        let phase_ms = (time.0 + u64::from(self.manifest.member.id.0) * 6_181) % STORE_PERIOD_MS;
+        let interval_end = self.schedule.get_end_time(self.schedule.get_interval(time));
+        self.next_store_time =
+            Some(interval_end.min(FleetTime(time.0 + STORE_PERIOD_MS - phase_ms)));
     }
 
     /// Makes the next store request include the newest registers. Call it before an exit.
@@ -198,7 +223,6 @@ impl SiteSettlement {
         self.gap = gap;
     }
 
-    /// Battery events come every second, so intervals need no timer of their own.
     fn handle_battery(&mut self, now: Instant, reading: Option<&BatteryReading>) {
         if let Some(reading) = reading.filter(|_| self.clock.is_none() || self.account.is_none())
             && (self.undated_reading).is_none_or(|(_, old)| !has_decreased(&old, reading))
@@ -213,7 +237,7 @@ impl SiteSettlement {
             return;
         };
         if let Some(reading) = reading {
-            account.handle_reading(self.manifest.member.id, time, reading);
+            account.handle_reading(time, reading);
         }
         let is_moving =
             reading.is_some_and(|reading| !account.limits.is_idle_power(reading.power.0));
@@ -253,7 +277,7 @@ impl SiteSettlement {
             return false;
         };
         if let Some((read_at, reading)) = self.undated_reading.take() {
-            account.handle_reading(self.manifest.member.id, clock.read(read_at), &reading);
+            account.handle_reading(clock.read(read_at), &reading);
         }
         if account.is_meter_current {
             self.reading_deadline = None;
@@ -330,6 +354,7 @@ impl SiteSettlement {
         while let Some(event) = self.uplink.poll_event() {
             self.handle_uplink_event(now, event);
         }
+        self.store_if_due(now);
         if self.close_intervals(now) && self.clearing.is_none() {
             self.start_receipt(now);
         }
@@ -387,9 +412,13 @@ impl Service for SiteSettlement {
             .clearing
             .as_ref()
             .map(|(_, clearing)| clearing.get_deadline());
-        [clearing_deadline, self.uplink.poll_timeout()]
-            .into_iter()
-            .flatten()
-            .min()
+        [
+            clearing_deadline,
+            self.get_store_deadline(),
+            self.uplink.poll_timeout(),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 }

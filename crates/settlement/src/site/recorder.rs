@@ -5,18 +5,8 @@
 
 use super::meter::{Limits, Meter};
 use crate::{Interval, Reading, Registers, Sample};
-use nexbridge_types::{BatteryReading, FleetTime, NodeId};
+use nexbridge_types::{BatteryReading, FleetTime};
 use std::ops::Range;
-
-/// A meter that is reset while the site is down loses the energy of at most this time.
-const STORE_PERIOD_MS: u64 = 10_000;
-
-/// Returns the first time after `time` at which `site` stores its open reading. Sites that share a host
-/// or a disk would saturate it if they stored together. The factor spreads successive ids evenly.
-fn find_next_store_time(site: NodeId, time: FleetTime) -> FleetTime {
-    let phase_ms = (time.0 + u64::from(site.0) * 6_181) % STORE_PERIOD_MS;
-    FleetTime(time.0 + STORE_PERIOD_MS - phase_ms)
-}
 
 pub(super) struct Recorder {
     /// The end of the last acknowledged receipt.
@@ -24,8 +14,6 @@ pub(super) struct Recorder {
     /// Sorted by interval, and never empty. The last is open.
     readings: Vec<Reading>,
     meter: Meter,
-    /// The open reading as it was last handed to the store.
-    stored: Reading,
     /// Whether the store lacks the readings from this interval on.
     unstored_interval: Option<Interval>,
 }
@@ -106,7 +94,6 @@ impl Recorder {
         Self {
             billed,
             meter: Meter::new(open.end, limits),
-            stored: open,
             unstored_interval: (readings != stored).then_some(next_interval),
             readings,
         }
@@ -145,29 +132,19 @@ impl Recorder {
         self.readings[self.readings.len() - 1].interval
     }
 
-    pub fn get_next_store_time(&self, site: NodeId) -> FleetTime {
-        find_next_store_time(site, self.stored.end.time)
-    }
-
     /// Adds the energy up to `reading` to the open interval.
-    pub fn handle_reading(
-        &mut self,
-        site: NodeId,
-        time: FleetTime,
-        reading: &BatteryReading,
-        limits: Limits,
-    ) {
+    pub fn handle_reading(&mut self, time: FleetTime, reading: &BatteryReading, limits: Limits) {
         let previous_total = self.meter.get_total();
         self.meter.handle_reading(time, reading, limits);
+        let (increase, sample) = (
+            self.meter.get_total() - previous_total,
+            self.meter.get_sample(),
+        );
         let open = self.readings.last_mut().expect("a reading is open");
-        open.metered += self.meter.get_total() - previous_total;
-        open.end = self.meter.get_sample();
-        let stored = self.stored;
-        let is_discontinuous =
-            open.metered - stored.metered != open.end.registers - stored.end.registers;
-        // A write can delay a receipt, so its time must not depend on whether the battery has moved.
-        let is_due = open.end.time >= find_next_store_time(site, stored.end.time);
-        if is_discontinuous || is_due {
+        let is_discontinuous = increase != sample.registers - open.end.registers;
+        open.metered += increase;
+        open.end = sample;
+        if is_discontinuous {
             self.store_open_reading();
         }
     }
@@ -189,7 +166,6 @@ impl Recorder {
         let Some(interval) = self.unstored_interval.take() else {
             return Vec::new();
         };
-        self.stored = self.readings[self.readings.len() - 1];
         let index = (self.readings).partition_point(|reading| reading.interval < interval);
         self.readings[index..].to_vec()
     }
