@@ -134,7 +134,7 @@ impl Overdrive {
         if let Some(pulse) = &mut self.pulse
             && let Some(unsent_since) = pulse.unsent_since.take()
         {
-            pulse.end_at = pulse.end_at + (now - unsent_since);
+            pulse.end_at += now - unsent_since;
         }
     }
 
