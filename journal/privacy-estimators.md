@@ -136,3 +136,12 @@ the running sum converges to its input.
 The first four exchanges still go out, and an island's initiator sets the pace, so it could average over far more than
 2,880 instances a day. A site now starts at most one instance of the mean per 20 epoch periods, after a burst of 16.
 That limit is reasoned; no estimator was run against repeated instances.
+
+## The ratio of the first shares
+
+The control's error on initial levels rose from under 3 to 3.39 points with 64 sites, although no share had changed. Per window it was
+16.7, 4.98, 4.99 and 3.39: the estimator had only ever passed with the totals' help, by a margin that any redraw of the losses could
+remove. Its features were distances from the mean, and the regression sees the mean only through the baseline's two predictions.
+
+The capacity lane has no mask, so a first share's own ratio estimates the level, with no need for the mean or the peer's link count. With
+that ratio, per window and over all windows, the control's error is 0.19, 0.20 and 0.18 points for seeds 1 to 3.

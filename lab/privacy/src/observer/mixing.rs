@@ -2,8 +2,8 @@
 //!
 //! These masks are bounded and decay, so each share reveals a little, and a day has thousands of instances.
 
-use super::Target;
 use super::dispatch::{CAPACITY_LANE, POWER_LANES, STORED_ENERGY_LANE};
+use super::{PRIOR_PERCENT, Target};
 use nexbridge_dispatch::Offer;
 use nexbridge_dispatch::ratio_lanes::{RatioLane, list_diffused_lanes, list_mean_lanes};
 use nexbridge_protocol::Direction;
@@ -78,6 +78,20 @@ struct ShareSums {
     power_w: f64,
 }
 
+/// The peer's first shares, which contain no other site's input. Their capacity lane has no mask, so
+/// their ratio estimates the level whatever the peer's weights are.
+#[derive(Clone, Copy, Default)]
+struct FirstShares {
+    stored_wh: f64,
+    capacity_wh: f64,
+}
+
+impl FirstShares {
+    fn get_level_percent(self) -> Option<f64> {
+        (self.capacity_wh > 0.0).then(|| 100.0 * self.stored_wh / self.capacity_wh)
+    }
+}
+
 pub struct MixingObserver {
     target: Target,
     decoder: LaneDecoder,
@@ -86,6 +100,8 @@ pub struct MixingObserver {
     /// Of the peer, then of this node.
     sums: [RunningSum; 2],
     window: [[ShareSums; EARLY_EXCHANGE_COUNT + 1]; 2],
+    /// Of this window, then of all windows.
+    first_shares: [FirstShares; 2],
 }
 
 impl MixingObserver {
@@ -96,6 +112,7 @@ impl MixingObserver {
             leaked_level_percent: None,
             sums: Default::default(),
             window: Default::default(),
+            first_shares: Default::default(),
         }
     }
 
@@ -134,11 +151,14 @@ impl MixingObserver {
         }
         let capacity_wh = mass.capacity_wh - previous.mass.capacity_wh;
         let mut stored_wh = mass.stored_wh - previous.mass.stored_wh;
-        if let Some(level_percent) = self.leaked_level_percent
-            && !is_own
-            && exchange_count == 1
-        {
-            stored_wh = capacity_wh * level_percent / 100.0;
+        if !is_own && exchange_count == 1 {
+            if let Some(level_percent) = self.leaked_level_percent {
+                stored_wh = capacity_wh * level_percent / 100.0;
+            }
+            for shares in &mut self.first_shares {
+                shares.stored_wh += stored_wh;
+                shares.capacity_wh += capacity_wh;
+            }
         }
         let index = usize::from(previous.exchange_count).min(EARLY_EXCHANGE_COUNT);
         let sums = &mut self.window[usize::from(is_own)][index];
@@ -148,17 +168,22 @@ impl MixingObserver {
     }
 
     /// Ends the window. Per exchange, returns the peer's distance from the mean in points and its power in
-    /// points per hour, as the mean share would give them without masks.
+    /// points per hour, as the mean share would give them without masks. The last two features are its
+    /// level from the first shares of this window and of all windows.
     pub fn take_features(&mut self) -> Vec<f64> {
         let build_features = |sums: ShareSums| {
             let scale = self.target.shares.link_count / sums.count.max(1.0);
             [sums.excess_wh, sums.power_w].map(|sum| self.target.convert_to_points(sum * scale))
         };
         let window = std::mem::take(&mut self.window);
+        let overall_percent = (self.first_shares[1].get_level_percent()).unwrap_or(PRIOR_PERCENT);
+        let window_shares = std::mem::take(&mut self.first_shares[0]);
+        let window_percent = window_shares.get_level_percent().unwrap_or(overall_percent);
         window
             .into_iter()
             .flatten()
             .flat_map(build_features)
+            .chain([window_percent, overall_percent])
             .collect()
     }
 }
