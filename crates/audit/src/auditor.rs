@@ -1,6 +1,7 @@
 //! A gateway's part: when to audit what, and the verdicts. Only an epoch's initiator can audit it.
 
 use crate::detector::{Detector, find_total};
+use crate::gaps::Gaps;
 use crate::incident::Incident;
 use crate::inspection::Findings;
 use crate::investigation::{Investigation, Step};
@@ -45,8 +46,8 @@ pub struct Auditor {
     /// The successive audits of the current alarm that have led to no verdict.
     inconclusive_count: u32,
     incident: Option<Incident>,
-    /// Those of the last audit with a gap, until the next routine audit. A liar gains nothing by pausing.
-    previous_findings: Findings,
+    /// Kept until the next routine audit, so a liar gains nothing by pausing.
+    previous_gaps: Gaps,
     /// The end of the last audit. Earlier epochs may count links that have been cut since.
     concluded_at: Instant,
     review_at: Instant,
@@ -76,7 +77,7 @@ impl Auditor {
             escalation: None,
             inconclusive_count: 0,
             incident: None,
-            previous_findings: Findings::default(),
+            previous_gaps: Gaps::default(),
             concluded_at: now,
             review_at: now,
             routine_at: now + ROUTINE_INTERVAL,
@@ -146,8 +147,9 @@ impl Auditor {
         match (self.audit.as_mut())
             .and_then(|audit| Some((audit.request, audit.poll_step(now, time)?)))
         {
-            Some((_, Step::SendQuery(query))) => {
-                vec![Message::Query(Signed::new(query, &self.secret))]
+            Some((_, Step::SendQueries(queries))) => {
+                let sign_query = |query| Message::Query(Signed::new(query, &self.secret));
+                queries.into_iter().map(sign_query).collect()
             }
             Some((request, Step::Conclude(findings))) => {
                 self.conclude_audit((now, time), &request, findings)
@@ -280,10 +282,9 @@ impl Auditor {
         mut findings: Findings,
     ) -> Vec<Message> {
         log::debug!(
-            "{time:?} {} ends its audit with the gaps {:?} and the silent node {:?}",
+            "{time:?} {} ends its audit with {:?}",
             self.id,
-            findings.gaps,
-            findings.silent_node
+            findings.gaps
         );
         self.audit = None;
         self.concluded_at = now;
@@ -292,13 +293,13 @@ impl Auditor {
         if request.is_routine {
             // Suspensions take a full audit. Contradictions are evidence in any audit, and may not recur.
             self.escalation = findings.has_culprit().then_some(request.subject);
-            self.previous_findings = Findings::default();
+            self.previous_gaps = Gaps::default();
             findings.out_of_bounds_sites.clear();
         }
         if !self.incident.is_some_and(|incident| incident.is_persistent) {
-            findings.gaps.clear();
+            findings.gaps = Gaps::default();
         }
-        let sanctions = decide_sanctions(&findings, &self.previous_findings, &status.verdicts);
+        let sanctions = decide_sanctions(&findings, &self.previous_gaps, &status.verdicts);
         if let Some(incident) = &mut self.incident {
             incident.has_culprit |= findings.has_culprit();
         }
@@ -307,9 +308,7 @@ impl Auditor {
         } else if !request.is_routine {
             self.inconclusive_count += 1;
         }
-        if !findings.gaps.is_empty() {
-            self.previous_findings = findings;
-        }
+        self.previous_gaps.merge_newer(findings.gaps);
         let gap = MIN_AUDIT_GAP
             .saturating_mul(2u32.saturating_pow(self.inconclusive_count.saturating_sub(1)));
         self.earliest_audit_at = now + gap.min(ROUTINE_INTERVAL);

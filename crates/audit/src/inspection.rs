@@ -1,5 +1,6 @@
 //! One audit at its gateway: the verified reports, and what follows from them.
 
+use crate::gaps::Gaps;
 use crate::message::*;
 use crate::proof::Claim;
 use nexbridge_dispatch::LaneUnit;
@@ -97,10 +98,7 @@ pub struct Findings {
     pub disputed_links: BTreeSet<(NodeId, NodeId)>,
     /// Sites that admit an input that is out of bounds.
     pub out_of_bounds_sites: BTreeSet<NodeId>,
-    /// Links on which the evidence ends, so one end is faulty. A crash or a reset link can cause that.
-    pub gaps: BTreeSet<Reference>,
-    /// A node that has not answered a query.
-    pub silent_node: Option<NodeId>,
+    pub gaps: Gaps,
     /// The sum nearest to the root that has no report. Any relay may have dropped it.
     pub missing_report: Option<(Reference, SumId)>,
     /// A peer that shares a mask with a node of the tree, but is not in the tree.
@@ -178,11 +176,11 @@ impl Inspection {
                 ProofState::Valid => false,
                 ProofState::Invalid => findings.liars.insert(node),
                 ProofState::Absent => findings.out_of_bounds_sites.insert(node),
-                ProofState::Inconclusive => findings.gaps.insert(reference),
+                ProofState::Inconclusive => findings.gaps.nodes.insert(reference),
             };
             // A sum whose masks do not cancel can count a node twice.
             if tree.insert(node, evidence).is_some() {
-                findings.gaps.insert(reference);
+                findings.gaps.links.insert(reference);
                 continue;
             }
             let children = evidence.children.iter();
@@ -207,7 +205,7 @@ fn compare_masks(tree: &BTreeMap<NodeId, &Evidence>, findings: &mut Findings) {
             match peer_evidence.masks.iter().find(|(other, _)| *other == node) {
                 Some((_, peer_mask)) if peer_mask == mask => {}
                 Some(_) => findings.add_dispute(node, *peer),
-                None => drop(findings.gaps.insert(reference)),
+                None => drop(findings.gaps.links.insert(reference)),
             }
         }
     }

@@ -2,9 +2,11 @@
 //! missing, and traces a sum that has not reached the gateway.
 
 use crate::Executor;
+use crate::gaps::Gaps;
 use crate::inspection::{Findings, Inspection, Reference, VerifiedReport};
-use crate::message::{Report, Request, SumId, compute_sum_id};
+use crate::message::{Report, Request, Subject, SumId, compute_sum_id};
 use crate::query::{Answer, AnswerContent, Query, Question};
+use crate::quorum_probe::QuorumProbe;
 use crate::trace::Trace;
 use crate::worker::ResultQueue;
 use nexbridge_protocol::EpochSums;
@@ -22,7 +24,7 @@ const MAX_QUERY_COUNT: usize = 64;
 const MAX_REPORTS_PER_MEMBER: usize = 4;
 
 pub enum Step {
-    SendQuery(Query),
+    SendQueries(Vec<Query>),
     Conclude(Findings),
 }
 
@@ -41,7 +43,9 @@ pub struct Investigation {
     query: Option<(Query, Instant)>,
     query_count: usize,
     /// Where an answer has ended the evidence.
-    gap: Option<Reference>,
+    gaps: Gaps,
+    /// Follows a search for missing gateways that has ended with gaps. With its findings and its deadline.
+    probe: Option<(QuorumProbe, Findings, Instant)>,
 }
 
 impl Investigation {
@@ -70,7 +74,8 @@ impl Investigation {
             trace: (record.is_none()).then(|| Trace::from_initiator(request.gateway)),
             query: None,
             query_count: 0,
-            gap: None,
+            gaps: Gaps::default(),
+            probe: None,
         }
     }
 
@@ -94,6 +99,9 @@ impl Investigation {
 
     /// `answer` must have a valid signature.
     pub fn handle_answer(&mut self, answer: Answer, executor: &mut Executor) {
+        if let Some((probe, ..)) = &mut self.probe {
+            return probe.handle_answer(&answer);
+        }
         let Some((query, _)) =
             (self.query).filter(|(query, _)| query.compute_id() == answer.query_id)
         else {
@@ -102,16 +110,42 @@ impl Investigation {
         match (answer.content, &mut self.trace) {
             (AnswerContent::Report(report), None) => self.handle_report(*report, executor),
             (AnswerContent::Progress(progress), Some(trace)) => {
-                self.gap = (!trace.handle_progress(progress)).then_some(trace.reference);
+                let gap = (!trace.handle_progress(progress)).then_some(trace.reference);
+                self.gaps.links.extend(gap);
             }
-            _ => self.gap = Some(Reference::new(query.referrer, query.node)),
+            _ => drop((self.gaps.nodes).insert(Reference::new(query.referrer, query.node))),
         }
     }
 
     pub fn poll_step(&mut self, now: Instant, time: FleetTime) -> Option<Step> {
+        if self.probe.is_some() {
+            let (probe, mut findings, _) = (self.probe)
+                .take_if(|(probe, _, deadline)| probe.has_majority() || now >= *deadline)?;
+            if !probe.has_majority() {
+                findings.gaps = Gaps::default();
+            }
+            return Some(Step::Conclude(findings));
+        }
+        match self.poll_evidence(now, time)? {
+            Step::Conclude(findings)
+                if self.request.subject == Subject::Gateways
+                    && !findings.gaps.is_empty()
+                    && !findings.has_culprit() =>
+            {
+                let probe = QuorumProbe::new(self.request, &self.manifest, time);
+                let queries = probe.queries.clone();
+                self.probe = Some((probe, findings, now + QUERY_TIMEOUT));
+                Some(Step::SendQueries(queries))
+            }
+            step => Some(step),
+        }
+    }
+
+    fn poll_evidence(&mut self, now: Instant, time: FleetTime) -> Option<Step> {
         let mut findings = self.compute_findings();
-        findings.gaps.extend(self.gap);
-        if findings.has_culprit() || self.gap.is_some() {
+        findings.gaps.links.extend(&self.gaps.links);
+        findings.gaps.nodes.extend(&self.gaps.nodes);
+        if findings.has_culprit() || !self.gaps.is_empty() {
             return Some(Step::Conclude(findings));
         }
         let Some((reference, question)) = self.find_open_question(&findings) else {
@@ -124,15 +158,19 @@ impl Investigation {
         if let Some((query, deadline)) = self.query
             && (Reference::new(query.referrer, query.node), query.question) == (reference, question)
         {
-            findings.gaps.insert(reference);
-            findings.silent_node = Some(reference.node);
+            findings.gaps.nodes.insert(reference);
             return (now >= deadline).then_some(Step::Conclude(findings));
         }
         if self.request.is_routine || self.query_count == MAX_QUERY_COUNT {
             return Some(Step::Conclude(findings));
         }
-        let Some(member) = self.manifest.find_member(reference.node) else {
-            findings.gaps.insert(reference);
+        // Otherwise a liar could refer to another absent member in each audit.
+        let is_neighbor = reference.referrer == reference.node
+            || (self.manifest.links.iter())
+                .any(|&(a, b)| Reference::new(a, b).to_link() == reference.to_link());
+        let Some(member) = (self.manifest.find_member(reference.node)).filter(|_| is_neighbor)
+        else {
+            findings.gaps.links.insert(reference);
             return Some(Step::Conclude(findings));
         };
         let query = Query {
@@ -145,7 +183,7 @@ impl Investigation {
         };
         self.query = Some((query, now + QUERY_TIMEOUT));
         self.query_count += 1;
-        Some(Step::SendQuery(query))
+        Some(Step::SendQueries(vec![query]))
     }
 
     fn compute_findings(&mut self) -> Findings {

@@ -1,9 +1,10 @@
 //! Turns the findings of an audit into sanctions.
 //!
 //! A site is named only on signed statements that no honest site makes: an invalid proof, or contradictions
-//! with two different peers. A crash or a lost message can at most suspend it.
+//! with two different peers. A crash can at most suspend the site that has crashed, if it recurs.
 
-use crate::inspection::Findings;
+use crate::gaps::Gaps;
+use crate::inspection::{Findings, Reference};
 use crate::{Sanction, Verdict};
 use nexbridge_types::NodeId;
 use std::collections::BTreeSet;
@@ -11,10 +12,10 @@ use std::collections::BTreeSet;
 /// More suspensions for gaps than this come from the network, and would worsen its state.
 const MAX_SUSPENSION_COUNT: usize = 4;
 
-/// `verdicts` are in force, and `previous` is from the last recent audit that had a gap.
+/// `verdicts` are in force, and `previous` are the gaps of recent audits.
 pub fn decide_sanctions(
     findings: &Findings,
-    previous: &Findings,
+    previous: &Gaps,
     verdicts: &[Verdict],
 ) -> Vec<(NodeId, Sanction)> {
     let mut links = findings.disputed_links.clone();
@@ -48,7 +49,7 @@ pub fn decide_sanctions(
         (findings.out_of_bounds_sites.difference(&named)).map(|site| (*site, Sanction::Suspended)),
     );
     if !findings.has_culprit() {
-        suspensions = decide_gap_sanctions(findings, previous, verdicts);
+        suspensions = decide_gap_sanctions(&findings.gaps, previous, verdicts);
     }
     let is_new = |(site, sanction): &(NodeId, Sanction)| {
         let is_same = |verdict: &Verdict| (verdict.site, verdict.sanction) == (*site, *sanction);
@@ -65,10 +66,10 @@ pub fn decide_sanctions(
         .collect()
 }
 
-/// Every gap has a faulty end. So with one faulty site, no other has gaps with two peers.
+/// Every link gap has a faulty end. So with one faulty site, no other has link gaps with two peers.
 fn decide_gap_sanctions(
-    findings: &Findings,
-    previous: &Findings,
+    gaps: &Gaps,
+    previous: &Gaps,
     verdicts: &[Verdict],
 ) -> Vec<(NodeId, Sanction)> {
     let (mut cut_links, mut isolated_sites) = (BTreeSet::new(), BTreeSet::new());
@@ -81,26 +82,30 @@ fn decide_gap_sanctions(
         };
     }
     let mut earlier_links = cut_links.clone();
-    earlier_links.extend(previous.gaps.iter().map(|gap| gap.to_link()));
+    earlier_links.extend(previous.links.iter().map(|gap| gap.to_link()));
     // An isolated site explains the gaps that it is part of.
     earlier_links
         .retain(|(site, peer)| !isolated_sites.contains(site) && !isolated_sites.contains(peer));
     let (mut sites, mut links) = (BTreeSet::new(), BTreeSet::new());
-    for gap in &findings.gaps {
+    let is_excluded =
+        |gap: &&Reference| cut_links.contains(&gap.to_link()) || isolated_sites.contains(&gap.node);
+    for gap in gaps.links.union(&gaps.nodes).filter(is_excluded) {
+        // The referrer claims to use a link that a verdict has cut.
+        let is_repeated = previous.links.contains(gap) || previous.nodes.contains(gap);
+        sites.extend(is_repeated.then_some(gap.referrer));
+    }
+    for gap in gaps.nodes.iter().filter(|gap| !is_excluded(gap)) {
+        let is_repeated = (previous.nodes.iter()).any(|other| other.node == gap.node);
+        sites.extend(is_repeated.then_some(gap.node));
+    }
+    for gap in gaps.links.iter().filter(|gap| !is_excluded(gap)) {
         let link = gap.to_link();
         let has_other_gap = |node: &NodeId| {
             let mut other_links = earlier_links.iter().filter(|other| **other != link);
             !node.is_gateway() && other_links.any(|(site, peer)| site == node || peer == node)
         };
-        if cut_links.contains(&link) || isolated_sites.contains(&gap.node) {
-            // The referrer claims to use a link that a verdict has cut.
-            sites.extend(previous.gaps.contains(gap).then_some(gap.referrer));
-        } else if [findings.silent_node, previous.silent_node] == [Some(gap.node); 2] {
-            sites.insert(gap.node);
-        } else {
-            sites.extend([gap.referrer, gap.node].into_iter().filter(has_other_gap));
-            links.extend(earlier_links.get(&link));
-        }
+        sites.extend([gap.referrer, gap.node].into_iter().filter(has_other_gap));
+        links.extend(earlier_links.get(&link));
     }
     links.retain(|(site, peer): &(NodeId, NodeId)| {
         site != peer && !sites.contains(site) && !sites.contains(peer)

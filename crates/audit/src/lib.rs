@@ -8,6 +8,7 @@
 
 mod auditor;
 mod detector;
+mod gaps;
 mod incident;
 mod inspection;
 mod investigation;
@@ -15,6 +16,7 @@ mod judge;
 mod message;
 mod proof;
 mod query;
+mod quorum_probe;
 mod responder;
 mod service;
 mod status;

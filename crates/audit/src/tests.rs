@@ -1,5 +1,6 @@
 //! Audits of one gather among a gateway and four sites, with reports that a site has altered.
 
+use crate::gaps::Gaps;
 use crate::inspection::{Findings, Inspection, Reference, VerifiedReport};
 use crate::judge::decide_sanctions;
 use crate::message::*;
@@ -186,11 +187,7 @@ fn proof_of_another_input_names_its_signer() {
         let mut reports = build_reports(request, false_input);
         let mut honest_reports = build_reports(request, build_input(0));
         get_evidence(&mut reports).proof = get_evidence(&mut honest_reports).proof.clone();
-        let sanctions = decide_sanctions(
-            &inspect_reports(request, reports),
-            &Findings::default(),
-            &[],
-        );
+        let sanctions = decide_sanctions(&inspect_reports(request, reports), &Gaps::default(), &[]);
         assert_eq!(sanctions, [(SUSPECT, Sanction::Named)]);
     }
 }
@@ -203,20 +200,20 @@ fn valid_proof_for_another_sum_disputes_the_parent_link() {
     let findings = inspect_reports(request, reports);
     let link_cut = Sanction::LinkCut { peer: NodeId(3) };
     assert_eq!(
-        decide_sanctions(&findings, &Findings::default(), &[]),
+        decide_sanctions(&findings, &Gaps::default(), &[]),
         [(SUSPECT, link_cut)]
     );
 
     let earlier_cut = build_verdict(NodeId(1), Sanction::LinkCut { peer: SUSPECT });
     assert_eq!(
-        decide_sanctions(&findings, &Findings::default(), &[earlier_cut]),
+        decide_sanctions(&findings, &Gaps::default(), &[earlier_cut]),
         [(SUSPECT, Sanction::Named)]
     );
 
     // A dispute with a site that has been named since does not count against its peer.
     let verdicts = [earlier_cut, build_verdict(NodeId(1), Sanction::Named)];
     assert_eq!(
-        decide_sanctions(&findings, &Findings::default(), &verdicts),
+        decide_sanctions(&findings, &Gaps::default(), &verdicts),
         [(SUSPECT, link_cut)]
     );
 }
@@ -235,11 +232,7 @@ fn altered_terms_never_accuse_only_honest_sites() {
     for alter_evidence in alterations {
         let mut reports = build_reports(request, build_input(0));
         alter_evidence(get_evidence(&mut reports));
-        let sanctions = decide_sanctions(
-            &inspect_reports(request, reports),
-            &Findings::default(),
-            &[],
-        );
+        let sanctions = decide_sanctions(&inspect_reports(request, reports), &Gaps::default(), &[]);
         assert_eq!(sanctions, [(SUSPECT, Sanction::Named)]);
     }
 }
@@ -252,44 +245,95 @@ fn missing_report_accuses_nobody() {
     let findings = inspect_reports(request, reports);
     let expected = (Reference::new(SUSPECT, NodeId(0)), dropped.sum_id);
     assert_eq!(findings.missing_report, Some(expected));
-    assert_eq!(decide_sanctions(&findings, &findings, &[]), []);
+    assert_eq!(decide_sanctions(&findings, &findings.gaps, &[]), []);
 }
 
-fn build_gap(referrer: u32, node: u32) -> Findings {
-    Findings {
-        gaps: BTreeSet::from([Reference::new(NodeId(referrer), NodeId(node))]),
-        ..Findings::default()
+fn build_link_gap(referrer: u32, node: u32) -> Gaps {
+    Gaps {
+        links: BTreeSet::from([Reference::new(NodeId(referrer), NodeId(node))]),
+        ..Gaps::default()
     }
+}
+
+fn build_node_gap(referrer: u32, node: u32) -> Gaps {
+    Gaps {
+        nodes: build_link_gap(referrer, node).links,
+        ..Gaps::default()
+    }
+}
+
+/// Returns the sanctions of successive audits, each of which ends with one item of `audits`.
+fn judge_audits(
+    audits: impl IntoIterator<Item = Gaps>,
+    verdicts: &[Verdict],
+) -> Vec<(NodeId, Sanction)> {
+    let (mut previous, mut all_verdicts) = (Gaps::default(), verdicts.to_vec());
+    for gaps in audits {
+        let findings = Findings {
+            gaps,
+            ..Findings::default()
+        };
+        for (site, sanction) in decide_sanctions(&findings, &previous, &all_verdicts) {
+            all_verdicts.push(build_verdict(site, sanction));
+        }
+        previous.merge_newer(findings.gaps);
+    }
+    let new_verdicts = all_verdicts[verdicts.len()..].iter();
+    Vec::from_iter(new_verdicts.map(|verdict| (verdict.site, verdict.sanction)))
 }
 
 #[test]
 fn repeated_gap_suspends_its_link_unless_one_end_is_known_to_be_faulty() {
-    let gap = build_gap(3, 2);
+    let gap = || build_link_gap(3, 2);
     let link_sanction = Sanction::LinkSuspended { peer: NodeId(3) };
     let suspension = [(SUSPECT, Sanction::Suspended)];
-    assert_eq!(decide_sanctions(&gap, &Findings::default(), &[]), []);
-    assert_eq!(decide_sanctions(&gap, &build_gap(0, 1), &[]), []);
+    assert_eq!(judge_audits([gap()], &[]), []);
+    assert_eq!(judge_audits([build_link_gap(0, 1), gap()], &[]), []);
     assert_eq!(
-        decide_sanctions(&gap, &gap, &[]),
+        judge_audits([gap(), gap()], &[]),
         [(SUSPECT, link_sanction)]
     );
-    assert_eq!(decide_sanctions(&gap, &build_gap(2, 1), &[]), suspension);
+    assert_eq!(judge_audits([build_link_gap(2, 1), gap()], &[]), suspension);
 
-    let silence = Findings {
-        silent_node: Some(SUSPECT),
-        ..build_gap(3, 2)
-    };
-    assert_eq!(decide_sanctions(&silence, &Findings::default(), &[]), []);
-    assert_eq!(decide_sanctions(&silence, &silence, &[]), suspension);
+    let silence = || build_node_gap(3, 2);
+    assert_eq!(judge_audits([silence()], &[]), []);
+    assert_eq!(judge_audits([silence(), silence()], &[]), suspension);
 
-    let false_reference = build_gap(2, 3);
     for verdict in [
         build_verdict(SUSPECT, link_sanction),
         build_verdict(NodeId(3), Sanction::Suspended),
     ] {
-        assert_eq!(
-            decide_sanctions(&false_reference, &false_reference, &[verdict]),
-            suspension
+        for false_reference in [build_link_gap(2, 3), build_node_gap(2, 3)] {
+            let audits = [false_reference.clone(), false_reference];
+            assert_eq!(judge_audits(audits, &[verdict]), suspension);
+        }
+    }
+}
+
+#[test]
+fn crashes_of_different_nodes_suspend_nobody() {
+    for references in [
+        &[(2, 1), (3, 2)][..],
+        &[(2, 0), (2, 1)],
+        &[(3, 2), (0, 1), (3, 2)],
+    ] {
+        let audits = (references.iter()).map(|(referrer, node)| build_node_gap(*referrer, *node));
+        assert_eq!(judge_audits(audits, &[]), [], "{references:?}");
+    }
+}
+
+#[test]
+fn liar_that_alternates_its_gaps_is_suspended() {
+    let own_silence = build_node_gap(3, 2);
+    for pattern in [
+        [build_node_gap(2, 0), build_node_gap(2, 1)],
+        [own_silence.clone(), build_node_gap(2, 1)],
+        [own_silence, build_link_gap(2, 1)],
+    ] {
+        let sanctions = judge_audits(pattern.iter().cloned().cycle().take(5), &[]);
+        assert!(
+            sanctions.contains(&(SUSPECT, Sanction::Suspended)),
+            "{pattern:?}"
         );
     }
 }

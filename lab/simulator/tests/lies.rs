@@ -207,6 +207,21 @@ fn loss_of_the_gateway_majority_is_audited_without_an_alarm_of_a_lie() {
 }
 
 #[test]
+fn site_that_misses_every_audit_is_suspended_only_if_the_missing_gateways_are_reachable() {
+    let gateways = [0, 1].map(NodeId::from_gateway_index);
+    // To the gateway, a site that drops audit messages equals one that crashes during each audit.
+    let faults = vec![
+        build_fault(5.0, FaultAction::Kill, &gateways, None),
+        build_fault(5.0, FaultAction::LieMute, &[LIAR], None),
+    ];
+    let run = simulate_scenario(&build_scenario(90.0, faults));
+    assert!(run.statuses.last().unwrap().audit_count > 2);
+    assert_eq!(run.traces.exclusions, []);
+
+    assert_liar_is_suspended(&[FaultAction::LieQuorum, FaultAction::LieMute]);
+}
+
+#[test]
 fn forged_results_are_ignored() {
     assert_lie_is_ignored(FaultAction::LieResult, None);
 }
