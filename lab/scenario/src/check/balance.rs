@@ -14,9 +14,6 @@ const DEADLINE_S: f64 = 60.0;
 const MAX_FAST_REFERENCE_S: f64 = 50.0;
 /// Under a command above this share of the rating, the reference dispatcher knows only offset levels.
 const LARGE_COMMAND_FRACTION: f64 = 0.6;
-/// The longest round trip of a mobile link. Beyond this mean, P1's range from 3 s after a fault rules out
-/// the flows that the deadline needs.
-const MAX_DEADLINE_ROUND_TRIP_MS: f64 = 300.0;
 /// P1 limits how fast unequal inverters may ramp.
 const FIELD_INVERTER_DELAY_S: f64 = 20.0;
 /// A fleet that has just touched the edge of the band may exceed it by this much, but never
@@ -42,7 +39,7 @@ pub(super) fn check_balance(run: &Run, figures: &mut Figures) -> Vec<Rule> {
     let mut rules = BalanceRules {
         time: Rule::new(
             "balance_time",
-            "the links are slower than mobile ones, or the run ended or the membership changed before the band or its deadline",
+            "the run ended or the membership changed before the band or its deadline",
         ),
         band: Rule::new(
             "stay_in_band",
@@ -273,13 +270,10 @@ impl Group<'_> {
             offset_reference_time_s = find_time(dispatcher);
             deadline_s = deadline_s.max(self.compute_deadline_s(offset_reference_time_s));
         }
-        let settings = &self.run.scenario.settings;
-        let has_deadline =
-            settings.round_trip_ms + settings.jitter_ms / 2.0 <= MAX_DEADLINE_ROUND_TRIP_MS;
-        let is_decided = outside_s >= deadline_s
+        if outside_s >= deadline_s
             || self.holds_command
-                && balance_time_s.is_some_and(|time_s| time_s <= deadline_s.ceil());
-        if has_deadline && is_decided {
+                && balance_time_s.is_some_and(|time_s| time_s <= deadline_s.ceil())
+        {
             rules.time.expect_during((start_s + deadline_s, start_s + outside_s), outside_s < deadline_s, || {
                 format!(
                     "{}: a site is {:.3} points from the mean {outside_s:.0} s after {start_s} s; a central dispatcher \
@@ -292,7 +286,7 @@ impl Group<'_> {
         }
         if self.holds_command {
             let fast_deadline_s = self.compute_deadline_s(Some(0.0));
-            if has_deadline && deadline_s > fast_deadline_s && outside_s >= fast_deadline_s {
+            if deadline_s > fast_deadline_s && outside_s >= fast_deadline_s {
                 self.check_limited_status(start_s, last_outside.time_s, &mut rules.status);
             }
             let initial_spread_points = self.measure_spread(&snapshots[0]);

@@ -108,18 +108,14 @@ fn field_inverters_get_the_wider_floor_only_while_they_balance() {
 }
 
 #[test]
-fn only_a_mean_round_trip_above_300_ms_lifts_the_balance_deadline() {
+fn slow_links_do_not_lift_the_balance_deadline() {
     let mut fleet = IdealFleet::new();
     fleet.limit_fraction = 0.3;
     fleet.scenario.settings.loss_percent = 20.0;
-    for (round_trip_ms, jitter_ms, expected) in [
-        (200.0, 100.0, Verdict::Fail),
-        (300.0, 0.0, Verdict::Fail),
-        (300.0, 10.0, Verdict::NotApplicable),
-    ] {
+    for (round_trip_ms, jitter_ms) in [(200.0, 100.0), (300.0, 0.0), (300.0, 10.0)] {
         fleet.scenario.settings.round_trip_ms = round_trip_ms;
         fleet.scenario.settings.jitter_ms = jitter_ms;
-        assert_verdict(&fleet.check(), "balance_time", expected);
+        assert_verdict(&fleet.check(), "balance_time", Verdict::Fail);
     }
 }
 
