@@ -3,8 +3,8 @@
 A failing fault test or checker may be replaced only by one as strict, and someone who did not write
 the change checks it. These reviews are a model's; no person has reviewed the changes. They cover every
 such change from the tag `baseline` to `6bf76cb`, a [second review](#second-review) those after `5d3c618`, a
-[third](#third-review) those after `d59022d`, a [fourth](#fourth-review) those after `b430bfd`, and a
-[fifth](#fifth-review) those after release 0.1.0.
+[third](#third-review) those after `d59022d`, a [fourth](#fourth-review) those after `b430bfd`, a
+[fifth](#fifth-review) those after release 0.1.0, and a [sixth](#sixth-review) those that were held back from 0.2.0 or came later.
 They ask two questions of each: did the old rule demand
 something that is not promised or not possible, and does the new one still catch every real violation?
 
@@ -271,3 +271,15 @@ written. The driver now keeps a setpoint until it is written or replaced, and re
 pause. A new test checks the replacement before a connection, behind a scale factor's read and at a silent device.
 The two deleted property tests are back as three, on today's discovery, decoding and encoding. They found no fault in 2,000 cases each.
 All four new tests fail on a planted bug.
+
+## Sixth review
+
+It is by a model that wrote none of the reviewed changes and none of the product. Nobody has reviewed its tightened rules.
+
+| Commit | Verdict | Reason |
+|---|---|---|
+| `658d409`: no balance deadline above 300 ms | **Reverted** | Only P1 has an allowance for slower links. The change put no other bound on P2, and also dropped `power_limited_status`, so a fleet that never balanced passed. **It hid a miss:** 30 sites with round trips of 320 ms and a command of zero stay 2.82 points from the mean for 300 s, where a central dispatcher needs 34 s. No test fails, and none of seeds 0 to 299 fails `balance_time` |
+| `b2af85a`: the median of 32 runs under jitter | **Tightened** | One run was a poor test: 7 of the 32 reach 0.04 kW. But the median left 15 runs without any bound. Each must now pass `power_tolerance` and stay below 0.09 kW, the error of the defect that the test guards against. The worst has 0.055 kW |
+| `fb1c31a`: older status on a degraded mesh | Accepted | P1 lets that mesh be late, and demands a true age, not one of 10 s. The age is still checked against the batteries, and bounded. Mobile links keep 10 s. The trace has no `is_fresh`, so no rule checks that such a fleet "says so"; a gateway on a consistently slow mesh calls figures of 9 s fresh |
+| `9451f2a`: standby energy before time 0 | Accepted | The site bills from its opening receipt. The allowance has one sign, and is at most what the battery model really moved and what the inverter's offset explains |
+| `9451f2a`: a reset that no register shows | Accepted as a rule, **not as a kept P4** | If the only disk that saw a reset is lost and both registers regain their acknowledged values, the readings equal those of a run without a reset. The rule accepts that one value and no range. The energy is lost all the same. The case needs registers that are near zero, as the battery model's are at its start |

@@ -63,15 +63,17 @@ fn ramps_of_a_small_fleet_cancel_at_a_command_of_zero_under_jitter() {
                 seed,
                 ..SimulationOptions::default()
             };
-            let figures = check_promises(&scenario, &simulate(&scenario, options).traces).figures;
-            figures.dispatch_error_kw.unwrap().p50
+            let report = check_promises(&scenario, &simulate(&scenario, options).traces);
+            let rule = report.find_rule("power_tolerance").unwrap();
+            assert_eq!(rule.verdict, Verdict::Pass, "{:?}", rule.violations);
+            report.figures.dispatch_error_kw.unwrap().p50
         }));
     }
     // The tolerance is about 1.1 kW. Timing from half the round trip gives a median of 0.09 kW. Single runs
     // differ by a factor of three, and any change to the protocol redraws their delays.
     errors_kw.sort_by(f64::total_cmp);
     assert!(
-        errors_kw[errors_kw.len() / 2] < 0.04,
+        errors_kw[errors_kw.len() / 2] < 0.04 && errors_kw[errors_kw.len() - 1] < 0.09,
         "median errors of {errors_kw:?} kW"
     );
 }
