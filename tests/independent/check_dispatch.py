@@ -18,6 +18,8 @@ from recording import (
 Cases = Iterator[tuple[bool, str]]
 DEADLINE_S = 10
 BALANCE_DEADLINE_S = 80
+# A site reads its power register at least this often.
+POLL_PERIOD_S = 1.25
 
 
 def compute_tolerance(
@@ -32,6 +34,9 @@ def compute_tolerance(
 
 
 def compute_expected_power(run: Recording, time_s: float) -> float:
+    """Without a gateway majority every component is an island."""
+    if not run.has_gateway_majority(time_s):
+        return 0
     absent = run.list_disconnected_sites(time_s)
     lowest_w, highest_w = (
         sum(
@@ -78,11 +83,7 @@ def check_power(run: Recording, has_balancing_floor: bool = True) -> Cases:
         }
     )
     for start_s, end_s in pairwise(times_s):
-        if (
-            end_s - start_s > 2
-            and end_s < run.plan.end_s
-            and run.has_gateway_majority(start_s)
-        ):
+        if end_s - start_s > 2 and end_s < run.plan.end_s:
             expected_w = compute_expected_power(run, start_s)
             tolerance_w = compute_tolerance(run, expected_w, has_balancing_floor)
             errors_w = (
@@ -132,6 +133,8 @@ def check_status(run: Recording) -> Cases:
             status["holds_command"] == is_expected,
             f"{prefix}: holds_command is {status['holds_command']}",
         )
+        if status["holds_command"]:
+            yield status["is_fresh"], f"{prefix}: the figures are not fresh"
         if status["is_fresh"] and status["holds_command"]:
             true_w = run.total_power_w[round((time_s - status["age_s"]) / STEP_S)]
             shortfall_w = run.get_command(time_s) - true_w
@@ -173,6 +176,31 @@ def check_status(run: Recording) -> Cases:
                 ),
                 f"{prefix}: the figures imply the commands {commands_w}, expected {run.get_command(time_s)}",
             )
+
+
+def check_status_age(run: Recording) -> Cases:
+    """During transients too, `delivered_w` is a sum of powers that the sites could have read since the stated age."""
+    delays_s = np.array([p.refresh_s + POLL_PERIOD_S for p in run.parameters])
+    times_s = STATE_PERIOD_S * np.arange(len(run.states))[:, None]
+    for status in run.get_events("status"):
+        time_s = status["time_s"]
+        if not status["is_fresh"] or not status["holds_command"]:
+            continue
+        if status["unreachable_site_count"] or run.compute_audit_time_left_s(time_s):
+            continue
+        is_readable = (
+            times_s > time_s - status["age_s"] - delays_s - STATE_PERIOD_S
+        ) & (times_s < time_s + STATE_PERIOD_S)
+        powers_w = np.ma.masked_where(~is_readable, run.states[:, :, POWER])
+        lowest_w, highest_w = powers_w.min(axis=0).sum(), powers_w.max(axis=0).sum()
+        tolerance_w = compute_tolerance(run, max(-lowest_w, highest_w))
+        yield (
+            lowest_w - tolerance_w <= status["delivered_w"] <= highest_w + tolerance_w,
+            (
+                f"{time_s:.1f} s, {status['gateway']}: delivered_w is {status['delivered_w']} with age_s "
+                f"{status['age_s']}, the meters give {lowest_w:.0f} to {highest_w:.0f}"
+            ),
+        )
 
 
 def check_refusals(run: Recording) -> Cases:

@@ -7,7 +7,7 @@ import pytest
 from battery import draw_parameters
 from check_run import CHECKS
 from event_log import Event
-from plan import INTERVAL_S, OPERATOR_PAYMENT, Plan
+from plan import INTERVAL_S, OPERATOR_PAYMENT, Fault, Plan
 from recording import Recording, Row
 from run_host import RECORD_COLUMNS
 
@@ -120,6 +120,11 @@ def add_power_of_stopped_site(run: Recording) -> None:
     run.events["batteries"][430]["states"][0][3] = 10**6
 
 
+def add_power_without_majority(run: Recording) -> None:
+    run.faults.append(Fault("kill", ["g0", "g1"], 200, 230))
+    run.events["batteries"][430].update(totals_w=[10**6] * 50)
+
+
 DEFECTS: list[tuple[str, Callable[[Recording], object]]] = [
     ("power", lambda run: run.events["batteries"][52].update(totals_w=[10**6] * 50)),
     ("limits", lambda run: run.events["batteries"][9].update(violation_count=1)),
@@ -165,6 +170,9 @@ DEFECTS: list[tuple[str, Callable[[Recording], object]]] = [
     ("status", lambda run: run.events["status"][0].update(unreachable_capacity_wh=1)),
     ("status", lambda run: run.events["status"][0].update(commanded_w=1000)),
     ("status", lambda run: run.events["status"][0].update(delivered_w=1000)),
+    ("status", lambda run: run.events["status"][0].update(is_fresh=False)),
+    ("status_age", lambda run: run.events["status"][0].update(delivered_w=10**6)),
+    ("power", add_power_without_majority),
     ("refusals", lambda run: run.events["invalid_setpoint_reply"][0].update(code=200)),
     (
         "exclusions",
