@@ -14,7 +14,8 @@ impl Controller {
     /// the power before it.
     pub(super) fn hold_report(&mut self, now: Instant, lease: &Lease) {
         let site_count = lease.totals.get_site_count();
-        if (self.get_counted_lease(now))
+        // A site that the previous result omitted holds its report too, or the reports would not cancel.
+        if (self.schedule.get_newest_lease(now))
             .is_some_and(|previous| previous.totals.get_site_count() == site_count)
         {
             let power = self.compute_reported_power(now, lease.start, self.command);
@@ -144,6 +145,19 @@ mod tests {
             build_report(&mut controller, silent_at);
             assert_eq!(controller.is_delivering(), expected, "{assigned_w} W");
         }
+    }
+
+    #[test]
+    fn battery_leaves_service_at_its_second_failed_poll() {
+        let mut controller = start_site(100_000);
+        let mut now = Instant(20_500_000);
+        for expected in [true, false] {
+            controller.handle_reading(now, None);
+            build_report(&mut controller, now);
+            assert_eq!(controller.is_delivering(), expected);
+            now = controller.get_next_poll_time().unwrap_or(now);
+        }
+        assert_eq!(now, Instant(21_000_000));
     }
 
     #[test]

@@ -23,6 +23,9 @@ use std::time::Duration;
 
 /// A site whose newest reading is older than this leaves service. One poll may fail.
 const READING_TIMEOUT: Duration = Duration::from_millis(2400);
+/// So does one whose poll fails again this long after a failure. The battery has fallen silent before the first
+/// failure, so its inverter is then about to revert.
+const SILENCE_CONFIRMATION_TIME: Duration = REVERT_TIMEOUT.checked_div(2).unwrap();
 /// After a longer time between two writes, the inverter may have reverted to 0 W.
 const MAX_WRITE_GAP: Duration = REVERT_TIMEOUT.saturating_sub(Duration::from_millis(100));
 /// A write never exceeds what the battery can sustain for this time and the inverter's time to stop,
@@ -46,6 +49,10 @@ pub struct Device {
     owner_limits: OwnerLimits,
     profile: Option<InverterProfile>,
     reading: Option<(Instant, BatteryReading)>,
+    /// The time of the first poll that has failed since then.
+    failed_at: Option<Instant>,
+    /// Whether a poll has failed again, at least `SILENCE_CONFIRMATION_TIME` later.
+    is_silent: bool,
     charge_filter: Option<ChargeFilter>,
     estimator: Estimator,
     /// `None` unless commissioning found a first-order lag.
@@ -70,6 +77,8 @@ impl Device {
             owner_limits: OwnerLimits::default(),
             profile: None,
             reading: None,
+            failed_at: None,
+            is_silent: false,
             charge_filter: None,
             estimator: Estimator::new(&nameplate, None),
             overdrive: None,
@@ -176,9 +185,16 @@ impl Device {
             }
             None => self.interrupt_estimator(now, metered.unwrap_or(0.0)),
         }
+        if let Some(overdrive) = &mut self.overdrive
+            && (self.is_correction_due || !is_continuous)
+        {
+            overdrive.discard_extension();
+        }
         let Some((reading, metered)) = reading.zip(metered) else {
+            self.is_silent = now >= *self.failed_at.get_or_insert(now) + SILENCE_CONFIRMATION_TIME;
             return self.meter.cancel_poll();
         };
+        (self.failed_at, self.is_silent) = (None, false);
         match &mut self.charge_filter {
             Some(filter) => filter.handle_reading(now, reading, &self.nameplate),
             None => self.charge_filter = Some(ChargeFilter::new(now, reading)),
@@ -289,6 +305,8 @@ impl Device {
             self.estimator.get_next_poll_time(),
             self.overdrive.as_ref().and_then(Overdrive::get_poll_time),
             self.meter.get_next_poll_time(),
+            (self.failed_at.filter(|_| !self.is_silent))
+                .map(|time| time + SILENCE_CONFIRMATION_TIME),
         ];
         times.into_iter().flatten().min()
     }
@@ -345,7 +363,7 @@ impl Device {
 
     pub(crate) fn get_fresh_reading(&self, now: Instant) -> Option<BatteryReading> {
         let (time, reading) = self.reading?;
-        (now - time <= READING_TIMEOUT).then_some(reading)
+        (now - time <= READING_TIMEOUT && !self.is_silent).then_some(reading)
     }
 
     /// Returns the estimate of the offset level while the battery answers and operates.

@@ -64,6 +64,8 @@ pub(super) struct Overdrive {
     mean_overshoot: f64,
     /// The share by which pulses are shortened, so that the meter shows the final value at their end.
     trim: f64,
+    /// That of the newest measured pulse, as a share of its step.
+    previous_overshoot: f64,
     /// Those of the newest readings.
     write_intervals: VecDeque<Duration>,
 }
@@ -84,6 +86,7 @@ impl Overdrive {
             mean_lateness_s: 0.0,
             mean_overshoot: 0.0,
             trim: 0.0,
+            previous_overshoot: 0.0,
             write_intervals: VecDeque::new(),
         })
     }
@@ -156,6 +159,12 @@ impl Overdrive {
         self.pulse.map_or(0.0, |pulse| pulse.extra)
     }
 
+    /// Takes a sign that the battery has not followed its setpoint, which explains any undershoot.
+    pub fn discard_extension(&mut self) {
+        self.trim = self.trim.max(0.0);
+        self.previous_overshoot = 0.0;
+    }
+
     pub fn get_end_time(&self) -> Option<Instant> {
         self.pulse.map(|pulse| pulse.end_at)
     }
@@ -174,7 +183,10 @@ impl Overdrive {
         let size = step.to - step.from;
         if MIN_SIGNAL_RATIO * error < extra.abs() {
             let expected = self.steady - self.compute_withheld(now);
-            let overshoot = ((setpoint - expected) / size).max(-MAX_UNDERSHOOT_SHARE);
+            let measured = ((setpoint - expected) / size).max(-MAX_UNDERSHOOT_SHARE);
+            // A lost write, a pause or a new limit also looks like an undershoot, but of one pulse only.
+            let previous = std::mem::replace(&mut self.previous_overshoot, measured);
+            let overshoot = measured.max(previous.min(0.0));
             let excess = overshoot * (size / extra) / (size / extra).ln_1p();
             let min_trim = -f64::from(self.is_register_fresh) * MAX_EXTENSION_SHARE;
             self.trim = (self.trim + TRIM_WEIGHT * excess).clamp(min_trim, 1.0);

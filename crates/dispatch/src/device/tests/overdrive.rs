@@ -127,6 +127,23 @@ fn changes_during_a_pulse_do_not_distort_the_later_pulses() {
 }
 
 #[test]
+fn one_reading_of_an_undershoot_does_not_extend_the_next_pulse() {
+    let mut bench = Bench::commission(Inverter::IDEAL);
+    measure_reversals(&mut bench, 2);
+    bench.set_share(COMMAND);
+    bench.alter_reading = |reading| reading.power.0 /= 2;
+    bench.run(0.1);
+    bench.alter_reading = |_| {};
+    bench.run(2.0);
+    bench.set_share(-COMMAND);
+    bench.measure_time_until(2.0, |bench| {
+        let share = bench.get_power() / (COMMAND * RATING);
+        assert!(share > -1.01, "power is {share} times COMMAND");
+        share < -0.99
+    });
+}
+
+#[test]
 fn pulse_starts_when_its_write_is_sent() {
     let mut bench = Bench::commission(Inverter::IDEAL);
     bench.set_share(COMMAND);
