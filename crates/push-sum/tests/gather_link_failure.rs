@@ -1,6 +1,6 @@
 //! Which failures of a link make a gather reset it.
 
-use nexbridge_push_sum::gather::{Gather, LinkSets};
+use nexbridge_push_sum::gather::{Gather, GatherMessage, LinkSets, Reset};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -48,4 +48,15 @@ fn link_without_an_expectation_stays_counted_after_a_lasting_failure() {
     assert_eq!(parent.get_total(), Some([2]));
     child.handle_link_failure(0, build_link_sets(0, 0));
     assert_eq!(child.get_counted_links(), 1);
+}
+
+#[test]
+fn reset_after_the_last_report_leaves_the_link_among_the_summed_ones() {
+    let [mut parent, mut child] = start_pair();
+    parent.handle_message(0, &child.poll_message(0).unwrap());
+    assert!(child.has_reported());
+    child.handle_message(0, &GatherMessage::Reset(Reset::Link));
+    assert!(!child.has_reported());
+    assert_eq!(child.get_counted_links(), 0);
+    assert_eq!(child.get_summed_links(), 1);
 }

@@ -115,12 +115,12 @@ impl MeshModel {
     fn iterate_counted_peers(&self, state: &State, node: usize) -> impl Iterator<Item = usize> {
         let links = state.gathers[node]
             .as_ref()
-            .map_or(0, Gather::get_counted_links);
+            .map_or(0, Gather::get_summed_links);
         let peers = self.neighbors[node].iter().enumerate();
         peers.filter_map(move |(index, peer)| (links >> index & 1 != 0).then_some(*peer))
     }
 
-    /// Whether `total` counts the initiator, no node twice, and the peers of its nodes' counted links.
+    /// Whether `total` counts the initiator, no node twice, and the peers of its nodes' summed links.
     fn is_exact(&self, state: &State, total: i32) -> bool {
         let is_counted = |node: usize| total & get_input(node) != 0;
         let counted_nodes = (0..self.neighbors.len()).filter(|node| is_counted(*node));

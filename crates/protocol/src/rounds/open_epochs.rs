@@ -250,7 +250,7 @@ impl OpenEpochs {
         let counted_links = if epoch.is_detached {
             0
         } else {
-            epoch.engine.get_counted_links()
+            epoch.engine.get_summed_links()
         };
         self.confirmations.truncate(MAX_OPEN_EPOCH_COUNT - 1);
         self.confirmations.push_front(Confirmation {

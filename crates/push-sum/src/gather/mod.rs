@@ -17,8 +17,9 @@
 //! all `m` reports of its sender count, since resets are final. So that parent has `m` reports too, one
 //! of which is newer: a contradiction. Every input is therefore in the total at most once.
 //!
-//! **Who is counted.** For the same reason, if a node is in the total, so is the peer of every link that
-//! it has not reset. That knowledge spreads from the initiator; no node can derive it alone.
+//! **Who is counted.** For the same reason, if a node is in the total, so is the peer of every link whose
+//! mask is in its newest report, since all earlier ones have that mask too. That knowledge spreads from the
+//! initiator; no node can derive it alone.
 
 mod link;
 mod message;
@@ -78,6 +79,8 @@ pub struct Gather<const N: usize, const MAX_RISE_COUNT: u8 = 16> {
     parent: Option<usize>,
     /// The newest complete sum of the subtree since the parent was selected.
     sum: Option<Sum<N>>,
+    /// The links whose masks are in every sum so far.
+    summed_links: u64,
 }
 
 impl<const N: usize, const MAX_RISE_COUNT: u8> Gather<N, MAX_RISE_COUNT> {
@@ -101,6 +104,7 @@ impl<const N: usize, const MAX_RISE_COUNT: u8> Gather<N, MAX_RISE_COUNT> {
             rise_count: 0,
             parent: None,
             sum: None,
+            summed_links: 0,
         };
         gather.advance();
         gather
@@ -163,7 +167,18 @@ impl<const N: usize, const MAX_RISE_COUNT: u8> Gather<N, MAX_RISE_COUNT> {
         self.select_links(|link| link.is_unsent)
     }
 
-    /// The links that this node has not reset. If the total counts this node, it counts their peers.
+    /// If the total counts this node, it counts the peers of these links. That includes a link that was reset
+    /// after the node's last report, as happens when a peer that has the total closes the epoch.
+    pub fn get_summed_links(&self) -> u64 {
+        self.summed_links
+    }
+
+    /// Whether the node has a sum and a parent to report it to, so that a total probably counts it.
+    pub fn has_reported(&self) -> bool {
+        self.sum.is_some() && (self.parent).is_some_and(|index| self.links[index].is_counted())
+    }
+
+    /// The links that this node has not reset.
     pub fn get_counted_links(&self) -> u64 {
         self.select_links(Link::is_counted)
     }
@@ -236,6 +251,7 @@ impl<const N: usize, const MAX_RISE_COUNT: u8> Gather<N, MAX_RISE_COUNT> {
         }
         if let Some(sum) = self.compute_sum().filter(|sum| self.sum != Some(*sum)) {
             self.sum = Some(sum);
+            self.summed_links = counted_links;
             if let Some(parent) = self.parent {
                 self.links[parent].mark_changed();
             }
