@@ -67,6 +67,12 @@ impl LeaseTiming {
         needed.max(MAX_TRANSIENT.saturating_sub(self.get_switch_duration()))
     }
 
+    /// The latest start of a takeover that is complete within `MAX_TRANSIENT`, after the start of the first
+    /// epoch that the lost sites have missed. The fault may be a whole period older than that epoch.
+    pub fn get_takeover_deadline(self) -> Duration {
+        MAX_TRANSIENT.saturating_sub(self.period + self.get_switch_duration())
+    }
+
     /// Whether a site that a fault cuts off is at 0 W within `MAX_TRANSIENT`, whatever it hears.
     pub fn ends_within_transient(self) -> bool {
         self.get_length() + self.get_switch_duration() <= MAX_TRANSIENT

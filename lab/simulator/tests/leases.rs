@@ -111,6 +111,23 @@ fn losing_the_emptiest_sites_causes_no_swing_on_links_slower_than_mobile_ones() 
 }
 
 #[test]
+fn losing_a_few_sites_with_counterflows_causes_no_swing_on_links_of_200_ms() {
+    let mut scenario = build_scenario(20, 200.0, 2.0);
+    scenario.settings.jitter_ms = 10.0;
+    scenario.settings.duration_s = 20.0;
+    for site in &mut scenario.sites[..3] {
+        site.initial_soc_percent = 20.0;
+    }
+    for time_s in [12.0, 12.2, 12.4, 12.6] {
+        scenario.faults = vec![Fault {
+            time_s,
+            ..build_fault(FaultAction::Kill, (0..3).map(NodeId))
+        }];
+        assert_dispatch_holds(&scenario);
+    }
+}
+
+#[test]
 fn takeover_after_an_outage_does_not_wait_for_the_next_period() {
     let mut scenario = build_scenario(300, 40.0, 2.0);
     scenario.settings.duration_s = 16.0;

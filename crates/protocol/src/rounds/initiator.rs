@@ -156,7 +156,7 @@ impl Rounds {
             };
             if !(self.issuer).handle_total(now, finished, reply_timeout, parameters) {
                 context.counters.implausible_results += 1;
-            } else if report.holds_command {
+            } else if report.holds_command && !self.issuer.awaits_confirmation() {
                 self.unsent_total = Some(Box::new(report));
             }
             has_new_total = true;

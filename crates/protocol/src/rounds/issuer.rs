@@ -61,6 +61,8 @@ struct Candidate {
     handover_at: Instant,
     /// The start of the first epoch that its lost sites have missed.
     missed_at: Instant,
+    /// When its takeover starts even if no later epoch has confirmed the loss.
+    deadline: Instant,
 }
 
 pub struct Issuer {
@@ -132,6 +134,7 @@ impl Issuer {
         if newest.is_some_and(|newest| newest.gathered.result.sequence > sequence) {
             return true;
         }
+        let newest_started_at = newest.map(|newest| newest.started_at);
         let same_index = self.candidates.iter().position(|candidate| {
             candidate.epoch.has_same_sites(&epoch) && candidate.epoch.has_quorum == epoch.has_quorum
         });
@@ -139,7 +142,15 @@ impl Issuer {
         let same = same_index.and_then(|index| self.candidates.drain(index..).next());
         let candidate = match same {
             Some(same) => Candidate { epoch, ..same },
-            None => self.build_candidate(epoch, now - reply_timeout * 2, timing),
+            None => {
+                let mut candidate = self.build_candidate(epoch, now - reply_timeout * 2, timing);
+                // The epochs since the newest total have not finished, probably because of the same fault.
+                if let Some(started_at) = newest_started_at {
+                    let deadline = started_at + timing.period + timing.get_takeover_deadline();
+                    candidate.deadline = candidate.deadline.min(deadline);
+                }
+                candidate
+            }
         };
         push_bounded(&mut self.candidates, candidate, MAX_QUEUE_LENGTH);
         true
@@ -157,11 +168,19 @@ impl Issuer {
             return Candidate {
                 handover_at: epoch.started_at,
                 missed_at: epoch.started_at,
+                deadline: epoch.started_at + timing.get_takeover_deadline(),
                 epoch,
             };
         };
         // A new term counts from the epoch that it has missed, as the other side of the split does.
         let missed_at = (epoch.started_at).min(last_heard.announced_at + last_heard.timing.period);
+        // Over a link that has failed in one direction, a cut-off site hears an epoch that it has missed.
+        let first_missed_at = if self.is_gateway {
+            missed_at
+        } else {
+            missed_at.min(last_heard.announced_at)
+        };
+        let deadline = first_missed_at + timing.get_takeover_deadline();
         let mut handover_at = missed_at + timing.get_revert_delay(last_heard.site_count);
         // Cut-off sites stop when they have a result of their own, and at the latest when their lease
         // ends. Only a short lease makes an overlap until then a mere transient. A gateway without a
@@ -179,6 +198,7 @@ impl Issuer {
             epoch,
             handover_at,
             missed_at,
+            deadline,
         }
     }
 
@@ -216,14 +236,17 @@ impl Issuer {
         (self.history.back()).is_some_and(|lease| epoch.get_site_count() > lease.site_count * 2)
     }
 
+    fn is_significant_loss(&self, epoch: &FinishedEpoch, lease: &HeldLease) -> bool {
+        !is_insignificant(epoch.count_lost_sites(lease), lease) || self.changes_quorum(epoch)
+    }
+
     /// Returns how long the loss in `epoch` must last before it counts, since it may be transient.
     fn get_confirmation_delay(&self, epoch: &FinishedEpoch, lease: &HeldLease) -> Duration {
         let lost_count = epoch.count_lost_sites(lease);
         let may_be_burst = lost_count.min(epoch.get_site_count()) <= MAX_BURST_SITE_COUNT;
-        let is_significant = !is_insignificant(lost_count, lease) || self.changes_quorum(epoch);
         // Such an island moves only its own power by stopping too early.
         let is_small_island = !self.is_gateway && is_insignificant(epoch.get_site_count(), lease);
-        if may_be_burst && is_significant && !is_small_island {
+        if may_be_burst && self.is_significant_loss(epoch, lease) && !is_small_island {
             BURST_DURATION
         } else if lost_count > MAX_CRASH_SITE_COUNT && may_be_stall(lost_count, lease) {
             self.latency.get_duration()
@@ -250,12 +273,34 @@ impl Issuer {
         (epoch.started_at < time).then_some(time)
     }
 
-    /// `None` while the candidate awaits confirmation.
+    /// Whether the newest total omits sites that may still deliver, so that its metered power may be wrong.
+    pub fn awaits_confirmation(&self) -> bool {
+        self.candidates.back().is_some_and(|candidate| {
+            !self.loses_nothing(&candidate.epoch)
+                && self.find_confirmation_time(candidate).is_some()
+        })
+    }
+
+    /// `None` while the candidate awaits confirmation and has no deadline.
     fn get_earliest_start(&self, candidate: &Candidate) -> Option<Instant> {
         if self.loses_nothing(&candidate.epoch) {
             return Some(Instant::default());
         }
-        (self.find_confirmation_time(candidate).is_none()).then_some(candidate.handover_at)
+        if self.find_confirmation_time(candidate).is_none() {
+            return Some(candidate.handover_at);
+        }
+        // Only the newest result can show that the sites are still lost.
+        let is_newest = std::ptr::eq(candidate, self.candidates.back()?);
+        let deadline = self.find_deadline(candidate).filter(|_| is_newest)?;
+        Some(candidate.handover_at.max(deadline))
+    }
+
+    /// Returns when the takeover of `candidate` starts at the latest. Under bursts of loss most omitted sites
+    /// are alive, and taking over from them causes more errors than a late takeover does.
+    fn find_deadline(&self, candidate: &Candidate) -> Option<Instant> {
+        let (epoch, lease) = (&candidate.epoch, self.history.back()?);
+        let deadline = self.candidates.front()?.deadline;
+        (self.is_significant_loss(epoch, lease) && !epoch.has_loss_bursts).then_some(deadline)
     }
 
     /// Returns when to start an epoch that should not wait for the next period. Whether a site withholds
@@ -265,13 +310,13 @@ impl Issuer {
         let urgent = self.candidates.iter().filter(|Candidate { epoch, .. }| {
             self.leased.is_none() || self.interrupts_lease(epoch)
         });
-        let times = urgent.filter_map(|candidate| match self.get_earliest_start(candidate) {
-            Some(start) => Some(start - lead),
-            None => {
-                (self.find_confirmation_time(candidate)).filter(|time| self.announced_at < *time)
-            }
+        let times = urgent.flat_map(|candidate| {
+            [
+                (self.get_earliest_start(candidate)).map(|start| start - lead),
+                (self.find_confirmation_time(candidate)).filter(|time| self.announced_at < *time),
+            ]
         });
-        times.min()
+        times.flatten().min()
     }
 
     /// Returns the lease for an announcement that is sent `now` and states `timing`.
@@ -294,15 +339,22 @@ impl Issuer {
         };
         if let Some(index) = self.candidates.iter().rposition(is_ready) {
             let earliest_start = self.get_earliest_start(&self.candidates[index])?;
+            let deadline = self.find_deadline(&self.candidates[index]);
             let candidate = self.candidates.drain(..=index).next_back()?;
             let epoch = &candidate.epoch;
             if self.interrupts_lease(epoch) || epoch.gathered.has_withholding_site {
                 is_interrupted = true;
-                start = if self.is_outage(epoch) && now < previous_end {
-                    now.max(earliest_start)
+                // A site that hears a lease after its start switches on arrival.
+                let latest_start = if previous_end <= now {
+                    None
+                } else if self.is_outage(epoch) {
+                    Some(now)
                 } else {
-                    urgent_start.max(earliest_start)
+                    deadline.filter(|_| !self.keeps_sites(epoch))
                 };
+                start = latest_start
+                    .map_or(urgent_start, |time| time.clamp(now, urgent_start))
+                    .max(earliest_start);
             }
             self.leased = Some(candidate.epoch);
         }

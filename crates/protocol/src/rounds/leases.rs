@@ -16,6 +16,16 @@ pub struct PendingLease {
     result: EpochResult,
 }
 
+/// The newest lease of a gateway that a node has heard, whether or not it follows that lease.
+#[derive(Clone, Copy)]
+pub struct HeardLease {
+    /// The epoch that has announced it.
+    id: EpochId,
+    result_id: EpochId,
+    announced_at: Instant,
+    site_count: u32,
+}
+
 impl Rounds {
     /// Takes the announcement of the epoch `id`, before the node builds its offer for it.
     pub(super) fn receive_lease(
@@ -38,7 +48,7 @@ impl Rounds {
         } else {
             GatewaySet::default()
         };
-        let pending = PendingLease {
+        let mut pending = PendingLease {
             result_id,
             result: announced.result,
             lease: Lease {
@@ -56,6 +66,7 @@ impl Rounds {
                 ),
             },
         };
+        self.close_gap(context, id, &mut pending.lease);
         // The proof that crosses the links takes longer, and a burst of loss can hold it up.
         let result = announced.result;
         let follows_basis =
@@ -69,17 +80,65 @@ impl Rounds {
         if is_counted {
             self.epochs.confirm(result_id);
         }
+        if id.rank.is_gateway_term()
+            && (self.heard_lease).is_none_or(|heard| heard.announced_at < announced_at)
+        {
+            self.heard_lease = Some(HeardLease {
+                id,
+                result_id,
+                announced_at,
+                site_count: result.totals.get_site_count(),
+            });
+        }
         if !self.adopt_lease(context, pending) {
-            (context.command).handle_lease(context.now, result_id, pending.lease, None);
+            if !self.expects_proof(result_id) {
+                (context.command).handle_lease(context.now, result_id, pending.lease, None);
+            }
             self.pending_leases.truncate(MAX_PENDING_COUNT - 1);
             self.pending_leases.push_front(pending);
         }
+    }
+
+    /// Makes a site that has missed announcements rejoin the others. A regular `lease` presumes that the site
+    /// delivers what the previous ones of its term have assigned, and its ramp would prolong any difference.
+    fn close_gap(&self, context: &Context, id: EpochId, lease: &mut Lease) {
+        let Some((heard, held)) = self.heard_lease.zip(context.command.get_newest_lease()) else {
+            return;
+        };
+        if lease.is_interrupted
+            || heard.id.rank != id.rank
+            || heard.id.sequence >= id.sequence
+            || !self.epochs.is_counted(heard.result_id)
+        {
+            return;
+        }
+        let has_missed_takeover =
+            heard.id.sequence + 1 < id.sequence && lease.totals.get_site_count() < heard.site_count;
+        if held.result_id.rank != id.rank || held.get_end() <= context.now || has_missed_takeover {
+            lease.start = lease.announced_at + lease.timing.get_lead();
+            lease.is_interrupted = true;
+        }
+        if context.now < held.get_end() {
+            lease.start = lease.start.min(held.get_end());
+        }
+    }
+
+    /// Whether the result `result_id` probably counts this node, which then keeps its previous lease until the
+    /// proof arrives. Stopping would withhold its whole power. It waits for one announcement only.
+    fn expects_proof(&mut self, result_id: EpochId) -> bool {
+        self.pending_leases.is_empty()
+            && (self.epochs.find_mut(result_id)).is_some_and(|epoch| epoch.engine.has_reported())
     }
 
     /// The proof that a result counts this node may arrive after the lease.
     pub(super) fn review_pending_leases(&mut self, context: &mut Context) {
         let mut pending_leases = std::mem::take(&mut self.pending_leases);
         pending_leases.retain(|pending| {
+            if self.counted_digest == Some(pending.result.membership_digest)
+                && !self.id.is_gateway()
+            {
+                self.epochs.confirm(pending.result_id);
+            }
             context.now < pending.lease.get_end() && !self.adopt_lease(context, *pending)
         });
         self.pending_leases = pending_leases;

@@ -27,7 +27,7 @@ use crate::wire::frame::EpochFrame;
 use crate::wire::lanes::{self, DispatchEpoch, Input};
 use election::{Election, Priority};
 use issuer::Issuer;
-use leases::PendingLease;
+use leases::{HeardLease, PendingLease};
 use nexbridge_dispatch::{Offer, OfferRequest};
 use nexbridge_types::manifest::Finish;
 use nexbridge_types::{FleetParameters, Instant, NodeId, RoundReport, SecretKey};
@@ -72,6 +72,7 @@ pub struct Rounds {
     /// That of this node's newest term.
     issuer: Issuer,
     pending_leases: VecDeque<PendingLease>,
+    heard_lease: Option<HeardLease>,
     /// This site's term of the membership digest. It changes whenever the site has dropped its leases.
     membership_tag: Option<i32>,
     /// The digest of the newest result that is known to count this node.
@@ -93,6 +94,7 @@ impl Rounds {
             site_terms: TermHistory::new(now),
             issuer: Issuer::new(id.is_gateway(), None),
             pending_leases: VecDeque::new(),
+            heard_lease: None,
             membership_tag: None,
             counted_digest: None,
             unsent_total: None,
@@ -147,6 +149,7 @@ impl Rounds {
         self.epochs.clear();
         self.discard_ratio_instances();
         self.pending_leases.clear();
+        self.heard_lease = None;
         self.membership_tag = None;
         self.election
             .wait_for_initiator(now, parameters.get_epoch_period());
@@ -291,8 +294,11 @@ impl Rounds {
         let input = Input {
             id: self.id,
             offer,
+            // A pause closes the epochs, and the site then lacks its offer for a result that counts it.
             follows_basis: basis_id.zip(held).is_some_and(|(basis_id, held)| {
-                basis_id.rank == held.result_id.rank && self.epochs.is_counted(basis_id)
+                basis_id.rank == held.result_id.rank
+                    && self.epochs.is_counted(basis_id)
+                    && self.epochs.find_mut(basis_id).is_some()
             }),
             age: now - started_at,
             membership_tag: *self
