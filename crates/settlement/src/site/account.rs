@@ -6,7 +6,7 @@ use super::recorder::Recorder;
 use crate::store::{Gap, Migration, StoreRequest, StoredState};
 use crate::{
     AcknowledgedReceipt, Acknowledgement, Amount, Certified, Entry, Header, Interval, Opening,
-    Receipt, Sample, Schedule, Sequence, Statement, StatementKey,
+    Reading, Receipt, Sample, Schedule, Sequence, Statement, StatementKey,
 };
 use nexbridge_types::{BatteryReading, FleetTime, SecretKey, Signed};
 
@@ -44,6 +44,8 @@ pub(super) struct Account {
     pub recorder: Option<Recorder>,
     /// Whether the meter has been read since it started from a stored sample.
     pub is_meter_current: bool,
+    /// The unacknowledged readings of earlier processes that the neighbors have returned.
+    pub restored_readings: Vec<Reading>,
     migration: Option<Migration>,
     /// Changes for the next store request.
     unstored: StoreRequest,
@@ -71,6 +73,7 @@ impl Account {
             recorder: start
                 .map(|(sample, interval)| Recorder::new(sample, interval, &state.readings, limits)),
             is_meter_current: false,
+            restored_readings: Vec::new(),
             migration: state.migration,
             unstored: StoreRequest::default(),
         }
@@ -100,6 +103,25 @@ impl Account {
         });
         recorder.handle_reading(time, reading, self.limits);
         self.is_meter_current = true;
+    }
+
+    /// Adds `readings` to the recorder, now and whenever a receipt is adopted.
+    pub fn restore_readings(&mut self, readings: Vec<Reading>) {
+        self.restored_readings.extend(readings);
+        if let Some(recorder) = &mut self.recorder {
+            let (billed, next_interval) = (
+                recorder.get_billed_sample(),
+                recorder.get_readings()[0].interval,
+            );
+            self.is_meter_current &=
+                recorder.rebase(billed, next_interval, &self.restored_readings, self.limits);
+        }
+    }
+
+    /// Returns the readings to replicate. Those of a site without a receipt would replace better ones.
+    pub fn get_unacknowledged_readings(&self) -> Option<&[Reading]> {
+        let recorder = self.saved.as_ref().and(self.recorder.as_ref())?;
+        Some(recorder.get_readings())
     }
 
     /// Returns `None` unless the site has no receipt and knows its registers.
@@ -185,15 +207,15 @@ impl Account {
                 (self.recorder.as_ref()).and_then(|recorder| recorder.find_start(next_interval))
             }
         };
-        match (&mut self.recorder, billed) {
-            (Some(recorder), Some(billed)) => {
-                self.is_meter_current &= recorder.rebase(billed, next_interval, self.limits);
-            }
-            (recorder, _) => {
-                *recorder =
-                    billed.map(|billed| Recorder::new(billed, next_interval, &[], self.limits));
-                self.is_meter_current = false;
-            }
+        (self.restored_readings).retain(|reading| reading.interval >= next_interval);
+        if let Some(billed) = billed {
+            let recorder = (self.recorder)
+                .get_or_insert_with(|| Recorder::new(billed, next_interval, &[], self.limits));
+            self.is_meter_current &=
+                recorder.rebase(billed, next_interval, &self.restored_readings, self.limits);
+        } else {
+            self.recorder = None;
+            self.is_meter_current = false;
         }
         self.saved = Some(saved);
         self.unstored.entries.push(entry);

@@ -5,7 +5,9 @@ use super::clearing::{Clearing, SignedLink};
 use super::draft::Draft;
 use super::headers::{HeaderBatch, HeaderBuffer};
 use super::meter::{Limits, has_decreased};
+use super::replicas::Replicas;
 use super::retirement::Retirement;
+use super::timer::{Task, Timer};
 use super::wire::ClearingMessage;
 use crate::store::{Gap, StoreRequest, StoreResponse, StoredState};
 use crate::transport::{Event, Uplink};
@@ -23,8 +25,19 @@ use std::time::Duration;
 /// How long intervals stay open for the meter's first reading, so that the energy of an outage gets
 /// the price of the interval in which it began.
 const FIRST_READING_TIMEOUT: Duration = Duration::from_secs(5);
-/// A meter that is reset while the site is down loses the energy of at most this time.
-const STORE_PERIOD_MS: u64 = 10_000;
+/// How long a site that has the time waits for absent neighbors to return its readings.
+const RESTORE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The meter follows the battery only after the readings of earlier processes, which precede its own.
+enum Restoration {
+    /// The site lacks the time or its store.
+    NotStarted,
+    Waiting {
+        deadline: Instant,
+        battery_readings: Vec<(Instant, BatteryReading)>,
+    },
+    Complete,
+}
 
 /// A fleet time, and when it was.
 #[derive(Clone, Copy)]
@@ -54,8 +67,11 @@ pub struct SiteSettlement {
     undated_reading: Option<(Instant, BatteryReading)>,
     /// Set while the account waits for a reading.
     reading_deadline: Option<Instant>,
-    /// `None` while `clock` is.
-    next_store_time: Option<FleetTime>,
+    /// The newest reading that the account has had.
+    last_reading: Option<(FleetTime, BatteryReading)>,
+    replicas: Replicas,
+    restoration: Restoration,
+    timer: Timer,
     /// The entries of the outstanding store request.
     unstored_entries: Option<Vec<Entry>>,
     /// The part of the history that is being fetched.
@@ -72,6 +88,7 @@ impl SiteSettlement {
     /// `seed` must be fresh at every start.
     pub fn new(secret: &SecretKey, manifest: &NodeManifest, seed: [u8; 32]) -> Self {
         let mut rng = ChaCha20Rng::from_seed(seed);
+        let schedule = Schedule::new(&manifest.parameters);
         let mut uplink = Uplink::new(manifest, rng.random());
         // The store may be old or empty, or may never open.
         uplink.request_acknowledgement(Instant::default(), None);
@@ -79,7 +96,7 @@ impl SiteSettlement {
             secret: secret.clone(),
             signing_key: secret.derive_signing_key(),
             manifest: manifest.clone(),
-            schedule: Schedule::new(&manifest.parameters),
+            schedule,
             rng,
             uplink,
             clock: None,
@@ -89,7 +106,10 @@ impl SiteSettlement {
             retirement: Retirement::default(),
             undated_reading: None,
             reading_deadline: None,
-            next_store_time: None,
+            last_reading: None,
+            replicas: Replicas::new(secret, manifest),
+            restoration: Restoration::NotStarted,
+            timer: Timer::new(schedule, manifest.member.id),
             unstored_entries: None,
             gap: None,
             saved_interval: None,
@@ -107,31 +127,39 @@ impl SiteSettlement {
     /// Returns the time from which periodic events have an effect again. See [`super::WakeFilter`].
     pub fn get_deferral_deadline(&self) -> Option<Instant> {
         let account = (self.account.as_ref()).filter(|account| account.is_meter_current)?;
-        account.recorder.as_ref().and(self.get_store_deadline())
+        account.recorder.as_ref().and(self.get_timer_deadline())
     }
 
-    fn get_store_deadline(&self) -> Option<Instant> {
+    fn get_timer_deadline(&self) -> Option<Instant> {
         let Clock(instant, time) = self.clock?;
-        Some(instant + Duration::from_millis(self.next_store_time?.0.saturating_sub(time.0)))
+        Some(instant + Duration::from_millis(self.timer.get_deadline()?.0.saturating_sub(time.0)))
     }
 
-    /// Stores the open reading once per `STORE_PERIOD_MS` and at each interval's end. A write can delay a
-    /// receipt, and the times of battery readings depend on the charge level, so only the clock starts one.
-    fn store_if_due(&mut self, now: Instant) {
-        let Some(time) = self.clock.map(|clock| clock.read(now)) else {
+    fn store_and_replicate_readings(&mut self, now: Instant) {
+        let Some(clock) = self.clock else {
             return;
         };
-        if self
-            .next_store_time
-            .is_some_and(|due_time| time >= due_time)
-        {
+        let tasks = self.timer.take_due_tasks(clock.read(now));
+        if !matches!(self.restoration, Restoration::Complete) {
+            return;
+        }
+        if (tasks.iter()).any(|task| !matches!(task, Task::ReplicateIntervalEnd)) {
             self.store_open_reading();
         }
-        // Sites that share a disk would saturate it if they stored together. The factor spreads their ids.
-        let phase_ms = (time.0 + u64::from(self.manifest.member.id.0) * 6_181) % STORE_PERIOD_MS;
-        let interval_end = self.schedule.get_end_time(self.schedule.get_interval(time));
-        self.next_store_time =
-            Some(interval_end.min(FleetTime(time.0 + STORE_PERIOD_MS - phase_ms)));
+        let Some(readings) = (self.account.as_ref()).and_then(Account::get_unacknowledged_readings)
+        else {
+            return;
+        };
+        self.replicas.send_to_new_sessions(readings, &mut self.rng);
+        for task in tasks {
+            match task {
+                Task::StorePeriodically => self.replicas.send_to_next_peer(readings, &mut self.rng),
+                Task::ReplicateIntervalEnd => {
+                    self.replicas.send_to_all_peers(readings, &mut self.rng)
+                }
+                Task::StoreIntervalEnd => {}
+            }
+        }
     }
 
     /// Makes the next store request include the newest registers. Call it before an exit.
@@ -186,7 +214,14 @@ impl SiteSettlement {
         self.gap = None;
         self.fetch_gap(now, state.gap);
         let limits = Limits::new(&self.manifest.member.nameplate);
-        self.account = Some(Account::new(state.clone(), self.schedule, limits));
+        let mut account = Account::new(state.clone(), self.schedule, limits);
+        // A store that reopens is empty, and the readings in memory are still valid.
+        if let Some(readings) =
+            (self.account.as_ref()).and_then(Account::get_unacknowledged_readings)
+        {
+            account.restore_readings(readings.to_vec());
+        }
+        self.account = Some(account);
         let newest = state.pending.as_ref().or(state.last_saved.as_ref());
         self.report_history(now, newest);
         for entry in state.last_saved.iter().chain(&state.pending) {
@@ -236,8 +271,18 @@ impl SiteSettlement {
         let Some(account) = &mut self.account else {
             return;
         };
-        if let Some(reading) = reading {
-            account.handle_reading(time, reading);
+        match (reading, &mut self.restoration) {
+            (
+                Some(reading),
+                Restoration::Waiting {
+                    battery_readings, ..
+                },
+            ) => battery_readings.push((now, *reading)),
+            (Some(reading), _) => {
+                account.handle_reading(time, reading);
+                self.last_reading = Some((time, *reading));
+            }
+            (None, _) => {}
         }
         let is_moving =
             reading.is_some_and(|reading| !account.limits.is_idle_power(reading.power.0));
@@ -265,20 +310,66 @@ impl SiteSettlement {
         let sequence = saved.receipt.value.sequence;
         if let Some(gap) = self.gap.filter(|gap| gap.sequence == sequence) {
             account.restore_receipt(saved, gap, &self.secret);
-        } else if account.adopt_receipt(&saved, &self.secret) {
+            return;
+        }
+        account
+            .restored_readings
+            .extend(self.replicas.take_restored_readings());
+        if account.adopt_receipt(&saved, &self.secret) {
             // Its draft would continue an older receipt.
             self.clearing = None;
+            // A receipt that waited for the next reading would reveal the time of that reading.
+            if let Some((time, reading)) = self.last_reading.filter(|_| !account.is_meter_current) {
+                account.handle_reading(time, &reading);
+            }
         }
+    }
+
+    /// Returns whether the restoration is complete.
+    fn advance_restoration(&mut self, now: Instant) -> bool {
+        let (Some(account), Some(clock)) = (&mut self.account, self.clock) else {
+            return false;
+        };
+        if matches!(self.restoration, Restoration::NotStarted) {
+            self.restoration = Restoration::Waiting {
+                deadline: now + RESTORE_TIMEOUT,
+                battery_readings: Vec::from_iter(self.undated_reading.take()),
+            };
+        }
+        let Restoration::Waiting {
+            deadline,
+            battery_readings,
+        } = &self.restoration
+        else {
+            return true;
+        };
+        if now < *deadline && !self.replicas.have_all_peers_restored() {
+            return false;
+        }
+        account.restore_readings(self.replicas.take_restored_readings());
+        for (read_at, reading) in battery_readings {
+            let time = clock.read(*read_at);
+            if let Some(recorder) = account
+                .recorder
+                .as_mut()
+                .filter(|_| account.is_meter_current)
+            {
+                recorder.advance_to(self.schedule.get_interval(time));
+            }
+            account.handle_reading(time, reading);
+            self.last_reading = Some((time, *reading));
+        }
+        self.restoration = Restoration::Complete;
+        true
     }
 
     /// Returns whether the ended intervals are closed, which takes the time and a reading.
     fn close_intervals(&mut self, now: Instant) -> bool {
-        let (Some(account), Some(clock)) = (&mut self.account, self.clock) else {
+        let (true, Some(account), Some(clock)) =
+            (self.advance_restoration(now), &mut self.account, self.clock)
+        else {
             return false;
         };
-        if let Some((read_at, reading)) = self.undated_reading.take() {
-            account.handle_reading(clock.read(read_at), &reading);
-        }
         if account.is_meter_current {
             self.reading_deadline = None;
         } else if now
@@ -354,11 +445,12 @@ impl SiteSettlement {
         while let Some(event) = self.uplink.poll_event() {
             self.handle_uplink_event(now, event);
         }
-        self.store_if_due(now);
         if self.close_intervals(now) && self.clearing.is_none() {
             self.start_receipt(now);
         }
         self.advance_clearing(now);
+        self.store_and_replicate_readings(now);
+        (self.outputs).extend(std::iter::from_fn(|| self.replicas.poll_output()));
         // Energy that moved earlier would be in no receipt if the disk were lost.
         let is_power_held = self.clock.is_none() || !self.is_enrolled;
         if self.is_power_held.replace(is_power_held) != Some(is_power_held) {
@@ -375,6 +467,7 @@ impl Service for SiteSettlement {
 
     fn handle_event(&mut self, now: Instant, event: &ServiceEvent) {
         self.uplink.handle_event(now, event);
+        self.replicas.handle_event(event);
         match event {
             ServiceEvent::Round(report) => {
                 self.clock = (report.fleet_time.map(|time| Clock(now, time))).or(self.clock);
@@ -408,13 +501,18 @@ impl Service for SiteSettlement {
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
+        let restore_deadline = match self.restoration {
+            Restoration::Waiting { deadline, .. } => Some(deadline),
+            _ => None,
+        };
         let clearing_deadline = self
             .clearing
             .as_ref()
             .map(|(_, clearing)| clearing.get_deadline());
         [
             clearing_deadline,
-            self.get_store_deadline(),
+            restore_deadline,
+            self.get_timer_deadline(),
             self.uplink.poll_timeout(),
         ]
         .into_iter()

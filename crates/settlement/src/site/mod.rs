@@ -6,6 +6,8 @@
 //! | `account`, `draft` | Hold the newest receipts, and build the next |
 //! | `headers` | Buffers the headers of unsettled intervals |
 //! | `clearing`, `masks`, `wire` | Mix the balance with the neighbors, and sign the links |
+//! | `replicas` | Keeps unacknowledged readings at the neighbors |
+//! | `timer` | Schedules the writes and the replication of readings |
 //! | `retirement` | Decides whether a receipt is final |
 //! | `wake_filter` | Selects the events that cannot wait in a queue |
 //! | `machine` | [`SiteSettlement`], which connects them to the store and the gateways |
@@ -18,7 +20,9 @@ mod machine;
 mod masks;
 mod meter;
 mod recorder;
+mod replicas;
 mod retirement;
+mod timer;
 mod wake_filter;
 mod wire;
 

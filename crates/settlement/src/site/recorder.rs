@@ -6,6 +6,7 @@
 use super::meter::{Limits, Meter};
 use crate::{Interval, Reading, Registers, Sample};
 use nexbridge_types::{BatteryReading, FleetTime};
+use std::cmp::Reverse;
 use std::ops::Range;
 
 pub(super) struct Recorder {
@@ -81,6 +82,20 @@ fn build_chain(
     chain
 }
 
+/// Sorts `readings` for `build_chain`, and omits each one that another of its interval covers.
+fn merge_readings(mut readings: Vec<Reading>) -> Vec<Reading> {
+    readings.sort_by_key(|reading| {
+        (
+            reading.interval,
+            reading.start.time,
+            Reverse(reading.end.time),
+        )
+    });
+    readings
+        .dedup_by(|next, kept| next.interval == kept.interval && next.end.time <= kept.end.time);
+    readings
+}
+
 impl Recorder {
     /// `next_interval` is the first interval after `billed`.
     pub fn new(
@@ -99,9 +114,17 @@ impl Recorder {
         }
     }
 
-    /// Continues after an acknowledged receipt. Returns whether the meter has kept its newest sample.
-    pub fn rebase(&mut self, billed: Sample, next_interval: Interval, limits: Limits) -> bool {
-        let mut rebased = Self::new(billed, next_interval, &self.readings, limits);
+    /// Continues after an acknowledged receipt, and adds what `restored` holds beyond the own readings.
+    /// Returns whether the meter has kept its newest sample.
+    pub fn rebase(
+        &mut self,
+        billed: Sample,
+        next_interval: Interval,
+        restored: &[Reading],
+        limits: Limits,
+    ) -> bool {
+        let readings = merge_readings([&self.readings, restored].concat());
+        let mut rebased = Self::new(billed, next_interval, &readings, limits);
         if self.readings.ends_with(&rebased.readings) {
             self.billed = billed;
             self.readings = rebased.readings;
@@ -111,8 +134,14 @@ impl Recorder {
         if is_meter_kept {
             std::mem::swap(&mut rebased.meter, &mut self.meter);
         }
+        rebased.unstored_interval = Some(next_interval);
         *self = rebased;
         is_meter_kept
+    }
+
+    /// Returns the unacknowledged readings. The first is of the first unbilled interval.
+    pub fn get_readings(&self) -> &[Reading] {
+        &self.readings
     }
 
     pub fn get_billed_sample(&self) -> Sample {

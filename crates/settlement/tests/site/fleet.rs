@@ -160,6 +160,11 @@ impl Fleet {
         self.start_sessions(GATEWAY);
     }
 
+    pub fn resume_gateway(&mut self, pool: Option<Pool<gateway::MemoryStore>>) {
+        self.pool = pool;
+        self.start_sessions(GATEWAY);
+    }
+
     pub fn start_site(&mut self, index: usize) {
         let (id, site) = (NodeId(index as u32), &mut self.sites[index]);
         let manifest = self.manifest.build_node_manifest(id).unwrap();

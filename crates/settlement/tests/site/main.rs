@@ -4,7 +4,7 @@ mod fleet;
 
 use fleet::{Fleet, INITIAL_WH, Rewrite, SITE_COUNT, TREASURER};
 use nexbridge_settlement::site::{ClearingMessage, ClearingStep};
-use nexbridge_settlement::store::Migration;
+use nexbridge_settlement::store::{MemoryStore, Migration};
 use nexbridge_settlement::*;
 use nexbridge_types::{FleetTime, NodeId, SecretKey};
 
@@ -96,6 +96,47 @@ fn wipe_while_the_registers_read_zero_loses_no_energy() {
     fleet.sites[1].has_zero_registers = false;
     fleet.settle_all_energy();
     fleet.assert_billed_once(1);
+}
+
+/// Returns the energy per interval that site 1 bills if it files nothing from 19 to 55 s, its meter is
+/// reset at `reset_s`, and it restarts at 52.5 s with the disk that `replace_store` returns.
+fn list_billed_wh(
+    reset_s: Option<f64>,
+    replace_store: fn(MemoryStore, MemoryStore) -> MemoryStore,
+) -> Vec<i64> {
+    let mut fleet = Fleet::start();
+    fleet.run_until(12.0);
+    let old_store = fleet.sites[1].store.clone();
+    fleet.run_until(19.0);
+    let pool = fleet.pool.take();
+    if let Some(reset_s) = reset_s {
+        fleet.run_until(reset_s);
+        fleet.sites[1].reset_wh = fleet.sites[1].discharged_wh;
+    }
+    fleet.run_until(52.5);
+    fleet.sites[1].rate_wh = 0;
+    fleet.sites[1].store = replace_store(old_store, fleet.sites[1].store.clone());
+    fleet.start_site(1);
+    fleet.run_until(55.0);
+    fleet.resume_gateway(pool);
+    fleet.settle_all_energy();
+    fleet.assert_billed_once(1);
+    let statements = fleet.sites[1].list_statements();
+    let metered = statements.iter().flat_map(|statement| &statement.metered);
+    metered.map(|registers| registers.discharged_wh).collect()
+}
+
+#[test]
+fn empty_or_old_disk_changes_no_interval_of_a_site_that_could_not_file() {
+    for reset_s in [None, Some(33.0)] {
+        let expected = list_billed_wh(reset_s, |_, current| current);
+        assert_eq!(expected[1..7], [1_000, 1_000, 1_000, 1_000, 300, 0]);
+        assert_eq!(list_billed_wh(reset_s, |old, _| old), expected);
+        assert_eq!(
+            list_billed_wh(reset_s, |_, _| MemoryStore::default()),
+            expected
+        );
+    }
 }
 
 #[test]
