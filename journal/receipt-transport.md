@@ -56,3 +56,12 @@ which missed the receipts that were still waiting for verification at the other 
 
 At first every acknowledgement repeated the overdue segments, which broke a test of dispatch under jitter. Now it must show
 three segments after a gap. With 20% loss and round trips of 300 ms, the median save of 200 sites only fell from 28.5 s to 28.1 s.
+
+In that case, `masks-geo200`, a whole interval's saves were sometimes 12 s late. I suspected elections, but the run had one term, and
+headers and deadlines were proposed on time. At 20% loss a window stays at its minimum of 4 segments, and it counted from the oldest
+gap, so each loss stopped the stream until its repetition. The window now counts only unacknowledged segments, which bounds a link's queue as before.
+
+| Save time in the simulator, median / maximum | Seed 0 | Seed 1 |
+|---|---|---|
+| Window from the oldest gap | 23.1 / 39.0 s | 29.0 / 40.0 s |
+| **Unacknowledged segments** | 17.0 / 23.6 s | 18.8 / 25.1 s |

@@ -116,8 +116,11 @@ impl Stream {
 
     /// Returns the next segment to send, if it has at most `max_length` bytes.
     pub fn poll_segment(&mut self, now: Instant, max_length: usize) -> Option<Segment<'_>> {
-        let mut window = self.outgoing.iter_mut().take(self.window).enumerate();
-        let (index, segment) = window.find(|(_, segment)| segment.state == SegmentState::Unsent)?;
+        // Segments that have arrived behind a gap occupy no queue, so they do not count.
+        let (index, segment) = (self.outgoing.iter_mut().take(MAX_WINDOW).enumerate())
+            .filter(|(_, segment)| segment.state != SegmentState::Acknowledged)
+            .take(self.window)
+            .find(|(_, segment)| segment.state == SegmentState::Unsent)?;
         if segment.bytes.len() > max_length {
             return None;
         }
@@ -277,6 +280,25 @@ mod tests {
             }
         }
         assert!(is_drained && received == expected && sender.backlog_length == 0);
+    }
+
+    #[test]
+    fn lost_segment_occupies_one_slot_of_the_window() {
+        let [mut sender, mut receiver] = [Channel::Log; 2].map(Stream::new);
+        sender.push_message(&[0; 20 * MAX_SEGMENT_LENGTH]).unwrap();
+        let mut sent_counts = Vec::new();
+        for _ in 0..3 {
+            let mut sent_count = 0;
+            while let Some(segment) = sender.poll_segment(Instant(0), MAX_SEGMENT_LENGTH) {
+                sent_count += 1;
+                if segment.sequence != 0 {
+                    receiver.handle_segment(segment).unwrap();
+                }
+            }
+            sent_counts.push(sent_count);
+            sender.handle_acknowledgement(receiver.poll_acknowledgement().unwrap());
+        }
+        assert_eq!(sent_counts, [MIN_WINDOW, MIN_WINDOW - 1, MIN_WINDOW - 1]);
     }
 
     #[test]
