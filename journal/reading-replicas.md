@@ -1,0 +1,50 @@
+# Neighbors hold the unacknowledged readings
+
+## Problem
+
+A site that lost its disk continued from its last receipt, and billed all energy since then in the earliest open interval.
+With intervals of 20 s and changing prices, the independent check found 9 to 15 of 150 final amounts up to 10% off. A meter
+reset in that time also lost energy: 12 kWh in the scenario of seed 813336.
+
+## Options
+
+Only the last was built. The others were rejected by reasoning.
+
+| Option | Problem |
+|---|---|
+| Divide the energy by time, or by the headers' indexes | An estimate. The site does not know when it crashed. For the usual loss, in the middle of an interval and followed by a long outage, the earliest interval is exact and any division is wrong. An island's energy does not follow the index |
+| Send the reading to the gateways at the interval's end | It doubles their requests, and does nothing in a partition or without a majority, when most readings are at risk |
+| Replicas on the neighbors' disks | They would also survive the restart of all neighbors, for one more write per neighbor and interval, and a new table |
+| **Replicas in the neighbors' memory** | Lost only if every reachable neighbor restarts while the site is down |
+
+Unlike the first release's copies, replicas need no quorum and no vote. Each is authenticated by its owner and holds samples of
+cumulative registers, so any subset merges into a chain that bills no energy twice.
+
+## Decisions
+
+- Nothing is sent at a register's discontinuity, because the time of a rollover would reveal the energy. The 10 s period covers it.
+- The replicas of an interval's end are unacknowledged datagrams, spread over 1 s by site id, because a setpoint may be flooding then.
+- A starting site queues its battery readings until all neighbors have answered or 2 s have passed. Otherwise its first reading
+  would absorb the lost intervals. It holds back no power for this.
+
+The traffic is computed, not measured: about 35 B/s per site at 5-minute intervals.
+
+## Results
+
+| Test | Before | After |
+|---|---|---|
+| Independent check, `random`, final amounts outside the margin | 3 of 48 on 48 real sites with mobile links | 0 of 60 in seeds 1 and 2, on 30 real sites of one machine |
+| The scenario of seed 813336, simulation seeds 1 to 40 | 1 fails | 0 |
+
+The two independent runs differ in more than the code. Seed 819815 no longer fails in 40 simulation seeds, with or without replicas.
+In seed 800319 the audit had suspended an honest site, which was no fault of settlement.
+
+## What remains
+
+Each of these has two explanations that give the same readings, so a rule can only choose which one is billed wrongly.
+
+| Seed | Readings | Error |
+|---|---|---|
+| 811331, general campaign | A register of an 80 MW site is reduced modulo 65,536 Wh in the second in which the site is down. A reset fits too | 17 kWh too much charge |
+| 881279, settlement campaign | An idle meter is reset at 63 Wh, reads zero for 19 s, and then 68 Wh. A meter that had no value fits too | 63 Wh not billed |
+| Independent check, seed 1 | Probably the energy between the last reading and a reset of a running site's meter | 27 Wh not billed |
