@@ -70,5 +70,11 @@ Afterwards 0 of 10,000 seeds failed `metered_energy`, but under a draft of the r
 disk had seen, and resets hidden by a pause. The review accepted neither, so those still fail: they were 5 of the 16. With inverters,
 5 of 300 seeds were 3 to 7 Wh off before a register that has never counted stopped billing estimates.
 
-Not built: the charge level as a third witness, because ledgers would then hold it; a receipt at each discontinuity, which fails in a
-partition; and dividing a lost disk's energy among its intervals by the headers' indexes, which would remove most of its price error.
+Not built: the charge level as a third witness, because ledgers would then hold it; and a receipt at each discontinuity, which fails in a
+partition. `reading-replicas.md` covers the readings of a lost disk.
+
+## A reset that needed a power peak
+
+In seed 901607 the register of a 29 MW site fell to 22,323 Wh, while the power readings gave 7,714 Wh. A rollover explained that exactly, but
+was not conclusive at such a power, and the allowance for a peak between two readings admitted a reset. That billed 15 kWh too much. A rollover
+within the power readings' range now wins over a reset beyond it.

@@ -140,6 +140,25 @@ fn empty_or_old_disk_changes_no_interval_of_a_site_that_could_not_file() {
 }
 
 #[test]
+fn corrupt_replicas_of_the_only_running_neighbor_lose_no_energy() {
+    let mut fleet = Fleet::start();
+    fleet.rewrite_payload = |mut payload| {
+        // Tag 2 marks replicas, and such a message ends with a ciphertext.
+        if payload[0] == 2 && payload.len() > 100 {
+            let index = payload.len() - 30;
+            payload[index] ^= 1;
+        }
+        Some(payload)
+    };
+    fleet.run_until(21.5);
+    fleet.sites[2].machine = None;
+    fleet.sites[3].machine = None;
+    fleet.wipe_site(1);
+    fleet.settle_all_energy();
+    fleet.assert_billed_once(1);
+}
+
+#[test]
 fn receipt_that_is_not_durable_matches_no_record() {
     let mut fleet = Fleet::start();
     fleet.run_until(11.0);

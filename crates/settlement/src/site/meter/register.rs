@@ -243,8 +243,14 @@ fn explain_gap(anchor: Anchor, to_wh: i64, limits: Limits) -> (Discontinuity, i6
         // A jump passes for a rollover by chance in the ratio of the range's width to the modulus.
         let is_conclusive = 64 * (range_wh.end() - range_wh.start())
             < if is_usual_span { span_wh } else { modulus_wh };
-        // In doubt it is a reset, which bills only energy that the register shows.
-        let is_rollover = is_conclusive || is_usual_span && !may_be_reset;
+        // In doubt it is a reset, which bills only energy that the register shows, unless only a power
+        // peak between two readings could have counted to `to_wh`.
+        let is_rollover = is_conclusive
+            || if may_be_reset {
+                to_wh > *range_wh.end()
+            } else {
+                is_usual_span
+            };
         (range_wh.contains(&wrapped_wh) && is_rollover).then_some(wrapped_wh)
     };
     if let Some(wrapped_wh) = MODULI_WH.into_iter().find_map(find_wrapped_wh) {

@@ -233,3 +233,26 @@ fn noisy_power_bills_nothing_to_a_register_that_has_never_counted() {
     let readings = (0..=100).map(|second| (second, 8_000 * (second % 2), [0, 50 + second]));
     assert_eq!(measure_registers_wh(readings), [0, 100]);
 }
+
+#[test]
+fn rollover_that_fits_the_power_is_preferred_to_a_reset_that_needs_a_peak() {
+    let power = Power(28_800_000);
+    let limits = Limits::new(&Nameplate {
+        capacity: Energy(38_500_000),
+        max_charge: power,
+        max_discharge: power,
+    });
+    let mut meter = None;
+    for (time_ms, value_wh) in [(0, 203_000), (1_000, 211_000), (2_000, 219_000 % 65_536)] {
+        let reading = BatteryReading {
+            power,
+            discharged_energy: Energy(value_wh),
+            charged_energy: Energy(9_000),
+            ..BatteryReading::default()
+        };
+        let sample = Sample::new(FleetTime(time_ms), read_registers(&reading));
+        let meter = meter.get_or_insert_with(|| Meter::new(sample, limits));
+        meter.handle_reading(sample.time, &reading, limits);
+    }
+    assert_eq!(meter.unwrap().get_total().discharged_wh, 16_000);
+}
