@@ -74,11 +74,12 @@ def compute_deadline(
 
 
 def check_power(run: Recording, has_balancing_floor: bool = True) -> Cases:
-    """Between consecutive setpoints or fault edges, the power is within tolerance after the deadline."""
+    """Between consecutive setpoints, fault edges or the stop, the power is within tolerance after the deadline."""
     times_s = sorted(
         {
             *(time_s for time_s, _ in run.commands),
             *run.fault_edges_s,
+            run.plan.stop_s,
             run.plan.end_s - 2,
         }
     )

@@ -10,6 +10,7 @@ import signal
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime
 from pathlib import Path
 
 import numpy as np
@@ -121,8 +122,32 @@ def upgrade_fleet(host: Host, room: ControlRoom, new_binary: str) -> Cases:
         yield process.returncode == 0, f"{path}: {process.stdout} {process.stderr}"
 
 
-def check_amounts(run: Recording) -> Cases:
-    """Each amount follows from the meters. Release 0.1.0 shares by the capacity of the running sites, and prices no throughput."""
+def compute_earnings(run: Recording, directory: Path, site: str) -> float:
+    """Returns the value of the site's metered energy, minus the fair shares that release 0.1.0 stated.
+
+    Throughput is priced from the end of that release's last statement.
+    """
+    rows = export_ledger(directory / f"backup-{site}/ledger-backup.sqlite", "intervals")
+    origin_unix_s = run.get_events("origin")[0]["unix_s"]
+    last_start_unix_s = datetime.fromisoformat(rows[-1]["start_time"]).timestamp()
+    first, stated, last = (
+        run.get_states(time_s)[int(site), [DISCHARGED, CHARGED]]
+        for time_s in (
+            0,
+            last_start_unix_s + INTERVAL_S - origin_unix_s,
+            run.plan.stop_s + INTERVAL_S,
+        )
+    )
+    discharged_wh, charged_wh = last - first
+    share_wh = sum(float(row["fair_share_wh"]) for row in rows)
+    return float(
+        ENERGY_PRICE_PER_WH * (discharged_wh - charged_wh - share_wh)
+        + THROUGHPUT_PRICE_PER_WH * (last - stated).sum()
+    )
+
+
+def check_amounts(run: Recording, directory: Path) -> Cases:
+    """Each amount is the member's earnings, plus its weight's part of the payment minus all earnings."""
     close = run.get_events("command")[-1]
     yield close["code"] == 0, close["stderr"]
     amounts = {
@@ -133,33 +158,15 @@ def check_amounts(run: Recording) -> Cases:
         abs(sum(amounts.values()) - OPERATOR_PAYMENT) < 1e-6,
         f"the amounts sum to {sum(amounts.values())}",
     )
+    earnings = np.array(
+        [compute_earnings(run, directory, site) for site in run.plan.sites]
+    )
     weights = np.array([p.capacity_wh for p in run.parameters], dtype=float)
-    running_weights = weights * (np.array(run.plan.sites) != LATE_SITE)
-    expected = OPERATOR_PAYMENT * weights / weights.sum()
-    for start_s, end_s, throughput_price, shares in (
-        (0, LATE_STOP_S, 0, weights),
-        (LATE_STOP_S, RESTART_S, 0, running_weights),
-        (RESTART_S, run.plan.stop_s + INTERVAL_S, THROUGHPUT_PRICE_PER_WH, weights),
-    ):
-        discharged_wh, charged_wh = (run.get_states(end_s) - run.get_states(start_s))[
-            :, [DISCHARGED, CHARGED]
-        ].T
-        earnings = ENERGY_PRICE_PER_WH * (
-            discharged_wh - charged_wh
-        ) + throughput_price * (discharged_wh + charged_wh)
-        expected += earnings - earnings.sum() * shares / shares.sum()
+    expected = earnings + (OPERATOR_PAYMENT - earnings.sum()) * weights / weights.sum()
     for site, amount in zip(run.plan.sites, expected, strict=True):
-        # Three columns are rounded to cents. The late site's share ends within 2 s of its stop.
-        margin = (
-            0.02
-            + (site == LATE_SITE)
-            * ENERGY_PRICE_PER_WH
-            * run.parameters[int(site)].rating_w
-            * 2
-            / 3600
-        )
+        # Three columns are rounded to cents.
         yield (
-            abs(amounts[site] - amount) <= margin,
+            abs(amounts[site] - amount) <= 0.02,
             f"site {site} gets {amounts[site]}, the meters give {amount:.3f}",
         )
 
@@ -182,6 +189,7 @@ def main() -> None:
     origin_unix_s = (time.time() // INTERVAL_S + 2) * INTERVAL_S
     start_battery_servers(plan, output_directory, origin_unix_s, plan.end_s)
     log = EventLog(output_directory / "control.jsonl", origin_unix_s)
+    log.write_event("origin", unix_s=origin_unix_s)
     host = Host(plan, 0, directory, directory / "data", output_directory, log)
     room = ControlRoom(plan, directory, log)
     fractions = {15: 0.3, 30: 0.4, 45: -0.2, 60: 0.25, 75: 0.1, 90: 0.0}
@@ -201,8 +209,8 @@ def main() -> None:
             host.kill_nodes()
     log.sleep_until(plan.end_s)
     run = load_recording(directory / "plan.json", output_directory)
+    failure_count += report_cases("amounts", check_amounts(run, directory))
     for check in (
-        check_amounts,
         check_counterparties,
         check_power,
         check_limits,
