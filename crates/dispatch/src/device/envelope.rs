@@ -73,6 +73,12 @@ impl Envelope {
         (self.buckets.iter()).fold(self.tail, |range, bucket| range.join(bucket.range))
     }
 
+    /// Returns the setpoint that was in force at `time`, which must be within the window.
+    pub fn find_setpoint(&self, time: Instant) -> f64 {
+        (self.buckets.iter().rfind(|bucket| bucket.first_at <= time))
+            .map_or(self.tail_target, |bucket| bucket.last)
+    }
+
     fn retire_buckets(&mut self, now: Instant, latency: Duration) {
         let start = Instant(
             now.0

@@ -101,6 +101,17 @@ impl Calibration {
         self.noise_variance.sqrt()
     }
 
+    /// Returns the largest error of [`Self::predict_power`] that the covariance allows.
+    pub fn compute_max_prediction_error(&self, setpoint: f64) -> f64 {
+        let Covariance {
+            gain,
+            cross,
+            offset,
+        } = self.current.covariance;
+        let variance = (gain * setpoint + 2.0 * cross) * setpoint + offset;
+        MAX_DEVIATION_COUNT * variance.max(0.0).sqrt()
+    }
+
     /// Takes the difference between two readings at one setpoint, of which `step` may be rounding. One
     /// beyond `margin` is a movement, unless it reverses the previous one: then the estimate is too low.
     pub fn add_noise_sample(&mut self, difference: f64, step: f64, margin: f64) {

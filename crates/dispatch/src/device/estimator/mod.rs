@@ -22,8 +22,7 @@ use nexbridge_types::inverter::{Cause, InverterProfile};
 use nexbridge_types::{BatteryReading, Instant, Nameplate};
 use outlier::{CONFIRMATION_TIME, Observation, Outlier, OutlierDetector};
 use range::{Direction, LimitEstimator};
-use std::time::Duration;
-use timing::Timing;
+use timing::{FAST_POLL_INTERVAL, Timing};
 
 /// A step of more than this share of the rating and this many margins shows the inverter's timing.
 const MIN_STEP_SHARE: f64 = 0.02;
@@ -38,7 +37,6 @@ const MARGIN_STEP_COUNT: f64 = 1.25;
 const MIN_MARGIN_SHARE: f64 = 0.0002;
 /// A larger register step, as a share of the rating, is taken for a glitch. It would cause a large probe.
 const MAX_REGISTER_STEP_SHARE: f64 = 0.01;
-const MIN_FAST_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// A setpoint whose outlier was taken for a change of the gain.
 #[derive(Clone, Copy)]
@@ -52,6 +50,8 @@ struct Trial {
 struct Verdict {
     time: Instant,
     setpoint: f64,
+    /// False if a low gain explains the limit as well.
+    is_proven: bool,
 }
 
 pub(super) struct Estimator {
@@ -167,10 +167,10 @@ impl Estimator {
 
     /// Returns when the battery is to be polled, while a reading awaits its confirmation.
     pub fn get_next_poll_time(&self) -> Option<Instant> {
-        if self.timing.needs_frequent_polls(self.read_at) {
-            return Some(self.read_at + MIN_FAST_POLL_INTERVAL);
+        if let Some(interval) = self.timing.get_poll_interval(self.read_at) {
+            return Some(self.read_at + interval);
         }
-        let interval = (self.timing.refresh / 4).max(MIN_FAST_POLL_INTERVAL);
+        let interval = (self.timing.refresh / 4).max(FAST_POLL_INTERVAL);
         let is_in_trial = (self.trial)
             .is_some_and(|trial| self.read_at - trial.reading.time < self.timing.settling_time);
         (self.outliers.is_pending() || is_in_trial || self.is_verdict_recent())
@@ -183,7 +183,7 @@ impl Estimator {
             (MIN_STEP_SHARE * self.rating).max(MIN_STEP_MARGIN_COUNT * self.get_margin());
         let [from, to] =
             [previous, setpoint].map(|setpoint| self.calibration.predict_power(setpoint));
-        self.timing.handle_write(to);
+        self.timing.handle_write(now, to, min_size);
         if (to - from).abs() > min_size && (self.read_power - from).abs() < min_size {
             self.timing
                 .handle_step(now, from, self.get_range().clamp(to), self.read_power);
@@ -205,6 +205,10 @@ impl Estimator {
         );
         self.outliers.clear();
         self.timing.handle_interruption();
+        // An idle site makes no writes, so this is its only steady state before a first ramp.
+        if setpoint == 0.0 && power.abs() <= self.get_margin() {
+            (self.timing).handle_steady_reading(self.calibration.predict_power(0.0), power);
+        }
         (self.sample, self.trial, self.read_at) = (None, None, now);
     }
 
@@ -246,7 +250,24 @@ impl Estimator {
         let is_unlimited = self.get_range().lowest < unlimited.lowest
             && unlimited.highest < self.get_range().highest;
         let is_settled = is_unlimited && unlimited.get_width() < margin / 4.0;
+        if is_settled {
+            self.timing.handle_steady_reading(unlimited.lowest, power);
+        }
         let is_new_sample = self.record_sample(observation, is_settled.then_some(setpoints.lowest));
+        let delayed = PowerRange::from_points(
+            (self.timing.mean_reading_ages.into_iter())
+                .map(|age| setpoints.clamp(self.envelope.find_setpoint(now - age))),
+        );
+        // A residual that the uncertain estimates explain needs no confirmation.
+        let is_learnable = is_new_sample
+            && is_unlimited
+            && observation.residual.abs() > margin
+            && observation.residual.abs()
+                <= (self.calibration).compute_max_prediction_error(delayed.lowest);
+        if is_learnable {
+            self.update_calibration(power, delayed, setpoints);
+            return true;
+        }
         let mut outlier = self
             .outliers
             .classify_reading(observation, margin, self.timing.refresh);
@@ -254,7 +275,8 @@ impl Estimator {
             self.explained_power = power;
             self.detect_mirrored_probe(observation, unlimited);
             if is_new_sample && is_unlimited {
-                outlier = self.refine_calibration(observation, setpoints);
+                self.update_calibration(power, delayed, setpoints);
+                outlier = self.accumulate_residual(observation.residual);
             } else if is_new_sample {
                 self.refine_limit(power, unlimited);
             }
@@ -290,19 +312,37 @@ impl Estimator {
         true
     }
 
-    /// Takes a sample that is no outlier by itself, but may be one together with the previous ones.
-    fn refine_calibration(
-        &mut self,
-        reading: Observation,
-        setpoints: PowerRange,
-    ) -> Option<Outlier> {
-        // The setpoint and the reading are both rounded.
-        let rounding = (self.register_step - self.get_noise()).max(0.0);
-        let residual = reading.residual - reading.residual.clamp(-rounding, rounding);
-        let setpoint = setpoints.lowest.midpoint(setpoints.highest);
+    /// `delayed` is the part of `setpoints` that the mean delay points to. The distance to the whole envelope
+    /// would be zero throughout a ramp, and so confirm any estimate.
+    fn update_calibration(&mut self, power: f64, delayed: PowerRange, setpoints: PowerRange) {
+        let unclamped = self.invert_power(power);
+        // An unknown delay, or the transient of a large step, explains such a reading as well as the estimates do.
+        let max_width =
+            (self.calibration.compute_max_prediction_error(unclamped)).max(self.get_margin());
+        let explained = if setpoints.get_width() > max_width {
+            setpoints
+        } else {
+            delayed
+        };
+        if explained.lowest < unclamped && unclamped < explained.highest {
+            return;
+        }
+        let setpoint = delayed.clamp(unclamped);
+        let residual = self.remove_rounding(power - self.calibration.predict_power(setpoint));
         let error = setpoints.get_width() + self.register_step;
         self.calibration.update_estimate(setpoint, residual, error);
-        (self.outliers).accumulate_residual(residual / self.get_noise().max(self.register_step))
+    }
+
+    /// Takes the residual of a sample that is no outlier by itself, but may be one together with the previous ones.
+    fn accumulate_residual(&mut self, residual: f64) -> Option<Outlier> {
+        let deviation = self.get_noise().max(self.register_step);
+        (self.outliers).accumulate_residual(self.remove_rounding(residual) / deviation)
+    }
+
+    /// The setpoint and the reading are both rounded.
+    fn remove_rounding(&self, residual: f64) -> f64 {
+        let rounding = (self.register_step - self.get_noise()).max(0.0);
+        residual - residual.clamp(-rounding, rounding)
     }
 
     fn refine_limit(&mut self, power: f64, unlimited: PowerRange) {

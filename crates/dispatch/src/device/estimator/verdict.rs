@@ -53,19 +53,22 @@ impl Estimator {
         });
         let can_write_more =
             (write_limits.clamp(setpoint + sign * margin) - setpoint).abs() >= margin / 2.0;
-        let is_limit = self.is_stuck()
-            || self.is_verdict_recent()
+        let is_proven_limit = self.is_stuck()
+            || self.is_verdict_recent() && self.verdict.is_some_and(|verdict| verdict.is_proven)
             || yields_no_more
-            || !self.calibration.can_explain(setpoint, power)
-            || !can_write_more && sign * power > margin;
-        if is_limit {
+            || !self.calibration.can_explain(setpoint, power);
+        if is_proven_limit || self.is_verdict_recent() || !can_write_more && sign * power > margin {
             self.detect_reversal(reading, setpoints);
-            self.calibration.restore_estimate();
+            // At the largest setpoint a low gain is a limit too, so what was learned below it stands.
+            if is_proven_limit {
+                self.calibration.restore_estimate();
+            }
             self.limits.learn_limit(direction, power, margin);
             self.trial = None;
             self.verdict = Some(Verdict {
                 time: reading.time,
                 setpoint,
+                is_proven: is_proven_limit,
             });
             self.outliers.clear();
         } else if outlier == Outlier::Steady {

@@ -362,6 +362,28 @@ fn gain_error_is_corrected_without_a_profile_while_the_share_keeps_ramping() {
 }
 
 #[test]
+fn gain_error_is_corrected_without_a_profile_by_a_site_that_only_balances() {
+    for gain in [0.97, 1.0, 1.03] {
+        let inverter = Inverter {
+            gain,
+            ..Inverter::IDEAL
+        };
+        let mut bench = Bench::new(build_parameters(inverter, 1), None);
+        // The balancing power rises for 5 s and then decays, so the setpoint is never constant.
+        for step in 0..400 {
+            let share_per_s = if step < 100 { -0.14 } else { 0.02 };
+            bench.share += 0.05 * share_per_s * RATING;
+            bench.run(0.05);
+            let error = (bench.get_power() - bench.share) / RATING;
+            assert!(
+                step < 160 || error.abs() < 0.004,
+                "error {error} at step {step} with gain {gain}"
+            );
+        }
+    }
+}
+
+#[test]
 fn battery_that_stops_answering_during_a_test_is_not_polled_continuously() {
     let mut bench = Bench::commission(Inverter::IDEAL);
     bench.set_share(0.5);
