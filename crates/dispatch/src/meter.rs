@@ -19,7 +19,7 @@ use nexbridge_types::{Instant, Power};
 use std::time::Duration;
 
 /// An inverter with a lag of 50 ms is within 0.01% of a step after this time and its delay. What a
-/// slower one has not delivered by then counts as a deviation.
+/// slower one has not delivered by then counts as a deviation, unless its profile allows more.
 const SETTLING_TIME: Duration = Duration::from_millis(450);
 const DEFAULT_DELAY_S: f64 = 0.05;
 /// A deviation within this multiple of the noise is reported only through a mean of this many readings.
@@ -44,16 +44,18 @@ pub(crate) struct MeterAligner {
 
 impl MeterAligner {
     pub(crate) fn new(profile: Option<InverterProfile>) -> Self {
-        let (delay_s, refresh_s) = profile.map_or((DEFAULT_DELAY_S, 0.0), |profile| {
-            (profile.delay_s, profile.refresh_s)
+        let times_s = profile.map_or([DEFAULT_DELAY_S, 0.0, 0.0], |profile| {
+            [profile.delay_s, profile.refresh_s, profile.settling_time_s]
         });
-        let [delay, refresh] = [delay_s, refresh_s].map(Duration::from_secs_f64);
+        let [delay, refresh, measured_settling_time] = times_s.map(Duration::from_secs_f64);
         // A ramp may take any time, so a reading must show its progress as soon as the target counts.
         let (settling_time, write_window) =
             if profile.is_some_and(|profile| profile.ramp_w_per_s.is_some()) {
                 (delay + refresh, delay + refresh)
             } else {
-                (SETTLING_TIME + delay, SETTLING_TIME + delay + refresh)
+                // A slow register repeats a sample from the tail of a step long after the power has settled.
+                let window = measured_settling_time.max(SETTLING_TIME + delay + refresh);
+                (SETTLING_TIME + delay, window)
             };
         Self {
             settling_time,
@@ -61,7 +63,8 @@ impl MeterAligner {
             targets: History::new(settling_time),
             deviation: 0.0,
             mean_deviation: 0.0,
-            noisy_count: 0.0,
+            // Commissioning has shown that the mean is zero. A few readings would only report their noise.
+            noisy_count: profile.map_or(0.0, |_| MAX_MEAN_COUNT),
             metered_target: None,
             target: None,
             held_report: None,
@@ -73,6 +76,8 @@ impl MeterAligner {
     pub(crate) fn handle_target(&mut self, now: Instant, target: Option<Power>) {
         if target != self.target.map(|(power, _)| power) {
             self.target = target.map(|power| (power, now));
+            // Until this poll the site reports the previous target, which the age in status does not include.
+            self.poll_at = Some(now + self.settling_time + WRITE_MARGIN);
         }
         match target {
             Some(target) => self.targets.push_value(now, target),
