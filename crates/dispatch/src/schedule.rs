@@ -171,18 +171,19 @@ impl Schedule {
         next_step
     }
 
-    /// Returns the rate in W/s at which the newest two leases change the site's power, if they are recent
-    /// and regular. Both clear to one target, so the rates of all sites sum to zero.
+    /// Returns the rate in W/s at which the newest lease changes the site's power, if the leases are recent and
+    /// regular. Its ramp spans two periods, so it replaces the lease before the previous one. Both clear to one
+    /// target, so the rates of all sites sum to zero.
     pub(crate) fn compute_trend(&self, now: Instant, command: Power) -> f64 {
         let mut leases = self.leases.iter().rev();
-        let Some((newest, previous)) = leases.next().zip(leases.next()) else {
+        let Some((newest, previous)) = leases.next().zip(leases.nth(1)) else {
             return 0.0;
         };
         let period = newest.timing.period;
-        let is_regular = !newest.is_interrupted
+        let is_regular = !(self.leases.iter().rev().take(2)).any(|lease| lease.is_interrupted)
             && newest.holds_command == previous.holds_command
             && newest.totals.get_site_count() == previous.totals.get_site_count()
-            && now - previous.announced_at < 4 * period;
+            && now - previous.announced_at < 5 * period;
         let [power, previous_power] = [newest, previous].map(|lease| {
             (lease.totals).compute_site_power(&lease.offer, lease.get_target(command))
         });
