@@ -27,7 +27,6 @@ class BatteryFleet:
         # Each site's options for its battery and meter.
         self.options: list[str] = []
         self.sites: dict[int, subprocess.Popen[bytes]] = {}
-        self.deadline_s = DISPATCH_DEADLINE_S
         self._first_port = first_port
         self._stack = stack
         self._operator: subprocess.Popen[bytes] | None = None
@@ -166,7 +165,7 @@ class BatteryFleet:
             power_w = self.get_power()
             if abs(power_w - expected_w) > 0.01 * abs(expected_w):
                 settled_time = now
-                assert now < start_time + self.deadline_s, (
+                assert now < start_time + DISPATCH_DEADLINE_S, (
                     f"expected {expected_w} W, not {power_w:.0f} W"
                 )
             time.sleep(0.05)

@@ -13,11 +13,9 @@ import pytest
 
 from battery_cases import CASES
 from battery_fleet import create_fleet
-from running_fleet import HOST, PORT_COUNT, TIMEOUT_S, find_free_ports
+from running_fleet import HOST, PORT_COUNT, find_free_ports
 
 PROCESSES_PER_CORE = 8
-# A known miss of P1: on a busy host, these can still be 1 to 3% off at its deadline.
-LATE_CASES = {"slow_replies", "write_rate_and_heartbeat", "low_gain", "low_meter"}
 
 
 def run_case(name: str, directory: Path, first_port: int) -> str:
@@ -26,8 +24,6 @@ def run_case(name: str, directory: Path, first_port: int) -> str:
         redirect_stdout(io.StringIO()) as output,
         create_fleet(directory, first_port) as fleet,
     ):
-        if name in LATE_CASES:
-            fleet.deadline_s = TIMEOUT_S
         CASES[name](fleet)
     return output.getvalue()
 

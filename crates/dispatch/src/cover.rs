@@ -22,6 +22,8 @@ const RAMP_RATE_SHARE: f64 = 0.6;
 /// the end of the ramp, by at most the second share of its rating.
 const KNOWN_TIME_S: f64 = 0.7;
 const MAX_LAG_SHARE: f64 = 0.04;
+/// The same for a site within the inner band, which has no deadline to meet.
+const MAX_IN_BAND_LAG_SHARE: f64 = 0.005;
 /// A slow site takes its share again from this many points before it would start to balance, and all
 /// of it from the second distance.
 const SHARE_DISTANCES_PERCENT: [f64; 2] = [0.2, 0.05];
@@ -45,24 +47,45 @@ pub(crate) fn compute_reach_time(timing: LeaseTiming, is_fleet_saturated: bool) 
 
 pub(crate) struct SlowInverter {
     /// The rate at which the curve may change, which may be infinite.
-    pub max_w_per_s: f64,
+    max_w_per_s: f64,
+    /// The same within the inner band, where the site brakes.
+    pub max_in_band_w_per_s: f64,
 }
 
 impl SlowInverter {
-    /// Returns `None` for a fast inverter, and for one that was not commissioned.
+    /// Returns `None` for a fast inverter. Without commissioning, only a long write interval is known.
     pub(crate) fn detect(device: &Device) -> Option<Self> {
         let ramp_w_per_s = device.get_ramp_rate();
         let share_w = FIRST_SHARE * device.get_nameplate().capacity.0 as f64;
-        let delay_s = device.get_delay().as_secs_f64() + share_w / ramp_w_per_s / 2.0;
-        let late_s = (device.get_delay().as_secs_f64() - KNOWN_TIME_S).max(0.0);
-        let max_w_per_s = (RAMP_RATE_SHARE * ramp_w_per_s)
-            .min(MAX_LAG_SHARE * get_rating(device.get_nameplate()) / late_s);
-        (delay_s > MAX_FAST_DELAY_S).then_some(Self { max_w_per_s })
+        // A held setpoint is early and then late by half of the write interval.
+        let hold_s = device.get_write_interval().as_secs_f64() / 2.0;
+        let delay_s = device.get_delay().as_secs_f64() + hold_s;
+        let late_s = (delay_s - KNOWN_TIME_S).max(0.0) + hold_s;
+        let [max_w_per_s, max_in_band_w_per_s] =
+            [MAX_LAG_SHARE, MAX_IN_BAND_LAG_SHARE].map(|share| {
+                (RAMP_RATE_SHARE * ramp_w_per_s)
+                    .min(share * get_rating(device.get_nameplate()) / late_s)
+            });
+        (delay_s + share_w / ramp_w_per_s / 2.0 > MAX_FAST_DELAY_S).then_some(Self {
+            max_w_per_s,
+            max_in_band_w_per_s,
+        })
     }
 
     /// Keeps `curve` within what the inverter can follow in one `period` from `previous`.
-    pub(crate) fn limit_change(&self, curve: &mut Curve, previous: &Curve, period: Duration) {
-        let max_change = self.max_w_per_s * period.as_secs_f64();
+    pub(crate) fn limit_change(
+        &self,
+        curve: &mut Curve,
+        previous: &Curve,
+        period: Duration,
+        has_deadline: bool,
+    ) {
+        let rate = if has_deadline {
+            self.max_w_per_s
+        } else {
+            self.max_in_band_w_per_s
+        };
+        let max_change = rate * period.as_secs_f64();
         for (power, previous) in curve.iter_mut().zip(previous) {
             *power = power.clamp(previous - max_change, previous + max_change);
         }

@@ -23,9 +23,20 @@ pub struct InverterProfile {
     pub ramp_w_per_s: Option<f64>,
     /// The time constant, if the response is a first-order lag and was measured precisely.
     pub first_order_lag_s: Option<f64>,
+    /// `None` if no step overshot by more than the noise.
+    pub overshoot: Option<Overshoot>,
     /// The magnitudes beyond which a larger setpoint yielded no more.
     pub max_charge_w: Option<Power>,
     pub max_discharge_w: Option<Power>,
+}
+
+/// The first peak of an underdamped step response.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Overshoot {
+    /// The excess over the final power, as a share of the step.
+    pub share: f64,
+    /// The time from the end of the dead time to the peak.
+    pub peak_time_s: f64,
 }
 
 impl InverterProfile {
@@ -41,7 +52,11 @@ impl InverterProfile {
             && self.offset_w.is_finite()
             && (0.0..f64::MAX).contains(&self.noise_w)
             && self.ramp_w_per_s.is_none_or(|rate| rate > 0.0)
+            && self
+                .overshoot
+                .is_none_or(|overshoot| (0.0..=1.0).contains(&overshoot.share))
             && (times_s.into_iter().chain(self.first_order_lag_s))
+                .chain(self.overshoot.map(|overshoot| overshoot.peak_time_s))
                 .all(|time_s| (0.0..=Self::MAX_SETTLING_TIME_S).contains(&time_s))
     }
 }

@@ -84,7 +84,8 @@ pub struct BatteryDriver {
     report_deadline: Option<Instant>,
     integrator: EnergyIntegrator,
     range_limit: RangeLimit,
-    write_latency: Duration,
+    /// `None` before the first write.
+    write_latency: Option<Duration>,
     status: DeviceStatus,
     is_status_new: bool,
 }
@@ -107,7 +108,7 @@ impl BatteryDriver {
             report_deadline: None,
             integrator: EnergyIntegrator::default(),
             range_limit: RangeLimit::default(),
-            write_latency: Duration::ZERO,
+            write_latency: None,
             status: DeviceStatus::default(),
             is_status_new: false,
         })
@@ -180,7 +181,9 @@ impl BatteryDriver {
             is_energy_integrated: sample.energy.is_none(),
         };
         let min_write_interval = description.get_min_write_interval();
-        self.write_latency = (self.battery.max_write_latency.take()).unwrap_or(self.write_latency);
+        self.write_latency = (self.battery.max_write_latency.take()).or(self.write_latency);
+        // A write waits for the responses of a poll.
+        let poll_duration = self.polled_at.map_or(Duration::ZERO, |time| now - time);
         let measurement = Measurement {
             charge,
             power: sample.power,
@@ -193,7 +196,10 @@ impl BatteryDriver {
             energy_step: energy.step,
             max_charge: self.status.ratings.max_charge,
             max_discharge: self.status.ratings.max_discharge,
-            write_interval: self.write_latency.max(min_write_interval),
+            write_interval: self
+                .write_latency
+                .unwrap_or(poll_duration)
+                .max(min_write_interval),
             ..measurement.to_reading(self.offset)
         })
     }

@@ -2,7 +2,7 @@
 
 use super::step::{Register, Step, estimate_noise};
 use nexbridge_types::Power;
-use nexbridge_types::inverter::InverterProfile;
+use nexbridge_types::inverter::{InverterProfile, Overshoot};
 use std::f64::consts::E;
 
 /// Covers steps beyond those of the test, and a busier host.
@@ -15,6 +15,10 @@ const MAX_LAG_DISAGREEMENT: f64 = 0.15;
 /// A power that is short of the fitted line by less than this share is no limit.
 const MIN_LIMIT_SHORTFALL: f64 = 0.01;
 const MIN_FIT_POINT_COUNT: usize = 4;
+/// A sample within this multiple of the noise is settled. The estimator's margin is the same.
+const SETTLED_NOISE_COUNT: f64 = 6.0;
+/// A second-order lag that overshoots by 1% or more peaks within this multiple of its delay.
+const MAX_PEAK_DELAY_COUNT: f64 = 3.0;
 
 /// A least-squares fit of `y = intercept + slope * x`.
 struct Line {
@@ -91,6 +95,8 @@ pub(super) fn build_profile(
     );
     let settling_time_s =
         measure_settling_time(steps, register, ramp_w_per_s).max(delay_s + register.refresh_s);
+    let first_order_lag_s = (lag_fit.map(|lag| lag.slope))
+        .filter(|lag_s| ramp_fit.is_none() && is_first_order(&progress, *lag_s));
     Some(InverterProfile {
         gain: line.slope,
         offset_w: line.intercept,
@@ -99,8 +105,9 @@ pub(super) fn build_profile(
         delay_s,
         settling_time_s: SETTLING_FACTOR * settling_time_s,
         ramp_w_per_s,
-        first_order_lag_s: (lag_fit.map(|lag| lag.slope))
-            .filter(|lag_s| ramp_fit.is_none() && is_first_order(&progress, *lag_s)),
+        first_order_lag_s,
+        overshoot: measure_overshoot(steps, register, delay_s)
+            .filter(|_| first_order_lag_s.is_none() && ramp_fit.is_none()),
         max_charge_w: max_charge_w.filter(|limit| (limit.0 as f64) < rating_w),
         max_discharge_w: max_discharge_w.filter(|limit| (limit.0 as f64) < rating_w),
     })
@@ -202,6 +209,42 @@ fn is_first_order(points: &[Progress], lag_s: f64) -> bool {
     })
 }
 
+/// Returns the largest overshoot that noise does not explain.
+fn measure_overshoot(steps: &[Step], register: &Register, delay_s: f64) -> Option<Overshoot> {
+    let threshold_w = compute_settled_threshold_w(register);
+    let (mut dead_time_s, mut peak) = (0_f64, None::<(f64, f64)>);
+    for (step, initial_w, final_w) in list_transitions(steps) {
+        let change_w = final_w - initial_w;
+        // In a smaller step, noise can hide the start of the movement.
+        if change_w.abs() * FIT_FRACTIONS[0] < threshold_w / 2.0 {
+            continue;
+        }
+        let samples = step.get_transient().iter();
+        for sample in samples.filter(|sample| sample.time_s <= MAX_PEAK_DELAY_COUNT * delay_s) {
+            let fraction = (sample.power_w - initial_w) / change_w;
+            let share = fraction - 1.0;
+            if fraction < FIT_FRACTIONS[0] {
+                dead_time_s = dead_time_s.max(sample.time_s);
+            } else if share * change_w.abs() > threshold_w
+                && peak.is_none_or(|(largest, _)| share > largest)
+            {
+                peak = Some((share, sample.time_s));
+            }
+        }
+    }
+    let (share, time_s) = peak?;
+    Some(Overshoot {
+        share: share.min(1.0),
+        peak_time_s: (time_s - dead_time_s).clamp(0.0, InverterProfile::MAX_SETTLING_TIME_S),
+    })
+}
+
+/// Returns the largest distance of a settled sample from the mean of its plateau. That mean and the noise are
+/// estimates from few samples.
+fn compute_settled_threshold_w(register: &Register) -> f64 {
+    SETTLED_NOISE_COUNT * register.noise_w + register.step_w / 2.0
+}
+
 /// Returns the time at which a step is as complete as a first-order lag after one time constant: the middle
 /// between the latest sample before that point and the earliest one after it, over all steps.
 fn measure_delay(steps: &[Step], register: &Register) -> f64 {
@@ -223,7 +266,7 @@ fn measure_delay(steps: &[Step], register: &Register) -> f64 {
 /// Returns the latest time at which the readings of a step settled. The steps may have missed the least
 /// favorable phase of the refresh.
 fn measure_settling_time(steps: &[Step], register: &Register, ramp_w_per_s: Option<f64>) -> f64 {
-    let threshold_w = 4.5 * register.noise_w + register.step_w / 2.0;
+    let threshold_w = compute_settled_threshold_w(register);
     let times_s = list_transitions(steps).map(|(step, initial_w, final_w)| {
         let last_index = (step.samples[..=step.get_transient().len()].iter())
             .rposition(|sample| (sample.power_w - final_w).abs() > threshold_w);

@@ -30,7 +30,7 @@ impl Controller {
     ) -> BalanceInput {
         let period_s = timing.period.as_secs_f64();
         let max_rate = SlowInverter::detect(&self.device)
-            .map_or(f64::INFINITY, |inverter| inverter.max_w_per_s);
+            .map_or(f64::INFINITY, |inverter| inverter.max_in_band_w_per_s);
         let compute_rate = |rating| {
             (budget.map_or(1.0, |budget| budget.compute_dependable_change(rating)) / period_s)
                 .min(max_rate)
@@ -108,8 +108,10 @@ impl Controller {
         }
         let mut range = range;
         if let Some(inverter) = SlowInverter::detect(&self.device) {
+            let period = request.timing.period;
+            let has_deadline = is_leaving || input.distance.abs() > INNER_BAND_PERCENT;
             if is_continuous {
-                inverter.limit_change(&mut self.curve, &previous_curve, request.timing.period);
+                inverter.limit_change(&mut self.curve, &previous_curve, period, has_deadline);
             }
             if is_continuous && !is_leaving {
                 let is_fleet_saturated = self.get_counted_lease(now).is_some_and(|lease| {
@@ -123,6 +125,10 @@ impl Controller {
                 }
             }
             inverter.withdraw_share(&mut self.curve, input, self.balancer.is_active());
+            // The site must be able to follow a withdrawal too.
+            if is_continuous {
+                inverter.limit_change(&mut self.curve, &previous_curve, period, has_deadline);
+            }
         }
         // Limits bind at once, and the fleet can call on all of the site's power at once.
         if !is_leaving {

@@ -54,7 +54,9 @@ impl Controller {
     /// Returns the assignment for the time at which a write at `now` takes effect. Beyond the time for which
     /// every lease has arrived, it is extrapolated.
     fn compute_early_assignment(&self, now: Instant, command: Power) -> Power {
-        let lead = self.device.get_delay().saturating_sub(NOMINAL_DELAY);
+        // A setpoint that is held for a whole write interval is best for the middle of it.
+        let delay = self.device.get_delay() + self.device.get_write_interval() / 2;
+        let lead = delay.saturating_sub(NOMINAL_DELAY);
         let step_at = self.schedule.find_last_step(now);
         let Some((step_at, lease)) = step_at
             .zip(self.schedule.get_newest_lease(now))

@@ -5,6 +5,7 @@ mod envelope;
 mod estimator;
 mod overdrive;
 mod ramp;
+mod shaper;
 #[cfg(test)]
 mod tests;
 
@@ -19,6 +20,8 @@ use nexbridge_types::inverter::InverterProfile;
 use nexbridge_types::{BatteryReading, Instant, Nameplate, Power};
 use overdrive::{Overdrive, Step};
 use ramp::RampModel;
+use shaper::StepShaper;
+use std::collections::VecDeque;
 use std::time::Duration;
 
 /// A site whose newest reading is older than this leaves service. One poll may fail.
@@ -33,6 +36,8 @@ const MAX_WRITE_GAP: Duration = REVERT_TIMEOUT.saturating_sub(Duration::from_mil
 const WRITE_SUSTAIN_TIME_S: f64 = 2.5;
 /// A step within this share of the power is within the tolerance without overdrive.
 const MIN_OVERDRIVE_STEP_SHARE: f64 = 0.005;
+/// The device's own write interval is the shortest of this many. The others include the host's load.
+const WRITE_INTERVAL_COUNT: usize = 8;
 
 /// The latest write.
 #[derive(Clone, Copy, Default)]
@@ -40,7 +45,7 @@ struct Write {
     time: Instant,
     assigned: Power,
     setpoint: Power,
-    /// The part of `setpoint` that is overdrive.
+    /// The part of `setpoint` that overdrive adds or that the shaper withholds.
     extra: f64,
 }
 
@@ -57,12 +62,16 @@ pub struct Device {
     estimator: Estimator,
     /// `None` unless commissioning found a first-order lag.
     overdrive: Option<Overdrive>,
+    /// `None` unless commissioning found an overshoot.
+    shaper: Option<StepShaper>,
     /// `None` unless commissioning found a ramp limit.
     ramp: Option<RampModel>,
     pub(crate) meter: MeterAligner,
     /// The power by which an offer may be rounded.
     offer_unit: f64,
     written: Write,
+    /// Those of the newest readings.
+    write_intervals: VecDeque<Duration>,
     /// Whether the next write follows a new setpoint of the fleet.
     is_step_due: bool,
     /// Whether a reading has changed the estimates by so much that the write cannot wait for a renewal.
@@ -82,10 +91,12 @@ impl Device {
             charge_filter: None,
             estimator: Estimator::new(&nameplate, None),
             overdrive: None,
+            shaper: None,
             ramp: None,
             meter: MeterAligner::new(None),
             offer_unit: 1.0,
             written: Write::default(),
+            write_intervals: VecDeque::new(),
             is_step_due: false,
             is_correction_due: false,
             is_stopped: false,
@@ -113,6 +124,7 @@ impl Device {
         self.profile = Some(profile);
         self.estimator = Estimator::new(&self.nameplate, self.profile);
         self.overdrive = Overdrive::from_profile(&profile);
+        self.shaper = profile.overshoot.map(StepShaper::new);
         self.ramp = RampModel::from_profile(&profile);
         self.meter = MeterAligner::new(self.profile);
     }
@@ -169,10 +181,11 @@ impl Device {
     pub(crate) fn handle_reading(&mut self, now: Instant, reading: Option<BatteryReading>) {
         let reading = reading.filter(|reading| reading.charge.get_percent().is_finite());
         let metered = reading.map(|reading| reading.power.0 as f64);
+        if let Some(reading) = reading {
+            self.write_intervals.push_front(reading.write_interval);
+            self.write_intervals.truncate(WRITE_INTERVAL_COUNT);
+        }
         if let Some(overdrive) = &mut self.overdrive {
-            if let Some(reading) = reading {
-                overdrive.record_write_interval(reading.write_interval);
-            }
             let setpoint = metered.map(|power| self.estimator.invert_power(power));
             overdrive.handle_reading(now, setpoint, self.estimator.get_margin() / 3.0);
         }
@@ -247,10 +260,11 @@ impl Device {
             self.offer_unit,
         ));
         if is_step {
-            self.start_overdrive(now, steady, limits);
+            self.start_step(now, steady, limits);
         }
-        let extra =
-            (self.overdrive.as_mut()).map_or(0.0, |overdrive| overdrive.poll_extra(now, steady));
+        let extra = (self.overdrive.as_mut())
+            .map_or(0.0, |overdrive| overdrive.poll_extra(now, steady))
+            + (self.shaper.as_mut()).map_or(0.0, |shaper| shaper.poll_extra(now));
         // Truncation keeps the setpoint within the limits.
         let setpoint = Power(limits.clamp((steady + extra).round()) as i64);
         let power = self.predict_power(now, assigned.0 as f64);
@@ -272,18 +286,22 @@ impl Device {
         Some(setpoint)
     }
 
-    fn start_overdrive(&mut self, now: Instant, setpoint: f64, limits: PowerRange) {
+    fn start_step(&mut self, now: Instant, setpoint: f64, limits: PowerRange) {
         let step = Step {
             from: self.written.setpoint.0 as f64 - self.written.extra,
             to: setpoint,
         };
         let min_size = (MIN_OVERDRIVE_STEP_SHARE * setpoint.abs()).max(self.estimator.get_margin());
-        if let Some(overdrive) = &mut self.overdrive
-            && (step.to - step.from).abs() > min_size
-            && !self.estimator.is_stuck()
-        {
+        if (step.to - step.from).abs() <= min_size || self.estimator.is_stuck() {
+            return;
+        }
+        let write_interval = self.get_write_interval();
+        if let Some(overdrive) = &mut self.overdrive {
             let limits = limits.clamp_range(self.estimator.get_range());
-            overdrive.start_pulse(now, step, limits);
+            overdrive.start_pulse(now, step, limits, write_interval);
+        }
+        if let Some(shaper) = &mut self.shaper {
+            shaper.start_step(now, step);
         }
     }
 
@@ -296,7 +314,8 @@ impl Device {
 
     /// Returns when the device needs a write although its assignment is constant.
     pub(crate) fn get_next_write_time(&self) -> Option<Instant> {
-        self.overdrive.as_ref()?.get_end_time()
+        (self.overdrive.as_ref().and_then(Overdrive::get_end_time))
+            .or(self.shaper.as_ref().and_then(StepShaper::get_end_time))
     }
 
     /// Returns when the battery is to be polled, if that is sooner than usual.
@@ -392,6 +411,11 @@ impl Device {
     /// Returns the mean delay from a write to the power, or zero without a profile.
     pub(crate) fn get_delay(&self) -> Duration {
         Duration::from_secs_f64(self.profile.map_or(0.0, |profile| profile.delay_s))
+    }
+
+    /// Returns the time for which the device holds one setpoint before it can take the next.
+    pub(crate) fn get_write_interval(&self) -> Duration {
+        (self.write_intervals.iter().min().copied()).unwrap_or_default()
     }
 
     /// Returns the inverter's ramp limit in W/s, which is infinite unless commissioning found one.

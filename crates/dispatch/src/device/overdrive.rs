@@ -4,7 +4,6 @@
 use crate::limits::PowerRange;
 use nexbridge_types::Instant;
 use nexbridge_types::inverter::InverterProfile;
-use std::collections::VecDeque;
 use std::time::Duration;
 
 /// The first write exceeds the final one by this share of the step, as far as the limits allow.
@@ -29,8 +28,6 @@ const MAX_EXTENSION_SHARE: f64 = 0.25;
 const MAX_UNDERSHOOT_SHARE: f64 = 0.08;
 /// A pulse changes the trim only if its excess is this multiple of the error of a reading.
 const MIN_SIGNAL_RATIO: f64 = 50.0;
-/// The device's own write interval is the shortest of this many. The others include the host's load.
-const WRITE_INTERVAL_COUNT: usize = 8;
 
 /// A change of the setpoint, in W.
 #[derive(Clone, Copy)]
@@ -66,8 +63,6 @@ pub(super) struct Overdrive {
     trim: f64,
     /// That of the newest measured pulse, as a share of its step.
     previous_overshoot: f64,
-    /// Those of the newest readings.
-    write_intervals: VecDeque<Duration>,
 }
 
 impl Overdrive {
@@ -87,13 +82,7 @@ impl Overdrive {
             mean_overshoot: 0.0,
             trim: 0.0,
             previous_overshoot: 0.0,
-            write_intervals: VecDeque::new(),
         })
-    }
-
-    pub fn record_write_interval(&mut self, interval: Duration) {
-        self.write_intervals.push_front(interval);
-        self.write_intervals.truncate(WRITE_INTERVAL_COUNT);
     }
 
     fn is_enabled(&self) -> bool {
@@ -106,7 +95,13 @@ impl Overdrive {
     }
 
     /// Starts a pulse, unless the previous one is incomplete or the device cannot take two writes in time.
-    pub fn start_pulse(&mut self, now: Instant, step: Step, limits: PowerRange) {
+    pub fn start_pulse(
+        &mut self,
+        now: Instant,
+        step: Step,
+        limits: PowerRange,
+        write_interval: Duration,
+    ) {
         let size = step.to - step.from;
         let extra = limits.clamp(step.to + EXTRA_SHARE * size) - step.to;
         self.ended_pulse = None;
@@ -115,12 +110,6 @@ impl Overdrive {
         }
         let duration_s = (1.0 - self.trim) * self.lag_s * (size / extra).ln_1p();
         let duration = Duration::from_secs_f64(duration_s);
-        let write_interval = self
-            .write_intervals
-            .iter()
-            .min()
-            .copied()
-            .unwrap_or_default();
         self.pulse = (duration > 2 * write_interval).then_some(Pulse {
             step,
             extra: if self.is_enabled() { extra } else { 0.0 },

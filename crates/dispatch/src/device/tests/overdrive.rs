@@ -154,3 +154,35 @@ fn pulse_starts_when_its_write_is_sent() {
     bench.device.handle_write_sent(bench.now + delay);
     assert_eq!(bench.device.get_next_write_time(), Some(end_at + delay));
 }
+
+#[test]
+fn underdamped_inverter_does_not_overshoot_with_a_profile() {
+    for inverter in [FAST, STANDARD] {
+        for damping_ratio in [0.4, 0.6, 0.7] {
+            let inverter = Inverter {
+                damping_ratio: Some(damping_ratio),
+                ..inverter
+            };
+            let profile = measure_profile(inverter);
+            let unshaped = InverterProfile {
+                overshoot: None,
+                ..profile
+            };
+            let [shaped_share, unshaped_share] = [profile, unshaped].map(|profile| {
+                let mut bench = Bench::new(build_parameters(inverter, 1), Some(profile));
+                bench.set_share(0.5);
+                let mut peak = 0_f64;
+                let time_s = bench.measure_time_until(6.0, |bench| {
+                    peak = peak.max(bench.get_power() / bench.share);
+                    (bench.get_power() / bench.share - 1.0).abs() < 0.01
+                });
+                println!("{time_s} s, peak {peak}: {:?}", profile.overshoot);
+                peak - 1.0
+            });
+            assert!(
+                shaped_share < unshaped_share / 2.0,
+                "overshoot {shaped_share}, and {unshaped_share} without shaping: {inverter:?}"
+            );
+        }
+    }
+}
