@@ -176,7 +176,17 @@ fn reading_equals_the_reading_of_the_model_with_its_ratings() {
             max_read_count,
             ..Default::default()
         });
-        assert_eq!(fixture.wait_until_power(None, Power::ZERO), expected);
+        let reading = fixture.wait_until_power(None, Power::ZERO);
+        // Only the driver measures this time, which is that of a poll until the first write.
+        let write_interval = reading.write_interval;
+        assert!(!write_interval.is_zero());
+        assert_eq!(
+            reading,
+            BatteryReading {
+                write_interval,
+                ..expected
+            }
+        );
     }
 }
 
