@@ -19,9 +19,12 @@ use nexbridge_types::{Instant, Power};
 use std::time::Duration;
 
 /// An inverter with a lag of 50 ms is within 0.01% of a step after this time and its delay. What a
-/// slower one has not delivered by then counts as a deviation, unless its profile allows more.
+/// slower one has not delivered by then counts as a deviation, unless it is the tail of the step.
 const SETTLING_TIME: Duration = Duration::from_millis(450);
 const DEFAULT_DELAY_S: f64 = 0.05;
+/// Until the measured settling time, a reading may still lack this share of a step. A slow register repeats
+/// such a sample long after the power has settled.
+const MAX_TAIL_SHARE: f64 = 0.15;
 /// A deviation within this multiple of the noise is reported only through a mean of this many readings.
 const MAX_NOISE_COUNT: f64 = 6.0;
 const MAX_MEAN_COUNT: f64 = 50.0;
@@ -31,6 +34,8 @@ const WRITE_MARGIN: Duration = Duration::from_millis(20);
 pub(crate) struct MeterAligner {
     settling_time: Duration,
     writes: Envelope,
+    /// The writes within the measured settling time.
+    settling_writes: Envelope,
     targets: History<Power>,
     deviation: f64,
     mean_deviation: f64,
@@ -53,13 +58,12 @@ impl MeterAligner {
             if profile.is_some_and(|profile| profile.ramp_w_per_s.is_some()) {
                 (delay + refresh, delay + refresh)
             } else {
-                // A slow register repeats a sample from the tail of a step long after the power has settled.
-                let window = measured_settling_time.max(SETTLING_TIME + delay + refresh);
-                (SETTLING_TIME + delay, window)
+                (SETTLING_TIME + delay, SETTLING_TIME + delay + refresh)
             };
         Self {
             settling_time,
             writes: Envelope::new(write_window, f64::INFINITY),
+            settling_writes: Envelope::new(measured_settling_time.max(write_window), f64::INFINITY),
             targets: History::new(settling_time),
             deviation: 0.0,
             mean_deviation: 0.0,
@@ -108,6 +112,7 @@ impl MeterAligner {
 
     pub(crate) fn handle_write(&mut self, now: Instant, power: f64) {
         self.writes.add_write(now, power);
+        self.settling_writes.add_write(now, power);
     }
 
     /// `range` holds the powers that the battery is known to deliver, and `noise` is the standard
@@ -125,12 +130,15 @@ impl MeterAligner {
         // stuck battery. The previous deviation then stands, as far as the reading allows.
         let is_stepping = targets.clone().is_some_and(|targets| targets.count() > 1);
         let presumed = metered - if is_stepping { self.deviation } else { 0.0 };
-        let deviation = metered
-            - range.clamp(
-                self.writes
+        let [recent, settling] = [&mut self.writes, &mut self.settling_writes]
+            .map(|writes| writes.compute_range(now, Duration::ZERO).clamp(presumed));
+        let is_tail = (settling - recent).abs()
+            <= MAX_TAIL_SHARE
+                * self
+                    .settling_writes
                     .compute_range(now, Duration::ZERO)
-                    .clamp(presumed),
-            );
+                    .get_width();
+        let deviation = metered - range.clamp(if is_tail { settling } else { recent });
         self.deviation = deviation;
         if deviation.abs() < MAX_NOISE_COUNT * noise {
             self.noisy_count = (self.noisy_count + 1.0).min(MAX_MEAN_COUNT);
