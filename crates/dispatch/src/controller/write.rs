@@ -1,6 +1,7 @@
 //! When a site writes to its battery: at a new command, at the steps of a ramp, and to renew the revert timer.
 
 use super::Controller;
+use crate::schedule::Lease;
 use crate::timing::MAX_WRITE_INTERVAL;
 use nexbridge_types::{Instant, Power};
 use std::time::Duration;
@@ -8,6 +9,9 @@ use std::time::Duration;
 /// An inverter with a longer delay writes its ramps early by the excess, so that the powers of all sites
 /// change together.
 const NOMINAL_DELAY: Duration = Duration::from_millis(100);
+/// Without counterflow, a site takes over a share this long after another one has given it up. That exceeds
+/// the error with which unequal inverters follow a ramp, so the handover is short of the command, never beyond it.
+const HANDOVER_DELAY: Duration = Duration::from_millis(250);
 
 impl Controller {
     /// Returns the setpoint to write to the battery, if any. `command` is the fleet's, or zero once it has
@@ -51,22 +55,41 @@ impl Controller {
         }
     }
 
+    /// Applies `HANDOVER_DELAY` to a rising magnitude. `compute_power` takes a delay, and returns the assignment
+    /// from that much earlier.
+    pub(super) fn delay_handover(&self, compute_power: impl Fn(Duration) -> Power) -> Power {
+        let power = compute_power(Duration::ZERO);
+        if self.allows_counterflow {
+            return power;
+        }
+        std::cmp::min_by_key(power, compute_power(HANDOVER_DELAY), |power| power.0.abs())
+    }
+
     /// Returns the assignment for the time at which a write at `now` takes effect. Beyond the time for which
     /// every lease has arrived, it is extrapolated.
     fn compute_early_assignment(&self, now: Instant, command: Power) -> Power {
+        let Some(step_at) = (self.schedule.find_last_step(now)).filter(|_| self.is_fleet_active)
+        else {
+            return Power::ZERO;
+        };
         // A setpoint that is held for a whole write interval is best for the middle of it.
         let delay = self.device.get_delay() + self.device.get_write_interval() / 2;
-        let lead = delay.saturating_sub(NOMINAL_DELAY);
-        let step_at = self.schedule.find_last_step(now);
-        let Some((step_at, lease)) = step_at
-            .zip(self.schedule.get_newest_lease(now))
-            .filter(|_| self.is_fleet_active && !lead.is_zero())
-        else {
-            return self.compute_assignment(now, command);
+        let (lead, known_lead) = match self.schedule.get_newest_lease(now) {
+            Some(Lease { timing, .. }) => (
+                delay.saturating_sub(NOMINAL_DELAY),
+                timing.get_regular_lead() - timing.get_lead(),
+            ),
+            None => (Duration::ZERO, Duration::ZERO),
         };
-        let known = lead.min(lease.timing.get_regular_lead() - lease.timing.get_lead());
-        let change = self.schedule.compute_trend(now, command) * (lead - known).as_secs_f64();
-        self.schedule.interpolate_power(step_at + known, command) + Power(change as i64)
+        self.delay_handover(|handover_delay| {
+            let (time, known_until) = (step_at + lead - handover_delay, step_at + known_lead);
+            if time <= known_until {
+                return self.schedule.interpolate_power(time, command);
+            }
+            let change =
+                self.schedule.compute_trend(now, command) * (time - known_until).as_secs_f64();
+            self.schedule.interpolate_power(known_until, command) + Power(change as i64)
+        })
     }
 
     /// A smaller change waits for the next renewal.
