@@ -79,25 +79,33 @@ impl Envelope {
             .map_or(self.tail_target, |bucket| bucket.last)
     }
 
+    /// Takes the setpoints between which a reading has shown the ramp at the start of the window.
+    pub fn narrow_tail(&mut self, positions: PowerRange) {
+        self.tail =
+            (self.tail.clamp_range(positions)).join(PowerRange::from_point(self.tail_target));
+    }
+
     fn retire_buckets(&mut self, now: Instant, latency: Duration) {
         let start = Instant(
             now.0
                 .saturating_sub((self.window + latency).as_micros() as u64),
         );
         while let Some(bucket) = self.buckets.pop_front_if(|bucket| bucket.last_at <= start) {
-            self.contract_tail(bucket.first_at);
+            self.contract_tail(bucket.first_at, PowerRange::from_point(self.tail_target));
             self.tail = self.tail.join(bucket.range);
+            self.contract_tail(bucket.last_at, bucket.range);
             (self.tail_at, self.tail_target) = (bucket.last_at, bucket.last);
         }
-        self.contract_tail(start);
+        self.contract_tail(start, PowerRange::from_point(self.tail_target));
     }
 
-    fn contract_tail(&mut self, time: Instant) {
+    /// `targets` holds the setpoints from `tail_at` to `time`.
+    fn contract_tail(&mut self, time: Instant, targets: PowerRange) {
         if time > self.tail_at {
             let change = self.ramp_w_per_s * (time - self.tail_at).as_secs_f64();
             self.tail = PowerRange {
-                lowest: (self.tail.lowest + change).min(self.tail_target),
-                highest: (self.tail.highest - change).max(self.tail_target),
+                lowest: (self.tail.lowest + change).min(targets.lowest),
+                highest: (self.tail.highest - change).max(targets.highest),
             };
             self.tail_at = time;
         }
@@ -107,6 +115,19 @@ impl Envelope {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn frequent_writes_do_not_slow_the_contraction() {
+        let mut envelope = Envelope::new(Duration::from_secs(1), 10.0);
+        envelope.add_write(Instant(1_000_000), 100.0);
+        for time_ms in (30_000..35_000).step_by(50) {
+            envelope.add_write(Instant(time_ms * 1_000), 20.0);
+        }
+        let highest = envelope
+            .compute_range(Instant(35_000_000), Duration::ZERO)
+            .highest;
+        assert!((highest - 60.0).abs() < 1e-6, "{highest}");
+    }
 
     #[test]
     fn superseded_write_counts_for_the_window_and_then_ramps_away() {

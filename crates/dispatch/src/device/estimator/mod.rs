@@ -58,6 +58,8 @@ pub(super) struct Estimator {
     rating: f64,
     timing: Timing,
     envelope: Envelope,
+    /// An upper bound, which may be infinite.
+    max_ramp_w_per_s: f64,
     calibration: Calibration,
     limits: LimitEstimator,
     outliers: OutlierDetector,
@@ -90,6 +92,7 @@ impl Estimator {
         Self {
             rating,
             envelope: Envelope::new(timing.settling_time, RAMP_RATE_SHARE * ramp_w_per_s),
+            max_ramp_w_per_s: ramp_w_per_s / RAMP_RATE_SHARE,
             timing,
             calibration: Calibration::new(rating, profile),
             limits: LimitEstimator::new(nameplate, limits),
@@ -273,6 +276,13 @@ impl Estimator {
             .classify_reading(observation, margin, self.timing.refresh);
         if outlier.is_none() {
             self.explained_power = power;
+            // Otherwise a short interruption would excuse any power for the time of a whole ramp from 0 W.
+            let age = self.timing.settling_time + reading.write_interval;
+            let max_change = self.max_ramp_w_per_s * age.as_secs_f64() + margin;
+            if max_change.is_finite() {
+                let positions = PowerRange::from_point(self.invert_power(power)).widen(max_change);
+                self.envelope.narrow_tail(positions);
+            }
             self.detect_mirrored_probe(observation, unlimited);
             if is_new_sample && is_unlimited {
                 self.update_calibration(power, delayed, setpoints);

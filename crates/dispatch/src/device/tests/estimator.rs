@@ -118,6 +118,18 @@ fn derate_is_offered_in_time_keeps_its_value_and_is_lifted() {
 }
 
 #[test]
+fn derate_during_an_interruption_of_a_ramp_limited_inverter_is_offered_in_time() {
+    let mut bench = Bench::commission(RAMP_LIMITED);
+    bench.set_share(0.9);
+    bench.run(30.0);
+    bench.set_misbehavior(Misbehavior::Derate { percent: 70.0 }, true);
+    // The process is paused for longer than the revert timeout.
+    bench.now += Duration::from_millis(1_100);
+    let time_s = bench.measure_response(30.0, 0.7, 0.006);
+    assert!(time_s < DEADLINE_S - 1.1, "{time_s} s");
+}
+
+#[test]
 fn slow_ramp_into_a_hidden_limit_learns_it_and_keeps_the_gain() {
     for inverter in INVERTERS {
         let mut bench = Bench::commission(Inverter {
