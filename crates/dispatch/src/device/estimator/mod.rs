@@ -337,7 +337,7 @@ impl Estimator {
         if explained.lowest < unclamped && unclamped < explained.highest {
             return;
         }
-        let setpoint = delayed.clamp(unclamped);
+        let setpoint = explained.clamp(unclamped);
         let residual = self.remove_rounding(power - self.calibration.predict_power(setpoint));
         let error = setpoints.get_width() + self.register_step;
         self.calibration.update_estimate(setpoint, residual, error);
