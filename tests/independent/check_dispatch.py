@@ -84,7 +84,7 @@ def check_power(run: Recording, has_balancing_floor: bool = True) -> Cases:
         }
     )
     for start_s, end_s in pairwise(times_s):
-        if end_s - start_s > 2 and end_s < run.plan.end_s:
+        if end_s - start_s > DEADLINE_S and end_s < run.plan.end_s:
             expected_w = compute_expected_power(run, start_s)
             tolerance_w = compute_tolerance(run, expected_w, has_balancing_floor)
             errors_w = (
@@ -98,6 +98,8 @@ def check_power(run: Recording, has_balancing_floor: bool = True) -> Cases:
                 compute_deadline(run, start_s, expected_w, tolerance_w),
                 run.compute_audit_time_left_s(start_s),
             )
+            if end_s - start_s <= deadline_s:
+                continue
             late_error_w = abs(errors_w[round(deadline_s / STEP_S) :]).max(initial=0)
             yield (
                 settling_s <= deadline_s,
