@@ -100,6 +100,28 @@ Seeds 0 to 9,999 of the general campaign, shortly before `4aa90dc`, then had 6,2
 suspension or cut link. Audits are far more frequent than before, because a lasting loss of the gateway majority now starts one. Of 300
 seeds with field inverters, 3 raised the grid meter's alarm; I did not examine why. These fleets have 5 to 24 sites.
 
+## An honest site was suspended
+
+Seed 800319 of about 19,500 [campaign](simulator-campaigns.md) seeds. A partition left a gateway without a majority for 46 s, so it
+audited the gateway lane again and again. In one audit site 1 had just restarted, and the evidence ended between it and its parent,
+site 2. Two audits later site 2 had restarted, and the evidence ended between it and the gateway. Gaps with two neighbors suspended
+site 2 for 10 minutes, which broke P1's status rule and P3.
+
+The rule assumed one faulty site in all audits. Crashes are many and unrelated, and in a partition no site is at fault at all.
+
+| Option | Decision |
+|---|---|
+| Forget earlier gaps after a complete audit | Rejected: it only makes the failure rarer, and a liar could answer the audits of the quantities in which it is honest |
+| Lift a suspension when the sign ends | Rejected: suspending a real liar ends the sign too |
+| **A node that is silent or has no record counts only against itself** | Chosen. A neighbor's crash no longer suspends a site or cuts its link |
+| **Gaps of the gateway lane count only if a majority of the gateways answers a flooded query** | Chosen. No crash counts in a partition, which is the source of nearly all audits in the campaigns |
+
+The first change opened two evasions, which are closed. A liar could refer to another absent member in each audit, so a reference to
+a non-neighbor is a gap of the link. It could alternate between two dead neighbors, so earlier gaps are kept while they share an end
+with the new one. That liar takes five audits to suspend instead of two.
+
+What remains cannot be removed: a site that itself crashes during two audits of a lasting sign sends exactly what `lie_mute` sends.
+
 ## The unsigned age
 
 Each hop adds its transit time, so the age cannot be signed. A median over the neighbors fails, because those downstream of the liar echo

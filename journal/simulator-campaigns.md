@@ -96,7 +96,7 @@ Those seeds were not rerun. Fresh ones ran at `fb1c31a` for a fixed time, which 
 | Small, 800000 to 819999 | about 19,500 | 625 | 576 | 14 | 27 | 11 | 1 | 7 | `islands_idle`: 804392 |
 | Large, 820000 to 820299 | 202 | 28 | 7 | 9 | 6 | 1 | 6 | 1 | `adopter_counted`: 820007 |
 
-No honest site was named. One was suspended, in a seed from 800000 to 800999.
+No honest site was named. One was [suspended](audit.md#an-honest-site-was-suspended), in 800319.
 
 - In 820007 the audit rejects 70 of 183,559 results, the first in epoch 0 of a site's term. Two islands probably drew the same
   31-bit rank, which the audit takes for one term. That is not confirmed.
