@@ -106,7 +106,7 @@ pub(crate) struct Schedule {
 impl Schedule {
     /// Takes leases in any order. One with the `announced_at` of another replaces it.
     pub(crate) fn insert_lease(&mut self, now: Instant, lease: Lease) {
-        (self.leases).retain(|other| other.announced_at != lease.announced_at);
+        self.remove_lease(lease.announced_at);
         let index = (self.leases).partition_point(|other| other.announced_at < lease.announced_at);
         self.leases.insert(index, lease);
         // A lease cancels the earlier ones that would start after it.
@@ -122,6 +122,10 @@ impl Schedule {
         let first_needed = self.leases.iter().rposition(is_complete).unwrap_or(0);
         let excess_count = self.leases.len().saturating_sub(MAX_LEASE_COUNT);
         self.leases.drain(..first_needed.max(excess_count));
+    }
+
+    pub(crate) fn remove_lease(&mut self, announced_at: Instant) {
+        (self.leases).retain(|lease| lease.announced_at != announced_at);
     }
 
     pub(crate) fn clear(&mut self) {

@@ -182,6 +182,11 @@ impl Controller {
         self.mean.start_instance(previous_ratio_percent);
     }
 
+    /// Makes the site follow its other leases, as if it had never had the one of `announced_at`.
+    pub fn retract_lease(&mut self, announced_at: Instant) {
+        self.schedule.remove_lease(announced_at);
+    }
+
     /// Makes the site idle until its next lease.
     pub fn discard_leases(&mut self) {
         self.schedule.clear();

@@ -136,8 +136,9 @@ impl Node {
                 .handle_acknowledgement(id, false),
             Frame::Mean(frame) => self.rounds.mean.handle_frame(link_index, frame),
             Frame::Diffusion(frame) => {
-                self.rounds.diffusion.handle_frame(link_index, frame);
-                self.pending_links |= self.rounds.diffusion.get_unsent_links();
+                self.run_rounds(now, |rounds, context| {
+                    rounds.diffusion.handle_frame(context, link_index, frame)
+                });
             }
             Frame::TimeHint(hint) => self.rounds.clock.handle_hint(now, peer, hint),
             Frame::Message { channel, payload } => {

@@ -60,7 +60,7 @@ impl Node {
             // One direction may still work, and the peer needs this node's resets.
             self.write_epoch_frames(now, link_index, &mut output);
         }
-        if output.len() >= DiffusionFrame::MAX_LENGTH
+        while output.len() >= DiffusionFrame::MAX_LENGTH
             && let Some(frame) = self.rounds.diffusion.poll_frame(link_index)
             && self.up_links[link_index]
         {

@@ -2,7 +2,8 @@
 //!
 //! Instances run back to back on fleet time. The term's initiator supplies the only weight, so a
 //! lane's ratio to the weight converges to the lane's sum. A node at which an instance has not
-//! converged floods a veto, so that either all sites use an instance or none does.
+//! converged floods a veto, so that either all sites use an instance or none does. A veto that
+//! arrives after the instance's end retracts its lease.
 
 use super::instance::{Instance, InstanceInput, derive_instance_id};
 use crate::context::Context;
@@ -29,6 +30,8 @@ pub const DIFFUSION_PERIOD: Duration = Duration::from_millis(4_350);
 const MIN_PEER_EXCHANGE_COUNT: u8 = 17;
 /// Only a peer that never took part is reset, because later there is no time left to mix.
 const RESET_LIMIT: u8 = 1;
+/// A node that is less late than this catches up, before its peers reset its links for silence.
+const MAX_START_DELAY: Duration = EXCHANGE_INTERVAL.checked_mul(3).unwrap();
 /// In mask deviations. The weight per site sets the ratios' resolution, and the total must fit the
 /// initiator's running sums.
 const WEIGHT_PER_SITE: f64 = 0.25;
@@ -61,11 +64,48 @@ enum Verdict {
     Mixing,
     Converged,
     Vetoed,
+    /// The node was too late to take part, and only listens for a veto.
+    Absent,
+}
+
+/// The instance before the open one.
+struct FinishedInstance {
+    id: u32,
+    ended_at: Instant,
+    /// The lease that a veto renews.
+    fallback: Option<Lease>,
+    is_vetoed: bool,
+    /// A veto counts only on these links, so that a node that the totals omit cannot retract them.
+    open_links: u64,
+    /// The links on which the veto is yet to be sent.
+    unsent_links: u64,
+}
+
+impl FinishedInstance {
+    /// One veto renews the previous lease, so that a single fault does not idle the fleet.
+    fn apply_veto(&mut self, context: &mut Context) {
+        self.is_vetoed = true;
+        context.counters.vetoed_instances += 1;
+        if let Some(controller) = &mut context.command.controller {
+            controller.retract_lease(self.ended_at);
+        }
+        context.command.request_write(context.now);
+        if let Some(fallback) = self.fallback {
+            let lease = Lease {
+                announced_at: self.ended_at,
+                start: self.ended_at,
+                is_interrupted: false,
+                ..fallback
+            };
+            context.command.handle_diffused_lease(context.now, lease);
+        }
+    }
 }
 
 #[derive(Default)]
 pub struct Diffusion {
     open: Option<OpenInstance>,
+    finished: Option<FinishedInstance>,
     /// The index and the start of the next instance.
     next_start: Option<(u64, Instant)>,
     /// That of the previous instance, unless it was vetoed.
@@ -129,8 +169,7 @@ impl Diffusion {
         }
         if let Some((index, start)) = self.next_start.take_if(|(_, start)| now >= *start) {
             self.finish_instance(context, start);
-            // A late node would add fresh masks to an instance that is under way.
-            if let Some(term) = term.filter(|_| now < start + EXCHANGE_INTERVAL) {
+            if let Some(term) = term {
                 self.start_instance(context, index, start, term);
             }
         }
@@ -150,6 +189,11 @@ impl Diffusion {
         {
             if open.instance.mixer.get_exchange_count() < EXCHANGE_COUNT {
                 open.instance.run_exchange(context.rng);
+                // Each exchange repeats the veto, in case it was lost.
+                if let Some(finished) = self.finished.as_mut().filter(|finished| finished.is_vetoed)
+                {
+                    finished.unsent_links = finished.open_links & open.instance.unsent_links;
+                }
             } else if open.has_converged(context) {
                 open.verdict = Verdict::Converged;
             } else {
@@ -202,22 +246,39 @@ impl Diffusion {
             started_at: start,
             offer,
             gateways: held.map_or_else(GatewaySet::default, |held| held.gateways),
-            verdict: Verdict::Mixing,
+            // A later node would add fresh masks to an instance that is under way.
+            verdict: if now < start + MAX_START_DELAY {
+                Verdict::Mixing
+            } else {
+                Verdict::Absent
+            },
             has_reported_silent_links: false,
         });
     }
 
-    /// One veto renews the previous lease, so that a single fault does not idle the fleet.
     fn finish_instance(&mut self, context: &mut Context, start: Instant) {
         let previous = self.previous_lease.take();
+        self.finished = None;
         let Some(open) = self.open.take() else {
             return;
         };
-        let lease = if open.verdict == Verdict::Converged {
+        let finished = self.finished.insert(FinishedInstance {
+            id: open.instance.id,
+            ended_at: start,
+            fallback: previous,
+            is_vetoed: false,
+            open_links: open.instance.find_open_links(),
+            unsent_links: 0,
+        });
+        if open.verdict == Verdict::Absent {
+            // The other sites take over this one's share now.
+            (context.command.controller.iter_mut()).for_each(Controller::discard_leases);
+            context.command.request_write(context.now);
+        } else if open.verdict == Verdict::Converged {
             let sums = open.estimate_sums(context.parameters);
             let totals =
                 decode_diffused_totals(from_fn(|lane| sums[lane]), &open.offer, context.parameters);
-            *self.previous_lease.insert(Lease {
+            let lease = *self.previous_lease.insert(Lease {
                 announced_at: start,
                 start,
                 timing: TIMING,
@@ -228,23 +289,28 @@ impl Diffusion {
                 offer: open.offer,
                 gateways: open.gateways,
                 holds_command: false,
-            })
+            });
+            context.command.handle_diffused_lease(context.now, lease);
         } else {
-            context.counters.vetoed_instances += 1;
-            let Some(previous) = previous else {
-                return;
-            };
-            Lease {
-                announced_at: start,
-                start,
-                is_interrupted: false,
-                ..previous
-            }
-        };
-        context.command.handle_diffused_lease(context.now, lease);
+            finished.apply_veto(context);
+        }
     }
 
-    pub fn handle_frame(&mut self, link_index: usize, frame: DiffusionFrame) {
+    pub fn handle_frame(
+        &mut self,
+        context: &mut Context,
+        link_index: usize,
+        frame: DiffusionFrame,
+    ) {
+        if let Some(finished) = &mut self.finished
+            && (frame.instance_id, frame.body) == (finished.id, MixBody::Veto)
+            && !finished.is_vetoed
+            && finished.open_links & 1 << link_index != 0
+        {
+            self.previous_lease = None;
+            finished.unsent_links = finished.open_links;
+            finished.apply_veto(context);
+        }
         let Some(open) = &mut self.open else {
             return;
         };
@@ -260,19 +326,28 @@ impl Diffusion {
     /// Returns the links to probe, once per instance, so that a dead peer spoils no further one.
     pub fn poll_silent_links(&mut self) -> Option<u64> {
         let open = (self.open.as_mut())
-            .filter(|open| open.verdict != Verdict::Mixing && !open.has_reported_silent_links)?;
+            .filter(|open| matches!(open.verdict, Verdict::Converged | Verdict::Vetoed))
+            .filter(|open| !open.has_reported_silent_links)?;
         open.has_reported_silent_links = true;
         Some(open.instance.find_silent_links(EXCHANGE_COUNT))
     }
 
     /// Bit `i` is set if link `i` has a frame to send.
     pub fn get_unsent_links(&self) -> u64 {
-        self.open
-            .as_ref()
-            .map_or(0, |open| open.instance.unsent_links)
+        let veto_links = (self.finished.as_ref()).map_or(0, |finished| finished.unsent_links);
+        veto_links | (self.open.as_ref()).map_or(0, |open| open.instance.unsent_links)
     }
 
     pub fn poll_frame(&mut self, link_index: usize) -> Option<DiffusionFrame> {
+        if let Some(finished) = &mut self.finished
+            && finished.unsent_links & 1 << link_index != 0
+        {
+            finished.unsent_links &= !(1 << link_index);
+            return Some(DiffusionFrame {
+                instance_id: finished.id,
+                body: MixBody::Veto,
+            });
+        }
         let open = self.open.as_mut()?;
         let mut frame = open.instance.poll_frame(link_index)?;
         if open.verdict == Verdict::Vetoed {
@@ -284,6 +359,7 @@ impl Diffusion {
     /// Must follow a pause, and a change of the link indexes.
     pub fn discard_instance(&mut self) {
         self.open = None;
+        self.finished = None;
         self.previous_lease = None;
     }
 }

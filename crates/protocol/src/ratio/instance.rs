@@ -87,12 +87,9 @@ impl<const N: usize> Instance<N> {
         self.mixer.run_exchange(rng);
         // On a single link the masks decay until the peer can read the input, so the node withdraws
         // before it sends this exchange. A hostile peer can start an instance that no other one joins.
-        let open_links =
-            Vec::from_iter((0..self.link_count).filter(|index| !self.mixer.is_link_reset(*index)));
-        if let [link_index] = open_links[..]
-            && self.needs_two_peers
-        {
-            self.mixer.reset_link(link_index);
+        let open_links = self.find_open_links();
+        if open_links.count_ones() == 1 && self.needs_two_peers {
+            self.mixer.reset_link(open_links.trailing_zeros() as usize);
         }
         self.mark_all_links_unsent();
     }
@@ -107,6 +104,13 @@ impl<const N: usize> Instance<N> {
             self.mixer.is_link_reset(link_index)
                 || self.mixer.get_peer_exchange_count(link_index) >= exchange_count
         })
+    }
+
+    /// Bit `i` is set if link `i` is not reset.
+    pub fn find_open_links(&self) -> u64 {
+        (0..self.link_count)
+            .filter(|index| !self.mixer.is_link_reset(*index))
+            .fold(0, |links, index| links | 1 << index)
     }
 
     /// Bit `i` is set if link `i` has delivered fewer than `exchange_count` exchanges.

@@ -1,6 +1,7 @@
 //! The mean from ratio consensus, and dispatch by ratio consensus alone.
 
-use crate::network::{Network, build_ring_manifest};
+use crate::network::{Network, WALL_ORIGIN_MS, build_ring_manifest};
+use nexbridge_protocol::ratio::DIFFUSION_PERIOD;
 use nexbridge_types::manifest::Finish;
 use nexbridge_types::{Manifest, NodeId};
 
@@ -98,6 +99,56 @@ fn fault_between_epochs_that_leaves_a_site_one_link_spoils_at_most_one_instance(
             "delay_s {delay_s}: {} vetoes",
             count_vetoes(&network) - previous_count
         );
+    }
+}
+
+/// Returns a fleet that has followed `COMMAND_W` for two instances, `phase_s` after the start of another.
+fn start_diffusing_fleet(phase_s: f64) -> Network {
+    let mut network = start_fleet(9, Finish::Diffuse, true);
+    network.run_for(25.0);
+    network.submit_setpoint(9, network.build_setpoint(1, COMMAND_W, 600_000));
+    let period_s = DIFFUSION_PERIOD.as_secs_f64();
+    let time_s = WALL_ORIGIN_MS as f64 / 1e3 + network.now.0 as f64 / 1e6;
+    network.run_for(3.0 * period_s - time_s % period_s + phase_s);
+    network
+}
+
+fn list_veto_counts(network: &Network) -> Vec<u64> {
+    let hosts = network.hosts.iter();
+    Vec::from_iter(hosts.map(|host| host.node.get_counters().vetoed_instances))
+}
+
+#[test]
+fn site_that_loses_every_copy_of_a_veto_retracts_its_lease_in_the_next_instance() {
+    let mut network = start_diffusing_fleet(2.25);
+    let previous_counts = list_veto_counts(&network);
+    // The neighbors of site 8 veto the instance at 3.625 s. Site 2 is not one of them.
+    network.hosts[8].is_paused = true;
+    network.run_for(1.3);
+    network.blocked.extend((0..10).map(|index| (index, 2)));
+    network.run_for(0.4);
+    network.blocked.clear();
+    network.run_for(1.5);
+    for (index, count) in list_veto_counts(&network).into_iter().enumerate().take(8) {
+        assert_eq!(count, previous_counts[index] + 1, "site {index}");
+    }
+}
+
+#[test]
+fn site_that_is_late_for_an_instance_is_not_covered_while_it_delivers() {
+    for pause_s in [0.4, 0.8] {
+        let mut network = start_diffusing_fleet(-0.05);
+        network.hosts[4].is_paused = true;
+        network.run_for(pause_s);
+        network.hosts[4].is_paused = false;
+        for _ in 0..20 {
+            network.run_for(0.5);
+            let total_w: i64 = network.hosts.iter().map(|host| host.power.0).sum();
+            assert!(
+                (total_w - COMMAND_W).abs() <= COMMAND_W / 100,
+                "pause_s {pause_s}: total power is {total_w} W"
+            );
+        }
     }
 }
 
