@@ -32,6 +32,8 @@ const MIN_PEER_EXCHANGE_COUNT: u8 = 17;
 const RESET_LIMIT: u8 = 1;
 /// A node that is less late than this catches up, before its peers reset its links for silence.
 const MAX_START_DELAY: Duration = EXCHANGE_INTERVAL.checked_mul(3).unwrap();
+/// A peer that has sent nothing by this exchange has left. The remaining ones carry that across the mesh.
+const PEER_REVIEW_EXCHANGE_COUNT: u8 = 10;
 /// In mask deviations. The weight per site sets the ratios' resolution, and the total must fit the
 /// initiator's running sums.
 const WEIGHT_PER_SITE: f64 = 0.25;
@@ -57,6 +59,11 @@ struct OpenInstance {
     gateways: GatewaySet,
     verdict: Verdict,
     has_reported_silent_links: bool,
+    /// The links that have delivered a frame before `PEER_REVIEW_EXCHANGE_COUNT`.
+    heard_links: u64,
+    /// Whether any node's `heard_links` have changed, as they do beside each site that leaves or joins. It
+    /// selects the ramp, on which all sites must agree. Their estimates of the site count can differ.
+    has_peer_change: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -108,8 +115,8 @@ pub struct Diffusion {
     finished: Option<FinishedInstance>,
     /// The index and the start of the next instance.
     next_start: Option<(u64, Instant)>,
-    /// That of the previous instance, unless it was vetoed.
-    previous_lease: Option<Lease>,
+    /// The lease and the `heard_links` of the previous instance, unless it was vetoed.
+    previous: Option<(Lease, u64)>,
     /// Whether a signed lease gave this node the command at the last timeout.
     had_quorum: bool,
 }
@@ -189,6 +196,10 @@ impl Diffusion {
         {
             if open.instance.mixer.get_exchange_count() < EXCHANGE_COUNT {
                 open.instance.run_exchange(context.rng);
+                if open.instance.mixer.get_exchange_count() == PEER_REVIEW_EXCHANGE_COUNT {
+                    open.has_peer_change |=
+                        (self.previous).is_none_or(|(_, links)| links != open.heard_links);
+                }
                 // Each exchange repeats the veto, in case it was lost.
                 if let Some(finished) = self.finished.as_mut().filter(|finished| finished.is_vetoed)
                 {
@@ -253,11 +264,13 @@ impl Diffusion {
                 Verdict::Absent
             },
             has_reported_silent_links: false,
+            heard_links: 0,
+            has_peer_change: false,
         });
     }
 
     fn finish_instance(&mut self, context: &mut Context, start: Instant) {
-        let previous = self.previous_lease.take();
+        let previous = self.previous.take();
         self.finished = None;
         let Some(open) = self.open.take() else {
             return;
@@ -265,7 +278,7 @@ impl Diffusion {
         let finished = self.finished.insert(FinishedInstance {
             id: open.instance.id,
             ended_at: start,
-            fallback: previous,
+            fallback: previous.map(|(lease, _)| lease),
             is_vetoed: false,
             open_links: open.instance.find_open_links(),
             unsent_links: 0,
@@ -278,18 +291,17 @@ impl Diffusion {
             let sums = open.estimate_sums(context.parameters);
             let totals =
                 decode_diffused_totals(from_fn(|lane| sums[lane]), &open.offer, context.parameters);
-            let lease = *self.previous_lease.insert(Lease {
+            let lease = Lease {
                 announced_at: start,
                 start,
                 timing: TIMING,
-                is_interrupted: previous.is_none_or(|previous| {
-                    previous.totals.get_site_count() != totals.get_site_count()
-                }),
+                is_interrupted: open.has_peer_change,
                 totals,
                 offer: open.offer,
                 gateways: open.gateways,
                 holds_command: false,
-            });
+            };
+            self.previous = Some((lease, open.heard_links));
             context.command.handle_diffused_lease(context.now, lease);
         } else {
             finished.apply_veto(context);
@@ -307,13 +319,19 @@ impl Diffusion {
             && !finished.is_vetoed
             && finished.open_links & 1 << link_index != 0
         {
-            self.previous_lease = None;
+            self.previous = None;
             finished.unsent_links = finished.open_links;
             finished.apply_veto(context);
         }
         let Some(open) = &mut self.open else {
             return;
         };
+        if frame.instance_id == open.instance.id {
+            open.has_peer_change |= frame.has_peer_change;
+            if open.instance.mixer.get_exchange_count() < PEER_REVIEW_EXCHANGE_COUNT {
+                open.heard_links |= 1 << link_index;
+            }
+        }
         match frame.body {
             MixBody::Message(message) if open.verdict == Verdict::Mixing => {
                 (open.instance).handle_message(link_index, frame.instance_id, message)
@@ -346,10 +364,12 @@ impl Diffusion {
             return Some(DiffusionFrame {
                 instance_id: finished.id,
                 body: MixBody::Veto,
+                has_peer_change: false,
             });
         }
         let open = self.open.as_mut()?;
         let mut frame = open.instance.poll_frame(link_index)?;
+        frame.has_peer_change = open.has_peer_change;
         if open.verdict == Verdict::Vetoed {
             frame.body = MixBody::Veto;
         }
@@ -360,6 +380,6 @@ impl Diffusion {
     pub fn discard_instance(&mut self) {
         self.open = None;
         self.finished = None;
-        self.previous_lease = None;
+        self.previous = None;
     }
 }

@@ -132,6 +132,7 @@ impl<const N: usize> Instance<N> {
         is_unsent.then(|| MixFrame {
             instance_id: self.id,
             body: MixBody::Message(self.mixer.get_message(link_index)),
+            has_peer_change: false,
         })
     }
 }

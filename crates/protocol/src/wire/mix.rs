@@ -13,11 +13,16 @@ pub type DiffusionFrame = MixFrame<DIFFUSION_LANE_COUNT>;
 
 const RESET_CODE: u8 = 0;
 const VETO_CODE: u8 = u8::MAX;
+/// Added to an exchange count, which is always lower.
+const PEER_CHANGE_FLAG: u8 = 0x80;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct MixFrame<const N: usize> {
     pub instance_id: u32,
     pub body: MixBody<N>,
+    /// Whether the sender knows of a node whose peers differ from those of the previous instance. Only
+    /// running sums of `diffuse` carry it.
+    pub has_peer_change: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,7 +47,7 @@ impl<const N: usize> MixFrame<N> {
                 exchange_count,
                 lanes,
             }) => {
-                output.put_u8(exchange_count);
+                output.put_u8(exchange_count | (u8::from(self.has_peer_change) * PEER_CHANGE_FLAG));
                 for lane in lanes {
                     output.put_i32_le(lane.try_into().expect("the mixer clamps running sums"));
                 }
@@ -52,20 +57,25 @@ impl<const N: usize> MixFrame<N> {
 
     pub(super) fn decode(input: &mut &[u8]) -> Result<Self, DatagramError> {
         let instance_id = input.try_get_u32_le()?;
-        let body = match input.try_get_u8()? {
+        let code = input.try_get_u8()?;
+        let body = match code {
             RESET_CODE => MixBody::Message(MixMessage::Reset),
             VETO_CODE => MixBody::Veto,
-            exchange_count => {
+            _ => {
                 let mut lanes = [0; N];
                 for lane in &mut lanes {
                     *lane = input.try_get_i32_le()?.into();
                 }
                 MixBody::Message(MixMessage::RunningSum {
-                    exchange_count,
+                    exchange_count: code & !PEER_CHANGE_FLAG,
                     lanes,
                 })
             }
         };
-        Ok(Self { instance_id, body })
+        Ok(Self {
+            instance_id,
+            body,
+            has_peer_change: code != VETO_CODE && code & PEER_CHANGE_FLAG != 0,
+        })
     }
 }

@@ -122,15 +122,17 @@ fn list_veto_counts(network: &Network) -> Vec<u64> {
 fn site_that_loses_every_copy_of_a_veto_retracts_its_lease_in_the_next_instance() {
     let mut network = start_diffusing_fleet(2.25);
     let previous_counts = list_veto_counts(&network);
-    // The neighbors of site 8 veto the instance at 3.625 s. Site 2 is not one of them.
-    network.hosts[8].is_paused = true;
+    // The gateway no longer hears its only peer, and vetoes the instance at 3.625 s.
+    network.blocked.push((0, 9));
     network.run_for(1.3);
-    network.blocked.extend((0..10).map(|index| (index, 2)));
+    network.blocked.extend((0..9).map(|index| (index, 2)));
     network.run_for(0.4);
     network.blocked.clear();
-    network.run_for(1.5);
-    for (index, count) in list_veto_counts(&network).into_iter().enumerate().take(8) {
-        assert_eq!(count, previous_counts[index] + 1, "site {index}");
+    network.run_for(0.41);
+    assert_eq!(list_veto_counts(&network)[2], previous_counts[2]);
+    network.run_for(1.0);
+    for (index, count) in list_veto_counts(&network).into_iter().enumerate() {
+        assert_eq!(count, previous_counts[index] + 1, "node {index}");
     }
 }
 
