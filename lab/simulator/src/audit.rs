@@ -6,7 +6,7 @@ use crate::world::World;
 use nexbridge_protocol::wire::announcement::EpochId;
 use nexbridge_protocol::{EpochTap, EpochTapEvent, SetpointStatus};
 use nexbridge_types::{Instant, NodeId};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -28,7 +28,9 @@ fn build_key(id: EpochId) -> EpochKey {
 /// What some hosts have observed. Each shard fills one, and the simulation merges them.
 #[derive(Default)]
 pub struct Audit {
-    epochs: BTreeMap<EpochKey, EpochRecord>,
+    /// With the initiator, because two of the thousands of terms in a large run may draw the same rank.
+    epochs: BTreeMap<(EpochKey, NodeId), EpochRecord>,
+    falsified_epochs: BTreeSet<EpochKey>,
     /// The first broken invariants.
     pub violations: Vec<String>,
     pub audited_result_count: u64,
@@ -44,9 +46,7 @@ impl Audit {
 
     /// Takes the epochs in which a liar has sent a false sum, so that their results cannot be exact.
     pub fn exempt_epochs(&mut self, keys: impl IntoIterator<Item = EpochKey>) {
-        for key in keys {
-            self.epochs.entry(key).or_default().is_falsified = true;
-        }
+        self.falsified_epochs.extend(keys);
     }
 
     /// Moves the observations of `other` into `self`.
@@ -54,6 +54,7 @@ impl Audit {
         for (key, partial) in std::mem::take(&mut other.epochs) {
             self.epochs.entry(key).or_default().merge(now, partial);
         }
+        self.falsified_epochs.append(&mut other.falsified_epochs);
         other
             .violations
             .drain(..)
@@ -62,17 +63,16 @@ impl Audit {
 
     /// Compares the adopted results of the epochs that ended long before `now` with their inputs.
     pub fn judge_epochs(&mut self, now: Instant) {
-        let is_old =
-            |_: &EpochKey, record: &mut EpochRecord| now - record.updated_at > EPOCH_RETENTION;
+        let is_old = |_: &_, record: &mut EpochRecord| now - record.updated_at > EPOCH_RETENTION;
         let records: Vec<_> = self.epochs.extract_if(.., is_old).collect();
-        for (key, record) in records
-            .into_iter()
-            .filter(|(_, record)| !record.is_falsified)
-        {
+        for ((key, initiator), record) in records {
+            if self.falsified_epochs.contains(&key) {
+                continue;
+            }
             self.audited_result_count += record.get_result_count();
             if let Err(message) = record.verify_results() {
                 self.wrong_result_count += 1;
-                self.record_violation(format!("{message} in epoch {key:?}"));
+                self.record_violation(format!("{message} in epoch {key:?} of {initiator}"));
             }
         }
     }
@@ -99,9 +99,21 @@ impl HostAudit {
 
     pub fn collect_events(&mut self, id: NodeId, time_s: f64, audit: &mut Audit) {
         for event in lock_events(&self.events).drain(..) {
-            let (EpochTapEvent::Joined { id: epoch_id, .. }
-            | EpochTapEvent::Summed { id: epoch_id, .. }
-            | EpochTapEvent::Adopted { id: epoch_id, .. }) = event;
+            let (EpochTapEvent::Joined {
+                id: epoch_id,
+                initiator,
+                ..
+            }
+            | EpochTapEvent::Summed {
+                id: epoch_id,
+                initiator,
+                ..
+            }
+            | EpochTapEvent::Adopted {
+                id: epoch_id,
+                initiator,
+                ..
+            }) = event;
             let key = build_key(epoch_id);
             if matches!(event, EpochTapEvent::Joined { .. }) {
                 if self.joined_epochs.contains(&key) {
@@ -122,7 +134,11 @@ impl HostAudit {
                     "adopter_counted: node {id} adopts epoch {key:?} at {time_s} s, which its process has not joined"
                 ));
             }
-            audit.epochs.entry(key).or_default().add_event(id, event);
+            audit
+                .epochs
+                .entry((key, initiator))
+                .or_default()
+                .add_event(id, event);
         }
     }
 

@@ -26,7 +26,6 @@ pub struct EpochRecord {
     /// The distinct results that the initiator has computed or nodes have adopted.
     results: Vec<Totals>,
     pub updated_at: Instant,
-    pub is_falsified: bool,
 }
 
 impl EpochRecord {
@@ -68,7 +67,6 @@ impl EpochRecord {
             .into_iter()
             .for_each(|result| self.add_result(result));
         self.updated_at = now;
-        self.is_falsified |= other.is_falsified;
     }
 
     pub fn get_result_count(&self) -> u64 {

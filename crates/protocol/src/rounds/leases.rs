@@ -156,11 +156,12 @@ impl Rounds {
             return false;
         };
         let parent_index = epoch.engine.get_parent().filter(|_| !epoch.is_detached);
+        let initiator = epoch.announcement.statement.initiator;
         let report = RoundReport {
             fleet_time: self.clock.report_time(context.now),
             age: context.now - epoch.started_at,
             usual_age: epoch.announcement.statement.get_duration() + lease.timing.period,
-            initiator: Some(epoch.announcement.statement.initiator),
+            initiator: Some(initiator),
             parent: parent_index.map(|index| context.peers[index]),
             ..RoundReport::default()
         };
@@ -179,6 +180,7 @@ impl Rounds {
             if let Some(tap) = &mut self.epochs.tap {
                 tap(EpochTapEvent::Adopted {
                     id: result_id,
+                    initiator,
                     result,
                 });
             }

@@ -36,21 +36,25 @@ use rand::Rng;
 use std::collections::VecDeque;
 use terms::{Participation, TermHistory};
 
-/// What a simulator needs in order to recompute every result from the inputs.
+/// What a simulator needs in order to recompute every result from the inputs. Two initiators may draw the same
+/// rank, so only `id` and `initiator` together identify an epoch.
 pub enum EpochTapEvent {
     Joined {
         id: EpochId,
+        initiator: NodeId,
         offer: Offer,
     },
     /// The node has added its offer to sums of its children.
     Summed {
         id: EpochId,
+        initiator: NodeId,
         sum: lanes::EpochSum,
         is_total: bool,
         child_sums: Vec<lanes::EpochSum>,
     },
     Adopted {
         id: EpochId,
+        initiator: NodeId,
         result: EpochResult,
     },
 }

@@ -42,6 +42,7 @@ impl OpenEpochs {
         if let Some(tap) = &mut self.tap {
             tap(EpochTapEvent::Joined {
                 id: epoch.id,
+                initiator: epoch.announcement.statement.initiator,
                 offer: epoch.offer,
             });
         }
@@ -262,13 +263,19 @@ impl OpenEpochs {
 
     /// Acts on a change of a gather's sum from `previous_sum`.
     fn handle_step(&mut self, index: usize, previous_sum: Option<EpochSum>) {
-        let OpenEpoch { id, engine, .. } = &self.epochs[index];
+        let OpenEpoch {
+            id,
+            engine,
+            announcement,
+            ..
+        } = &self.epochs[index];
         let new_sum = engine.get_sum().filter(|sum| Some(*sum) != previous_sum);
         self.history.record_step(*id, new_sum, engine);
         let Some(sum) = new_sum else { return };
         if let Some(tap) = &mut self.tap {
             tap(EpochTapEvent::Summed {
                 id: *id,
+                initiator: announcement.statement.initiator,
                 sum,
                 is_total: engine.get_total().is_some(),
                 child_sums: engine.iterate_child_sums().collect(),
