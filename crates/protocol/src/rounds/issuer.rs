@@ -22,6 +22,8 @@ const MAX_RESULT_AGE: Duration = Duration::from_secs(60);
 /// such a loss counts only once it has lasted longer, unless it is under 1% of the sites.
 const BURST_DURATION: Duration = Duration::from_millis(1_300);
 const MAX_BURST_SITE_COUNT: u32 = 16;
+/// Bursts seldom omit more than this share of the sites.
+const MAX_BURST_PERCENT: u32 = 20;
 /// A host that stalls omits its sites from one epoch, so a smaller loss than this needs a second one.
 const MAX_STALLED_PERCENT: u32 = 5;
 /// Crashes between two epochs lose at most about this many sites. If they waited, their errors would merge.
@@ -295,12 +297,16 @@ impl Issuer {
         Some(candidate.handover_at.max(deadline))
     }
 
-    /// Returns when the takeover of `candidate` starts at the latest. Under bursts of loss most omitted sites
-    /// are alive, and taking over from them causes more errors than a late takeover does.
+    /// Returns when the takeover of `candidate` starts at the latest. Under bursts of loss a few omitted
+    /// sites are usually alive, and taking over from them causes more errors than a late takeover does.
     fn find_deadline(&self, candidate: &Candidate) -> Option<Instant> {
         let (epoch, lease) = (&candidate.epoch, self.history.back()?);
         let deadline = self.candidates.front()?.deadline;
-        (self.is_significant_loss(epoch, lease) && !epoch.has_loss_bursts).then_some(deadline)
+        let lost_count = epoch.count_lost_sites(lease);
+        let max_burst_count =
+            (lease.site_count * MAX_BURST_PERCENT / 100).max(MAX_CRASH_SITE_COUNT);
+        let is_probably_burst = epoch.has_loss_bursts && lost_count <= max_burst_count;
+        (self.is_significant_loss(epoch, lease) && !is_probably_burst).then_some(deadline)
     }
 
     /// Returns when to start an epoch that should not wait for the next period. Whether a site withholds
