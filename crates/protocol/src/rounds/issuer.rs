@@ -211,9 +211,11 @@ impl Issuer {
             && (self.history.back())
                 .is_some_and(|lease| epoch.get_site_count() >= lease.site_count);
         // Under bursts, every epoch of a large fleet omits a few other sites, which hear its lease.
+        // Sites that have restarted do not lower the count, but deliver nothing either.
         let is_noise = epoch.has_loss_bursts
             && (self.history.back()).is_some_and(|lease| {
                 is_insignificant(epoch.count_lost_sites(lease) + MAX_BURST_SITE_COUNT, lease)
+                    && is_insignificant(epoch.gathered.idle_site_count, lease)
             });
         keeps_basis
             || is_noise
@@ -375,7 +377,7 @@ impl Issuer {
 }
 
 fn is_insignificant(site_count: u32, lease: &HeldLease) -> bool {
-    site_count * 100 < lease.site_count
+    site_count.saturating_mul(100) < lease.site_count
 }
 
 fn may_be_stall(lost_count: u32, lease: &HeldLease) -> bool {

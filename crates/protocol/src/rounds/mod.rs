@@ -295,15 +295,15 @@ impl Rounds {
         }
         let held = (context.command.get_newest_lease()).filter(|held| now < held.get_end());
         let basis_id = announcement.get_basis_id(id);
+        let followed_id =
+            basis_id.filter(|id| held.is_some_and(|held| held.result_id.rank == id.rank));
         let input = Input {
             id: self.id,
             offer,
             // A pause closes the epochs, and the site then lacks its offer for a result that counts it.
-            follows_basis: basis_id.zip(held).is_some_and(|(basis_id, held)| {
-                basis_id.rank == held.result_id.rank
-                    && self.epochs.is_counted(basis_id)
-                    && self.epochs.find_mut(basis_id).is_some()
-            }),
+            follows_basis: followed_id
+                .is_some_and(|id| self.epochs.is_counted(id) && self.epochs.find_mut(id).is_some()),
+            is_idle: followed_id.is_none() || !context.command.is_in_round(),
             age: now - started_at,
             membership_tag: *self
                 .membership_tag

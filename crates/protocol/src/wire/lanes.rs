@@ -14,7 +14,9 @@ const BASIS_LANE: usize = LANE_COUNT + 1;
 const MEMBERSHIP_LANE: usize = LANE_COUNT + 2;
 /// The age of the epoch when the site joined it.
 const AGE_LANE: usize = LANE_COUNT + 3;
-pub const EPOCH_LANE_COUNT: usize = LANE_COUNT + 4;
+/// Counts the sites that deliver nothing under the leases of the basis's term, as after a restart.
+const IDLE_LANE: usize = LANE_COUNT + 4;
+pub const EPOCH_LANE_COUNT: usize = LANE_COUNT + 5;
 
 /// The sum of the ages of 500,000 sites then fits the lane.
 const AGE_UNIT: Duration = Duration::from_millis(10);
@@ -28,6 +30,7 @@ pub(crate) struct Input {
     pub id: NodeId,
     pub offer: Offer,
     pub follows_basis: bool,
+    pub is_idle: bool,
     pub membership_tag: i32,
     pub age: Duration,
     pub is_withholding: bool,
@@ -41,6 +44,7 @@ impl Input {
             + (i32::from(self.is_withholding) << u16::BITS);
         if !self.id.is_gateway() {
             lanes[BASIS_LANE] = i32::from(self.follows_basis);
+            lanes[IDLE_LANE] = i32::from(self.is_idle);
             lanes[MEMBERSHIP_LANE] = self.membership_tag;
             lanes[AGE_LANE] = self.age.div_duration_f64(AGE_UNIT).round() as i32;
         }
@@ -52,6 +56,7 @@ impl Input {
 pub(crate) struct Gathered {
     pub result: EpochResult,
     pub mean_age: Duration,
+    pub idle_site_count: u32,
     pub has_withholding_site: bool,
 }
 
@@ -75,6 +80,7 @@ impl Gathered {
                 totals,
             },
             mean_age: AGE_UNIT * lanes[AGE_LANE] as u32 / totals.get_site_count().max(1),
+            idle_site_count: lanes[IDLE_LANE] as u32,
             has_withholding_site: lanes[GATEWAY_LANE] >> u16::BITS != 0,
         }
     }
