@@ -77,6 +77,25 @@ fn gateway_that_may_have_missed_a_setpoint_reports_the_shortfall_of_the_current_
 }
 
 #[test]
+fn first_round_after_a_gap_is_not_compared_with_a_later_setpoint() {
+    let mut view = build_view(4_000, Instant(0));
+    for (sequence, issued_at) in [(1, Instant(1_000_000)), (2, Instant(10_900_000))] {
+        let setpoint = Setpoint {
+            power: Power(100 * sequence as i64),
+            lifetime_ms: 30_000,
+            ..build_setpoint(sequence, 0)
+        };
+        handle_round(&mut view, issued_at.0 / 1_000_000, 0);
+        view.set_setpoint(
+            issued_at,
+            Some((setpoint, issued_at + Duration::from_secs(30))),
+        );
+    }
+    view.handle_event(Instant(10_900_000), &ServiceEvent::RoundExpired);
+    assert_eq!(handle_round(&mut view, 11, 100).shortfall_w, Some(0));
+}
+
+#[test]
 fn dead_fleet_and_persistent_shortfall_are_critical() {
     let get_first_alarm = |status: Status| {
         let alarm = &status.alarms[0];
