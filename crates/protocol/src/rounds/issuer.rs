@@ -247,12 +247,14 @@ impl Issuer {
     /// Returns how long the loss in `epoch` must last before it counts, since it may be transient.
     fn get_confirmation_delay(&self, epoch: &FinishedEpoch, lease: &HeldLease) -> Duration {
         let lost_count = epoch.count_lost_sites(lease);
+        // Restarted sites are counted, but the lease misses their power too.
+        let missing_count = lost_count.saturating_add(epoch.gathered.idle_site_count);
         let may_be_burst = lost_count.min(epoch.get_site_count()) <= MAX_BURST_SITE_COUNT;
         // Such an island moves only its own power by stopping too early.
         let is_small_island = !self.is_gateway && is_insignificant(epoch.get_site_count(), lease);
         if may_be_burst && self.is_significant_loss(epoch, lease) && !is_small_island {
             BURST_DURATION
-        } else if lost_count > MAX_CRASH_SITE_COUNT && may_be_stall(lost_count, lease) {
+        } else if lost_count > MAX_CRASH_SITE_COUNT && may_be_stall(missing_count, lease) {
             self.latency.get_duration()
         } else {
             Duration::ZERO
@@ -381,7 +383,7 @@ fn is_insignificant(site_count: u32, lease: &HeldLease) -> bool {
 }
 
 fn may_be_stall(lost_count: u32, lease: &HeldLease) -> bool {
-    lost_count * 100 < lease.site_count.max(1) * MAX_STALLED_PERCENT
+    lost_count.saturating_mul(100) < lease.site_count.max(1) * MAX_STALLED_PERCENT
 }
 
 fn push_bounded<T>(queue: &mut VecDeque<T>, item: T, max_length: usize) {
