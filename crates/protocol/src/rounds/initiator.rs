@@ -80,6 +80,7 @@ impl Rounds {
             && newest.is_some_and(|epoch| epoch.engine.has_peer_joined(link_index))
         {
             self.election.hasten_start(now);
+            self.issuer.record_silence(now);
         }
     }
 

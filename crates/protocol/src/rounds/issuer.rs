@@ -9,6 +9,7 @@ use crate::command::HeldLease;
 use crate::wire::announcement::{AnnouncedLease, EpochResult, build_timing};
 use crate::wire::lanes::Gathered;
 use nexbridge_dispatch::LeaseTiming;
+use nexbridge_types::battery::REVERT_TIMEOUT;
 use nexbridge_types::{FleetParameters, Instant};
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -77,6 +78,8 @@ pub struct Issuer {
     history: VecDeque<HeldLease>,
     renewable_until: Instant,
     announced_at: Instant,
+    /// When a probe of the initiator last found a neighbor silent.
+    silence_found_at: Option<Instant>,
 }
 
 impl Issuer {
@@ -91,6 +94,7 @@ impl Issuer {
             history: inherited.into_iter().collect(),
             renewable_until: Instant::default(),
             announced_at: Instant::default(),
+            silence_found_at: None,
         }
     }
 
@@ -102,6 +106,11 @@ impl Issuer {
     /// Takes the lease that this node holds after each of its announcements.
     pub fn record_lease(&mut self, lease: HeldLease) {
         push_bounded(&mut self.history, lease, MAX_QUEUE_LENGTH);
+    }
+
+    /// Takes the time at which a silent neighbor has hastened the next epoch.
+    pub fn record_silence(&mut self, now: Instant) {
+        self.silence_found_at = Some(now);
     }
 
     /// Returns whether the total is one that the manifest allows. A failed link has been silent for at
@@ -184,6 +193,12 @@ impl Issuer {
         };
         let deadline = first_missed_at + timing.get_takeover_deadline();
         let mut handover_at = missed_at + timing.get_revert_delay(last_heard.site_count);
+        // The fault that has hastened this epoch preceded it, and so did the lost sites' last writes.
+        if let Some(found_at) = self.silence_found_at
+            && (found_at..=found_at + timing.period / MAX_EPOCHS_PER_PERIOD).contains(&missed_at)
+        {
+            handover_at = handover_at.min(found_at + REVERT_TIMEOUT);
+        }
         // Cut-off sites stop when they have a result of their own, and at the latest when their lease
         // ends. Only a short lease makes an overlap until then a mere transient. A gateway without a
         // quorum never waits, because the majority cannot know of the leases that it has issued.
