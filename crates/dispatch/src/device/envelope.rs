@@ -7,6 +7,8 @@ use std::time::Duration;
 
 /// Writes within this share of the window are merged, which bounds the memory.
 const BUCKET_COUNT: u32 = 16;
+/// Half of the longest watchdog. No usable device takes writes less often.
+const MAX_LATENCY: Duration = Duration::from_secs(30);
 
 struct Bucket {
     first_at: Instant,
@@ -18,6 +20,8 @@ struct Bucket {
 pub(crate) struct Envelope {
     /// The time in which a reading follows a write, without the time of a ramp.
     window: Duration,
+    /// The newest time by which a write may have been late.
+    latency: Duration,
     /// A lower bound of the inverter's ramp rate, which may be infinite.
     ramp_w_per_s: f64,
     /// The writes within the window, oldest first.
@@ -32,6 +36,7 @@ impl Envelope {
     pub fn new(window: Duration, ramp_w_per_s: f64) -> Self {
         Self {
             window,
+            latency: Duration::ZERO,
             ramp_w_per_s,
             buckets: VecDeque::new(),
             tail: PowerRange::from_point(0.0),
@@ -56,7 +61,7 @@ impl Envelope {
             }
             _ => {
                 // A slow response may extend the window.
-                self.retire_buckets(now, self.window);
+                self.retire_buckets(now, self.window.max(self.latency));
                 self.buckets.push_back(Bucket {
                     first_at: now,
                     last_at: now,
@@ -69,7 +74,8 @@ impl Envelope {
 
     /// `latency` is the time by which a write may have been late.
     pub fn compute_range(&mut self, now: Instant, latency: Duration) -> PowerRange {
-        self.retire_buckets(now, latency.min(self.window));
+        self.latency = latency.min(MAX_LATENCY);
+        self.retire_buckets(now, self.latency);
         (self.buckets.iter()).fold(self.tail, |range, bucket| range.join(bucket.range))
     }
 

@@ -14,6 +14,7 @@ pub(crate) use envelope::Envelope;
 use crate::charge_filter::ChargeFilter;
 use crate::limits::{OwnerLimits, OwnerLimitsError, PowerRange, get_rating};
 use crate::meter::MeterAligner;
+use crate::timing::MAX_WRITE_INTERVAL;
 use estimator::Estimator;
 use nexbridge_types::battery::{LearnedLimits, REVERT_TIMEOUT};
 use nexbridge_types::inverter::InverterProfile;
@@ -189,8 +190,16 @@ impl Device {
             let setpoint = metered.map(|power| self.estimator.invert_power(power));
             overdrive.handle_reading(now, setpoint, self.estimator.get_margin() / 3.0);
         }
-        let is_continuous =
-            self.get_level_percent(now).is_some() && now - self.written.time <= MAX_WRITE_GAP;
+        // A write that was unusually late leaves a gap at the device, although the site made none. The driver
+        // gives a slow device a watchdog that covers twice its usual interval.
+        let lateness = reading.map_or(Duration::ZERO, |reading| {
+            reading
+                .write_interval
+                .saturating_sub(2 * self.get_write_interval())
+        });
+        let is_continuous = self.get_level_percent(now).is_some()
+            && now - self.written.time <= MAX_WRITE_GAP
+            && MAX_WRITE_INTERVAL + lateness <= MAX_WRITE_GAP;
         match reading.filter(|reading| reading.is_operating && is_continuous) {
             Some(reading) => {
                 let limits = self.compute_write_limits(now);

@@ -244,6 +244,42 @@ fn inverter_with_a_deadband_returns_to_service_and_stays() {
 }
 
 #[test]
+fn late_write_is_no_fault() {
+    // A device's own write interval, and a host or a network that is congested for a moment.
+    for (usual_ms, late_ms) in [(2_000, 2_000), (0, 2_000)] {
+        let mut bench = Bench::commission(Inverter::IDEAL);
+        let take_reading = |bench: &mut Bench, interval_ms| {
+            let reading = bench
+                .model
+                .get_reading(bench.offset)
+                .map(|reading| BatteryReading {
+                    write_interval: Duration::from_millis(interval_ms),
+                    ..reading
+                });
+            bench.device.handle_reading(bench.now, reading);
+            assert_eq!(
+                bench.get_condition(),
+                IN_SERVICE,
+                "usual interval {usual_ms} ms"
+            );
+        };
+        for index in 0..12 + late_ms / 250 {
+            let assigned = Power(if index < 12 { 0 } else { 500_000 });
+            bench.device.poll_write(bench.now, assigned, true);
+            if index < 12 || usual_ms > 0 {
+                take_reading(&mut bench, usual_ms);
+            }
+            bench.now += Duration::from_millis(250);
+            bench.model.advance(bench.now);
+        }
+        // The poll that follows the write precedes the response of the power.
+        take_reading(&mut bench, late_ms);
+        bench.share = 500_000.0;
+        assert!(bench.measure_response(5.0, 0.5, 0.005) < 1.0);
+    }
+}
+
+#[test]
 fn single_false_reading_changes_nothing() {
     let mut bench = Bench::commission(Inverter::IDEAL);
     bench.set_share(0.5);
