@@ -1,7 +1,7 @@
 //! Fleets of commissioned inverters keep their promises and their response times, in virtual time.
 
 use nexbridge_scenario::{
-    GeneratorOptions, InverterPopulation, Report, SetpointPattern, Settings, Verdict,
+    GeneratorOptions, InverterPopulation, Report, Scenario, SetpointPattern, Settings, Verdict,
     check_promises, generate_scenario,
 };
 use nexbridge_simulator::{Simulation, SimulationOptions};
@@ -19,14 +19,25 @@ fn build_reversal_options(inverters: InverterPopulation) -> GeneratorOptions {
     }
 }
 
-/// Panics if the run breaks a rule or an invariant.
-fn simulate_fleet(options: &GeneratorOptions) -> Report {
-    let scenario = generate_scenario(options).unwrap();
-    let outcome = Simulation::new(&scenario, SimulationOptions::default())
+/// Panics if the run breaks an invariant.
+fn simulate_scenario(scenario: &Scenario) -> Report {
+    let outcome = Simulation::new(scenario, SimulationOptions::default())
         .unwrap()
         .finish();
     assert_eq!(outcome.violations, Vec::<String>::new());
-    let report = check_promises(&scenario, &outcome.traces);
+    check_promises(scenario, &outcome.traces)
+}
+
+fn assert_rule_passes(scenario: &Scenario, name: &str) {
+    let report = simulate_scenario(scenario);
+    let mut rules = report.promises.iter().flat_map(|promise| &promise.rules);
+    let rule = rules.find(|rule| rule.name == name).unwrap();
+    assert_eq!(rule.verdict, Verdict::Pass, "{name}: {}", rule.reason);
+}
+
+/// Panics if the run breaks a rule or an invariant.
+fn simulate_fleet(options: &GeneratorOptions) -> Report {
+    let report = simulate_scenario(&generate_scenario(options).unwrap());
     for rule in report.promises.iter().flat_map(|promise| &promise.rules) {
         assert_ne!(
             rule.verdict,
@@ -65,5 +76,47 @@ fn reversal_that_needs_the_ramp_limited_sites_meets_the_deadline() {
             ..build_reversal_options(InverterPopulation::Mixed)
         });
         assert_eq!(report.figures.unfinished_response_count, 0, "seed {seed}");
+    }
+}
+
+#[test]
+fn no_setpoint_passes_a_limit_in_fleets_that_run_empty_or_full() {
+    for inverters in [
+        InverterPopulation::Mixed,
+        InverterPopulation::RampLimited,
+        InverterPopulation::Slow,
+    ] {
+        for (initial_soc_percent, sign) in [(0.3..=3.0, 1), (97.0..=99.7, -1)] {
+            let mut scenario = generate_scenario(&GeneratorOptions {
+                site_count: 12,
+                pattern: SetpointPattern::Constant,
+                peak_mw: Some(20.0),
+                initial_soc_percent: Some(initial_soc_percent),
+                ..build_reversal_options(inverters)
+            })
+            .unwrap();
+            (scenario.setpoints.iter_mut()).for_each(|setpoint| setpoint.power.0 *= sign);
+            assert_rule_passes(&scenario, "battery_limits");
+        }
+    }
+}
+
+#[test]
+fn handover_between_unequal_inverters_stays_within_the_commands_on_slow_links() {
+    for seed in 1..=12 {
+        let scenario = generate_scenario(&GeneratorOptions {
+            site_count: 8,
+            seed,
+            inverters: InverterPopulation::Mixed,
+            peak_mw: Some(2.4),
+            settings: Settings {
+                duration_s: 60.0,
+                round_trip_ms: 320.0,
+                ..Settings::default()
+            },
+            ..GeneratorOptions::default()
+        })
+        .unwrap();
+        assert_rule_passes(&scenario, "no_swing");
     }
 }
