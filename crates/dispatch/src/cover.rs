@@ -9,7 +9,7 @@ use crate::SECONDS_PER_POINT_AT_1C;
 use crate::balance::BalanceInput;
 use crate::device::Device;
 use crate::knots::FIRST_SHARE;
-use crate::limits::get_rating;
+use crate::limits::{PowerRange, get_rating};
 use crate::offer::{CENTER_KNOT, Curve};
 use crate::timing::LeaseTiming;
 use std::time::Duration;
@@ -24,6 +24,9 @@ const KNOWN_TIME_S: f64 = 0.7;
 const MAX_LAG_SHARE: f64 = 0.04;
 /// The same for a site within the inner band, which has no deadline to meet.
 const MAX_IN_BAND_LAG_SHARE: f64 = 0.005;
+/// A ramp approaches a limit with this multiple of the time for which the site extrapolates it. Otherwise the limit
+/// would clip that site's extrapolation, and those of the others would no longer cancel.
+const APPROACH_TIME_COUNT: f64 = 3.0;
 /// A slow site takes its share again from this many points before it would start to balance, and all
 /// of it from the second distance.
 const SHARE_DISTANCES_PERCENT: [f64; 2] = [0.2, 0.05];
@@ -50,6 +53,8 @@ pub(crate) struct SlowInverter {
     max_w_per_s: f64,
     /// The same within the inner band, where the site brakes.
     pub max_in_band_w_per_s: f64,
+    /// The time for which the site extrapolates its ramps.
+    extrapolation_s: f64,
 }
 
 impl SlowInverter {
@@ -60,7 +65,8 @@ impl SlowInverter {
         // A held setpoint is early and then late by half of the write interval.
         let hold_s = device.get_write_interval().as_secs_f64() / 2.0;
         let delay_s = device.get_delay().as_secs_f64() + hold_s;
-        let late_s = (delay_s - KNOWN_TIME_S).max(0.0) + hold_s;
+        let extrapolation_s = (delay_s - KNOWN_TIME_S).max(0.0);
+        let late_s = extrapolation_s + hold_s;
         let [max_w_per_s, max_in_band_w_per_s] =
             [MAX_LAG_SHARE, MAX_IN_BAND_LAG_SHARE].map(|share| {
                 (RAMP_RATE_SHARE * ramp_w_per_s)
@@ -69,14 +75,16 @@ impl SlowInverter {
         (delay_s + share_w / ramp_w_per_s / 2.0 > MAX_FAST_DELAY_S).then_some(Self {
             max_w_per_s,
             max_in_band_w_per_s,
+            extrapolation_s,
         })
     }
 
-    /// Keeps `curve` within what the inverter can follow in one `period` from `previous`.
+    /// Keeps `curve` within what the inverter can follow in one `period` from `previous`. `range` holds its limits.
     pub(crate) fn limit_change(
         &self,
         curve: &mut Curve,
         previous: &Curve,
+        range: PowerRange,
         period: Duration,
         has_deadline: bool,
     ) {
@@ -86,8 +94,13 @@ impl SlowInverter {
             self.max_in_band_w_per_s
         };
         let max_change = rate * period.as_secs_f64();
+        let approach_share =
+            (period.as_secs_f64() / (APPROACH_TIME_COUNT * self.extrapolation_s)).min(1.0);
         for (power, previous) in curve.iter_mut().zip(previous) {
-            *power = power.clamp(previous - max_change, previous + max_change);
+            let [lowest, highest] = [range.lowest, range.highest].map(|limit| {
+                previous + (approach_share * (limit - previous)).clamp(-max_change, max_change)
+            });
+            *power = power.clamp(lowest.min(*previous), highest.max(*previous));
         }
     }
 

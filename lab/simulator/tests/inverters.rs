@@ -120,3 +120,15 @@ fn handover_between_unequal_inverters_stays_within_the_commands_on_slow_links() 
         assert_rule_passes(&scenario, "no_swing");
     }
 }
+
+#[test]
+fn slow_sites_that_ramp_to_their_ratings_do_not_delay_a_reversal() {
+    let mut options = build_reversal_options(InverterPopulation::Slow);
+    (options.site_count, options.settings.duration_s) = (200, 40.0);
+    let longest_s = simulate_fleet(&options)
+        .figures
+        .response_time_s
+        .unwrap()
+        .max;
+    assert!(longest_s < 5.0, "{longest_s} s");
+}

@@ -106,12 +106,18 @@ impl Controller {
             }
             _ => self.tracker.restart_curve(&mut self.curve, desired),
         }
-        let mut range = range;
+        let (limits, mut range) = (range, range);
         if let Some(inverter) = SlowInverter::detect(&self.device) {
             let period = request.timing.period;
             let has_deadline = is_leaving || input.distance.abs() > INNER_BAND_PERCENT;
             if is_continuous {
-                inverter.limit_change(&mut self.curve, &previous_curve, period, has_deadline);
+                inverter.limit_change(
+                    &mut self.curve,
+                    &previous_curve,
+                    limits,
+                    period,
+                    has_deadline,
+                );
             }
             if is_continuous && !is_leaving {
                 let is_fleet_saturated = self.get_counted_lease(now).is_some_and(|lease| {
@@ -127,7 +133,13 @@ impl Controller {
             inverter.withdraw_share(&mut self.curve, input, self.balancer.is_active());
             // The site must be able to follow a withdrawal too.
             if is_continuous {
-                inverter.limit_change(&mut self.curve, &previous_curve, period, has_deadline);
+                inverter.limit_change(
+                    &mut self.curve,
+                    &previous_curve,
+                    limits,
+                    period,
+                    has_deadline,
+                );
             }
         }
         // Limits bind at once, and the fleet can call on all of the site's power at once.
