@@ -78,3 +78,8 @@ partition. `reading-replicas.md` covers the readings of a lost disk.
 In seed 901607 the register of a 29 MW site fell to 22,323 Wh, while the power readings gave 7,714 Wh. A rollover explained that exactly, but
 was not conclusive at such a power, and the allowance for a peak between two readings admitted a reset. That billed 15 kWh too much. A rollover
 within the power readings' range now wins over a reset beyond it.
+
+## A pause is an outage too
+
+A restarted site kept its interval open for the first reading, but a paused one closed it at once. The energy that moved until the battery's
+watchdog expired then got the price of the interval of its return: 1 kWh in the independent check. A gap of over 3 s between battery events now counts as a restart does.

@@ -42,7 +42,7 @@ pub(super) struct Account {
     pending: Option<Entry>,
     /// `None` until there is a sample to start from.
     pub recorder: Option<Recorder>,
-    /// Whether the meter has been read since it started from a stored sample.
+    /// Whether the meter has been read since it started from a stored sample, and since the last pause.
     pub is_meter_current: bool,
     /// The unacknowledged readings of earlier processes that the neighbors have returned.
     pub restored_readings: Vec<Reading>,

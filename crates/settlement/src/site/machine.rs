@@ -25,6 +25,8 @@ use std::time::Duration;
 /// How long intervals stay open for the meter's first reading, so that the energy of an outage gets
 /// the price of the interval in which it began.
 const FIRST_READING_TIMEOUT: Duration = Duration::from_secs(5);
+/// Battery events come every second, so a longer gap than this is a pause of the process.
+const MAX_BATTERY_EVENT_GAP: Duration = Duration::from_secs(3);
 /// How long a site that has the time waits for absent neighbors to return its readings.
 const RESTORE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -67,6 +69,8 @@ pub struct SiteSettlement {
     undated_reading: Option<(Instant, BatteryReading)>,
     /// Set while the account waits for a reading.
     reading_deadline: Option<Instant>,
+    /// From this time on, the process counts as paused since its last battery event.
+    pause_deadline: Option<Instant>,
     /// The newest reading that the account has had.
     last_reading: Option<(FleetTime, BatteryReading)>,
     replicas: Replicas,
@@ -106,6 +110,7 @@ impl SiteSettlement {
             retirement: Retirement::default(),
             undated_reading: None,
             reading_deadline: None,
+            pause_deadline: None,
             last_reading: None,
             replicas: Replicas::new(secret, manifest),
             restoration: Restoration::NotStarted,
@@ -268,6 +273,7 @@ impl SiteSettlement {
             return;
         };
         self.close_intervals(now);
+        self.pause_deadline = Some(now + MAX_BATTERY_EVENT_GAP);
         let Some(account) = &mut self.account else {
             return;
         };
@@ -292,7 +298,7 @@ impl SiteSettlement {
     fn handle_uplink_event(&mut self, now: Instant, event: Event) {
         match event {
             Event::Header(header) => self.headers.insert_header(now, header),
-            Event::Acknowledged { receipt, .. } => self.handle_acknowledged(*receipt),
+            Event::Acknowledged { receipt, .. } => self.handle_acknowledged(now, *receipt),
             Event::LoadAcknowledgement(sequence) => {
                 if let Some(account) = &mut self.account {
                     account.request_entry(sequence);
@@ -302,7 +308,7 @@ impl SiteSettlement {
         }
     }
 
-    fn handle_acknowledged(&mut self, saved: AcknowledgedReceipt) {
+    fn handle_acknowledged(&mut self, now: Instant, saved: AcknowledgedReceipt) {
         self.is_enrolled = true;
         let Some(account) = &mut self.account else {
             return;
@@ -319,7 +325,11 @@ impl SiteSettlement {
             // Its draft would continue an older receipt.
             self.clearing = None;
             // A receipt that waited for the next reading would reveal the time of that reading.
-            if let Some((time, reading)) = self.last_reading.filter(|_| !account.is_meter_current) {
+            let has_paused = self.pause_deadline.is_none_or(|deadline| now > deadline);
+            if let Some((time, reading)) = self
+                .last_reading
+                .filter(|_| !account.is_meter_current && !has_paused)
+            {
                 account.handle_reading(time, &reading);
             }
         }
@@ -370,6 +380,14 @@ impl SiteSettlement {
         else {
             return false;
         };
+        // The battery moves until its watchdog expires, so that energy belongs to the start of a pause.
+        if self
+            .pause_deadline
+            .take_if(|deadline| now > *deadline)
+            .is_some()
+        {
+            account.is_meter_current = false;
+        }
         if account.is_meter_current {
             self.reading_deadline = None;
         } else if now

@@ -241,7 +241,7 @@ impl Fleet {
         }
     }
 
-    fn start_sessions(&mut self, id: NodeId) {
+    pub fn start_sessions(&mut self, id: NodeId) {
         (self.messages).retain(|(sender, receiver, _)| ![*sender, *receiver].contains(&id));
         for other in self.list_ids() {
             if other != id && self.find_service(other).is_some() {

@@ -159,6 +159,24 @@ fn corrupt_replicas_of_the_only_running_neighbor_lose_no_energy() {
 }
 
 #[test]
+fn energy_of_a_pause_is_billed_in_the_interval_in_which_the_pause_began() {
+    let mut fleet = Fleet::start();
+    fleet.run_until(17.5);
+    let machine = fleet.sites[1].machine.take();
+    fleet.sites[1].discharged_wh += 150;
+    fleet.sites[1].rate_wh = 0;
+    fleet.run_until(31.5);
+    fleet.sites[1].machine = machine;
+    fleet.start_sessions(NodeId(1));
+    fleet.settle_all_energy();
+    fleet.assert_billed_once(1);
+    let statements = fleet.sites[1].list_statements();
+    let metered = statements.iter().flat_map(|statement| &statement.metered);
+    let billed_wh = Vec::from_iter(metered.map(|registers| registers.discharged_wh));
+    assert_eq!(billed_wh[1..4], [950, 0, 0]);
+}
+
+#[test]
 fn receipt_that_is_not_durable_matches_no_record() {
     let mut fleet = Fleet::start();
     fleet.run_until(11.0);
