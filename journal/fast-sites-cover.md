@@ -65,9 +65,47 @@ Longest response of a run in seconds, as the median / worst of six fleets, with 
 | 12 ramp-limited, 0.7 MW | 12.59 / 15.54 | 11.39 / 14.56 |
 
 Of 84 mixed runs, 4 missed P1's deadline before and none after. Of all 162 runs, 21 missed P2's before and 20 after.
+Those counts may include the checker of `0e48b47`, which is not in the product. It gave a new deadline to a setpoint that
+interrupts a long ramp, and excused the power of a lost site's ramp. With it, 9 of the campaign's seeds 0 to 399 missed
+the deadline. Without it 22 do, and the docs had quoted the lower figure. It stays out: it breaks a test, and it is
+less strict than the rule that it replaces.
 
-Swings in campaigns have two causes that remain, judging by twelve traces: second-order inverters overshoot a step, and
-sites with unequal delays do not change leases together. Shaping the steps of the former was not tried.
+## Swings and late ramps
+
+Seeds 0 to 399 of the campaign had 44 swings, 22 missed deadlines and 7 wrong status rows, and now have 26, 22 and 4.
+Changes to leases and to the rules fell in between, so the rows below are the better evidence.
+
+| Change | Effect by itself | Kept |
+|---|---|---|
+| Withhold the measured overshoot of a second-order inverter | At a damping ratio of 0.6, an overshoot of 9.5% became 0.1 to 1.8%, and the standard class settled in 1.1 s instead of 1.9 s. Swings: 44 to 42 | Yes |
+| Without counterflow, limit the slew gain by the site's delay | 42 to 37 swings, but the traces that I had aimed at did not change | No |
+| Without counterflow, no cover | 44 swings, as before | No |
+| Without counterflow, a rising share is late by 0 / 0.2 / 0.4 s | 13 / 2 / 1 of 19 selected seeds swing. Status must apply the same delay, and a slow site must keep its lead | 0.25 s |
+| Extrapolate over two leases, which is the slope of their blend | 11 to 9 of 13 selected seeds swing | Yes |
+| Limit the rate of a withdrawal too | One slow site's oscillation: 128 to 37 samples out of range | Yes |
+| Approach a limit more slowly than the extrapolation | 200 slow sites, longest response: 8.1 to 3.1 s. Ratings had clipped some extrapolations, so the rest did not cancel | Yes |
+| Narrow the second knot in the direction of a balancing ramp | None. The clearing point is often on the other side of the center | No |
+| Curves move at 50% or 40% of the ramp limit instead of 60% | 30 ramp-limited sites, longest response: 2.28 to 2.09 or 1.97 s. At 40%, 200 sites still took 2.46 s, and 4 instead of 1 of 12 fleets under large reversals missed P2 | No |
+
+A first detector of overshoots took one noisy sample of a slow device, 7 s after its step, for a peak. The peak must now
+come within three delays.
+
+25 of the remaining 26 swings are in fleets with slow or ramp-limited inverters, which cannot follow a fault within 3 s. To cover for
+a lost site's ramp, the others would need its last power, which the masked sums hide.
+
+## Slow writes
+
+With replies of 0.3 s, or one write a second, six real sites left a tolerance of 1% by up to 6% whenever balancing
+ramped. Of six fleets each, one and two did so after the deadline, and the tests had allowed those cases 60 s.
+
+Half of the write interval now counts as delay, and limits the rate of the curve. One limit cannot serve both promises:
+at 0.5% of the rating a site would need minutes to balance, and at 4% it exceeds that tolerance. So the strict one applies
+within the band, where no deadline remains. Of 15 fleets each, one with slow replies then passed 1% after the deadline, barely
+and for a moment.
+
+This first made slow replies worse, as an earlier attempt had. An idle site makes no writes, so the interval was zero for
+the first 10 s and then changed at a different time at each site. Until its first write, the driver now reports the
+duration of a poll.
 
 ## Results
 
@@ -83,3 +121,8 @@ sites with unequal delays do not change leases together. Shaping the steps of th
 
 Commissioning to 20% leaves hidden limits to be found during balancing. Without commissioning a site does not know
 that it is slow.
+
+Ideal fleets, before and after the changes under "Swings and late ramps": four simulated fleets of 200 sites had a p50 of
+0.14 s with both, and their longest responses differed by at most 0.01 s. On 50 real processes, alternately on a busy host,
+the p50 was 0.13, 0.18 and 0.13 s before and 0.14, 0.13 and 0.16 s after. The longest were 0.17, 0.23 and 0.26 s before, and
+0.22, 0.30 and 0.26 s after.

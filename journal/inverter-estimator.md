@@ -13,7 +13,7 @@ write beyond the offer, not a larger offer.
 
 | Question | Rejected | Chosen |
 |---|---|---|
-| Learning during balancing | Updates only while the envelope is narrow: it never is. | The residual is the distance to the envelope, and its width counts as noise. |
+| Learning during balancing | Updates only while the envelope is narrow: it never is. | The envelope's width counts as noise. See [below](#learning-during-ramps) for the residual. |
 | Gain or limit? | Offer every shortfall as a limit and probe it: a changed gain then takes two test phases. | A plausible shortfall raises the write first. It is a limit if the reading does not rise by half of that. |
 | Deviations within the margin | A moving average of the residuals: 22 s for a 3% gain step on a slow device. | A cumulative sum: 18 s. Using that a changed reading is newer than the previous poll had already cut 27 to 22 s. |
 | The write of a stuck battery | Its stuck power, which with a reversed sign would oscillate at full size. | Probes around 0 W. |
@@ -39,8 +39,38 @@ The fleet model's fault tests passed unchanged, except that its sites are now co
   their second setpoint, instead of 10 s. The first setpoint still took up to 11 s.
 - **Treating a long write interval as a delay** (not kept). With replies of 0.3 s, the largest error after the first
   setpoint rose from 5% to 10%, in five fleets each. The second five ran on a busier host.
+  [A later attempt](fast-sites-cover.md#slow-writes) found the likely cause.
+
+## Learning during ramps
+
+Without a profile, six real sites needed 2 to 9 s for a gain error of 3%, and sometimes missed the deadline. The distance
+to the envelope is zero throughout a ramp, so those readings confirmed any estimate and still shrank its covariance.
+
+| Change, each with those above it | Seconds until within 1%, first setpoint |
+|---|---|
+| None | 1.8 to 8.4 in six fleets |
+| The residual is against the setpoint of one mean delay ago; steps are timed with polls of 50 ms; a residual within three standard deviations of the estimate needs no confirmation | 0.8 to 1.5 in seven, and 11 in one with a site that only balanced and so never timed a step |
+| Ramps are timed too | 1.3 to 1.6 in seven. That time is an upper bound, and taking it for the delay put an exact device 0.5% off |
+| Only what no delay up to that bound explains is learned; the idle state is a ramp's origin | 0.8 to 1.6 in 19, and 9.4 in one whose site reached its rating |
+
+In that last trace, the limit at the rating had apparently discarded the learned gain. Such a limit now keeps it, which
+I did not measure apart.
+
+## Late writes and interruptions
+
+- The envelope allowed for a late write only up to its own window. A write that waited 2 s therefore took an exact device
+  out of service, in a unit test. That may be why 362 of 4,000 real sites left service in one run, but I had no trace of it.
+  The allowance is now the measured latency, and an unusually late write is an interruption.
+- An interruption adds 0 W to the envelope, which then contracts at the ramp limit. Merged writes halved that rate, so a
+  pause of 1 s hid a derate for 15 s (campaign seed 218). Readings now narrow the envelope too. That fleet recovers after
+  10.1 s instead of 15.3 s, which is still late.
+- One noisy sample beyond 4.5 standard deviations gave a slow device a settling time of 15 s. With the estimator's own
+  margin of 6, its gain step takes 9.5 s instead of 17 s, and a small derate 14 s instead of 20 s. The end of an override
+  went from 13 to 19 s in the same test, for a reason that I did not trace.
+- In status, the whole settling time as an excuse removed three errors of 1.2%, but hid an ignored step for 4 s. Only a
+  tail of 15% is now excused.
 
 ## What remains
 
-A register that refreshes every 3 s needs 17 to 20 s to tell a small derate from a gain change, and 13 s to show the
+A register that refreshes every 3 s needs 14 s to tell a small derate from a gain change, and up to 19 s to show the
 end of a fault. Each decision needs two samples, and a trial needs a settling time between them.
