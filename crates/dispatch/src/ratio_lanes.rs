@@ -78,11 +78,23 @@ pub fn list_diffused_lanes(parameters: &FleetParameters) -> [RatioLane; DIFFUSED
 /// fleet's power stays within the least tolerance. Mixing conserves mass, so errors that all sites have
 /// cancel except for a part that shrinks with the root of their number. A gateway samples those. One
 /// poorly connected site may be further off, because its error counts only with its own share.
-pub fn compute_max_diffusion_error(parameters: &FleetParameters, is_gateway: bool) -> f64 {
+///
+/// `sums` are the node's estimates. In an island each site's share is larger, and the islands share the
+/// tolerance, so one with under half of the sites gets the bound of a fleet of twice its size.
+pub fn compute_max_diffusion_error(
+    sums: &[f64],
+    parameters: &FleetParameters,
+    is_gateway: bool,
+) -> f64 {
+    let enrolled_count = f64::from(parameters.site_count.max(1));
+    let mut lanes = list_diffused_lanes(parameters).into_iter().zip(sums);
+    let estimated_count = (lanes.find(|(lane, _)| lane.offer_lane == SITE_COUNT_LANE))
+        .map_or(0.0, |(lane, sum)| sum * lane.scale);
+    let site_count = (2.0 * estimated_count).max(1.0).min(enrolled_count);
     let unit_wh = LaneUnit::from_parameters(parameters).decode(1) as f64;
     let mask_w = POWER_MASK_C_RATE * compute_mean_capacity(parameters) * unit_wh;
-    let floor_w = crate::slew::RATING_TOLERANCE * parameters.total_rating.0 as f64;
-    let site_count = f64::from(parameters.site_count);
+    let floor_w = crate::slew::RATING_TOLERANCE * parameters.total_rating.0 as f64 * site_count
+        / enrolled_count;
     let common_error = floor_w * site_count.sqrt() / 2.0 / mask_w;
     if is_gateway {
         return common_error;

@@ -43,3 +43,42 @@ fn short_stalls_of_sites_keep_the_power_in_tolerance_while_balancing_starts() {
         );
     }
 }
+
+#[test]
+fn small_islands_of_a_large_fleet_have_no_net_power() {
+    let mut scenario = generate_scenario(&GeneratorOptions {
+        site_count: 300,
+        settings: Settings {
+            duration_s: 60.0,
+            finish: Finish::Diffuse,
+            ..Settings::default()
+        },
+        ..GeneratorOptions::default()
+    })
+    .unwrap();
+    let mut islands: Vec<[NodeId; 2]> = Vec::new();
+    for &(a, b) in &scenario.links {
+        if islands.len() < 20 && !(islands.as_flattened().iter()).any(|id| [a, b].contains(id)) {
+            islands.push([a, b]);
+        }
+    }
+    scenario.faults = Vec::from_iter(islands.iter().map(|island| Fault {
+        time_s: 1.0,
+        action: FaultAction::Partition,
+        nodes: island.to_vec(),
+        duration_s: None,
+        value: None,
+    }));
+    let mut simulation = Simulation::new(&scenario, SimulationOptions::default()).unwrap();
+    for time_s in 11..60 {
+        simulation.advance_to(time_s.into());
+        for island in &islands {
+            let powers = island.map(|id| simulation.inspect_battery(id).get_power().0);
+            let net_w: i64 = powers.iter().sum();
+            assert!(
+                net_w.abs() < 5_000,
+                "{island:?} has {powers:?} W at {time_s} s"
+            );
+        }
+    }
+}

@@ -141,9 +141,11 @@ impl OpenInstance {
 
     fn has_converged(&self, context: &Context) -> bool {
         let (parameters, is_gateway) = (context.parameters, context.command.controller.is_none());
-        let error = self.estimate_sums(parameters)[CHECK_LANE].abs();
+        let sums = self.estimate_sums(parameters);
         self.instance.mixer.get_mass()[WEIGHT_LANE] > 0
-            && error <= compute_max_diffusion_error(parameters, is_gateway)
+            && sums[CHECK_LANE].abs() <= compute_max_diffusion_error(&sums, parameters, is_gateway)
+            // The whole fleet's weight saturates the links of a small island.
+            && !self.instance.mixer.is_saturated()
             && self.instance.has_heard_all_peers(MIN_PEER_EXCHANGE_COUNT)
     }
 
