@@ -283,3 +283,6 @@ It is by a model that wrote none of the reviewed changes and none of the product
 | `fb1c31a`: older status on a degraded mesh | Accepted | P1 lets that mesh be late, and demands a true age, not one of 10 s. The age is still checked against the batteries, and bounded. Mobile links keep 10 s. The trace has no `is_fresh`, so no rule checks that such a fleet "says so"; a gateway on a consistently slow mesh calls figures of 9 s fresh |
 | `9451f2a`: standby energy before time 0 | Accepted | The site bills from its opening receipt. The allowance has one sign, and is at most what the battery model really moved and what the inverter's offset explains |
 | `9451f2a`: a reset that no register shows | Accepted as a rule, **not as a kept P4** | If the only disk that saw a reset is lost and both registers regain their acknowledged values, the readings equal those of a run without a reset. The rule accepts that one value and no range. The energy is lost all the same. The case needs registers that are near zero, as the battery model's are at its start |
+| `6cacf32`: the gather's model check follows the summed links | Accepted | They are the links on which the product now passes the proof of a result, and exactness is asserted over them as before |
+| The audit keys an epoch by its initiator too | Accepted | Two islands that drew the same rank were merged, which was a false alarm. If such terms meet, a sum has an input from outside its record and still fails. `counted_once` and `adopter_counted` keep the old key |
+| Proposed: `no_swing` counts its 3 s from a derate's first contact | Refused | P1 counts them from the fault. `power_tolerance` has that allowance, and is looser than P1's words by it; the [independent check](independent-check.md) grants none |
