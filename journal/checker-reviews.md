@@ -286,3 +286,5 @@ It is by a model that wrote none of the reviewed changes and none of the product
 | `6cacf32`: the gather's model check follows the summed links | Accepted | They are the links on which the product now passes the proof of a result, and exactness is asserted over them as before |
 | The audit keys an epoch by its initiator too | Accepted | Two islands that drew the same rank were merged, which was a false alarm. If such terms meet, a sum has an input from outside its record and still fails. `counted_once` and `adopter_counted` keep the old key |
 | Proposed: `no_swing` counts its 3 s from a derate's first contact | Refused | P1 counts them from the fault. `power_tolerance` has that allowance, and is looser than P1's words by it; the [independent check](independent-check.md) grants none |
+| `ad6f894`: a veto test blocks a link instead of pausing a site | Accepted | It now also asserts that the site has missed the veto, and checks every node after 0.09 s less |
+| `0fbdfbe`: a driver test takes `write_interval` from the reading | Accepted | The field is new, and the model has no value for it. Every other field is still compared |
