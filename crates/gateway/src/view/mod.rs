@@ -36,8 +36,8 @@ struct Round {
     grown_at: Instant,
     /// Since when every round has been fresh and has held the command.
     held_since: Option<Instant>,
-    /// The command that was in force when the sites read their meters. `None` if the gateway may have
-    /// missed it: the round does not hold the command, or is the first to do so and the gateway knows of none.
+    /// The command that was in force when the sites read their meters. `None` if the gateway did not
+    /// hold the command throughout, and so may have missed one.
     measured_command: Option<Power>,
     /// Whether the node has stopped using the result.
     is_expired: bool,
@@ -151,11 +151,9 @@ impl FleetView {
             .or(Some(now))
             .filter(|_| report.holds_command);
         let started_at = Instant(now.0.saturating_sub(report.age.as_micros() as u64));
-        let known_command = (self.timeline).find_measured_command(started_at, report.metered_power);
-        // On a slow mesh the next setpoint often arrives before the total of an epoch does.
         let measured_command = held_since
-            .filter(|since| *since + MAX_READING_AGE <= started_at || known_command != Power::ZERO)
-            .map(|_| known_command);
+            .filter(|since| *since + MAX_READING_AGE <= started_at)
+            .map(|_| (self.timeline).find_measured_command(started_at, report.metered_power));
         self.sustainable_powers[report.sustained_period as usize] =
             Some((report.sustainable_power, now));
         self.round = Some(Round {

@@ -53,8 +53,8 @@ impl FleetView {
             commanded_w,
             delivered_w: report.map(|report| report.metered_power.0),
             shortfall_w: (self.round.as_ref()).map(|round| {
-                round
-                    .measured_command
+                (round.measured_command)
+                    .or_else(|| self.find_superseded_command(round))
                     .map_or(commanded_w, |command| command.0)
                     - round.report.metered_power.0
             }),
@@ -106,6 +106,17 @@ impl FleetView {
         status.alarms = list_alarms(&status);
         add_audit_status(&mut status, &self.audit.get_status());
         status
+    }
+
+    /// Returns the known command at the start of `round`, if the current setpoint was issued since. On a slow
+    /// mesh the next setpoint often arrives before the total of an epoch does.
+    fn find_superseded_command(&self, round: &Round) -> Option<Power> {
+        let (setpoint, expires_at) = self.setpoint.as_ref()?;
+        let issued_at = *expires_at - Duration::from_millis(setpoint.lifetime_ms.into());
+        let started_at = round.received_at - round.report.age;
+        let command = (self.timeline).find_measured_command(started_at, round.report.metered_power);
+        (round.report.holds_command && started_at < issued_at && command != Power::ZERO)
+            .then_some(command)
     }
 
     /// The sites' noise, or a fault since a figure's round, may put it above that of a shorter period.
