@@ -10,8 +10,8 @@ use std::sync::Mutex;
 const QUICK_SEEDS: RangeInclusive<u64> = 0..=39;
 
 /// P1 allows no swing at all. These bound the known miss, which `docs/promises.md` states.
-const MAX_SWING_DURATION_S: f64 = 4.0;
-const MAX_SWINGING_SEED_COUNT: usize = 6;
+const MAX_SWING_DURATION_S: f64 = 2.0;
+const MAX_SWINGING_SEED_COUNT: usize = 3;
 
 /// Whether the loss of a balancing flow can take over 3 s to become known everywhere: the links are slow,
 /// or the first sign is a battery that does not follow. See `journal/leases.md`.

@@ -31,6 +31,8 @@ const MAX_STALLED_PERCENT: u32 = 5;
 const MAX_CRASH_SITE_COUNT: u32 = 2;
 /// Covers an epoch that meets the split, the lead of its result and the ramp.
 const SUCCESSION_LATENCY_COUNT: u32 = 3;
+/// For this long after a loss that was a false alarm, more are expected.
+const FALSE_LOSS_MEMORY: Duration = Duration::from_secs(60);
 /// Bounds the queues. Both cover more than one lease at any latency.
 const MAX_QUEUE_LENGTH: usize = 32;
 
@@ -66,6 +68,8 @@ struct Candidate {
     missed_at: Instant,
     /// When its takeover starts even if no later epoch has confirmed the loss.
     deadline: Instant,
+    /// Whether an earlier total has had exactly the same sites.
+    is_repeated: bool,
 }
 
 pub struct Issuer {
@@ -80,6 +84,8 @@ pub struct Issuer {
     announced_at: Instant,
     /// When a probe of the initiator last found a neighbor silent.
     silence_found_at: Option<Instant>,
+    /// When a total last kept the leased sites again, after one that omitted some.
+    false_loss_at: Option<Instant>,
 }
 
 impl Issuer {
@@ -95,6 +101,7 @@ impl Issuer {
             renewable_until: Instant::default(),
             announced_at: Instant::default(),
             silence_found_at: None,
+            false_loss_at: None,
         }
     }
 
@@ -146,13 +153,25 @@ impl Issuer {
             return true;
         }
         let newest_started_at = newest.map(|newest| newest.started_at);
+        if self.keeps_sites(&epoch)
+            && self
+                .candidates
+                .back()
+                .is_some_and(|candidate| !self.keeps_sites(&candidate.epoch))
+        {
+            self.false_loss_at = Some(now);
+        }
         let same_index = self.candidates.iter().position(|candidate| {
             candidate.epoch.has_same_sites(&epoch) && candidate.epoch.has_quorum == epoch.has_quorum
         });
         // The results in between have omitted sites that are back.
         let same = same_index.and_then(|index| self.candidates.drain(index..).next());
         let candidate = match same {
-            Some(same) => Candidate { epoch, ..same },
+            Some(same) => Candidate {
+                epoch,
+                is_repeated: true,
+                ..same
+            },
             None => {
                 let mut candidate = self.build_candidate(epoch, now - reply_timeout * 2, timing);
                 // The epochs since the newest total have not finished, probably because of the same fault.
@@ -180,6 +199,7 @@ impl Issuer {
                 handover_at: epoch.started_at,
                 missed_at: epoch.started_at,
                 deadline: epoch.started_at + timing.get_takeover_deadline(),
+                is_repeated: false,
                 epoch,
             };
         };
@@ -216,6 +236,7 @@ impl Issuer {
             handover_at,
             missed_at,
             deadline,
+            is_repeated: false,
         }
     }
 
@@ -324,7 +345,12 @@ impl Issuer {
         let lost_count = epoch.count_lost_sites(lease);
         let max_burst_count =
             (lease.site_count * MAX_BURST_PERCENT / 100).max(MAX_CRASH_SITE_COUNT);
-        let is_probably_burst = epoch.has_loss_bursts && lost_count <= max_burst_count;
+        // Bursts that have never omitted a site are too short to omit it twice in a row.
+        let has_false_losses =
+            (self.false_loss_at).is_some_and(|time| epoch.started_at - time < FALSE_LOSS_MEMORY);
+        let is_probably_burst = epoch.has_loss_bursts
+            && lost_count <= max_burst_count
+            && (has_false_losses || !candidate.is_repeated);
         (self.is_significant_loss(epoch, lease) && !is_probably_burst).then_some(deadline)
     }
 
