@@ -70,6 +70,19 @@ full audits per run, each complete after 10.5 to 11 s. The baseline is the commi
 
 The slowest responses exceed 1 s on both sides. I did not find out why.
 
+At `5adfe0a`, with 33 reversals and one settlement per run, and four full audits in each run with audits:
+
+| | Without | With audits |
+|---|---|---|
+| Response time, median | 0.22, 0.22, 0.24 s | 0.22, 0.24, 0.22 s |
+| Response time, slowest, which is the p99 | 0.28, 0.33, 0.33 s | 0.34, 0.34, 0.40 s |
+| CPU, median | 0.14 to 0.15% | 0.21% |
+| PSS, largest | 1.41 MiB | 2.06 MiB |
+
+The p99 was to be unchanged, and is 0.01 to 0.07 s higher. Proofs run on a thread at nice 19. In a dense run every site's main thread has
+`SCHED_IDLE`, below which there is no priority, so 400 proofs a second compete with the other sites' dispatch on equal terms. That is
+the probable cause, and a site with its own machine does not have it. It was not verified.
+
 ## Withheld sums and reports
 
 A child that never sent its sum stopped the fleet for good. By reading the code I found three related holes: a site that selects no
@@ -121,6 +134,21 @@ a non-neighbor is a gap of the link. It could alternate between two dead neighbo
 with the new one. That liar takes five audits to suspend instead of two.
 
 What remains cannot be removed: a site that itself crashes during two audits of a lasting sign sends exactly what `lie_mute` sends.
+
+Seeds 800000 to 809999 at `d65654c` had 6,300 audits, about 70 of them with a gap, and no alarm, name, suspension or cut link. They include
+800319, and one event in 19,500 seeds is too rare for them to prove the fix. Tests reproduce both causes.
+
+| Lie of site 17 among 4,000 simulated ones, at `d65654c` | Verdict | Power in tolerance after |
+|---|---|---|
+| `lie_curve` of 400 MW | Named after 11 s | 12.1 s |
+| `lie_offer` of 40 MW | Named after 9 s | 10.5 s |
+| `lie_check` | Named after 18 s | 19.7 s |
+| `lie_quorum` | Named after 18 s | 19.9 s |
+| `lie_result`, with its false period, and `lie_time` | Ignored | Never out |
+| `lie_stall` / `lie_sink` | Suspended after 25 / 35 s | 25.8 / 37.7 s |
+| `lie_mute` with `lie_offer` / `lie_check` / `lie_quorum` | Suspended after 42 / 38 / 39 s | 43.5 / 40.7 / 41.8 s |
+
+The report's recovery time is 0 for the lies that stall the fleet, so these times come from `power.csv`.
 
 ## The unsigned age
 

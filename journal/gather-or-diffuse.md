@@ -50,6 +50,31 @@ start-up had no site in service after 30 s, for a reason that was not found.
 `Command::handle_lease` and `Diffusion::review_authority` both discard the leases of a site that has lost the quorum. By reading, the first
 is not redundant: it acts at once when the proof of a lease follows its announcement, where the second waits for a timeout.
 
+### Sites that disagree
+
+On 4,000 real processes at `1ad173d`, three of three runs broke P1 before their kill, by up to 15.6 MW and for seconds, as balancing
+started. The simulator passed the one of those seeds that it ran. Balancing flows cancel only if every site uses the same totals and the same ramp.
+
+I first suspected that sites round the estimated site count differently, since a changed count selected the quick switch. With 8% loss, and
+with round trips of 180 ms, all 4,003 nodes had the same count, so I dropped that guess. It was right: the simulator lacked the stalls
+of a busy host. With 10 sites paused for 0.3 s every 0.1 s, 8 of 4,000 miscounted and switched at once while the others ramped for 8.7 s.
+
+| Disagreement | Seen in | Change |
+|---|---|---|
+| The ramp | That simulation: 2.4 MW off, and 0.07 MW afterward | A node sets a flag if its set of peers has changed, and the running sums flood it |
+| A site that was 145 ms late kept its power for 2.8 s while the others covered for it | A test with 9 sites | It catches up if it is under 435 ms late, and otherwise stops when they take over |
+| A veto reached only a part of the fleet in time | 200 real processes on an overloaded host: 84% over the command | The next instance repeats it, and it retracts the lease |
+| Pairs of sites in a 50/50 partition had net powers of up to 740 kW, and status missed them | 4,000 simulated sites | An island's error bound follows its own size, and a saturated running sum is a veto. The fleet then stays at 0 W |
+
+A flag for any changed set of *unreset* links was set in 9 of 10 instances at 8% loss, so it now counts the peers that were heard at all. A
+threshold on the estimated count would only move the disagreement to that threshold.
+
+The islands' cause is the weight, which is sized for the fleet and saturates the 32-bit running sums of two or three sites. The check lane
+does not see that. Such islands now idle instead of balancing.
+
+What remains: after a 10% kill, one of two fleets of 200 sites had estimates that put the power off by up to twice the tolerance floor, which
+broke P1 under a command near zero.
+
 ## The first `diffuse`
 
 ### Problem

@@ -69,8 +69,13 @@ sampled offers it differed from the gathered mean by 0.0007 points at the median
 adds about 0.001 at 180 MW, by calculation, and more than the bound near the fleet's rating.
 
 1,000 real processes on an idle 8-core machine, under the same conditions for 150 s, used their ratio 99.9% of the time, kept P1 and P2,
-and sent 2.13 kB/s at the median. 4,000 real processes were not run. On a host at three times its capacity, whose relay was 107 ms late at the median,
+and sent 2.13 kB/s at the median. On a host at three times its capacity, whose relay was 107 ms late at the median,
 300 processes broke P1 and P2 with a share of 10.7%, and a fleet with `diffuse` never came up.
+
+4,000 real processes at `1ad173d` followed RegD for 150 s with one crash a minute. Three runs kept P1 to P4, used the ratio 99.96 to 99.99% of
+the time after the first minute, and sent 2.47 to 2.55 kB/s at the median. Their traces do not contain the mean's error.
+
+With every share set to zero on purpose, three of the five tests in `protocol/tests/mesh/ratio.rs` failed.
 
 ## A day
 
@@ -78,3 +83,11 @@ and sent 2.13 kB/s at the median. 4,000 real processes were not run. On a host a
 invariants held in both modes, so the drift was zero. `gather` kept P1 to P3, with the ratio in use 98.0% of the time. `diffuse` kept P2 and P3, but had
 4 wrong status rows, and two recoveries took 10.2 and 16.1 s. The longer one had two crashes 5.6 s apart. With the traffic changes, but
 before `diffuse` probed silent links, the drift was zero again, no status row was wrong, and two recoveries were late, by up to 0.8 s.
+
+The same day again, in which P2 to P4 and every invariant held, so the drift was zero:
+
+| Finish | Sites | Commit | P1 |
+|---|---|---|---|
+| `gather` | 60 | `1ad173d` | Kept. The slowest recovery took 4.1 s, and the ratio was in use 98.1% of the time |
+| `diffuse` | 60 | `1ad173d` | Two of 2,880 recoveries were late, by 0.3 and 0.8 s |
+| `diffuse` | 24 | With the [flooded flag](gather-or-diffuse.md#sites-that-disagree) | Two recoveries were late, by 0.1 and 1.0 s, and 199 of 655,547 samples broke `no_swing`, the first by 0.28 MW. That was not diagnosed |
