@@ -145,3 +145,15 @@ remove. Its features were distances from the mean, and the regression sees the m
 
 The capacity lane has no mask, so a first share's own ratio estimates the level, with no need for the mean or the peer's link count. With
 that ratio, per window and over all windows, the control's error is 0.19, 0.20 and 0.18 points for seeds 1 to 3.
+
+The manual's day with 1,008 sites predates that estimator. These runs have it, and pass. A day costs 22 CPU-seconds per site, so the days are
+smaller, and too small to be divided by size. Each figure is the lowest of any estimator.
+
+| Finish | Sites | Duration | Wiretap: error, ratio | Key holder: error, ratio | Its ratio on the smallest / largest fifth |
+|---|---|---|---|---|---|
+| `gather` | 360 | A day | 16.9, 0.997 | 0.532, 0.995 | |
+| `diffuse` | 304 | A day | 16.9, 1.000 | 0.529, 0.985 | |
+| `gather` | 1,008 | 3,630 s | 16.8, 0.989 | 0.538, 0.998 | 0.999 / 1.000 |
+| `diffuse` | 1,008 | 3,630 s | 16.8, 1.000 | 1.422, 0.998 | 0.999 / 0.990 |
+
+The wiretap's lowest ratio on a fifth was 0.984. The offset's error with readings in whole points was 0.505, 0.499, 0.504 and 0.508.
