@@ -94,5 +94,7 @@ reversals each, on 8-core machines, with 4 brokers and the 10 ms timeout.
 | As before | 0.30 to 0.31 | 0.31 | |
 | `--overdrive` | 0.20 | 0.23 | 0.42% |
 
-The mesh's median is below the first row, and its tail is not. It loses to the second row on both. A failure of a broker or
-of sites was not measured.
+The mesh's median is below the first row, and its tail is not. It loses to the second row on both.
+
+With kills (`4b51740`), the dispatcher was in tolerance within 2.8 s after 10% of the sites were killed, and within 3.8 s after a
+broker was killed for 1 s. Only these maxima were kept, not the single runs.

@@ -46,4 +46,18 @@ each repetition adds load. One run each of 4,000 processes and 28 reversals:
 | The same, and the socket is not watched for 55 ms after a new setpoint | 2.89 million | 231 | 290 |
 
 Not watching the socket saves the wake-ups for duplicates, but gained nothing. A wide margin for all frames would slow every epoch
-and the detection of failures, so a link doubles its timeout only while its setpoint is unacknowledged. That variant was not timed by itself.
+and the detection of failures, so two narrower rules were timed. `3077334` selects each of them by `RETRY_VARIANT`.
+
+Real runs have 4,000 processes and 29 reversals, 1.27 s apart, without settlement. Seeds 131 to 133 ran the rules in rotating order; the virtual
+CPUs waited 61, 18 and 9 s for their host. The simulation has 1,000 sites, and a reversal 0.1 s before each of four kills of 10%.
+
+| Rule | Mean / longest response (ms), by seed | Datagrams (millions) | Simulated recovery, p50 and maximum (s) |
+|---|---|---|---|
+| **A margin of 20 ms** | 260 / 500, 248 / 480, 232 / 320 | 2.71, 2.68, 2.84 | 1.36, 1.51 |
+| 80 ms for all frames | Not run again | | 1.67, 2.00 |
+| Twice the timeout on a link whose setpoint is unacknowledged | 227 / 350, 236 / 400, 234 / 440 | 2.64, 2.76, 2.66 | 1.37, 1.58 |
+| Twice the timeout on all links for 150 ms after a setpoint | 241 / 350, 214 / 260, 233 / 350 | 2.61, 2.70, 2.62 | 1.33, 1.52 |
+
+P1 held in every run. At 10% loss and in bursts of 1 s, the simulated responses of all four rules were within 10 ms of each other.
+The wide margin delays recoveries by 0.3 s. The medians of both narrow rules lie within the range of the present one, and they gained nothing
+on the least contended host, so neither was adopted. The last rule deserves a longer comparison.
