@@ -72,6 +72,18 @@ threshold on the estimated count would only move the disagreement to that thresh
 The islands' cause is the weight, which is sized for the fleet and saturates the 32-bit running sums of two or three sites. The check lane
 does not see that. Such islands now idle instead of balancing.
 
+A trace of 4,000 real processes confirmed the first two rows: counts ranged from 3,999 to 4,001, and 20 sites missed one instance. Each
+row below is three such runs with 10% killed, and the default settlement interval except in the first.
+
+| Version | P1 | Recovery from a kill (s) | Median kB/s |
+|---|---|---|---|
+| Before, with a settlement interval of 40 s | Broken 3 times | 2.0 to 7.8 | 5.01 to 5.11 |
+| With the changes for late sites and late vetoes | Broken 3 times | 5.7 to 6.6 | 4.70 to 4.76 |
+| **With the flag too** | Kept 3 times | 5.4 to 8.2 | 4.86 to 4.98 |
+
+The last runs took 52 s, so P2 had no case, and they predate the change for islands. Their slowest responses outside a recovery took 7.4 to
+9.4 s, at a median of 0.19 to 0.25 s. Every one of their start-ups needed a second attempt, even with 40 s. Neither was diagnosed.
+
 What remains: after a 10% kill, one of two fleets of 200 sites had estimates that put the power off by up to twice the tolerance floor, which
 broke P1 under a command near zero.
 
