@@ -90,6 +90,45 @@ P1 states the range for links slower than mobile ones, and P2 is promised only u
 Of all 1,000 seeds, 53 swung before and 24 after. In 13 of those, power overshoots within 0.4 s of a setpoint; overdrive is suspected.
 Five have a battery that stops following. In the other six a takeover is late or needless, mostly under bursts or on links of up to 300 ms.
 
+## A deadline for takeovers
+
+At `1ad173d`, 23 of the first 1,000 campaign seeds failed. In a sample of 62 with wrong power, most were takeovers on links of 200 ms
+or more that waited for a third epoch to confirm the loss. The rows add to each other. The sample is biased: a change that
+only redraws a run also lowers its count.
+
+| Change | Of the 62, still failing |
+|---|---|
+| Two undershoots before a pulse is extended ([overdrive](overdrive.md#one-bad-reading)) | 57 |
+| A site that missed leases rejoins quickly, and a paused one does not claim to follow its basis | 54 |
+| The confirmation ends at a deadline, 2.6 s after the last epoch that counted the sites | 29 |
+| A late takeover starts on arrival | 27 |
+| An island counts its deadline from the last announcement that it heard | 26 |
+
+Under bursts of 1 s the deadline takes over from live sites, which is worse. Of the 474 such seeds below 3,000:
+
+| Under known bursts, the deadline applies | Failing | Compared with, on the same build |
+|---|---|---|
+| Always | 27 | 15 for never |
+| If no loss of the last minute was false | 28 | 16 for never |
+| **To a loss of over 2 sites and 20%** | 10 | 16 for never |
+| Also to any loss that two totals show | 28 | 16 for the previous row |
+| **The same, if no loss of the last minute was false** | 17 | 16; but 39 instead of 47 of 91 seeds that had swung |
+
+Differences of about 5 are within what a redraw causes. These defects were found on the way, and not measured alone:
+
+| Symptom | Cause | Change |
+|---|---|---|
+| Six counted sites dropped to 0 W at a takeover (seed 996) | The initiator declines requests once it has leased a total. By the code, a child that has missed its acknowledgement then withdraws, and passes on no proof | The proof follows the links of the last report. A site that has reported keeps its lease for one announcement |
+| 1,000 restarted sites came back by a regular ramp (820001) | The site count was unchanged, so under bursts the result passed for noise. It then waited for a second epoch, because it also lacked 6 sites | A lane counts idle sites. The seed was not rerun after the second part |
+| Status was 1.7 MW off (610) | Probably a rejoining site did not hold its report with the others | It does. A total whose loss is unconfirmed is not shown |
+| A silent battery stayed in service for 2.4 s | Only the age of its reading counted | It leaves at a second failed poll, 0.5 s after the first |
+
+| Reasoned and not built | Why |
+|---|---|
+| Remove all counterflow while an epoch is overdue | On mobile links and under bursts it always is, and each switch has errors of its own |
+| A site with one usable link reports its presence instead of withdrawing | It would tell false losses from true ones, but the site could not know which of its reports the total holds |
+| A site that nobody acknowledges ignores renewals | Over a link that fails outward it hears one or two more announcements, and delivers for up to 3.7 s. This would remove only the second |
+
 ## Recovery
 
 One simulated run each with 4,000 sites, on successive builds of the same hour. Kills, pauses and partitions strike 0.1 s after
@@ -115,6 +154,9 @@ initiating gateway's 48 neighbors are a sample of the fleet, so it now probes th
 
 The changes were not measured alone. The single crash had its own cause: a link's gap in the counters, probably from reordering,
 passed for a burst of loss, so the crash counted as noise and ramped. What remains is the epoch of 0.8 s, half of it the link timeout.
+
+The wait for the inverters allowed for sites that died during the epoch's flood, although a probe had shown that the fault preceded it. Counting from the
+probe took four kills of 30 of 300 sites from 1.44 to 1.59 s down to 1.32 to 1.46 s. By the formula it gains nothing at 4,000 sites, whose steps are coarser.
 
 On mobile links the takeover waits for the lost sites' lease, which a kill does not need but cannot be told from a cut. Assuming that they heard
 nothing after one latency from the missed epoch's start gave 6.6 / 7.3 s. That has not been through a campaign, and is not in use.

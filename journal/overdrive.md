@@ -121,3 +121,10 @@ difference of 10 ms in the mean is within the noise.
 The model's and the second pulse's own gains are not established by these runs. For one device whose timer was 20 ms late, the
 second pulse ended the overshoot in under 30 ms instead of over 80. But small simulated fleets then overshot by up to 22%, and about
 half of a campaign's swings came within 0.4 s of a setpoint. Both were removed again.
+
+## One bad reading
+
+In campaign seeds 567, 801 and 913 a reversal overshot by 1 to 6% of the command. In 567 and 801 the previous pulse had met a silent battery or a
+pause. Its reading showed an undershoot, and one such reading extends the next pulse by a tenth. An undershoot now counts only as far as the
+previous pulse had one too, and a correction or a gap in the readings discards the extension. Those seeds pass. A true lag that exceeds the
+profile's takes one more pulse to learn.
