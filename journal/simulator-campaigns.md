@@ -104,3 +104,30 @@ No honest site was named. One was [suspended](audit.md#an-honest-site-was-suspen
   totals. Only 7 of the 27 small status seeds fail on an earlier build, although any change redraws marginal seeds.
 - The rest is not diagnosed. The longest excursions are in 820142 (42 s), 820076 and 813967. 820026, 820100 and 820125 compare
   the power with the wrong setpoint. 811331, 813336 and 819815 misstate 8 to 21 kWh, and in 800319 a site never saves.
+
+## After the takeover deadline
+
+[leases.md](leases.md#a-deadline-for-takeovers) has the changes. No seed of the second row was used to develop them.
+
+| Commit | Seeds | Failing | `no_swing` | `power_tolerance` | `balance_time` | `truthful_status` | `islands_idle` | `metered_energy` |
+|---|---|---|---|---|---|---|---|---|
+| `1ad173d` | 0 to 2999 | 68 (2.3%) | 54 (1.8%) | | | | | |
+| `27bd510` | 900000 to 909999 | 203 (2.0%) | 131 (1.3%) | 31 | 26 | 15 | 5 | 3 |
+
+No invariant broke, and no honest site was named or suspended. The classes below come from the scenarios' settings, not from traces.
+
+- Of the swings, 49 have bursts of 1 s, 29 a battery that is derated, silent or ignores its setpoint, 15 a site that can only receive, and 21 more
+  have round trips from 200 ms.
+- 25 of the `balance_time` seeds have round trips of 300 ms, where sites offer no counterflow. The rule exempted most of those at `1ad173d`.
+- 24 of the `power_tolerance` seeds have 300 ms with reordering, which the rules do not count as degraded but the sites measure as slow. They first
+  appeared with the delay of handovers without counterflow, which is suspected. That was not bisected.
+- The rest is not diagnosed. In 902702 an island delivers 2.1 MW.
+
+No fresh large fleets finished a campaign. These were rerun singly, on builds before the last changes:
+
+| Seeds | Finding |
+|---|---|
+| 820007 | Passes. The audit now tells terms apart by their initiator too, but the run was also redrawn, so the collision of ranks stays unconfirmed |
+| 820142, 820076 | Still off for 42 and 27 s. Most sites are down and links lose datagrams in bursts of 1 s, so the remainder is nearly a tree. Epochs take 4 to 7 s, and their site counts vary widely, probably by chains of withdrawals |
+| 820026, 820100, 611002 | Status compared a round of 4 to 7 s with a newer setpoint. It now uses the one of the round's time; the seeds were not rerun |
+| 820125, 611002 | An island misses the balance deadline, and a site saves 20 s late. Not diagnosed |
