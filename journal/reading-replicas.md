@@ -35,11 +35,28 @@ The traffic is computed, not measured: about 35 B/s per site at 5-minute interva
 |---|---|---|
 | Independent check, `random`, final amounts outside the margin | 3 of 48 on 48 real sites with mobile links | 0 of 60 in seeds 1 and 2, on 30 real sites of one machine |
 | The scenario of seed 813336, simulation seeds 1 to 40 | 1 fails | 0 |
+| Independent check, `random`, local seeds 5, 8 and 9 | 12 of 144 | 2 of 144, before the fix for pauses in `settlement-meter.md` |
 
-The two independent runs differ in more than the code. Seed 819815 no longer fails in 40 simulation seeds, with or without replicas.
+The runs in the first row differ in more than the code. Seed 819815 no longer fails in 40 simulation seeds, with or without replicas.
 In seed 800319 the audit had suspended an honest site, which was no fault of settlement.
 
+## Campaigns
+
+`--random-faults --settlement`, with release builds:
+
+| Seeds | Code | Failing |
+|---|---|---|
+| 881000 to 882999, 900000 to 902499, 903000 to 903999 | With replicas | 881279 (below) and 901607 (fixed) |
+| 904000 to 910999 | `a3b5d0c` | None |
+| 912000 to 927499 | The settlement code of `f69683c` | 913554, 915019, 915603, 916749, 921479 |
+
+The five break `metered_energy` and `restart_counts_energy_once` by 7 to 46 kWh. In each, a site of 27 to 157 MW has a 16-bit rollover and loses its disk,
+in four of them together with all other sites. The first four also fail on two earlier builds, so the fix for pauses did not cause them. I did not trace
+their readings; the likely cause is that of 811331 below.
+
 ## What remains
+
+When a whole side of a partition loses its disks, the replicas go too. In the independent check, 17 of 120 amounts were then wrong, the worst by 0.36 of 4.87.
 
 Each of these has two explanations that give the same readings, so a rule can only choose which one is billed wrongly.
 
