@@ -85,6 +85,16 @@ impl Envelope {
             .map_or(self.tail_target, |bucket| bucket.last)
     }
 
+    /// Returns the setpoints from `time` on, with the part of a ramp that earlier writes have left.
+    pub fn compute_range_since(&self, time: Instant) -> PowerRange {
+        let mut first = PowerRange::from_point(self.find_setpoint(time));
+        if self.ramp_w_per_s.is_finite() {
+            first = first.join(self.tail);
+        }
+        (self.buckets.iter().filter(|bucket| bucket.last_at >= time))
+            .fold(first, |range, bucket| range.join(bucket.range))
+    }
+
     /// Takes the setpoints between which a reading has shown the ramp at the start of the window.
     pub fn narrow_tail(&mut self, positions: PowerRange) {
         self.tail =

@@ -329,18 +329,27 @@ impl Estimator {
         // An unknown delay, or the transient of a large step, explains such a reading as well as the estimates do.
         let max_width =
             (self.calibration.compute_max_prediction_error(unclamped)).max(self.get_margin());
-        let explained = if setpoints.get_width() > max_width {
-            setpoints
+        let (explained, timing_error) = if setpoints.get_width() > max_width {
+            (setpoints, setpoints.get_width())
         } else {
-            delayed
+            (delayed, self.compute_timing_error(setpoints))
         };
         if explained.lowest < unclamped && unclamped < explained.highest {
             return;
         }
         let setpoint = explained.clamp(unclamped);
         let residual = self.remove_rounding(power - self.calibration.predict_power(setpoint));
-        let error = setpoints.get_width() + self.register_step;
+        let error = timing_error + self.register_step;
         self.calibration.update_estimate(setpoint, residual, error);
+    }
+
+    /// Returns how far the newest reading may be from the delayed setpoint. Writes that are older than the
+    /// arrival time affect it only by the rest of their transient.
+    fn compute_timing_error(&self, setpoints: PowerRange) -> f64 {
+        let recent =
+            (self.envelope).compute_range_since(self.read_at - self.timing.get_arrival_time());
+        (recent.get_width() + MAX_OVERSHOOT_SHARE * setpoints.get_width())
+            .min(setpoints.get_width())
     }
 
     /// Takes the residual of a sample that is no outlier by itself, but may be one together with the previous ones.

@@ -160,6 +160,11 @@ impl Timing {
         }
     }
 
+    /// Returns the time after which a reading shows most of a step.
+    pub fn get_arrival_time(&self) -> Duration {
+        self.mean_reading_ages[1] * ARRIVAL_DELAY_COUNT
+    }
+
     /// Takes an interval without usable readings, which says nothing about the timing.
     pub fn handle_interruption(&mut self) {
         (self.step, self.unchanged_at) = (None, None);
