@@ -56,6 +56,17 @@ to the envelope is zero throughout a ramp, so those readings confirmed any estim
 In that last trace, the limit at the rating had apparently discarded the learned gain. Such a limit now keeps it, which
 I did not measure apart.
 
+The test against pymodbus still failed once on a loaded host, 1.1% off at the deadline. I assumed that the filter was overconfident.
+A trace of six simulated sites with a dead time of 0.3 s showed the opposite: it took the whole envelope, 3.4 s of the ramp, for the
+error of a setpoint that it knew to 0.5 s. The error is now the movement within the arrival time, plus 15% of the envelope.
+
+| Of 150 seeds, from 6 s after a reversal | Before | After |
+|---|---|---|
+| More than 0.5% off | 27 | 3 |
+| More than 1% off | 6 | 2 |
+
+The failures of 400 campaign seeds with field inverters went from 50 to 49.
+
 ## Late writes and interruptions
 
 - The envelope allowed for a late write only up to its own window. A write that waited 2 s therefore took an exact device

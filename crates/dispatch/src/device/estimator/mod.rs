@@ -261,9 +261,9 @@ impl Estimator {
             (self.timing.mean_reading_ages.into_iter())
                 .map(|age| setpoints.clamp(self.envelope.find_setpoint(now - age))),
         );
+        let shows_gain = is_new_sample && is_unlimited && !self.limits.is_saturated(power, margin);
         // A residual that the uncertain estimates explain needs no confirmation.
-        let is_learnable = is_new_sample
-            && is_unlimited
+        let is_learnable = shows_gain
             && observation.residual.abs() > margin
             && observation.residual.abs()
                 <= (self.calibration).compute_max_prediction_error(delayed.lowest);
@@ -284,8 +284,10 @@ impl Estimator {
                 self.envelope.narrow_tail(positions);
             }
             self.detect_mirrored_probe(observation, unlimited);
-            if is_new_sample && is_unlimited {
+            if shows_gain {
                 self.update_calibration(power, delayed, setpoints);
+            }
+            if is_new_sample && is_unlimited {
                 outlier = self.accumulate_residual(observation.residual);
             } else if is_new_sample {
                 self.refine_limit(power, unlimited);

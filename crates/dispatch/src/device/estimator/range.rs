@@ -87,6 +87,14 @@ impl LimitEstimator {
         }
     }
 
+    /// Whether `power` is within `margin` of the rating or of a lower limit. A smaller setpoint may then
+    /// yield the same power, because a gain above the estimate is clipped.
+    pub fn is_saturated(&self, power: f64, margin: f64) -> bool {
+        let index = Direction::from_sign(power) as usize;
+        let limit = self.ratings[index].min(self.limits[index].mean);
+        limit > margin && (power.abs() - limit).abs() <= margin
+    }
+
     /// Whether the range is a single power, which the setpoint does not affect.
     pub fn is_stuck(&self) -> bool {
         self.is_stuck

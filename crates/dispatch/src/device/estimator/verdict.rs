@@ -72,14 +72,19 @@ impl Estimator {
             });
             self.outliers.clear();
         } else if outlier == Outlier::Steady {
-            // `reading` may follow any of `setpoints`, so only a write beyond all of them must yield more.
-            self.trial.get_or_insert(Trial {
-                setpoint: setpoints.clamp(sign * f64::INFINITY),
-                reading,
-            });
             self.calibration.reset_covariance();
             let residual = power - self.calibration.predict_power(setpoint);
             (self.calibration).update_estimate(setpoint, residual, self.register_step);
+            if sign * power < 0.0 && self.limits.is_saturated(power, margin) {
+                // A clipped reading is only a lower bound of the gain, and a smaller setpoint need not yield less.
+                self.calibration.reset_covariance();
+            } else {
+                // `reading` may follow any of `setpoints`, so only a write beyond all of them must yield more.
+                self.trial.get_or_insert(Trial {
+                    setpoint: setpoints.clamp(sign * f64::INFINITY),
+                    reading,
+                });
+            }
         }
     }
 

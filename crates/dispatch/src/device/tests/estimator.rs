@@ -432,6 +432,30 @@ fn gain_error_is_corrected_without_a_profile_by_a_site_that_only_balances() {
 }
 
 #[test]
+fn inverter_that_clips_a_high_gain_at_its_rating_stays_in_service_as_its_share_falls() {
+    for sign in [-1.0, 1.0] {
+        let inverter = Inverter {
+            gain: 1.03,
+            dead_time_s: 0.3,
+            ..Inverter::IDEAL
+        };
+        let mut bench = Bench::new(build_parameters(inverter, 1), None);
+        bench.set_share(sign);
+        bench.run(10.0);
+        for step in 0..400 {
+            bench.share -= sign * 1e-4 * RATING;
+            bench.run(0.1);
+            let error = (bench.get_power() - bench.share) / RATING;
+            assert!(
+                error.abs() < 0.01 && bench.get_condition() == IN_SERVICE,
+                "error {error} at step {step}: {:?}",
+                bench.get_condition()
+            );
+        }
+    }
+}
+
+#[test]
 fn battery_that_stops_answering_during_a_test_is_not_polled_continuously() {
     let mut bench = Bench::commission(Inverter::IDEAL);
     bench.set_share(0.5);
