@@ -65,7 +65,24 @@ error of a setpoint that it knew to 0.5 s. The error is now the movement within 
 | More than 0.5% off | 27 | 3 |
 | More than 1% off | 6 | 2 |
 
-The failures of 400 campaign seeds with field inverters went from 50 to 49.
+The failures of 400 campaign seeds with field inverters went from 50 to 49. The change does not help every case: one
+device alone on a ramp ended 0.4% off instead of 0.2%, and uncommissioned `standard` devices stayed 2 to 4% off in both builds.
+
+## A high gain at the rating
+
+An uncommissioned inverter with a gain of 1.03 that reaches its rating on a ramp delivers exactly its setpoint there, which confirmed
+a gain of 1. As the setpoint fell, the power did not, so the site took the device for stuck and wrote 0 W. A clipped reading is only a
+lower bound of the gain. Six simulated sites with a dead time of 0.3 s, from 6 s after a reversal to 1 MW:
+
+| Step | Largest error | Seeds more than 1% off |
+|---|---|---|
+| Before | 100% | 15 of 60 |
+| A clipped reading neither updates the filter nor starts a trial | 4.2% | 27 of 100 |
+| It leaves the covariance open after an outlier too | 3.1% | 22 of 100 |
+| **It raises the gain to that bound** | 2.1% | 18 of 100 |
+
+The rest remains because the gain cannot be seen until the setpoint has left the clipped range, and the bound trails the ramp.
+The 400 campaign seeds had 50 failures.
 
 ## Late writes and interruptions
 

@@ -140,6 +140,15 @@ impl Calibration {
         error.abs() <= MAX_DEVIATION_COUNT * deviation.hypot(self.get_noise())
     }
 
+    /// Takes a clipped `power`, which is only a lower bound of what `setpoint` yields, and so leaves the
+    /// covariance unchanged.
+    pub fn raise_gain(&mut self, setpoint: f64, power: f64) {
+        if self.can_explain(setpoint, power) {
+            let Estimate { gain, offset, .. } = &mut self.current;
+            *gain = gain.max((power - *offset) / setpoint);
+        }
+    }
+
     /// Makes the next reading outweigh all earlier ones.
     pub fn reset_covariance(&mut self) {
         self.current.covariance = Covariance::from_deviations(UNKNOWN_DEVIATIONS, self.rating, 1.0);

@@ -261,7 +261,12 @@ impl Estimator {
             (self.timing.mean_reading_ages.into_iter())
                 .map(|age| setpoints.clamp(self.envelope.find_setpoint(now - age))),
         );
-        let shows_gain = is_new_sample && is_unlimited && !self.limits.is_saturated(power, margin);
+        let is_saturated = self.limits.is_saturated(power, margin);
+        if is_saturated {
+            let largest = self.compute_recent_setpoints().clamp(power * f64::INFINITY);
+            self.calibration.raise_gain(largest, power);
+        }
+        let shows_gain = is_new_sample && is_unlimited && !is_saturated;
         // A residual that the uncertain estimates explain needs no confirmation.
         let is_learnable = shows_gain
             && observation.residual.abs() > margin
@@ -345,13 +350,15 @@ impl Estimator {
         self.calibration.update_estimate(setpoint, residual, error);
     }
 
-    /// Returns how far the newest reading may be from the delayed setpoint. Writes that are older than the
-    /// arrival time affect it only by the rest of their transient.
+    /// Older writes affect the newest reading only by the rest of their transient.
+    fn compute_recent_setpoints(&self) -> PowerRange {
+        (self.envelope).compute_range_since(self.read_at - self.timing.get_arrival_time())
+    }
+
+    /// Returns how far the newest reading may be from the delayed setpoint.
     fn compute_timing_error(&self, setpoints: PowerRange) -> f64 {
-        let recent =
-            (self.envelope).compute_range_since(self.read_at - self.timing.get_arrival_time());
-        (recent.get_width() + MAX_OVERSHOOT_SHARE * setpoints.get_width())
-            .min(setpoints.get_width())
+        let width = setpoints.get_width();
+        (self.compute_recent_setpoints().get_width() + MAX_OVERSHOOT_SHARE * width).min(width)
     }
 
     /// Takes the residual of a sample that is no outlier by itself, but may be one together with the previous ones.
