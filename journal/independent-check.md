@@ -1,6 +1,71 @@
 # Independent check of the promises
 
+## After release 0.2.0
+
+Another model, which wrote none of the product, repeated the check that the next section describes. It had also
+[reviewed](checker-reviews.md#sixth-review) the project's checkers, and read product code to name causes. No person has reviewed it.
+**The last run, on `2e9f54c`, breaks P1's status, P3's save time and P4's metered energy.** It kept P1's deadline, and no saved
+record changed or was lost.
+
+All fleets had mobile links. Real machines had 3 cores, an MTU of 1,500, and up to three fleets at once; one more machine served
+the batteries and clients. A power loss dropped unsynchronized writes, and `/dev/shm` was cleared as by a reboot. Local
+fleets of 48 or 60 sites ran in 6 network namespaces of one loaded machine.
+
+| Commit | Where | Profile and seeds | Power losses | Findings |
+|---|---|---|---|---|
+| `1ad173d` | Local | `sites` 1 and `gateways` 2, with 2 slow inverters not commissioned; `random` 5, 8 and 9; `dishonest` 1; `steady` 1 | | 1, 4, 6, 7 |
+| `5adfe0a` | Local | `sites` 3 | | 4 |
+| `7e9f6bf` | Local | `random` 5, 8 and 9 | | 6 |
+| `7e9f6bf` | 120 sites, 6 machines | `sites` 11, `random` 12, `gateways` 5 | Three machines in turn and then all, within 6 s; three during the partition | 2, 4 to 7 |
+| `614a752` | Local | `random` 13, `sites` 4, `dishonest` 2 | | 6 |
+| `075b648` | Local | `random` 13, `steady` 2 | | 3, 5 |
+| `2e9f54c` | 120 sites, 6 machines | `sites` 21, `random` 22, `gateways` 23 | Three machines at 204 to 223 s, during the partition; all at 256 s | 4, 6, 7, 9 |
+| `2e9f54c` | The same | `sites` 24, `random` 25, `gateways` 26 | All at 164 s, during a clearing; a gateway's at 201 s, during the partition | 5 to 8 |
+| `2e9f54c` | 90 sites, 3 machines | `dishonest` 20 and 21 | | 4 |
+
+On `2e9f54c`:
+
+- Power met its deadline in all 109 windows that outlast it. Without the floor for balancing, 11 fail. A lie extends the deadline to 60 s.
+- Every record that was ever read as saved is in the final ledger, and was on the disk after each power loss. Its counterparty has the copy.
+  That includes a third of the disks and a gateway's emptied during a partition with power losses, and the loss of every gateway's disk.
+- 891 of 900 amounts of the closes match the meters within the timing margin.
+- All four liars were cut off, and no honest site.
+- A running fleet of 40 sites of `f70151d` was upgraded on one machine, one site late. Its old records are unchanged and
+  verify, and every amount of that month is within 2 cents.
+- The README's demo passed in a fresh clone with `--sites 200` on 32 cores. See finding 10.
+
+| | Finding | State |
+|---|---|---|
+| 1 | P1: the first setpoint took 10.4 and 10.6 s. A slow inverter without a profile needed 7 s to find its hidden limit | Not seen with profiles, and not repeated without |
+| 2 | P1: a site was silently derated, and restarted before it had noticed. Its balancing ramp then passed the limit, and power settled after 12.95 s | **Open**; that seed was not repeated |
+| 3 | P1: a site that ramps at 10% a second crashed at its full 2.8 MW. Nobody covered for its ramp to zero, and power settled after 10.35 s | **Open**; P1's allowance for ramps can be read to cover it |
+| 4 | P1: 3 to 5 s after the first setpoint, `delivered_w` is older than `age_s` says. On `2e9f54c` it was up to 2.8 MW below anything that the sites could have read, in 2 of 8 fleets | **Open** |
+| 5 | P1: 10 to 12 s after a kill, the shortfall is 0.17 to 0.67 MW from the meters. In the largest case, that of finding 3, status omitted the crashed site's power, and `uncontrolled_w` was 0 | **Open** |
+| 6 | P4: energy whose readings were on a lost disk gets another interval's price. Replicas at the neighbors (`d49bf01`) cut the wrong amounts of three local runs from 12 to 2 of 144, and `f69683c` addresses pauses. When a whole island loses its disks, 9 of 120 amounts are wrong, by up to 3%; on `7e9f6bf`, 17. A wipe after a power loss of all machines also moves energy | **Open** |
+| 7 | P4: a meter reset lost 116 Wh while its site was down, and 1.5 kWh together with lost disks. On a running site the error was up to 13 Wh | **Open**; no register holds that energy |
+| 8 | P3: a gateway that reboots while another is cut off stops all saving, although a majority is connected. 128 saves were late, some by over 20 s | **Open** |
+| 9 | Prices that were accepted under a second before every gateway lost its disk were not applied | **Open**; no header had them yet |
+| 10 | With its default size on a machine of 3 cores, 375 sites, the demo failed P1: 1 of 70 status rows was wrong. Its slowest response took 7.4 s, and power overshot by 72% | **Open**; one run, and the cause was not traced |
+| 11 | The changelog gave all unsaved energy the old tariff, but energy since the last old statement earns the throughput price | The changelog was corrected |
+
+The check itself changed, and nobody else has reviewed that:
+
+| Change | Reason |
+|---|---|
+| `status_age` is new, status must be fresh in a stable mesh, and power must be zero without a gateway majority | The check had skipped all three. The first gave finding 4 |
+| `power` counts only windows that outlast their deadline | Shorter ones could not fail |
+| The stop starts a window of `power` | It is a command. After a failure: ending the balancing flows left 1.3 MW, and power was out of tolerance for 3.2 s |
+| The upgrade's amounts take the old shares from the old statements, and price throughput from the last of them | After a failure: release 0.1.0's shares did not follow the capacity of the running sites. So those shares are not checked. The second part is finding 11 |
+
+Not checked: P5; consensus mass and drift; more than 120 sites with these batteries; the response-time targets; balance from a wide start,
+after faults or in islands; circulation and expiry on `2e9f54c` (`steady` passed on `075b648`); full and empty batteries; a real reboot;
+clock skew; full disks; one-way partitions; `diffuse`; other register maps; changes of membership or keys; a liar in settlement;
+IEC 104's confirmations; two gateway disks emptied in succession (finding 8 of the next section); the dashboard; and
+`cargo test --workspace` in a fresh clone.
+
 ## Release 0.2.0
+
+The states in this section are those at the release.
 
 A model that wrote none of the product made this check from the promises and the user documentation. It read neither the
 project's checkers nor its battery model, only the driver's table of SunSpec offsets and its device file. No person has
