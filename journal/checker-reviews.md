@@ -288,3 +288,4 @@ It is by a model that wrote none of the reviewed changes and none of the product
 | Proposed: `no_swing` counts its 3 s from a derate's first contact | Refused | P1 counts them from the fault. `power_tolerance` has that allowance, and is looser than P1's words by it; the [independent check](independent-check.md) grants none |
 | `ad6f894`: a veto test blocks a link instead of pausing a site | Accepted | It now also asserts that the site has missed the veto, and checks every node after 0.09 s less |
 | `0fbdfbe`: a driver test takes `write_interval` from the reading | Accepted | The field is new, and the model has no value for it. Every other field is still compared |
+| `9410c4e`: the leak test samples the records of four intervals | Accepted, by reading only | The failure was a false alarm: a mask of 1,450,985 mWh was read as Wh, and the four samples were one. A level that every interval's records carry still fails, and now also as an amount in mWh, which the old test missed. It is **looser for a level in only some intervals**, such as the first, because one clean sample suffices, as it always has for status and metrics |
