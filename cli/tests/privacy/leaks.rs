@@ -50,26 +50,34 @@ fn no_log_metric_reply_record_or_share_carries_a_level() {
     let capture_name = fleet.start_process("0");
     fleet.wait_for_full_result(&capture_name);
     let data_directory = fleet.fleet.get_directory().get_data_path(NodeId(0));
+    // One text per interval, with each record's energy also in Wh.
     let read_records = || {
         let entries = nexbridge_ledger::LedgerReader::open(&data_directory)
             .and_then(|reader| reader.read_entries(&(0..=u32::MAX)))
             .unwrap_or_default();
         let cleared = entries.iter().filter(|entry| !entry.is_opening());
-        Vec::from_iter(cleared.flat_map(|entry| entry.list_records()))
+        Vec::from_iter(cleared.map(|entry| {
+            let records = entry.list_records().into_iter();
+            let records = records.map(|record| (record.amount.energy_mwh / 1_000, record));
+            format!("{:?}", Vec::from_iter(records))
+        }))
     };
-    wait_until("site 0 has a record", || !read_records().is_empty());
 
     // The fleet is idle, so a level would be in every sample, unlike a number that only resembles it.
-    let sample_outputs = || {
+    let sample_outputs = |index: usize| {
+        wait_until("site 0 has the next interval's records", || {
+            read_records().len() > index
+        });
         std::thread::sleep(Duration::from_millis(300));
         [
             fetch_page(&fleet, "/v1/status"),
             fetch_page(&fleet, "/metrics"),
             fleet.fleet.run("status"),
-            format!("{:?}", read_records()),
+            read_records().swap_remove(index),
         ]
     };
-    let samples = [(); 4].map(|()| sample_outputs());
+    let samples = [0, 1, 2, 3].map(sample_outputs);
+    assert!(samples.iter().all(|sample| sample[3].contains("energy")));
     for (index, text) in samples[0].iter().enumerate() {
         let is_clean = samples
             .iter()
