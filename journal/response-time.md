@@ -57,8 +57,8 @@ None of these was built or tried. The target is met, and 97% of the median is in
 
 ## Release 0.2.0 against the first release
 
-`f70151d` and `1f06ee0` ran alternately on an idle 32-core machine, with the commands of
-[the performance page](../docs/performance.md) and the seeds below. `1f06ee0` precedes `1ea034f` and `7574e9f`, which move
+`f70151d` and `1f06ee0` ran alternately on an idle 32-core machine, with 35 reversals in 70 s,
+an interval of 35 s, one crash and the seeds below. `1f06ee0` precedes `1ea034f` and `7574e9f`, which move
 the periodic ledger writes, and `340d04b`, which bounds the deferred writes. Their effect is not in these figures.
 
 | Figure | `f70151d`, seed 51 | 52 | 53 | `1f06ee0`, seed 51 | 52 | 53 |
@@ -85,3 +85,57 @@ the periodic ledger writes, and `340d04b`, which bounds the deferred writes. The
   output was discarded. When in a run the slow responses occur is therefore unknown. The table has the runner's figures.
 - Six further cases were planned and not run, for lack of time: kills and pauses, partitions, mixed inverters, one
   crash a second, steady-state cost, and 10,000 sites.
+
+## Runs of 102 reversals
+
+`f70151d` and `ab7833b` ran alternately with the commands of [the performance page](../docs/performance.md); the input files had equal checksums.
+The later changes of the inverter's estimator, up to `2e9f54c`, are not in these figures. *Wait* is the time that the 32 virtual CPUs waited for their host.
+
+| Figure | `f70151d`, seed 141 | 142 | 143 | `ab7833b`, seed 141 | 142 | 143 |
+|---|---|---|---|---|---|---|
+| Response: p50, p99, maximum (s) | 0.36, 0.39, 0.43 | 0.36, 0.39, 0.39 | 0.36, 0.40, 0.40 | 0.25, 0.42, 0.45 | 0.24, 0.47, 0.65 | 0.24, 0.55, 0.85 |
+| Responses during a recovery (s) | | | | 0.27, 0.61 | | |
+| Overshoot, maximum (%) | | | | 6.99 | 5.16 | 5.70 |
+| Dispatch error: p50, maximum (kW) | 0.2, 75 | 0.3, 72 | 0.3, 66 | 0.9, 946 | 0.8, 793 | 0.9, 877 |
+| Save: p50, maximum (s) | 5.82, 8.85 | 6.15, 7.74 | 5.50, 7.75 | 8.98, 10.31 | 8.20, 8.92 | 8.55, 9.50 |
+| CPU, p50 (%) | 0.160 | 0.159 | 0.164 | 0.151 | 0.146 | 0.146 |
+| Traffic, p50 (kB/s) | 4.46 | 4.45 | 4.42 | 2.71 | 2.51 | 2.58 |
+| Wait (s) | 19 | 18 | 9 | 48 | 10 | 6 |
+
+P1 to P4 passed in all six. The median gains 0.12 s, and **the p99 is worse than the first release's in every pair**.
+
+The intervals end at 95 and 190 s. In all three runs the two slowest responses are at 99.5 and 194.9 s, 4.5 and 4.9 s after those ends: 0.45 to 0.55 s and
+0.61 to 0.85 s. The least contended host has the slowest, so the cause is a phase of the settlement and not the host. It was not profiled.
+The runner counts seed 141's 0.61 s as part of a recovery of 1.06 s from a restart at 194.4 s, which is probably the same effect.
+Runs of 33 reversals with an interval of 35 s did not show it. Away from settlements the slowest response is still 0.42 s.
+
+## Other workloads on 4,000 processes
+
+Each cell lists the runs in the order of their seeds. Responses are those outside recoveries. Promises that are not named had no case.
+
+| Workload | Commit, seeds | Response p50 (s) | Maximum (s) | CPU (%) | Traffic (kB/s) | Wait (s) | Promises |
+|---|---|---|---|---|---|---|---|
+| RegD, 150 s, interval 70 s, one crash a minute | `1ad173d`, 101 to 103 | 0.16, 0.14, 0 | 1.92, 0.28, 0.44 | 0.141, 0.146, 0.143 | 2.47, 2.55, 2.50 | 6, 11, 12 | P1 to P4 pass |
+| 33 reversals, interval 35 s | `5adfe0a`, 111 to 113 | 0.22, 0.22, 0.24 | 0.28, 0.33, 0.33 | 0.141, 0.145, 0.146 | 2.54, 2.59, 2.56 | 19, 6, 11 | P1 to P3 pass |
+| The same with `grid_meter_offset_mw = 1000`, alternating | The same | 0.22, 0.24, 0.22 | 0.34, 0.34, 0.40 | 0.208, 0.205, 0.205 | 2.82, 2.75, 2.75 | 2, 17, 5 | P1 to P3 pass |
+| Mixed inverters, 14 reversals 5.03 s apart, interval 35 s | `f8e9a94`, 121 to 123 | 0.48, 0.46, 0.47 | over 5, 0.61, over 5 | 0.140, 0.129, 0.141 | 2.44, 2.37, 2.72 | 30, 2, 7 | P1 **fails**, passes, passes; P3 passes |
+| The same | `28ae69b`, 123 | 0.49 | 3.62 | 0.146 | 2.50 | 46 | P1, P3 pass |
+| Mixed inverters, RegD, 66 s | `f8e9a94`, 121 to 123 | 0, 0.13, 0.06 | 0.31, 0.83, 0.35 | 0.143, 0.149, 0.140 | 2.64, 2.76, 2.55 | 2, 18, 6 | P1 **fails**, **fails**, passes; P3 passes |
+| The same | `28ae69b`, 121 | 0 | 0.33 | 0.155 | 2.75 | 6 | P1, P3 pass |
+| `diffuse`, 10% killed, 45 s, interval 40 s | `1ad173d`, 101 to 103 | 0.18, 0.25, 0.21 | 10, 10, 10 | 0.199, 0.201, 0.200 | 5.01, 5.03, 5.11 | 4, 11, 11 | P1 **fails** in all |
+| `diffuse`, no fault, 30 s, with a trace | `c8487c4`, 102 | | 10 | | 4.76 | 7 | P1 **fails** |
+| `diffuse`, 10% killed, 70 s, no settlement | `7c05eae`, 102 to 104 | 0.26, 0.20, 0.24 | 10, 10, 10 | 0.199, 0.178, 0.177 | 4.76, 4.70, 4.70 | 8, 2, 3 | P1 **fails** in all |
+| The same, 52 s | `87bc97e`, 101 to 103 | 0.19, 0.24, 0.25 | 9.35, 7.37, 8.20 | 0.185, 0.191, 0.184 | 4.86, 4.98, 4.97 | 18, 17, 16 | P1 passes |
+| Constant 180 MW; kills, partitions and pauses, 15 s apart | `28ae69b`, 151 | | | 0.192 | 3.28 | 63 | P1, P3, P4 pass |
+| One crash a second, 50 s | `28ae69b`, 152 | 8.66 | 8.66 | 0.161 | 3.01 | 27 | P1, P4 pass |
+
+- **RegD** started 17,000, 34,000 and 51,000 s into the day, and at multiples of 19,000 s with mixed inverters. With ideal inverters, sites used their own ratio
+  for at least 99.96% of the time after 62 s. In each run one of the two crashes needed a recovery, of 1.1 to 1.5 s. The traces do not hold the error of the mean in use.
+- **Audits.** The gateways' logs show four audits of 10 to 11 s per run, and no exclusion. Memory was 1.60 MiB at the median and at most 2.07 MiB.
+- **Mixed inverters.** Every failure was in `truthful_status`, by 5.8 to 6.5 MW in the first wrong row. At `f8e9a94`, seed 123 of the reversals missed its first two setpoints for seconds, by up to
+  180 MW, and the logs had 362 reports of a battery that does not follow its setpoint. At `28ae69b` that seed had none, but 8 sites of the RegD run and 10 of the
+  run with kills and pauses reported a battery out of service. Their causes were not read. The failed reversal seed 121 and RegD seed 122 were not repeated. The largest overshoot was 3.8%.
+- **`diffuse`** left the tolerance before any fault, until [the sites agreed on the ramp](gather-or-diffuse.md). At `87bc97e` a kill takes 5.4 to 8.2 s to recover from,
+  and every start needed a second attempt, even with `--startup-time 40`.
+- **Recoveries** of seed 151 took 1.88 and 2.11 s after a kill, 1.96 and 2.11 s after a partition's start, 0 and 2.25 s after its end, and 1.73 and 2.16 s after a pause.
+  At one crash a second, the median was 2.65 s from a kill and 3.05 s from a restart, the maximum 5.76 s, and the slowest save 11.5 s.
