@@ -51,6 +51,7 @@ impl PeerFloodState {
 struct HeldSetpoint {
     signed: Signed<Setpoint>,
     id: SetpointId,
+    accepted_at: Instant,
     expires_at: Instant,
 }
 
@@ -156,6 +157,7 @@ impl Flood {
         if let Some(old) = self.newest.replace(HeldSetpoint {
             id: SetpointId::from(&signed),
             signed,
+            accepted_at: now,
             expires_at,
         }) {
             self.earlier_quorums.retain(|(_, until)| now < *until);
@@ -183,6 +185,10 @@ impl Flood {
                     .contains(&held.signed.value.operator_key)
             })
             .is_some()
+    }
+
+    pub fn is_in_progress(&self, now: Instant) -> bool {
+        (self.newest.as_ref()).is_some_and(|held| now - held.accepted_at < Duration::from_millis(150))
     }
 
     pub fn is_awaiting_reply(&self, peer: &PeerFloodState) -> bool {

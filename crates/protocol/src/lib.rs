@@ -26,3 +26,8 @@ pub use rounds::{EpochSums, SumHistory, SumRecord};
 pub use rounds::{EpochTap, EpochTapEvent};
 pub use wire::MAX_DATAGRAM_LENGTH;
 pub use wire::lanes;
+
+/// Selects the retransmission rule of the experiment in journal/setpoint-flood.md.
+static RETRY_VARIANT: std::sync::LazyLock<u8> = std::sync::LazyLock::new(|| {
+    std::env::var("RETRY_VARIANT").map_or(0, |value| value.parse().unwrap_or(0))
+});

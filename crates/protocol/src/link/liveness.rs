@@ -107,7 +107,7 @@ impl Liveness {
 
     /// The time within which a reply is expected.
     pub fn get_reply_timeout(&self) -> Duration {
-        (self.round_trip + (self.round_trip_deviation * 4).max(MIN_RETRY_MARGIN))
+        (self.round_trip + (self.round_trip_deviation * 4).max(MIN_RETRY_MARGIN * if *crate::RETRY_VARIANT == 1 { 4 } else { 1 }))
             .min(MAX_RETRY_INTERVAL)
     }
 

@@ -119,6 +119,12 @@ impl Node {
                 .map(|_| Wait::Poll)
         };
         let neighbor = &mut self.neighbors[link_index];
+        let is_deferred = match *crate::RETRY_VARIANT {
+            2 => self.command.flood.is_awaiting_reply(&neighbor.flood),
+            3 => self.command.flood.is_in_progress(now),
+            _ => false,
+        };
+        let wait = wait.map(|wait| if is_deferred { Wait::Poll } else { wait });
         (neighbor.link.liveness).set_wait(now, wait, output.len() < capacity);
         neighbor.write_unacknowledged_frames(output);
     }
