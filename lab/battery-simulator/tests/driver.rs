@@ -323,7 +323,7 @@ fn exit_writes_zero_to_a_device_that_ignores_its_revert_timer() {
 }
 
 #[test]
-fn pause_discards_the_responses_in_flight() {
+fn pause_discards_the_responses_in_flight_and_is_no_timeout_of_the_device() {
     let mut fixture = Fixture::start(Default::default());
     fixture.wait_until_power(None, Power::ZERO);
     let now = fixture.read_clock();
@@ -331,8 +331,7 @@ fn pause_discards_the_responses_in_flight() {
     fixture.wait_for_event();
     fixture.set_misbehavior(Misbehavior::Trip, true);
     fixture.pause_duration = Duration::from_secs(30);
-    assert_eq!(fixture.wait_for_reading(None), None);
-    assert!(!fixture.wait_until_power(None, Power::ZERO).is_operating);
+    assert!(!fixture.wait_for_reading(None).unwrap().is_operating);
     let problem = fixture.driver.poll_status().unwrap().problem.clone();
     assert_eq!(
         problem.unwrap(),

@@ -32,7 +32,8 @@ use std::{fmt, io, mem};
 pub const MIN_POLL_INTERVAL: Duration = Duration::from_millis(750);
 /// This long after a poll, a timer starts the next one.
 pub const MAX_POLL_INTERVAL: Duration = Duration::from_millis(1_250);
-/// A poll that takes longer, with all its repetitions, is reported as a missing reading.
+/// A poll that takes longer, with all its repetitions, is reported as a missing reading. The time
+/// by which this process runs late does not count.
 const POLL_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug)]
@@ -82,6 +83,8 @@ pub struct BatteryDriver {
     requested_poll_time: Option<Instant>,
     /// While a poll is in progress, the time at which its reading is reported as missing.
     report_deadline: Option<Instant>,
+    /// The latest time at which the event loop is due to run again.
+    wake_deadline: Option<Instant>,
     integrator: EnergyIntegrator,
     range_limit: RangeLimit,
     /// `None` before the first write.
@@ -106,6 +109,7 @@ impl BatteryDriver {
             polled_at: None,
             requested_poll_time: None,
             report_deadline: None,
+            wake_deadline: None,
             integrator: EnergyIntegrator::default(),
             range_limit: RangeLimit::default(),
             write_latency: None,
@@ -141,6 +145,15 @@ impl BatteryDriver {
         (self.requested_poll_time)
             .filter(|time| Some(*time) > self.polled_at)
             .map_or(usual_time, |time| time.min(usual_time))
+    }
+
+    /// Extends the poll in progress by the time by which the event loop is late.
+    fn exclude_pause(&mut self, now: Instant) {
+        if let Some(wake_deadline) = self.wake_deadline.take()
+            && let Some(report_deadline) = &mut self.report_deadline
+        {
+            *report_deadline += now - wake_deadline;
+        }
     }
 
     /// Why a connection has failed, with the device's address.
@@ -211,6 +224,7 @@ impl Battery for BatteryDriver {
         for session in self.iterate_sessions() {
             session.receive_responses(now, is_readable);
         }
+        self.exclude_pause(now);
         let report_deadline = self.report_deadline?;
         let result = if self.iterate_sessions().all(|session| !session.is_polling) {
             self.report_deadline = None;
@@ -232,6 +246,7 @@ impl Battery for BatteryDriver {
     }
 
     fn send_requests(&mut self, now: Instant, power: Option<Power>, poll_time: Option<Instant>) {
+        self.exclude_pause(now);
         self.requested_poll_time = poll_time;
         let mut poll_interval = MAX_POLL_INTERVAL;
         if let Some(power) = power {
@@ -247,6 +262,7 @@ impl Battery for BatteryDriver {
         for session in std::iter::once(&mut self.battery).chain(&mut self.meter) {
             session.send_requests(now, &self.registration);
         }
+        self.wake_deadline = Some(self.poll_timeout().max(now));
     }
 
     fn has_unsent_power(&self) -> bool {
