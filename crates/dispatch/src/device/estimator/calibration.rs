@@ -141,11 +141,14 @@ impl Calibration {
     }
 
     /// Takes a clipped `power`, which is only a lower bound of what `setpoint` yields, and so leaves the
-    /// covariance unchanged.
+    /// covariance unchanged. An uncertain gain rises slightly beyond that bound, so the setpoint falls until a
+    /// reading is no longer clipped and shows the gain.
     pub fn raise_gain(&mut self, setpoint: f64, power: f64) {
         if self.can_explain(setpoint, power) {
+            let probe = (self.compute_max_prediction_error(setpoint) / MAX_DEVIATION_COUNT)
+                .min(UNKNOWN_DEVIATIONS[1] * self.rating);
             let Estimate { gain, offset, .. } = &mut self.current;
-            *gain = gain.max((power - *offset) / setpoint);
+            *gain = gain.max((power + probe.copysign(power) - *offset) / setpoint);
         }
     }
 

@@ -243,7 +243,7 @@ impl Estimator {
             unlimited = unlimited.join(PowerRange::from_point(0.0));
         }
         let overshoot = MAX_OVERSHOOT_SHARE * unlimited.get_width();
-        let expected = self.get_range().clamp_range(unlimited.widen(overshoot));
+        let expected = self.limits.predict_readings(unlimited.widen(overshoot));
         let observation = Observation {
             time: now,
             power,
@@ -261,10 +261,11 @@ impl Estimator {
             (self.timing.mean_reading_ages.into_iter())
                 .map(|age| setpoints.clamp(self.envelope.find_setpoint(now - age))),
         );
-        let is_saturated = self.limits.is_saturated(power, margin);
+        let is_saturated = self.may_be_clipped(power, setpoints);
         if is_saturated {
             let largest = self.compute_recent_setpoints().clamp(power * f64::INFINITY);
-            self.calibration.raise_gain(largest, power);
+            // The largest of many noisy readings is no lower bound of the power.
+            (self.calibration).raise_gain(largest, power - margin.copysign(power));
         }
         let shows_gain = is_new_sample && is_unlimited && !is_saturated;
         // A residual that the uncertain estimates explain needs no confirmation.
@@ -306,6 +307,17 @@ impl Estimator {
         };
         self.handle_outlier(observation, outlier, setpoints, write_limits);
         true
+    }
+
+    /// Whether `power` is at a limit that one of `setpoints` may reach. A test of `power` alone would select the
+    /// readings just below a limit by their noise, and so bias the estimates.
+    fn may_be_clipped(&self, power: f64, setpoints: PowerRange) -> bool {
+        let largest = setpoints.clamp(f64::INFINITY.copysign(power));
+        let max_magnitude = self.calibration.predict_power(largest).abs()
+            + self.calibration.compute_max_prediction_error(largest)
+            + self.register_step;
+        self.limits.is_saturated(power, self.get_margin())
+            && max_magnitude >= self.limits.get_max_magnitude(Direction::from_sign(power))
     }
 
     /// Returns whether the register was refreshed since the previous sample, and estimates its noise.

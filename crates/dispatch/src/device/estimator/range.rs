@@ -87,11 +87,24 @@ impl LimitEstimator {
         }
     }
 
+    /// Returns the readings for the powers `unlimited`. A device may or may not clip them at its ratings.
+    pub fn predict_readings(&self, unlimited: PowerRange) -> PowerRange {
+        let ratings = PowerRange {
+            lowest: -self.ratings[0],
+            highest: self.ratings[1],
+        };
+        (self.get_range()).clamp_range(unlimited.join(ratings.clamp_range(unlimited)))
+    }
+
+    /// Returns the rating, or a lower limit.
+    pub fn get_max_magnitude(&self, direction: Direction) -> f64 {
+        self.ratings[direction as usize].min(self.limits[direction as usize].mean)
+    }
+
     /// Whether `power` is within `margin` of the rating or of a lower limit. A smaller setpoint may then
     /// yield the same power, because a gain above the estimate is clipped.
     pub fn is_saturated(&self, power: f64, margin: f64) -> bool {
-        let index = Direction::from_sign(power) as usize;
-        let limit = self.ratings[index].min(self.limits[index].mean);
+        let limit = self.get_max_magnitude(Direction::from_sign(power));
         limit > margin && (power.abs() - limit).abs() <= margin
     }
 
