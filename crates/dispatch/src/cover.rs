@@ -17,7 +17,7 @@ use std::time::Duration;
 /// An inverter is slow if it needs more than this time, on average, for its share at the first knot.
 const MAX_FAST_DELAY_S: f64 = 0.25;
 /// The curve changes at this share of the ramp limit. The rest is for moves of the clearing point.
-const RAMP_RATE_SHARE: f64 = 0.6;
+const RAMP_RATE_SHARE: f64 = 0.5;
 /// A site can write a ramp about this long in advance. For the rest of its delay it misses the start and
 /// the end of the ramp, by at most the second share of its rating.
 const KNOWN_TIME_S: f64 = 0.7;
@@ -30,10 +30,11 @@ const APPROACH_TIME_COUNT: f64 = 3.0;
 /// A slow site takes its share again from this many points before it would start to balance, and all
 /// of it from the second distance.
 const SHARE_DISTANCES_PERCENT: [f64; 2] = [0.2, 0.05];
-/// The second knots are at most this multiple of the site's share of the command from the center, plus
-/// what it can ramp in this time. The balancing of other sites then asks no long ramp of it.
+/// The second knots are at most this multiple of the site's share of the command from the center, or
+/// what its curve may change in this time. The balancing of other sites then asks no long ramp of it, and
+/// a small command is split by ramp rate, so that the sites finish together.
 const SPAN_SHARE_COUNT: f64 = 3.0;
-const SPAN_TIME_S: f64 = 1.0;
+const SPAN_TIME_S: f64 = 3.0;
 
 /// Returns the time for which a ramp-limited site may count on its ramp in an offer.
 ///
@@ -120,7 +121,8 @@ impl SlowInverter {
         });
         let center = curve[CENTER_KNOT];
         let share_w = input.mean_speed * SECONDS_PER_POINT_AT_1C * input.capacity;
-        let span_w = (SPAN_SHARE_COUNT * share_w + SPAN_TIME_S * self.max_w_per_s)
+        let span_w = (SPAN_SHARE_COUNT * share_w)
+            .max(SPAN_TIME_S * self.max_w_per_s)
             .max(charge.max(discharge));
         for (offset, below, above) in [(1, charge, discharge), (2, span_w, span_w)] {
             curve[CENTER_KNOT - offset] = curve[CENTER_KNOT - offset].clamp(center - below, center);

@@ -132,3 +132,15 @@ fn slow_sites_that_ramp_to_their_ratings_do_not_delay_a_reversal() {
         .max;
     assert!(longest_s < 5.0, "{longest_s} s");
 }
+
+#[test]
+fn ramp_limited_fleet_reverses_within_two_seconds_while_it_balances_at_its_ratings() {
+    for seed in [1, 4] {
+        let mut options = build_reversal_options(InverterPopulation::RampLimited);
+        options.seed = seed;
+        options.site_count = 200;
+        options.settings.duration_s = 50.0;
+        let times_s = simulate_fleet(&options).figures.response_time_s.unwrap();
+        assert!(times_s.max < 2.0, "seed {seed}: {} s", times_s.max);
+    }
+}
