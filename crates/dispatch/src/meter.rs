@@ -22,8 +22,8 @@ use std::time::Duration;
 /// slower one has not delivered by then counts as a deviation, unless it is the tail of the step.
 const SETTLING_TIME: Duration = Duration::from_millis(450);
 const DEFAULT_DELAY_S: f64 = 0.05;
-/// Until the measured settling time, a reading may still lack this share of a step. A slow register repeats
-/// such a sample long after the power has settled.
+/// Until the measured settling time, a reading may still be off by this share of a step, on either side. A slow
+/// register repeats such a sample long after the power has settled.
 const MAX_TAIL_SHARE: f64 = 0.15;
 /// A deviation within this multiple of the noise is reported only through a mean of this many readings.
 const MAX_NOISE_COUNT: f64 = 6.0;
@@ -131,14 +131,10 @@ impl MeterAligner {
         let is_stepping = targets.clone().is_some_and(|targets| targets.count() > 1);
         let presumed = metered - if is_stepping { self.deviation } else { 0.0 };
         let [recent, settling] = [&mut self.writes, &mut self.settling_writes]
-            .map(|writes| writes.compute_range(now, Duration::ZERO).clamp(presumed));
-        let is_tail = (settling - recent).abs()
-            <= MAX_TAIL_SHARE
-                * self
-                    .settling_writes
-                    .compute_range(now, Duration::ZERO)
-                    .get_width();
-        let deviation = metered - range.clamp(if is_tail { settling } else { recent });
+            .map(|writes| writes.compute_range(now, Duration::ZERO));
+        let nearest = recent.clamp(presumed);
+        let is_tail = (presumed - nearest).abs() <= MAX_TAIL_SHARE * settling.get_width();
+        let deviation = metered - range.clamp(if is_tail { presumed } else { nearest });
         self.deviation = deviation;
         if deviation.abs() < MAX_NOISE_COUNT * noise {
             self.noisy_count = (self.noisy_count + 1.0).min(MAX_MEAN_COUNT);
@@ -182,6 +178,17 @@ mod tests {
             aligner.get_metered_target(now),
             Some((Power(5), changed_at))
         );
+    }
+
+    #[test]
+    fn tail_of_a_step_is_no_deviation_on_either_side() {
+        for (metered, expected_deviation) in [(104.0, 0.0), (96.0, 0.0), (120.0, 20.0)] {
+            let mut aligner = MeterAligner::new(None);
+            aligner.settling_writes.set_window(Duration::from_secs(5));
+            aligner.handle_write(Instant(10_000_000), 100.0);
+            aligner.handle_reading(Instant(13_000_000), metered, PowerRange::UNBOUNDED, 0.0);
+            assert_eq!(aligner.get_deviation(), expected_deviation);
+        }
     }
 
     #[test]

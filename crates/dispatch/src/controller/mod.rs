@@ -283,9 +283,10 @@ impl Controller {
         let withheld = self.compute_withheld_power(now, command);
         // Many sites may leave service at once, each with an insignificant power.
         let is_leaving_service = self.is_in_service(now) && !offer.is_in_service();
-        self.is_delivering = withheld == 0.0
-            || !(is_leaving_service
-                || budget.is_some_and(|budget| budget.is_significant(withheld)));
+        // Every reading moves the estimate of a limit by a part of its noise, which is no shortfall.
+        let is_significant = withheld.abs() > self.device.get_noise()
+            && budget.is_some_and(|budget| budget.is_significant(withheld));
+        self.is_delivering = withheld == 0.0 || !(is_leaving_service || is_significant);
         offer
     }
 

@@ -34,7 +34,9 @@ impl Controller {
         self.device.meter.handle_target(now, Some(command));
         let held =
             (started_at >= self.report_held_from).then(|| self.device.meter.take_held_report());
-        (held.flatten()).unwrap_or_else(|| self.compute_reported_power(now, started_at, command))
+        let power = (held.flatten())
+            .unwrap_or_else(|| self.compute_reported_power(now, started_at, command));
+        self.device.clamp_to_ramp(now, power)
     }
 
     /// All sites of an epoch pass the same `time`, so that their balancing flows cancel.
@@ -54,9 +56,7 @@ impl Controller {
         } else {
             Power::ZERO
         };
-        let power =
-            self.device.predict_power(now, assigned.0 as f64) + self.device.meter.get_deviation();
-        self.device.clamp_to_ramp(now, power)
+        self.device.predict_power(now, assigned.0 as f64) + self.device.meter.get_deviation()
     }
 }
 

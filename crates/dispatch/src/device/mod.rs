@@ -417,6 +417,11 @@ impl Device {
         (self.charge_filter.as_ref()).is_none_or(ChargeFilter::is_reliable)
     }
 
+    /// Returns the standard deviation of a reading in W.
+    pub(crate) fn get_noise(&self) -> f64 {
+        self.estimator.get_noise()
+    }
+
     /// Returns the mean delay from a write to the power, or zero without a profile.
     pub(crate) fn get_delay(&self) -> Duration {
         Duration::from_secs_f64(self.profile.map_or(0.0, |profile| profile.delay_s))
@@ -432,6 +437,13 @@ impl Device {
         (self.profile.and_then(|profile| profile.ramp_w_per_s)).unwrap_or(f64::INFINITY)
     }
 
+    /// Returns the time in which the inverter goes from its rating to 0 W, or zero without a profile.
+    pub fn get_stop_time(&self) -> Duration {
+        let ramp_time_s = get_rating(&self.nameplate) / self.get_ramp_rate();
+        (Duration::try_from_secs_f64(ramp_time_s).unwrap_or(Duration::MAX))
+            .saturating_add(self.get_delay())
+    }
+
     /// Returns the powers that the inverter's ramp can reach within `duration` from `now`, if it has a limit.
     pub(crate) fn compute_reach(&self, now: Instant, duration: Duration) -> Option<PowerRange> {
         let power = self.ramp.as_ref()?.predict_power(now);
@@ -440,7 +452,8 @@ impl Device {
 
     /// Limits `power` to the part of the inverter's ramp between the newest reading and `now`.
     pub(crate) fn clamp_to_ramp(&self, now: Instant, power: f64) -> f64 {
-        let Some(((_, reading), ramp)) = self.reading.zip(self.ramp.as_ref()) else {
+        let reading = (self.get_fresh_reading(now)).filter(|reading| reading.is_operating);
+        let Some((reading, ramp)) = reading.zip(self.ramp.as_ref()) else {
             return power;
         };
         let ends = [reading.power.0 as f64, ramp.predict_power(now)];

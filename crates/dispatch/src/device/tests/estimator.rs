@@ -1,5 +1,6 @@
 use super::*;
 use crate::OwnerLimits;
+use nexbridge_types::battery::REVERT_TIMEOUT;
 use nexbridge_types::inverter::{Cause, Derate};
 
 /// P1's deadline, less the time in which the fleet covers for a site's new offer.
@@ -452,6 +453,57 @@ fn inverter_that_clips_a_high_gain_at_its_rating_stays_in_service_as_its_share_f
                 bench.get_condition()
             );
         }
+    }
+}
+
+#[test]
+fn high_gain_is_found_at_the_rating_before_the_share_falls() {
+    for sign in [-1.0, 1.0] {
+        let inverter = Inverter {
+            gain: 1.03,
+            dead_time_s: 0.3,
+            ..Inverter::IDEAL
+        };
+        let mut bench = Bench::new(build_parameters(inverter, 1), None);
+        bench.set_share(sign);
+        assert!(bench.measure_response(15.0, sign, 0.01) < 1.0);
+        bench.set_share(0.8 * sign);
+        let time_s = bench.measure_response(10.0, 0.8 * sign, 0.002);
+        assert!(time_s < 0.6, "{time_s} s");
+    }
+}
+
+#[test]
+fn noise_at_the_rating_causes_no_bias_and_no_derate() {
+    for gain in [0.985, 0.99, 1.0, 1.03] {
+        for sign in [-1.0, 1.0] {
+            let mut bench = Bench::commission(Inverter { gain, ..FAST });
+            bench.set_share(sign);
+            bench.run(5.0);
+            let (mut error_sum, mut tick_count) = (0.0, 0.0);
+            let time_s = bench.measure_time_until(300.0, |bench| {
+                error_sum += bench.get_power() - bench.get_assignment();
+                tick_count += 1.0;
+                bench.get_condition() == IN_SERVICE
+            });
+            let bias = error_sum / tick_count / RATING;
+            assert!(
+                time_s == 0.0 && bias.abs() < 0.0005,
+                "gain {gain}, sign {sign}: bias {bias}, derated until {time_s} s"
+            );
+        }
+    }
+}
+
+#[test]
+fn stop_time_covers_the_ramp_from_the_rating_after_the_watchdog_expires() {
+    let mut bench = Bench::commission(RAMP_LIMITED);
+    bench.set_share(1.0);
+    bench.run(15.0);
+    let idle_at = bench.now + REVERT_TIMEOUT + bench.device.get_stop_time();
+    for (time, expected) in [(idle_at - Duration::from_secs(1), false), (idle_at, true)] {
+        bench.model.advance(time);
+        assert_eq!(bench.get_power() < 0.01 * RATING, expected);
     }
 }
 
