@@ -326,8 +326,8 @@ pub struct Status {
     pub reachable_site_count: Option<u32>,
     pub unreachable_site_count: Option<u32>,
     pub unreachable_capacity_wh: Option<i64>,
-    /// The ratings of the unreachable sites whose batteries may still follow their last setpoint,
-    /// because they have no watchdog or it has not expired. Null until the sites are identified.
+    /// The ratings of the unreachable sites whose batteries may still deliver power: they have no watchdog,
+    /// it has not expired, or they are ramping to 0 W. Null until the sites are identified.
     pub uncontrolled_w: Option<i64>,
     /// Capacity that is reachable but drained or without a working battery.
     pub out_of_service_capacity_wh: Option<i64>,
@@ -391,7 +391,7 @@ pub struct Outage {
     pub cause: OutageCause,
     /// When this gateway first observed the site in this state.
     pub since_ms: u64,
-    /// Until then the unreachable site's battery may follow its last setpoint. The year 9999 means
+    /// Until then the unreachable site's battery may deliver power. The year 9999 means
     /// that it has no watchdog.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub uncontrolled_until_ms: Option<u64>,

@@ -94,7 +94,9 @@ pub fn run_site(options: SiteOptions) -> Result<()> {
     runtime.set_battery_observer(move |now, node, status| {
         let condition = get_device(node).get_condition(now);
         if status.problem.is_none() {
-            watchdog_state.set_watchdog_timeout(status.watchdog);
+            let stop_time = get_device(node).get_stop_time();
+            let timeout = (status.watchdog).map(|timeout| timeout.saturating_add(stop_time));
+            watchdog_state.set_watchdog_timeout(timeout);
         }
         let enrolled = &node.get_manifest().member.nameplate;
         battery_observer.update_battery_report(BatteryReport::new(condition, status, enrolled));
