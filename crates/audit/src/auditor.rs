@@ -1,11 +1,11 @@
 //! A gateway's part: when to audit what, and the verdicts. Only an epoch's initiator can audit it.
 
 use crate::detector::{Detector, find_total};
-use crate::gaps::Gaps;
+use crate::gaps::Gap;
 use crate::incident::Incident;
 use crate::inspection::Findings;
 use crate::investigation::{Investigation, Step};
-use crate::judge::decide_sanctions;
+use crate::judge::{GapHistory, decide_sanctions};
 use crate::message::*;
 use crate::query::Answer;
 use crate::{AuditHandle, Executor, Suspicion, Verdict};
@@ -47,7 +47,7 @@ pub struct Auditor {
     inconclusive_count: u32,
     incident: Option<Incident>,
     /// Kept until the next routine audit, so a liar gains nothing by pausing.
-    previous_gaps: Gaps,
+    gap_history: GapHistory,
     /// The end of the last audit. Earlier epochs may count links that have been cut since.
     concluded_at: Instant,
     review_at: Instant,
@@ -77,7 +77,7 @@ impl Auditor {
             escalation: None,
             inconclusive_count: 0,
             incident: None,
-            previous_gaps: Gaps::default(),
+            gap_history: GapHistory::default(),
             concluded_at: now,
             review_at: now,
             routine_at: now + ROUTINE_INTERVAL,
@@ -121,7 +121,7 @@ impl Auditor {
 
     pub fn handle_answer(&mut self, now: Instant, answer: Answer, executor: &mut Executor) {
         if let Some(audit) = &mut self.audit {
-            audit.handle_answer(answer, executor);
+            audit.handle_answer(now, answer, executor);
             self.review_at = now;
         }
     }
@@ -144,9 +144,11 @@ impl Auditor {
         let epochs = history.lock_epochs();
         let own_epochs = self.list_own_epochs(now, &epochs);
         self.update_suspicion(now, &own_epochs);
-        match (self.audit.as_mut())
-            .and_then(|audit| Some((audit.request, audit.poll_step(now, time)?)))
-        {
+        let step = self.audit.as_mut().and_then(|audit| {
+            let epoch = epochs.iter().find(|epoch| epoch.id == audit.request.epoch);
+            Some((audit.request, audit.poll_step((now, time), epoch)?))
+        });
+        match step {
             Some((_, Step::SendQueries(queries))) => {
                 let sign_query = |query| Message::Query(Signed::new(query, &self.secret));
                 queries.into_iter().map(sign_query).collect()
@@ -282,9 +284,10 @@ impl Auditor {
         mut findings: Findings,
     ) -> Vec<Message> {
         log::debug!(
-            "{time:?} {} ends its audit with {:?}",
+            "{time:?} {} ends its audit with {:?}, confirmed as {:?}",
             self.id,
-            findings.gaps
+            findings.gap,
+            findings.confirmed_gap
         );
         self.audit = None;
         self.concluded_at = now;
@@ -293,13 +296,14 @@ impl Auditor {
         if request.is_routine {
             // Suspensions take a full audit. Contradictions are evidence in any audit, and may not recur.
             self.escalation = findings.has_culprit().then_some(request.subject);
-            self.previous_gaps = Gaps::default();
+            self.gap_history = GapHistory::default();
             findings.out_of_bounds_sites.clear();
         }
         if !self.incident.is_some_and(|incident| incident.is_persistent) {
-            findings.gaps = Gaps::default();
+            // An unfinished epoch stops in any state once a later one has finished.
+            (findings.confirmed_gap).take_if(|gap| matches!(gap, Gap::Link(_)));
         }
-        let sanctions = decide_sanctions(&findings, &self.previous_gaps, &status.verdicts);
+        let sanctions = decide_sanctions(&findings, &self.gap_history, &status.verdicts);
         if let Some(incident) = &mut self.incident {
             incident.has_culprit |= findings.has_culprit();
         }
@@ -308,7 +312,7 @@ impl Auditor {
         } else if !request.is_routine {
             self.inconclusive_count += 1;
         }
-        self.previous_gaps.merge_newer(findings.gaps);
+        self.gap_history.record_findings(&findings);
         let gap = MIN_AUDIT_GAP
             .saturating_mul(2u32.saturating_pow(self.inconclusive_count.saturating_sub(1)));
         self.earliest_audit_at = now + gap.min(ROUTINE_INTERVAL);

@@ -1,6 +1,6 @@
 //! One audit at its gateway: the verified reports, and what follows from them.
 
-use crate::gaps::Gaps;
+use crate::gaps::Gap;
 use crate::message::*;
 use crate::proof::Claim;
 use nexbridge_dispatch::LaneUnit;
@@ -98,7 +98,9 @@ pub struct Findings {
     pub disputed_links: BTreeSet<(NodeId, NodeId)>,
     /// Sites that admit an input that is out of bounds.
     pub out_of_bounds_sites: BTreeSet<NodeId>,
-    pub gaps: Gaps,
+    pub gap: Option<Gap>,
+    /// What the neighbors' testimony leaves of `gap`.
+    pub confirmed_gap: Option<Gap>,
     /// The sum nearest to the root that has no report. Any relay may have dropped it.
     pub missing_report: Option<(Reference, SumId)>,
     /// A peer that shares a mask with a node of the tree, but is not in the tree.
@@ -173,14 +175,14 @@ impl Inspection {
                 findings.add_dispute(node, parent);
             }
             match proof_state {
-                ProofState::Valid => false,
-                ProofState::Invalid => findings.liars.insert(node),
-                ProofState::Absent => findings.out_of_bounds_sites.insert(node),
-                ProofState::Inconclusive => findings.gaps.nodes.insert(reference),
-            };
+                ProofState::Valid => {}
+                ProofState::Invalid => _ = findings.liars.insert(node),
+                ProofState::Absent => _ = findings.out_of_bounds_sites.insert(node),
+                ProofState::Inconclusive => findings.gap = Some(Gap::Node(reference)),
+            }
             // A sum whose masks do not cancel can count a node twice.
             if tree.insert(node, evidence).is_some() {
-                findings.gaps.links.insert(reference);
+                findings.gap = Some(Gap::Link(reference));
                 continue;
             }
             let children = evidence.children.iter();
@@ -205,7 +207,7 @@ fn compare_masks(tree: &BTreeMap<NodeId, &Evidence>, findings: &mut Findings) {
             match peer_evidence.masks.iter().find(|(other, _)| *other == node) {
                 Some((_, peer_mask)) if peer_mask == mask => {}
                 Some(_) => findings.add_dispute(node, *peer),
-                None => drop(findings.gaps.links.insert(reference)),
+                None => findings.gap = Some(Gap::Link(reference)),
             }
         }
     }

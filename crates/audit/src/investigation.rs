@@ -1,12 +1,11 @@
 //! The course of one audit at its gateway. It collects the reports, queries the nodes whose reports are
-//! missing, and traces a sum that has not reached the gateway.
+//! missing, traces a sum that has not reached the gateway, and asks the witnesses of a gap.
 
 use crate::Executor;
-use crate::gaps::Gaps;
+use crate::gaps::{Confirmation, Gap};
 use crate::inspection::{Findings, Inspection, Reference, VerifiedReport};
-use crate::message::{Report, Request, Subject, SumId, compute_sum_id};
-use crate::query::{Answer, AnswerContent, Query, Question};
-use crate::quorum_probe::QuorumProbe;
+use crate::message::{Report, Request, SumId, compute_sum_id};
+use crate::query::{ANSWER_TIMEOUT, Answer, AnswerContent, Query, QueryId, Question};
 use crate::trace::Trace;
 use crate::worker::ResultQueue;
 use nexbridge_protocol::EpochSums;
@@ -16,8 +15,8 @@ use std::time::Duration;
 
 /// For the request and the last report to cross the mesh, and for a slow site to prove its input.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
-/// The same for a query and its answer. A node that misses it is silent.
-const QUERY_TIMEOUT: Duration = Duration::from_secs(5);
+/// Adds the time for a query and its answer to cross the mesh. A node that misses it is silent.
+const QUERY_TIMEOUT: Duration = ANSWER_TIMEOUT.saturating_add(Duration::from_secs(1));
 /// Bounds the floods of one audit, and so the depth of a trace.
 const MAX_QUERY_COUNT: usize = 64;
 /// Bounds the reports that a gateway verifies and keeps in one audit.
@@ -28,10 +27,28 @@ pub enum Step {
     Conclude(Findings),
 }
 
+enum Phase {
+    CollectingEvidence,
+    /// Lets the messages in flight arrive, which may close the gap of `findings`.
+    DelayingTestimony {
+        findings: Findings,
+        deadline: Instant,
+    },
+    CollectingTestimony {
+        findings: Findings,
+        deadline: Instant,
+        confirmation: Confirmation,
+    },
+}
+
 pub struct Investigation {
     pub request: Request,
     manifest: Arc<Manifest>,
     secret: SecretKey,
+    phase: Phase,
+    epoch_started_at: Instant,
+    /// The gateway's newest sum at the start of the audit.
+    initial_sum_id: Option<SumId>,
     /// `None` if the gateway has no sum.
     inspection: Option<Inspection>,
     reports_due_at: Instant,
@@ -43,9 +60,11 @@ pub struct Investigation {
     query: Option<(Query, Instant)>,
     query_count: usize,
     /// Where an answer has ended the evidence.
-    gaps: Gaps,
-    /// Follows a search for missing gateways that has ended with gaps. With its findings and its deadline.
-    probe: Option<(QuorumProbe, Findings, Instant)>,
+    gap: Option<Gap>,
+}
+
+fn compute_newest_sum_id(epoch: &EpochSums) -> Option<SumId> {
+    Some(compute_sum_id(&epoch.records.last()?.sum))
 }
 
 impl Investigation {
@@ -68,14 +87,16 @@ impl Investigation {
                 + REPORT_TIMEOUT,
             manifest,
             secret,
+            phase: Phase::CollectingEvidence,
+            epoch_started_at: epoch.started_at,
+            initial_sum_id: compute_newest_sum_id(epoch),
             results: ResultQueue::new(),
             submitted_count: 0,
             verified_count: 0,
             trace: (record.is_none()).then(|| Trace::from_initiator(request.gateway)),
             query: None,
             query_count: 0,
-            gaps: Gaps::default(),
-            probe: None,
+            gap: None,
         }
     }
 
@@ -98,9 +119,9 @@ impl Investigation {
     }
 
     /// `answer` must have a valid signature.
-    pub fn handle_answer(&mut self, answer: Answer, executor: &mut Executor) {
-        if let Some((probe, ..)) = &mut self.probe {
-            return probe.handle_answer(&answer);
+    pub fn handle_answer(&mut self, now: Instant, answer: Answer, executor: &mut Executor) {
+        if let Phase::CollectingTestimony { confirmation, .. } = &mut self.phase {
+            return confirmation.handle_answer(&answer, now - self.epoch_started_at);
         }
         let Some((query, _)) =
             (self.query).filter(|(query, _)| query.compute_id() == answer.query_id)
@@ -110,46 +131,53 @@ impl Investigation {
         match (answer.content, &mut self.trace) {
             (AnswerContent::Report(report), None) => self.handle_report(*report, executor),
             (AnswerContent::Progress(progress), Some(trace)) => {
-                let gap = (!trace.handle_progress(progress)).then_some(trace.reference);
-                self.gaps.links.extend(gap);
+                self.gap = (!trace.handle_progress(progress)).then_some(Gap::Link(trace.reference));
             }
-            _ => drop((self.gaps.nodes).insert(Reference::new(query.referrer, query.node))),
+            _ => self.gap = Some(Gap::Node(Reference::new(query.referrer, query.node))),
         }
     }
 
-    pub fn poll_step(&mut self, now: Instant, time: FleetTime) -> Option<Step> {
-        if self.probe.is_some() {
-            let (probe, mut findings, _) = (self.probe)
-                .take_if(|(probe, _, deadline)| probe.has_majority() || now >= *deadline)?;
-            if !probe.has_majority() {
-                findings.gaps = Gaps::default();
+    /// `epoch` is the gateway's current record of the audited epoch.
+    pub fn poll_step(
+        &mut self,
+        (now, time): (Instant, FleetTime),
+        epoch: Option<&EpochSums>,
+    ) -> Option<Step> {
+        match &mut self.phase {
+            Phase::CollectingEvidence => self.poll_evidence(now, time),
+            Phase::DelayingTestimony { findings, deadline } if now >= *deadline => {
+                let findings = std::mem::take(findings);
+                self.query_witnesses((now, time), findings, None)
             }
-            return Some(Step::Conclude(findings));
-        }
-        match self.poll_evidence(now, time)? {
-            Step::Conclude(findings)
-                if self.request.subject == Subject::Gateways
-                    && !findings.gaps.is_empty()
-                    && !findings.has_culprit() =>
-            {
-                let probe = QuorumProbe::new(self.request, &self.manifest, time);
-                let queries = probe.queries.clone();
-                self.probe = Some((probe, findings, now + QUERY_TIMEOUT));
-                Some(Step::SendQueries(queries))
+            Phase::CollectingTestimony {
+                findings,
+                deadline,
+                confirmation,
+            } if confirmation.is_decided() || now >= *deadline => {
+                // A new sum shows that the reports describe an epoch that had not settled.
+                if epoch.map(compute_newest_sum_id) == Some(self.initial_sum_id) {
+                    findings.confirmed_gap = confirmation.get_confirmed_gap();
+                }
+                Some(Step::Conclude(std::mem::take(findings)))
             }
-            step => Some(step),
+            _ => None,
         }
     }
 
     fn poll_evidence(&mut self, now: Instant, time: FleetTime) -> Option<Step> {
         let mut findings = self.compute_findings();
-        findings.gaps.links.extend(&self.gaps.links);
-        findings.gaps.nodes.extend(&self.gaps.nodes);
-        if findings.has_culprit() || !self.gaps.is_empty() {
+        findings.gap = self.gap.or(findings.gap);
+        if findings.has_culprit() {
             return Some(Step::Conclude(findings));
         }
-        let Some((reference, question)) = self.find_open_question(&findings) else {
-            return Some(Step::Conclude(findings));
+        let (None, Some((reference, question))) = (self.gap, self.find_open_question(&findings))
+        else {
+            if findings.gap.is_none() || self.request.is_routine {
+                return Some(Step::Conclude(findings));
+            }
+            let deadline = now + REPORT_TIMEOUT;
+            self.phase = Phase::DelayingTestimony { findings, deadline };
+            return None;
         };
         let may_arrive = now < self.reports_due_at || self.verified_count < self.submitted_count;
         if question != Question::Progress && may_arrive {
@@ -158,32 +186,66 @@ impl Investigation {
         if let Some((query, deadline)) = self.query
             && (Reference::new(query.referrer, query.node), query.question) == (reference, question)
         {
-            findings.gaps.nodes.insert(reference);
-            return (now >= deadline).then_some(Step::Conclude(findings));
+            if now < deadline {
+                return None;
+            }
+            findings.gap = Some(Gap::Node(reference));
+            return self.query_witnesses((now, time), findings, Some(query.compute_id()));
         }
         if self.request.is_routine || self.query_count == MAX_QUERY_COUNT {
             return Some(Step::Conclude(findings));
         }
-        // Otherwise a liar could refer to another absent member in each audit.
-        let is_neighbor = reference.referrer == reference.node
-            || (self.manifest.links.iter())
-                .any(|&(a, b)| Reference::new(a, b).to_link() == reference.to_link());
-        let Some(member) = (self.manifest.find_member(reference.node)).filter(|_| is_neighbor)
-        else {
-            findings.gaps.links.insert(reference);
+        let Some(query) = self.build_query(time, reference, question) else {
+            findings.gap = Some(Gap::Link(reference));
             return Some(Step::Conclude(findings));
-        };
-        let query = Query {
-            request: self.request,
-            issued_at: time,
-            node: reference.node,
-            node_key: member.keys.signing,
-            referrer: reference.referrer,
-            question,
         };
         self.query = Some((query, now + QUERY_TIMEOUT));
         self.query_count += 1;
         Some(Step::SendQueries(vec![query]))
+    }
+
+    fn query_witnesses(
+        &mut self,
+        (now, time): (Instant, FleetTime),
+        findings: Findings,
+        unanswered_query_id: Option<QueryId>,
+    ) -> Option<Step> {
+        let gap = findings.gap?;
+        let question = Question::Testimony {
+            unanswered_query_id,
+        };
+        let witnesses = gap.list_witnesses(&self.manifest).into_iter();
+        let queries = Vec::from_iter(
+            witnesses.filter_map(|witness| self.build_query(time, witness, question)),
+        );
+        let traced_progress = self.trace.take().map(|trace| trace.answers);
+        self.phase = Phase::CollectingTestimony {
+            findings,
+            deadline: now + QUERY_TIMEOUT,
+            confirmation: Confirmation::new(
+                gap,
+                queries.clone(),
+                traced_progress.unwrap_or_default(),
+            ),
+        };
+        Some(Step::SendQueries(queries))
+    }
+
+    /// Returns `None` if `reference.node` is not a member.
+    fn build_query(
+        &self,
+        time: FleetTime,
+        reference: Reference,
+        question: Question,
+    ) -> Option<Query> {
+        Some(Query {
+            request: self.request,
+            issued_at: time,
+            node: reference.node,
+            node_key: self.manifest.find_member(reference.node)?.keys.signing,
+            referrer: reference.referrer,
+            question,
+        })
     }
 
     fn compute_findings(&mut self) -> Findings {

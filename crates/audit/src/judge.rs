@@ -1,21 +1,35 @@
 //! Turns the findings of an audit into sanctions.
 //!
 //! A site is named only on signed statements that no honest site makes: an invalid proof, or contradictions
-//! with two different peers. A crash can at most suspend the site that has crashed, if it recurs.
+//! with two different peers. A gap suspends a site or a link only if witnesses have confirmed it, and recurs.
 
-use crate::gaps::Gaps;
-use crate::inspection::{Findings, Reference};
+use crate::gaps::Gap;
+use crate::inspection::Findings;
 use crate::{Sanction, Verdict};
 use nexbridge_types::NodeId;
 use std::collections::BTreeSet;
 
-/// More suspensions for gaps than this come from the network, and would worsen its state.
-const MAX_SUSPENSION_COUNT: usize = 4;
+/// The gaps of earlier audits.
+#[derive(Default)]
+pub struct GapHistory {
+    /// The suspects of each confirmed gap. The manifest's members and links bound it.
+    confirmed: BTreeSet<(NodeId, NodeId)>,
+    last_unconfirmed: Option<Gap>,
+}
 
-/// `verdicts` are in force, and `previous` are the gaps of recent audits.
+impl GapHistory {
+    pub fn record_findings(&mut self, findings: &Findings) {
+        match findings.confirmed_gap {
+            Some(gap) => _ = self.confirmed.insert(gap.get_suspects()),
+            None => self.last_unconfirmed = findings.gap.or(self.last_unconfirmed),
+        }
+    }
+}
+
+/// `verdicts` are in force.
 pub fn decide_sanctions(
     findings: &Findings,
-    previous: &Gaps,
+    history: &GapHistory,
     verdicts: &[Verdict],
 ) -> Vec<(NodeId, Sanction)> {
     let mut links = findings.disputed_links.clone();
@@ -24,7 +38,7 @@ pub fn decide_sanctions(
         match verdict.sanction {
             Sanction::Named => drop(named.insert(verdict.site)),
             Sanction::LinkCut { peer } => drop(links.insert((verdict.site, peer))),
-            Sanction::Suspended | Sanction::LinkSuspended { .. } => {}
+            Sanction::Suspended | Sanction::LinkSuspended { .. } | Sanction::Unaudited { .. } => {}
         }
     }
     // A named site explains the disputes that it is part of.
@@ -49,7 +63,10 @@ pub fn decide_sanctions(
         (findings.out_of_bounds_sites.difference(&named)).map(|site| (*site, Sanction::Suspended)),
     );
     if !findings.has_culprit() {
-        suspensions = decide_gap_sanctions(&findings.gaps, previous, verdicts);
+        suspensions = match findings.confirmed_gap {
+            Some(gap) => decide_gap_sanctions(gap, history, verdicts),
+            None => Vec::from_iter(find_unaudited_site(findings, history)),
+        };
     }
     let is_new = |(site, sanction): &(NodeId, Sanction)| {
         let is_same = |verdict: &Verdict| (verdict.site, verdict.sanction) == (*site, *sanction);
@@ -66,56 +83,47 @@ pub fn decide_sanctions(
         .collect()
 }
 
-/// Every link gap has a faulty end. So with one faulty site, no other has link gaps with two peers.
+/// Every confirmed gap has a faulty suspect. So with one faulty site, no other is a suspect with two peers.
 fn decide_gap_sanctions(
-    gaps: &Gaps,
-    previous: &Gaps,
+    gap: Gap,
+    history: &GapHistory,
     verdicts: &[Verdict],
 ) -> Vec<(NodeId, Sanction)> {
-    let (mut cut_links, mut isolated_sites) = (BTreeSet::new(), BTreeSet::new());
+    let (mut earlier_gaps, mut isolated_sites) = (history.confirmed.clone(), BTreeSet::new());
     for verdict in verdicts {
         match verdict.sanction {
-            Sanction::Named | Sanction::Suspended => isolated_sites.insert(verdict.site),
+            Sanction::Named | Sanction::Suspended => _ = isolated_sites.insert(verdict.site),
             Sanction::LinkCut { peer } | Sanction::LinkSuspended { peer } => {
-                cut_links.insert((verdict.site, peer))
+                earlier_gaps.insert((verdict.site, peer));
             }
-        };
+            Sanction::Unaudited { .. } => {}
+        }
     }
-    let mut earlier_links = cut_links.clone();
-    earlier_links.extend(previous.links.iter().map(|gap| gap.to_link()));
     // An isolated site explains the gaps that it is part of.
-    earlier_links
+    earlier_gaps
         .retain(|(site, peer)| !isolated_sites.contains(site) && !isolated_sites.contains(peer));
-    let (mut sites, mut links) = (BTreeSet::new(), BTreeSet::new());
-    let is_excluded =
-        |gap: &&Reference| cut_links.contains(&gap.to_link()) || isolated_sites.contains(&gap.node);
-    for gap in gaps.links.union(&gaps.nodes).filter(is_excluded) {
-        // The referrer claims to use a link that a verdict has cut.
-        let is_repeated = previous.links.contains(gap) || previous.nodes.contains(gap);
-        sites.extend(is_repeated.then_some(gap.referrer));
-    }
-    for gap in gaps.nodes.iter().filter(|gap| !is_excluded(gap)) {
-        let is_repeated = (previous.nodes.iter()).any(|other| other.node == gap.node);
-        sites.extend(is_repeated.then_some(gap.node));
-    }
-    for gap in gaps.links.iter().filter(|gap| !is_excluded(gap)) {
-        let link = gap.to_link();
-        let has_other_gap = |node: &NodeId| {
-            let mut other_links = earlier_links.iter().filter(|other| **other != link);
-            !node.is_gateway() && other_links.any(|(site, peer)| site == node || peer == node)
-        };
-        sites.extend([gap.referrer, gap.node].into_iter().filter(has_other_gap));
-        links.extend(earlier_links.get(&link));
-    }
-    links.retain(|(site, peer): &(NodeId, NodeId)| {
-        site != peer && !sites.contains(site) && !sites.contains(peer)
+    let (site, peer) = gap.get_suspects();
+    let is_repeated_link = site != peer && earlier_gaps.remove(&(site, peer));
+    let mut suspects = BTreeSet::from([site, peer]);
+    suspects.retain(|node| {
+        !node.is_gateway()
+            && (earlier_gaps.iter()).any(|(left, right)| left == node || right == node)
     });
-    if sites.len() + links.len() > MAX_SUSPENSION_COUNT {
-        return Vec::new();
+    if suspects.is_empty() && is_repeated_link {
+        return vec![(site, Sanction::LinkSuspended { peer })];
     }
-    let link_sanctions =
-        (links.into_iter()).map(|(site, peer)| (site, Sanction::LinkSuspended { peer }));
-    (sites.into_iter().map(|site| (site, Sanction::Suspended)))
-        .chain(link_sanctions)
-        .collect()
+    Vec::from_iter(suspects.into_iter().map(|site| (site, Sanction::Suspended)))
+}
+
+/// Returns the site that is an end of this unconfirmed gap and of the previous one.
+fn find_unaudited_site(findings: &Findings, history: &GapHistory) -> Option<(NodeId, Sanction)> {
+    let previous = history.last_unconfirmed?.get_reference();
+    let current = findings.gap?.get_reference();
+    let (site, peer) = [
+        (current.node, current.referrer),
+        (current.referrer, current.node),
+    ]
+    .into_iter()
+    .find(|(site, _)| [previous.node, previous.referrer].contains(site))?;
+    Some((site, Sanction::Unaudited { peer }))
 }

@@ -16,12 +16,12 @@ mod judge;
 mod message;
 mod proof;
 mod query;
-mod quorum_probe;
 mod responder;
 mod service;
 mod status;
 mod trace;
 mod verdict;
+mod witness;
 mod worker;
 
 pub use detector::Suspicion;

@@ -4,9 +4,12 @@ use crate::message::{Report, Request, SumId, derive_bytes, is_signed_by_gateway}
 use nexbridge_push_sum::gather::Progress;
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::signed::Signable;
-use nexbridge_types::{FleetParameters, FleetTime, NodeId, Signed};
+use nexbridge_types::{FleetParameters, FleetTime, Instant, NodeId, Signed};
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
 
+/// A running node answers within this time after a neighbor has relayed the query to it.
+pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(4);
 /// A node remembers a query for this long, and ignores an older one as a replay.
 const QUERY_LIFETIME_MS: u64 = 30_000;
 const MAX_QUERY_COUNT: usize = 1_024;
@@ -18,6 +21,10 @@ pub enum Question {
     Progress,
     /// For a report that has not arrived along the tree.
     Report(SumId),
+    /// About the link to the query's `referrer`, who has a gap.
+    Testimony {
+        unanswered_query_id: Option<QueryId>,
+    },
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -27,7 +34,7 @@ pub struct Query {
     pub node: NodeId,
     /// Lets every relay verify the answer.
     pub node_key: SignerKey,
-    /// The node whose statement has led to this query.
+    /// The node whose statement or gap has led to this query.
     pub referrer: NodeId,
     pub question: Question,
 }
@@ -42,12 +49,24 @@ impl Query {
     }
 }
 
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Testimony {
+    /// From the link's last interruption until the peer acknowledged this query. Zero if the link is down.
+    pub link_uptime: Duration,
+    /// False if the witness has relayed `unanswered_query_id` and seen no answer for [`ANSWER_TIMEOUT`], or
+    /// if the question has no such id.
+    pub may_have_answered: bool,
+    /// The witness's own.
+    pub progress: Progress<NodeId>,
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 pub enum AnswerContent {
     Progress(Progress<NodeId>),
     Report(Box<Signed<Report>>),
     /// The node has no record of the epoch, as after a restart.
     NoRecord,
+    Testimony(Testimony),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -63,6 +82,7 @@ impl Signable for Answer {
 struct KnownQuery {
     id: QueryId,
     issued_at: FleetTime,
+    relayed_at: Instant,
     /// `None` once the query has an answer.
     node_key: Option<SignerKey>,
 }
@@ -86,7 +106,12 @@ impl QuerySet {
     }
 
     /// Returns whether the query is valid and new.
-    pub fn insert_query(&mut self, signed: &Signed<Query>, parameters: &FleetParameters) -> bool {
+    pub fn insert_query(
+        &mut self,
+        now: Instant,
+        signed: &Signed<Query>,
+        parameters: &FleetParameters,
+    ) -> bool {
         let query = &signed.value;
         let id = query.compute_id();
         let is_accepted = self.queries.len() < MAX_QUERY_COUNT
@@ -98,6 +123,7 @@ impl QuerySet {
             self.queries.push(KnownQuery {
                 id,
                 issued_at: query.issued_at,
+                relayed_at: now,
                 node_key: Some(query.node_key),
             });
         }
@@ -109,5 +135,12 @@ impl QuerySet {
         let known = (self.queries.iter_mut()).find(|known| known.id == answer.value.query_id);
         let key = known.and_then(|known| known.node_key.take_if(|key| answer.is_signed_by(key)));
         key.is_some()
+    }
+
+    /// Whether this node has relayed the query, and has seen no answer for [`ANSWER_TIMEOUT`].
+    pub fn is_overdue(&self, now: Instant, id: QueryId) -> bool {
+        self.queries.iter().any(|known| {
+            known.id == id && known.node_key.is_some() && now - known.relayed_at >= ANSWER_TIMEOUT
+        })
     }
 }

@@ -3,9 +3,11 @@
 use crate::Executor;
 use crate::message::*;
 use crate::proof::Claim;
-use crate::query::{Answer, AnswerContent, Query, Question};
+use crate::query::{Answer, AnswerContent, Query, Question, Testimony};
+use crate::witness::DueTestimony;
 use crate::worker::ResultQueue;
 use nexbridge_protocol::{EpochSums, SumHistory, SumRecord};
+use nexbridge_push_sum::gather::Progress;
 use nexbridge_types::{Instant, NodeId, NodeManifest, SecretKey, Signed};
 use std::collections::VecDeque;
 
@@ -129,6 +131,26 @@ impl Responder {
         });
     }
 
+    pub fn sign_testimony(
+        &self,
+        manifest: &NodeManifest,
+        (query, link_uptime): DueTestimony,
+        may_have_answered: bool,
+    ) -> Signed<Answer> {
+        let epochs = self.history.lock_epochs();
+        let epoch = epochs.iter().find(|epoch| epoch.id == query.request.epoch);
+        let testimony = epoch.map(|epoch| Testimony {
+            link_uptime,
+            may_have_answered,
+            progress: convert_progress(epoch, manifest),
+        });
+        let answer = Answer {
+            query_id: query.compute_id(),
+            content: testimony.map_or(AnswerContent::NoRecord, AnswerContent::Testimony),
+        };
+        Signed::new(answer, &self.secret)
+    }
+
     pub fn poll_answer(&self) -> Option<Signed<Answer>> {
         self.answers.poll_result()
     }
@@ -227,6 +249,11 @@ fn sign_report(
     Signed::new(report, secret)
 }
 
+fn convert_progress(epoch: &EpochSums, manifest: &NodeManifest) -> Progress<NodeId> {
+    let get_peer = |link_index: usize| Some(manifest.neighbors.get(link_index)?.id);
+    epoch.progress.map_links(get_peer)
+}
+
 fn build_answer(
     query: &Query,
     epoch: &EpochSums,
@@ -234,8 +261,7 @@ fn build_answer(
     secret: &SecretKey,
 ) -> Option<AnswerContent> {
     let Question::Report(sum_id) = query.question else {
-        let get_peer = |link_index: usize| Some(manifest.neighbors.get(link_index)?.id);
-        return Some(AnswerContent::Progress(epoch.progress.map_links(get_peer)));
+        return Some(AnswerContent::Progress(convert_progress(epoch, manifest)));
     };
     let claim = build_claim(query.request, manifest, epoch);
     let evidence = match find_record(epoch, sum_id) {

@@ -2,14 +2,15 @@
 
 use crate::auditor::{Auditor, ManifestSource};
 use crate::message::{MAX_MESSAGE_LENGTH, Message, encode_value};
-use crate::query::QuerySet;
+use crate::query::{Query, QuerySet, Question};
 use crate::responder::Responder;
 use crate::verdict::VerdictSet;
+use crate::witness::{DueTestimony, Witness};
 use crate::{AuditHandle, Executor};
 use nexbridge_protocol::SumHistory;
 use nexbridge_types::{
     Channel, FleetTime, Instant, NodeId, NodeManifest, SecretKey, Service, ServiceEvent,
-    ServiceOutput,
+    ServiceOutput, Signed,
 };
 use std::collections::VecDeque;
 
@@ -17,6 +18,7 @@ pub struct AuditService {
     manifest: NodeManifest,
     executor: Executor,
     responder: Responder,
+    witness: Witness,
     /// `None` at a site.
     auditor: Option<Box<Auditor>>,
     verdicts: VerdictSet,
@@ -35,6 +37,7 @@ impl AuditService {
             manifest: manifest.clone(),
             executor,
             responder: Responder::new(history, secret.clone()),
+            witness: Witness::default(),
             auditor: None,
             verdicts: VerdictSet::default(),
             queries: QuerySet::default(),
@@ -75,18 +78,7 @@ impl AuditService {
                     self.enforce_verdicts();
                 }
             }
-            (Message::Query(query), _) => {
-                if self.queries.insert_query(&query, &self.manifest.parameters) {
-                    if query.value.node == self.manifest.member.id {
-                        (self.responder).handle_query(
-                            &self.manifest,
-                            query.value,
-                            &mut self.executor,
-                        );
-                    }
-                    self.flood_message(peer, &Message::Query(query));
-                }
-            }
+            (Message::Query(query), _) => self.handle_query(now, peer, query),
             (Message::Answer(answer), auditor) => {
                 if self.queries.insert_answer(&answer) {
                     if let Some(auditor) = auditor {
@@ -95,6 +87,38 @@ impl AuditService {
                     self.flood_message(peer, &Message::Answer(answer));
                 }
             }
+        }
+    }
+
+    fn handle_query(&mut self, now: Instant, peer: NodeId, signed: Signed<Query>) {
+        let (query, id) = (signed.value, self.manifest.member.id);
+        if !(self.queries).insert_query(now, &signed, &self.manifest.parameters) {
+            return;
+        }
+        if query.node != id {
+            return self.flood_message(peer, &Message::Query(signed));
+        }
+        // `peer` gets it too, because a testimony about `peer` waits for its acknowledgement.
+        self.flood_message(id, &Message::Query(signed));
+        if let Question::Testimony { .. } = query.question {
+            let testimony = self.witness.handle_query(query);
+            self.send_testimony(now, testimony);
+        } else {
+            (self.responder).handle_query(&self.manifest, query, &mut self.executor);
+        }
+    }
+
+    fn send_testimony(&mut self, now: Instant, testimony: Option<DueTestimony>) {
+        if let Some(testimony @ (query, _)) = testimony
+            && let Question::Testimony {
+                unanswered_query_id,
+            } = query.question
+        {
+            let may_have_answered =
+                unanswered_query_id.is_some_and(|id| !self.queries.is_overdue(now, id));
+            let answer =
+                (self.responder).sign_testimony(&self.manifest, testimony, may_have_answered);
+            self.handle_message(now, query.node, Message::Answer(answer));
         }
     }
 
@@ -135,12 +159,23 @@ impl Service for AuditService {
         match event {
             &ServiceEvent::LinkUp {
                 peer,
-                is_new_session: true,
+                is_new_session,
             } => {
-                for verdict in self.verdicts.get_verdicts() {
-                    let payload = encode_value(&Message::Verdict(verdict.clone()));
-                    (self.outputs).push_back(ServiceOutput::SendReliable { peer, payload });
+                self.witness.handle_link_up(now, peer);
+                if is_new_session {
+                    for verdict in self.verdicts.get_verdicts() {
+                        let payload = encode_value(&Message::Verdict(verdict.clone()));
+                        (self.outputs).push_back(ServiceOutput::SendReliable { peer, payload });
+                    }
                 }
+            }
+            &ServiceEvent::LinkDown { peer } => {
+                let testimony = self.witness.handle_link_down(peer);
+                self.send_testimony(now, testimony);
+            }
+            &ServiceEvent::Drained { peer } => {
+                let testimony = self.witness.handle_drained_link(now, peer);
+                self.send_testimony(now, testimony);
             }
             ServiceEvent::Message { peer, payload } if payload.len() <= MAX_MESSAGE_LENGTH => {
                 if let Ok(message) = postcard::from_bytes(payload) {

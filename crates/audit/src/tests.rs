@@ -1,13 +1,14 @@
 //! Audits of one gather among a gateway and four sites, with reports that a site has altered.
 
-use crate::gaps::Gaps;
+use crate::gaps::{Confirmation, Gap};
 use crate::inspection::{Findings, Inspection, Reference, VerifiedReport};
-use crate::judge::decide_sanctions;
+use crate::judge::{GapHistory, decide_sanctions};
 use crate::message::*;
 use crate::proof::Claim;
-use crate::query::{Answer, AnswerContent, Query, QuerySet, Question};
+use crate::query::{ANSWER_TIMEOUT, Answer, AnswerContent, Query, QuerySet, Question, Testimony};
 use crate::trace::Trace;
 use crate::verdict::VerdictSet;
+use crate::witness::Witness;
 use crate::{Sanction, Verdict};
 use nexbridge_dispatch::{LaneUnit, OfferQuantity, SITE_COUNT_LANE};
 use nexbridge_protocol::SumRecord;
@@ -16,6 +17,7 @@ use nexbridge_protocol::wire::announcement::{EpochId, Rank};
 use nexbridge_push_sum::gather::{Awaited, LinkTerm, Progress};
 use nexbridge_types::*;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 const UNIT: LaneUnit = LaneUnit { exponent: 0 };
 const NAMEPLATE: Nameplate = Nameplate {
@@ -187,7 +189,11 @@ fn proof_of_another_input_names_its_signer() {
         let mut reports = build_reports(request, false_input);
         let mut honest_reports = build_reports(request, build_input(0));
         get_evidence(&mut reports).proof = get_evidence(&mut honest_reports).proof.clone();
-        let sanctions = decide_sanctions(&inspect_reports(request, reports), &Gaps::default(), &[]);
+        let sanctions = decide_sanctions(
+            &inspect_reports(request, reports),
+            &GapHistory::default(),
+            &[],
+        );
         assert_eq!(sanctions, [(SUSPECT, Sanction::Named)]);
     }
 }
@@ -200,20 +206,20 @@ fn valid_proof_for_another_sum_disputes_the_parent_link() {
     let findings = inspect_reports(request, reports);
     let link_cut = Sanction::LinkCut { peer: NodeId(3) };
     assert_eq!(
-        decide_sanctions(&findings, &Gaps::default(), &[]),
+        decide_sanctions(&findings, &GapHistory::default(), &[]),
         [(SUSPECT, link_cut)]
     );
 
     let earlier_cut = build_verdict(NodeId(1), Sanction::LinkCut { peer: SUSPECT });
     assert_eq!(
-        decide_sanctions(&findings, &Gaps::default(), &[earlier_cut]),
+        decide_sanctions(&findings, &GapHistory::default(), &[earlier_cut]),
         [(SUSPECT, Sanction::Named)]
     );
 
     // A dispute with a site that has been named since does not count against its peer.
     let verdicts = [earlier_cut, build_verdict(NodeId(1), Sanction::Named)];
     assert_eq!(
-        decide_sanctions(&findings, &Gaps::default(), &verdicts),
+        decide_sanctions(&findings, &GapHistory::default(), &verdicts),
         [(SUSPECT, link_cut)]
     );
 }
@@ -232,7 +238,11 @@ fn altered_terms_never_accuse_only_honest_sites() {
     for alter_evidence in alterations {
         let mut reports = build_reports(request, build_input(0));
         alter_evidence(get_evidence(&mut reports));
-        let sanctions = decide_sanctions(&inspect_reports(request, reports), &Gaps::default(), &[]);
+        let sanctions = decide_sanctions(
+            &inspect_reports(request, reports),
+            &GapHistory::default(),
+            &[],
+        );
         assert_eq!(sanctions, [(SUSPECT, Sanction::Named)]);
     }
 }
@@ -245,97 +255,144 @@ fn missing_report_accuses_nobody() {
     let findings = inspect_reports(request, reports);
     let expected = (Reference::new(SUSPECT, NodeId(0)), dropped.sum_id);
     assert_eq!(findings.missing_report, Some(expected));
-    assert_eq!(decide_sanctions(&findings, &findings.gaps, &[]), []);
+    assert_eq!(decide_sanctions(&findings, &GapHistory::default(), &[]), []);
+    assert_eq!(findings.gap, None);
 }
 
-fn build_link_gap(referrer: u32, node: u32) -> Gaps {
-    Gaps {
-        links: BTreeSet::from([Reference::new(NodeId(referrer), NodeId(node))]),
-        ..Gaps::default()
-    }
+fn build_link_gap(referrer: u32, node: u32) -> Gap {
+    Gap::Link(Reference::new(NodeId(referrer), NodeId(node)))
 }
 
-fn build_node_gap(referrer: u32, node: u32) -> Gaps {
-    Gaps {
-        nodes: build_link_gap(referrer, node).links,
-        ..Gaps::default()
-    }
+fn build_node_gap(referrer: u32, node: u32) -> Gap {
+    Gap::Node(Reference::new(NodeId(referrer), NodeId(node)))
 }
 
-/// Returns the sanctions of successive audits, each of which ends with one item of `audits`.
-fn judge_audits(
-    audits: impl IntoIterator<Item = Gaps>,
-    verdicts: &[Verdict],
-) -> Vec<(NodeId, Sanction)> {
-    let (mut previous, mut all_verdicts) = (Gaps::default(), verdicts.to_vec());
-    for gaps in audits {
+/// Returns the sanctions of successive audits, each of which ends with one of `gaps`.
+fn judge_audits(gaps: &[Gap], is_confirmed: bool) -> Vec<(NodeId, Sanction)> {
+    let (mut history, mut verdicts) = (GapHistory::default(), Vec::new());
+    for &gap in gaps {
         let findings = Findings {
-            gaps,
+            gap: Some(gap),
+            confirmed_gap: is_confirmed.then_some(gap),
             ..Findings::default()
         };
-        for (site, sanction) in decide_sanctions(&findings, &previous, &all_verdicts) {
-            all_verdicts.push(build_verdict(site, sanction));
+        for (site, sanction) in decide_sanctions(&findings, &history, &verdicts) {
+            verdicts.push(build_verdict(site, sanction));
         }
-        previous.merge_newer(findings.gaps);
+        history.record_findings(&findings);
     }
-    let new_verdicts = all_verdicts[verdicts.len()..].iter();
-    Vec::from_iter(new_verdicts.map(|verdict| (verdict.site, verdict.sanction)))
+    Vec::from_iter(
+        verdicts
+            .iter()
+            .map(|verdict| (verdict.site, verdict.sanction)),
+    )
 }
 
 #[test]
-fn repeated_gap_suspends_its_link_unless_one_end_is_known_to_be_faulty() {
-    let gap = || build_link_gap(3, 2);
-    let link_sanction = Sanction::LinkSuspended { peer: NodeId(3) };
-    let suspension = [(SUSPECT, Sanction::Suspended)];
-    assert_eq!(judge_audits([gap()], &[]), []);
-    assert_eq!(judge_audits([build_link_gap(0, 1), gap()], &[]), []);
-    assert_eq!(
-        judge_audits([gap(), gap()], &[]),
-        [(SUSPECT, link_sanction)]
-    );
-    assert_eq!(judge_audits([build_link_gap(2, 1), gap()], &[]), suspension);
-
-    let silence = || build_node_gap(3, 2);
-    assert_eq!(judge_audits([silence()], &[]), []);
-    assert_eq!(judge_audits([silence(), silence()], &[]), suspension);
-
-    for verdict in [
-        build_verdict(SUSPECT, link_sanction),
-        build_verdict(NodeId(3), Sanction::Suspended),
+fn repeated_confirmed_gap_suspends_its_link_unless_one_end_is_known_to_be_faulty() {
+    let (link_gap, node_gap) = (build_link_gap(3, 2), build_node_gap(3, 2));
+    let link_suspension = Some((SUSPECT, Sanction::LinkSuspended { peer: NodeId(3) }));
+    let suspension = Some((SUSPECT, Sanction::Suspended));
+    for (gaps, expected) in [
+        (&[link_gap][..], None),
+        (&[node_gap], None),
+        (&[build_link_gap(0, 1), link_gap], None),
+        (&[build_node_gap(2, 1), node_gap], None),
+        (&[build_node_gap(2, 0), build_node_gap(2, 1)], None),
+        (&[link_gap, link_gap], link_suspension),
+        (&[build_link_gap(2, 1), link_gap], suspension),
+        (&[node_gap, node_gap], suspension),
+        (&[node_gap, build_link_gap(2, 1)], suspension),
     ] {
-        for false_reference in [build_link_gap(2, 3), build_node_gap(2, 3)] {
-            let audits = [false_reference.clone(), false_reference];
-            assert_eq!(judge_audits(audits, &[verdict]), suspension);
+        assert_eq!(judge_audits(gaps, true), expected.as_slice(), "{gaps:?}");
+    }
+}
+
+#[test]
+fn unconfirmed_gaps_only_warn_about_their_common_end() {
+    let node_gap = build_node_gap(3, 2);
+    let warning = Some((SUSPECT, Sanction::Unaudited { peer: NodeId(3) }));
+    for (gaps, expected) in [
+        (&[node_gap; 20][..], warning),
+        (&[build_link_gap(3, 2); 20], warning),
+        (&[build_node_gap(2, 0), build_node_gap(2, 3)], warning),
+        (&[node_gap, build_node_gap(0, 1), node_gap], None),
+    ] {
+        assert_eq!(judge_audits(gaps, false), expected.as_slice(), "{gaps:?}");
+    }
+}
+
+fn build_query(node: NodeId) -> Query {
+    Query {
+        request: build_request(KNOT),
+        issued_at: FleetTime(0),
+        node,
+        node_key: build_member(node).keys.signing,
+        referrer: SUSPECT,
+        question: Question::Progress,
+    }
+}
+
+#[test]
+fn gap_is_confirmed_only_by_witnesses_whose_links_have_worked_since_the_epoch() {
+    const EPOCH_AGE: Duration = Duration::from_secs(10);
+    let confirming = Testimony {
+        link_uptime: EPOCH_AGE,
+        may_have_answered: false,
+        progress: Progress {
+            height: 8,
+            parent: None,
+            awaited: None,
+        },
+    };
+    let [mut interrupted, mut answered, mut advanced] = [confirming; 3];
+    interrupted.link_uptime -= Duration::from_millis(1);
+    answered.may_have_answered = true;
+    advanced.progress.parent = Some(SUSPECT);
+    let (link_gap, node_gap) = (build_link_gap(0, 1), build_node_gap(3, 2));
+    for (gap, testimonies, expected) in [
+        (node_gap, &[][..], None),
+        (node_gap, &[interrupted, answered], None),
+        (
+            node_gap,
+            &[interrupted, confirming],
+            Some(build_link_gap(1, 2)),
+        ),
+        (node_gap, &[confirming, confirming], Some(node_gap)),
+        (link_gap, &[confirming], Some(link_gap)),
+        (link_gap, &[confirming, interrupted], None),
+        (link_gap, &[confirming, advanced], None),
+    ] {
+        let queries = [0, 1].map(NodeId).map(build_query);
+        let traced_progress = BTreeMap::from([(NodeId(1), confirming.progress)]);
+        let mut confirmation = Confirmation::new(gap, queries.into(), traced_progress);
+        for (query, testimony) in queries.iter().zip(testimonies) {
+            let answer = Answer {
+                query_id: query.compute_id(),
+                content: AnswerContent::Testimony(*testimony),
+            };
+            // A duplicate is not a second witness.
+            confirmation.handle_answer(&answer, EPOCH_AGE);
+            confirmation.handle_answer(&answer, EPOCH_AGE);
         }
+        assert_eq!(confirmation.get_confirmed_gap(), expected);
     }
 }
 
 #[test]
-fn crashes_of_different_nodes_suspend_nobody() {
-    for references in [
-        &[(2, 1), (3, 2)][..],
-        &[(2, 0), (2, 1)],
-        &[(3, 2), (0, 1), (3, 2)],
-    ] {
-        let audits = (references.iter()).map(|(referrer, node)| build_node_gap(*referrer, *node));
-        assert_eq!(judge_audits(audits, &[]), [], "{references:?}");
-    }
-}
+fn witness_states_an_uptime_only_after_the_peer_acknowledges_the_query() {
+    let (mut witness, query) = (Witness::default(), build_query(NodeId(0)));
+    let (up_at, uptime) = (Instant(1_000), Duration::from_secs(3));
+    assert_eq!(witness.handle_query(query).unwrap().1, Duration::ZERO);
 
-#[test]
-fn liar_that_alternates_its_gaps_is_suspended() {
-    let own_silence = build_node_gap(3, 2);
-    for pattern in [
-        [build_node_gap(2, 0), build_node_gap(2, 1)],
-        [own_silence.clone(), build_node_gap(2, 1)],
-        [own_silence, build_link_gap(2, 1)],
-    ] {
-        let sanctions = judge_audits(pattern.iter().cloned().cycle().take(5), &[]);
-        assert!(
-            sanctions.contains(&(SUSPECT, Sanction::Suspended)),
-            "{pattern:?}"
-        );
-    }
+    witness.handle_link_up(Instant(0), SUSPECT);
+    assert!(witness.handle_query(query).is_none());
+    assert_eq!(witness.handle_link_down(SUSPECT).unwrap().1, Duration::ZERO);
+
+    witness.handle_link_up(up_at, SUSPECT);
+    assert!(witness.handle_query(query).is_none());
+    let testimony = witness.handle_drained_link(up_at + uptime, SUSPECT);
+    assert_eq!(testimony.unwrap().1, uptime);
 }
 
 /// Returns the link on which `trace` ends in the chain 4, 3, 2, 1, 0, in which each node awaits the next.
@@ -396,14 +453,7 @@ fn build_parameters() -> FleetParameters {
 
 #[test]
 fn recent_query_of_a_gateway_and_its_authentic_answer_are_relayed_once() {
-    let query = Query {
-        request: build_request(KNOT),
-        issued_at: FleetTime(0),
-        node: NodeId(0),
-        node_key: build_member(NodeId(0)).keys.signing,
-        referrer: SUSPECT,
-        question: Question::Progress,
-    };
+    let query = build_query(NodeId(0));
     let sign_query = |signer| Signed::new(query, &get_secret(signer));
     let answer = Answer {
         query_id: query.compute_id(),
@@ -414,15 +464,19 @@ fn recent_query_of_a_gateway_and_its_authentic_answer_are_relayed_once() {
     assert!(!queries.insert_answer(&sign_answer(query.node)));
     for (signer, expected) in [(SUSPECT, false), (get_id(4), true), (get_id(4), false)] {
         assert_eq!(
-            queries.insert_query(&sign_query(signer), &parameters),
+            queries.insert_query(Instant(0), &sign_query(signer), &parameters),
             expected
         );
     }
+    let deadline = Instant(0) + ANSWER_TIMEOUT;
+    assert!(!queries.is_overdue(Instant(deadline.0 - 1), answer.query_id));
+    assert!(queries.is_overdue(deadline, answer.query_id));
     for (signer, expected) in [(SUSPECT, false), (query.node, true), (query.node, false)] {
         assert_eq!(queries.insert_answer(&sign_answer(signer)), expected);
     }
+    assert!(!queries.is_overdue(deadline, answer.query_id));
     queries.handle_time(FleetTime(30_001));
-    assert!(!queries.insert_query(&sign_query(get_id(4)), &parameters));
+    assert!(!queries.insert_query(Instant(0), &sign_query(get_id(4)), &parameters));
 }
 
 #[test]
@@ -458,6 +512,7 @@ fn verdict_needs_a_gateway_and_ends_with_a_new_key_or_its_expiry() {
     let mut verdicts = VerdictSet::default();
     for (site, sanction, signer, is_accepted) in [
         (1, Sanction::Named, SUSPECT, false),
+        (1, Sanction::Unaudited { peer: NodeId(0) }, gateway.id, true),
         (2, Sanction::Named, gateway.id, true),
         (2, Sanction::Named, gateway.id, false),
         (3, Sanction::Suspended, gateway.id, true),

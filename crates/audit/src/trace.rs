@@ -6,11 +6,12 @@
 use crate::inspection::Reference;
 use nexbridge_push_sum::gather::{Awaited, Progress};
 use nexbridge_types::NodeId;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 pub struct Trace {
     /// The link to the node that is asked next.
     pub reference: Reference,
+    pub answers: BTreeMap<NodeId, Progress<NodeId>>,
     /// Whether it follows parents, instead of awaited children.
     is_ascending: bool,
     referrer_height: Option<u16>,
@@ -31,6 +32,7 @@ impl Trace {
     pub fn from_uncounted_peer(reference: Reference, counted_nodes: BTreeSet<NodeId>) -> Self {
         Self {
             reference,
+            answers: BTreeMap::new(),
             is_ascending: true,
             referrer_height: None,
             visited_nodes: counted_nodes,
@@ -41,6 +43,7 @@ impl Trace {
     pub fn handle_progress(&mut self, progress: Progress<NodeId>) -> bool {
         let node = self.reference.node;
         self.visited_nodes.insert(node);
+        self.answers.insert(node, progress);
         let referrer_height = self.referrer_height.replace(progress.height);
         let is_ordered = referrer_height.is_none_or(|height| {
             progress.height != height && (progress.height < height) == self.is_ascending

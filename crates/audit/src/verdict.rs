@@ -15,12 +15,15 @@ const LINK_CUT_MS: u64 = 60 * 60_000;
 pub enum Sanction {
     /// The site has lied. All of its links are cut until the authority replaces its key.
     Named,
-    /// The site has not shown its input to be valid, which a fault can cause. All of its links are cut.
+    /// The site admits an input that is out of bounds, or withholds messages on working links. All of its links are cut.
     Suspended,
     /// The site and `peer` have signed contradicting reports, so one of them has lied. Their link is cut.
     LinkCut { peer: NodeId },
-    /// The evidence has repeatedly ended between the site and `peer`, which a fault can cause. Their link is cut.
+    /// The evidence has repeatedly ended on the working link between the site and `peer`, which is cut.
     LinkSuspended { peer: NodeId },
+    /// The evidence has repeatedly ended at the site, last on its link to `peer`. Crashes or losses can explain
+    /// that, so it only warns the operator.
+    Unaudited { peer: NodeId },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,7 +45,9 @@ impl Verdict {
     pub fn get_expiry(&self) -> Option<FleetTime> {
         let duration_ms = match self.sanction {
             Sanction::Named => return None,
-            Sanction::Suspended | Sanction::LinkSuspended { .. } => SUSPENSION_MS,
+            Sanction::Suspended | Sanction::LinkSuspended { .. } | Sanction::Unaudited { .. } => {
+                SUSPENSION_MS
+            }
             Sanction::LinkCut { .. } => LINK_CUT_MS,
         };
         Some(FleetTime(self.issued_at.0.saturating_add(duration_ms)))
@@ -61,6 +66,7 @@ impl Verdict {
             && match self.sanction {
                 Sanction::Named | Sanction::Suspended => true,
                 Sanction::LinkCut { peer } | Sanction::LinkSuspended { peer } => peer == other_end,
+                Sanction::Unaudited { .. } => false,
             }
     }
 }
@@ -81,6 +87,10 @@ impl fmt::Display for Verdict {
             Sanction::LinkSuspended { peer } => write!(
                 formatter,
                 "The link between {site} and {peer} is cut: sums or reports do not cross it"
+            ),
+            Sanction::Unaudited { peer } => write!(
+                formatter,
+                "Audits repeatedly end at site {site}, last at an outage of its link to {peer}"
             ),
         }
     }
