@@ -134,7 +134,7 @@ pub struct Evidence {
     /// By ascending peer, to the mask that the end with the lower id adds.
     pub masks: Vec<(NodeId, CompressedRistretto)>,
     /// The sum minus its terms is the input plus this multiple of the lane's modulus.
-    pub carry: [u8; 16],
+    pub carry: [u8; 8],
     /// The source of the proof's bounds.
     pub nameplate: Nameplate,
     pub proof: Proof,

@@ -2,7 +2,9 @@
 //!
 //! Lanes wrap, whereas commitments add in a prime field, so a report states the carry. Each term is lifted
 //! by a random multiple of the lane's modulus, which makes that carry independent of the input. The range
-//! proof is that of Bünz et al., "Bulletproofs" (IACR ePrint 2017/1066), for the distances to both bounds.
+//! proof is that of Bünz et al., "Bulletproofs" (IACR ePrint 2017/1066), for the distance to the lower bound,
+//! scaled so that the upper bound is the end of the proof's range. No fraction passes as that distance, because
+//! the terms, which the neighbors confirm, and the carry are small integers.
 
 use crate::message::*;
 use bulletproofs::{BulletproofGens, PedersenGens, RangeProof};
@@ -25,7 +27,7 @@ const LIFT_BYTE_COUNT: usize = 5;
 
 static PEDERSEN: LazyLock<PedersenGens> = LazyLock::new(PedersenGens::default);
 static GENERATORS: LazyLock<BulletproofGens> =
-    LazyLock::new(|| BulletproofGens::new(RANGE_BIT_COUNT, 2));
+    LazyLock::new(|| BulletproofGens::new(RANGE_BIT_COUNT, 1));
 
 impl Subject {
     fn get_bit_count(self) -> u32 {
@@ -57,6 +59,11 @@ impl Subject {
 fn convert_to_scalar(value: i128) -> Scalar {
     let magnitude = Scalar::from(value.unsigned_abs());
     if value < 0 { -magnitude } else { magnitude }
+}
+
+/// Rounding down widens the proven range by less than `width / scale`.
+fn compute_scale(width: i128) -> i128 {
+    ((1 << RANGE_BIT_COUNT) - 1) / width
 }
 
 /// The sign with which the mask of the end with the lower id occurs in the sum of `node`.
@@ -161,7 +168,7 @@ impl Claim {
             sum,
             children,
             masks,
-            carry: carry.to_le_bytes(),
+            carry: (carry as i64).to_le_bytes(),
             nameplate: self.nameplate,
             proof: self.build_proof(remainder, secret),
         }
@@ -176,16 +183,17 @@ impl Claim {
         if lowest == highest {
             return Proof::Opening(input.blinding);
         }
-        let (proof, _) = RangeProof::prove_multiple_with_rng(
+        let scale = compute_scale(highest - lowest);
+        let (proof, _) = RangeProof::prove_single_with_rng(
             &GENERATORS,
             &PEDERSEN,
             &mut self.build_transcript(),
-            &[input.value - lowest, highest - input.value].map(|distance| distance as u64),
-            &[input.blinding, -input.blinding],
+            ((input.value - lowest) * scale) as u64,
+            &(input.blinding * convert_to_scalar(scale)),
             RANGE_BIT_COUNT,
             &mut self.derive_rng(secret, &(input.value, input.blinding)),
         )
-        .expect("the generators cover two values of RANGE_BIT_COUNT bits");
+        .expect("the generators cover RANGE_BIT_COUNT bits");
         Proof::Range(Box::new(proof))
     }
 
@@ -196,15 +204,15 @@ impl Claim {
         };
         let (lowest, highest) = self.compute_bounds();
         let above_lowest = input - RistrettoPoint::mul_base(&convert_to_scalar(lowest));
-        let below_highest = RistrettoPoint::mul_base(&convert_to_scalar(highest)) - input;
         match &evidence.proof {
             Proof::None => false,
             Proof::Opening(blinding) => above_lowest == PEDERSEN.B_blinding * blinding,
-            Proof::Range(proof) => (proof.verify_multiple_with_rng(
+            Proof::Range(_) if lowest >= highest => false,
+            Proof::Range(proof) => (proof.verify_single_with_rng(
                 &GENERATORS,
                 &PEDERSEN,
                 &mut self.build_transcript(),
-                &[above_lowest.compress(), below_highest.compress()],
+                &(above_lowest * convert_to_scalar(compute_scale(highest - lowest))).compress(),
                 RANGE_BIT_COUNT,
                 &mut self.derive_rng(secret, evidence),
             ))
@@ -213,7 +221,7 @@ impl Claim {
     }
 
     fn compute_input_commitment(&self, evidence: &Evidence) -> Option<RistrettoPoint> {
-        let carry = convert_to_scalar(i128::from_le_bytes(evidence.carry));
+        let carry = convert_to_scalar(i64::from_le_bytes(evidence.carry).into());
         let modulus = convert_to_scalar(1 << self.request.subject.get_bit_count());
         let mut input = evidence.sum.decompress()? - RistrettoPoint::mul_base(&(carry * modulus));
         for child in &evidence.children {

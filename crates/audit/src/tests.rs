@@ -199,6 +199,21 @@ fn proof_of_another_input_names_its_signer() {
 }
 
 #[test]
+fn proof_for_slightly_wider_bounds_is_invalid() {
+    let request = build_request(KNOT);
+    let mut reports = build_reports(request, build_input(2_200_000));
+    let mut member = build_member(SUSPECT);
+    member.nameplate.max_discharge = Power(1_990_000);
+    let claim = Claim {
+        request,
+        node: SUSPECT,
+        nameplate: member.nameplate,
+        unit: UNIT,
+    };
+    assert!(!claim.verify_proof(get_evidence(&mut reports), &get_secret(request.gateway)));
+}
+
+#[test]
 fn valid_proof_for_another_sum_disputes_the_parent_link() {
     let request = build_request(KNOT);
     let mut reports = build_reports(request, build_input(40_000_000));
