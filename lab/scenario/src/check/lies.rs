@@ -42,14 +42,13 @@ impl Run<'_> {
     }
 }
 
-/// Only a liar is named, and only a link with a liar at one end is cut.
+/// Only a liar is named or suspended, and only a link with a liar at one end is cut.
 pub(super) fn check_accusations(run: &Run) -> Rule {
     let mut rule = Rule::new(
         "only_liars_named",
-        "the audit named no site and cut no link",
+        "the audit excluded no site and cut no link",
     );
-    let rows = run.traces.exclusions.iter();
-    for row in rows.filter(|row| row.kind != ExclusionKind::Suspended) {
+    for row in &run.traces.exclusions {
         let accused = Vec::from_iter([row.site_id].into_iter().chain(row.peer_site_id));
         let has_liar = (accused.iter()).any(|site| has_lied(&run.traces.faults, *site, row.time_s));
         rule.expect(has_liar, || {
