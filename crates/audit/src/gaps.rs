@@ -4,8 +4,9 @@
 //! their links. A gap therefore counts only if their testimony confirms it.
 
 use crate::inspection::Reference;
+use crate::message::SumId;
 use crate::query::{Answer, AnswerContent, Query, Testimony};
-use nexbridge_push_sum::gather::Progress;
+use nexbridge_push_sum::gather::{Awaited, Progress};
 use nexbridge_types::{Manifest, NodeId};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -73,17 +74,34 @@ impl Confirmation {
     }
 
     /// `answer` must have a valid signature. `epoch_age` is the time since the audited epoch started.
-    pub fn handle_answer(&mut self, answer: &Answer, epoch_age: Duration) {
+    pub fn handle_answer(
+        &mut self,
+        answer: &Answer,
+        epoch_age: Duration,
+        counted_sums: &BTreeMap<NodeId, SumId>,
+    ) {
         let is_answered = |query: &Query| query.compute_id() == answer.query_id;
         let Some(query_index) = self.open_queries.iter().position(is_answered) else {
             return;
         };
-        let witness = self.open_queries.remove(query_index).node;
+        let Query {
+            node: witness,
+            referrer: peer,
+            ..
+        } = self.open_queries.remove(query_index);
+        // The ends of a link also disagree while one of them waits for a third node, or has advanced since.
+        let is_settled = |testimony: &Testimony| {
+            let is_peer = |(Awaited::Reply(node) | Awaited::ChildSum(node))| node == peer;
+            testimony.progress.awaited.is_none_or(is_peer)
+                && (self.traced_progress.get(&witness))
+                    .is_none_or(|progress| *progress == testimony.progress)
+                && (counted_sums.get(&witness))
+                    .is_none_or(|id| Some(*id) == testimony.newest_sum_id)
+        };
         let is_confirming = |testimony: &Testimony| {
-            let traced_progress = self.traced_progress.get(&witness);
             testimony.link_uptime >= epoch_age
                 && !testimony.may_have_answered
-                && traced_progress.is_none_or(|progress| *progress == testimony.progress)
+                && (matches!(self.gap, Gap::Node(_)) || is_settled(testimony))
         };
         match &answer.content {
             AnswerContent::Testimony(testimony) if is_confirming(testimony) => {

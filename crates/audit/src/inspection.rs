@@ -105,7 +105,7 @@ pub struct Findings {
     pub missing_report: Option<(Reference, SumId)>,
     /// A peer that shares a mask with a node of the tree, but is not in the tree.
     pub uncounted_peer: Option<Reference>,
-    pub counted_nodes: BTreeSet<NodeId>,
+    pub counted_sums: BTreeMap<NodeId, SumId>,
 }
 
 impl Findings {
@@ -185,13 +185,13 @@ impl Inspection {
                 findings.gap = Some(Gap::Link(reference));
                 continue;
             }
+            findings.counted_sums.insert(node, sum_id);
             let children = evidence.children.iter();
             pending.extend(
                 children.map(|child| (child.peer, node, child.sum_id, Some(child.commitment))),
             );
         }
         compare_masks(&tree, &mut findings);
-        findings.counted_nodes = tree.into_keys().collect();
         findings
     }
 }

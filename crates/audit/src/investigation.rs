@@ -4,7 +4,7 @@
 use crate::Executor;
 use crate::gaps::{Confirmation, Gap};
 use crate::inspection::{Findings, Inspection, Reference, VerifiedReport};
-use crate::message::{Report, Request, SumId, compute_sum_id};
+use crate::message::{Report, Request, SumId, compute_newest_sum_id, compute_sum_id};
 use crate::query::{ANSWER_TIMEOUT, Answer, AnswerContent, Query, QueryId, Question};
 use crate::trace::Trace;
 use crate::worker::ResultQueue;
@@ -63,10 +63,6 @@ pub struct Investigation {
     gap: Option<Gap>,
 }
 
-fn compute_newest_sum_id(epoch: &EpochSums) -> Option<SumId> {
-    Some(compute_sum_id(&epoch.records.last()?.sum))
-}
-
 impl Investigation {
     /// `secret` is the gateway's.
     pub fn new(
@@ -120,8 +116,17 @@ impl Investigation {
 
     /// `answer` must have a valid signature.
     pub fn handle_answer(&mut self, now: Instant, answer: Answer, executor: &mut Executor) {
-        if let Phase::CollectingTestimony { confirmation, .. } = &mut self.phase {
-            return confirmation.handle_answer(&answer, now - self.epoch_started_at);
+        if let Phase::CollectingTestimony {
+            confirmation,
+            findings,
+            ..
+        } = &mut self.phase
+        {
+            return confirmation.handle_answer(
+                &answer,
+                now - self.epoch_started_at,
+                &findings.counted_sums,
+            );
         }
         let Some((query, _)) =
             (self.query).filter(|(query, _)| query.compute_id() == answer.query_id)
@@ -264,7 +269,7 @@ impl Investigation {
             return Some((reference, Question::Report(sum_id)));
         }
         if let (None, Some(reference)) = (&self.trace, findings.uncounted_peer) {
-            let counted_nodes = findings.counted_nodes.clone();
+            let counted_nodes = findings.counted_sums.keys().copied().collect();
             self.trace = Some(Trace::from_uncounted_peer(reference, counted_nodes));
         }
         Some((self.trace.as_ref()?.reference, Question::Progress))

@@ -6,6 +6,7 @@ use bulletproofs::RangeProof;
 use curve25519_dalek::Scalar;
 use curve25519_dalek::ristretto::CompressedRistretto;
 use nexbridge_dispatch::OfferQuantity;
+use nexbridge_protocol::EpochSums;
 use nexbridge_protocol::lanes::EpochSum;
 use nexbridge_protocol::wire::announcement::EpochId;
 use nexbridge_types::signed::Signable;
@@ -30,6 +31,10 @@ pub type SumId = [u8; 16];
 
 pub fn compute_sum_id(sum: &EpochSum) -> SumId {
     derive_bytes("nexbridge audit sum id", sum)
+}
+
+pub fn compute_newest_sum_id(epoch: &EpochSums) -> Option<SumId> {
+    Some(compute_sum_id(&epoch.records.last()?.sum))
 }
 
 /// `context` must be a unique constant per purpose.

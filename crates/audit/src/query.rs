@@ -58,6 +58,7 @@ pub struct Testimony {
     pub may_have_answered: bool,
     /// The witness's own.
     pub progress: Progress<NodeId>,
+    pub newest_sum_id: Option<SumId>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -143,6 +143,7 @@ impl Responder {
             link_uptime,
             may_have_answered,
             progress: convert_progress(epoch, manifest),
+            newest_sum_id: compute_newest_sum_id(epoch),
         });
         let answer = Answer {
             query_id: query.compute_id(),

@@ -166,16 +166,15 @@ fn inputs_within_bounds_pass_and_others_are_admitted() {
         (Subject::CheckLane, nonzero_check, false),
     ] {
         let request = build_request(subject);
+        let reports = build_reports(request, input);
         let expected = Findings {
             out_of_bounds_sites: BTreeSet::from_iter((!is_valid).then_some(SUSPECT)),
-            counted_nodes: (0..5).map(get_id).collect(),
+            counted_sums: (reports.values())
+                .map(|report| (report.node, report.sum_id))
+                .collect(),
             ..Findings::default()
         };
-        assert_eq!(
-            inspect_reports(request, build_reports(request, input)),
-            expected,
-            "{subject:?}"
-        );
+        assert_eq!(inspect_reports(request, reports), expected, "{subject:?}");
     }
 }
 
@@ -354,13 +353,22 @@ fn gap_is_confirmed_only_by_witnesses_whose_links_have_worked_since_the_epoch() 
     let confirming = Testimony {
         link_uptime: EPOCH_AGE,
         may_have_answered: false,
+        newest_sum_id: Some([1; 16]),
         progress: Progress {
             height: 8,
             parent: None,
             awaited: None,
         },
     };
-    let [mut interrupted, mut answered, mut advanced] = [confirming; 3];
+    let [
+        mut interrupted,
+        mut answered,
+        mut advanced,
+        mut waiting,
+        mut summed_again,
+    ] = [confirming; 5];
+    waiting.progress.awaited = Some(Awaited::ChildSum(NodeId(3)));
+    summed_again.newest_sum_id = Some([2; 16]);
     interrupted.link_uptime -= Duration::from_millis(1);
     answered.may_have_answered = true;
     advanced.progress.parent = Some(SUSPECT);
@@ -377,9 +385,12 @@ fn gap_is_confirmed_only_by_witnesses_whose_links_have_worked_since_the_epoch() 
         (link_gap, &[confirming], Some(link_gap)),
         (link_gap, &[confirming, interrupted], None),
         (link_gap, &[confirming, advanced], None),
+        (link_gap, &[waiting, confirming], None),
+        (link_gap, &[summed_again, confirming], None),
     ] {
         let queries = [0, 1].map(NodeId).map(build_query);
         let traced_progress = BTreeMap::from([(NodeId(1), confirming.progress)]);
+        let counted_sums = BTreeMap::from([(NodeId(0), [1; 16])]);
         let mut confirmation = Confirmation::new(gap, queries.into(), traced_progress);
         for (query, testimony) in queries.iter().zip(testimonies) {
             let answer = Answer {
@@ -387,8 +398,8 @@ fn gap_is_confirmed_only_by_witnesses_whose_links_have_worked_since_the_epoch() 
                 content: AnswerContent::Testimony(*testimony),
             };
             // A duplicate is not a second witness.
-            confirmation.handle_answer(&answer, EPOCH_AGE);
-            confirmation.handle_answer(&answer, EPOCH_AGE);
+            confirmation.handle_answer(&answer, EPOCH_AGE, &counted_sums);
+            confirmation.handle_answer(&answer, EPOCH_AGE, &counted_sums);
         }
         assert_eq!(confirmation.get_confirmed_gap(), expected);
     }
@@ -410,14 +421,19 @@ fn witness_states_an_uptime_only_after_the_peer_acknowledges_the_query() {
     assert_eq!(testimony.unwrap().1, uptime);
 }
 
-/// Returns the link on which `trace` ends in the chain 4, 3, 2, 1, 0, in which each node awaits the next.
-fn run_trace(mut trace: Trace, suspect_answer: Progress<NodeId>) -> Reference {
+/// Returns the link on which `trace` ends in the chain 4, 3, 2, 1, 0, in which the nodes from
+/// `first_waiting_index` on await the next one.
+fn run_trace(
+    mut trace: Trace,
+    first_waiting_index: u32,
+    suspect_answer: Progress<NodeId>,
+) -> Reference {
     loop {
         let NodeId(index) = trace.reference.node;
         let honest_answer = Progress {
             height: 8 * (4 - index as u16),
             parent: (index < 4).then_some(NodeId(index + 1)),
-            awaited: Some(match index {
+            awaited: (index >= first_waiting_index).then(|| match index {
                 0 => Awaited::Reply(SUSPECT),
                 _ => Awaited::ChildSum(NodeId(index - 1)),
             }),
@@ -445,12 +461,21 @@ fn trace_ends_at_the_faulty_site_whatever_it_answers() {
                     parent,
                     awaited,
                 };
-                let uncounted_peer = Reference::new(NodeId(4), NodeId(1));
-                for trace in [
-                    Trace::from_initiator(NodeId(4)),
-                    Trace::from_uncounted_peer(uncounted_peer, [3, 4].map(NodeId).into()),
+                let build_ascent = |index, counted_nodes: &[u32]| {
+                    let counted_nodes = counted_nodes.iter().copied().map(NodeId).collect();
+                    Trace::from_uncounted_peer(
+                        Reference::new(NodeId(4), NodeId(index)),
+                        counted_nodes,
+                    )
+                };
+                for (trace, first_waiting_index) in [
+                    (Trace::from_initiator(NodeId(4)), 0),
+                    (build_ascent(1, &[3, 4]), 0),
+                    (build_ascent(1, &[3, 4]), 5),
+                    (build_ascent(3, &[4]), 3),
                 ] {
-                    let Reference { referrer, node } = run_trace(trace, answer);
+                    let Reference { referrer, node } =
+                        run_trace(trace, first_waiting_index, answer);
                     assert!([referrer, node].contains(&SUSPECT), "{answer:?}");
                 }
             }

@@ -15,8 +15,8 @@ pub struct Trace {
     /// Whether it follows parents, instead of awaited children.
     is_ascending: bool,
     referrer_height: Option<u16>,
-    /// The trace ends on a link to one of these.
-    visited_nodes: BTreeSet<NodeId>,
+    /// An ascent ends on a link to one of these.
+    counted_nodes: BTreeSet<NodeId>,
 }
 
 impl Trace {
@@ -35,14 +35,13 @@ impl Trace {
             answers: BTreeMap::new(),
             is_ascending: true,
             referrer_height: None,
-            visited_nodes: counted_nodes,
+            counted_nodes,
         }
     }
 
     /// Takes the answer of `reference.node`. Returns false if the trace has ended, at `reference`.
     pub fn handle_progress(&mut self, progress: Progress<NodeId>) -> bool {
         let node = self.reference.node;
-        self.visited_nodes.insert(node);
         self.answers.insert(node, progress);
         let referrer_height = self.referrer_height.replace(progress.height);
         let is_ordered = referrer_height.is_none_or(|height| {
@@ -50,14 +49,19 @@ impl Trace {
         });
         let (next, may_be_waiting) = match progress.awaited {
             Some(Awaited::Reply(peer)) => (Some(peer), false),
-            _ if self.is_ascending => (progress.parent, true),
-            Some(Awaited::ChildSum(child)) => (Some(child), true),
+            Some(Awaited::ChildSum(child)) => {
+                // The child may be counted with an earlier sum, and wait nevertheless.
+                self.is_ascending = false;
+                self.counted_nodes.clear();
+                (Some(child), true)
+            }
+            None if self.is_ascending => (progress.parent, true),
             None => (None, false),
         };
         let Some(next) = next.filter(|next| is_ordered && *next != node) else {
             return false;
         };
         self.reference = Reference::new(node, next);
-        may_be_waiting && !self.visited_nodes.contains(&next)
+        may_be_waiting && !self.counted_nodes.contains(&next) && !self.answers.contains_key(&next)
     }
 }

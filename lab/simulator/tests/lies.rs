@@ -206,19 +206,87 @@ fn loss_of_the_gateway_majority_is_audited_without_an_alarm_of_a_lie() {
     assert_eq!(run.traces.exclusions, []);
 }
 
-#[test]
-fn site_that_misses_every_audit_is_suspended_only_if_the_missing_gateways_are_reachable() {
-    let gateways = [0, 1].map(NodeId::from_gateway_index);
-    // To the gateway, a site that drops audit messages equals one that crashes during each audit.
-    let faults = vec![
-        build_fault(5.0, FaultAction::Kill, &gateways, None),
-        build_fault(5.0, FaultAction::LieMute, &[LIAR], None),
-    ];
-    let run = simulate_scenario(&build_scenario(90.0, faults));
-    assert!(run.statuses.last().unwrap().audit_count > 2);
-    assert_eq!(run.traces.exclusions, []);
+/// Returns faults of the site `LIAR` that last `duration_s` in every `period_s`, until 88 s.
+fn build_periodic_faults(
+    (action, value): (FaultAction, Option<f64>),
+    duration_s: f64,
+    period_s: f64,
+) -> Vec<Fault> {
+    let times_s = (0..).map(|index| LIE_START_S + f64::from(index) * period_s);
+    let faults = times_s
+        .take_while(|time_s| *time_s < 88.0)
+        .map(|time_s| Fault {
+            duration_s: Some(duration_s),
+            ..build_fault(time_s, action, &[LIAR], value)
+        });
+    faults.collect()
+}
 
+fn assert_outages_exclude_nobody(add_audit_cause: fn(&mut Scenario)) {
+    let crash_loop = build_periodic_faults((FaultAction::Wipe, None), 0.1, 1.3);
+    // Longer outages seldom coincide with an audit of 40 sites, so `LieMute` makes the site miss each one.
+    let outages = [
+        (FaultAction::Kill, None),
+        (FaultAction::Pause, None),
+        (FaultAction::LossOutbound, Some(100.0)),
+    ]
+    .map(|outage| {
+        let mut faults = build_periodic_faults(outage, 2.0, 6.0);
+        faults.push(build_fault(
+            LIE_START_S,
+            FaultAction::LieMute,
+            &[LIAR],
+            None,
+        ));
+        faults
+    });
+    for faults in [crash_loop].into_iter().chain(outages) {
+        let action = faults[0].action;
+        let misses_every_audit = faults.iter().any(|fault| fault.action.is_lie());
+        let mut scenario = build_scenario(90.0, faults);
+        add_audit_cause(&mut scenario);
+        let mut simulation = Simulation::new(&scenario, SimulationOptions::default()).unwrap();
+        simulation.advance_to(90.0);
+        let status = simulation.fetch_statuses().pop().unwrap();
+        assert!(
+            !misses_every_audit || has_alarm(&status, "repeatedly end at site 17"),
+            "{action:?}"
+        );
+        assert_eq!(status.exclusions, [], "{action:?}");
+    }
+}
+
+#[test]
+fn repeated_outages_under_a_false_grid_meter_exclude_nobody() {
+    assert_outages_exclude_nobody(|scenario| scenario.settings.grid_meter_offset_mw = 10.0);
+}
+
+fn kill_gateway_majority(scenario: &mut Scenario) {
+    let gateways = [0, 1].map(NodeId::from_gateway_index);
+    (scenario.faults).push(build_fault(5.0, FaultAction::Kill, &gateways, None));
+}
+
+#[test]
+fn repeated_outages_without_a_gateway_majority_exclude_nobody() {
+    assert_outages_exclude_nobody(kill_gateway_majority);
+}
+
+#[test]
+fn mute_liar_that_removes_the_gateways_is_suspended() {
     assert_liar_is_suspended(&[FaultAction::LieQuorum, FaultAction::LieMute]);
+}
+
+#[test]
+fn mute_liar_that_interrupts_its_lie_is_suspended() {
+    let mut faults = build_periodic_faults((FaultAction::LieOffer, Some(8.0)), 7.0, 12.0);
+    faults.push(build_fault(
+        LIE_START_S,
+        FaultAction::LieMute,
+        &[LIAR],
+        None,
+    ));
+    let run = simulate_scenario(&build_scenario(90.0, faults));
+    assert_eq!(list_sites(&run.traces, ExclusionKind::Suspended), [LIAR]);
 }
 
 #[test]
