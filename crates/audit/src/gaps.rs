@@ -89,10 +89,11 @@ impl Confirmation {
             referrer: peer,
             ..
         } = self.open_queries.remove(query_index);
-        // The ends of a link also disagree while one of them waits for a third node, or has advanced since.
+        // The ends of a link also disagree if one has abandoned the epoch, waits for a third node, or has advanced.
         let is_settled = |testimony: &Testimony| {
             let is_peer = |(Awaited::Reply(node) | Awaited::ChildSum(node))| node == peer;
-            testimony.progress.awaited.is_none_or(is_peer)
+            testimony.is_link_active
+                && testimony.progress.awaited.is_none_or(is_peer)
                 && (self.traced_progress.get(&witness))
                     .is_none_or(|progress| *progress == testimony.progress)
                 && (counted_sums.get(&witness))

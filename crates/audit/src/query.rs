@@ -56,6 +56,8 @@ pub struct Testimony {
     /// False if the witness has relayed `unanswered_query_id` and seen no answer for [`ANSWER_TIMEOUT`], or
     /// if the question has no such id.
     pub may_have_answered: bool,
+    /// Whether the witness counts the link in the audited epoch, and has not abandoned that epoch.
+    pub is_link_active: bool,
     /// The witness's own.
     pub progress: Progress<NodeId>,
     pub newest_sum_id: Option<SumId>,

@@ -139,9 +139,11 @@ impl Responder {
     ) -> Signed<Answer> {
         let epochs = self.history.lock_epochs();
         let epoch = epochs.iter().find(|epoch| epoch.id == query.request.epoch);
+        let link_index = (manifest.neighbors.iter()).position(|member| member.id == query.referrer);
         let testimony = epoch.map(|epoch| Testimony {
             link_uptime,
             may_have_answered,
+            is_link_active: link_index.is_some_and(|index| epoch.active_links >> index & 1 != 0),
             progress: convert_progress(epoch, manifest),
             newest_sum_id: compute_newest_sum_id(epoch),
         });

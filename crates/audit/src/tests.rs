@@ -353,6 +353,7 @@ fn gap_is_confirmed_only_by_witnesses_whose_links_have_worked_since_the_epoch() 
     let confirming = Testimony {
         link_uptime: EPOCH_AGE,
         may_have_answered: false,
+        is_link_active: true,
         newest_sum_id: Some([1; 16]),
         progress: Progress {
             height: 8,
@@ -366,7 +367,9 @@ fn gap_is_confirmed_only_by_witnesses_whose_links_have_worked_since_the_epoch() 
         mut advanced,
         mut waiting,
         mut summed_again,
-    ] = [confirming; 5];
+        mut inactive,
+    ] = [confirming; 6];
+    inactive.is_link_active = false;
     waiting.progress.awaited = Some(Awaited::ChildSum(NodeId(3)));
     summed_again.newest_sum_id = Some([2; 16]);
     interrupted.link_uptime -= Duration::from_millis(1);
@@ -385,6 +388,7 @@ fn gap_is_confirmed_only_by_witnesses_whose_links_have_worked_since_the_epoch() 
         (link_gap, &[confirming], Some(link_gap)),
         (link_gap, &[confirming, interrupted], None),
         (link_gap, &[confirming, advanced], None),
+        (link_gap, &[confirming, inactive], None),
         (link_gap, &[waiting, confirming], None),
         (link_gap, &[summed_again, confirming], None),
     ] {

@@ -31,6 +31,9 @@ pub struct EpochSums {
     /// The longest time until the next epoch of the term.
     pub period: Duration,
     pub progress: Progress<usize>,
+    /// The links that the node counts, as bits. Zero if it has abandoned the epoch, as it does without a
+    /// parent, or to keep its input from its only counted neighbor.
+    pub active_links: u64,
     /// The newest ones, oldest first. At the initiator, one with a zero check lane is the total.
     pub records: Vec<SumRecord>,
     /// Whether `records` has every sum that the node has sent in this epoch.
@@ -64,6 +67,7 @@ impl SumHistory {
             started_at: epoch.started_at,
             period,
             progress: Progress::default(),
+            active_links: 0,
             records: Vec::new(),
             is_complete: true,
         });
@@ -81,6 +85,11 @@ impl SumHistory {
             return;
         };
         epoch.progress = engine.get_progress();
+        let counted_links = engine.get_counted_links();
+        let has_current_sum =
+            engine.get_sum().is_some() && engine.get_summed_links() == counted_links;
+        let is_active = has_current_sum || epoch.progress.awaited.is_some();
+        epoch.active_links = if is_active { counted_links } else { 0 };
         let Some(sum) = new_sum else { return };
         if epoch.records.len() == MAX_SUM_COUNT {
             epoch.records.remove(0);
