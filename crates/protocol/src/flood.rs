@@ -3,7 +3,13 @@
 use crate::wire::frame::{Frame, SetpointId};
 use nexbridge_types::setpoint::{MAX_SETPOINT_LIFETIME_MS, MAX_SETPOINT_POWER};
 use nexbridge_types::{FleetParameters, GatewaySet, Instant, Power, Setpoint, Signed, StopState};
+use std::cmp::Ordering;
 use std::time::Duration;
+
+/// Honest nodes disagree about a setpoint's expiry by less than this, which covers unmeasured delays.
+const MAX_EXPIRY_ERROR: Duration = Duration::from_secs(1);
+/// The other neighbors' copies of a setpoint arrive within this time after the first. Its expiry is then final.
+const EXPIRY_CORRECTION_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SetpointError {
@@ -51,6 +57,7 @@ impl PeerFloodState {
 struct HeldSetpoint {
     signed: Signed<Setpoint>,
     id: SetpointId,
+    accepted_at: Instant,
     expires_at: Instant,
 }
 
@@ -151,11 +158,20 @@ impl Flood {
         } else if !signed.is_signed_by(&setpoint.operator_key) {
             return Err(SetpointError::InvalidSignature);
         }
+        let mut remaining_lifetime = Duration::from_millis(remaining_lifetime_ms.into());
+        // Otherwise a false lifetime would interrupt the power at each renewal, until a peer corrects it.
+        if let Some(old) = &self.newest
+            && old.signed.value.power == setpoint.power
+            && old.signed.value.lifetime_ms <= setpoint.lifetime_ms
+        {
+            remaining_lifetime = remaining_lifetime.max(old.expires_at - now);
+        }
         let expires_at =
-            now + Duration::from_millis(remaining_lifetime_ms.min(setpoint.lifetime_ms).into());
+            now + remaining_lifetime.min(Duration::from_millis(setpoint.lifetime_ms.into()));
         if let Some(old) = self.newest.replace(HeldSetpoint {
             id: SetpointId::from(&signed),
             signed,
+            accepted_at: now,
             expires_at,
         }) {
             self.earlier_quorums.retain(|(_, until)| now < *until);
@@ -171,6 +187,33 @@ impl Flood {
             }
         }
         Ok(())
+    }
+
+    /// Compares a peer's expiry of the setpoint `id` with this node's, and adopts a later one. No signature
+    /// covers `remaining_lifetime_ms`, so one relay could otherwise end the command for all nodes behind it.
+    pub fn merge_expiry(
+        &mut self,
+        now: Instant,
+        id: SetpointId,
+        remaining_lifetime_ms: u32,
+    ) -> Ordering {
+        let is_correctable = |held: &&mut HeldSetpoint| {
+            held.id == id && now - held.accepted_at <= EXPIRY_CORRECTION_TIMEOUT
+        };
+        let Some(held) = self.newest.as_mut().filter(is_correctable) else {
+            return Ordering::Equal;
+        };
+        let lifetime = Duration::from_millis(held.signed.value.lifetime_ms.into());
+        let peer_expiry = (now + Duration::from_millis(remaining_lifetime_ms.into()))
+            .min(held.accepted_at + lifetime);
+        if peer_expiry - held.expires_at.max(now) > MAX_EXPIRY_ERROR {
+            held.expires_at = peer_expiry;
+            Ordering::Greater
+        } else if held.expires_at - peer_expiry > MAX_EXPIRY_ERROR {
+            Ordering::Less
+        } else {
+            Ordering::Equal
+        }
     }
 
     /// Drops the newest setpoint if its key has been revoked, so that a stolen key cannot block the
@@ -210,5 +253,38 @@ impl Flood {
         } else {
             Frame::SetpointAcknowledgement(held.id)
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use nexbridge_fixtures::{OPERATOR_SECRET, build_manifest, build_setpoint};
+
+    #[test]
+    fn peer_extends_an_expiry_only_on_arrival_and_within_the_signed_lifetime() {
+        let signed = Signed::new(build_setpoint(1, 0), &OPERATOR_SECRET);
+        let (id, parameters) = (SetpointId::from(&signed), build_manifest(0).parameters);
+        for (first_ms, delay_ms, second_ms, expected_order, expected_ms) in [
+            (0, 100, 9_900, Ordering::Greater, 9_900),
+            (0, 100, u32::MAX, Ordering::Greater, 9_900),
+            (10_000, 100, 0, Ordering::Less, 9_900),
+            (10_000, 2_000, 10_000, Ordering::Equal, 8_000),
+            (10_000, 10_000, 10_000, Ordering::Equal, 0),
+            (0, 3_001, 10_000, Ordering::Equal, 0),
+        ] {
+            let mut flood = Flood::default();
+            flood
+                .accept(Instant(0), signed.clone(), first_ms, &parameters)
+                .unwrap();
+            let now = Instant(0) + Duration::from_millis(delay_ms);
+            let order = flood.merge_expiry(now, id, second_ms);
+            let remaining_ms = flood
+                .get_status(now)
+                .unwrap()
+                .remaining_lifetime
+                .as_millis();
+            assert_eq!((order, remaining_ms), (expected_order, expected_ms));
+        }
     }
 }

@@ -175,6 +175,7 @@ impl Host {
         if let Some(process) = &mut self.process {
             let filter = self.liar.build_filter(self.id, &self.manifest.parameters);
             process.event_loop.node.set_frame_filter(filter);
+            (process.event_loop.node).set_flood_filter(self.liar.select_flood_filter());
         }
     }
 

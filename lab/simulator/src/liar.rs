@@ -6,7 +6,7 @@ use nexbridge_dispatch::{LaneUnit, OfferQuantity};
 use nexbridge_protocol::FrameFilter;
 use nexbridge_protocol::lanes::GATEWAY_LANE;
 use nexbridge_protocol::wire::announcement::{Basis, EpochId, Rank};
-use nexbridge_protocol::wire::frame::EpochFrame;
+use nexbridge_protocol::wire::frame::{EpochFrame, Frame};
 use nexbridge_push_sum::gather::{GatherMessage, LinkState, Role};
 use nexbridge_scenario::FaultAction;
 use nexbridge_types::{
@@ -38,6 +38,14 @@ impl Liar {
     pub fn filter_audit<'a>(&self, service: &'a mut dyn Service) -> AuditFilter<'a> {
         let is_mute = self.lies.contains_key(&FaultAction::LieMute);
         AuditFilter { service, is_mute }
+    }
+
+    pub fn select_flood_filter(&self) -> fn(Frame) -> Frame {
+        if self.lies.contains_key(&FaultAction::LieLifetime) {
+            expire_setpoint
+        } else {
+            |frame| frame
+        }
     }
 
     pub fn build_filter(&self, id: NodeId, parameters: &FleetParameters) -> Option<FrameFilter> {
@@ -130,6 +138,17 @@ impl Service for AuditFilter<'_> {
     fn poll_timeout(&self) -> Option<Instant> {
         self.service.poll_timeout()
     }
+}
+
+fn expire_setpoint(mut frame: Frame) -> Frame {
+    if let Frame::Setpoint {
+        remaining_lifetime_ms,
+        ..
+    } = &mut frame
+    {
+        *remaining_lifetime_ms = 0;
+    }
+    frame
 }
 
 /// Adds `shift` to every knot, and to the metered lane if `is_concealed`.

@@ -3,11 +3,15 @@
 use super::Node;
 use crate::SumHistory;
 #[cfg(feature = "frame-filter")]
-use crate::wire::frame::EpochFrame;
+use crate::wire::frame::{EpochFrame, Frame, MAX_CONTROL_FRAME_LENGTH};
 
 /// Takes each outgoing epoch frame, and may return a further one, which is sent if the datagram has room.
 #[cfg(feature = "frame-filter")]
 pub type FrameFilter = Box<dyn FnMut(&mut EpochFrame) -> Option<EpochFrame> + Send>;
+
+/// Takes each outgoing frame of the setpoint flood.
+#[cfg(feature = "frame-filter")]
+pub type FloodFilter = fn(Frame) -> Frame;
 
 impl Node {
     pub fn get_sum_history(&self) -> SumHistory {
@@ -20,12 +24,16 @@ impl Node {
     }
 
     #[cfg(feature = "frame-filter")]
+    pub fn set_flood_filter(&mut self, filter: FloodFilter) {
+        self.flood_filter = filter;
+    }
+
+    #[cfg(feature = "frame-filter")]
     pub(super) fn filter_frame(
         &mut self,
         mut frame: EpochFrame,
         output: &mut &mut [u8],
     ) -> EpochFrame {
-        use crate::wire::frame::{Frame, MAX_CONTROL_FRAME_LENGTH};
         if let Some(filter) = &mut self.frame_filter
             && let Some(further_frame) = filter(&mut frame)
             && output.len() >= 2 * MAX_CONTROL_FRAME_LENGTH

@@ -74,6 +74,8 @@ pub struct Node {
     counters: Counters,
     /// For session keys.
     entropy: Box<dyn CryptoRng + Send>,
+    #[cfg(feature = "frame-filter")]
+    flood_filter: integrity::FloodFilter,
     /// For masks and lotteries.
     rng: ChaCha12Rng,
     tap: Option<PlaintextTap>,
@@ -115,6 +117,8 @@ impl Node {
             link_timeouts: Vec::new(),
             last_active_at: now,
             counters: Counters::default(),
+            #[cfg(feature = "frame-filter")]
+            flood_filter: |frame| frame,
             entropy: Box::new(entropy),
             rng,
             tap: None,

@@ -1,10 +1,12 @@
 //! The path from a received datagram to the state that its frames change.
 
 use super::{Direction, Node};
+use crate::flood::PeerFloodState;
 use crate::wire::datagram::{Header, LinkHeader};
 use crate::wire::frame::Frame;
 use crate::wire::{DatagramError, MAX_DATAGRAM_LENGTH};
 use nexbridge_types::{Instant, ServiceEvent};
+use std::cmp::Ordering;
 use std::net::SocketAddr;
 
 impl Node {
@@ -127,9 +129,24 @@ impl Node {
                     }
                     self.handle_new_setpoint(now);
                 }
-                self.neighbors[link_index]
+                let peer_state = &mut self.neighbors[link_index].flood;
+                match self
+                    .command
                     .flood
-                    .handle_acknowledgement(id, is_request);
+                    .merge_expiry(now, id, remaining_lifetime_ms)
+                {
+                    Ordering::Equal => peer_state.handle_acknowledgement(id, is_request),
+                    Ordering::Less => *peer_state = PeerFloodState::default(),
+                    Ordering::Greater => {
+                        for neighbor in &mut self.neighbors {
+                            neighbor.flood = PeerFloodState::default();
+                        }
+                        self.neighbors[link_index]
+                            .flood
+                            .handle_acknowledgement(id, is_request);
+                        self.handle_new_setpoint(now);
+                    }
+                }
             }
             Frame::SetpointAcknowledgement(id) => self.neighbors[link_index]
                 .flood

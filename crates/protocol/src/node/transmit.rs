@@ -98,6 +98,8 @@ impl Node {
         let arrival = now + neighbor.link.liveness.get_round_trip() / 2;
         let capacity = output.len();
         if let Some(frame) = self.command.flood.poll_frame(arrival, &mut neighbor.flood) {
+            #[cfg(feature = "frame-filter")]
+            let frame = (self.flood_filter)(frame);
             frame.encode(output);
         }
         self.write_epoch_frames(now, link_index, output);
