@@ -26,8 +26,8 @@ pub struct RegisterOutage {
     pub estimated_wh: i64,
 }
 
-/// An offset charge level plus a secret constant modulo 2^64. A reader of the ledger learns only its
-/// changes, which the metered energy implies too.
+/// An offset charge level in 10^-6 points, plus a secret constant modulo 2^64. A reader of the ledger
+/// learns only its changes, which the metered energy implies too.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MaskedCharge(#[serde(with = "postcard::fixint::le")] pub i64);
 
@@ -41,6 +41,9 @@ pub struct Sample {
     pub outages: [RegisterOutage; 2],
     /// The charge level at the last valid values.
     pub charge: MaskedCharge,
+    /// The last nonzero change of `charge` between consecutive readings, which bounds its resolution.
+    #[serde(with = "postcard::fixint::le")]
+    pub charge_step: u32,
 }
 
 impl Sample {
@@ -51,6 +54,7 @@ impl Sample {
             registers,
             outages: Default::default(),
             charge,
+            charge_step: 0,
         }
     }
 

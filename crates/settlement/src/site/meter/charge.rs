@@ -4,10 +4,12 @@
 
 use super::Limits;
 use super::estimate::RELATIVE_ERROR;
+use super::register::{BINARY_MODULUS_WH, Register};
 use crate::MaskedCharge;
 use nexbridge_types::{OffsetCharge, SecretKey};
 
-const MODULUS_WH: i64 = 1 << 16;
+/// The error assumed of a charge level that has shown no coarser step.
+const MIN_RESOLUTION_WH: f64 = BINARY_MODULUS_WH as f64 / 4.0;
 const UNITS_PER_POINT: f64 = 1e6;
 /// The assumed efficiency of one direction. `RELATIVE_ERROR` covers the deviation from it.
 const ONE_WAY_EFFICIENCY: f64 = 0.95;
@@ -33,18 +35,18 @@ impl ChargeMask {
 pub(super) struct ChargeChange {
     /// The decrease of the stored energy.
     decrease_wh: f64,
-    /// One point, the coarsest resolution of a device's charge level.
     resolution_wh: f64,
 }
 
 impl ChargeChange {
     /// Returns `None` if the levels differ by over 100 points, as they do under different masks.
-    pub fn new(start: MaskedCharge, end: MaskedCharge, limits: Limits) -> Option<Self> {
+    pub fn new(start: MaskedCharge, end: MaskedCharge, step: u32, limits: Limits) -> Option<Self> {
         let decrease_points = start.0.wrapping_sub(end.0) as f64 / UNITS_PER_POINT;
-        let resolution_wh = limits.capacity_wh as f64 / 100.0;
+        let wh_per_point = limits.capacity_wh as f64 / 100.0;
         (decrease_points.abs() <= 100.0).then_some(Self {
-            decrease_wh: decrease_points * resolution_wh,
-            resolution_wh,
+            decrease_wh: decrease_points * wh_per_point,
+            resolution_wh: (f64::from(step) / UNITS_PER_POINT * wh_per_point)
+                .max(MIN_RESOLUTION_WH),
         })
     }
 
@@ -60,12 +62,12 @@ impl ChargeChange {
             <= self.resolution_wh + RELATIVE_ERROR * throughput_wh
     }
 
-    /// Returns the increases from `start_wh` to `end_wh`, modulo 65,536 Wh, that fit this change best.
+    /// Returns the increases from `registers` to `values_wh`, modulo 65,536 Wh, that fit this change best.
     /// Further rollovers of both registers would cancel out in the charge level, and are not counted.
-    pub fn unwrap_increases_wh(&self, start_wh: [i64; 2], end_wh: [i64; 2]) -> [i64; 2] {
+    pub fn unwrap_increases_wh(&self, registers: &[Register; 2], values_wh: [i64; 2]) -> [i64; 2] {
         let mut increases_wh = [0, 1].map(|index| {
-            let difference_wh = end_wh[index] - start_wh[index];
-            difference_wh.max(difference_wh.rem_euclid(MODULUS_WH))
+            let difference_wh = values_wh[index] - registers[index].get_valid_value_wh();
+            difference_wh.max(difference_wh.rem_euclid(BINARY_MODULUS_WH))
         });
         let residual_wh = self.compute_residual_wh(increases_wh);
         let (index, missing_wh) = if residual_wh > 0.0 {
@@ -73,8 +75,9 @@ impl ChargeChange {
         } else {
             (1, -residual_wh / ONE_WAY_EFFICIENCY)
         };
-        if end_wh[index] < MODULUS_WH && end_wh[index] != start_wh[index] {
-            increases_wh[index] += (missing_wh / MODULUS_WH as f64).round() as i64 * MODULUS_WH;
+        if registers[index].may_hide_rollover(values_wh[index]) {
+            increases_wh[index] +=
+                (missing_wh / BINARY_MODULUS_WH as f64).round() as i64 * BINARY_MODULUS_WH;
         }
         increases_wh
     }

@@ -89,7 +89,8 @@ pub(super) struct Meter {
     power_w: Option<i64>,
     /// The charge level at the registers' last valid values.
     charge: MaskedCharge,
-    /// Whether the power is unknown for some time since those values.
+    charge_step: u32,
+    /// Whether readings have been missing or zero since those values.
     has_reading_gap: bool,
 }
 
@@ -102,6 +103,7 @@ impl Meter {
             time: baseline.time,
             power_w: None,
             charge: baseline.charge,
+            charge_step: baseline.charge_step,
             has_reading_gap: false,
         }
     }
@@ -130,7 +132,8 @@ impl Meter {
         }
         let values = read_registers(reading);
         let values_wh = [values.discharged_wh, values.charged_wh];
-        self.has_reading_gap |= elapsed_ms > MAX_READING_GAP_MS || self.power_w.is_none();
+        self.has_reading_gap |=
+            elapsed_ms > MAX_READING_GAP_MS || self.power_w.is_none() || values_wh == [0, 0];
         let previous = self.registers;
         let is_reset = self.is_reset(values_wh, limits);
         for (register, value_wh) in self.registers.iter_mut().zip(values_wh) {
@@ -142,7 +145,8 @@ impl Meter {
         }
         if values_wh != [0, 0] {
             if self.has_reading_gap
-                && let Some(change) = ChargeChange::new(self.charge, charge, limits)
+                && let Some(change) =
+                    ChargeChange::new(self.charge, charge, self.charge_step, limits)
             {
                 self.count_unobserved_rollovers(previous, values_wh, &change, limits);
             }
@@ -152,12 +156,21 @@ impl Meter {
                 }
             }
             if self.registers.each_ref().map(Register::get_valid_value_wh) == values_wh {
-                self.charge = charge;
-                self.has_reading_gap = false;
+                self.update_charge(charge);
             }
         }
         self.time = self.time.max(time);
         self.power_w = power_w;
+    }
+
+    /// `charge` was read together with valid values of both registers.
+    fn update_charge(&mut self, charge: MaskedCharge) {
+        let step = charge.0.wrapping_sub(self.charge.0).unsigned_abs();
+        if step != 0 && !self.has_reading_gap {
+            self.charge_step = step.try_into().unwrap_or(u32::MAX);
+        }
+        self.charge = charge;
+        self.has_reading_gap = false;
     }
 
     /// Replaces the explanation of the step from `previous` to `values_wh` by rollovers, if those fit
@@ -175,11 +188,9 @@ impl Meter {
         if is_exact && change.is_consistent_with(explained_wh) {
             return;
         }
-        let start_wh = previous.each_ref().map(Register::get_valid_value_wh);
-        let unwrapped_wh = change.unwrap_increases_wh(start_wh, values_wh);
-        let is_permitted = (0..2).all(|index| {
-            previous[index].permits_increase(values_wh[index], unwrapped_wh[index], limits)
-        });
+        let unwrapped_wh = change.unwrap_increases_wh(&previous, values_wh);
+        let is_permitted = (0..2)
+            .all(|index| previous[index].permits_increase(values_wh[index], unwrapped_wh[index]));
         let is_closer = change.compute_residual_wh(unwrapped_wh).abs()
             < change.compute_residual_wh(explained_wh).abs();
         if is_permitted && is_closer && change.is_consistent_with(unwrapped_wh) {
@@ -211,6 +222,7 @@ impl Meter {
             },
             outages: [discharged.get_outage(), charged.get_outage()],
             charge: self.charge,
+            charge_step: self.charge_step,
         }
     }
 

@@ -1,13 +1,14 @@
 //! Follows one cumulative register through glitches, resets, rollovers and replacements.
 
 use super::Limits;
-use super::estimate::Estimate;
+use super::estimate::{Estimate, MAX_READING_GAP_MS};
 use crate::RegisterOutage;
 
 /// How long a register must stay consistent with a discontinuity before that is believed.
 const CONFIRMATION_TIME_MS: u64 = 5_000;
+pub(super) const BINARY_MODULUS_WH: i64 = 1 << 16;
 /// The modulus of a binary or decimal register is a multiple of one of these.
-const MODULI_WH: [i64; 2] = [1 << 16, 100_000];
+const MODULI_WH: [i64; 2] = [BINARY_MODULUS_WH, 100_000];
 
 /// A value, and what has happened since it was read.
 #[derive(Clone, Copy)]
@@ -137,9 +138,18 @@ impl Register {
     }
 
     /// Whether `value_wh` can follow the last valid value by `increase_wh`.
-    pub fn permits_increase(&self, value_wh: i64, increase_wh: i64, limits: Limits) -> bool {
+    pub fn permits_increase(&self, value_wh: i64, increase_wh: i64) -> bool {
         (value_wh != 0 || increase_wh == 0 && self.get_valid_value_wh() == 0)
-            && self.get_current_anchor().can_count(increase_wh, limits)
+            && increase_wh <= *self.get_current_anchor().estimate.get_range_wh().end()
+    }
+
+    /// Whether `value_wh` may hide a 16-bit rollover. The charge level alone does not refute the
+    /// increase of a wider register, because it drifts and is recalibrated.
+    pub fn may_hide_rollover(&self, value_wh: i64) -> bool {
+        let anchor = self.get_current_anchor();
+        let difference_wh = value_wh - anchor.value_wh;
+        let is_below_estimate = difference_wh < *anchor.estimate.get_range_wh().start();
+        difference_wh != 0 && (anchor.value_wh < BINARY_MODULUS_WH || is_below_estimate)
     }
 
     /// `value_wh` follows the last valid value by `increase_wh`, which may include rollovers.
@@ -273,17 +283,23 @@ fn explain_gap(anchor: Anchor, to_wh: i64, limits: Limits) -> (Discontinuity, i6
         // A jump passes for a rollover by chance in the ratio of the range's width to the modulus.
         let is_conclusive = 64 * (range_wh.end() - range_wh.start())
             < if is_usual_span { span_wh } else { modulus_wh };
-        // In doubt it is a reset, which bills only energy that the register shows, unless only a power
-        // peak between two readings could have counted to `to_wh`.
-        let is_rollover = is_conclusive
-            || if may_be_reset {
-                to_wh > *range_wh.end()
-            } else {
-                is_usual_span
-            };
+        let is_power_known = anchor.elapsed_ms <= MAX_READING_GAP_MS && *range_wh.start() > 0;
+        // In doubt it is a reset, which bills only energy that the register shows.
+        let is_rollover = is_conclusive || is_usual_span && (is_power_known || !may_be_reset);
         (range_wh.contains(&wrapped_wh) && is_rollover).then_some(wrapped_wh)
     };
-    if let Some(wrapped_wh) = MODULI_WH.into_iter().find_map(find_wrapped_wh) {
+    // If only a power peak between two readings could have counted from zero to `to_wh`, a rollover that
+    // is nearer to the power readings is preferred.
+    let find_nearer_wrapped_wh = |modulus_wh: i64| {
+        let min_wh = (likely_wh - modulus_wh / 2).max(0);
+        let wrapped_wh = min_wh + (difference_wh - min_wh).rem_euclid(modulus_wh);
+        let is_nearer = (wrapped_wh - likely_wh).abs() < to_wh - likely_wh;
+        (difference_wh < 0 && may_be_reset && to_wh > *range_wh.end() && is_nearer)
+            .then_some(wrapped_wh)
+    };
+    if let Some(wrapped_wh) = (MODULI_WH.into_iter().find_map(find_wrapped_wh))
+        .or_else(|| MODULI_WH.into_iter().find_map(find_nearer_wrapped_wh))
+    {
         return (Discontinuity::Rollover, wrapped_wh);
     }
     // A meter that loses power resumes from an older value, and counts that range again. If a reset

@@ -340,3 +340,30 @@ fn charge_level_adds_no_rollover_to_a_wide_or_constant_register() {
 fn charge_change_beyond_the_rating_adds_no_rollover() {
     assert_eq!(measure_gap_wh([500, 300], [600, 300], 690_000), [100, 0]);
 }
+
+#[test]
+fn coarse_charge_level_adds_no_rollover() {
+    let build_reading = |value_wh| BatteryReading {
+        discharged_energy: Energy(value_wh),
+        ..BatteryReading::default()
+    };
+    let baseline = Sample::new(
+        FleetTime(0),
+        read_registers(&build_reading(500)),
+        MaskedCharge(0),
+    );
+    let mut meter = Meter::new(baseline, build_limits());
+    for (second, value_wh, points) in [(0, 500, 0), (1, 600, -10), (1_200, 700, -20)] {
+        let charge = MaskedCharge(points * 1_000_000);
+        meter.handle_reading(
+            FleetTime(second * 1_000),
+            &build_reading(value_wh),
+            charge,
+            build_limits(),
+        );
+        if second == 1 {
+            meter = Meter::new(meter.get_sample(), build_limits());
+        }
+    }
+    assert_eq!(meter.get_total().discharged_wh, 700 - 600);
+}
