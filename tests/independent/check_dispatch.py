@@ -18,8 +18,8 @@ from recording import (
 Cases = Iterator[tuple[bool, str]]
 DEADLINE_S = 10
 BALANCE_DEADLINE_S = 80
-# A site reads its power register at least this often.
-POLL_PERIOD_S = 1.25
+# From a client's `setpoint` event until a gateway has the request.
+SUBMISSION_DELAY_S = 0.5
 
 
 def compute_tolerance(
@@ -182,20 +182,29 @@ def check_status(run: Recording) -> Cases:
 
 
 def check_status_age(run: Recording) -> Cases:
-    """During transients too, `delivered_w` is a sum of powers that the sites could have read since the stated age."""
-    delays_s = np.array([p.refresh_s + POLL_PERIOD_S for p in run.parameters])
+    """During transients and outages too, `delivered_w` is a sum of values that the power registers have held since the stated age."""
+    refreshes_s = np.array([p.refresh_s for p in run.parameters])
     times_s = STATE_PERIOD_S * np.arange(len(run.states))[:, None]
+    outages = [
+        (start_s, end_s, list(map(int, run.list_disconnected_sites(start_s))))
+        for start_s, end_s in pairwise(run.fault_edges_s)
+    ]
     for status in run.get_events("status"):
         time_s = status["time_s"]
-        if not status["is_fresh"] or not status["holds_command"]:
+        if not status["holds_command"] or run.compute_audit_time_left_s(time_s):
             continue
-        if status["unreachable_site_count"] or run.compute_audit_time_left_s(time_s):
-            continue
-        is_readable = (
-            times_s > time_s - status["age_s"] - delays_s - STATE_PERIOD_S
-        ) & (times_s < time_s + STATE_PERIOD_S)
+        measured_s = time_s - status["age_s"]
+        is_readable = (times_s > measured_s - refreshes_s - STATE_PERIOD_S) & (
+            times_s < time_s + STATE_PERIOD_S
+        )
         powers_w = np.ma.masked_where(~is_readable, run.states[:, :, POWER])
-        lowest_w, highest_w = powers_w.min(axis=0).sum(), powers_w.max(axis=0).sum()
+        lowest_w, highest_w = powers_w.min(axis=0), powers_w.max(axis=0)
+        # The sum may omit a site that is disconnected, or has returned within DEADLINE_S.
+        for start_s, end_s, ids in outages:
+            if start_s <= time_s <= end_s + DEADLINE_S:
+                lowest_w[ids] = np.minimum(lowest_w[ids], 0)
+                highest_w[ids] = np.maximum(highest_w[ids], 0)
+        lowest_w, highest_w = lowest_w.sum(), highest_w.sum()
         tolerance_w = compute_tolerance(run, max(-lowest_w, highest_w))
         yield (
             lowest_w - tolerance_w <= status["delivered_w"] <= highest_w + tolerance_w,
@@ -203,6 +212,38 @@ def check_status_age(run: Recording) -> Cases:
                 f"{time_s:.1f} s, {status['gateway']}: delivered_w is {status['delivered_w']} with age_s "
                 f"{status['age_s']}, the meters give {lowest_w:.0f} to {highest_w:.0f}"
             ),
+        )
+
+
+def check_status_command(run: Recording) -> Cases:
+    """During transients too, the shortfall refers to a command that has been in force since the stated age."""
+    for status in run.get_events("status"):
+        if not status["holds_command"]:
+            continue
+        time_s = status["time_s"]
+        start_s = time_s - status["age_s"] - SUBMISSION_DELAY_S
+        commands_w = [run.get_command(start_s)]
+        commands_w += [w for sent_s, w in run.commands if start_s < sent_s <= time_s]
+        implied_w = status["delivered_w"] + status["shortfall_w"]
+        yield (
+            any(abs(implied_w - w) <= 1e-6 * run.plan.rating_w for w in commands_w),
+            (
+                f"{time_s:.1f} s, {status['gateway']}: the figures of age_s {status['age_s']} "
+                f"imply the command {implied_w}, expected one of {commands_w}"
+            ),
+        )
+
+
+def check_stop(run: Recording) -> Cases:
+    """Every battery is idle from DEADLINE_S after the stop, or 3 s after its ramp to 0 W."""
+    for id, parameters in enumerate(run.parameters):
+        fraction = abs(run.get_states(run.plan.stop_s)[id, POWER]) / parameters.rating_w
+        deadline_s = max(DEADLINE_S, fraction / parameters.ramp_fraction_per_s + 3)
+        first_index = round((run.plan.stop_s + deadline_s) / STATE_PERIOD_S)
+        power_w = float(np.nanmax(abs(run.states[first_index:, id, POWER])))
+        yield (
+            power_w <= 0.01 * parameters.rating_w,
+            f"site {id} delivers {power_w:.0f} of {parameters.rating_w} W after the stop",
         )
 
 

@@ -90,11 +90,14 @@ class Recording:
 
     @cached_property
     def fault_edges_s(self) -> list[float]:
+        """The times at which a fault starts or ends. A meter reset has no end."""
         return sorted(
             {
                 time_s
                 for fault in self.faults + self.plan.device_faults
                 for time_s in (fault.start_s, fault.end_s)
+                if fault.nodes
+                and (fault.action, time_s) != ("meter_reset", fault.end_s)
             }
         )
 

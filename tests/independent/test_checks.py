@@ -125,6 +125,13 @@ def add_power_without_majority(run: Recording) -> None:
     run.events["batteries"][430].update(totals_w=[10**6] * 50)
 
 
+def understate_age(run: Recording) -> None:
+    """Status reports a power that ended 1 s before the oldest value that the register could hold."""
+    time_s = 48 - run.parameters[0].refresh_s
+    run.events["batteries"][round(2 * time_s)]["states"][0][3] = 10**6
+    run.events["status"][0].update(delivered_w=10**6)
+
+
 DEFECTS: list[tuple[str, Callable[[Recording], object]]] = [
     ("power", lambda run: run.events["batteries"][52].update(totals_w=[10**6] * 50)),
     ("limits", lambda run: run.events["batteries"][9].update(violation_count=1)),
@@ -172,6 +179,20 @@ DEFECTS: list[tuple[str, Callable[[Recording], object]]] = [
     ("status", lambda run: run.events["status"][0].update(delivered_w=1000)),
     ("status", lambda run: run.events["status"][0].update(is_fresh=False)),
     ("status_age", lambda run: run.events["status"][0].update(delivered_w=10**6)),
+    (
+        "status_age",
+        lambda run: run.events["status"][0].update(
+            delivered_w=10**6, unreachable_site_count=1
+        ),
+    ),
+    ("status_age", understate_age),
+    ("status_command", lambda run: run.events["status"][0].update(shortfall_w=1000)),
+    (
+        "stop",
+        lambda run: run.events["batteries"][-9].update(
+            states=[[0, 0, 50, 10**5], [0, 0, 50, -(10**5)]]
+        ),
+    ),
     ("power", add_power_without_majority),
     ("refusals", lambda run: run.events["invalid_setpoint_reply"][0].update(code=200)),
     (
