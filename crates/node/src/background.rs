@@ -49,6 +49,7 @@ fn run_jobs(shared_queue: &Mutex<Queue>, runtime: &RuntimeHandle) {
         job
     };
     while let Some(job) = pop_job() {
+        runtime.wait_for_dispatch();
         job();
         runtime.wake();
     }

@@ -1,5 +1,6 @@
 //! Access to a running node from other threads.
 
+use crate::pause::PauseHandle;
 use nexbridge_protocol::Node;
 use nexbridge_types::Instant;
 use std::sync::Arc;
@@ -25,6 +26,7 @@ struct Shared {
 
 #[derive(Clone)]
 pub struct RuntimeHandle {
+    pub(crate) pause: PauseHandle,
     shared: Arc<Shared>,
     jobs: SyncSender<Job>,
 }
@@ -34,6 +36,7 @@ impl RuntimeHandle {
         let (jobs, receiver) = sync_channel(MAX_QUEUED_JOB_COUNT);
         (
             Self {
+                pause: PauseHandle::default(),
                 shared: Arc::new(Shared {
                     waker,
                     is_stopped: AtomicBool::new(false),
@@ -75,5 +78,10 @@ impl RuntimeHandle {
 
     pub(crate) fn is_stopped(&self) -> bool {
         self.shared.is_stopped.load(Ordering::Acquire)
+    }
+
+    /// Blocks for the short time in which the loop follows a new setpoint. Background threads call it before they work.
+    pub fn wait_for_dispatch(&self) {
+        self.pause.wait_for_end();
     }
 }

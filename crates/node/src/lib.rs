@@ -6,6 +6,7 @@ mod data_directory;
 mod event_loop;
 mod handle;
 mod machine;
+mod pause;
 mod runtime;
 mod service_manager;
 mod socket;

@@ -57,7 +57,6 @@ pub struct Runtime {
     socket: MeshSocket,
     battery: Option<BatteryDriver>,
     battery_observer: BatteryObserver,
-    setpoint_observer: Box<dyn FnMut()>,
     services: Vec<Box<dyn Service>>,
     signals: Signals,
     handle: RuntimeHandle,
@@ -118,7 +117,6 @@ impl Runtime {
             socket,
             battery,
             battery_observer: Box::new(|_, _, _| {}),
-            setpoint_observer: Box::new(|| {}),
             services,
             signals,
             handle,
@@ -158,11 +156,6 @@ impl Runtime {
         observer: impl FnMut(Instant, &mut Node, &DeviceStatus) + 'static,
     ) {
         self.battery_observer = Box::new(observer);
-    }
-
-    /// Makes the loop call `observer` when a datagram has changed the commanded power. It must not block.
-    pub fn set_setpoint_observer(&mut self, observer: impl FnMut() + 'static) {
-        self.setpoint_observer = Box::new(observer);
     }
 
     /// Serves the connections of `listener` in order, on a thread that exists only meanwhile.
@@ -285,7 +278,7 @@ impl Runtime {
             let previous_power = get_power(node);
             self.socket.receive_datagrams(node);
             if get_power(node) != previous_power {
-                (self.setpoint_observer)();
+                self.handle.pause.start_pause();
             }
             now = read_clock();
         }

@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use nexbridge_audit::AuditService;
 use nexbridge_battery::{BlockingDriver, DriverOptions};
 use nexbridge_fleet::update::{ManifestService, ManifestStore};
-use nexbridge_ledger::{LedgerOptions, LedgerService, PauseHandle};
+use nexbridge_ledger::{LedgerOptions, LedgerService};
 use nexbridge_membership::MembershipService;
 use nexbridge_node::{
     Runtime, RuntimeOptions, build_background_executor, lock_data_directory, read_clock,
@@ -17,6 +17,7 @@ use nexbridge_node::{
 use nexbridge_protocol::PlaintextTap;
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 pub struct SiteOptions {
     pub key_path: PathBuf,
@@ -73,9 +74,9 @@ pub fn run_site(options: SiteOptions) -> Result<()> {
         build_waker(),
     )));
     let progress = site_state.clone();
-    let pause = PauseHandle::default();
+    let ledger_handle = handle.clone();
     let ledger_options = LedgerOptions {
-        pause: pause.clone(),
+        wait_for_dispatch: Arc::new(move || ledger_handle.wait_for_dispatch()),
         data_directory: options.data_directory.clone(),
         saved_trace_path: options.saved_trace_path,
         wake: Box::new(build_waker()),
@@ -85,7 +86,6 @@ pub fn run_site(options: SiteOptions) -> Result<()> {
     };
     let ledger = LedgerService::start(&secret, &manifest, ledger_options)?;
     runtime.add_service(Box::new(ledger));
-    runtime.set_setpoint_observer(move || pause.start_pause());
     runtime.add_service(Box::new(membership));
     runtime.add_service(Box::new(AuditService::for_site(
         (&manifest, &secret),

@@ -2,10 +2,7 @@
 //! signs and verifies on a second thread, and SQLite waits for the disk on a third.
 
 mod machine;
-mod pause;
 mod store;
-
-pub use pause::PauseHandle;
 
 use crate::database::{Identity, Owner};
 use machine::{Input, MachineThread, TimedEvent};
@@ -28,12 +25,15 @@ const MAX_QUEUED_EVENT_COUNT: usize = 4_096;
 const STOP_TIMEOUT: Duration = Duration::from_secs(2);
 const NICE_INCREMENT: i32 = 5;
 
+type WaitForDispatch = Arc<dyn Fn() + Send + Sync>;
+
 pub struct LedgerOptions {
     /// The caller holds its lock.
     pub data_directory: PathBuf,
     /// For tests: a file to which each entry is appended when it is reported as saved.
     pub saved_trace_path: Option<PathBuf>,
-    pub pause: PauseHandle,
+    /// Called by each thread before it works. It blocks while dispatch needs the processor.
+    pub wait_for_dispatch: WaitForDispatch,
     /// Called whenever [`Service::poll_output`] has work.
     pub wake: Box<dyn Fn() + Send>,
     /// Called whenever the newest saved interval changes.
@@ -69,7 +69,7 @@ impl LedgerService {
             outputs: output_sender,
             requests: request_sender,
             queued_event_count: queued_event_count.clone(),
-            pause: options.pause.clone(),
+            wait_for_dispatch: options.wait_for_dispatch.clone(),
             wake: options.wake,
             observe_saved_interval: options.observe_saved_interval,
         };
@@ -84,7 +84,7 @@ impl LedgerService {
             },
             tariff: Price(manifest.parameters.tariff_micros_per_kwh),
             saved_trace_path: options.saved_trace_path,
-            pause: options.pause,
+            wait_for_dispatch: options.wait_for_dispatch,
             requests: request_receiver,
             respond: Box::new(move |response| {
                 _ = response_sender.send(Input::Stored(Box::new(response)));

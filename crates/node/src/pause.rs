@@ -1,9 +1,10 @@
-//! Keeps settlement's threads off a busy processor while the site follows a new setpoint.
+//! Keeps background threads off a busy processor while the node follows a new setpoint.
+//! See `journal/background-load.md`.
 
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-/// Covers the setpoint's flood and both writes of an overdrive pulse.
+/// Covers the setpoint's flood and the writes of an overdrive pulse.
 const PAUSE_DURATION: Duration = Duration::from_millis(200);
 /// Frequent setpoints must not starve settlement.
 const MIN_PAUSE_INTERVAL: Duration = Duration::from_secs(1);
@@ -27,13 +28,13 @@ impl PauseHandle {
         started_at.get_or_insert_with(Instant::now);
     }
 
-    pub(super) fn get_remaining_time(&self) -> Duration {
+    fn get_remaining_time(&self) -> Duration {
         (self.lock_start()).map_or(Duration::ZERO, |time| {
             PAUSE_DURATION.saturating_sub(time.elapsed())
         })
     }
 
-    pub(super) fn wait_for_end(&self) {
+    pub fn wait_for_end(&self) {
         std::thread::sleep(self.get_remaining_time());
     }
 }
