@@ -1,6 +1,7 @@
 //! Cancels most of a first-order lag: the first write of a step exceeds the final value until the
 //! power is due to reach that value. `journal/overdrive.md` has the measurements.
 
+use super::counter_pulse::CounterPulse;
 use crate::limits::PowerRange;
 use nexbridge_types::Instant;
 use nexbridge_types::inverter::InverterProfile;
@@ -44,6 +45,8 @@ struct Pulse {
     /// When the first write was given to the driver, until the driver has sent it.
     unsent_since: Option<Instant>,
     end_at: Instant,
+    /// The device's usual time for a write, which the trim covers.
+    write_interval: Duration,
 }
 
 pub(super) struct Overdrive {
@@ -51,12 +54,17 @@ pub(super) struct Overdrive {
     pulse: Option<Pulse>,
     /// The previous pulse, until the reading at its end.
     ended_pulse: Option<Pulse>,
+    /// The part of its overshoot that the counter pulse cancels, and that the trim therefore ignores.
+    late_overshoot: f64,
+    counter_pulse: Option<CounterPulse>,
     /// The newest setpoint without its excess, its time, and the part of the changes without a pulse that
     /// the lag then still withheld. Balancing makes such changes during a pulse too.
     steady: f64,
     steady_at: Instant,
     withheld: f64,
     is_register_fresh: bool,
+    /// Of the timer at the two newest pulses. The trim covers the smaller one, and a counter pulse the rest.
+    recent_latenesses: [Option<Duration>; 2],
     mean_lateness_s: f64,
     mean_overshoot: f64,
     /// The share by which pulses are shortened, so that the meter shows the final value at their end.
@@ -73,11 +81,14 @@ impl Overdrive {
             lag_s,
             pulse: None,
             ended_pulse: None,
+            late_overshoot: 0.0,
+            counter_pulse: None,
             is_register_fresh: profile.delay_s <= (1.0 + MAX_FRESH_DELAY_SHARE) * lag_s
                 && profile.refresh_s <= lag_s / 2.0,
             steady: 0.0,
             steady_at: Instant::default(),
             withheld: 0.0,
+            recent_latenesses: [None; 2],
             mean_lateness_s: 0.0,
             mean_overshoot: 0.0,
             trim: 0.0,
@@ -105,6 +116,7 @@ impl Overdrive {
         let size = step.to - step.from;
         let extra = limits.clamp(step.to + EXTRA_SHARE * size) - step.to;
         self.ended_pulse = None;
+        self.counter_pulse = None;
         if self.pulse.take().is_some() || extra / size < MIN_EXTRA_SHARE {
             return;
         }
@@ -115,6 +127,7 @@ impl Overdrive {
             extra: if self.is_enabled() { extra } else { 0.0 },
             unsent_since: Some(now),
             end_at: now + duration,
+            write_interval,
         });
         if self.pulse.is_some_and(|pulse| pulse.extra != 0.0) {
             self.steady += size;
@@ -127,6 +140,11 @@ impl Overdrive {
             && let Some(unsent_since) = pulse.unsent_since.take()
         {
             pulse.end_at += now - unsent_since;
+        }
+        self.counter_pulse
+            .take_if(|pulse| pulse.compute_overshoot() == 0.0);
+        if let Some(pulse) = &mut self.counter_pulse {
+            pulse.is_sent = true;
         }
     }
 
@@ -144,8 +162,27 @@ impl Overdrive {
             self.mean_lateness_s += MEAN_WEIGHT * (lateness_s - self.mean_lateness_s);
             self.mean_overshoot *= 1.0 - MEAN_WEIGHT;
             self.ended_pulse = Some(pulse).filter(|pulse| pulse.extra != 0.0);
+            let usual_lateness = self.recent_latenesses.into_iter().flatten().min();
+            self.recent_latenesses = [Some(now - pulse.end_at), self.recent_latenesses[0]];
+            self.counter_pulse = self.ended_pulse.map(|Pulse { step, extra, .. }| {
+                let due_at =
+                    pulse.end_at + pulse.write_interval + usual_lateness.unwrap_or_default();
+                CounterPulse::new(self.lag_s, step.to - step.from, extra, due_at)
+            });
         }
+        if let Some(counter_pulse) = &mut self.counter_pulse
+            && let Some(extra) = counter_pulse.poll_extra(now)
+        {
+            self.late_overshoot = counter_pulse.compute_overshoot();
+            return extra;
+        }
+        self.counter_pulse = None;
         self.pulse.map_or(0.0, |pulse| pulse.extra)
+    }
+
+    /// Whether the write that ends a pulse is waiting in the driver, so that its overshoot still grows.
+    pub fn is_end_unsent(&self) -> bool {
+        self.counter_pulse.is_some_and(|pulse| !pulse.is_sent)
     }
 
     /// Takes a sign that the battery has not followed its setpoint, which explains any undershoot.
@@ -155,7 +192,7 @@ impl Overdrive {
     }
 
     pub fn get_end_time(&self) -> Option<Instant> {
-        self.pulse.map(|pulse| pulse.end_at)
+        (self.pulse.map(|pulse| pulse.end_at)).or_else(|| self.counter_pulse?.get_end_time())
     }
 
     /// The poll accompanies the write that ends the pulse.
@@ -171,7 +208,7 @@ impl Overdrive {
         };
         let size = step.to - step.from;
         if MIN_SIGNAL_RATIO * error < extra.abs() {
-            let expected = self.steady - self.compute_withheld(now);
+            let expected = self.steady - self.compute_withheld(now) + self.late_overshoot;
             let measured = ((setpoint - expected) / size).max(-MAX_UNDERSHOOT_SHARE);
             // A lost write, a pause or a new limit also looks like an undershoot, but of one pulse only.
             let previous = std::mem::replace(&mut self.previous_overshoot, measured);
@@ -179,7 +216,8 @@ impl Overdrive {
             let excess = overshoot * (size / extra) / (size / extra).ln_1p();
             let min_trim = -f64::from(self.is_register_fresh) * MAX_EXTENSION_SHARE;
             self.trim = (self.trim + TRIM_WEIGHT * excess).clamp(min_trim, 1.0);
-            self.mean_overshoot += MEAN_WEIGHT * overshoot.clamp(0.0, EXTRA_SHARE);
+            self.mean_overshoot +=
+                MEAN_WEIGHT * (overshoot + self.late_overshoot / size).clamp(0.0, EXTRA_SHARE);
         }
     }
 }

@@ -152,6 +152,7 @@ impl Bench {
                 self.model.set_power(now, (self.alter_write)(power));
                 (self.written_at, self.write_count) = (now, self.write_count + 1);
             }
+            self.device.handle_write_sent(now);
             let usual_time = self.polled_at + POLL_INTERVAL;
             if now
                 >= self

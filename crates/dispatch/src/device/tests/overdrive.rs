@@ -72,6 +72,39 @@ fn slightly_late_timer_is_trimmed_away() {
 }
 
 #[test]
+fn one_late_timer_is_countered_and_does_not_shorten_the_next_pulse() {
+    let mut bench = Bench::commission(Inverter::IDEAL);
+    measure_reversals(&mut bench, 4);
+    bench.timer_lateness = Duration::from_millis(8);
+    // The lag alone would need until 0.19 s.
+    for (time_s, _) in measure_reversals(&mut bench, 2) {
+        assert!(time_s < 0.14, "{time_s} s");
+    }
+    bench.timer_lateness = Duration::ZERO;
+    let (time_s, overshoot) = measure_reversals(&mut bench, 1)[0];
+    assert!(
+        time_s < 0.085 && overshoot < 0.01,
+        "{time_s} s, overshoot {overshoot}"
+    );
+}
+
+#[test]
+fn counter_pulse_grows_while_its_write_waits_in_the_driver() {
+    let mut bench = Bench::commission(Inverter::IDEAL);
+    bench.set_share(0.4);
+    bench.run(0.01);
+    let assigned = Power(bench.get_assignment() as i64);
+    let device = &mut bench.device;
+    let end_at = device.get_next_write_time().unwrap();
+    let steady = device.poll_write(end_at, assigned, false).unwrap();
+    let sent_at = end_at + Duration::from_millis(10);
+    assert!(device.poll_write(sent_at, assigned, false).unwrap() < steady);
+    device.handle_write_sent(sent_at);
+    let end_at = device.get_next_write_time().unwrap();
+    assert_eq!(device.poll_write(end_at, assigned, false), Some(steady));
+}
+
+#[test]
 fn late_timer_disables_overdrive_until_it_is_punctual_again() {
     let mut bench = Bench::commission(Inverter::IDEAL);
     bench.timer_lateness = Duration::from_millis(30);
