@@ -10,6 +10,8 @@ pub const SPAWN_BATCH_SIZE: usize = 256;
 pub const RESERVED_FILE_COUNT: usize = SPAWN_BATCH_SIZE + 256;
 /// The reference fleet of 4,000 sites needs 32 cores, including those of the network emulator.
 const SITES_PER_CORE: u64 = 125;
+/// Cores that are idle for this share of the time count in full.
+const MIN_IDLE_SHARE: f32 = 0.9;
 const REFERENCE_SITE_COUNT: u64 = 4000;
 /// PSS, kernel stacks, page tables, socket buffers and traces, with a margin of about two.
 const MEMORY_PER_SITE: u64 = 6 << 20;
@@ -20,7 +22,21 @@ pub fn count_cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
-/// Returns the largest fleet, up to the reference size, that the machine's cores, free memory, file
+/// Dense sites run only when no other program does, so a busy core carries none.
+fn count_idle_cores() -> Result<usize> {
+    let affinity = rustix::thread::sched_getaffinity(None)?;
+    let mut system = System::new();
+    system.refresh_cpu_usage();
+    std::thread::sleep(2 * sysinfo::MINIMUM_CPU_UPDATE_INTERVAL);
+    system.refresh_cpu_usage();
+    let idle_count: f32 = (system.cpus().iter().enumerate())
+        .filter(|(index, _)| affinity.is_set(*index))
+        .map(|(_, cpu)| 1.0 - cpu.cpu_usage() / 100.0)
+        .sum();
+    Ok(((idle_count / MIN_IDLE_SHARE) as usize).clamp(1, count_cores()))
+}
+
+/// Returns the largest fleet, up to the reference size, that the machine's idle cores, free memory, file
 /// limit and process limit allow. Limits of the control group count too.
 pub fn choose_site_count() -> Result<usize> {
     let refresh = RefreshKind::nothing().with_memory(MemoryRefreshKind::everything());
@@ -30,7 +46,7 @@ pub fn choose_site_count() -> Result<usize> {
         .available_memory()
         .min(group_limit.unwrap_or(u64::MAX));
     let limits = [
-        count_cores() as u64 * SITES_PER_CORE,
+        count_idle_cores()? as u64 * SITES_PER_CORE,
         memory / MEMORY_PER_SITE,
         (getrlimit(Resource::RLIMIT_NOFILE)?.1).saturating_sub(RESERVED_FILE_COUNT as u64),
         getrlimit(Resource::RLIMIT_NPROC)?.0 / TASKS_PER_SITE,
