@@ -110,3 +110,9 @@ kill of the gateways, each 3.7 s after an interval's end, when the receipts arri
 
 One gap appeared in review. If every gateway got a new key with its empty disk, a restarted site could not
 verify its stored header and so did not flood it. It now shows that header to its gateways regardless.
+
+## Prices after a rebuild
+
+The sites hold headers, but no price lists. The manual said to publish the list again, but the gateways refused it until they had
+issued the outage's headers at the last known price. They now accept it during the restoration. Flooding every list to all sites
+would need no operator, at up to 4,000 rows per site and list. That was not built, since a rebuild needs a person anyway.

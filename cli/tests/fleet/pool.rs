@@ -153,8 +153,22 @@ fn sites_rebuild_the_log_after_every_gateway_has_lost_its_disk() {
     }
     fleet.run("fleet up");
     wait_for_state(&fleet, &[0, 1, 2], SettlementState::DataLost);
+    let manifest = nexbridge_fleet::read_manifest(&fleet.get_directory().get_manifest_path());
+    let schedule = Schedule::new(&manifest.unwrap().value.parameters);
+    let outage_interval = schedule.get_interval(nexbridge_node::read_wall_clock(None));
     fleet.run("fleet rebuild-log");
+    wait_for_state(&fleet, &[0, 1, 2], SettlementState::Restoring);
+    wait_until("an interval of the outage has ended", || {
+        nexbridge_node::read_wall_clock(None) > schedule.get_end_time(outage_interval)
+    });
+    let [start_time, future_time] =
+        [0, 100].map(|offset| format_time(schedule.get_start_time(outage_interval + offset).0));
+    let rows = format!("start_time,price_per_kwh\n{start_time},0.77\n{future_time},0.2\n");
+    fs::write(fleet.get_path("prices.csv"), rows).unwrap();
+    fleet.run("prices import prices.csv");
     extend_history(&fleet, 0, &mut history);
+    let headers = fleet.create_client(0..1).fetch_headers(outage_interval);
+    assert_eq!(headers.unwrap()[0].energy_price_micros_per_kwh, 770_000);
     change_disks(&fleet, &["2"], remove_directory);
     extend_history(&fleet, 1, &mut history);
 }

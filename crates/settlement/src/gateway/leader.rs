@@ -132,6 +132,13 @@ impl Leader {
                 generation: parameters.log_generation,
             }));
         }
+        // No site holds the price lists. One that is published again during a restoration precedes the
+        // headers of the outage.
+        if progress.cursor.is_some()
+            && let Some((_, list)) = self.price_lists.pop_first()
+        {
+            return Ok(Some(Command::Prices(list)));
+        }
         if progress.is_restoring {
             if !has_site_majority {
                 self.restoration_deadline = now + RESTORATION_TIMEOUT;
@@ -150,9 +157,6 @@ impl Leader {
                 weight_revision,
             }));
         };
-        if let Some((_, list)) = self.price_lists.pop_first() {
-            return Ok(Some(Command::Prices(list)));
-        }
         if current_interval > Some(cursor.interval) {
             return Ok(Some(Command::Header(build_header(view, cursor, delivery)?)));
         }

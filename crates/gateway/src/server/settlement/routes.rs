@@ -134,7 +134,9 @@ pub(in crate::server) async fn submit_prices(
         );
         return Err(Refusal::new(RefusalCode::StaleTime, message));
     }
-    require_running(&state)?;
+    if state.pool.get_status().state != SettlementState::Restoring {
+        require_running(&state)?;
+    }
     let outcome = state
         .pool
         .run_job(move |pool| Ok(pool.submit_prices(read_clock(), signed)))
