@@ -23,7 +23,7 @@ cumulative registers, so any subset merges into a chain that bills no energy twi
 ## Decisions
 
 - Nothing is sent at a register's discontinuity, because the time of a rollover would reveal the energy. The 10 s period covers it.
-- The replicas of an interval's end are unacknowledged datagrams, spread over 1 s by site id, because a setpoint may be flooding then.
+- The replicas of an interval's end are unacknowledged datagrams, at first spread over 1 s by site id. They now travel with the header: see `settlement-cost.md`.
 - A starting site queues its battery readings until all neighbors have answered or 2 s have passed. Otherwise its first reading
   would absorb the lost intervals. It holds back no power for this.
 
@@ -52,7 +52,7 @@ In seed 800319 the audit had suspended an honest site, which was no fault of set
 
 The five break `metered_energy` and `restart_counts_energy_once` by 7 to 46 kWh. In each, a site of 27 to 157 MW has a 16-bit rollover and loses its disk,
 in four of them together with all other sites. The first four also fail on two earlier builds, so the fix for pauses did not cause them. I did not trace
-their readings; the likely cause is that of 811331 below.
+their readings; the likely cause is that of 811331 below. `unobserved-rollovers.md` confirms that, and has the fix.
 
 ## What remains
 

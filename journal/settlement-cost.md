@@ -79,3 +79,45 @@ the suspect.
 
 An attempt to reproduce it with 3,000 processes on a machine that other jobs saturated failed: the
 sites were starved of CPU, and an interval cost only 3.1 ms per site.
+
+## Receipts at 4,000 sites
+
+The sections above describe the first release. With receipts, the slowest save took 9 to 11 s. `perf record -a` of 4,000 processes and
+timestamps in the simulator gave this sequence:
+
+| From the interval's end | What happened |
+|---|---|
+| 0 to 1.3 s | All sites synchronized their ledgers, and the header's commit waited for the same disk. It takes 0.1 s in the simulator |
+| To 5.3 s | The exchanges took about 8 cores. All sites sent within the same 50 ms of each 300 ms |
+| To 6.1 s | Signing and storing saturated the machine |
+| To 9.1 s | The log replicated 3.3 MB. After 2 s every site polled through a detour, and 755 simulated sites sent their receipt again |
+| To 9.8 s | All sites stored their acknowledgements |
+
+The settlement thread took 4.7 ms per site, of which 1.5 ms is curve arithmetic, and the ledger's 3.2 ms. By count, an interval causes about 140 datagrams per site.
+
+| Change | Measured in the simulator, 4,000 sites |
+|---|---|
+| A stream's acknowledgement covers 1,024 segments, with at most 256 in flight as before | From filing to saved, the median fell from 2.7 to about 1.8 s |
+| The window also grows with segments that arrive behind a gap | 0.2 to 0.3 s more, but `masks-geo200` was up to 4 s slower. Dropped |
+| The first poll takes the receipt's path | No gain in `masks-geo200`. It is meant for real hosts, where the log takes over 2 s; not timed by itself |
+| A random phase per site, with 11, 12 and 13 exchanges | Largest record with the pool, scaled to 5 minutes: 4.4, 0.5 to 2.1, and on real processes 0.3 to 1.7 kWh. It was 0.3 to 1.2 with 14 in phase. Chosen: 13, for the margin to 5 kWh |
+| The interval's write and its replicas wait for the header, for up to 0.5 s | It matters only on a shared disk; not timed by itself |
+
+With random phases, mass crosses nearly two links per exchange. In a model of 5 to 9 sites, 13 exchanges left 25 times less of the masks.
+The price is that the pool's own balance ends up less evenly, up to twice a site's part. That exceeded 5 kWh in 4 of 3,700 fleets
+of 5 to 7 sites with up to three very large ones. Of three that I repeated in phase, one did too.
+
+All changes together, 4,000 processes, one interval per run, a reversal every 2.03 s, alternating:
+
+| | `a831519` | These changes |
+|---|---|---|
+| Save time p50, s | 9.2, 10.2, 8.9 | 7.3, 7.3, 7.3 |
+| Save time maximum, s | 9.8, 11.5, 9.4 | 8.0, 7.8, 8.0 |
+| CPU per site, % of a core | 0.176, 0.180, 0.182 | 0.165, 0.167, 0.166 |
+| Slowest response, s | 0.41, 0.39, 0.35 | 1.00, 0.67, 0.95 |
+
+The slowest response is worse. The likely cause is that signing now coincides with this scenario's setpoint at 4.4 s, and fell between
+two setpoints before. I did not verify that. A fourth run, beside compilers, had a slowest save of 10.7 s and a response of 2.0 s.
+
+`masks-geo200` gained nothing: its slowest save is 22.3 to 25.1 s in three seeds with 12 exchanges, and was 22.1 to 23.3 s. At 20% loss the window
+of the gateways' streams stays at its minimum. A window that reacts to delay instead of loss would help, and was not built.

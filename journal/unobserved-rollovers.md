@@ -1,0 +1,46 @@
+# The charge level counts unobserved rollovers
+
+## Problem
+
+Five of 15,500 settlement seeds (913554, 915019, 915603, 916749, 921479) broke the invariant that no metered energy is lost or
+counted twice. In each, a register had fallen across a gap in the readings, for example from 108,077 to 63,082 Wh. A reset gives
+63,082 Wh and a 16-bit rollover 20,541 Wh. No rule on the two values can be right in both cases, so the meter needed another measurement.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| The register's width from the device file | A 16-bit register can be reset too, and can wrap more than once. Not built |
+| More replicas | Four of the five seeds lose the memory of all sites, or pause all of them. Not built |
+| Bill the change of the charge level | Its steps and the unknown efficiency would enter the bill. Not built |
+| **Let that change select among the increases that the registers allow** | Chosen. The billed value stays exact |
+
+The charge level had been rejected because ledgers would hold it. A sample now holds the offset level plus a secret 64-bit constant.
+The differences show what the metered energy shows anyway. After a change of the key, the difference exceeds 100 points and is ignored.
+The cost is 12 bytes per receipt and 24 per replica.
+
+## Results
+
+The campaign finds one such case in 3,000 seeds, too few to judge a change. A temporary variant has 5 to 7 sites, up to three of them
+50 times as large, and a meter fault in 4 of 15 draws instead of 1 of 12. It fails about 100 times as often.
+
+| Version | Seeds | Failing `metered_energy` |
+|---|---|---|
+| Without the charge level | 1 to 1,200 | 36 |
+| With an assumed error of one point | The same | 11 |
+| With the observed step as the error, at least 16 kWh. Zero readings are a gap too. A rollover near the power readings wins over a reset that needs a larger peak | 1 to 2,400 | 8, of which 3 in the first 1,200 |
+| The power readings may refute a wide register, and bound the rollovers | 1,300 to 3,700 | 5, of which 3 in the 1,300 new seeds |
+
+The second version passed all five seeds, and my guess that it would suffice was wrong. One point of a 100 MWh battery is
+15 rollovers, so it missed every register that had wrapped and passed its old value again.
+
+## What remains
+
+| Seeds of the variant | Cause | Error |
+|---|---|---|
+| 1611, 2600, 2990 | The explanations differ by about one step of the level, which is up to 20 kWh at these sizes | 4 to 9 kWh |
+| 548, 3231 | A register above 65,535 Wh is truncated to 16 bits, widens again and passes its old value, all unobserved | 66 and 131 kWh |
+| 1081, 1694 | A nearly new meter is reset behind zero readings, below the idle power | 0.3 kWh |
+
+The level could decide the second row too. But then self-discharge or a recalibration during an outage would override an ordinary 32-bit
+register. I expect those at real sites, and no register that changes its width twice.
