@@ -149,36 +149,51 @@ impl Ratings {
 
 impl MeterSample {
     pub fn decode(map: &RegisterMap, description: &DeviceDescription) -> Result<Self, DeviceError> {
-        let decode_integer = |points, min_value: f64| -> Result<(i64, i64), DeviceError> {
-            let (point, value) = map.find_implemented_point(points)?;
-            if !(min_value..=MAX_MAGNITUDE).contains(&value) {
-                return Err(DeviceError::InvalidPoint(*point));
-            }
-            let step = map.get_step(point)?.min(MAX_MAGNITUDE);
-            Ok((value.round() as i64, step.ceil() as i64))
-        };
-        let (power, power_step) = decode_integer(&description.power, -MAX_MAGNITUDE)?;
+        let (power, power_step) = decode_integer(map, &description.power, -MAX_MAGNITUDE)?;
         let (point, _) = map.find_implemented_point(&description.power)?;
         let step = map.get_step(point)?;
         let power_range = (point.get_max_magnitude()).map(|max| Power((max * step) as i64));
-        let mut energy = None;
-        if !description.charged_energy.is_empty() {
-            let (discharged, discharged_step) =
-                decode_integer(&description.discharged_energy, 0.0)?;
-            let (charged, charged_step) = decode_integer(&description.charged_energy, 0.0)?;
-            energy = Some(EnergyCounters {
-                discharged: Energy(discharged),
-                charged: Energy(charged),
-                step: Energy(discharged_step.max(charged_step)),
-            });
-        }
         Ok(Self {
             power: Power(power),
             power_step: Power(power_step),
             power_range,
-            energy,
+            energy: EnergyCounters::decode(map, description)?,
         })
     }
+}
+
+impl EnergyCounters {
+    /// Returns `None` if `description` has no energy points.
+    pub fn decode(
+        map: &RegisterMap,
+        description: &DeviceDescription,
+    ) -> Result<Option<Self>, DeviceError> {
+        if description.charged_energy.is_empty() {
+            return Ok(None);
+        }
+        let (discharged, discharged_step) =
+            decode_integer(map, &description.discharged_energy, 0.0)?;
+        let (charged, charged_step) = decode_integer(map, &description.charged_energy, 0.0)?;
+        Ok(Some(Self {
+            discharged: Energy(discharged),
+            charged: Energy(charged),
+            step: Energy(discharged_step.max(charged_step)),
+        }))
+    }
+}
+
+/// Returns the value and the step of the first of `points` that is implemented.
+fn decode_integer(
+    map: &RegisterMap,
+    points: &[Point],
+    min_value: f64,
+) -> Result<(i64, i64), DeviceError> {
+    let (point, value) = map.find_implemented_point(points)?;
+    if !(min_value..=MAX_MAGNITUDE).contains(&value) {
+        return Err(DeviceError::InvalidPoint(*point));
+    }
+    let step = map.get_step(point)?.min(MAX_MAGNITUDE);
+    Ok((value.round() as i64, step.ceil() as i64))
 }
 
 pub(crate) fn decode_charge(

@@ -8,7 +8,7 @@ use nexbridge_battery::{
 use nexbridge_battery_simulator::{
     BatteryModel, BatteryParameters, BatteryServer, Misbehavior, TransportFaults,
 };
-use nexbridge_scenario::Site;
+use nexbridge_scenario::{Inverter, Site};
 use nexbridge_types::{BatteryReading, Energy, Instant, Nameplate, NodeId, Power, SecretKey};
 use std::io::{self, Read, Write};
 use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream};
@@ -98,6 +98,10 @@ impl Fixture {
     fn start_with_options(faults: TransportFaults, edit: impl FnOnce(&mut DeviceAddress)) -> Self {
         let server = start_server(&[SITE], (Ipv4Addr::LOCALHOST, 0).into());
         server.set_transport_faults(SITE.id, faults).unwrap();
+        Self::connect_driver(server, edit)
+    }
+
+    fn connect_driver(server: BatteryServer, edit: impl FnOnce(&mut DeviceAddress)) -> Self {
         let mut options = build_options(server.get_devices()[0].address, 1);
         edit(&mut options.battery);
         let poll = Poll::new().unwrap();
@@ -337,6 +341,29 @@ fn pause_discards_the_responses_in_flight_and_is_no_timeout_of_the_device() {
         problem.unwrap(),
         "the inverter reports a fault (701.InvSt is 6)"
     );
+}
+
+#[test]
+fn noise_that_overflows_the_power_register_does_not_reverse_the_reading() {
+    let (mut site, rating) = (SITE, Power(327_600));
+    site.nameplate.max_charge = rating;
+    site.nameplate.max_discharge = rating;
+    let inverter = Inverter {
+        reading_noise_percent: 0.2,
+        ..Inverter::IDEAL
+    };
+    let address = (Ipv4Addr::LOCALHOST, 0).into();
+    let server = BatteryServer::start(&[site], &[inverter], address, NonZeroUsize::MIN).unwrap();
+    let mut fixture = Fixture::connect_driver(server, |_| {});
+    let deadline = read_clock() + TEST_TIMEOUT;
+    let mut overflow_count = 0;
+    // About one overflow in 80 is the code for "not implemented".
+    while overflow_count < 1_000 {
+        let power = fixture.wait_for_reading(Some(rating)).unwrap().power;
+        assert!(power > Power(-10_000), "read {power:?}");
+        assert!(read_clock() < deadline, "{overflow_count} overflows");
+        overflow_count += u32::from(power > Power(327_680));
+    }
 }
 
 #[test]

@@ -7,13 +7,14 @@ mod fuzz_tests;
 mod integrator;
 mod link;
 mod meter_reader;
+mod overflow;
 mod range_limit;
 mod session;
 
 pub use blocking::BlockingDriver;
 pub use meter_reader::MeterReader;
 
-use crate::measurement::{MeterSample, decode_charge, find_fault};
+use crate::measurement::{EnergyCounters, MeterSample, decode_charge, find_fault};
 use crate::{
     Battery, BatteryEvent, ChargeOffset, DeviceDescription, DeviceError, Identity, Measurement,
     Ratings,
@@ -22,6 +23,7 @@ use control::compute_setpoint_step;
 use integrator::EnergyIntegrator;
 use mio::{Registry, Token};
 use nexbridge_types::{BatteryReading, Instant, Power};
+use overflow::OverflowCorrector;
 use range_limit::RangeLimit;
 use session::Session;
 use std::net::SocketAddr;
@@ -87,6 +89,7 @@ pub struct BatteryDriver {
     wake_deadline: Option<Instant>,
     integrator: EnergyIntegrator,
     range_limit: RangeLimit,
+    overflow_corrector: OverflowCorrector,
     /// `None` before the first write.
     write_latency: Option<Duration>,
     status: DeviceStatus,
@@ -112,6 +115,7 @@ impl BatteryDriver {
             wake_deadline: None,
             integrator: EnergyIntegrator::default(),
             range_limit: RangeLimit::default(),
+            overflow_corrector: OverflowCorrector::default(),
             write_latency: None,
             status: DeviceStatus::default(),
             is_status_new: false,
@@ -178,8 +182,17 @@ impl BatteryDriver {
         let describe = |error| describe_error("battery", &self.battery, &error);
         let charge = decode_charge(map, description).map_err(describe)?;
         let setpoint_step = compute_setpoint_step(map, description).map_err(describe)?;
-        let sample = MeterSample::decode(&meter_device.map, &meter.address.description)
-            .map_err(|error| describe_error(role, meter, &error))?;
+        let (meter_map, meter_description) = (&meter_device.map, &meter.address.description);
+        let sample = match MeterSample::decode(meter_map, meter_description) {
+            Ok(sample) => Ok(self.overflow_corrector.correct_sample(now, sample)),
+            Err(error) => {
+                (self.overflow_corrector.find_substitute(now).ok_or(error)).and_then(|sample| {
+                    let energy = EnergyCounters::decode(meter_map, meter_description)?;
+                    Ok(MeterSample { energy, ..sample })
+                })
+            }
+        };
+        let sample = sample.map_err(|error| describe_error(role, meter, &error))?;
         let energy =
             (sample.energy).unwrap_or_else(|| self.integrator.add_reading(now, sample.power));
         let mut ratings = Ratings::decode(map, description);
@@ -251,6 +264,7 @@ impl Battery for BatteryDriver {
         let mut poll_interval = MAX_POLL_INTERVAL;
         if let Some(power) = power {
             self.battery.set_power(now, power);
+            self.overflow_corrector.handle_setpoint(power);
             poll_interval = MIN_POLL_INTERVAL;
         }
         if self.report_deadline.is_none() && now >= self.get_poll_time(poll_interval) {
