@@ -61,6 +61,7 @@ pub struct Investigation {
     query_count: usize,
     /// Where an answer has ended the evidence.
     gap: Option<Gap>,
+    is_record_evicted: bool,
 }
 
 impl Investigation {
@@ -93,6 +94,7 @@ impl Investigation {
             query: None,
             query_count: 0,
             gap: None,
+            is_record_evicted: false,
         }
     }
 
@@ -133,6 +135,7 @@ impl Investigation {
         else {
             return;
         };
+        self.is_record_evicted = matches!(answer.content, AnswerContent::EvictedRecord);
         match (answer.content, &mut self.trace) {
             (AnswerContent::Report(report), None) => self.handle_report(*report, executor),
             (AnswerContent::Progress(progress), Some(trace)) => {
@@ -177,7 +180,7 @@ impl Investigation {
         }
         let (None, Some((reference, question))) = (self.gap, self.find_open_question(&findings))
         else {
-            if findings.gap.is_none() || self.request.is_routine {
+            if findings.gap.is_none() || self.request.is_routine || self.is_record_evicted {
                 return Some(Step::Conclude(findings));
             }
             let deadline = now + REPORT_TIMEOUT;

@@ -70,6 +70,8 @@ pub enum AnswerContent {
     /// The node has no record of the epoch, as after a restart.
     NoRecord,
     Testimony(Testimony),
+    /// Newer sums of the epoch have evicted the record. A descendant can cause that on working links.
+    EvictedRecord,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

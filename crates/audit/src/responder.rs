@@ -270,7 +270,7 @@ fn build_answer(
     let evidence = match find_record(epoch, sum_id) {
         Some(record) => Some(claim.build_evidence(record, &list_peers(manifest, record)?, secret)),
         None if epoch.is_complete => None,
-        None => return None,
+        None => return Some(AnswerContent::EvictedRecord),
     };
     let report = sign_report(&claim, (query.referrer, sum_id), evidence, secret);
     Some(AnswerContent::Report(Box::new(report)))

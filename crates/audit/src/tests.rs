@@ -2,6 +2,7 @@
 
 use crate::gaps::{Confirmation, Gap};
 use crate::inspection::{Findings, Inspection, Reference, VerifiedReport};
+use crate::investigation::{Investigation, Step};
 use crate::judge::{GapHistory, decide_sanctions};
 use crate::message::*;
 use crate::proof::Claim;
@@ -9,11 +10,11 @@ use crate::query::{ANSWER_TIMEOUT, Answer, AnswerContent, Query, QuerySet, Quest
 use crate::trace::Trace;
 use crate::verdict::VerdictSet;
 use crate::witness::Witness;
-use crate::{Sanction, Verdict};
+use crate::{Executor, Sanction, Verdict};
 use nexbridge_dispatch::{LaneUnit, OfferQuantity, SITE_COUNT_LANE};
-use nexbridge_protocol::SumRecord;
 use nexbridge_protocol::lanes::{EPOCH_LANE_COUNT, EpochSum};
 use nexbridge_protocol::wire::announcement::{EpochId, Rank};
+use nexbridge_protocol::{EpochSums, SumRecord};
 use nexbridge_push_sum::gather::{Awaited, LinkTerm, Progress};
 use nexbridge_types::*;
 use std::collections::{BTreeMap, BTreeSet};
@@ -406,6 +407,51 @@ fn gap_is_confirmed_only_by_witnesses_whose_links_have_worked_since_the_epoch() 
             confirmation.handle_answer(&answer, EPOCH_AGE, &counted_sums);
         }
         assert_eq!(confirmation.get_confirmed_gap(), expected);
+    }
+}
+
+#[test]
+fn witnesses_are_asked_about_a_missing_epoch_but_not_about_an_evicted_sum() {
+    let request = build_request(KNOT);
+    let epoch = EpochSums {
+        id: request.epoch,
+        initiator: request.gateway,
+        unit: UNIT,
+        started_at: Instant(0),
+        period: Duration::from_secs(1),
+        progress: Progress::default(),
+        active_links: 0,
+        records: vec![SumRecord {
+            sum: build_input(0),
+            terms: Vec::new(),
+        }],
+        is_complete: true,
+    };
+    for (content, expects_queries) in [
+        (AnswerContent::NoRecord, true),
+        (AnswerContent::EvictedRecord, false),
+    ] {
+        let (manifest, secret) = (
+            nexbridge_fixtures::build_manifest(4),
+            get_secret(request.gateway),
+        );
+        let mut audit = Investigation::new(Instant(0), request, &epoch, manifest.into(), secret);
+        let build_clock = |time_s| (Instant(0) + Duration::from_secs(time_s), FleetTime(0));
+        let Some(Step::SendQueries(queries)) = audit.poll_step(build_clock(3), Some(&epoch)) else {
+            panic!("the missing report is not queried");
+        };
+        let (query_id, mut executor): (_, Executor) =
+            (queries[0].compute_id(), Box::new(|job| job()));
+        audit.handle_answer(
+            build_clock(3).0,
+            Answer { query_id, content },
+            &mut executor,
+        );
+        let step = (3..=5).find_map(|time_s| audit.poll_step(build_clock(time_s), Some(&epoch)));
+        assert_eq!(
+            matches!(step.unwrap(), Step::SendQueries(_)),
+            expects_queries
+        );
     }
 }
 
