@@ -54,6 +54,11 @@ counts only at the next multiple of 10 s, so status names a drained or faulty si
 capacity still shows at once. A wiretap still learns the period. Hiding it needs a list of fixed size in every
 summary, which would name the site up to 30 s late, and was not built.
 
+## The summary's size
+
+The summary was called constant in size, but had variable-length integers and an optional interval. Once [pacing](background-load.md) moved
+a census next to a save, the side channel test found a reply that was one byte longer at levels of 0 to 3%. All its fields now have a fixed size.
+
 ## What remains
 
 - A link carries one page of 175 ids per round trip, and a node forwards nothing before its whole

@@ -56,16 +56,35 @@ pub struct SiteReport {
 
 pub(super) type Entry = (NodeId, SiteReport);
 
-/// The constant-size aggregate of a set of sites.
+/// The aggregate of a set of sites. Its size is constant, because its values can depend on charge levels.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {
+    #[serde(with = "postcard::fixint::le")]
     pub site_count: u32,
     /// The wrapping sum of the hashes of the sites' ids and reports.
+    #[serde(with = "postcard::fixint::le")]
     pub digest: u64,
     /// Sites that have saved the query's `interval` on all of their links.
+    #[serde(with = "postcard::fixint::le")]
     pub saved_site_count: u32,
     /// The newest interval that all of the sites have saved on all of their links.
+    #[serde(with = "fixed_size_option")]
     pub newest_saved_interval: Option<u64>,
+}
+
+mod fixed_size_option {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    pub fn serialize<S: Serializer>(value: &Option<u64>, serializer: S) -> Result<S::Ok, S::Error> {
+        (value.is_some(), value.unwrap_or(0).to_le_bytes()).serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<Option<u64>, D::Error> {
+        let (is_some, bytes) = <(bool, [u8; 8])>::deserialize(deserializer)?;
+        Ok(is_some.then_some(u64::from_le_bytes(bytes)))
+    }
 }
 
 impl Summary {

@@ -402,3 +402,19 @@ fn measure_census_cost() {
         );
     }
 }
+
+#[test]
+fn summary_has_one_size_for_all_values() {
+    let largest = Summary {
+        site_count: u32::MAX,
+        digest: u64::MAX,
+        saved_site_count: u32::MAX,
+        newest_saved_interval: Some(u64::MAX),
+    };
+    let [smallest_length, largest_length] = [Summary::default(), largest].map(|summary| {
+        let bytes = postcard::to_stdvec(&summary).unwrap();
+        assert_eq!(postcard::from_bytes(&bytes), Ok(summary));
+        bytes.len()
+    });
+    assert_eq!(smallest_length, largest_length);
+}
