@@ -93,6 +93,27 @@ come within three delays.
 25 of the remaining 26 swings are in fleets with slow or ramp-limited inverters, which cannot follow a fault within 3 s. To cover for
 a lost site's ramp, the others would need its last power, which the masked sums hide.
 
+## Splitting a reversal by ramp rate
+
+The second knots' span grew with the capacity, so a site of 0.25C got a step more than twice as long as one of 1C. Longest reversal of 200 ramp-limited
+sites, as the worst of a set of fleets:
+
+| Span | Curve rate | 10 s apart (s) | 7 s apart (s) | 24 fleets under a large constant command |
+|---|---|---|---|---|
+| 3 shares plus 0.6 s of ramp | 60% | 2.57 | | 2 miss P2 |
+| 3 shares plus 0.4 s | 40% | 2.34 | | |
+| 1 / 1.5 / 2.5 s of ramp, at least 1 share | 60% | 1.97 / 1.74 / 2.08 | | 10 miss P2 at 1.5 s |
+| 1.5 s, at least 3 shares | 60% | 1.83 | 2.23 | 2 miss P2 |
+| **The same** | **50%** | 1.58, on fresh seeds | 1.82 | |
+
+The price is a first step from idle that takes 1.46 instead of 1.06 s.
+
+Of 600 fresh campaign seeds, 83 failed before these changes and those to the estimator, and 82 after. I traced 20 other seeds. Four had reversals beyond the
+fleet's rating every 10 s, which no split can follow, and at least three the ramp of a lost site. The rest had no common cause.
+
+One standard and one slow fleet of eight were 230 to 330 kW off throughout the first balancing ramp, before these changes too. I suspect the error of
+each commissioned delay behind a slow register, but did not test it.
+
 ## Slow writes
 
 With replies of 0.3 s, or one write a second, six real sites left a tolerance of 1% by up to 6% whenever balancing

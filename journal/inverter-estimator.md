@@ -84,6 +84,37 @@ lower bound of the gain. Six simulated sites with a dead time of 0.3 s, from 6 s
 The rest remains because the gain cannot be seen until the setpoint has left the clipped range, and the bound trails the ramp.
 The 400 campaign seeds had 50 failures.
 
+### That bound was biased by noise
+
+Those fleets had exact meters. With noise, the largest of many readings at the rating set the gain. Sites that balanced at full power
+delivered too little, and 5 of 8 ramp-limited fleets of 200 sites broke P1 without any fault. Of 4,000 real sites, 34 with a gain
+near 0.99 logged a hidden limit. The campaign's count had not shown it.
+
+| Change | Effect by itself |
+|---|---|
+| The bound is the reading less the margin, and a reading counts as clipped only if the setpoint can reach the limit (not measured apart) | None of those 8 fleets fails. 1 false limit in five real runs of 4,000 sites |
+| An uncertain gain rises 0.5% beyond the bound, until the reading leaves the rating. 1% was no better, and disturbed exact devices | With a reversal at 2 s, 3 of 100 seeds were over 1% off after 10 s, and now none |
+| A reading at the rating is expected for any prediction beyond it | Without this, the second such step was an outlier that ended the search |
+| Power that a limit withholds interrupts a lease only beyond the noise | The longest response of 48 fleets of 6 sites fell from 6.53 to 1.33 s |
+
+Of 200 fresh seeds with a gain of 1.03, 9 were over 1% off after 10 s before, and none now. After 6 s it is 37 and 28, and 44 at a gain
+of 0.97, which is never clipped. I had blamed the clipping for all of those.
+
+## Working batteries that left service on 4,000 processes
+
+I expected the host's load, because the errors came 5 s after the end of a settlement interval. Only the first cause is load.
+
+- **The site's own pause timed out its poll.** 33 sites logged `no_reading` during an overloaded start. Lateness of the event loop now
+  extends the poll. None did in the five later runs.
+- **Noise overflowed the 16-bit power register.** Two runs of one fleet, under RegD and under reversals, lost the same site at the same time.
+  Its rating was 327 kW, and its register ends at 327.67 kW. Status was off by 6.6 MW in both, which is 65,536 steps of the 3.27 MW sites,
+  and close to the 5.8 to 6.5 MW of three earlier failures. The fleet's power was then 4 MW off for 3 s, presumably from the interrupted
+  lease, and the longest responses were 2.95 s and over 2 s. The simulator has no registers, and passed.
+
+The driver now unwraps such a reading. The RegD run of that fleet then passed with 0.32 s, and so did two other fleets.
+A wider scale factor in the battery simulator would only have hidden the case. Staying 5% below the range would derate about
+2% of all sites, exact ones too.
+
 ## Late writes and interruptions
 
 - The envelope allowed for a late write only up to its own window. A write that waited 2 s therefore took an exact device

@@ -52,3 +52,11 @@ before it is metered. Delaying the first kind would make every site poll after e
 
 One known miss remains. A probe that a recovered battery follows just after a new setpoint is added to the
 old target's power. With a 44 MW site, whose register has steps of 10 kW, status was 1.25% off for one epoch.
+
+## Field inverters
+
+- A slow register repeated the sample of an overshoot, which counted as a deviation for 3 s. Excusing only the commissioned overshoot
+  did not help (seed 209). The tail of a step is now excused on both sides, which fixed two of six seeds.
+- A held report froze a ramping site's power for 1.5 s (seed 280). It is now limited to the ramp at the time of the report.
+- `uncontrolled_w` ended with the watchdog, although a ramp limit adds up to 10 s. Sites now include that time in the census.
+- `age_s` is the age of the round. Its readings are older by up to a poll interval and a refresh period, which status does not state.
