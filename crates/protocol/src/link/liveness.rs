@@ -210,7 +210,9 @@ impl Liveness {
             .take_if(|request| counter >= request.counter)
             .is_some()
         {
-            (self.is_up, self.is_request_due, self.retry_at) = (true, false, None);
+            (self.is_up, self.retry_at) = (true, None);
+            // The peer's clock is known only to the jitter of few samples, and every ramp is timed by it.
+            self.is_request_due = self.sample_count < EARLY_SAMPLE_COUNT;
         }
         round_trip
     }
