@@ -72,7 +72,6 @@ pub struct Gather<const N: usize, const MAX_RISE_COUNT: u8 = 16> {
     links: Vec<Link<N>>,
     live_links: u64,
     is_initiator: bool,
-    has_withdrawn_peer: bool,
     /// `None` until the first offer arrives.
     height: Option<u16>,
     rise_count: u8,
@@ -99,7 +98,6 @@ impl<const N: usize, const MAX_RISE_COUNT: u8> Gather<N, MAX_RISE_COUNT> {
             links: (0..links.link_count).map(build_link).collect(),
             live_links: links.live,
             is_initiator,
-            has_withdrawn_peer: false,
             height: is_initiator.then_some(0),
             rise_count: 0,
             parent: None,
@@ -115,14 +113,13 @@ impl<const N: usize, const MAX_RISE_COUNT: u8> Gather<N, MAX_RISE_COUNT> {
         let get_progress = |link: &Link<N>| {
             (
                 link.is_counted(),
-                link.is_ready(),
+                link.is_acknowledged(),
                 link.get_peer().map(|peer| peer.version),
             )
         };
         let previous = get_progress(link);
         link.handle_message(message);
         if previous != get_progress(link) {
-            self.has_withdrawn_peer |= *message == GatherMessage::Reset(Reset::Withdrawal);
             self.advance();
         }
     }
@@ -157,9 +154,9 @@ impl<const N: usize, const MAX_RISE_COUNT: u8> Gather<N, MAX_RISE_COUNT> {
         } else {
             Role::Neighbor
         };
-        // Without a height, a node is nobody's parent.
-        let height = self.height.unwrap_or(u16::MAX);
-        self.links[link_index].poll_message(height, role)
+        let height = self.get_height();
+        let withdrawn_count = self.count_withdrawn_nodes();
+        self.links[link_index].poll_message(height, withdrawn_count, role)
     }
 
     /// The links for which [`Self::poll_message`] has a message.
@@ -173,9 +170,15 @@ impl<const N: usize, const MAX_RISE_COUNT: u8> Gather<N, MAX_RISE_COUNT> {
         self.summed_links
     }
 
-    /// Whether the node has a sum and a parent to report it to, so that a total probably counts it.
+    /// Whether the node has a sum and a parent to report it to, so that a total probably counts it. One that awaits
+    /// an acknowledgement and has had none from any peer is probably unable to send.
     pub fn has_reported(&self) -> bool {
-        self.sum.is_some() && (self.parent).is_some_and(|index| self.links[index].is_counted())
+        let Some(parent) = self.parent.map(|index| &self.links[index]) else {
+            return false;
+        };
+        let is_heard =
+            parent.get_expectation().is_none() || self.links.iter().any(Link::is_acknowledged);
+        self.sum.is_some() && parent.is_counted() && is_heard
     }
 
     /// The links that this node has not reset.
@@ -193,6 +196,10 @@ impl<const N: usize, const MAX_RISE_COUNT: u8> Gather<N, MAX_RISE_COUNT> {
         })
     }
 
+    pub fn has_offered(&self, link_index: usize) -> bool {
+        self.links[link_index].version > 0
+    }
+
     pub fn has_peer_joined(&self, link_index: usize) -> bool {
         self.links[link_index].get_peer().is_some()
     }
@@ -206,6 +213,16 @@ impl<const N: usize, const MAX_RISE_COUNT: u8> Gather<N, MAX_RISE_COUNT> {
     pub fn get_total(&self) -> Option<[i32; N]> {
         let sum = self.sum.filter(|sum| self.is_initiator && sum.check == 0)?;
         Some(sum.lanes)
+    }
+
+    /// Counts the nodes that have withdrawn from this node's subtree. Unlike others that its sum omits, they are
+    /// known to be running and connected.
+    pub fn count_withdrawn_nodes(&self) -> u8 {
+        let counts = self.links.iter().map(|link| match link.get_peer() {
+            Some(peer) if matches!(peer.role, Role::Child(_)) => peer.withdrawn_count,
+            _ => link.withdrawn_count,
+        });
+        counts.fold(0, u8::saturating_add)
     }
 
     /// The newest masked sum of this node's subtree.
@@ -222,6 +239,11 @@ impl<const N: usize, const MAX_RISE_COUNT: u8> Gather<N, MAX_RISE_COUNT> {
             })
     }
 
+    /// Without a height, a node is nobody's parent.
+    fn get_height(&self) -> u16 {
+        self.height.unwrap_or(u16::MAX)
+    }
+
     fn select_links(&self, is_selected: impl Fn(&Link<N>) -> bool) -> u64 {
         (self.links.iter().rev()).fold(0, |links, link| links << 1 | u64::from(is_selected(link)))
     }
@@ -234,17 +256,19 @@ impl<const N: usize, const MAX_RISE_COUNT: u8> Gather<N, MAX_RISE_COUNT> {
         if counted_links.count_ones() == 1 && self.live_links & !counted_links != 0 {
             // The one peer knows the only mask. A chain of withdrawals that reaches the initiator would
             // leave a total that omits a whole ring, so its last node lets the epoch fail instead.
+            let withdrawn_count =
+                (self.links.iter().map(|link| link.withdrawn_count)).fold(0, u8::saturating_add);
             let link = &mut self.links[counted_links.trailing_zeros() as usize];
             let is_end_of_chain =
-                self.has_withdrawn_peer && link.get_peer().is_none_or(|peer| peer.height == 0);
+                withdrawn_count > 0 && link.get_peer().is_none_or(|peer| peer.height == 0);
             if !self.is_initiator && !is_end_of_chain {
-                link.reset(Reset::Withdrawal);
+                link.reset(Reset::Withdrawal(withdrawn_count.saturating_add(1)));
             }
             return;
         }
         if !self.is_initiator {
             self.select_parent();
-            let height = self.height.unwrap_or(u16::MAX);
+            let height = self.get_height();
             self.links
                 .iter_mut()
                 .for_each(|link| link.update_child(height));
@@ -276,14 +300,18 @@ impl<const N: usize, const MAX_RISE_COUNT: u8> Gather<N, MAX_RISE_COUNT> {
             .filter(|&(height, ..)| {
                 is_lower(height) || (may_rise && height < u16::MAX - HEIGHT_STEP)
             });
-        if let Some((parent_height, ..)) = lowest.filter(|(height, ..)| !is_lower(*height)) {
-            if self.height.is_none() {
-                self.height = Some(parent_height + HEIGHT_STEP);
-                self.links.iter_mut().for_each(Link::mark_changed);
+        if let Some((parent_height, _, index)) = lowest.filter(|(height, ..)| !is_lower(*height)) {
+            if self.height.is_some() && self.rise_count == 0 {
+                // A sibling is usually enough, and then only it and the displaced children need to know.
+                self.height = Some(parent_height + 1);
+                self.rise_count = 1;
+                self.links[index].mark_changed();
             } else {
-                let step = if self.rise_count == 0 { 1 } else { HEIGHT_STEP };
-                self.height = Some(parent_height + step);
-                self.rise_count += 1;
+                // Peers with an old height would try this node as a parent, at one round trip each.
+                self.rise_count += u8::from(self.height.is_some());
+                let step = HEIGHT_STEP * u16::from(self.rise_count.max(1));
+                self.height = Some(parent_height.saturating_add(step));
+                self.links.iter_mut().for_each(Link::mark_changed);
             }
         }
         let parent = lowest.map(|(.., index)| index);
@@ -299,7 +327,9 @@ impl<const N: usize, const MAX_RISE_COUNT: u8> Gather<N, MAX_RISE_COUNT> {
     /// Returns `None` while the node has no route, or waits for an offer or a child.
     fn compute_sum(&self) -> Option<Sum<N>> {
         let counted_links = self.links.iter().filter(|link| link.is_counted());
-        let is_complete = counted_links.clone().all(Link::is_ready);
+        let is_complete = counted_links
+            .clone()
+            .all(|link| link.is_ready(self.get_height()));
         (is_complete && (self.is_initiator || self.parent.is_some())).then(|| {
             let masks = counted_links.filter_map(Link::derive_mask);
             (masks.chain(self.iterate_child_sums()))

@@ -1,6 +1,6 @@
 //! How far a node has come in a gather. It discloses nothing about an input.
 
-use super::{Gather, Role};
+use super::Gather;
 use serde::{Deserialize, Serialize};
 
 /// `L` identifies a link.
@@ -37,13 +37,17 @@ impl<const N: usize, const MAX_RISE_COUNT: u8> Gather<N, MAX_RISE_COUNT> {
     /// Identifies links by their indexes.
     pub fn get_progress(&self) -> Progress<usize> {
         let links = self.links.iter().enumerate();
-        let unready = links.filter(|(_, link)| link.is_counted() && !link.is_ready());
-        let awaited = unready.map(|(index, link)| match link.get_peer() {
-            Some(peer) if peer.role == Role::PendingChild => Awaited::ChildSum(index),
-            _ => Awaited::Reply(index),
+        let height = self.get_height();
+        let unready = links.filter(|(_, link)| link.is_counted() && !link.is_ready(height));
+        let awaited = unready.map(|(index, link)| {
+            if link.has_pending_child(height) {
+                Awaited::ChildSum(index)
+            } else {
+                Awaited::Reply(index)
+            }
         });
         Progress {
-            height: self.height.unwrap_or(u16::MAX),
+            height,
             parent: self.parent,
             awaited: awaited.min_by_key(|awaited| matches!(awaited, Awaited::ChildSum(_))),
         }
