@@ -80,6 +80,20 @@ Each cell is one simulated run of 20 s with 4,000 sites.
 I expected fewer resets to shorten epochs at 2% loss, and they did not. The last row would delete a mode and 40% of the
 datagrams for 0.3 s. Omissions remain, because a site with one usable link must withdraw.
 
+### A subtree that loses its root
+
+In seed 830002, 3,165 sites on a lattice with round trips of 300 ms and bursts, one reset of a gateway's link caused up to 50,000 messages.
+The site tried its own children as parents, one round trip each, because it did not learn that they had risen. Meanwhile sums circulated
+in the cycles. Each row is one simulated run of the same 50 s.
+
+| Rule | Finished epochs | Longest (s) |
+|---|---|---|
+| Before | 13 | 12.4 |
+| No report while a child is not above the node, and a rise goes to the parent | 15 | 12.4 |
+| **The same, and later rises go to every neighbor and grow** | 20 | 10.0 |
+
+I had expected the cycles to be the main cause. Heights still count up across the subtree, and an epoch without such a reset takes 4 s.
+
 ### Mobile links
 
 | 200 ms round trips with 100 ms of jitter | Median duration (s) |

@@ -129,6 +129,40 @@ Differences of about 5 are within what a redraw causes. These defects were found
 | A site with one usable link reports its presence instead of withdrawing | It would tell false losses from true ones, but the site could not know which of its reports the total holds |
 | A site that nobody acknowledges ignores renewals | Over a link that fails outward it hears one or two more announcements, and delivers for up to 3.7 s. This would remove only the second |
 
+## Failures by invariant
+
+Traces of about 70 failing seeds gave these classes. The branch `experiment/takeover-variants` has a switch for most changes.
+
+| Broken invariant | Seeds | Change |
+|---|---|---|
+| A handover's shortfall is no larger than the inverters' errors require | 900229, 900489 | The fixed delay of 250 ms became half of the site's own write lead, which is 0 for an ideal inverter. Below seed 904000, no `power_tolerance` failure at 300 ms remained |
+| Only a lost site is taken over at the deadline | 900639, 900273 | The gather counts withdrawals. That replaces the limit of 20% and the memory of false losses above |
+| An omitted site stops when the others take over | 900183, 901060 | The takeover was never sent on a down link, nor accepted from one. Now it is |
+| The same, at a merge | 901607 | A site kept its island's lease beside one that held the command |
+| The same, while a proof is awaited | 905193 | The next announcement ends the wait |
+| A counted site knows that it is | 900793, 902755 | It remembers 8 membership digests instead of one. A site that withdraws after it has reported can still be unsure |
+| The wait for inverters ends by the deadline | 900688 | It had counted from the first epoch that finished |
+| An island waits for no lease that holds no command | 904770 | |
+| Clocks agree as closely as the slew budget presumes | 900917, 901615 | A link takes its first 8 round-trip samples back to back |
+| A site's cleared power is within the slew budget | 904772, 906376 | The first curve of a joining site is scaled |
+
+| Comparison, on the matching seeds of 900000 to 903999 | Failing |
+|---|---|
+| Bursts of 1 s: before / with the first six or so changes | 34 / 17 |
+| The same, also keeping the old guess about bursts | 15, so it was deleted |
+| Jitter of 50 ms: without / with the early samples | 12 / 7 |
+| Round trips of 300 ms: counterflow off / on | 6 swings and 9 late balances / 48 swings and none. It stays off |
+
+The other changes were not measured alone, beyond their seeds. Two were built and removed:
+
+| Change | Why not |
+|---|---|
+| A regular ramp to a total that omits only withdrawn sites | 18 failures with and without it, on the burst seeds of 908000 to 911999 |
+| An initiator whose links have returned counts its total as withdrawn | It delayed true takeovers in 905159, 906809 and 907992 |
+
+The largest class that remains is a battery that derates silently or ignores its setpoint. A derate shows only once a ramp reaches it,
+and either takes about 2 s of readings. Most others are takeovers on links of 200 ms or more, whose epoch alone takes 2 s.
+
 ## Recovery
 
 One simulated run each with 4,000 sites, on successive builds of the same hour. Kills, pauses and partitions strike 0.1 s after
@@ -160,6 +194,21 @@ probe took four kills of 30 of 300 sites from 1.44 to 1.59 s down to 1.32 to 1.4
 
 On mobile links the takeover waits for the lost sites' lease, which a kill does not need but cannot be told from a cut. Assuming that they heard
 nothing after one latency from the missed epoch's start gave 6.6 / 7.3 s. That has not been through a campaign, and is not in use.
+
+### Real processes
+
+One run each of the same scenario: 4,000 sites that balance under a constant 180 MW.
+
+| Seconds | Simulated | Real |
+|---|---|---|
+| An epoch without a fault | 0.40 | 0.5 to 0.7 |
+| The epoch that meets a 10% kill / pause | 0.84 / 0.82 | 1.87 / 1.33 |
+| Recovery from the kill / pause / partition | 1.25 / 1.32 / 2.32 | 2.26 / 1.83 / 2.05 |
+
+The repairing epoch is the whole gap. Contention for the CPU is the probable cause, and was not measured.
+
+I had taken the over-delivery after a kill for an early takeover. It is a late one: the killed sites were charging 11 MW net, so
+the fleet delivered 191 MW from their revert until the takeover. The two sides of a partition do overlap, for 0.4 s: 286 MW real, 334 simulated.
 
 ## The revert timeout
 
