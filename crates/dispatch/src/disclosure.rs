@@ -12,7 +12,7 @@ const MAX_CLAIMED_DISTANCE_PERCENT: f64 = 5.0;
 /// among 1,000 sites, and next to nothing in a small fleet or among many unbalanced sites.
 const MAX_MEAN_SHIFT_PERCENT: f64 = 0.05;
 /// The least fleet for which P5 has a goal. A larger one hides the same energy, which moves its mean less.
-const MIN_PROTECTED_SITE_COUNT: f64 = 1000.0;
+pub(crate) const MIN_PROTECTED_SITE_COUNT: f64 = 1000.0;
 
 /// Returns the points by which all sites together may move the mean of `totals`.
 pub(crate) fn compute_max_mean_shift(totals: &FleetTotals) -> f64 {

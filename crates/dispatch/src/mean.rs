@@ -47,6 +47,11 @@ impl MeanEstimate {
         self.ratio_percent = self.ratio_percent.map(|percent| percent + change_percent);
     }
 
+    /// Returns the mean in use.
+    pub(crate) fn get_percent(&self, totals: &FleetTotals) -> Option<f64> {
+        (self.get_ratio_percent(totals)).or(totals.get_mean_charge_percent())
+    }
+
     /// Returns the mean from ratio consensus, unless the gathered one in `totals` must stand in.
     pub(crate) fn get_ratio_percent(&self, totals: &FleetTotals) -> Option<f64> {
         let gathered_percent = totals.get_mean_charge_percent()?;

@@ -26,6 +26,20 @@ pub enum Finish {
     Diffuse,
 }
 
+/// The period of the instances of `diffuse`. A fault spoils one, so two periods and a ramp must fit P1's 10 s.
+/// The time after the exchanges lets a veto cross the mesh.
+pub const DIFFUSION_PERIOD: Duration = Duration::from_millis(4_350);
+
+impl Finish {
+    /// With `diffuse`, epochs carry only the time, the gateways' authority and the status, so they are rarer.
+    pub fn stretch_epoch_period(self, period: Duration) -> Duration {
+        match self {
+            Self::Gather => period,
+            Self::Diffuse => period * 4,
+        }
+    }
+}
+
 /// The default is not a valid fleet. Tests use it for the fields that they do not depend on.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FleetParameters {
@@ -71,13 +85,8 @@ pub const DEFAULT_EPOCH_PERIOD_MS: u32 = 750;
 pub const MAX_PRICE_MICROS_PER_KWH: i64 = 1_000_000_000_000;
 
 impl FleetParameters {
-    /// With `diffuse`, epochs carry only the time, the gateways' authority and the status, so they are rarer.
     pub fn get_epoch_period(&self) -> Duration {
-        let period = Duration::from_millis(self.epoch_period_ms.into());
-        match self.finish {
-            Finish::Gather => period,
-            Finish::Diffuse => period * 4,
-        }
+        (self.finish).stretch_epoch_period(Duration::from_millis(self.epoch_period_ms.into()))
     }
 
     pub fn get_gateway_key(&self, index: u8) -> Option<SignerKey> {

@@ -97,6 +97,14 @@ fn sizes_and_times_do_not_depend_on_charge_levels() {
     }
 }
 
+/// A site distrusts a reading of 0% after a restart, which must not delay its entry into service.
+#[test]
+fn sizes_and_times_do_not_show_that_a_restarted_battery_is_empty() {
+    for seed in 0..12 {
+        assert_same_traffic(seed, &[0.0..=0.0], &[]);
+    }
+}
+
 /// The levels decide whether and when the faulty battery's limit binds.
 #[test]
 fn sizes_and_times_do_not_show_that_a_faulty_battery_withholds_power() {

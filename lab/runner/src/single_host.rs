@@ -108,6 +108,7 @@ fn estimate_startup_time_s(scenario: &Scenario) -> f64 {
         STARTUP_SERIAL_TIME_PER_SITE_S + STARTUP_CPU_TIME_PER_SITE_S / count_cores() as f64;
     let round_trip_s = (scenario.settings.round_trip_ms + scenario.settings.jitter_ms) / 1e3;
     STARTUP_BASE_TIME_S
+        + scenario.settings.get_diffusion_startup().as_secs_f64()
         + compute_warmup_time_s(scenario)
         + STARTUP_ROUND_TRIP_COUNT * round_trip_s
         + site_time_s * scenario.sites.len() as f64
@@ -175,6 +176,7 @@ impl SingleHostRun<'_> {
         (options.print_progress)(&format!("network emulator: {statistics}"));
         let get_sent_bytes = |id| Some(statistics.sent_bytes[self.get_node_index(id)]);
         let mut traces = execution.finish(faults, get_sent_bytes)?;
+        traces.figures.origin_unix_s = Some(origin_unix_s);
         traces.figures.startup_s = Some(startup_s);
         traces.figures.other.extend(statistics.list_figures());
         traces.gateway_links = list_gateway_links(&manifest);

@@ -35,9 +35,7 @@ impl Controller {
             (budget.map_or(1.0, |budget| budget.compute_dependable_change(rating)) / period_s)
                 .min(max_rate)
         };
-        let mean = totals.and_then(|totals| {
-            (self.mean.get_ratio_percent(totals)).or(totals.get_mean_charge_percent())
-        });
+        let mean = totals.and_then(|totals| self.mean.get_percent(totals));
         BalanceInput {
             capacity: self.device.get_nameplate().capacity.0.max(1) as f64,
             mean_capacity: totals.map_or(1.0, FleetTotals::get_mean_capacity),

@@ -9,7 +9,7 @@ pub use status::StatusNoise;
 
 use crate::balance::Balancer;
 use crate::device::Device;
-use crate::disclosure::compute_hidden_distance;
+use crate::disclosure::{MIN_PROTECTED_SITE_COUNT, compute_hidden_distance};
 use crate::limits::{OwnerLimits, OwnerLimitsError};
 use crate::mean::MeanEstimate;
 use crate::offer::*;
@@ -182,6 +182,13 @@ impl Controller {
         self.mean.start_instance(previous_ratio_percent);
     }
 
+    /// Returns the mean toward which the site balances, if it is of enough sites to hide this one's level.
+    pub fn get_public_mean_percent(&self, now: Instant) -> Option<f64> {
+        let totals = &self.get_counted_lease(now)?.totals;
+        (self.mean.get_percent(totals))
+            .filter(|_| f64::from(totals.get_site_count()) >= MIN_PROTECTED_SITE_COUNT)
+    }
+
     /// Makes the site follow its other leases, as if it had never had the one of `announced_at`.
     pub fn retract_lease(&mut self, announced_at: Instant) {
         self.schedule.remove_lease(announced_at);
@@ -250,16 +257,20 @@ impl Controller {
                 self.write_deadband = budget.compute_write_deadband();
             }
             let mut input = self.build_balance_input(now, level, timing, totals, budget.as_ref());
-            // A false 0% would pull the mean away from every other site, so the site claims the mean.
+            // A false 0% would pull the mean away from every other site, so the site claims the mean. It does not
+            // wait for a lease that counts it, because the time at which it enters service shows in the traffic.
             let is_suspect = self.device.is_level_suspect();
-            let claimed_level = match is_suspect {
-                true => level - std::mem::take(&mut input.distance),
-                false => level,
-            };
+            let mut claimed_level = level;
+            if is_suspect {
+                input.distance = 0.0;
+                claimed_level = (self.schedule.get_newest_lease(now))
+                    .and_then(|lease| self.mean.get_percent(&lease.totals))
+                    .unwrap_or(level);
+            }
             self.update_curve(now, level, &request, &input, budget.as_ref());
             lanes[SLEW_DEMAND_LANE] =
                 (self.tracker.get_demand().powi(2) * SLEW_DEMAND_SCALE).round() as i32;
-            if !self.has_left() && !self.device.is_stuck() && (totals.is_some() || !is_suspect) {
+            if !self.has_left() && !self.device.is_stuck() {
                 let hidden_distance = self.schedule.get_newest_lease(now).map_or(0.0, |lease| {
                     compute_hidden_distance(claimed_level, input.capacity, &lease.totals)
                 });

@@ -39,6 +39,11 @@ impl MeanConsensus {
             return;
         }
         self.newest_id = Some(id);
+        if log::log_enabled!(log::Level::Trace)
+            && let Some(percent) = controller.get_public_mean_percent(context.now)
+        {
+            log::trace!("mean_percent={percent:.5}");
+        }
         let parameters = context.parameters;
         let instance_id =
             derive_instance_id(id.rank, (id.sequence / EXCHANGE_COUNT).into(), parameters);

@@ -134,6 +134,8 @@ pub struct StatusRow {
 pub struct RunFigures {
     /// From the launch of the first process until the fleet was up.
     pub startup_s: Option<f64>,
+    /// The wall time of time 0 in a run on one host, which relates the logs to the traces.
+    pub origin_unix_s: Option<f64>,
     /// Setpoints beyond a power or charge limit that the battery models received.
     pub limit_violation_count: Option<u64>,
     /// Processes that exited without an injected fault.
