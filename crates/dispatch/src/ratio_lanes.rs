@@ -5,6 +5,7 @@
 //! `journal/ratio-consensus.md`.
 
 use crate::offer::*;
+use crate::schedule::Lease;
 use nexbridge_types::FleetParameters;
 
 /// The mask of the mean's stored energy, in capacities. It hides a level from 2,880 instances a day.
@@ -74,6 +75,24 @@ pub fn list_diffused_lanes(parameters: &FleetParameters) -> [RatioLane; DIFFUSED
     })
 }
 
+/// Returns the estimated total of `offer_lane`, given the `sums` of [`list_diffused_lanes`].
+fn decode_sum(sums: &[f64], offer_lane: usize, parameters: &FleetParameters) -> f64 {
+    let mut lanes = list_diffused_lanes(parameters).into_iter().zip(sums);
+    (lanes.find(|(lane, _)| lane.offer_lane == offer_lane))
+        .map_or(0.0, |(lane, sum)| sum * lane.scale)
+}
+
+/// Returns the error of a node's `sums`, in mask deviations. `check_sum` is that of a lane of masks only.
+///
+/// Behind a bottleneck all nodes draw the same sample of the error, which can be small by chance. The unbalanced
+/// count is an integer, so its fraction is a second sample that costs no traffic.
+pub fn estimate_diffusion_error(sums: &[f64], check_sum: f64, parameters: &FleetParameters) -> f64 {
+    let count = decode_sum(sums, UNBALANCED_COUNT_LANE, parameters);
+    check_sum
+        .abs()
+        .max((count - count.round()).abs() / UNBALANCED_COUNT_MASK)
+}
+
 /// Returns the largest error of a node's estimate of a summed knot, in mask deviations, at which the
 /// fleet's power stays within the least tolerance. Mixing conserves mass, so errors that all sites have
 /// cancel except for a part that shrinks with the root of their number. A gateway samples those. One
@@ -87,9 +106,7 @@ pub fn compute_max_diffusion_error(
     is_gateway: bool,
 ) -> f64 {
     let enrolled_count = f64::from(parameters.site_count.max(1));
-    let mut lanes = list_diffused_lanes(parameters).into_iter().zip(sums);
-    let estimated_count = (lanes.find(|(lane, _)| lane.offer_lane == SITE_COUNT_LANE))
-        .map_or(0.0, |(lane, sum)| sum * lane.scale);
+    let estimated_count = decode_sum(sums, SITE_COUNT_LANE, parameters);
     let site_count = (2.0 * estimated_count).max(1.0).min(enrolled_count);
     let unit_wh = LaneUnit::from_parameters(parameters).decode(1) as f64;
     let mask_w = POWER_MASK_C_RATE * compute_mean_capacity(parameters) * unit_wh;
@@ -119,5 +136,15 @@ pub fn decode_diffused_totals(
     FleetTotals {
         lanes,
         unit: LaneUnit::from_parameters(parameters),
+    }
+}
+
+impl Lease {
+    /// Returns the lease under which the sites split the target in proportion to their limits. The change is
+    /// linear, so the new totals are still the sum of the new offers.
+    pub fn remove_balancing(mut self) -> Self {
+        self.totals.lanes[1..KNOT_COUNT - 1].fill(0);
+        self.offer.lanes[1..KNOT_COUNT - 1].fill(0);
+        self
     }
 }

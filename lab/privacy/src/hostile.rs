@@ -146,7 +146,7 @@ impl HostileNeighbor {
                 exchange_count,
                 lanes: [0; N],
             }),
-            has_peer_change: false,
+            continuity: Default::default(),
         })
     }
 

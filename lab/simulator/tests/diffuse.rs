@@ -1,7 +1,8 @@
 //! `finish = "diffuse"` on a fleet that is large enough for a site to misestimate the site count.
 
 use nexbridge_scenario::{
-    Fault, FaultAction, GeneratorOptions, SetpointPattern, Settings, generate_scenario,
+    Fault, FaultAction, FaultPreset, GeneratorOptions, SetpointPattern, Settings, Verdict,
+    check_promises, generate_scenario,
 };
 use nexbridge_simulator::{Simulation, SimulationOptions};
 use nexbridge_types::NodeId;
@@ -80,5 +81,36 @@ fn small_islands_of_a_large_fleet_have_no_net_power() {
                 "{island:?} has {powers:?} W at {time_s} s"
             );
         }
+    }
+}
+
+#[test]
+fn loss_of_balancing_sites_causes_no_swing() {
+    let presets = [
+        FaultPreset::Kill,
+        FaultPreset::Pause,
+        FaultPreset::GatewayKill,
+    ];
+    for (seed, preset) in (0..9).zip(presets.into_iter().cycle()) {
+        let scenario = generate_scenario(&GeneratorOptions {
+            site_count: 24,
+            seed,
+            settings: Settings {
+                duration_s: 100.0,
+                finish: Finish::Diffuse,
+                ..Settings::default()
+            },
+            pattern: SetpointPattern::Constant,
+            peak_mw: Some(0.24),
+            initial_soc_percent: Some(44.0..=56.0),
+            fault_presets: vec![preset],
+            ..GeneratorOptions::default()
+        })
+        .unwrap();
+        let simulation = Simulation::new(&scenario, SimulationOptions::default()).unwrap();
+        let report = check_promises(&scenario, &simulation.finish().traces);
+        let mut rules = report.promises.iter().flat_map(|promise| &promise.rules);
+        let rule = rules.find(|rule| rule.name == "no_swing").unwrap();
+        assert_eq!(rule.verdict, Verdict::Pass, "seed {seed}: {}", rule.reason);
     }
 }

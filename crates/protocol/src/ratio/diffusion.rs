@@ -6,13 +6,16 @@
 //! arrives after the instance's end retracts its lease.
 
 use super::instance::{Instance, InstanceInput, derive_instance_id};
+use super::leases::DiffusedLeases;
 use crate::context::Context;
 use crate::wire::announcement::Rank;
-use crate::wire::mix::{DIFFUSION_LANE_COUNT, DiffusionFrame, MixBody};
+use crate::wire::mix::{Continuity, DIFFUSION_LANE_COUNT, DiffusionFrame, MixBody};
 use nexbridge_dispatch::ratio_lanes::{
-    DIFFUSED_LANE_COUNT, compute_max_diffusion_error, decode_diffused_totals, list_diffused_lanes,
+    DIFFUSED_LANE_COUNT, compute_max_diffusion_error, decode_diffused_totals,
+    estimate_diffusion_error, list_diffused_lanes,
 };
 use nexbridge_dispatch::{Controller, LaneUnit, Lease, LeaseTiming, Offer, OfferRequest};
+use nexbridge_types::manifest::DIFFUSION_PERIOD;
 use nexbridge_types::{Energy, FleetParameters, FleetTime, GatewaySet, Instant};
 use std::array::from_fn;
 use std::time::Duration;
@@ -21,19 +24,14 @@ const WEIGHT_LANE: usize = DIFFUSED_LANE_COUNT;
 /// Carries masks only, so its ratio is a sample of the other lanes' error.
 const CHECK_LANE: usize = DIFFUSED_LANE_COUNT + 1;
 
-const EXCHANGE_INTERVAL: Duration = Duration::from_millis(145);
+pub(super) const EXCHANGE_INTERVAL: Duration = Duration::from_millis(145);
 const EXCHANGE_COUNT: u8 = 25;
-/// A fault spoils one instance, so two periods and a ramp must fit P1's 10 s. The time after the
-/// exchanges lets a veto cross the mesh.
-pub const DIFFUSION_PERIOD: Duration = Duration::from_millis(4_350);
 /// A peer that fell silent before this exchange has taken masks with it that no check can bound.
 const MIN_PEER_EXCHANGE_COUNT: u8 = 17;
 /// Only a peer that never took part is reset, because later there is no time left to mix.
 const RESET_LIMIT: u8 = 1;
 /// A node that is less late than this catches up, before its peers reset its links for silence.
 const MAX_START_DELAY: Duration = EXCHANGE_INTERVAL.checked_mul(3).unwrap();
-/// A peer that has sent nothing by this exchange has left. The remaining ones carry that across the mesh.
-const PEER_REVIEW_EXCHANGE_COUNT: u8 = 10;
 /// In mask deviations. The weight per site sets the ratios' resolution, and the total must fit the
 /// initiator's running sums.
 const WEIGHT_PER_SITE: f64 = 0.25;
@@ -57,13 +55,13 @@ struct OpenInstance {
     offer: Offer,
     /// Those of the signed lease that the node held at the start.
     gateways: GatewaySet,
+    has_quorum: bool,
+    /// The node does not mix. It only confirms its leases and listens.
+    is_absent: bool,
+    /// The node held the command only under the previous term, so its lease is to be renewed.
+    is_between_terms: bool,
     verdict: Verdict,
     has_reported_silent_links: bool,
-    /// The links that have delivered a frame before `PEER_REVIEW_EXCHANGE_COUNT`.
-    heard_links: u64,
-    /// Whether any node's `heard_links` have changed, as they do beside each site that leaves or joins. It
-    /// selects the ramp, on which all sites must agree. Their estimates of the site count can differ.
-    has_peer_change: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -71,42 +69,17 @@ enum Verdict {
     Mixing,
     Converged,
     Vetoed,
-    /// The node was too late to take part, and only listens for a veto.
-    Absent,
 }
 
 /// The instance before the open one.
 struct FinishedInstance {
     id: u32,
     ended_at: Instant,
-    /// The lease that a veto renews.
-    fallback: Option<Lease>,
     is_vetoed: bool,
     /// A veto counts only on these links, so that a node that the totals omit cannot retract them.
     open_links: u64,
     /// The links on which the veto is yet to be sent.
     unsent_links: u64,
-}
-
-impl FinishedInstance {
-    /// One veto renews the previous lease, so that a single fault does not idle the fleet.
-    fn apply_veto(&mut self, context: &mut Context) {
-        self.is_vetoed = true;
-        context.counters.vetoed_instances += 1;
-        if let Some(controller) = &mut context.command.controller {
-            controller.retract_lease(self.ended_at);
-        }
-        context.command.request_write(context.now);
-        if let Some(fallback) = self.fallback {
-            let lease = Lease {
-                announced_at: self.ended_at,
-                start: self.ended_at,
-                is_interrupted: false,
-                ..fallback
-            };
-            context.command.handle_diffused_lease(context.now, lease);
-        }
-    }
 }
 
 #[derive(Default)]
@@ -115,8 +88,7 @@ pub struct Diffusion {
     finished: Option<FinishedInstance>,
     /// The index and the start of the next instance.
     next_start: Option<(u64, Instant)>,
-    /// The lease and the `heard_links` of the previous instance, unless it was vetoed.
-    previous: Option<(Lease, u64)>,
+    leases: DiffusedLeases,
     /// Whether a signed lease gave this node the command at the last timeout.
     had_quorum: bool,
 }
@@ -143,7 +115,7 @@ impl OpenInstance {
         let (parameters, is_gateway) = (context.parameters, context.command.controller.is_none());
         let sums = self.estimate_sums(parameters);
         self.instance.mixer.get_mass()[WEIGHT_LANE] > 0
-            && sums[CHECK_LANE].abs() <= compute_max_diffusion_error(&sums, parameters, is_gateway)
+            && estimate_diffusion_error(&sums, sums[CHECK_LANE], parameters) <= compute_max_diffusion_error(&sums, parameters, is_gateway)
             // The whole fleet's weight saturates the links of a small island.
             && !self.instance.mixer.is_saturated()
             && self.instance.has_heard_all_peers(MIN_PEER_EXCHANGE_COUNT)
@@ -197,17 +169,16 @@ impl Diffusion {
             && open.get_exchange_time().is_some_and(|time| now >= time)
         {
             if open.instance.mixer.get_exchange_count() < EXCHANGE_COUNT {
+                (self.leases).handle_exchange(context, open.instance.mixer.get_exchange_count());
                 open.instance.run_exchange(context.rng);
-                if open.instance.mixer.get_exchange_count() == PEER_REVIEW_EXCHANGE_COUNT {
-                    open.has_peer_change |=
-                        (self.previous).is_none_or(|(_, links)| links != open.heard_links);
-                }
                 // Each exchange repeats the veto, in case it was lost.
                 if let Some(finished) = self.finished.as_mut().filter(|finished| finished.is_vetoed)
                 {
                     finished.unsent_links = finished.open_links & open.instance.unsent_links;
                 }
-            } else if open.has_converged(context) {
+            } else if open.is_between_terms {
+                open.veto();
+            } else if open.is_absent || open.has_converged(context) {
                 open.verdict = Verdict::Converged;
             } else {
                 open.veto();
@@ -254,60 +225,75 @@ impl Diffusion {
         let id = derive_instance_id(term.rank, index, parameters);
         let held =
             (context.command.get_newest_lease()).filter(|held| held.result_id.rank == term.rank);
+        // A later node would add fresh masks to an instance that is under way. One without a lease of
+        // the term would be counted without knowing whether the totals hold the command.
+        let is_absent = now >= start + MAX_START_DELAY || held.is_none();
+        let usable_links = context.up_links.iter().map(|is_up| *is_up && !is_absent);
+        let has_quorum = held.map_or(self.had_quorum, |held| held.has_quorum);
+        self.leases.start_instance(has_quorum, usable_links.len());
         self.open = Some(OpenInstance {
-            instance: Instance::new(id, input, context.up_links.iter().copied(), parameters),
+            instance: Instance::new(id, input, usable_links, parameters),
             started_at: start,
             offer,
             gateways: held.map_or_else(GatewaySet::default, |held| held.gateways),
-            // A later node would add fresh masks to an instance that is under way.
-            verdict: if now < start + MAX_START_DELAY {
-                Verdict::Mixing
-            } else {
-                Verdict::Absent
-            },
+            has_quorum,
+            is_absent,
+            is_between_terms: held.is_none() && self.had_quorum,
+            verdict: Verdict::Mixing,
             has_reported_silent_links: false,
-            heard_links: 0,
-            has_peer_change: false,
         });
     }
 
     fn finish_instance(&mut self, context: &mut Context, start: Instant) {
-        let previous = self.previous.take();
+        self.leases.finish_instance();
         self.finished = None;
         let Some(open) = self.open.take() else {
             return;
         };
-        let finished = self.finished.insert(FinishedInstance {
+        let (is_vetoed, open_links) = (
+            open.verdict != Verdict::Converged,
+            open.instance.find_open_links(),
+        );
+        log::trace!(
+            "instance id={} is_vetoed={is_vetoed} is_absent={} continuity={:?}",
+            open.instance.id,
+            open.is_absent,
+            self.leases.get_continuity()
+        );
+        self.finished = Some(FinishedInstance {
             id: open.instance.id,
             ended_at: start,
-            fallback: previous.map(|(lease, _)| lease),
-            is_vetoed: false,
-            open_links: open.instance.find_open_links(),
+            is_vetoed,
+            open_links,
             unsent_links: 0,
         });
-        if open.verdict == Verdict::Absent {
-            // The other sites take over this one's share now.
-            (context.command.controller.iter_mut()).for_each(Controller::discard_leases);
-            context.command.request_write(context.now);
-        } else if open.verdict == Verdict::Converged {
-            let sums = open.estimate_sums(context.parameters);
-            let totals =
-                decode_diffused_totals(from_fn(|lane| sums[lane]), &open.offer, context.parameters);
-            let lease = Lease {
-                announced_at: start,
-                start,
-                timing: TIMING,
-                is_interrupted: open.has_peer_change,
-                totals,
-                offer: open.offer,
-                gateways: open.gateways,
-                holds_command: false,
-            };
-            self.previous = Some((lease, open.heard_links));
-            context.command.handle_diffused_lease(context.now, lease);
-        } else {
-            finished.apply_veto(context);
+        if is_vetoed {
+            return self.leases.apply_veto(context, start);
         }
+        let (offer, totals) = if !open.is_absent {
+            let sums = open.estimate_sums(context.parameters);
+            let sums = from_fn(|lane| sums[lane]);
+            (
+                open.offer,
+                decode_diffused_totals(sums, &open.offer, context.parameters),
+            )
+        } else if let Some(previous) = self.leases.get_previous_lease() {
+            // The site ramps to 0 W while the others take over its share.
+            (Offer::EMPTY, previous.totals)
+        } else {
+            return;
+        };
+        let lease = Lease {
+            announced_at: start,
+            start,
+            timing: TIMING,
+            is_interrupted: false,
+            totals,
+            offer,
+            gateways: open.gateways,
+            holds_command: false,
+        };
+        (self.leases).adopt_lease(context, lease, open.has_quorum, open_links);
     }
 
     pub fn handle_frame(
@@ -321,18 +307,19 @@ impl Diffusion {
             && !finished.is_vetoed
             && finished.open_links & 1 << link_index != 0
         {
-            self.previous = None;
+            finished.is_vetoed = true;
             finished.unsent_links = finished.open_links;
-            finished.apply_veto(context);
+            self.leases.apply_late_veto(context, finished.ended_at);
         }
         let Some(open) = &mut self.open else {
             return;
         };
-        if frame.instance_id == open.instance.id {
-            open.has_peer_change |= frame.has_peer_change;
-            if open.instance.mixer.get_exchange_count() < PEER_REVIEW_EXCHANGE_COUNT {
-                open.heard_links |= 1 << link_index;
-            }
+        self.leases
+            .record_confirmation(link_index, frame.continuity);
+        if frame.instance_id == open.instance.id
+            && (self.leases).handle_continuity(context, frame.continuity)
+        {
+            open.instance.mark_all_links_unsent();
         }
         match frame.body {
             MixBody::Message(message) if open.verdict == Verdict::Mixing => {
@@ -346,7 +333,7 @@ impl Diffusion {
     /// Returns the links to probe, once per instance, so that a dead peer spoils no further one.
     pub fn poll_silent_links(&mut self) -> Option<u64> {
         let open = (self.open.as_mut())
-            .filter(|open| matches!(open.verdict, Verdict::Converged | Verdict::Vetoed))
+            .filter(|open| open.verdict != Verdict::Mixing)
             .filter(|open| !open.has_reported_silent_links)?;
         open.has_reported_silent_links = true;
         Some(open.instance.find_silent_links(EXCHANGE_COUNT))
@@ -366,12 +353,12 @@ impl Diffusion {
             return Some(DiffusionFrame {
                 instance_id: finished.id,
                 body: MixBody::Veto,
-                has_peer_change: false,
+                continuity: Continuity::Unknown,
             });
         }
         let open = self.open.as_mut()?;
         let mut frame = open.instance.poll_frame(link_index)?;
-        frame.has_peer_change = open.has_peer_change;
+        frame.continuity = self.leases.get_continuity();
         if open.verdict == Verdict::Vetoed {
             frame.body = MixBody::Veto;
         }
@@ -382,6 +369,6 @@ impl Diffusion {
     pub fn discard_instance(&mut self) {
         self.open = None;
         self.finished = None;
-        self.previous = None;
+        self.leases = DiffusedLeases::default();
     }
 }

@@ -1,7 +1,7 @@
 //! One instance of the mixing engine on a node's links.
 
 use crate::wire::announcement::Rank;
-use crate::wire::mix::{MixBody, MixFrame};
+use crate::wire::mix::{Continuity, MixBody, MixFrame};
 use nexbridge_push_sum::mixing::{DecayingMasks, MixMessage, MixSettings, Mixer};
 use nexbridge_types::{Energy, FleetParameters};
 use rand::Rng;
@@ -132,7 +132,7 @@ impl<const N: usize> Instance<N> {
         is_unsent.then(|| MixFrame {
             instance_id: self.id,
             body: MixBody::Message(self.mixer.get_message(link_index)),
-            has_peer_change: false,
+            continuity: Continuity::Unknown,
         })
     }
 }

@@ -2,9 +2,9 @@
 
 mod diffusion;
 mod instance;
+mod leases;
 mod mean;
 
-pub use diffusion::DIFFUSION_PERIOD;
 pub(crate) use diffusion::{Diffusion, Term};
 pub use instance::MASK_DEVIATION;
 pub(crate) use mean::MeanConsensus;

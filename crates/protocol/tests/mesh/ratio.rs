@@ -1,8 +1,7 @@
 //! The mean from ratio consensus, and dispatch by ratio consensus alone.
 
 use crate::network::{Network, WALL_ORIGIN_MS, build_ring_manifest};
-use nexbridge_protocol::ratio::DIFFUSION_PERIOD;
-use nexbridge_types::manifest::Finish;
+use nexbridge_types::manifest::{DIFFUSION_PERIOD, Finish};
 use nexbridge_types::{Manifest, NodeId};
 
 const COMMAND_W: i64 = 600_000;
