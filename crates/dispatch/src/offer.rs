@@ -181,10 +181,12 @@ impl FleetTotals {
             available_discharge: highest,
             site_count: self.get_site_count(),
             reachable_capacity: decode_capacity(REACHABLE_CAPACITY_LANE, REACHABLE_REMAINDER_LANE),
+            // The remainders wrap for an epoch if over 2 GWh of empty batteries start without a mean.
             in_service_capacity: decode_capacity(
                 IN_SERVICE_CAPACITY_LANE,
                 IN_SERVICE_REMAINDER_LANE,
-            ),
+            )
+            .max(Energy::ZERO),
             ratio_mean_site_count: self.lanes[RATIO_MEAN_COUNT_LANE].max(0) as u32,
             unbalanced_site_count: self.get_unbalanced_count(),
             ..RoundReport::default()

@@ -181,3 +181,12 @@ pub(super) fn write_balance_lanes(
     lanes[UNBALANCED_COUNT_LANE] = i32::from(input.distance.abs() > input.compute_safe_distance());
     lanes[TIME_TO_BAND_LANE] = (input.compute_max_time_to_band_s() / TIME_UNIT_S).round() as i32;
 }
+
+/// Keeps the site's capacity in service, but moves it to the remainder lane, which the mean does not use.
+pub(super) fn remove_mean_weight(lanes: &mut [i32; LANE_COUNT], unit: LaneUnit) {
+    let moved_wh = unit.decode(lanes[IN_SERVICE_CAPACITY_LANE] - 1);
+    lanes[IN_SERVICE_REMAINDER_LANE] =
+        lanes[IN_SERVICE_REMAINDER_LANE].wrapping_add(moved_wh as i32);
+    lanes[IN_SERVICE_CAPACITY_LANE] = 1;
+    lanes[STORED_ENERGY_LANE] = 0;
+}

@@ -17,7 +17,7 @@ use crate::schedule::{Lease, Schedule};
 use crate::slew::SlewBudget;
 use crate::timing::LeaseTiming;
 use crate::tracker::CurveTracker;
-use curve::write_balance_lanes;
+use curve::{remove_mean_weight, write_balance_lanes};
 use nexbridge_types::battery::LearnedLimits;
 use nexbridge_types::{BatteryReading, Energy, GatewaySet, Instant, Nameplate, Power};
 use std::time::Duration;
@@ -260,17 +260,18 @@ impl Controller {
             // A false 0% would pull the mean away from every other site, so the site claims the mean. It does not
             // wait for a lease that counts it, because the time at which it enters service shows in the traffic.
             let is_suspect = self.device.is_level_suspect();
-            let mut claimed_level = level;
+            let mut claimed_level = Some(level);
             if is_suspect {
                 input.distance = 0.0;
                 claimed_level = (self.schedule.get_newest_lease(now))
-                    .and_then(|lease| self.mean.get_percent(&lease.totals))
-                    .unwrap_or(level);
+                    .and_then(|lease| self.mean.get_percent(&lease.totals));
             }
             self.update_curve(now, level, &request, &input, budget.as_ref());
             lanes[SLEW_DEMAND_LANE] =
                 (self.tracker.get_demand().powi(2) * SLEW_DEMAND_SCALE).round() as i32;
             if !self.has_left() && !self.device.is_stuck() {
+                let has_claim = claimed_level.is_some();
+                let claimed_level = claimed_level.unwrap_or(level);
                 let hidden_distance = self.schedule.get_newest_lease(now).map_or(0.0, |lease| {
                     compute_hidden_distance(claimed_level, input.capacity, &lease.totals)
                 });
@@ -279,6 +280,9 @@ impl Controller {
                 }
                 write_balance_lanes(&mut lanes, unit, claimed_level - hidden_distance, &input);
                 lanes[UNBALANCED_COUNT_LANE] |= i32::from(is_suspect);
+                if !has_claim {
+                    remove_mean_weight(&mut lanes, unit);
+                }
             }
         } else {
             (self.curve, self.tracker) = ([0.0; KNOT_COUNT], CurveTracker::default());

@@ -189,7 +189,7 @@ impl DiffusedLeases {
         if lease.is_interrupted {
             (context.command).handle_diffused_lease(context.now, lease.remove_balancing());
             lease.announced_at = list_lease_keys(lease.start)[1];
-            lease.start = lease.start + lease.timing.get_switch_duration();
+            lease.start += lease.timing.get_switch_duration();
             lease.is_interrupted = false;
         }
         if adopted.is_balancing {
