@@ -50,6 +50,8 @@ pub(super) struct Timing {
     step: Option<Step>,
     first_step_at: Option<Instant>,
     longest_arrival: Option<Duration>,
+    /// The same without the time by which a poll was late, during which the step may have arrived.
+    proven_arrival: Duration,
     /// A site that only balances makes no steps. Until its first one, it times how its readings trail a ramp.
     origin: Option<Origin>,
     ramp: Option<Step>,
@@ -73,6 +75,7 @@ impl Timing {
             step: None,
             first_step_at: None,
             longest_arrival: None,
+            proven_arrival: Duration::ZERO,
             origin: None,
             ramp: None,
             shortest_ramp_delay: None,
@@ -146,6 +149,9 @@ impl Timing {
             finished.map(|step| now - step.written_at)
         });
         self.longest_arrival = self.longest_arrival.max(step_time);
+        let poll_lateness = (now - previous.0).saturating_sub(STEP_POLL_INTERVAL);
+        self.proven_arrival =
+            (self.proven_arrival).max(step_time.unwrap_or_default().saturating_sub(poll_lateness));
         self.shortest_ramp_delay = self.shortest_ramp_delay.into_iter().chain(ramp_delay).min();
         if self.longest_arrival.is_some() {
             self.ramp = None;
@@ -153,8 +159,8 @@ impl Timing {
         let ramp_arrival = (self.shortest_ramp_delay)
             .map(|delay| (delay * ARRIVAL_DELAY_COUNT).min(DEFAULT_SETTLING_TIME));
         if let Some(arrival) = self.longest_arrival.or(ramp_arrival) {
-            self.mean_reading_ages = [self.longest_arrival.unwrap_or_default(), arrival]
-                .map(|arrival| arrival / ARRIVAL_DELAY_COUNT);
+            self.mean_reading_ages =
+                [self.proven_arrival, arrival].map(|arrival| arrival / ARRIVAL_DELAY_COUNT);
             self.settling_time =
                 (arrival * SETTLING_FACTOR + self.refresh).min(DEFAULT_SETTLING_TIME);
         }
