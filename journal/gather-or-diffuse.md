@@ -82,10 +82,59 @@ row below is three such runs with 10% killed, and the default settlement interva
 | **With the flag too** | Kept 3 times | 5.4 to 8.2 | 4.86 to 4.98 |
 
 The last runs took 52 s, so P2 had no case, and they predate the change for islands. Their slowest responses outside a recovery took 7.4 to
-9.4 s, at a median of 0.19 to 0.25 s. Every one of their start-ups needed a second attempt, even with 40 s. Neither was diagnosed.
+9.4 s, at a median of 0.19 to 0.25 s. Every one of their start-ups needed a second attempt, even with 40 s. [Later runs](#start-up-and-slow-responses) examine both.
 
 What remains: after a 10% kill, one of two fleets of 200 sites had estimates that put the power off by up to twice the tolerance floor, which
 broke P1 under a command near zero.
+
+### Swings after a loss
+
+In the simulated day of 24 sites, a site crashed while it discharged 304 kW against a charge command. The others kept their balancing flows
+until the next totals, 5 s later, where P1 allows 3 s. That day rarely had a constant command, so it understated the defect. A campaign
+that exposes it has 12 to 150 sites at 44 to 56%, a constant 2, 10 or 45 kW per site, and 100 s of one kind of fault: crashes, or the
+presets `kill`, `pause`, `partition`, `gateway-kill` or `mixed`. Each row adds to the previous one.
+
+| Change | Runs that break `no_swing` |
+|---|---|
+| None | 78 of 90 |
+| A node that loses a counted peer floods a stop of all balancing, for one common exchange | 33 of 90 |
+| A peer is watched only once it is counted. Before, every join raised a false stop | 5 of 90 |
+| A node without a lease of the term does not mix, and vetoes if it held the command | 0 of 90, but 9 of 180 fresh seeds |
+| The fraction of the unbalanced count is a second sample of the error | Fixed 5 of the 7 of those on which it was tried |
+| Peers stay watched during a change of term | 1 of 90 further fresh seeds: 0.7 kW beyond the tolerance for 20 ms, after a partition |
+
+Without balancing, an offer and the totals both keep only their outer knots. That change is linear, so it needs no new instance. The stop also
+replaces the flag for changed peers, so a join no longer causes a quick switch.
+
+| Not built | Why |
+|---|---|
+| Restart the curves after a stop | By calculation it delays balancing by another period and the start ramp. The stopped curves return over two periods instead |
+| Subtract the lost site from the totals | No neighbor may know its offer |
+| A second check lane | 140 B/s, for which 5 kB/s leaves no room. The free sample says nothing above about 100 sites |
+| Stop only for a loss that is large relative to the fleet | One site's flow can exceed the tolerance of 4,000 |
+
+The day of 24 sites then broke `no_swing` in none of its 655,547 samples, and kept P2 to P4. Two recoveries were still late, by 0.1 and 1.0 s.
+**It had 35 wrong status rows of 86,401, where the previous design's day recorded none.** They were not diagnosed. A stop keeps the site count,
+so `hold_report` takes it for a battery's fault, which is my guess.
+
+The stop's small steps exposed a defect in the inverter's estimator. A step that a late poll had timed also raised the *lower* bound of the
+delay, and uncommissioned sites learned a gain that was 1% off. I first blamed overdrive, which those sites do not have.
+
+### Start-up and slow responses
+
+The runner counted all 20 s of its extra allowance as warm-up, and none for the election and the first instance, which take 12 to 19 s.
+With both in the estimate, all four runs below started at the first attempt. Each has a 10% kill.
+
+| Real processes | Setpoints | P1 | P2 | Slowest response outside a recovery (s) | Recovery (s) | Median kB/s |
+|---|---|---|---|---|---|---|
+| 4,000, before the last two changes above | RegD, within 32 MW of zero | Kept | **Broken**: 2.13 points after 61 s | 2.0, which is the spacing | 1.8 | 5.09 |
+| 400, three runs on a busy host | Every 10 s | Kept | Kept | 0.26 to 0.29 | 2.0 to 9.1 | 4.91, 5.01, 5.10 |
+
+In the large run, two sites dropped out without an injected fault, apparently stalled by the host, and the fleet stopped balancing twice more.
+Power was briefly 16 MW off at one of those stops, and 33 MW off after a late veto. The simulator passed the same scenario, with at most 0.13 MW of error
+after the recovery, so I attribute both to 3,600 processes that write at once on one host. This is the stop's price: a stall of one site now
+affects all. Brief errors of 1 to 2 MW also occurred throughout, each of which restarts a response time. That probably explains the earlier 7 to 9 s.
+With the final code, two simulations of 4,000 sites with a crash and a 10% kill kept P1 and P2 at 4.4 kB/s. It has not run on 4,000 processes.
 
 ## The first `diffuse`
 

@@ -157,3 +157,19 @@ smaller, and too small to be divided by size. Each figure is the lowest of any e
 | `diffuse` | 1,008 | 3,630 s | 16.8, 1.000 | 1.422, 0.998 | 0.999 / 0.990 |
 
 The wiretap's lowest ratio on a fifth was 0.984. The offset's error with readings in whole points was 0.505, 0.499, 0.504 and 0.508.
+
+A day of `gather` with 1,008 sites in 84 fleets, at `a831519` with seed 2, passes too, in 215 CPU-minutes. The wiretap has 17.8 points and a ratio
+of 0.989, and the key holder 0.535 and 0.998. On the largest fifth the ratios are 0.988 and 0.986. The same day with `diffuse` was abandoned for lack of CPU time.
+
+## A restart with an empty battery
+
+A restarted site distrusts a reading of 0%, and stayed out of service until a lease counted it. The census showed that extra epoch to a wiretap.
+
+| Option | Result |
+|---|---|
+| Every restarted site waits for that epoch | Not built. It would slow every recovery |
+| Claim the mean of any lease, and the own 0% without one | No leak in 96 seeds at 0 to 3% and at 0%, but one epoch's false mean disturbed the other sites' balancing, and a dispatch test failed |
+| **The same, but with no weight in the mean without a lease** | That test passes, and so do the 12 seeds that the side channel test keeps |
+
+The weightless capacity moves to the remainder lane. That lane wraps if over 2 GWh of empty batteries start together, which misstates the capacity in
+service until they have a lease.

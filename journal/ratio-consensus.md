@@ -75,6 +75,17 @@ and sent 2.13 kB/s at the median. On a host at three times its capacity, whose r
 4,000 real processes at `1ad173d` followed RegD for 150 s with one crash a minute. Three runs kept P1 to P4, used the ratio 99.96 to 99.99% of
 the time after the first minute, and sent 2.47 to 2.55 kB/s at the median. Their traces do not contain the mean's error.
 
+Sites now log the mean in use, and `lab/runner/measure-mean-error` compares it with the battery models. In one run of 4,000 processes, with 110 s of RegD and
+two crashes, the ratio was in use 100.0% of the time after the first minute, and P1 and P2 held. Errors of its 633,450 samples, in points:
+
+| Against the mean of | Median | p99 | Maximum |
+|---|---|---|---|
+| Offset levels | 0.0016 | 0.0027 | 0.0044 |
+| True levels | 0.0143 | 0.0160 | 0.0175 |
+
+The difference is the mean of the secret offsets, which depends on the keys, and can exceed 0.02 by itself. That run started only at the third attempt.
+Other programs loaded the host at about that time, but the cause was not established.
+
 With every share set to zero on purpose, three of the five tests in `protocol/tests/mesh/ratio.rs` failed.
 
 ## A day
@@ -90,4 +101,7 @@ The same day again, in which P2 to P4 and every invariant held, so the drift was
 |---|---|---|---|
 | `gather` | 60 | `1ad173d` | Kept. The slowest recovery took 4.1 s, and the ratio was in use 98.1% of the time |
 | `diffuse` | 60 | `1ad173d` | Two of 2,880 recoveries were late, by 0.3 and 0.8 s |
-| `diffuse` | 24 | With the [flooded flag](gather-or-diffuse.md#sites-that-disagree) | Two recoveries were late, by 0.1 and 1.0 s, and 199 of 655,547 samples broke `no_swing`, the first by 0.28 MW. That was not diagnosed |
+| `diffuse` | 24 | With the [flooded flag](gather-or-diffuse.md#sites-that-disagree) | Two recoveries were late, by 0.1 and 1.0 s, and 199 of 655,547 samples broke `no_swing`, the first by 0.28 MW. That was a [lost site's balancing flow](gather-or-diffuse.md#swings-after-a-loss) |
+| `diffuse` | 24 | With the stop of balancing | No swing. Two recoveries were as late as before, and 35 status rows were wrong |
+
+Days with 200 sites were started and abandoned for lack of CPU time. One with 4,000 sites would take about 20 CPU-hours per mode.
