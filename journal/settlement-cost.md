@@ -121,3 +121,6 @@ two setpoints before. I did not verify that. A fourth run, beside compilers, had
 
 `masks-geo200` gained nothing: its slowest save is 22.3 to 25.1 s in three seeds with 12 exchanges, and was 22.1 to 23.3 s. At 20% loss the window
 of the gateways' streams stays at its minimum. A window that reacts to delay instead of loss would help, and was not built.
+
+With the end of a clearing spread over two seconds and one crash a second, the 3,971 real sites that were not killed saved after a median
+of 8.2 s and at most 15.5 s. That is one interval, dated by the files' modification times, because the run was cut short.

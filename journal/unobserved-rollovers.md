@@ -44,3 +44,9 @@ The second version passed all five seeds, and my guess that it would suffice was
 
 The level could decide the second row too. But then self-discharge or a recalibration during an outage would override an ordinary 32-bit
 register. I expect those at real sites, and no register that changes its width twice.
+
+## The unchanged campaign
+
+Of the fresh seeds 1400000 to 1411999, one fails, and it failed before too. In 1401189 a site restarts in an island with an empty disk. Without the
+time and a receipt it keeps its registers only in memory, so a reset and a second crash destroy 1.5 kWh. Storing that undated reading would
+save it. But after a rollback, nothing would show whether it precedes the last receipt, and it could be billed twice. That was not built.
