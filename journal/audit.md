@@ -133,7 +133,7 @@ The first change opened two evasions, which are closed. A liar could refer to an
 a non-neighbor is a gap of the link. It could alternate between two dead neighbors, so earlier gaps are kept while they share an end
 with the new one. That liar takes five audits to suspend instead of two.
 
-What remains cannot be removed: a site that itself crashes during two audits of a lasting sign sends exactly what `lie_mute` sends.
+I concluded, wrongly, that a site that itself crashes during two audits cannot be told from `lie_mute`. [Its neighbors can tell](#witnesses).
 
 Seeds 800000 to 809999 at `d65654c` had 6,300 audits, about 70 of them with a gap, and no alarm, name, suspension or cut link. They include
 800319, and one event in 19,500 seeds is too rare for them to prove the fix. Tests reproduce both causes.
@@ -161,3 +161,66 @@ back, so half of it bounds an honest age, where one period did before. The node'
 | 18 sites, 4 seeds | 6.0, 0.3, 20.7, 26.7 | 0.2, 0.02, 1.7, 1.3 |
 | 40 sites, 3 seeds | 2.3, 1.4, 4.3 | 0.1, 0.1, 0.4 |
 | 4,000 sites, 2 seeds | not run | 0.03, 0.09 |
+
+## Witnesses
+
+The general campaign seldom has a lasting sign, so it understated the problem. A harsher one has 10 to 40 sites for 100 s, a false
+grid meter, a lost gateway majority or a liar that withholds messages, and up to 12 sites that crash, pause or lose datagrams every few
+seconds. In 300 of its seeds, `a831519` suspended 55 honest sites. Its script is not in the repository.
+
+| Option | Decision |
+|---|---|
+| Suspend for 10 s, and longer only if the sign ends | Rejected: it still harms an honest site, and every setpoint conceals the sign |
+| A restarted site rebuilds its record from its neighbors' terms | Rejected: it fails if a neighbor crashes too, and a stall has nothing to prove |
+| The neighbors test the silent site's input together | Rejected: without a secure comparison it leaks the input |
+| A parent counts a suspect's sum only with a proof attached | Not built. It could reduce an evading liar's false offer to a stall, and needs a change of the gather |
+| **A gap counts only if the neighbors' links to the site never failed** | Chosen. It replaces the quorum probe and the cap on suspensions |
+
+| Version | Seeds | Gaps | Confirmed among honest nodes | Honest sites or links excluded | Liars suspended within 98 s |
+|---|---|---|---|---|---|
+| `a831519` | 0 to 299 | 435 | | 55 | 57 of 65 |
+| Witnesses | The same | 531 | 0 | 0 | 52 of 65 |
+| The same | 300 to 1499 | 2,282 | 6 | 3 | 274 of 321 |
+| Both ends of a link must have settled | 2000 to 3199 | 2,148 | 0 | 0 | 259 of 300 |
+| `55230fb` | 5000 to 5399 | 782 | 0 | 0 | 79 of 102 |
+
+The six were gaps of working links in stalled epochs. By reading the code I found two causes: a trace ascended past a node that
+waited for the liar, and a node with one counted link withholds its sum to protect its input. The last row suspends fewer liars. I did
+not examine whether the gather's changes or chance caused that.
+
+**The price** is a liar that imitates a fault. Among 40 sites, a mute liar of 8 MW that restarts every 6 s was suspended before. It now gets
+only a warning in status, and breaks P1 until it is retired. The earlier rule had an evasion too: a mute liar that lies for 7 s of
+every 12 was never suspended, and now is. I chose the rule that spares honest sites.
+
+Seeds 1700000 to 1709999 of the general campaign, at `709c46e` with the file that `eb7de44` adds, had 6,650 audits and 145 gaps. None was
+confirmed, and nobody was excluded. Two seeds had an alarm, which I did not examine. 216 seeds broke other rules, 123 of them `no_swing`.
+
+| Lie among 4,000 simulated sites | Verdict | Power in tolerance after |
+|---|---|---|
+| `lie_curve` / `lie_offer` / `lie_check`, at `55230fb` | Named after 11 / 9 / 18 s | 11.6 / 10.0 / 19.2 s |
+| `lie_result` and `lie_time`, at `55230fb` | Ignored | Never out |
+| `lie_quorum` / `lie_stall` of a gateway's neighbor, at `709c46e` | Named after 13 s / suspended after 32 s | 14.7 / 34.6 s |
+| `lie_sink` / `lie_mute` with `lie_offer` / with `lie_check`, shortly before it | Suspended after 42 / 42 / 40 s | 43.3 / 43.0 / 43.3 s |
+
+## One range, and the response time
+
+A site proved its distances to both bounds. It now proves one distance, scaled so that the upper bound is at 2^32. The rounding widens
+a range of 2^20 units by 0.02%. Proofs were then 30% of the sites' CPU samples during an audit, nearly all in the library's field arithmetic.
+
+| 4,000 real sites | Slowest response (s) | CPU, median (%) | PSS, largest (MiB) |
+|---|---|---|---|
+| One range alone, with audits; 10 reversals under the profiler | 0.30 | 0.167 | 1.74 |
+| `d9ed5ec`, which also pauses proofs after a setpoint, with audits | 0.25, 0.24, 0.25 | 0.166, 0.172, 0.170 | 1.75, 1.73, 1.76 |
+| The same without audits, alternating | 0.27, 0.23, 0.28 | 0.134, 0.132, 0.130 | 1.39, 1.38, 1.38 |
+
+Seeds 311 to 313 have 13 reversals each, so these maxima are a coarse estimate of a p99. That build also cancels a late pulse's
+overshoot, and I did not separate the three changes' shares of the gain.
+
+## The unsigned lifetime
+
+A node took a setpoint's remaining lifetime from the first neighbor that sent it. A gateway's neighbor that relayed 0 kept 200 sites
+out of tolerance for 78% of a run, by up to 5.5 tolerances, and nobody was excluded. At 4,000 sites it reached 0.8 tolerances.
+
+The signed `issued_at` cannot bound the lifetime, because the operator's clock may be wrong. Nodes now adopt the longest lifetime among the
+copies of the first 3 s, and the errors fell to under 0.1 and 0.2 tolerances. In exchange, a liar can extend a setpoint at all
+nodes that get it late at the same time, and not only at those that it reaches first.
