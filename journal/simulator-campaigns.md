@@ -131,3 +131,21 @@ No fresh large fleets finished a campaign. These were rerun singly, on builds be
 | 820142, 820076 | Still off for 42 and 27 s. Most sites are down and links lose datagrams in bursts of 1 s, so the remainder is nearly a tree. Epochs take 4 to 7 s, and their site counts vary widely, probably by chains of withdrawals |
 | 820026, 820100, 611002 | Status compared a round of 4 to 7 s with a newer setpoint. It now uses the one of the round's time; the seeds were not rerun |
 | 820125, 611002 | An island misses the balance deadline, and a site saves 20 s late. Not diagnosed |
+
+## After the count of withdrawals
+
+[leases.md](leases.md#failures-by-invariant) has the changes. No seed below was used to develop them. The build had all of them, but
+lacked the last few other commits before `78e68fc`.
+
+| Seeds | Failing | `no_swing` | `power_tolerance` | `balance_time` | `truthful_status` | `islands_idle` | `stay_in_band` | `metered_energy` |
+|---|---|---|---|---|---|---|---|---|
+| 920000 to 929999 | 117 (1.2%) | 54 | 10 | 36 | 14 | 1 | 1 | 3 |
+
+No invariant broke, and no site was named or suspended. One seed raised a false alarm of a lie. By the scenarios' settings, not by traces:
+
+- Of the swings, 27 have a battery that is derated, silent or ignores its setpoint, and 21 more have bursts of 1 s.
+- All `balance_time` seeds have round trips of 300 ms. Whether the rise from 26 is chance was not tested.
+- The energy seeds are 920516, 922116 and 927903. They also fail `restart_counts_energy_once`.
+
+A campaign of 24 large fleets, from 830000 and on an earlier build, was stopped unfinished after 70 CPU minutes. Two seeds had failed, both by
+old figures in status. 830012 passes now. 830002 led to [a change of the gather](gather-repair.md#a-subtree-that-loses-its-root), and was not rerun in full.
