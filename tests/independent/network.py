@@ -44,13 +44,17 @@ def create_namespace(address: str) -> Namespace:
 
 
 def route_packets(namespaces: dict[str, Namespace], control_address: str) -> None:
-    """Forwards IPv4 packets forever. Those from or to `control_address` have no delay or loss."""
+    """Forwards IPv4 packets forever. Those from or to `control_address` have no delay or loss.
+
+    Prints each new maximum of its own lateness above JITTER_S.
+    """
     descriptors = {
         socket.inet_aton(address): namespace.tun_descriptor
         for address, namespace in namespaces.items()
     }
     control_descriptor = namespaces[control_address].tun_descriptor
     queue: list[tuple[float, int, bytes]] = []
+    max_lateness_s = JITTER_S
     while True:
         timeout_s = max(0, queue[0][0] - time.monotonic()) if queue else None
         for source in select.select(list(descriptors.values()), [], [], timeout_s)[0]:
@@ -64,5 +68,11 @@ def route_packets(namespaces: dict[str, Namespace], control_address: str) -> Non
                 due_s = time.monotonic() + DELAY_S + random.uniform(0, JITTER_S)
                 heapq.heappush(queue, (due_s, destination, packet))
         while queue and queue[0][0] <= time.monotonic():
-            _, destination, packet = heapq.heappop(queue)
+            due_s, destination, packet = heapq.heappop(queue)
             os.write(destination, packet)
+            if (lateness_s := time.monotonic() - due_s) > max_lateness_s:
+                max_lateness_s = lateness_s
+                print(
+                    f"{time.strftime('%T')}: a packet was {lateness_s:.3f} s late",
+                    flush=True,
+                )
