@@ -289,3 +289,30 @@ It is by a model that wrote none of the reviewed changes and none of the product
 | `ad6f894`: a veto test blocks a link instead of pausing a site | Accepted | It now also asserts that the site has missed the veto, and checks every node after 0.09 s less |
 | `0fbdfbe`: a driver test takes `write_interval` from the reading | Accepted | The field is new, and the model has no value for it. Every other field is still compared |
 | `9410c4e`: the leak test samples the records of four intervals | Accepted, by reading only | The failure was a false alarm: a mask of 1,450,985 mWh was read as Wh, and the four samples were one. A level that every interval's records carry still fails, and now also as an amount in mWh, which the old test missed. It is **looser for a level in only some intervals**, such as the first, because one clean sample suffices, as it always has for status and metrics |
+
+## Seventh review
+
+It is by a model that wrote none of the reviewed changes and none of the product, and covers `a831519` to `55230fb`. The verdicts on
+Rust tests are by reading, without mutants. Nobody has reviewed its own changes to the independent check.
+
+| Commit | Verdict | Reason |
+|---|---|---|
+| `b0d777e`: `only_liars_named` covers suspensions | Accepted | Stricter. It is the only change to the rules |
+| `10e21c4`: the driver's test of a pause | Accepted | The very first reading must now be the fresh one |
+| `297f643`: only confirmed gaps suspend | **Looser, as the product is** | A site that blames two silent neighbors in turn had to be suspended, and now only raises a warning. In exchange, a crash suspends nobody. The manual says so |
+| `280102e`: outages replace a mute site | **Partly looser** | The stand-in had become wrong, and the new tests cover more outages. But they read one gateway's last status, where the old test required P1, the invariants and no exclusion at any time |
+| `0e88c39`, `8449dec`, `000040c` | Accepted | Stricter: the quick campaign allows no swing, withdrawals are counted, and an outage's price is checked |
+| `78e68fc`: the fleet model reports each write as sent | Accepted | The event loop makes the same call. No limit changes |
+| `ef20e54`: the census tests pass their fleet's size | Accepted | The pacing needs it, and no timeout grew |
+| `caaa12d`: the start-up of `diffuse` | Accepted | It grows from 20 to 26.4 s and precedes time 0. As before, no rule judges a setpoint during a start-up |
+
+The earlier changes to the [independent check](independent-check.md):
+
+| Change | Verdict | Reason |
+|---|---|---|
+| `4a287fb`: `status_age` | **Tightened** | It granted the product's poll period of 1.25 s beyond the stated age, which P1 does not. It skipped every row that reported an unreachable site, so the product's own report disabled it. Only each register's refresh period and the 0.5 s between samples remain. The project's `truthful_status` still grants 2 s |
+| The same: the shortfall during transients | **Added** as `status_command` | Nothing checked that it refers to the command in force at the measurement |
+| `4a287fb`: fresh status, and zero power without a majority | Accepted | Both are as P1 says |
+| `06c6461`: the stop starts a window | Accepted | It is a command. The new `stop` also requires each battery to idle, which a zero sum does not show |
+| `06c6461`: the upgrade's old shares | Accepted | Saved statements must not change, so they are the upgrade's input. The energy still comes from the meters. The throughput rule was fitted to the product; no promise covers it |
+| `3fb262c`: short windows are not counted | Accepted, and the windows **tightened** | No verdict changes. But the nominal end of a meter reset, and a fault without nodes, restarted the deadline. In `random`, many windows are still too short to judge |
