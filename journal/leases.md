@@ -209,6 +209,7 @@ The repairing epoch is the whole gap. Contention for the CPU is the probable cau
 
 I had taken the over-delivery after a kill for an early takeover. It is a late one: the killed sites were charging 11 MW net, so
 the fleet delivered 191 MW from their revert until the takeover. The two sides of a partition do overlap, for 0.4 s: 286 MW real, 334 simulated.
+That is not new: in three simulations of 1,000 sites with five partitions each, the peaks were 1.48 to 1.55 times the command at `3a76da7`, and 1.07 to 1.44 at `55230fb`.
 
 ## The revert timeout
 
