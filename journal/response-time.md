@@ -139,3 +139,21 @@ Each cell lists the runs in the order of their seeds. Responses are those outsid
   and every start needed a second attempt, even with `--startup-time 40`.
 - **Recoveries** of seed 151 took 1.88 and 2.11 s after a kill, 1.96 and 2.11 s after a partition's start, 0 and 2.25 s after its end, and 1.73 and 2.16 s after a pause.
   At one crash a second, the median was 2.65 s from a kill and 3.05 s from a restart, the maximum 5.76 s, and the slowest save 11.5 s.
+
+## After spreading the background work
+
+`f70151d` and `55230fb` ran alternately, as in the runs of 102 reversals, and both without address randomization.
+[background-load.md](background-load.md) has the changes.
+
+| Figure | `f70151d`, seed 401 | 402 | 403 | `55230fb`, seed 401 | 402 | 403 |
+|---|---|---|---|---|---|---|
+| Response: p50, p99, maximum (s) | 0.36, 0.44, 0.49 | 0.36, 0.40, 0.41 | 0.36, 0.40, 0.41 | 0.22, 0.30, 0.31 | 0.22, 0.33, 0.51 | 0.23, 0.33, 0.60 |
+| Responses above 0.25 s, of 101 | 101 | 101 | 101 | 16 | 13 | 22 |
+| Save: p99, maximum (s) | 7.18, 7.96 | 6.58, 10.62 | 8.24, 8.99 | 8.48, 8.72 | 8.50, 15.33 | 8.22, 8.49 |
+| CPU, p50 (%) | 0.148 | 0.150 | 0.149 | 0.152 | 0.157 | 0.155 |
+| Traffic, p50 (kB/s) | 4.45 | 4.51 | 4.45 | 2.41 | 2.42 | 2.43 |
+| Wait (s) | 84 | 12 | 9 | 10 | 11 | 11 |
+
+P1 to P4 passed in all six, and no setpoint was set aside for a recovery. The p99 is better in every pair, and **the maximum is worse in two**.
+All three maxima are at 95.4 s, where the interval's header, its write and the first exchange now coincide. That burst has not been spread.
+Seed 402 has the slowest save of both releases. A crash during the clearing, whose neighbors wait for the gateways' deadline of 15 s, would explain it; I did not check.
