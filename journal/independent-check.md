@@ -14,6 +14,9 @@ A power loss dropped the unsynchronized writes of a host's ext4 image, and chang
 | 6 beside builds and tests, at a load average of 117 | `sites` 21 and 24, `random` 22 and 25, `gateways` 23 and 26, with the next section's power losses | 13 of 83, by up to 6.2 s; 26 without the floor for balancing | All fail, at 2.1 to 2.5 points | 123 of 21,307 |
 | 17 others, mostly at 17 to 52 | Again 21, 23, 24 and 25; `random` 12, 13 and 42; `sites` 41; `gateways` 43 and 53; `dishonest` 20, 21, 44 and 45; `quiet` 23 and 25; `steady` 40. 41 to 43 had a power loss each | 1 of 277; 24 without that floor | All pass | 4 of 74,887 |
 
+One late window of each row is a false alarm, at 210 s of `sites` 21. The check clamps the command to the largest component without the gateways' links,
+13.6 MW. Those links joined 39 sites, which delivered the whole command of 24.0 MW. The check is not yet corrected.
+
 In the first six, figures were up to 6 s old, one fleet needed 23 s to enter service, and the batteries ran up to 0.45 s late. The router's lateness was not
 yet recorded, so the links may have been slower than mobile ones. Overload is the inferred cause: `steady`, with 60 sites, passed at the same time. Later, `a831519` and
 `55230fb` both kept the deadline and the band side by side, in `sites` 24 and both `quiet` runs.
@@ -26,10 +29,9 @@ All eight liars were cut off, and no honest site. Limits, refusals, expiry, the 
 | 1 | P3, new: every gateway's disk is emptied 9 or 11 s after an interval's end. A site has then saved a record with a neighbor, whose own saved record has the opposite amount but names the pool. 5 records in 2 of 5 `gateways` runs, 23 and 53; the closes were right. None in 5 runs of `a831519`, so it may be a regression |
 | 2 | P1: `age_s` dates from the round's start, and the readings are older. `status_age` failed in 16 of the 17 runs, and `status_command` in 13. With the former allowance of 1.25 s, 1 of 8 runs still fails the first |
 | 3 | P1: in `random` 12 and 25, the shortfall was 0.17 and 0.20 MW from the meters after the deadline |
-| 4 | P1: in both runs of `sites` 21, power was 10.4 MW short while a partition and a power loss left a third of the sites. The check assumes that the largest component holds the command, so this may be a false alarm |
-| 5 | P3: a gateway reboots while another is cut off. 151 and 132 saves were late in `sites` 24, and 137 on `a831519` |
-| 6 | P4: 6 of 23 runs billed energy wrongly. Meter resets with other faults lost up to 2.3 kWh, and lost disks moved energy between intervals. 12 amounts in three closes were wrong, by up to 5% |
-| 7 | Prices that were accepted under a second before every gateway's disk was emptied were not applied, in both runs of `gateways` 23 |
+| 4 | P3: a gateway reboots while another is cut off. 151 and 132 saves were late in `sites` 24, and 137 on `a831519` |
+| 5 | P4: 6 of 23 runs billed energy wrongly. Meter resets with other faults lost up to 2.3 kWh, and lost disks moved energy between intervals. 12 amounts in three closes were wrong, by up to 5% |
+| 6 | Prices that were accepted under a second before every gateway's disk was emptied were not applied, in both runs of `gateways` 23 |
 
 The demo of `a831519` ran with its default 375 sites on 3 cores. It ignored other load when it chose that size, and its sites have `SCHED_IDLE`, so other
 threads starve them while the emulator stays punctual. The wrong status row of the earlier run did not recur. `d9ed5ec` sizes it by the idle cores, which was not repeated.
