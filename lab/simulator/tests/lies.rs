@@ -258,14 +258,15 @@ fn assert_outages_exclude_nobody(add_audit_cause: fn(&mut Scenario)) {
         let misses_every_audit = faults.iter().any(|fault| fault.action.is_lie());
         let mut scenario = build_scenario(90.0, faults);
         add_audit_cause(&mut scenario);
-        let mut simulation = Simulation::new(&scenario, SimulationOptions::default()).unwrap();
-        simulation.advance_to(90.0);
-        let status = simulation.fetch_statuses().pop().unwrap();
+        let statuses = simulate_scenario(&scenario).statuses;
         assert!(
-            !misses_every_audit || has_alarm(&status, "repeatedly end at site 17"),
+            !misses_every_audit || has_alarm(statuses.last().unwrap(), "repeatedly end at site 17"),
             "{action:?}"
         );
-        assert_eq!(status.exclusions, [], "{action:?}");
+        assert!(
+            statuses.iter().all(|status| status.exclusions.is_empty()),
+            "{action:?}"
+        );
     }
 }
 
