@@ -26,6 +26,11 @@ pub struct RegisterOutage {
     pub estimated_wh: i64,
 }
 
+/// An offset charge level plus a secret constant modulo 2^64. A reader of the ledger learns only its
+/// changes, which the metered energy implies too.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MaskedCharge(#[serde(with = "postcard::fixint::le")] pub i64);
+
 /// The state of the meter at `time`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sample {
@@ -34,15 +39,18 @@ pub struct Sample {
     pub registers: Registers,
     /// Of the discharge register and the charge register.
     pub outages: [RegisterOutage; 2],
+    /// The charge level at the last valid values.
+    pub charge: MaskedCharge,
 }
 
 impl Sample {
-    /// The meter showed `registers` at `time`.
-    pub fn new(time: FleetTime, registers: Registers) -> Self {
+    /// The meter showed `registers` and `charge` at `time`.
+    pub fn new(time: FleetTime, registers: Registers, charge: MaskedCharge) -> Self {
         Self {
             time,
             registers,
             outages: Default::default(),
+            charge,
         }
     }
 

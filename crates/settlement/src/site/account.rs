@@ -1,7 +1,7 @@
 //! A site's durable state: its newest acknowledged receipt, the pending one, and the readings since.
 
 use super::draft::Draft;
-use super::meter::{Limits, read_registers};
+use super::meter::{ChargeMask, Limits, read_registers};
 use super::recorder::Recorder;
 use crate::store::{Gap, Migration, StoreRequest, StoredState};
 use crate::{
@@ -38,6 +38,7 @@ impl SavedReceipt {
 pub(super) struct Account {
     schedule: Schedule,
     pub limits: Limits,
+    charge_mask: ChargeMask,
     saved: Option<SavedReceipt>,
     pending: Option<Entry>,
     /// `None` until there is a sample to start from.
@@ -52,7 +53,12 @@ pub(super) struct Account {
 }
 
 impl Account {
-    pub fn new(state: StoredState, schedule: Schedule, limits: Limits) -> Self {
+    pub fn new(
+        state: StoredState,
+        schedule: Schedule,
+        limits: Limits,
+        charge_mask: ChargeMask,
+    ) -> Self {
         let saved = state.last_saved.as_ref().map(SavedReceipt::new);
         let pending_sample = (state.pending.as_ref().and_then(Entry::open_statement))
             .map(|statement| statement.last_sample);
@@ -68,6 +74,7 @@ impl Account {
         Self {
             schedule,
             limits,
+            charge_mask,
             saved,
             pending: state.pending,
             recorder: start
@@ -88,6 +95,7 @@ impl Account {
     }
 
     pub fn handle_reading(&mut self, time: FleetTime, reading: &BatteryReading) {
+        let charge = self.charge_mask.mask_charge(reading.charge);
         let recorder = self.recorder.get_or_insert_with(|| {
             let registers = read_registers(reading);
             let next_interval = (self.saved.as_ref())
@@ -95,13 +103,13 @@ impl Account {
                     saved.acknowledgement.next_interval
                 });
             Recorder::new(
-                Sample::new(time, registers),
+                Sample::new(time, registers, charge),
                 next_interval,
                 &[],
                 self.limits,
             )
         });
-        recorder.handle_reading(time, reading, self.limits);
+        recorder.handle_reading(time, reading, charge, self.limits);
         self.is_meter_current = true;
     }
 

@@ -4,7 +4,7 @@ use super::account::Account;
 use super::clearing::{Clearing, SignedLink};
 use super::draft::Draft;
 use super::headers::{HeaderBatch, HeaderBuffer};
-use super::meter::{Limits, has_decreased};
+use super::meter::{ChargeMask, Limits, has_decreased};
 use super::replicas::Replicas;
 use super::retirement::Retirement;
 use super::timer::{Task, Timer};
@@ -219,7 +219,8 @@ impl SiteSettlement {
         self.gap = None;
         self.fetch_gap(now, state.gap);
         let limits = Limits::new(&self.manifest.member.nameplate);
-        let mut account = Account::new(state.clone(), self.schedule, limits);
+        let charge_mask = ChargeMask::from_secret(&self.secret);
+        let mut account = Account::new(state.clone(), self.schedule, limits, charge_mask);
         // A store that reopens is empty, and the readings in memory are still valid.
         if let Some(readings) =
             (self.account.as_ref()).and_then(Account::get_unacknowledged_readings)

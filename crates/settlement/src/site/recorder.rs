@@ -4,7 +4,7 @@
 //! predecessor's end. So whatever a disk loses, no energy is skipped or billed twice.
 
 use super::meter::{Limits, Meter};
-use crate::{Interval, Reading, Registers, Sample};
+use crate::{Interval, MaskedCharge, Reading, Registers, Sample};
 use nexbridge_types::{BatteryReading, FleetTime};
 use std::cmp::Reverse;
 use std::ops::Range;
@@ -162,9 +162,15 @@ impl Recorder {
     }
 
     /// Adds the energy up to `reading` to the open interval.
-    pub fn handle_reading(&mut self, time: FleetTime, reading: &BatteryReading, limits: Limits) {
+    pub fn handle_reading(
+        &mut self,
+        time: FleetTime,
+        reading: &BatteryReading,
+        charge: MaskedCharge,
+        limits: Limits,
+    ) {
         let previous_total = self.meter.get_total();
-        self.meter.handle_reading(time, reading, limits);
+        self.meter.handle_reading(time, reading, charge, limits);
         let (increase, sample) = (
             self.meter.get_total() - previous_total,
             self.meter.get_sample(),

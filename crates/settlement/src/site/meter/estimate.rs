@@ -5,9 +5,9 @@ use std::ops::RangeInclusive;
 
 const MS_PER_HOUR: f64 = 3_600_000.0;
 /// Readings that are further apart say nothing about the power between them.
-const MAX_READING_GAP_MS: u64 = 3_000;
-/// Covers the disagreement between a device's power and energy registers.
-const RELATIVE_ERROR: f64 = 0.1;
+pub(super) const MAX_READING_GAP_MS: u64 = 3_000;
+/// Covers the disagreement between a device's energy registers and its power or charge level.
+pub(super) const RELATIVE_ERROR: f64 = 0.1;
 const ROUNDING_WH: f64 = 2.0;
 
 /// The energy in one direction, in watt-hours.

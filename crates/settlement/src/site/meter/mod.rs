@@ -1,13 +1,17 @@
 //! Turns battery readings into metered energy. The registers decide whenever they continue, and the
 //! power readings only for energy that no register holds.
 
+mod charge;
 mod estimate;
 mod register;
 #[cfg(test)]
 mod tests;
 
-use crate::{Registers, Sample};
-use estimate::Estimate;
+pub(super) use charge::ChargeMask;
+
+use crate::{MaskedCharge, Registers, Sample};
+use charge::ChargeChange;
+use estimate::{Estimate, MAX_READING_GAP_MS};
 use nexbridge_types::{BatteryReading, FleetTime, Nameplate};
 use register::Register;
 
@@ -83,6 +87,10 @@ pub(super) struct Meter {
     time: FleetTime,
     /// The power at `time`, if it is known.
     power_w: Option<i64>,
+    /// The charge level at the registers' last valid values.
+    charge: MaskedCharge,
+    /// Whether the power is unknown for some time since those values.
+    has_reading_gap: bool,
 }
 
 impl Meter {
@@ -93,10 +101,18 @@ impl Meter {
                 .map(|index| Register::new(values_wh[index], baseline.outages[index], limits)),
             time: baseline.time,
             power_w: None,
+            charge: baseline.charge,
+            has_reading_gap: false,
         }
     }
 
-    pub fn handle_reading(&mut self, time: FleetTime, reading: &BatteryReading, limits: Limits) {
+    pub fn handle_reading(
+        &mut self,
+        time: FleetTime,
+        reading: &BatteryReading,
+        charge: MaskedCharge,
+        limits: Limits,
+    ) {
         let elapsed_ms = time.0.saturating_sub(self.time.0);
         let max_power_w = limits.get_max_power_w();
         let power_w = Some(reading.power.0)
@@ -114,6 +130,8 @@ impl Meter {
         }
         let values = read_registers(reading);
         let values_wh = [values.discharged_wh, values.charged_wh];
+        self.has_reading_gap |= elapsed_ms > MAX_READING_GAP_MS || self.power_w.is_none();
+        let previous = self.registers;
         let is_reset = self.is_reset(values_wh, limits);
         for (register, value_wh) in self.registers.iter_mut().zip(values_wh) {
             if is_reset {
@@ -121,12 +139,55 @@ impl Meter {
             } else {
                 register.handle_value(value_wh, limits);
             }
-            if value_wh == 0 && values_wh != [0, 0] {
-                register.confirm_zero();
+        }
+        if values_wh != [0, 0] {
+            if self.has_reading_gap
+                && let Some(change) = ChargeChange::new(self.charge, charge, limits)
+            {
+                self.count_unobserved_rollovers(previous, values_wh, &change, limits);
+            }
+            for (register, value_wh) in self.registers.iter_mut().zip(values_wh) {
+                if value_wh == 0 {
+                    register.confirm_zero();
+                }
+            }
+            if self.registers.each_ref().map(Register::get_valid_value_wh) == values_wh {
+                self.charge = charge;
+                self.has_reading_gap = false;
             }
         }
         self.time = self.time.max(time);
         self.power_w = power_w;
+    }
+
+    /// Replaces the explanation of the step from `previous` to `values_wh` by rollovers, if those fit
+    /// `change` better. An exact explanation is replaced only if `change` refutes it.
+    fn count_unobserved_rollovers(
+        &mut self,
+        previous: [Register; 2],
+        values_wh: [i64; 2],
+        change: &ChargeChange,
+        limits: Limits,
+    ) {
+        let explained_wh =
+            [0, 1].map(|index| self.registers[index].compute_increase_wh(&previous[index]));
+        let is_exact = !self.registers.iter().any(Register::is_inexact);
+        if is_exact && change.is_consistent_with(explained_wh) {
+            return;
+        }
+        let start_wh = previous.each_ref().map(Register::get_valid_value_wh);
+        let unwrapped_wh = change.unwrap_increases_wh(start_wh, values_wh);
+        let is_permitted = (0..2).all(|index| {
+            previous[index].permits_increase(values_wh[index], unwrapped_wh[index], limits)
+        });
+        let is_closer = change.compute_residual_wh(unwrapped_wh).abs()
+            < change.compute_residual_wh(explained_wh).abs();
+        if is_permitted && is_closer && change.is_consistent_with(unwrapped_wh) {
+            self.registers = previous;
+            for (index, register) in self.registers.iter_mut().enumerate() {
+                register.handle_increase(values_wh[index], unwrapped_wh[index], limits);
+            }
+        }
     }
 
     /// Whether both registers have restarted from zero. A single register does not show that if it
@@ -149,6 +210,7 @@ impl Meter {
                 charged_wh: charged.get_value_wh(),
             },
             outages: [discharged.get_outage(), charged.get_outage()],
+            charge: self.charge,
         }
     }
 

@@ -92,6 +92,7 @@ impl SuspectRun {
     }
 }
 
+#[derive(Clone, Copy)]
 pub(super) struct Register {
     accepted: Anchor,
     /// Whether a value after `accepted` was refused.
@@ -119,6 +120,35 @@ impl Register {
     /// During an interruption this follows the likely explanation, which a later value may correct.
     fn get_current_anchor(&self) -> Anchor {
         (self.suspect_run.filter(SuspectRun::is_explained)).map_or(self.accepted, |run| run.latest)
+    }
+
+    pub fn get_valid_value_wh(&self) -> i64 {
+        self.get_current_anchor().value_wh
+    }
+
+    /// Returns the energy since the last valid value of `earlier`, a previous state of this register.
+    pub fn compute_increase_wh(&self, earlier: &Self) -> i64 {
+        self.get_total_wh() - earlier.get_current_anchor().total_wh
+    }
+
+    /// Whether the newest value follows a discontinuity across which the energy is not exact.
+    pub fn is_inexact(&self) -> bool {
+        (self.suspect_run).is_some_and(|run| run.cause != Discontinuity::Rollover)
+    }
+
+    /// Whether `value_wh` can follow the last valid value by `increase_wh`.
+    pub fn permits_increase(&self, value_wh: i64, increase_wh: i64, limits: Limits) -> bool {
+        (value_wh != 0 || increase_wh == 0 && self.get_valid_value_wh() == 0)
+            && self.get_current_anchor().can_count(increase_wh, limits)
+    }
+
+    /// `value_wh` follows the last valid value by `increase_wh`, which may include rollovers.
+    pub fn handle_increase(&mut self, value_wh: i64, increase_wh: i64, limits: Limits) {
+        if increase_wh == value_wh - self.get_valid_value_wh() {
+            self.handle_value(value_wh, limits);
+        } else {
+            self.start_run(Discontinuity::Rollover, value_wh, increase_wh);
+        }
     }
 
     pub fn get_value_wh(&self) -> i64 {

@@ -1,5 +1,5 @@
 use super::*;
-use nexbridge_types::{Energy, Power};
+use nexbridge_types::{Energy, OffsetCharge, Power, SecretKey};
 
 /// The register counts 200 Wh a second at this power.
 const POWER_W: i64 = 720_000;
@@ -10,6 +10,11 @@ fn build_limits() -> Limits {
         max_charge: Power(POWER_W),
         max_discharge: Power(POWER_W),
     })
+}
+
+/// Levels of different `time_ms` are over 100 points apart, so the meter ignores their change.
+fn build_unknown_charge(time_ms: u64) -> MaskedCharge {
+    MaskedCharge((time_ms as i64) << 20)
 }
 
 /// Feeds `(second, value)` to the discharge register. A restart precedes each gap of over 3 s.
@@ -23,13 +28,17 @@ fn measure_samples_wh(samples: impl IntoIterator<Item = (i64, i64)>, power_w: i6
             ..BatteryReading::default()
         };
         let (time, registers) = (FleetTime(second as u64 * 1_000), read_registers(&reading));
-        let meter =
-            meter.get_or_insert_with(|| Meter::new(Sample::new(time, registers), build_limits()));
+        let meter = meter.get_or_insert_with(|| {
+            Meter::new(
+                Sample::new(time, registers, build_unknown_charge(0)),
+                build_limits(),
+            )
+        });
         if time.0 > meter.time.0 + 3_000 {
             earlier_wh += meter.get_total().discharged_wh;
             *meter = Meter::new(meter.get_sample(), build_limits());
         }
-        meter.handle_reading(time, &reading, build_limits());
+        meter.handle_reading(time, &reading, build_unknown_charge(time.0), build_limits());
     }
     earlier_wh + meter.unwrap().get_total().discharged_wh
 }
@@ -171,13 +180,22 @@ fn measure_registers_wh(readings: impl IntoIterator<Item = (i64, i64, [i64; 2])>
             charged_energy: Energy(charged_wh),
             ..BatteryReading::default()
         };
-        let sample = Sample::new(FleetTime(second as u64 * 1_000), read_registers(&reading));
+        let sample = Sample::new(
+            FleetTime(second as u64 * 1_000),
+            read_registers(&reading),
+            build_unknown_charge(0),
+        );
         let meter = meter.get_or_insert_with(|| Meter::new(sample, build_limits()));
         if sample.time.0 > meter.time.0 + 3_000 {
             total += meter.get_total();
             *meter = Meter::new(meter.get_sample(), build_limits());
         }
-        meter.handle_reading(sample.time, &reading, build_limits());
+        meter.handle_reading(
+            sample.time,
+            &reading,
+            build_unknown_charge(sample.time.0),
+            build_limits(),
+        );
     }
     total += meter.unwrap().get_total();
     [total.discharged_wh, total.charged_wh]
@@ -250,9 +268,75 @@ fn rollover_that_fits_the_power_is_preferred_to_a_reset_that_needs_a_peak() {
             charged_energy: Energy(9_000),
             ..BatteryReading::default()
         };
-        let sample = Sample::new(FleetTime(time_ms), read_registers(&reading));
+        let sample = Sample::new(
+            FleetTime(time_ms),
+            read_registers(&reading),
+            build_unknown_charge(0),
+        );
         let meter = meter.get_or_insert_with(|| Meter::new(sample, limits));
-        meter.handle_reading(sample.time, &reading, limits);
+        meter.handle_reading(
+            sample.time,
+            &reading,
+            build_unknown_charge(sample.time.0),
+            limits,
+        );
     }
     assert_eq!(meter.unwrap().get_total().discharged_wh, 16_000);
+}
+
+/// Measures 20 minutes without readings, in which the stored energy decreases by `decrease_wh`.
+fn measure_gap_wh(start_wh: [i64; 2], end_wh: [i64; 2], decrease_wh: i64) -> [i64; 2] {
+    let mask = ChargeMask::from_secret(&SecretKey::from_bytes([7; 32]));
+    let [start_charge, end_charge] = [0, decrease_wh]
+        .map(|wh| mask.mask_charge(OffsetCharge::from_percent(50.0 - wh as f64 / 7_200.0)));
+    let [start, end] = [start_wh, end_wh].map(|[discharged_wh, charged_wh]| BatteryReading {
+        discharged_energy: Energy(discharged_wh),
+        charged_energy: Energy(charged_wh),
+        ..BatteryReading::default()
+    });
+    let baseline = Sample::new(FleetTime(0), read_registers(&start), start_charge);
+    let mut meter = Meter::new(baseline, build_limits());
+    for second in 1_200..1_210 {
+        meter.handle_reading(FleetTime(second * 1_000), &end, end_charge, build_limits());
+    }
+    let total = meter.get_total();
+    [total.discharged_wh, total.charged_wh]
+}
+
+#[test]
+fn charge_level_distinguishes_an_unobserved_rollover_from_a_reset() {
+    assert_eq!(measure_gap_wh([50_000, 0], [9_000, 0], 26_000), [24_536, 0]);
+    assert_eq!(measure_gap_wh([50_000, 0], [9_000, 0], 10_000), [9_000, 0]);
+    let (start_wh, end_wh) = ([7_000, 46_000], [37_000, 25_000]);
+    assert_eq!(measure_gap_wh(start_wh, end_wh, -11_000), [30_000, 44_536]);
+    assert_eq!(measure_gap_wh(start_wh, end_wh, 15_000), end_wh);
+}
+
+#[test]
+fn unobserved_rollovers_are_exact_for_any_energy_and_efficiency() {
+    for energy_wh in (1_000..240_000).step_by(3_571) {
+        let end_wh = (20_000 + energy_wh) % 65_536;
+        for efficiency_percent in [92, 98] {
+            let decrease_wh = energy_wh * 100 / efficiency_percent;
+            let measured_wh = measure_gap_wh([20_000, 300], [end_wh, 300], decrease_wh);
+            assert_eq!(measured_wh, [energy_wh, 0]);
+            let increase_wh = energy_wh * efficiency_percent / 100;
+            let measured_wh = measure_gap_wh([300, 20_000], [300, end_wh], -increase_wh);
+            assert_eq!(measured_wh, [0, energy_wh]);
+        }
+    }
+}
+
+#[test]
+fn charge_level_adds_no_rollover_to_a_wide_or_constant_register() {
+    for decrease_wh in [69_000, -62_000, 360_000] {
+        let measured_wh = measure_gap_wh([70_000, 80_000], [70_100, 80_100], decrease_wh);
+        assert_eq!(measured_wh, [100, 100]);
+        assert_eq!(measure_gap_wh([500, 300], [500, 300], decrease_wh), [0, 0]);
+    }
+}
+
+#[test]
+fn charge_change_beyond_the_rating_adds_no_rollover() {
+    assert_eq!(measure_gap_wh([500, 300], [600, 300], 690_000), [100, 0]);
 }
