@@ -4,7 +4,7 @@
 //! acknowledges them selectively, and the link's retransmission timer repeats the rest.
 
 use crate::wire::DatagramError;
-use crate::wire::stream::{Segment, StreamAcknowledgement};
+use crate::wire::stream::{MAX_SEQUENCE_SPAN, Segment, StreamAcknowledgement};
 use nexbridge_types::service::{
     MAX_MESSAGE_LENGTH, MAX_RELIABLE_BACKLOG, MAX_RELIABLE_MESSAGE_LENGTH,
 };
@@ -117,7 +117,7 @@ impl Stream {
     /// Returns the next segment to send, if it has at most `max_length` bytes.
     pub fn poll_segment(&mut self, now: Instant, max_length: usize) -> Option<Segment<'_>> {
         // Segments that have arrived behind a gap occupy no queue, so they do not count.
-        let (index, segment) = (self.outgoing.iter_mut().take(MAX_WINDOW).enumerate())
+        let (index, segment) = (self.outgoing.iter_mut().take(MAX_SEQUENCE_SPAN).enumerate())
             .filter(|(_, segment)| segment.state != SegmentState::Acknowledged)
             .take(self.window)
             .find(|(_, segment)| segment.state == SegmentState::Unsent)?;
@@ -136,7 +136,7 @@ impl Stream {
     /// Queues every unacknowledged segment again that was sent at `latest_send_time` or earlier.
     pub fn repeat_segments(&mut self, latest_send_time: Instant) {
         let mut lost_count = 0;
-        for segment in self.outgoing.iter_mut().take(MAX_WINDOW) {
+        for segment in self.outgoing.iter_mut().take(MAX_SEQUENCE_SPAN) {
             if matches!(segment.state, SegmentState::SentAt(time) if time <= latest_send_time) {
                 segment.state = SegmentState::Unsent;
                 lost_count += 1;
@@ -149,12 +149,12 @@ impl Stream {
     /// Returns whether this acknowledgement has emptied the backlog.
     pub fn handle_acknowledgement(&mut self, acknowledgement: StreamAcknowledgement) -> bool {
         let was_awaiting_reply = self.is_awaiting_reply();
-        for (index, segment) in self.outgoing.iter_mut().take(MAX_WINDOW).enumerate() {
+        for (index, segment) in self.outgoing.iter_mut().take(MAX_SEQUENCE_SPAN).enumerate() {
             let sequence = self.first_sequence.wrapping_add(index as u16);
             let offset = sequence.wrapping_sub(acknowledgement.next_sequence) as i16;
             let has_arrived = usize::try_from(offset).map_or(true, |offset| {
-                (acknowledgement.received_bits.get(offset / 64))
-                    .is_some_and(|bits| bits >> (offset % 64) & 1 != 0)
+                (acknowledgement.received_bits.get(offset / 128))
+                    .is_some_and(|bits| bits >> (offset % 128) & 1 != 0)
             });
             if has_arrived && segment.is_sealed {
                 segment.state = SegmentState::Acknowledged;
@@ -178,7 +178,7 @@ impl Stream {
     pub fn handle_segment(&mut self, segment: Segment) -> Result<Vec<Vec<u8>>, DatagramError> {
         self.is_acknowledgement_due = true;
         let index = usize::from(segment.sequence.wrapping_sub(self.next_sequence));
-        if index < MAX_WINDOW {
+        if index < MAX_SEQUENCE_SPAN {
             self.incoming
                 .resize(self.incoming.len().max(index + 1), None);
             self.incoming[index] = Some(segment.bytes.to_vec());
@@ -217,9 +217,9 @@ impl Stream {
         if !std::mem::take(&mut self.is_acknowledgement_due) {
             return None;
         }
-        let mut received_bits = [0; MAX_WINDOW / 64];
+        let mut received_bits = [0; MAX_SEQUENCE_SPAN / 128];
         for (index, bytes) in self.incoming.iter().enumerate() {
-            received_bits[index / 64] |= u64::from(bytes.is_some()) << (index % 64);
+            received_bits[index / 128] |= u128::from(bytes.is_some()) << (index % 128);
         }
         Some(StreamAcknowledgement {
             channel: self.channel,
@@ -232,6 +232,8 @@ impl Stream {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::wire::frame::Frame;
+    use crate::wire::stream::MAX_STREAM_ACKNOWLEDGEMENT_LENGTH;
     use rand::{Rng, SeedableRng};
 
     #[test]
@@ -299,6 +301,30 @@ mod tests {
             sender.handle_acknowledgement(receiver.poll_acknowledgement().unwrap());
         }
         assert_eq!(sent_counts, [MIN_WINDOW, MIN_WINDOW - 1, MIN_WINDOW - 1]);
+    }
+
+    #[test]
+    fn sender_continues_behind_a_lost_segment_up_to_the_sequence_span() {
+        let [mut sender, mut receiver] = [Channel::Log; 2].map(Stream::new);
+        sender.window = MAX_WINDOW;
+        for _ in 0..2 * MAX_SEQUENCE_SPAN {
+            sender.push_message(&[0; MAX_SEGMENT_LENGTH]).unwrap();
+        }
+        let mut sent_count = 0;
+        for _ in 0..10 {
+            while let Some(segment) = sender.poll_segment(Instant(0), MAX_SEGMENT_LENGTH) {
+                sent_count += 1;
+                if segment.sequence != 0 {
+                    receiver.handle_segment(segment).unwrap();
+                }
+            }
+            if let Some(acknowledgement) = receiver.poll_acknowledgement() {
+                let mut buffer = [0; MAX_STREAM_ACKNOWLEDGEMENT_LENGTH];
+                Frame::StreamAcknowledgement(acknowledgement).encode(&mut &mut buffer[..]);
+                sender.handle_acknowledgement(acknowledgement);
+            }
+        }
+        assert_eq!(sent_count, MAX_SEQUENCE_SPAN);
     }
 
     #[test]

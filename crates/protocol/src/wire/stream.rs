@@ -5,7 +5,10 @@ use serde::{Deserialize, Serialize};
 
 /// Upper bound of the length of a segment's frame without its `bytes`.
 pub const SEGMENT_OVERHEAD: usize = 7;
-pub const MAX_STREAM_ACKNOWLEDGEMENT_LENGTH: usize = 45;
+pub const MAX_STREAM_ACKNOWLEDGEMENT_LENGTH: usize = 157;
+/// The segments that an acknowledgement covers. A loss takes up to three round trips to repair, in
+/// which the sender continues with full windows.
+pub const MAX_SEQUENCE_SPAN: usize = 1024;
 
 /// Consecutive bytes of a stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,5 +25,5 @@ pub struct StreamAcknowledgement {
     /// The first segment that has not arrived.
     pub next_sequence: u16,
     /// Bit `i` is set if segment `next_sequence + i` has arrived.
-    pub received_bits: [u64; 4],
+    pub received_bits: [u128; MAX_SEQUENCE_SPAN / 128],
 }
