@@ -45,8 +45,9 @@ impl Call {
         }
     }
 
-    /// Returns the next attempt. Attempts alternate between a shortest path and a detour, and the
-    /// detours start at each neighbor in turn. Only the first carries a receipt.
+    /// Returns the next attempt. Only the first carries a receipt. The second takes the same path, so
+    /// it cannot overtake that receipt or reach a gateway that still lacks it. Later ones alternate
+    /// between a detour and a shortest path, and the detours start at each neighbor in turn.
     pub fn start_attempt(&mut self, now: Instant, site_count: u32) -> (Request, Route) {
         let attempt_index = self.attempt_count;
         self.attempt_count = attempt_index.saturating_add(1);
@@ -58,9 +59,10 @@ impl Call {
                 } else {
                     4
                 };
+        let route_index = attempt_index.saturating_sub(1);
         let route = Route {
-            seed: self.seed.wrapping_add(attempt_index / 2),
-            detour_hop_count: (attempt_index % 2 * (1 + attempt_index / 2 % MAX_DETOUR_HOP_COUNT))
+            seed: self.seed.wrapping_add(route_index / 2),
+            detour_hop_count: (route_index % 2 * (1 + route_index / 2 % MAX_DETOUR_HOP_COUNT))
                 as u8,
         };
         let request = match &self.request {
