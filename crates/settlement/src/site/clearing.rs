@@ -17,8 +17,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 /// Few and slow exchanges keep the datagram rate near that of dispatch. See `journal/clearing-masks.md`.
-pub const EXCHANGE_COUNT: u8 = 14;
-const EXCHANGE_PERIOD: Duration = Duration::from_millis(300);
+pub const EXCHANGE_COUNT: u8 = 13;
+const EXCHANGE_PERIOD: Duration = Duration::from_millis(320);
 /// How long a site waits for a link's next message. It covers several retransmissions on a mobile link.
 const MESSAGE_TIMEOUT: Duration = Duration::from_secs(4);
 /// From the last exchange, so that no peer can delay a receipt beyond the gateways' deadline.
@@ -40,8 +40,9 @@ struct Link {
     peer_seed: Option<BlindingSeed>,
     /// Set when this site signs.
     record: Option<(LinkCommitment, RecordSecret)>,
-    /// Not yet verified.
     peer_signature: Option<Signature>,
+    /// `None` until `peer_signature` has been verified against `record`.
+    is_signature_valid: Option<bool>,
 }
 
 pub(super) struct Clearing {
@@ -74,6 +75,7 @@ impl Clearing {
                 peer_seed: None,
                 record: None,
                 peer_signature: None,
+                is_signature_valid: None,
             })
             .collect();
         let settings = build_mix_settings(manifest, headers);
@@ -83,7 +85,9 @@ impl Clearing {
             interval: headers.last().expect("a clearing has a header").interval,
             mixer: Mixer::new(to_lanes(balance), links.len(), settings),
             links,
-            deadline: now,
+            // With random phases, mass waits half a period per hop instead of a whole one, and sites that
+            // share a host do not send and sign at the same time.
+            deadline: now + rng.random_range(Duration::ZERO..EXCHANGE_PERIOD),
             outputs: VecDeque::new(),
         }
     }
@@ -98,7 +102,10 @@ impl Clearing {
         }
         link.heard_at = now;
         let (exchange_count, sum) = match message.step {
-            ClearingStep::Signature(signature) => return link.peer_signature = Some(signature),
+            ClearingStep::Signature(signature) => {
+                link.peer_signature.get_or_insert(signature);
+                return;
+            }
             // The final sum fixes the link's transfer.
             _ if link.peer_seed.is_some() => return,
             ClearingStep::Reset => return self.mixer.reset_link(index),
@@ -128,6 +135,7 @@ impl Clearing {
         }
         for index in 0..self.links.len() {
             self.sign_link(index, key);
+            self.verify_peer_signature(index);
         }
         now >= self.get_deadline()
     }
@@ -150,19 +158,16 @@ impl Clearing {
 
     /// Omits each link without the peer's signature of the same record.
     pub fn list_signed_links(&self) -> Vec<SignedLink> {
-        let verify_link = |link: &Link| {
+        let valid_links = (self.links.iter()).filter(|link| link.is_signature_valid == Some(true));
+        let to_signed_link = |link: &Link| {
             let (commitment, secret) = link.record?;
-            let signed = Signed {
-                value: self.build_record(commitment),
-                signature: link.peer_signature?,
-            };
-            signed.is_signed_by(&link.peer_key).then_some(SignedLink {
+            Some(SignedLink {
                 link: commitment,
                 secret,
-                peer_signature: signed.signature,
+                peer_signature: link.peer_signature?,
             })
         };
-        self.links.iter().filter_map(verify_link).collect()
+        valid_links.filter_map(to_signed_link).collect()
     }
 
     fn is_mixing(&self) -> bool {
@@ -216,6 +221,20 @@ impl Clearing {
         link.record = Some((commitment, secret));
         let signature = key.sign(&self.build_record(commitment).to_signed_bytes());
         self.send_step(index, ClearingStep::Signature(signature));
+    }
+
+    fn verify_peer_signature(&mut self, index: usize) {
+        let link = &self.links[index];
+        if link.is_signature_valid.is_none()
+            && let Some((commitment, _)) = link.record
+            && let Some(signature) = link.peer_signature
+        {
+            let signed = Signed {
+                value: self.build_record(commitment),
+                signature,
+            };
+            self.links[index].is_signature_valid = Some(signed.is_signed_by(&link.peer_key));
+        }
     }
 
     fn build_record(&self, link: LinkCommitment) -> LinkRecord {
