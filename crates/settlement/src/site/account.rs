@@ -178,6 +178,9 @@ impl Account {
 
     pub fn set_pending_entry(&mut self, entry: Entry) {
         assert!(self.pending.is_none());
+        if let Some(recorder) = &mut self.recorder {
+            recorder.store_open_reading();
+        }
         self.unstored.entries.push(entry.clone());
         self.pending = Some(entry);
     }

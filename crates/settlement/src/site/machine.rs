@@ -144,11 +144,12 @@ impl SiteSettlement {
         let Some(clock) = self.clock else {
             return;
         };
-        let tasks = self.timer.take_due_tasks(clock.read(now));
+        let header_interval = self.uplink.get_newest_interval();
+        let task = self.timer.take_due_task(clock.read(now), header_interval);
         if !matches!(self.restoration, Restoration::Complete) {
             return;
         }
-        if (tasks.iter()).any(|task| !matches!(task, Task::ReplicateIntervalEnd)) {
+        if task.is_some() {
             self.store_open_reading();
         }
         let Some(readings) = (self.account.as_ref()).and_then(Account::get_unacknowledged_readings)
@@ -156,14 +157,14 @@ impl SiteSettlement {
             return;
         };
         self.replicas.send_to_new_sessions(readings, &mut self.rng);
-        for task in tasks {
-            match task {
-                Task::StorePeriodically => self.replicas.send_to_next_peer(readings, &mut self.rng),
-                Task::ReplicateIntervalEnd => {
-                    self.replicas.send_to_all_peers(readings, &mut self.rng)
-                }
-                Task::StoreIntervalEnd => {}
+        match task {
+            Some(Task::StorePeriodically) => {
+                self.replicas.send_to_next_peer(readings, &mut self.rng)
             }
+            Some(Task::StoreIntervalEnd) => {
+                self.replicas.send_to_all_peers(readings, &mut self.rng)
+            }
+            None => {}
         }
     }
 

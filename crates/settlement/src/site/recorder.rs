@@ -15,8 +15,9 @@ pub(super) struct Recorder {
     /// Sorted by interval, and never empty. The last is open.
     readings: Vec<Reading>,
     meter: Meter,
-    /// Whether the store lacks the readings from this interval on.
-    unstored_interval: Option<Interval>,
+    /// The store may lack the readings from this interval on.
+    unstored_interval: Interval,
+    is_store_due: bool,
 }
 
 fn build_empty_reading(interval: Interval, sample: Sample) -> Reading {
@@ -106,10 +107,16 @@ impl Recorder {
     ) -> Self {
         let readings = build_chain(billed, next_interval, stored, limits);
         let open = readings[readings.len() - 1];
+        let is_store_due = readings != stored;
         Self {
             billed,
             meter: Meter::new(open.end, limits),
-            unstored_interval: (readings != stored).then_some(next_interval),
+            unstored_interval: if is_store_due {
+                next_interval
+            } else {
+                open.interval
+            },
+            is_store_due,
             readings,
         }
     }
@@ -134,7 +141,8 @@ impl Recorder {
         if is_meter_kept {
             std::mem::swap(&mut rebased.meter, &mut self.meter);
         }
-        rebased.unstored_interval = Some(next_interval);
+        rebased.unstored_interval = next_interval;
+        rebased.is_store_due = true;
         *self = rebased;
         is_meter_kept
     }
@@ -187,21 +195,21 @@ impl Recorder {
     /// Closes the intervals before `interval`.
     pub fn advance_to(&mut self, interval: Interval) {
         if interval > self.get_open_interval() {
-            self.store_open_reading();
             (self.readings).push(build_empty_reading(interval, self.meter.get_sample()));
         }
     }
 
     pub fn store_open_reading(&mut self) {
-        let interval = self.get_open_interval();
-        self.unstored_interval.get_or_insert(interval);
+        self.is_store_due = true;
     }
 
     pub fn take_unstored_readings(&mut self) -> Vec<Reading> {
-        let Some(interval) = self.unstored_interval.take() else {
+        if !std::mem::take(&mut self.is_store_due) {
             return Vec::new();
-        };
-        let index = (self.readings).partition_point(|reading| reading.interval < interval);
+        }
+        let index =
+            (self.readings).partition_point(|reading| reading.interval < self.unstored_interval);
+        self.unstored_interval = self.get_open_interval();
         self.readings[index..].to_vec()
     }
 
