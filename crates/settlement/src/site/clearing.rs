@@ -19,6 +19,10 @@ use std::time::Duration;
 /// Few and slow exchanges keep the datagram rate near that of dispatch. See `journal/clearing-masks.md`.
 pub const EXCHANGE_COUNT: u8 = 13;
 const EXCHANGE_PERIOD: Duration = Duration::from_millis(320);
+/// The last exchange and the receipt each cost several exchanges. Each site delays them by a random time of at
+/// most these, so that the fleet's load stays level. See `journal/settlement-and-response-time.md`.
+const MAX_LAST_EXCHANGE_DELAY: Duration = EXCHANGE_PERIOD.saturating_mul(2);
+const MAX_RECEIPT_DELAY: Duration = EXCHANGE_PERIOD.saturating_mul(4);
 /// How long a site waits for a link's next message. It covers several retransmissions on a mobile link.
 const MESSAGE_TIMEOUT: Duration = Duration::from_secs(4);
 /// From the last exchange, so that no peer can delay a receipt beyond the gateways' deadline.
@@ -40,9 +44,8 @@ struct Link {
     peer_seed: Option<BlindingSeed>,
     /// Set when this site signs.
     record: Option<(LinkCommitment, RecordSecret)>,
+    /// Not yet verified.
     peer_signature: Option<Signature>,
-    /// `None` until `peer_signature` has been verified against `record`.
-    is_signature_valid: Option<bool>,
 }
 
 pub(super) struct Clearing {
@@ -53,6 +56,8 @@ pub(super) struct Clearing {
     links: Vec<Link>,
     /// The time of the next exchange, or after the last one, the timeout for signatures.
     deadline: Instant,
+    /// Set once no link is awaited.
+    end_at: Option<Instant>,
     outputs: VecDeque<ServiceOutput>,
 }
 
@@ -75,7 +80,6 @@ impl Clearing {
                 peer_seed: None,
                 record: None,
                 peer_signature: None,
-                is_signature_valid: None,
             })
             .collect();
         let settings = build_mix_settings(manifest, headers);
@@ -88,6 +92,7 @@ impl Clearing {
             // With random phases, mass waits half a period per hop instead of a whole one, and sites that
             // share a host do not send and sign at the same time.
             deadline: now + rng.random_range(Duration::ZERO..EXCHANGE_PERIOD),
+            end_at: None,
             outputs: VecDeque::new(),
         }
     }
@@ -102,10 +107,7 @@ impl Clearing {
         }
         link.heard_at = now;
         let (exchange_count, sum) = match message.step {
-            ClearingStep::Signature(signature) => {
-                link.peer_signature.get_or_insert(signature);
-                return;
-            }
+            ClearingStep::Signature(signature) => return link.peer_signature = Some(signature),
             // The final sum fixes the link's transfer.
             _ if link.peer_seed.is_some() => return,
             ClearingStep::Reset => return self.mixer.reset_link(index),
@@ -135,7 +137,10 @@ impl Clearing {
         }
         for index in 0..self.links.len() {
             self.sign_link(index, key);
-            self.verify_peer_signature(index);
+        }
+        if self.end_at.is_none() && now >= self.get_deadline() {
+            let delay = rng.random_range(Duration::ZERO..MAX_RECEIPT_DELAY);
+            self.end_at = Some(self.deadline.min(now + delay));
         }
         now >= self.get_deadline()
     }
@@ -148,6 +153,9 @@ impl Clearing {
         if self.is_mixing() {
             return self.deadline;
         }
+        if let Some(end_at) = self.end_at {
+            return end_at;
+        }
         let open_links = self.links.iter().enumerate().filter(|(index, link)| {
             !self.mixer.is_link_reset(*index)
                 && (link.record.is_none() || link.peer_signature.is_none())
@@ -158,16 +166,19 @@ impl Clearing {
 
     /// Omits each link without the peer's signature of the same record.
     pub fn list_signed_links(&self) -> Vec<SignedLink> {
-        let valid_links = (self.links.iter()).filter(|link| link.is_signature_valid == Some(true));
-        let to_signed_link = |link: &Link| {
+        let verify_link = |link: &Link| {
             let (commitment, secret) = link.record?;
-            Some(SignedLink {
+            let signed = Signed {
+                value: self.build_record(commitment),
+                signature: link.peer_signature?,
+            };
+            signed.is_signed_by(&link.peer_key).then_some(SignedLink {
                 link: commitment,
                 secret,
-                peer_signature: link.peer_signature?,
+                peer_signature: signed.signature,
             })
         };
-        valid_links.filter_map(to_signed_link).collect()
+        self.links.iter().filter_map(verify_link).collect()
     }
 
     fn is_mixing(&self) -> bool {
@@ -183,6 +194,9 @@ impl Clearing {
             } else {
                 SIGNATURE_TIMEOUT
             };
+        if self.mixer.get_exchange_count() == EXCHANGE_COUNT - 1 {
+            self.deadline += rng.random_range(Duration::ZERO..MAX_LAST_EXCHANGE_DELAY);
+        }
         for index in 0..self.links.len() {
             let step = match self.mixer.get_message(index) {
                 MixMessage::Reset => ClearingStep::Reset,
@@ -221,20 +235,6 @@ impl Clearing {
         link.record = Some((commitment, secret));
         let signature = key.sign(&self.build_record(commitment).to_signed_bytes());
         self.send_step(index, ClearingStep::Signature(signature));
-    }
-
-    fn verify_peer_signature(&mut self, index: usize) {
-        let link = &self.links[index];
-        if link.is_signature_valid.is_none()
-            && let Some((commitment, _)) = link.record
-            && let Some(signature) = link.peer_signature
-        {
-            let signed = Signed {
-                value: self.build_record(commitment),
-                signature,
-            };
-            self.links[index].is_signature_valid = Some(signed.is_signed_by(&link.peer_key));
-        }
     }
 
     fn build_record(&self, link: LinkCommitment) -> LinkRecord {
