@@ -14,6 +14,8 @@ pub(super) const CENSUS_TIMEOUT: Duration = Duration::from_secs(30);
 /// Deducted from the time to live on each hop, so that a late request cannot circulate forever.
 const HOP_COST: Duration = Duration::from_millis(50);
 const MAX_ENTRY_COUNT: usize = 1 << 20;
+/// 2^32 divided by the golden ratio, which spreads successive ids evenly.
+const FIBONACCI_HASH_FACTOR: u32 = 0x9e37_79b9;
 
 pub(super) type Outbox = VecDeque<(NodeId, Body)>;
 
@@ -22,7 +24,9 @@ pub(super) struct Census {
     pub expires_at: Instant,
     /// `None` at the gateway that started the census, and after the parent has restarted.
     parent: Option<NodeId>,
-    /// The neighbors that have been sent the request.
+    /// `None` once the request has been sent.
+    pub forward_at: Option<Instant>,
+    /// The neighbors that are sent the request.
     requested_peers: BTreeSet<NodeId>,
     /// Those of them that have not answered completely.
     pub pending_peers: BTreeSet<NodeId>,
@@ -42,6 +46,7 @@ impl Census {
             query,
             expires_at,
             parent,
+            forward_at: None,
             requested_peers: BTreeSet::new(),
             pending_peers: BTreeSet::new(),
             summary,
@@ -49,25 +54,36 @@ impl Census {
         }
     }
 
-    /// Sends the request to every one of `peers` but the parent.
+    /// Schedules the request to every one of `peers` but the parent. `id` is this node's.
     pub fn start(
         &mut self,
         now: Instant,
+        id: NodeId,
         peers: impl Iterator<Item = NodeId>,
         outbox: &mut Outbox,
     ) {
         self.requested_peers = peers.filter(|peer| Some(*peer) != self.parent).collect();
         self.pending_peers = self.requested_peers.clone();
+        // With a fixed phase, the requests of concurrent censuses share their datagrams.
+        let period_us = (u64::from(self.query.forwarding_period_ms) * 1000).max(1);
+        let phase_us = (u64::from(id.0.wrapping_mul(FIBONACCI_HASH_FACTOR)) * period_us) >> 32;
+        self.forward_at = Some(Instant(
+            (now.0 + phase_us).next_multiple_of(period_us) - phase_us,
+        ));
+        self.reply_if_finished(outbox);
+    }
+
+    pub fn forward_request_if_due(&mut self, now: Instant, outbox: &mut Outbox) {
+        if self.forward_at.take_if(|time| *time <= now).is_none() {
+            return;
+        }
         let request = Body::Request {
             query: self.query,
             time_to_live_ms: (self.expires_at - now).saturating_sub(HOP_COST).as_millis() as u16,
         };
-        outbox.extend(
-            self.pending_peers
-                .iter()
-                .map(|peer| (*peer, request.clone())),
-        );
-        self.reply_if_finished(outbox);
+        for peer in &self.requested_peers {
+            outbox.push_back((*peer, request.clone()));
+        }
     }
 
     pub fn is_finished(&self) -> bool {

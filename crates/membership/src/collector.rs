@@ -16,6 +16,11 @@ const MAX_DELAY: Duration = Duration::from_secs(10);
 const SERVICE_SAMPLE_PERIOD_MS: u64 = 10_000;
 /// Sites have this long after the end of an interval to save it before a census counts them.
 const SETTLEMENT_DELAY_MS: u64 = 10_000;
+/// The forwarding period grows with the fleet, so that a census adds about the same datagram rate at any size.
+/// See `journal/background-load.md`.
+const FORWARDING_PERIOD_PER_SITE: Duration = Duration::from_micros(125);
+/// Bounds the sum of the forwarding periods across the mesh.
+const MAX_FORWARDING_DELAY: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Debug)]
 pub struct CensusResult {
@@ -141,8 +146,14 @@ impl Collector {
                 started_at: self.fleet_time,
                 interval,
                 is_listing: self.listing_cause.is_some(),
+                forwarding_period_ms: self.compute_forwarding_period().as_millis() as u16,
             }
         })
+    }
+
+    fn compute_forwarding_period(&self) -> Duration {
+        let max_period = MAX_FORWARDING_DELAY / self.parameters.site_diameter.max(1);
+        max_period.min(FORWARDING_PERIOD_PER_SITE * self.parameters.site_count)
     }
 
     /// New gateways have no fleet time, and so take no census, until they reach a site. If that

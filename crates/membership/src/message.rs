@@ -107,6 +107,8 @@ pub(super) struct Query {
     pub started_at: FleetTime,
     pub interval: Option<u64>,
     pub is_listing: bool,
+    /// A node forwards requests only once in this period, at a phase of its own. Zero means at once.
+    pub forwarding_period_ms: u16,
 }
 
 /// Part of the result of a subtree.

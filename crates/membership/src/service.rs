@@ -157,7 +157,7 @@ impl MembershipService {
         let mut census = Census::new(query, now + time_to_live, parent, summary, entries);
         let peers = (self.neighbors.iter())
             .filter_map(|(peer, neighbor)| (!neighbor.is_lost(now)).then_some(*peer));
-        census.start(now, peers, &mut self.outbox);
+        census.start(now, self.id, peers, &mut self.outbox);
         self.censuses.insert(query.gateway_index, census);
     }
 
@@ -218,6 +218,7 @@ impl MembershipService {
         let is_lost =
             |peer: &NodeId| (self.neighbors.get(peer)).is_none_or(|neighbor| neighbor.is_lost(now));
         for census in self.censuses.values_mut() {
+            census.forward_request_if_due(now, &mut self.outbox);
             for peer in Vec::from_iter(census.pending_peers.iter().copied().filter(is_lost)) {
                 census.stop_waiting_for(peer, &mut self.outbox);
             }
@@ -288,6 +289,11 @@ impl Service for MembershipService {
             .flat_map(|census| &census.pending_peers);
         pending_peers
             .filter_map(|peer| self.neighbors.get(peer)?.get_loss_time())
+            .chain(
+                self.censuses
+                    .values()
+                    .filter_map(|census| census.forward_at),
+            )
             .min()
     }
 }

@@ -2,7 +2,8 @@
 
 use super::*;
 use nexbridge_types::{
-    Energy, FleetTime, Instant, NodeId, RoundReport, Service, ServiceEvent, ServiceOutput,
+    Energy, FleetParameters, FleetTime, Instant, NodeId, RoundReport, Service, ServiceEvent,
+    ServiceOutput,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -24,6 +25,7 @@ struct SimulatedNode {
 }
 
 struct Mesh {
+    parameters: FleetParameters,
     nodes: BTreeMap<NodeId, SimulatedNode>,
     results: Vec<Arc<Mutex<Vec<CensusResult>>>>,
     /// The messages that arrive in each of the next steps: sender, receiver, payload.
@@ -36,6 +38,11 @@ impl Mesh {
     /// A ring with `chord_count` random links per site, and four entry sites per gateway.
     fn new(site_count: u32, chord_count: u32) -> Self {
         let mut mesh = Self {
+            parameters: FleetParameters {
+                site_count,
+                site_diameter: if chord_count == 0 { site_count / 2 } else { 8 },
+                ..nexbridge_fixtures::build_manifest(0).parameters
+            },
             nodes: BTreeMap::new(),
             results: (0..GATEWAY_COUNT).map(|_| Arc::default()).collect(),
             in_flight: vec![Vec::new(); 4].into(),
@@ -91,11 +98,7 @@ impl Mesh {
         };
         let results = self.results[usize::from(index)].clone();
         let handler = Box::new(move |result| results.lock().unwrap().push(result));
-        MembershipService::with_collector(
-            index,
-            nexbridge_fixtures::build_manifest(0).parameters,
-            handler,
-        )
+        MembershipService::with_collector(index, self.parameters.clone(), handler)
     }
 
     fn deliver_event(&mut self, id: NodeId, event: ServiceEvent) {
@@ -262,6 +265,24 @@ fn each_gateway_lists_its_own_component() {
     }
     mesh.wait_for_correct_lists(10_000);
     assert!(mesh.find_component_sites(2).len() > 500);
+}
+
+#[test]
+fn large_fleet_spreads_a_census_over_more_than_half_a_second() {
+    let mut mesh = Mesh::new(4000, 2);
+    let byte_counts = (0..70).map(|_| {
+        mesh.advance_time(100);
+        (mesh.nodes.values_mut())
+            .map(|node| std::mem::take(&mut node.sent_byte_count))
+            .sum()
+    });
+    let byte_counts: Vec<usize> = byte_counts.collect();
+    assert!(mesh.are_lists_correct());
+    let total_count: usize = byte_counts.iter().sum();
+    assert!(
+        byte_counts.iter().all(|count| *count < total_count / 5),
+        "bytes per 100 ms: {byte_counts:?}"
+    );
 }
 
 #[test]
