@@ -36,4 +36,4 @@ pub use money::Cents;
 pub use receipts::OpenedEntry;
 pub use saved_trace::read_saved_entries;
 pub use selection::{Selection, SelectionError, format_time};
-pub use service::{LedgerOptions, LedgerService};
+pub use service::{LedgerOptions, LedgerService, PauseHandle};

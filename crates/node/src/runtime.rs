@@ -57,6 +57,7 @@ pub struct Runtime {
     socket: MeshSocket,
     battery: Option<BatteryDriver>,
     battery_observer: BatteryObserver,
+    setpoint_observer: Box<dyn FnMut()>,
     services: Vec<Box<dyn Service>>,
     signals: Signals,
     handle: RuntimeHandle,
@@ -117,6 +118,7 @@ impl Runtime {
             socket,
             battery,
             battery_observer: Box::new(|_, _, _| {}),
+            setpoint_observer: Box::new(|| {}),
             services,
             signals,
             handle,
@@ -156,6 +158,11 @@ impl Runtime {
         observer: impl FnMut(Instant, &mut Node, &DeviceStatus) + 'static,
     ) {
         self.battery_observer = Box::new(observer);
+    }
+
+    /// Makes the loop call `observer` when a datagram has changed the commanded power. It must not block.
+    pub fn set_setpoint_observer(&mut self, observer: impl FnMut() + 'static) {
+        self.setpoint_observer = Box::new(observer);
     }
 
     /// Serves the connections of `listener` in order, on a thread that exists only meanwhile.
@@ -271,7 +278,15 @@ impl Runtime {
     fn run_pass(&mut self, mut now: Instant, is_woken: bool) -> Instant {
         let node = &mut self.event_loop.node;
         if self.socket.is_readable {
+            let get_power = |node: &Node| {
+                node.get_setpoint(now)
+                    .map(|status| status.setpoint.value.power)
+            };
+            let previous_power = get_power(node);
             self.socket.receive_datagrams(node);
+            if get_power(node) != previous_power {
+                (self.setpoint_observer)();
+            }
             now = read_clock();
         }
         if is_woken {

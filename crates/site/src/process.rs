@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use nexbridge_audit::AuditService;
 use nexbridge_battery::{BlockingDriver, DriverOptions};
 use nexbridge_fleet::update::{ManifestService, ManifestStore};
-use nexbridge_ledger::{LedgerOptions, LedgerService};
+use nexbridge_ledger::{LedgerOptions, LedgerService, PauseHandle};
 use nexbridge_membership::MembershipService;
 use nexbridge_node::{
     Runtime, RuntimeOptions, build_background_executor, lock_data_directory, read_clock,
@@ -73,7 +73,9 @@ pub fn run_site(options: SiteOptions) -> Result<()> {
         build_waker(),
     )));
     let progress = site_state.clone();
+    let pause = PauseHandle::default();
     let ledger_options = LedgerOptions {
+        pause: pause.clone(),
         data_directory: options.data_directory.clone(),
         saved_trace_path: options.saved_trace_path,
         wake: Box::new(build_waker()),
@@ -83,6 +85,7 @@ pub fn run_site(options: SiteOptions) -> Result<()> {
     };
     let ledger = LedgerService::start(&secret, &manifest, ledger_options)?;
     runtime.add_service(Box::new(ledger));
+    runtime.set_setpoint_observer(move || pause.start_pause());
     runtime.add_service(Box::new(membership));
     runtime.add_service(Box::new(AuditService::for_site(
         (&manifest, &secret),

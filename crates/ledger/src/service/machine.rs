@@ -1,5 +1,6 @@
 //! The thread that drives the settlement state machine.
 
+use super::PauseHandle;
 use nexbridge_settlement::store::{StoreRequest, StoreResponse};
 use nexbridge_settlement::{Interval, SiteSettlement};
 use nexbridge_types::{Instant, Service, ServiceEvent, ServiceOutput};
@@ -44,6 +45,7 @@ pub(super) struct MachineThread {
     pub outputs: Sender<ServiceOutput>,
     pub requests: Sender<StoreRequest>,
     pub queued_event_count: Arc<AtomicUsize>,
+    pub pause: PauseHandle,
     pub wake: Box<dyn Fn() + Send>,
     pub observe_saved_interval: Box<dyn Fn(Interval) + Send>,
 }
@@ -92,6 +94,7 @@ impl MachineThread {
             self.handle_input(&mut progress, input);
         }
         loop {
+            self.pause.wait_for_end();
             // A timeout must not overtake the events that precede it, so those in the queue go first.
             // Besides them, the queue holds at most a store response and `Input::Stop`.
             for _ in 0..self.queued_event_count.load(Ordering::Relaxed) + 2 {

@@ -2,7 +2,10 @@
 //! signs and verifies on a second thread, and SQLite waits for the disk on a third.
 
 mod machine;
+mod pause;
 mod store;
+
+pub use pause::PauseHandle;
 
 use crate::database::{Identity, Owner};
 use machine::{Input, MachineThread, TimedEvent};
@@ -30,6 +33,7 @@ pub struct LedgerOptions {
     pub data_directory: PathBuf,
     /// For tests: a file to which each entry is appended when it is reported as saved.
     pub saved_trace_path: Option<PathBuf>,
+    pub pause: PauseHandle,
     /// Called whenever [`Service::poll_output`] has work.
     pub wake: Box<dyn Fn() + Send>,
     /// Called whenever the newest saved interval changes.
@@ -65,6 +69,7 @@ impl LedgerService {
             outputs: output_sender,
             requests: request_sender,
             queued_event_count: queued_event_count.clone(),
+            pause: options.pause.clone(),
             wake: options.wake,
             observe_saved_interval: options.observe_saved_interval,
         };
@@ -79,6 +84,7 @@ impl LedgerService {
             },
             tariff: Price(manifest.parameters.tariff_micros_per_kwh),
             saved_trace_path: options.saved_trace_path,
+            pause: options.pause,
             requests: request_receiver,
             respond: Box::new(move |response| {
                 _ = response_sender.send(Input::Stored(Box::new(response)));

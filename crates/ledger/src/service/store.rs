@@ -1,5 +1,6 @@
 //! The thread that executes store requests, and repeats them while the disk fails.
 
+use super::PauseHandle;
 use crate::backup::rename_ledger;
 use crate::database::{LEDGER_FILE_NAME, LedgerWriter, Owner};
 use crate::error::ErrorKind;
@@ -19,6 +20,7 @@ pub(super) struct StoreThread {
     pub owner: Owner,
     pub tariff: Price,
     pub saved_trace_path: Option<PathBuf>,
+    pub pause: PauseHandle,
     pub requests: Receiver<StoreRequest>,
     pub respond: Box<dyn Fn(StoreResponse) + Send>,
 }
@@ -38,6 +40,7 @@ impl StoreThread {
             (self.respond)(response);
             drop(request);
             request = Some(self.requests.recv().ok()?);
+            self.pause.wait_for_end();
         }
     }
 
