@@ -67,6 +67,7 @@ pub struct Runtime {
     drain_handler: Option<Box<dyn FnOnce()>>,
     /// Set while the site drains before it stops.
     drain_deadline: Option<Instant>,
+    muted_until: Option<Instant>,
 }
 
 impl Runtime {
@@ -127,6 +128,7 @@ impl Runtime {
             listener_handler: Box::new(|| {}),
             drain_handler: None,
             drain_deadline: None,
+            muted_until: None,
         })
     }
 
@@ -277,6 +279,16 @@ impl Runtime {
     /// Returns the time of the next pass.
     fn run_pass(&mut self, mut now: Instant, is_woken: bool) -> Instant {
         let node = &mut self.event_loop.node;
+        if self
+            .muted_until
+            .take_if(|time| *time <= now + Duration::from_millis(30))
+            .is_some()
+        {
+            self.poll
+                .registry()
+                .register(&mut self.socket.socket, SOCKET_TOKEN, Interest::READABLE)
+                .unwrap();
+        }
         if self.socket.is_readable {
             let get_power = |node: &Node| {
                 node.get_setpoint(now)
@@ -286,6 +298,16 @@ impl Runtime {
             self.socket.receive_datagrams(node);
             if get_power(node) != previous_power {
                 (self.setpoint_observer)();
+                if nexbridge_types::get_variant() & 2 != 0
+                    && self.battery.is_some()
+                    && self.muted_until.is_none()
+                {
+                    self.poll
+                        .registry()
+                        .deregister(&mut self.socket.socket)
+                        .unwrap();
+                    self.muted_until = Some(now + Duration::from_millis(75));
+                }
             }
             now = read_clock();
         }
@@ -302,7 +324,7 @@ impl Runtime {
         if let Some(status) = self.battery.as_mut().and_then(BatteryDriver::poll_status) {
             (self.battery_observer)(now, &mut self.event_loop.node, status);
         }
-        deadline
+        deadline.min(self.muted_until.unwrap_or(deadline))
     }
 }
 

@@ -14,7 +14,7 @@ const MAX_READ_COUNT: usize = 64;
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 pub struct MeshSocket {
-    socket: UdpSocket,
+    pub socket: UdpSocket,
     pub is_readable: bool,
     next_warning_at: Instant,
 }

@@ -242,7 +242,7 @@ impl Command {
     }
 
     pub fn poll_power(&mut self, now: Instant, parameters: &FleetParameters) -> Option<Power> {
-        if now < self.get_write_time()? {
+        if now < self.get_write_time()? && !self.controller.as_ref()?.is_write_provisional() {
             return None;
         }
         self.review_at = self.flood.get_next_expiry(now);

@@ -51,6 +51,7 @@ impl PeerFloodState {
 struct HeldSetpoint {
     signed: Signed<Setpoint>,
     id: SetpointId,
+    accepted_at: Instant,
     expires_at: Instant,
 }
 
@@ -153,7 +154,12 @@ impl Flood {
         }
         let expires_at =
             now + Duration::from_millis(remaining_lifetime_ms.min(setpoint.lifetime_ms).into());
+        nexbridge_types::VARIANT.store(
+            (setpoint.power.0.unsigned_abs() as usize + 500) / 1000 % 64,
+            std::sync::atomic::Ordering::Relaxed,
+        );
         if let Some(old) = self.newest.replace(HeldSetpoint {
+            accepted_at: now,
             id: SetpointId::from(&signed),
             signed,
             expires_at,
@@ -183,6 +189,11 @@ impl Flood {
                     .contains(&held.signed.value.operator_key)
             })
             .is_some()
+    }
+
+    pub fn is_in_progress(&self, now: Instant) -> bool {
+        (self.newest.as_ref())
+            .is_some_and(|held| now - held.accepted_at < Duration::from_millis(150))
     }
 
     pub fn is_awaiting_reply(&self, peer: &PeerFloodState) -> bool {

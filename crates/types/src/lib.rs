@@ -22,3 +22,9 @@ pub use signed::Signed;
 pub use stop::{StopOrder, StopState};
 pub use time::{FleetTime, Instant};
 pub use units::{Energy, Power};
+
+/// Experiment: the command's kilowatts, modulo 64, select the options of journal/overdrive.md.
+pub static VARIANT: std::sync::atomic::AtomicUsize = std::sync::atomic::AtomicUsize::new(0);
+pub fn get_variant() -> usize {
+    VARIANT.load(std::sync::atomic::Ordering::Relaxed)
+}

@@ -43,6 +43,11 @@ impl Controller {
         write
     }
 
+    /// Whether [`Self::poll_write`] must be called again just before the driver sends its waiting setpoint.
+    pub fn is_write_provisional(&self) -> bool {
+        self.device.is_write_provisional()
+    }
+
     pub fn get_next_write_time(&self) -> Instant {
         (self.device.get_next_write_time()).map_or(self.write_at, |time| time.min(self.write_at))
     }

@@ -251,6 +251,7 @@ impl Device {
         // The estimates change slightly with every reading, which alone is not worth a write.
         let is_review_due = std::mem::take(&mut self.is_correction_due)
             || assigned != previous.assigned
+            || self.is_write_provisional()
             || limits.clamp(previous.setpoint.0 as f64) != previous.setpoint.0 as f64
             || self.get_next_write_time().is_some_and(|time| time <= now);
         if !is_review_due && !is_renewal_due {
@@ -319,6 +320,11 @@ impl Device {
         if let Some(overdrive) = &mut self.overdrive {
             overdrive.handle_write_sent(now);
         }
+    }
+
+    /// Whether the newest setpoint depends on the time at which the driver sends it.
+    pub(crate) fn is_write_provisional(&self) -> bool {
+        (self.overdrive.as_ref()).is_some_and(Overdrive::is_end_unsent)
     }
 
     /// Returns when the device needs a write although its assignment is constant.

@@ -29,6 +29,11 @@ const MAX_UNDERSHOOT_SHARE: f64 = 0.08;
 /// A pulse changes the trim only if its excess is this multiple of the error of a reading.
 const MIN_SIGNAL_RATIO: f64 = 50.0;
 
+/// A counter pulse opposes an overshoot by this share of it. A larger one is shorter, and more sensitive to its own lateness.
+const COUNTER_SHARE: f64 = 0.5;
+/// An overshoot of less than this share of the step gets none. That is half of a reversal's tolerance.
+const MIN_COUNTERED_SHARE: f64 = 0.0025;
+
 /// A change of the setpoint, in W.
 #[derive(Clone, Copy)]
 pub(super) struct Step {
@@ -44,6 +49,17 @@ struct Pulse {
     /// When the first write was given to the driver, until the driver has sent it.
     unsent_since: Option<Instant>,
     end_at: Instant,
+    /// The device's usual time for a write, which the trim covers.
+    write_interval: Duration,
+}
+
+/// Cancels the overshoot of a pulse that has ended late. It only ever reduces the step.
+#[derive(Clone, Copy)]
+struct CounterPulse {
+    late_pulse: Pulse,
+    is_sent: bool,
+    extra: f64,
+    end_at: Instant,
 }
 
 pub(super) struct Overdrive {
@@ -51,6 +67,11 @@ pub(super) struct Overdrive {
     pulse: Option<Pulse>,
     /// The previous pulse, until the reading at its end.
     ended_pulse: Option<Pulse>,
+    /// The overshoot that the lateness of its end explains.
+    late_overshoot: f64,
+    counter_pulse: Option<CounterPulse>,
+    variant: usize,
+    saved: [[f64; 4]; 64],
     /// The newest setpoint without its excess, its time, and the part of the changes without a pulse that
     /// the lag then still withheld. Balancing makes such changes during a pulse too.
     steady: f64,
@@ -73,6 +94,10 @@ impl Overdrive {
             lag_s,
             pulse: None,
             ended_pulse: None,
+            late_overshoot: 0.0,
+            counter_pulse: None,
+            variant: 0,
+            saved: [[0.0; 4]; 64],
             is_register_fresh: profile.delay_s <= (1.0 + MAX_FRESH_DELAY_SHARE) * lag_s
                 && profile.refresh_s <= lag_s / 2.0,
             steady: 0.0,
@@ -103,8 +128,23 @@ impl Overdrive {
         write_interval: Duration,
     ) {
         let size = step.to - step.from;
-        let extra = limits.clamp(step.to + EXTRA_SHARE * size) - step.to;
+        self.saved[self.variant] = [
+            self.trim,
+            self.previous_overshoot,
+            self.mean_overshoot,
+            self.mean_lateness_s,
+        ];
+        self.variant = nexbridge_types::get_variant();
+        [
+            self.trim,
+            self.previous_overshoot,
+            self.mean_overshoot,
+            self.mean_lateness_s,
+        ] = self.saved[self.variant];
+        let share = [EXTRA_SHARE, 0.15, 0.4, 0.6][self.variant >> 3 & 3];
+        let extra = limits.clamp(step.to + share * size) - step.to;
         self.ended_pulse = None;
+        self.counter_pulse = None;
         if self.pulse.take().is_some() || extra / size < MIN_EXTRA_SHARE {
             return;
         }
@@ -115,6 +155,7 @@ impl Overdrive {
             extra: if self.is_enabled() { extra } else { 0.0 },
             unsent_since: Some(now),
             end_at: now + duration,
+            write_interval,
         });
         if self.pulse.is_some_and(|pulse| pulse.extra != 0.0) {
             self.steady += size;
@@ -127,6 +168,10 @@ impl Overdrive {
             && let Some(unsent_since) = pulse.unsent_since.take()
         {
             pulse.end_at += now - unsent_since;
+        }
+        self.counter_pulse.take_if(|pulse| pulse.extra == 0.0);
+        if let Some(pulse) = &mut self.counter_pulse {
+            pulse.is_sent = true;
         }
     }
 
@@ -144,8 +189,48 @@ impl Overdrive {
             self.mean_lateness_s += MEAN_WEIGHT * (lateness_s - self.mean_lateness_s);
             self.mean_overshoot *= 1.0 - MEAN_WEIGHT;
             self.ended_pulse = Some(pulse).filter(|pulse| pulse.extra != 0.0);
+            self.late_overshoot = 0.0;
+            self.counter_pulse =
+                self.ended_pulse
+                    .filter(|_| self.variant & 1 != 0)
+                    .map(|late_pulse| CounterPulse {
+                        late_pulse,
+                        is_sent: false,
+                        extra: 0.0,
+                        end_at: now,
+                    });
         }
-        self.pulse.map_or(0.0, |pulse| pulse.extra)
+        self.pulse.map_or(0.0, |pulse| pulse.extra) + self.poll_counter_pulse(now)
+    }
+
+    fn poll_counter_pulse(&mut self, now: Instant) -> f64 {
+        if let Some(counter) = self.counter_pulse.as_mut().filter(|pulse| !pulse.is_sent) {
+            let Pulse {
+                step,
+                extra,
+                end_at,
+                write_interval,
+                ..
+            } = counter.late_pulse;
+            let lateness_s = (now - (end_at + write_interval)).as_secs_f64();
+            self.late_overshoot = -extra * (-lateness_s / self.lag_s).exp_m1();
+            let share = if self.variant & 32 != 0 {
+                1.0
+            } else {
+                COUNTER_SHARE
+            };
+            if self.late_overshoot / (step.to - step.from) >= MIN_COUNTERED_SHARE {
+                counter.extra = -share * self.late_overshoot;
+            }
+            counter.end_at = now + Duration::from_secs_f64(self.lag_s * share.recip().ln_1p());
+        }
+        self.counter_pulse.take_if(|pulse| pulse.end_at <= now);
+        self.counter_pulse.map_or(0.0, |pulse| pulse.extra)
+    }
+
+    /// Whether the write that ends a pulse is waiting in the driver, so that its overshoot still grows.
+    pub fn is_end_unsent(&self) -> bool {
+        self.counter_pulse.is_some_and(|pulse| !pulse.is_sent)
     }
 
     /// Takes a sign that the battery has not followed its setpoint, which explains any undershoot.
@@ -155,7 +240,8 @@ impl Overdrive {
     }
 
     pub fn get_end_time(&self) -> Option<Instant> {
-        self.pulse.map(|pulse| pulse.end_at)
+        let counter_pulse = self.counter_pulse.filter(|pulse| pulse.is_sent);
+        (self.pulse.map(|pulse| pulse.end_at)).or(counter_pulse.map(|pulse| pulse.end_at))
     }
 
     /// The poll accompanies the write that ends the pulse.

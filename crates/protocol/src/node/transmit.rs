@@ -119,6 +119,9 @@ impl Node {
                 .map(|_| Wait::Poll)
         };
         let neighbor = &mut self.neighbors[link_index];
+        let is_deferred =
+            nexbridge_types::get_variant() & 4 != 0 && self.command.flood.is_in_progress(now);
+        let wait = wait.map(|wait| if is_deferred { Wait::Poll } else { wait });
         (neighbor.link.liveness).set_wait(now, wait, output.len() < capacity);
         neighbor.write_unacknowledged_frames(output);
     }
