@@ -297,7 +297,9 @@ impl Runtime {
             let previous_power = get_power(node);
             self.socket.receive_datagrams(node);
             if get_power(node) != previous_power {
-                (self.setpoint_observer)();
+                if nexbridge_types::get_variant() & 32 == 0 {
+                    (self.setpoint_observer)();
+                }
                 if nexbridge_types::get_variant() & 2 != 0
                     && self.battery.is_some()
                     && self.muted_until.is_none()
