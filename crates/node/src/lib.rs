@@ -11,6 +11,7 @@ mod service_manager;
 mod socket;
 mod state_file;
 mod stop;
+mod time_slice;
 
 pub use background::build_background_executor;
 pub use clock::{read_clock, read_wall_clock};
@@ -19,3 +20,4 @@ pub use event_loop::{EventLoop, Machine, Peripherals, Socket};
 pub use handle::{QueueError, RuntimeHandle};
 pub use runtime::{Runtime, RuntimeOptions};
 pub use stop::StopHandle;
+pub use time_slice::request_short_time_slice;

@@ -198,6 +198,9 @@ impl Runtime {
 
     /// Runs until a signal or [`RuntimeHandle::stop`], and then writes 0 W.
     pub fn run(mut self) -> io::Result<()> {
+        if let Err(error) = crate::request_short_time_slice(0) {
+            log::debug!("cannot shorten the event loop's time slice: {error}");
+        }
         let mut service_manager = ServiceManager::report_ready(read_clock());
         let result = self.run_loop(&mut service_manager);
         service_manager.report_stopping();

@@ -22,7 +22,9 @@ pub fn disable_address_randomization() {
 /// `SCHED_IDLE`, they save late on a saturated host. The settlement thread computes, and on a
 /// real site ranks below dispatch, so it gets `SCHED_IDLE` too. Needs no privilege.
 pub fn lower_site_priority(process_id: u32) -> Result<()> {
-    set_policy(process_id, libc::SCHED_IDLE)?;
+    // The site makes this request itself, but the kernel ignores it once the policy is `SCHED_IDLE`.
+    nexbridge_node::request_short_time_slice(process_id)?;
+    set_policy(process_id, libc::SCHED_IDLE | libc::SCHED_RESET_ON_FORK)?;
     for entry in fs::read_dir(format!("/proc/{process_id}/task"))? {
         let entry = entry?;
         let thread_id = entry.file_name().to_string_lossy().parse()?;

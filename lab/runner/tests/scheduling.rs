@@ -23,5 +23,8 @@ fn priority_of_a_thread_that_already_runs_is_lowered_too() {
         thread.join().unwrap()
     });
     assert_eq!(priority, (libc::SCHED_BATCH, 19));
-    assert_eq!(get_policy(std::process::id()), libc::SCHED_IDLE);
+    assert_eq!(
+        get_policy(std::process::id()),
+        libc::SCHED_IDLE | libc::SCHED_RESET_ON_FORK
+    );
 }
