@@ -4,7 +4,7 @@
 //! but during the switch the fleet's power is off by a random sum of them, whose deviation is
 //! proportional to the root of their summed squares. The sites share a budget for that root.
 
-use crate::offer::{ClearingPoint, Curve, FleetTotals, KNOT_COUNT};
+use crate::offer::{ClearingPoint, Curve, FleetTotals, KNOT_COUNT, remove_counterflow};
 use crate::timing::LeaseTiming;
 use nexbridge_types::Power;
 
@@ -117,6 +117,15 @@ impl SlewBudget {
     /// The same for one `knot` of a draining site, which shares it with the other changing sites.
     pub(crate) fn compute_max_drain_change(&self, knot: usize) -> f64 {
         MAX_FORCED_CHANGE * self.gain * self.get_knot_tolerance(knot) / self.fleet_demand.max(1.0)
+    }
+
+    /// Scales the curve with which a site joins a running fleet, so that its cleared power is one forced change.
+    /// A balancing fleet may clear far from the center knot, however small the command is.
+    pub(crate) fn limit_first_curve(&self, desired: Curve) -> Curve {
+        let curve = remove_counterflow(desired);
+        let cleared_power = self.clearing_point.interpolate(&curve);
+        let scale = (self.compute_max_forced_change() / cleared_power.abs()).min(1.0);
+        curve.map(|power| power * scale)
     }
 
     /// Returns the least tolerance of the fleet powers at which `knot` has an effect, or the current

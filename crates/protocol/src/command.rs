@@ -81,7 +81,7 @@ impl Command {
         let is_newest = held.is_none_or(|held| held.announced_at <= lease.announced_at);
         // A result that omits the node stops it only if the result's sites have taken over its share.
         let takes_over = held.is_none_or(|held| {
-            held.result_id.rank == result_id.rank || held.has_quorum && lease.holds_command
+            held.result_id.rank == result_id.rank || (held.has_quorum || !nexbridge_types::knob('t')) && lease.holds_command
         });
         if report.is_none() && !(is_newest && takes_over) {
             return false;

@@ -5,8 +5,8 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 /// Runs a gather in which every node has the input 1, and node 0 initiates. The first of `links` fails
-/// at its first end. Returns the total once no message is left.
-fn run_gather(node_count: usize, links: &[(usize, usize)]) -> Option<i32> {
+/// at its first end. Returns the total and the count of withdrawn nodes once no message is left.
+fn run_gather(node_count: usize, links: &[(usize, usize)]) -> Option<(i32, u8)> {
     let list_peers = |node: usize| -> Vec<usize> {
         let ends = links.iter().flat_map(|&(a, b)| [(a, b), (b, a)]);
         ends.filter_map(|(end, peer)| (end == node).then_some(peer))
@@ -44,11 +44,12 @@ fn run_gather(node_count: usize, links: &[(usize, usize)]) -> Option<i32> {
             }
         }
     }
-    Some(gathers[0].as_ref()?.get_total()?[0])
+    let initiator = gathers[0].as_ref()?;
+    Some((initiator.get_total()?[0], initiator.count_withdrawn_nodes()))
 }
 
 #[test]
-fn chain_of_withdrawals_ends_at_nodes_with_other_links() {
+fn chain_of_withdrawals_is_counted_and_ends_at_nodes_with_other_links() {
     // Nodes 0 to 3 are all linked, and the path 1, 4, 5, 6, 7, 2 fails in its middle.
     let links = [
         (5, 6),
@@ -63,7 +64,7 @@ fn chain_of_withdrawals_ends_at_nodes_with_other_links() {
         (1, 3),
         (2, 3),
     ];
-    assert_eq!(run_gather(8, &links), Some(4));
+    assert_eq!(run_gather(8, &links), Some((4, 4)));
 }
 
 #[test]

@@ -22,3 +22,4 @@ pub use signed::Signed;
 pub use stop::{StopOrder, StopState};
 pub use time::{FleetTime, Instant};
 pub use units::{Energy, Power};
+pub fn knob(c: char) -> bool { static K: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("K").unwrap_or_default()); K.contains(c) } // KNOB

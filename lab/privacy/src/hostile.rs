@@ -126,6 +126,7 @@ impl HostileNeighbor {
             }),
             is_recipient_counted: false,
             message: GatherMessage::State(LinkState {
+                withdrawn_count: 0,
                 version: 1,
                 acknowledged_version: 0,
                 needs_acknowledgement: false,
@@ -155,7 +156,7 @@ impl HostileNeighbor {
             return;
         }
         match frame.message {
-            GatherMessage::Reset(Reset::Withdrawal) => self.has_withdrawal = true,
+            GatherMessage::Reset(Reset::Withdrawal(_)) => self.has_withdrawal = true,
             GatherMessage::Reset(_) if frame.id == id => {
                 self.claimed_start = self.claimed_start.map(|start| start + START_STEP);
             }

@@ -1,62 +1,43 @@
 //! The quick, fixed part of the random fault campaign.
 
-use nexbridge_scenario::{FaultAction, Scenario, check_promises};
-use nexbridge_simulator::campaign::{Campaign, generate_random_scenario, run_campaign};
-use nexbridge_simulator::{Simulation, SimulationOptions};
+use nexbridge_scenario::{FaultAction, Scenario};
+use nexbridge_simulator::campaign::{Campaign, CampaignSummary, generate_random_scenario, run_campaign};
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Mutex;
 
 const QUICK_SEEDS: RangeInclusive<u64> = 0..=39;
 
-/// P1 allows no swing at all. These bound the known miss, which `docs/promises.md` states.
-const MAX_SWING_DURATION_S: f64 = 2.0;
-const MAX_SWINGING_SEED_COUNT: usize = 3;
-
-/// Whether the loss of a balancing flow can take over 3 s to become known everywhere: the links are slow,
-/// or the first sign is a battery that does not follow. See `journal/leases.md`.
-fn may_swing(scenario: &Scenario) -> bool {
-    use FaultAction::*;
-    let is_hidden = |action| [BatteryDerate, BatteryIgnore, BatterySilent].contains(&action);
-    scenario.settings.round_trip_ms >= 200.0
-        || scenario.faults.iter().any(|fault| is_hidden(fault.action))
+#[track_caller]
+fn assert_seeds_pass(seeds: RangeInclusive<u64>) -> CampaignSummary {
+    let failures = Mutex::new(Vec::new());
+    let summary = run_campaign(Campaign::General, seeds, |seed, seed_failures| {
+        let seed_failures = seed_failures.iter().map(|failure| (seed, failure.clone()));
+        failures.lock().unwrap().extend(seed_failures);
+        Ok(())
+    });
+    assert_eq!(failures.into_inner().unwrap(), []);
+    summary.unwrap()
 }
 
-#[track_caller]
-fn assert_swings_are_short(seed: u64, failure: &str) {
-    let scenario = generate_random_scenario(Campaign::General, seed).unwrap();
-    assert!(may_swing(&scenario), "{failure} (seed {seed})");
-    let options = SimulationOptions {
-        seed,
-        ..SimulationOptions::default()
-    };
-    let traces = Simulation::new(&scenario, options).unwrap().finish().traces;
-    let report = check_promises(&scenario, &traces);
-    for (start_s, end_s) in &report.find_rule("no_swing").unwrap().failing_periods_s {
-        assert!(
-            end_s - start_s <= MAX_SWING_DURATION_S,
-            "seed {seed} swings from {start_s} s to {end_s} s"
-        );
+#[test]
+fn quick_seeds_keep_every_invariant_and_every_promise() {
+    let summary = assert_seeds_pass(QUICK_SEEDS);
+    assert_eq!(summary.seed_count, 40);
+    assert!(summary.audited_result_count > 40 * 100);
+}
+
+#[test]
+fn ideal_inverters_without_counterflow_hand_over_within_the_tolerance() {
+    for seed in [900_229, 900_489, 900_507] {
+        assert_seeds_pass(seed..=seed);
     }
 }
 
 #[test]
-fn quick_seeds_keep_every_invariant_and_every_promise_except_for_short_swings() {
-    let failures = Mutex::new(Vec::new());
-    let summary = run_campaign(Campaign::General, QUICK_SEEDS, |seed, seed_failures| {
-        let seed_failures = seed_failures.iter().map(|failure| (seed, failure.clone()));
-        failures.lock().unwrap().extend(seed_failures);
-        Ok(())
-    })
-    .unwrap();
-    assert_eq!(summary.seed_count, 40);
-    assert!(summary.audited_result_count > 40 * 100);
-    let (swings, others): (Vec<_>, Vec<_>) = (failures.into_inner().unwrap().into_iter())
-        .partition(|(_, failure)| failure.starts_with("no_swing:"));
-    assert_eq!(others, []);
-    assert!(swings.len() <= MAX_SWINGING_SEED_COUNT, "{swings:?}");
-    for (seed, failure) in swings {
-        assert_swings_are_short(seed, &failure);
+fn sites_that_can_only_receive_stop_at_their_takeover() {
+    for seed in [900_183, 901_060] {
+        assert_seeds_pass(seed..=seed);
     }
 }
 

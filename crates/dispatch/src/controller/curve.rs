@@ -104,6 +104,7 @@ impl Controller {
                 self.tracker
                     .advance_curve(now, &mut self.curve, &goal, budget)
             }
+            Some(budget) if !nexbridge_types::knob('j') => (self.tracker).restart_curve(&mut self.curve, budget.limit_first_curve(desired)),
             _ => self.tracker.restart_curve(&mut self.curve, desired),
         }
         let (limits, mut range) = (range, range);

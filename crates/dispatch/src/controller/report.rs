@@ -48,9 +48,7 @@ impl Controller {
         let metered_command =
             (self.device.meter.get_metered_target(now)).map_or(command, |(command, _)| command);
         let assigned = if self.is_fleet_active {
-            self.delay_handover(|delay| {
-                (self.schedule).compute_continuous_power(time - RAMP_LAG - delay, metered_command)
-            })
+            (self.schedule).compute_continuous_power(time - RAMP_LAG, metered_command)
         } else {
             Power::ZERO
         };

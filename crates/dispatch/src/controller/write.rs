@@ -9,9 +9,6 @@ use std::time::Duration;
 /// An inverter with a longer delay writes its ramps early by the excess, so that the powers of all sites
 /// change together.
 const NOMINAL_DELAY: Duration = Duration::from_millis(100);
-/// Without counterflow, a site takes over a share this long after another one has given it up. That exceeds
-/// the error with which unequal inverters follow a ramp, so the handover is short of the command, never beyond it.
-const HANDOVER_DELAY: Duration = Duration::from_millis(250);
 
 impl Controller {
     /// Returns the setpoint to write to the battery, if any. `command` is the fleet's, or zero once it has
@@ -55,16 +52,6 @@ impl Controller {
         }
     }
 
-    /// Applies `HANDOVER_DELAY` to a rising magnitude. `compute_power` takes a delay, and returns the assignment
-    /// from that much earlier.
-    pub(super) fn delay_handover(&self, compute_power: impl Fn(Duration) -> Power) -> Power {
-        let power = compute_power(Duration::ZERO);
-        if self.allows_counterflow {
-            return power;
-        }
-        std::cmp::min_by_key(power, compute_power(HANDOVER_DELAY), |power| power.0.abs())
-    }
-
     /// Returns the assignment for the time at which a write at `now` takes effect. Beyond the time for which
     /// every lease has arrived, it is extrapolated.
     fn compute_early_assignment(&self, now: Instant, command: Power) -> Power {
@@ -81,15 +68,23 @@ impl Controller {
             ),
             None => (Duration::ZERO, Duration::ZERO),
         };
-        self.delay_handover(|handover_delay| {
-            let (time, known_until) = (step_at + lead - handover_delay, step_at + known_lead);
-            if time <= known_until {
-                return self.schedule.interpolate_power(time, command);
+        let predict_power = |lead: Duration| {
+            let known = lead.min(known_lead);
+            let power = self.schedule.interpolate_power(step_at + known, command);
+            if known == lead {
+                return power;
             }
-            let change =
-                self.schedule.compute_trend(now, command) * (time - known_until).as_secs_f64();
-            self.schedule.interpolate_power(known_until, command) + Power(change as i64)
-        })
+            let change = self.schedule.compute_trend(now, command) * (lead - known).as_secs_f64();
+            power + Power(change as i64)
+        };
+        if self.allows_counterflow {
+            return predict_power(lead);
+        }
+        // The error with which an inverter follows a ramp grows with its lead. It takes a share late and gives one
+        // up early by that much, so a handover is short of the command, never beyond it.
+        let margin = if nexbridge_types::knob('h') { lead } else { lead / 2 };
+        let [late, early] = [lead - margin, lead + margin].map(predict_power);
+        std::cmp::min_by_key(late, early, |power| power.0.abs())
     }
 
     /// A smaller change waits for the next renewal.

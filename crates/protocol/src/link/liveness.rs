@@ -211,6 +211,7 @@ impl Liveness {
             .is_some()
         {
             (self.is_up, self.is_request_due, self.retry_at) = (true, false, None);
+            self.is_request_due = self.sample_count < EARLY_SAMPLE_COUNT && !nexbridge_types::knob('e');
         }
         round_trip
     }

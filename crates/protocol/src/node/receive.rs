@@ -69,12 +69,9 @@ impl Node {
         } = LinkHeader::decode(&mut plaintext)?;
         while !plaintext.is_empty() {
             let mut frame = Frame::decode(&mut plaintext)?;
-            // A datagram on a down link may have waited for any time, so it only advances open gathers.
-            if !self.up_links[link_index] {
-                match &mut frame {
-                    Frame::Epoch(frame) => frame.announcement = None,
-                    _ => continue,
-                }
+            // A datagram on a down link may have waited for any time, so it only advances open gathers and leases.
+            if !self.up_links[link_index] && !matches!(frame, Frame::Epoch(_)) {
+                continue;
             }
             if let Frame::Epoch(frame) = &mut frame
                 && let Some(announcement) = &mut frame.announcement

@@ -130,16 +130,18 @@ impl Rounds {
                         parameters,
                     ),
                 gathered,
+                withdrawn_count: epoch.engine.count_withdrawn_nodes().into(),
                 started_at: epoch.started_at,
                 has_loss_bursts: (context.get_link_sets)().has_loss_bursts,
             };
             log::debug!(
-                "{:?} {} sums {} in {:.2?}: {} sites",
+                "{:?} {} sums {} in {:.2?}: {} sites, {} withdrawn",
                 self.clock.get_time(now),
                 self.id,
                 epoch.id,
                 now - epoch.started_at,
-                finished.gathered.result.totals.get_site_count()
+                finished.gathered.result.totals.get_site_count(),
+                finished.withdrawn_count
             );
             let reply_timeout = (context.get_reply_timeout)();
             let commanded_power = context.command.flood.get_commanded_power(now);

@@ -4,7 +4,7 @@
 //! waits until they have stopped, and then replaces it quickly. Meanwhile the previous one is renewed.
 
 use super::election::MAX_EPOCHS_PER_PERIOD;
-use super::latency::LatencyEstimator;
+use super::latency::{LatencyEstimator, MAX_AGE_FACTOR};
 use crate::command::HeldLease;
 use crate::wire::announcement::{AnnouncedLease, EpochResult, build_timing};
 use crate::wire::lanes::Gathered;
@@ -23,16 +23,12 @@ const MAX_RESULT_AGE: Duration = Duration::from_secs(60);
 /// such a loss counts only once it has lasted longer, unless it is under 1% of the sites.
 const BURST_DURATION: Duration = Duration::from_millis(1_300);
 const MAX_BURST_SITE_COUNT: u32 = 16;
-/// Bursts seldom omit more than this share of the sites.
-const MAX_BURST_PERCENT: u32 = 20;
 /// A host that stalls omits its sites from one epoch, so a smaller loss than this needs a second one.
 const MAX_STALLED_PERCENT: u32 = 5;
 /// Crashes between two epochs lose at most about this many sites. If they waited, their errors would merge.
 const MAX_CRASH_SITE_COUNT: u32 = 2;
 /// Covers an epoch that meets the split, the lead of its result and the ramp.
 const SUCCESSION_LATENCY_COUNT: u32 = 3;
-/// For this long after a loss that was a false alarm, more are expected.
-const FALSE_LOSS_MEMORY: Duration = Duration::from_secs(60);
 /// Bounds the queues. Both cover more than one lease at any latency.
 const MAX_QUEUE_LENGTH: usize = 32;
 
@@ -43,6 +39,8 @@ pub struct FinishedEpoch {
     pub has_quorum: bool,
     /// Whether the initiator's links lose datagrams in bursts.
     pub has_loss_bursts: bool,
+    /// The nodes that the total omits although they are running and connected.
+    pub withdrawn_count: u32,
 }
 
 impl FinishedEpoch {
@@ -53,6 +51,19 @@ impl FinishedEpoch {
     /// A lower bound, since other sites may have joined.
     fn count_lost_sites(&self, lease: &HeldLease) -> u32 {
         lease.site_count.saturating_sub(self.get_site_count())
+    }
+
+    /// Counts the sites of `lease` that the total omits, or that have restarted.
+    fn count_missing_sites(&self, lease: &HeldLease) -> u32 {
+        let kept_count = (self.get_site_count()).saturating_sub(self.gathered.idle_site_count);
+        lease.site_count.saturating_sub(kept_count)
+    }
+
+    /// Whether withdrawals explain every node of `lease` that is missing.
+    fn omits_only_withdrawn_nodes(&self, lease: &HeldLease) -> bool {
+        let missing_gateways = lease.gateways.0 & !self.gathered.result.gateways.0;
+        let missing_count = self.count_missing_sites(lease) + missing_gateways.count_ones();
+        self.withdrawn_count > 0 && missing_count <= self.withdrawn_count
     }
 
     fn has_same_sites(&self, other: &Self) -> bool {
@@ -68,8 +79,6 @@ struct Candidate {
     missed_at: Instant,
     /// When its takeover starts even if no later epoch has confirmed the loss.
     deadline: Instant,
-    /// Whether an earlier total has had exactly the same sites.
-    is_repeated: bool,
 }
 
 pub struct Issuer {
@@ -84,8 +93,6 @@ pub struct Issuer {
     announced_at: Instant,
     /// When a probe of the initiator last found a neighbor silent.
     silence_found_at: Option<Instant>,
-    /// When a total last kept the leased sites again, after one that omitted some.
-    false_loss_at: Option<Instant>,
 }
 
 impl Issuer {
@@ -101,7 +108,6 @@ impl Issuer {
             renewable_until: Instant::default(),
             announced_at: Instant::default(),
             silence_found_at: None,
-            false_loss_at: None,
         }
     }
 
@@ -153,14 +159,6 @@ impl Issuer {
             return true;
         }
         let newest_started_at = newest.map(|newest| newest.started_at);
-        if self.keeps_sites(&epoch)
-            && self
-                .candidates
-                .back()
-                .is_some_and(|candidate| !self.keeps_sites(&candidate.epoch))
-        {
-            self.false_loss_at = Some(now);
-        }
         let same_index = self.candidates.iter().position(|candidate| {
             candidate.epoch.has_same_sites(&epoch) && candidate.epoch.has_quorum == epoch.has_quorum
         });
@@ -169,15 +167,17 @@ impl Issuer {
         let candidate = match same {
             Some(same) => Candidate {
                 epoch,
-                is_repeated: true,
                 ..same
             },
             None => {
-                let mut candidate = self.build_candidate(epoch, now - reply_timeout * 2, timing);
+                let mut candidate = self.build_candidate(now, epoch, reply_timeout * 2, timing);
                 // The epochs since the newest total have not finished, probably because of the same fault.
                 if let Some(started_at) = newest_started_at {
                     let deadline = started_at + timing.period + timing.get_takeover_deadline();
                     candidate.deadline = candidate.deadline.min(deadline);
+                    if timing.ends_within_transient() && !nexbridge_types::knob('d') {
+                        candidate.handover_at = candidate.handover_at.min(deadline);
+                    }
                 }
                 candidate
             }
@@ -186,20 +186,21 @@ impl Issuer {
         true
     }
 
-    /// Sites that `epoch` has lost have heard nothing since `silent_since`.
+    /// A peer has heard nothing for `detection_time` when a node finds it silent.
     fn build_candidate(
         &self,
+        now: Instant,
         epoch: FinishedEpoch,
-        silent_since: Instant,
+        detection_time: Duration,
         timing: LeaseTiming,
     ) -> Candidate {
+        let silent_since = now - detection_time;
         let last_heard = (self.history.iter()).rfind(|lease| lease.announced_at <= silent_since);
         let Some(last_heard) = last_heard else {
             return Candidate {
                 handover_at: epoch.started_at,
                 missed_at: epoch.started_at,
                 deadline: epoch.started_at + timing.get_takeover_deadline(),
-                is_repeated: false,
                 epoch,
             };
         };
@@ -217,12 +218,13 @@ impl Issuer {
         if let Some(found_at) = self.silence_found_at
             && (found_at..=found_at + timing.period / MAX_EPOCHS_PER_PERIOD).contains(&missed_at)
         {
-            handover_at = handover_at.min(found_at + REVERT_TIMEOUT);
+            handover_at = handover_at.min(found_at - detection_time + REVERT_TIMEOUT);
         }
         // Cut-off sites stop when they have a result of their own, and at the latest when their lease
         // ends. Only a short lease makes an overlap until then a mere transient. A gateway without a
         // quorum never waits, because the majority cannot know of the leases that it has issued.
-        if !timing.ends_within_transient() && (epoch.has_quorum || !self.is_gateway) {
+        let moves_command = if self.is_gateway { epoch.has_quorum } else { last_heard.has_quorum };
+        if !timing.ends_within_transient() && moves_command {
             handover_at = handover_at.max(last_heard.get_end());
             // The previous initiator may be such a gateway, which renews until it has a result.
             if self.is_gateway && self.leased.is_none() && last_heard.has_quorum {
@@ -236,7 +238,6 @@ impl Issuer {
             handover_at,
             missed_at,
             deadline,
-            is_repeated: false,
         }
     }
 
@@ -288,7 +289,9 @@ impl Issuer {
         let may_be_burst = lost_count.min(epoch.get_site_count()) <= MAX_BURST_SITE_COUNT;
         // Such an island moves only its own power by stopping too early.
         let is_small_island = !self.is_gateway && is_insignificant(epoch.get_site_count(), lease);
-        if may_be_burst && self.is_significant_loss(epoch, lease) && !is_small_island {
+        if epoch.omits_only_withdrawn_nodes(lease) && self.is_significant_loss(epoch, lease) && !nexbridge_types::knob('l') {
+            lease.timing.get_length()
+        } else if may_be_burst && self.is_significant_loss(epoch, lease) && !is_small_island {
             BURST_DURATION
         } else if lost_count > MAX_CRASH_SITE_COUNT && may_be_stall(missing_count, lease) {
             self.latency.get_duration()
@@ -337,21 +340,13 @@ impl Issuer {
         Some(candidate.handover_at.max(deadline))
     }
 
-    /// Returns when the takeover of `candidate` starts at the latest. Under bursts of loss a few omitted
-    /// sites are usually alive, and taking over from them causes more errors than a late takeover does.
+    /// Returns when the takeover of `candidate` starts at the latest. Sites that have withdrawn still deliver.
     fn find_deadline(&self, candidate: &Candidate) -> Option<Instant> {
         let (epoch, lease) = (&candidate.epoch, self.history.back()?);
-        let deadline = self.candidates.front()?.deadline;
-        let lost_count = epoch.count_lost_sites(lease);
-        let max_burst_count =
-            (lease.site_count * MAX_BURST_PERCENT / 100).max(MAX_CRASH_SITE_COUNT);
-        // Bursts that have never omitted a site are too short to omit it twice in a row.
-        let has_false_losses =
-            (self.false_loss_at).is_some_and(|time| epoch.started_at - time < FALSE_LOSS_MEMORY);
-        let is_probably_burst = epoch.has_loss_bursts
-            && lost_count <= max_burst_count
-            && (has_false_losses || !candidate.is_repeated);
-        (self.is_significant_loss(epoch, lease) && !is_probably_burst).then_some(deadline)
+        let is_significant = self.is_significant_loss(epoch, lease)
+            || !is_insignificant(epoch.count_missing_sites(lease), lease) && !nexbridge_types::knob('i');
+        (is_significant && !epoch.omits_only_withdrawn_nodes(lease))
+            .then_some(self.candidates.front()?.deadline)
     }
 
     /// Returns when to start an epoch that should not wait for the next period. Whether a site withholds
@@ -393,7 +388,8 @@ impl Issuer {
             let deadline = self.find_deadline(&self.candidates[index]);
             let candidate = self.candidates.drain(..=index).next_back()?;
             let epoch = &candidate.epoch;
-            if self.interrupts_lease(epoch) || epoch.gathered.has_withholding_site {
+            let is_gradual = !nexbridge_types::knob('r') && !self.changes_quorum(epoch) && !self.is_merge(epoch) && self.history.back().is_some_and(|l| epoch.omits_only_withdrawn_nodes(l));
+            if self.interrupts_lease(epoch) && !is_gradual || epoch.gathered.has_withholding_site {
                 is_interrupted = true;
                 // A site that hears a lease after its start switches on arrival.
                 let latest_start = if previous_end <= now {
@@ -401,7 +397,9 @@ impl Issuer {
                 } else if self.is_outage(epoch) {
                     Some(now)
                 } else {
-                    deadline.filter(|_| !self.keeps_sites(epoch))
+                    // An earlier start would not complete the takeover any sooner.
+                    let heard_at = now + epoch.gathered.mean_age * if nexbridge_types::knob('a') { 0 } else { MAX_AGE_FACTOR };
+                    (deadline.filter(|_| !self.keeps_sites(epoch))).map(|time| time.max(heard_at))
                 };
                 start = latest_start
                     .map_or(urgent_start, |time| time.clamp(now, urgent_start))

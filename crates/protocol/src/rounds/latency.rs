@@ -8,9 +8,10 @@ use std::time::Duration;
 
 /// The median of this many epochs does not change with the few that meet one fault.
 const SAMPLE_COUNT: usize = 7;
-/// The last site hears an announcement at up to twice the mean age, plus retransmissions, and a latency
-/// is about twice that.
-const MEAN_AGE_FACTOR: u32 = 4;
+/// The last site hears an announcement at up to this multiple of the mean age, plus retransmissions.
+pub const MAX_AGE_FACTOR: u32 = 2;
+/// A latency covers two crossings of the mesh.
+const MEAN_AGE_FACTOR: u32 = 2 * MAX_AGE_FACTOR;
 const RETRANSMISSION_COUNT: u32 = 2;
 
 struct Sample {

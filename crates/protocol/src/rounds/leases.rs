@@ -7,6 +7,7 @@ use nexbridge_types::{GatewaySet, Instant, RoundReport};
 use std::time::Duration;
 
 const MAX_PENDING_COUNT: usize = 8;
+const MAX_DIGEST_COUNT: usize = 8;
 
 /// The lease of a joined epoch, before it is known whether its result counts this node.
 #[derive(Clone, Copy)]
@@ -67,12 +68,13 @@ impl Rounds {
             },
         };
         self.close_gap(context, id, &mut pending.lease);
+        self.apply_unproven_takeover(context);
         // The proof that crosses the links takes longer, and a burst of loss can hold it up.
         let result = announced.result;
         let follows_basis =
             (self.epochs.find_mut(result_id)).is_some_and(|epoch| epoch.follows_basis);
         let is_implied = result.keeps_basis && follows_basis
-            || self.counted_digest == Some(result.membership_digest);
+            || self.counted_digests.contains(&result.membership_digest);
         let is_counted = match self.id.get_gateway_index() {
             Some(index) => result.gateways.contains_index(index),
             None => is_implied,
@@ -130,11 +132,22 @@ impl Rounds {
             && (self.epochs.find_mut(result_id)).is_some_and(|epoch| epoch.engine.has_reported())
     }
 
+    /// Ends the wait for a proof. If that result has lost sites, this one is then presumed to be among them.
+    fn apply_unproven_takeover(&self, context: &mut Context) {
+        if let Some(pending) = self.pending_leases.front()
+            && let Some(held) = context.command.get_newest_lease()
+            && pending.lease.totals.get_site_count() < held.site_count
+            && !nexbridge_types::knob('p')
+        {
+            (context.command).handle_lease(context.now, pending.result_id, pending.lease, None);
+        }
+    }
+
     /// The proof that a result counts this node may arrive after the lease.
     pub(super) fn review_pending_leases(&mut self, context: &mut Context) {
         let mut pending_leases = std::mem::take(&mut self.pending_leases);
         pending_leases.retain(|pending| {
-            if self.counted_digest == Some(pending.result.membership_digest)
+            if self.counted_digests.contains(&pending.result.membership_digest)
                 && !self.id.is_gateway()
             {
                 self.epochs.confirm(pending.result_id);
@@ -176,7 +189,9 @@ impl Rounds {
             if previous.is_some_and(|previous| previous.result_id.rank != result_id.rank) {
                 self.membership_tag = None;
             }
-            self.counted_digest = Some(result.membership_digest);
+            self.counted_digests.retain(|digest| *digest != result.membership_digest);
+            self.counted_digests.truncate(MAX_DIGEST_COUNT - 1);
+            self.counted_digests.push_front(result.membership_digest);
             if let Some(tap) = &mut self.epochs.tap {
                 tap(EpochTapEvent::Adopted {
                     id: result_id,

@@ -29,6 +29,7 @@ use election::{Election, Priority};
 use issuer::Issuer;
 use leases::{HeardLease, PendingLease};
 use nexbridge_dispatch::{Offer, OfferRequest};
+use nexbridge_push_sum::gather::GatherMessage;
 use nexbridge_types::manifest::Finish;
 use nexbridge_types::{FleetParameters, Instant, NodeId, RoundReport, SecretKey};
 use open_epoch::OpenEpoch;
@@ -77,10 +78,12 @@ pub struct Rounds {
     issuer: Issuer,
     pending_leases: VecDeque<PendingLease>,
     heard_lease: Option<HeardLease>,
+    /// The newest epoch whose lease the node has taken without joining it.
+    takeover_id: Option<EpochId>,
     /// This site's term of the membership digest. It changes whenever the site has dropped its leases.
     membership_tag: Option<i32>,
-    /// The digest of the newest result that is known to count this node.
-    counted_digest: Option<i32>,
+    /// The distinct digests of results that are known to count this node, newest first.
+    counted_digests: VecDeque<i32>,
     unsent_total: Option<Box<RoundReport>>,
 }
 
@@ -99,8 +102,9 @@ impl Rounds {
             issuer: Issuer::new(id.is_gateway(), None),
             pending_leases: VecDeque::new(),
             heard_lease: None,
+            takeover_id: None,
             membership_tag: None,
-            counted_digest: None,
+            counted_digests: VecDeque::new(),
             unsent_total: None,
         }
     }
@@ -167,6 +171,12 @@ impl Rounds {
         is_request: bool,
     ) {
         self.epochs.handle_confirmation(link_index, frame);
+        let mut frame = *frame;
+        let is_offer = context.up_links[link_index] && matches!(frame.message, GatherMessage::State(_));
+        if let Some(announcement) = frame.announcement.take_if(|_| !is_offer) {
+            self.consider_takeover(context, frame.id, announcement);
+        }
+        let frame = &frame;
         if self.epochs.find_mut(frame.id).is_none() {
             let early_offers = self.epochs.early_offers.handle_frame(link_index, frame);
             for (index, offer) in &early_offers {
@@ -217,8 +227,7 @@ impl Rounds {
         let is_accepted =
             recency == Recency::Ahead || self.election.accepts_priority(now, priority);
         // The last leases of a displaced term must reach all of its sites, so that they end together.
-        let is_lease_term = (context.command.get_newest_lease())
-            .is_some_and(|held| held.result_id.rank == id.rank && now < held.get_end());
+        let is_lease_term = holds_lease_of_term(context, id.rank);
         let terms = self.get_terms_mut(id.rank);
         let participation = terms.get_participation(id);
         let is_covered = terms.covers_start(announcement.compute_earliest_start(now));
@@ -247,18 +256,40 @@ impl Rounds {
                     || rank.is_gateway_term() && !id.rank.is_gateway_term()
             });
         }
-        let started_at = match statement.time {
-            Some(time) => (self.clock).handle_signed_time(
-                now,
-                time,
-                announcement.age,
-                statement.get_duration(),
-                timing,
-            ),
-            None => now - announcement.age,
-        };
+        let started_at = self.handle_announced_time(context, &announcement);
         context.counters.epochs_joined += 1;
         self.open_epoch(context, id, announcement, started_at);
+    }
+
+    /// Takes an announcement from a link that has failed in the other direction. The node cannot join its epoch
+    /// there, but must stop when the others take over its share.
+    fn consider_takeover(&mut self, context: &mut Context, id: EpochId, announcement: Announcement) {
+        let is_takeover = (announcement.statement.get_lease()).is_some_and(|lease| lease.is_interrupted);
+        if !is_takeover
+            || nexbridge_types::knob('o')
+            || !holds_lease_of_term(context, id.rank)
+            || self.takeover_id.is_some_and(|taken| taken.rank == id.rank && taken.sequence >= id.sequence)
+            || self.get_terms_mut(id.rank).get_participation(id) != Participation::New
+        {
+            return;
+        }
+        if !announcement.is_valid(id, context.parameters) {
+            context.counters.rejected_announcements += 1;
+            return;
+        }
+        let started_at = self.handle_announced_time(context, &announcement);
+        self.receive_lease(context, id, &announcement, started_at);
+        self.takeover_id = Some(id);
+    }
+
+    /// Sets the clock by a valid `announcement`, and returns the start of its epoch.
+    fn handle_announced_time(&mut self, context: &Context, announcement: &Announcement) -> Instant {
+        let Announcement { statement, age, .. } = announcement;
+        let Some(time) = statement.time else {
+            return context.now - *age;
+        };
+        let timing = statement.get_timing(context.parameters);
+        (self.clock).handle_signed_time(context.now, time, *age, statement.get_duration(), timing)
     }
 
     fn open_epoch(
@@ -272,7 +303,9 @@ impl Rounds {
             (context.now, context.parameters, &announcement.statement);
         let is_initiator = self.election.get_own_rank() == Some(id.rank);
         self.get_terms_mut(id.rank).record_epoch(now, id);
-        self.receive_lease(context, id, &announcement, started_at);
+        if self.takeover_id != Some(id) {
+            self.receive_lease(context, id, &announcement, started_at);
+        }
         let timing = statement.get_timing(parameters);
         let request = OfferRequest {
             unit: statement.get_unit(),
@@ -286,7 +319,7 @@ impl Rounds {
             is_permitted: self.clock.get_time(now).is_some(),
         };
         if let Some(controller) = &mut context.command.controller {
-            controller.allow_counterflow(!(context.has_slow_links)());
+            controller.allow_counterflow(nexbridge_types::knob('c') || !(context.has_slow_links)());
         }
         let offer = context.command.build_offer(now, id, request, parameters);
         match parameters.finish {
@@ -311,12 +344,12 @@ impl Rounds {
             is_withholding: (context.command.controller.as_ref())
                 .is_some_and(|controller| !controller.is_delivering()),
         };
-        let engine = DispatchEpoch::new(
-            input.to_lanes(),
-            (context.get_link_sets)(),
-            is_initiator,
-            context.rng,
-        );
+        let links = (context.get_link_sets)();
+        let mut engine = DispatchEpoch::new(input.to_lanes(), links, is_initiator, context.rng);
+        // The reset carries the announcement to a peer that may still receive.
+        for index in (0..links.link_count).filter(|index| links.interrupted >> index & 1 != 0) {
+            if !nexbridge_types::knob('o') { engine.repeat_message(index); }
+        }
         let epoch = OpenEpoch {
             id,
             announcement,
@@ -331,4 +364,9 @@ impl Rounds {
         };
         self.epochs.push(epoch, timing.period);
     }
+}
+
+fn holds_lease_of_term(context: &Context, rank: Rank) -> bool {
+    (context.command.get_newest_lease())
+        .is_some_and(|held| held.result_id.rank == rank && context.now < held.get_end())
 }

@@ -221,8 +221,10 @@ impl OpenEpochs {
             .filter(|(_, epoch)| !epoch.is_detached)
             .find_map(|(index, epoch)| Some((index, epoch.engine.poll_message(link_index)?)))?;
         let epoch = &self.epochs[index];
-        let is_announced =
-            matches!(message, GatherMessage::State(_)) && !epoch.engine.has_peer_joined(link_index);
+        let is_announced = match message {
+            GatherMessage::State(_) => !epoch.engine.has_peer_joined(link_index),
+            GatherMessage::Reset(reset) => reset == Reset::Link && !epoch.engine.has_offered(link_index),
+        };
         let confirmation = get_result_id(epoch).and_then(|id| self.find_confirmation(id));
         Some(EpochFrame {
             id: epoch.id,

@@ -48,7 +48,7 @@ fn start_observed_network() -> (Network, Receiver<Observation>) {
                             sender.send(Observation::UnmaskedInput).unwrap();
                         }
                     }
-                    (Direction::Received, GatherMessage::Reset(Reset::Withdrawal)) => {
+                    (Direction::Received, GatherMessage::Reset(Reset::Withdrawal(_))) => {
                         sender.send(Observation::Withdrawal).unwrap();
                     }
                     _ => {}

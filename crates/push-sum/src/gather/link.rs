@@ -6,7 +6,7 @@ use super::{Expectation, GatherMessage, LinkState, Reset, Role, Sum};
 pub(super) struct Link<const N: usize> {
     pub seed: u64,
     /// The version of the last state that was sent, or 0.
-    version: u16,
+    pub version: u16,
     sent_height: u16,
     acknowledged_version: u16,
     /// Whether the node's state has changed since `version`.
@@ -17,6 +17,8 @@ pub(super) struct Link<const N: usize> {
     peer: Option<LinkState<Sum<N>>>,
     /// What this end sends once it no longer counts the link.
     reset: Option<Reset>,
+    /// That of the withdrawal with which the peer has reset the link, or 0.
+    pub withdrawn_count: u8,
 }
 
 impl<const N: usize> Link<N> {
@@ -31,6 +33,7 @@ impl<const N: usize> Link<N> {
             is_offer_acknowledged,
             peer: None,
             reset: (!is_up).then_some(Reset::Link),
+            withdrawn_count: 0,
         }
     }
 
@@ -46,7 +49,12 @@ impl<const N: usize> Link<N> {
     /// Whether the peer's part of this node's sum is known and unlikely to change.
     pub fn is_ready(&self) -> bool {
         (self.peer).is_some_and(|peer| peer.role != Role::PendingChild)
-            && (self.acknowledged_version > 0 || !self.is_offer_acknowledged)
+            && (self.is_acknowledged() || !self.is_offer_acknowledged)
+    }
+
+    /// Whether the peer is known to have received this node's offer.
+    pub fn is_acknowledged(&self) -> bool {
+        self.acknowledged_version > 0
     }
 
     pub fn derive_mask(&self) -> Option<Sum<N>> {
@@ -93,6 +101,11 @@ impl<const N: usize> Link<N> {
     pub fn handle_message(&mut self, message: &GatherMessage<Sum<N>>) {
         match *message {
             GatherMessage::Reset(reset) => {
+                if let Reset::Withdrawal(count) = reset
+                    && self.is_counted()
+                {
+                    self.withdrawn_count = count;
+                }
                 self.is_unsent |= reset != Reset::Acknowledgement;
                 self.reset = Some(Reset::Acknowledgement);
                 self.peer = None;
@@ -123,6 +136,7 @@ impl<const N: usize> Link<N> {
     pub fn poll_message(
         &mut self,
         height: u16,
+        withdrawn_count: u8,
         role: Role<Sum<N>>,
     ) -> Option<GatherMessage<Sum<N>>> {
         if !std::mem::take(&mut self.is_unsent) {
@@ -141,6 +155,7 @@ impl<const N: usize> Link<N> {
             needs_acknowledgement: self.needs_acknowledgement(),
             seed: self.seed,
             height: self.sent_height,
+            withdrawn_count,
             role,
         }))
     }

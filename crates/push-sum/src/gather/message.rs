@@ -22,6 +22,8 @@ pub struct LinkState<S> {
     pub seed: u64,
     /// It never decreases, and falls along the route to the initiator.
     pub height: u16,
+    /// The nodes that have withdrawn from the sender or from its subtree. It saturates.
+    pub withdrawn_count: u8,
     pub role: Role<S>,
 }
 
@@ -40,8 +42,9 @@ pub enum Role<S> {
 pub enum Reset {
     /// The sender has timed out on the link, or has no state for the epoch.
     Link,
-    /// The sender has left the epoch, because the recipient would have learned its input.
-    Withdrawal,
+    /// The sender has left the epoch, because the recipient would have learned its input. The count
+    /// includes the sender and the nodes that have withdrawn from it.
+    Withdrawal(u8),
     /// The sender has received the recipient's reset.
     Acknowledgement,
 }

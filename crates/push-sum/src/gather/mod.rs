@@ -72,7 +72,6 @@ pub struct Gather<const N: usize, const MAX_RISE_COUNT: u8 = 16> {
     links: Vec<Link<N>>,
     live_links: u64,
     is_initiator: bool,
-    has_withdrawn_peer: bool,
     /// `None` until the first offer arrives.
     height: Option<u16>,
     rise_count: u8,
@@ -99,7 +98,6 @@ impl<const N: usize, const MAX_RISE_COUNT: u8> Gather<N, MAX_RISE_COUNT> {
             links: (0..links.link_count).map(build_link).collect(),
             live_links: links.live,
             is_initiator,
-            has_withdrawn_peer: false,
             height: is_initiator.then_some(0),
             rise_count: 0,
             parent: None,
@@ -122,7 +120,6 @@ impl<const N: usize, const MAX_RISE_COUNT: u8> Gather<N, MAX_RISE_COUNT> {
         let previous = get_progress(link);
         link.handle_message(message);
         if previous != get_progress(link) {
-            self.has_withdrawn_peer |= *message == GatherMessage::Reset(Reset::Withdrawal);
             self.advance();
         }
     }
@@ -159,7 +156,8 @@ impl<const N: usize, const MAX_RISE_COUNT: u8> Gather<N, MAX_RISE_COUNT> {
         };
         // Without a height, a node is nobody's parent.
         let height = self.height.unwrap_or(u16::MAX);
-        self.links[link_index].poll_message(height, role)
+        let withdrawn_count = self.count_withdrawn_nodes();
+        self.links[link_index].poll_message(height, withdrawn_count, role)
     }
 
     /// The links for which [`Self::poll_message`] has a message.
@@ -173,9 +171,12 @@ impl<const N: usize, const MAX_RISE_COUNT: u8> Gather<N, MAX_RISE_COUNT> {
         self.summed_links
     }
 
-    /// Whether the node has a sum and a parent to report it to, so that a total probably counts it.
+    /// Whether the node has a sum, a parent to report it to and a peer that hears it, so that a total probably
+    /// counts it.
     pub fn has_reported(&self) -> bool {
-        self.sum.is_some() && (self.parent).is_some_and(|index| self.links[index].is_counted())
+        self.sum.is_some()
+            && (self.parent).is_some_and(|index| self.links[index].is_counted())
+            && self.links.iter().any(Link::is_acknowledged)
     }
 
     /// The links that this node has not reset.
@@ -193,6 +194,10 @@ impl<const N: usize, const MAX_RISE_COUNT: u8> Gather<N, MAX_RISE_COUNT> {
         })
     }
 
+    pub fn has_offered(&self, link_index: usize) -> bool {
+        self.links[link_index].version > 0
+    }
+
     pub fn has_peer_joined(&self, link_index: usize) -> bool {
         self.links[link_index].get_peer().is_some()
     }
@@ -206,6 +211,16 @@ impl<const N: usize, const MAX_RISE_COUNT: u8> Gather<N, MAX_RISE_COUNT> {
     pub fn get_total(&self) -> Option<[i32; N]> {
         let sum = self.sum.filter(|sum| self.is_initiator && sum.check == 0)?;
         Some(sum.lanes)
+    }
+
+    /// Counts the nodes that have withdrawn from this node's subtree. Unlike others that its sum omits, they are
+    /// known to be running and connected.
+    pub fn count_withdrawn_nodes(&self) -> u8 {
+        let counts = self.links.iter().map(|link| match link.get_peer() {
+            Some(peer) if matches!(peer.role, Role::Child(_)) => peer.withdrawn_count,
+            _ => link.withdrawn_count,
+        });
+        counts.fold(0, u8::saturating_add)
     }
 
     /// The newest masked sum of this node's subtree.
@@ -234,11 +249,12 @@ impl<const N: usize, const MAX_RISE_COUNT: u8> Gather<N, MAX_RISE_COUNT> {
         if counted_links.count_ones() == 1 && self.live_links & !counted_links != 0 {
             // The one peer knows the only mask. A chain of withdrawals that reaches the initiator would
             // leave a total that omits a whole ring, so its last node lets the epoch fail instead.
+            let withdrawn_count = (self.links.iter().map(|link| link.withdrawn_count)).fold(0, u8::saturating_add);
             let link = &mut self.links[counted_links.trailing_zeros() as usize];
             let is_end_of_chain =
-                self.has_withdrawn_peer && link.get_peer().is_none_or(|peer| peer.height == 0);
+                withdrawn_count > 0 && link.get_peer().is_none_or(|peer| peer.height == 0);
             if !self.is_initiator && !is_end_of_chain {
-                link.reset(Reset::Withdrawal);
+                link.reset(Reset::Withdrawal(withdrawn_count.saturating_add(1)));
             }
             return;
         }

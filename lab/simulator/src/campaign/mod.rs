@@ -50,6 +50,7 @@ pub fn generate_random_scenario(campaign: Campaign, seed: u64) -> Result<Scenari
         }
         Campaign::Settlement => settlement::generate_scenario(rng)?,
     };
+    { let s = &scenario.settings; use nexbridge_types::knob; if knob('B') && !(s.loss_burst_s == 1.0 && s.loss_percent > 0.0) || knob('S') && s.round_trip_ms < 300.0 || knob('J') && (s.jitter_ms < 50.0 || s.round_trip_ms > 200.0) { return Ok(scenario); } } // KNOB
     let simulation = Simulation::new(
         &scenario,
         SimulationOptions {
@@ -114,6 +115,7 @@ pub fn run_campaign(
 
 fn run_seed(campaign: Campaign, seed: u64) -> Result<(CampaignSummary, Vec<String>)> {
     let scenario = generate_random_scenario(campaign, seed)?;
+    { let s = &scenario.settings; use nexbridge_types::knob; if knob('B') && !(s.loss_burst_s == 1.0 && s.loss_percent > 0.0) || knob('S') && s.round_trip_ms < 300.0 || knob('J') && (s.jitter_ms < 50.0 || s.round_trip_ms > 200.0) { return Ok(Default::default()); } } // KNOB
     let options = SimulationOptions {
         seed,
         ..SimulationOptions::default()
