@@ -20,7 +20,7 @@ use std::time::Duration;
 pub const EXCHANGE_COUNT: u8 = 13;
 const EXCHANGE_PERIOD: Duration = Duration::from_millis(320);
 /// The last exchange and the receipt each cost several exchanges. Each site delays them by a random time of at
-/// most these, so that the fleet's load stays level. See `journal/settlement-and-response-time.md`.
+/// most these, so that the fleet's load stays level. See `journal/background-load.md`.
 const MAX_LAST_EXCHANGE_DELAY: Duration = EXCHANGE_PERIOD.saturating_mul(2);
 const MAX_RECEIPT_DELAY: Duration = EXCHANGE_PERIOD.saturating_mul(4);
 /// How long a site waits for a link's next message. It covers several retransmissions on a mobile link.
