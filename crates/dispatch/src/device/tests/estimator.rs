@@ -432,15 +432,16 @@ fn gain_error_is_corrected_without_a_profile_by_a_site_that_only_balances() {
     }
 }
 
+const DELAYED_HIGH_GAIN: Inverter = Inverter {
+    gain: 1.03,
+    dead_time_s: 0.3,
+    ..Inverter::IDEAL
+};
+
 #[test]
 fn inverter_that_clips_a_high_gain_at_its_rating_stays_in_service_as_its_share_falls() {
     for sign in [-1.0, 1.0] {
-        let inverter = Inverter {
-            gain: 1.03,
-            dead_time_s: 0.3,
-            ..Inverter::IDEAL
-        };
-        let mut bench = Bench::new(build_parameters(inverter, 1), None);
+        let mut bench = Bench::new(build_parameters(DELAYED_HIGH_GAIN, 1), None);
         bench.set_share(sign);
         bench.run(10.0);
         for step in 0..400 {
@@ -459,12 +460,7 @@ fn inverter_that_clips_a_high_gain_at_its_rating_stays_in_service_as_its_share_f
 #[test]
 fn high_gain_is_found_at_the_rating_before_the_share_falls() {
     for sign in [-1.0, 1.0] {
-        let inverter = Inverter {
-            gain: 1.03,
-            dead_time_s: 0.3,
-            ..Inverter::IDEAL
-        };
-        let mut bench = Bench::new(build_parameters(inverter, 1), None);
+        let mut bench = Bench::new(build_parameters(DELAYED_HIGH_GAIN, 1), None);
         bench.set_share(sign);
         assert!(bench.measure_response(15.0, sign, 0.01) < 1.0);
         bench.set_share(0.8 * sign);
