@@ -72,12 +72,14 @@ def test_seventh_tab_shows_power_outages_a_shortfall_and_a_stop(
                 re.compile("^4unreachablefault.*2 MWh$"),
             ]
         )
-        for tile, expected_value in {
+        # A saturated site stays just below its rating to observe its gain, so metered values are within 10 kW.
+        expected_values: dict[str, str | re.Pattern[str]] = {
             "commanded": "10 MW",
-            "delivered": "4 MW",
-            "shortfall": "6 MW",
+            "delivered": re.compile(r"^(4|3\.99\d) MW$"),
+            "shortfall": re.compile(r"^(6|6\.00\d) MW$"),
             "unreachable": "1 of 6",
-        }.items():
+        }
+        for tile, expected_value in expected_values.items():
             expect(page.locator(f"#{tile} .value")).to_have_text(expected_value)
         expect_state(page, "critical", "Shortfall of")
         expect(page.locator("#events")).to_contain_text("Site 4 is unreachable")
