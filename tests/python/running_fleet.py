@@ -30,14 +30,25 @@ def wait_until(description: str, condition: Callable[[], object]) -> None:
         time.sleep(0.1)
 
 
-def find_free_ports() -> int:
-    """Returns the first of PORT_COUNT consecutive ports below the ephemeral range."""
+def reserve_ports(stack: ExitStack) -> int:
+    """Returns the first of PORT_COUNT consecutive ports below the ephemeral range.
+
+    No node uses the last UDP port, so holding it until `stack` exits excludes other tests.
+    """
     for attempt in range(150):
         first_port = 30_000 + (os.getpid() + attempt) % 150 * PORT_COUNT
-        with suppress(OSError), ExitStack() as sockets:
-            for port in range(first_port, first_port + PORT_COUNT):
-                for kind in (socket.SOCK_STREAM, socket.SOCK_DGRAM):
-                    sockets.enter_context(socket.socket(type=kind)).bind((HOST, port))
+        ports = range(first_port, first_port + PORT_COUNT)
+        with suppress(OSError), ExitStack() as reservation:
+            lock = reservation.enter_context(socket.socket(type=socket.SOCK_DGRAM))
+            lock.bind((HOST, ports[-1]))
+            for kind, free_ports in [
+                (socket.SOCK_STREAM, ports),
+                (socket.SOCK_DGRAM, ports[:-1]),
+            ]:
+                for port in free_ports:
+                    with socket.socket(type=kind) as probe:
+                        probe.bind((HOST, port))
+            stack.enter_context(reservation.pop_all())
             return first_port
     raise OSError(f"no range of {PORT_COUNT} ports is free")
 
@@ -97,14 +108,13 @@ class Fleet:
 def run_fleet(directory: Path, gateway_count: int = 1) -> Iterator[Fleet]:
     rows = (f"{site_id},2000,500,1000,50,90\n" for site_id in range(SITE_COUNT))
     (directory / "sites.csv").write_text(SITES_HEADER + "".join(rows))
-    port = find_free_ports()
-    fleet = Fleet(directory, port)
-    fleet.run_command(
-        f"fleet init --sites sites.csv --gateways {gateway_count} --mesh-port {port} "
-        f"--http-port {port} --battery-port {port + gateway_count}"
-    )
-    try:
+    with ExitStack() as stack:
+        port = reserve_ports(stack)
+        fleet = Fleet(directory, port)
+        fleet.run_command(
+            f"fleet init --sites sites.csv --gateways {gateway_count} --mesh-port {port} "
+            f"--http-port {port} --battery-port {port + gateway_count}"
+        )
+        stack.callback(fleet.run_command, "fleet down")
         fleet.run_command("fleet up")
         yield fleet
-    finally:
-        fleet.run_command("fleet down")

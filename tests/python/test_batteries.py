@@ -3,7 +3,6 @@
 import io
 import multiprocessing
 import os
-import socket
 from collections.abc import Iterator
 from concurrent.futures import Future, ProcessPoolExecutor
 from contextlib import ExitStack, redirect_stdout
@@ -13,7 +12,7 @@ import pytest
 
 from battery_cases import CASES
 from battery_fleet import create_fleet
-from running_fleet import HOST, PORT_COUNT, find_free_ports
+from running_fleet import reserve_ports
 
 PROCESSES_PER_CORE = 8
 
@@ -37,13 +36,7 @@ def outputs(
     names = [name for name in CASES if f"test_battery[{name}]" in selected]
     process_count = min(len(names), PROCESSES_PER_CORE * len(os.sched_getaffinity(0)))
     with ExitStack() as stack:
-        ports = []
-        for _ in names:
-            ports.append(find_free_ports())
-            # No node uses the last port. Holding it reserves the range, against other test runs too.
-            stack.enter_context(
-                socket.create_server((HOST, ports[-1] + PORT_COUNT - 1))
-            )
+        ports = [reserve_ports(stack) for _ in names]
         context = multiprocessing.get_context("spawn")
         pool = stack.enter_context(ProcessPoolExecutor(process_count, context))
         yield {

@@ -3,12 +3,13 @@
 import re
 import socket
 import subprocess
+from collections.abc import Iterator
 from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 
-from running_fleet import HOST, SITES_HEADER, TIMEOUT_S, find_free_ports
+from running_fleet import HOST, SITES_HEADER, TIMEOUT_S, reserve_ports
 
 BUILD_SCRIPT = Path(__file__).parents[2] / "packaging/build-packages"
 
@@ -66,12 +67,18 @@ def test_packaged_units_are_valid(prefix: Path, tmp_path: Path) -> None:
         assert "nexbridge" not in result.stderr
 
 
+@pytest.fixture
+def port() -> Iterator[int]:
+    with ExitStack() as stack:
+        yield reserve_ports(stack)
+
+
 def test_units_start_the_daemon_report_readiness_and_idle_a_crashed_site(
-    prefix: Path, tmp_path: Path
+    prefix: Path, port: int, tmp_path: Path
 ) -> None:
     rows = "".join(f"{site_id},2000,500,1000,50,90\n" for site_id in range(6))
     (tmp_path / "sites.csv").write_text(SITES_HEADER + rows)
-    port, bundle = find_free_ports(), tmp_path / "fleet/hosts" / HOST
+    bundle = tmp_path / "fleet/hosts" / HOST
     initialization = (
         f"{prefix}/bin/nexbridge fleet init --sites sites.csv --gateways 1 --hosts {HOST} "
         f"--mesh-port {port} --http-port {port} --battery-port {port + 1} "
