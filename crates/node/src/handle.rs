@@ -1,6 +1,6 @@
 //! Access to a running node from other threads.
 
-use crate::pause::PauseHandle;
+use crate::pause::BackgroundPause;
 use nexbridge_protocol::Node;
 use nexbridge_types::Instant;
 use std::sync::Arc;
@@ -22,11 +22,11 @@ pub enum QueueError {
 struct Shared {
     waker: mio::Waker,
     is_stopped: AtomicBool,
+    pause: BackgroundPause,
 }
 
 #[derive(Clone)]
 pub struct RuntimeHandle {
-    pub(crate) pause: PauseHandle,
     shared: Arc<Shared>,
     jobs: SyncSender<Job>,
 }
@@ -36,10 +36,10 @@ impl RuntimeHandle {
         let (jobs, receiver) = sync_channel(MAX_QUEUED_JOB_COUNT);
         (
             Self {
-                pause: PauseHandle::default(),
                 shared: Arc::new(Shared {
                     waker,
                     is_stopped: AtomicBool::new(false),
+                    pause: BackgroundPause::default(),
                 }),
                 jobs,
             },
@@ -80,8 +80,12 @@ impl RuntimeHandle {
         self.shared.is_stopped.load(Ordering::Acquire)
     }
 
+    pub(crate) fn pause_background_threads(&self) {
+        self.shared.pause.start_pause();
+    }
+
     /// Blocks for the short time in which the loop follows a new setpoint. Background threads call it before they work.
     pub fn wait_for_dispatch(&self) {
-        self.pause.wait_for_end();
+        self.shared.pause.wait_for_end();
     }
 }

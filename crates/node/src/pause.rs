@@ -1,7 +1,7 @@
 //! Keeps background threads off a busy processor while the node follows a new setpoint.
 //! See `journal/background-load.md`.
 
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 /// Covers the setpoint's flood and the writes of an overdrive pulse.
@@ -9,12 +9,12 @@ const PAUSE_DURATION: Duration = Duration::from_millis(200);
 /// Frequent setpoints must not starve settlement.
 const MIN_PAUSE_INTERVAL: Duration = Duration::from_secs(1);
 
-#[derive(Clone, Default)]
-pub struct PauseHandle {
-    started_at: Arc<Mutex<Option<Instant>>>,
+#[derive(Default)]
+pub struct BackgroundPause {
+    started_at: Mutex<Option<Instant>>,
 }
 
-impl PauseHandle {
+impl BackgroundPause {
     fn lock_start(&self) -> MutexGuard<'_, Option<Instant>> {
         self.started_at
             .lock()
@@ -45,7 +45,7 @@ mod tests {
 
     #[test]
     fn pause_lasts_its_duration_and_is_not_renewed_within_the_interval() {
-        let (pause, start) = (PauseHandle::default(), Instant::now());
+        let (pause, start) = (BackgroundPause::default(), Instant::now());
         pause.start_pause();
         pause.wait_for_end();
         assert!(start.elapsed() >= PAUSE_DURATION);

@@ -271,14 +271,10 @@ impl Runtime {
     fn run_pass(&mut self, mut now: Instant, is_woken: bool) -> Instant {
         let node = &mut self.event_loop.node;
         if self.socket.is_readable {
-            let get_power = |node: &Node| {
-                node.get_setpoint(now)
-                    .map(|status| status.setpoint.value.power)
-            };
-            let previous_power = get_power(node);
+            let previous_power = node.get_commanded_power(now);
             self.socket.receive_datagrams(node);
-            if get_power(node) != previous_power {
-                self.handle.pause.start_pause();
+            if node.get_commanded_power(now) != previous_power {
+                self.handle.pause_background_threads();
             }
             now = read_clock();
         }

@@ -156,6 +156,11 @@ impl Node {
         self.command.flood.get_status(now)
     }
 
+    /// `None` unless a setpoint is in force.
+    pub fn get_commanded_power(&self, now: Instant) -> Option<Power> {
+        self.command.flood.get_commanded_power(now)
+    }
+
     pub fn get_fleet_time(&self, now: Instant) -> Option<FleetTime> {
         self.rounds.clock.get_time(now)
     }
