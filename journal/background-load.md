@@ -78,6 +78,34 @@ These experiments had a bug: the trim also corrected the lateness that the count
 covers the usual lateness and the counter pulse the rest. That fix was not timed by itself. One run with it, of 41 reversals and two settlements,
 had a median of 0.20 s and a maximum of 0.26 s.
 
+## Later attempts that gained too little
+
+The method is the same, with one run per group. The virtual CPUs waited 39 to 210 s for their host.
+
+| Option | Reversals | Mean, p50, maximum (ms) |
+|---|---|---|
+| `441e9dc`, without settlement: no change | 17 | 208, 199, 270 |
+| Setpoint acknowledgements wait for the next datagram, and nothing is retransmitted | 16 | 207, 208, 233 |
+| The write that ends a pulse reuses the first one's scale factor | 16 | 198, 202, 238 |
+| Both | 15 | 190, 191, 206 |
+| The same commit, an interval of 13 s: no change | 38 | 264, 236, 612 |
+| The deferred acknowledgements | 40 | 263, 239, 777 |
+| `6f3ef59`, without settlement: no change | 19 | 207, 203, 254 |
+| The trim ignores any overshoot that the write's latency explains | 20 | 207, 203, 262 |
+| That, and the counter pulse covers all lateness | 20 | 202, 197, 257 |
+| No trim at all, as a bound | 20 | 196, 194, 260 |
+| `7e89a26`, an interval of 24 s: sites with `SCHED_IDLE` | 22 | 223, 208, 472 |
+| `SCHED_BATCH`, and `SCHED_FIFO` for relays, batteries and gateways | 22 | 248, 212, over 1,020 |
+| `SCHED_FIFO` for all | 22 | 206, 201, 271 |
+
+- The first run made the deferred acknowledgements look like the cure for the tail. The second refuted that. They would also delay a setpoint by up to
+  an epoch at a site that has one link left.
+- Reusing the scale factor widens the time in which a device can change it unnoticed from one round trip to 80 ms, and the write would then
+  be ten times too large. 10 ms are not worth that; `fixed_scale` gives them to devices that never change it.
+- After a late pulse, the trim leaves the next ones 1 to 2% short. I expected 30 ms from that, but even without a trim the maximum is the same.
+  Keeping overdrive enabled regardless of its lateness gained nothing either.
+- Slow responses occur at all phases of an epoch, so postponing its start after a setpoint would not remove them.
+
 ## Not built
 
 | Option | Why not |
