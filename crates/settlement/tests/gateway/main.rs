@@ -2,6 +2,7 @@
 
 mod fleet;
 mod site;
+mod status;
 
 use fleet::{FIRST_INTERVAL, Fleet, INTERVAL_S, OPERATOR, SITE_COUNT, get_gateway_id};
 use nexbridge_log::State;

@@ -40,7 +40,7 @@ pub struct PoolStatus {
     /// A site holds a certified header that the log lacks. It stands still until `fleet rebuild-log`.
     pub has_lost_data: bool,
     pub is_restoring: bool,
-    /// Whether the gateway has a leader and has applied all that it knows to be committed.
+    /// Whether the gateway has a leader and has caught up. It may be applying newer entries.
     pub is_current: bool,
     /// The first interval without a header, once the log has started.
     pub next_interval: Option<Interval>,
@@ -80,6 +80,8 @@ pub struct Pool<S> {
     /// When price lists and the request for the newest header's signatures are next repeated.
     repeat_deadline: Instant,
     last_leader_contact: Instant,
+    /// Whether every step since one that ended caught up has had a leader and made progress.
+    is_following_log: bool,
     announced_distance: u32,
     step_deadline: Instant,
     outputs: VecDeque<ServiceOutput>,
@@ -130,6 +132,7 @@ impl<S: Store> Pool<S> {
             price_lists: VecDeque::new(),
             repeat_deadline: now,
             last_leader_contact: now,
+            is_following_log: false,
             announced_distance: 0,
             step_deadline: now,
             outputs: VecDeque::new(),
@@ -155,7 +158,7 @@ impl<S: Store> Pool<S> {
             has_lost_data: self.has_lost_data(),
             is_restoring: self.book.progress.is_restoring,
             next_interval: self.book.progress.cursor.map(|cursor| cursor.interval),
-            is_current: self.is_current(now),
+            is_current: self.is_following_log && self.is_book_open(now),
             period: self.book.progress.cursor.map(|cursor| cursor.period),
             applied_index: self.book.progress.applied.index,
         }
@@ -225,6 +228,8 @@ impl<S: Store> Pool<S> {
         let (requests, mut context) = self.split_requests(now);
         requests.answer_waiters(&mut context)?;
         self.announce_distance(now);
+        self.is_following_log = self.is_book_open(now)
+            && (self.is_caught_up() || self.is_following_log && self.can_apply_entry());
         while let Some(transmit) = self.replica.poll_transmit() {
             self.links.send_transmit(transmit);
         }
@@ -272,11 +277,12 @@ impl<S: Store> Pool<S> {
     }
 
     fn is_current(&self, now: Instant) -> bool {
+        self.is_book_open(now) && self.is_caught_up()
+    }
+
+    fn is_book_open(&self, now: Instant) -> bool {
         let progress = &self.book.progress;
-        self.get_leader_index(now).is_some()
-            && self.is_caught_up()
-            && progress.cursor.is_some()
-            && !progress.is_restoring
+        self.get_leader_index(now).is_some() && progress.cursor.is_some() && !progress.is_restoring
     }
 
     fn split_requests(&mut self, now: Instant) -> (&mut Requests, Context<'_, S>) {
