@@ -146,21 +146,18 @@ def check_status(run: Recording) -> Cases:
                 <= compute_tolerance(run, true_w),
                 f"{prefix}: shortfall_w is {status['shortfall_w']}, the meters give {shortfall_w:.0f}",
             )
-            lowest = len(run.list_absent_nodes(time_s) & set(run.plan.sites))
+            absent = run.list_absent_nodes(time_s) & run.list_members(time_s)
+            disconnected = run.list_disconnected_sites(time_s) & run.list_members(
+                time_s
+            )
             count = status["unreachable_site_count"]
             yield (
-                lowest <= count <= len(run.list_disconnected_sites(time_s)),
-                f"{prefix}: unreachable_site_count is {count}, and {lowest} sites are absent",
+                len(absent) <= count <= len(disconnected),
+                f"{prefix}: unreachable_site_count is {count}, and {len(absent)} sites are absent",
             )
             lowest_wh, highest_wh = (
-                sum(
-                    run.parameters[int(site)].capacity_wh
-                    for site in nodes & set(run.plan.sites)
-                )
-                for nodes in (
-                    run.list_absent_nodes(time_s),
-                    run.list_disconnected_sites(time_s),
-                )
+                sum(run.parameters[int(site)].capacity_wh for site in sites)
+                for sites in (absent, disconnected)
             )
             capacity_wh = status["unreachable_capacity_wh"]
             yield (
@@ -317,7 +314,10 @@ def check_circulation(run: Recording) -> Cases:
 
 def check_balance(run: Recording) -> Cases:
     """The plan's initial spread needs under 50 s, so the band holds from the deadline to the first disturbance."""
-    start_s = run.commands[0][0] + BALANCE_DEADLINE_S
+    start_s = (
+        max([run.commands[0][0], *run.plan.join_times_s.values()]) + BALANCE_DEADLINE_S
+    )
+    ids = list(map(int, run.list_members(run.plan.end_s)))
     overloads_s = [
         time_s
         for time_s, power_w in run.commands
@@ -325,10 +325,9 @@ def check_balance(run: Recording) -> Cases:
     ]
     end_s = max(start_s + 1, min([*run.fault_edges_s, *overloads_s, run.plan.stop_s]))
     for index in range(round(start_s / STATE_PERIOD_S), round(end_s / STATE_PERIOD_S)):
-        levels = run.states[index, :, CHARGE_PERCENT]
-        deviation = abs(
-            levels - np.average(levels, weights=[p.capacity_wh for p in run.parameters])
-        ).max()
+        levels = run.states[index, ids, CHARGE_PERCENT]
+        weights = [run.parameters[id].capacity_wh for id in ids]
+        deviation = abs(levels - np.average(levels, weights=weights)).max()
         yield (
             deviation <= 2,
             f"{index * STATE_PERIOD_S} s: a site is {deviation:.2f} points from the mean",

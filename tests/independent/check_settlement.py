@@ -1,12 +1,12 @@
 """Checks P3 and P4 against the batteries' own meters. Each check yields a verdict and a description per case."""
 
 import csv
-from collections import Counter
 from typing import Any
 
 import numpy as np
 
 from check_dispatch import Cases
+from event_log import Event
 from plan import INTERVAL_S, OPERATOR_PAYMENT
 from recording import CHARGED, DISCHARGED, Array, Recording
 from run_host import RECORD_COLUMNS
@@ -23,7 +23,7 @@ OPENING_DEADLINE_S = 8
 
 
 def list_headers(run: Recording) -> list[dict[str, Any]]:
-    """Returns the first period's headers, each with its `end_s`."""
+    """Returns the headers of the periods that the run ends, each with its `end_s`."""
     origin_s = run.get_events("origin")[0]["unix_s"]
     headers = next(
         event["headers"] for event in run.get_events("headers") if event["code"] == 200
@@ -31,8 +31,20 @@ def list_headers(run: Recording) -> list[dict[str, Any]]:
     return [
         h | {"end_s": h["start_ms"] / 1e3 + INTERVAL_S - origin_s}
         for h in headers
-        if h["period"] == 0
+        if h["period"] < run.plan.period_count
     ]
+
+
+def compute_weights_kwh(run: Recording, period: int) -> Array:
+    """Returns the capacity of each site that was a member at the start of `period`, and 0 for the others."""
+    end_s = min(h["end_s"] for h in list_headers(run) if h["period"] == period)
+    members = run.list_members(end_s - INTERVAL_S)
+    return np.array(
+        [
+            p.capacity_wh / 1000 * (str(id) in members)
+            for id, p in enumerate(run.parameters)
+        ]
+    )
 
 
 def list_saved_records(run: Recording, site: str) -> set[tuple[str, ...]]:
@@ -117,9 +129,9 @@ def check_positions(run: Recording) -> Cases:
         rows = [
             row for row in run.exports["positions"][site] if row["is_saved"] == "true"
         ]
-        weight_kwh = run.parameters[int(site)].capacity_wh // 1000
         for row in rows:
             if header := headers.get(row["interval"]):
+                weight_kwh = int(compute_weights_kwh(run, header["period"])[int(site)])
                 discharged, charged = (
                     1000 * int(row[name]) for name in ("discharged_wh", "charged_wh")
                 )
@@ -163,6 +175,15 @@ def has_reading(run: Recording, site: str, time_s: float) -> bool:
     )
 
 
+def compute_opening_deadline_s(run: Recording, site: str) -> float:
+    """Returns OPENING_DEADLINE_S after the time at which `site` is first connected."""
+    connected_s = 0.0
+    for fault in sorted(run.faults, key=lambda fault: fault.start_s):
+        if site in fault.nodes and fault.start_s <= connected_s:
+            connected_s = max(connected_s, fault.end_s)
+    return connected_s + OPENING_DEADLINE_S
+
+
 def check_metered_energy(run: Recording) -> Cases:
     """At each interval's end that it has read, a site's cumulative billed energy is its meter's."""
     for site in run.plan.sites:
@@ -182,7 +203,7 @@ def check_metered_energy(run: Recording) -> Cases:
                             - run.get_states(opening_s)
                         )[int(site), quantity]
                         for delay_s, opening_s in (
-                            (-READING_AGE_S, OPENING_DEADLINE_S),
+                            (-READING_AGE_S, compute_opening_deadline_s(run, site)),
                             (1, 0),
                         )
                     )
@@ -221,7 +242,10 @@ def check_save_time(run: Recording) -> Cases:
             if event["site"] == site
             and any(record[0] != "0" for record in event["records"])
         ]
+        retirements_s = [r.start_s for r in run.plan.retirements if r.site == site]
         for header in list_headers(run):
+            if any(header["end_s"] > time_s + INTERVAL_S for time_s in retirements_s):
+                break
             saved_s = min(
                 (time_s for time_s, last in saves if last >= header["interval"]),
                 default=np.inf,
@@ -252,6 +276,8 @@ def check_matching(run: Recording) -> Cases:
         for row in rows
         if row["interval"] in intervals
     ]
+    if not intervals:
+        return
     count = sum(row["counterparty"] != "pool" for row in rows)
     link_end_count = 2 * len(run.plan.links) * len(intervals)
     yield count >= 0.99 * link_end_count, f"{count} of {link_end_count} records match"
@@ -287,15 +313,16 @@ def check_prices(run: Recording) -> Cases:
 
 
 def compute_earnings(run: Recording, delay_s: float) -> Array:
-    """Returns each site's metered energy at the headers' prices, with the intervals shifted by `delay_s`."""
-    earnings, previous = np.zeros(run.plan.site_count), run.get_states(0)
+    """Returns the metered energy at the headers' prices by period and site, with the intervals shifted by `delay_s`."""
+    earnings = np.zeros((list_headers(run)[-1]["period"] + 1, run.plan.site_count))
+    previous = run.get_states(0)
     for header in list_headers(run):
         current = run.get_states(header["end_s"] + delay_s)
         discharged_wh, charged_wh = (current - previous)[:, [DISCHARGED, CHARGED]].T
-        earnings += (
+        earnings[header["period"]] += (
             (discharged_wh - charged_wh) * header["energy_price_micros_per_kwh"] / 1e9
         )
-        earnings += (
+        earnings[header["period"]] += (
             (discharged_wh + charged_wh)
             * header["throughput_price_micros_per_kwh"]
             / 1e9
@@ -306,20 +333,24 @@ def compute_earnings(run: Recording, delay_s: float) -> Array:
 
 def check_close(run: Recording) -> Cases:
     """Each final amount is the member's earnings minus its weight's part of all earnings, plus that of the payment."""
-    close = [
-        event for event in run.get_events("command") if "--final" in event["arguments"]
-    ][-1]
+    closes = [e for e in run.get_events("command") if "--final" in e["arguments"]]
+    for period in range(run.plan.period_count):
+        yield from compare_close_with_meters(run, period, closes[period])
+
+
+def compare_close_with_meters(run: Recording, period: int, close: Event) -> Cases:
     rows = {row["site_id"]: row for row in csv.DictReader(close["stdout"].splitlines())}
     total = sum(float(row["amount"]) for row in rows.values())
     yield (
         abs(total - OPERATOR_PAYMENT) < 1e-6,
         f"the amounts sum to {total}: {close['stderr']}",
     )
-    weights = np.array(
-        [parameters.capacity_wh for parameters in run.parameters], dtype=float
-    )
+    weights = compute_weights_kwh(run, period)
     earnings = np.array(
-        [compute_earnings(run, delay_s) for delay_s in (-0.5, -READING_AGE_S, 0)]
+        [
+            compute_earnings(run, delay_s)[period]
+            for delay_s in (-0.5, -READING_AGE_S, 0)
+        ]
     )
     lost = [int(site) for site in list_lost_sites(run)]
     margins = 0.01 + np.ptp(earnings, axis=0)
@@ -327,11 +358,11 @@ def check_close(run: Recording) -> Cases:
     amounts = (
         earnings[0] + (OPERATOR_PAYMENT - earnings[0].sum()) * weights / weights.sum()
     )
-    statuses = Counter(row["status"] for row in rows.values())
-    yield (
-        statuses["final"] >= run.plan.site_count - len(lost),
-        f"statuses: {dict(statuses)}",
-    )
+    ends_s = [h["end_s"] for h in list_headers(run) if h["period"] == period]
+    members = run.list_members(ends_s[0] - INTERVAL_S) | run.list_members(ends_s[-1])
+    final = {site for site, row in rows.items() if row["status"] == "final"}
+    missing = members - final - list_lost_sites(run)
+    yield not missing, f"period {period}: sites {missing} have no final amount"
     for site, row in rows.items():
         if site != "pool" and int(site) in lost:
             owed = float(row["amount"]) - amounts[int(site)]
@@ -342,5 +373,5 @@ def check_close(run: Recording) -> Cases:
         elif site != "pool":
             yield (
                 abs(float(row["amount"]) - amounts[int(site)]) <= margins[int(site)],
-                f"site {site} gets {row['amount']}, the meters give {amounts[int(site)]:.3f} +- {margins[int(site)]:.3f}",
+                f"period {period}: site {site} gets {row['amount']}, the meters give {amounts[int(site)]:.3f} +- {margins[int(site)]:.3f}",
             )

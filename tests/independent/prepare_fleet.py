@@ -2,6 +2,7 @@
 
 import json
 import re
+import shutil
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict
@@ -27,20 +28,41 @@ def create_credentials(plan: Plan, directory: Path) -> None:
     (directory / "token").write_text(token_hex(32))
 
 
+def create_enrollment(plan: Plan, node: str, key_directory: Path) -> None:
+    options = [f"--id={node}", f"--address={plan.get_mesh_address(node)}"]
+    if node not in GATEWAYS:
+        parameters = draw_parameters(int(node))
+        options.append(f"--capacity-kwh={parameters.capacity_wh // 1000}")
+        options += [
+            f"--max-{name}-kw={parameters.rating_w // 1000}"
+            for name in ("charge", "discharge")
+        ]
+    run_command("site", "init", key_directory, *options)
+
+
+def sign_enrollments(plan: Plan, directory: Path) -> None:
+    """Writes `fleet-INDEX`, the fleet directory after each add or rekey, so that no host needs a file during the run."""
+    fleet_directory = directory / "fleet"
+    for index, fault in enumerate(plan.enrollments):
+        fleet_directory = shutil.copytree(fleet_directory, directory / f"fleet-{index}")
+        for node in fault.nodes:
+            create_enrollment(plan, node, directory / "new-keys")
+            run_command(
+                "fleet",
+                fault.action,
+                directory / "new-keys" / f"{node}.enrollment",
+                f"--fleet={fleet_directory}",
+                "--no-publish",
+            )
+
+
 def prepare_fleet(plan: Plan, directory: Path) -> None:
     directory.mkdir(parents=True)
     (directory / "plan.json").write_text(json.dumps(asdict(plan)))
     create_credentials(plan, directory)
     for node in plan.sites + GATEWAYS:
-        options = [f"--id={node}", f"--address={plan.get_mesh_address(node)}"]
-        if node not in GATEWAYS:
-            parameters = draw_parameters(int(node))
-            options.append(f"--capacity-kwh={parameters.capacity_wh // 1000}")
-            options += [
-                f"--max-{name}-kw={parameters.rating_w // 1000}"
-                for name in ("charge", "discharge")
-            ]
-        run_command("site", "init", directory / "keys", *options)
+        if node not in plan.join_times_s:
+            create_enrollment(plan, node, directory / "keys")
     (directory / "links.csv").write_text(
         "site_a,site_b\n" + "".join(f"{a},{b}\n" for a, b in plan.links)
     )
@@ -57,6 +79,7 @@ def prepare_fleet(plan: Plan, directory: Path) -> None:
         f"--operator-key={re.findall('[0-9a-f]{64}', text)[0]}",
         f"--operator-key={client_key.public_key().public_bytes_raw().hex()}",
     )
+    sign_enrollments(plan, directory)
 
 
 def commission_sites(plan: Plan, directory: Path) -> None:

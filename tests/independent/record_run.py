@@ -29,6 +29,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--control-address", default="127.0.0.1")
     parser.add_argument("--host-addresses", nargs="+", default=["127.0.0.1"])
     parser.add_argument("--first-port", type=int, default=13000)
+    parser.add_argument("--one-way-partition", action="store_true")
     parser.add_argument(
         "--origin",
         type=float,
@@ -52,6 +53,7 @@ def main() -> None:
             args.control_address,
             args.host_addresses,
             args.first_port,
+            args.one_way_partition,
         )
         return prepare_fleet(plan, directory)
     plan = Plan(**json.loads((directory / "plan.json").read_text()))

@@ -4,6 +4,7 @@ import csv
 import json
 from dataclasses import dataclass
 from functools import cached_property
+from itertools import combinations
 from pathlib import Path
 
 import numpy as np
@@ -11,7 +12,7 @@ from numpy.typing import NDArray
 
 from battery import STEP_S, Parameters, draw_parameters
 from event_log import Event, read_events
-from plan import Fault, Plan
+from plan import GATEWAYS, Fault, Plan
 from serve_batteries import STEPS_PER_EVENT
 
 Array = NDArray[np.float64]
@@ -89,8 +90,26 @@ class Recording:
         return faults
 
     @cached_property
+    def removal_times_s(self) -> dict[str, float]:
+        """The time at which `fleet retire` succeeded, by site."""
+        return {
+            event["arguments"][2]: event["time_s"]
+            for event in self.get_events("command")
+            if "retire" in event["arguments"] and event["code"] == 0
+        }
+
+    def list_members(self, time_s: float) -> set[str]:
+        return {
+            site
+            for site in self.plan.sites
+            if self.plan.join_times_s.get(site, -np.inf)
+            <= time_s
+            < self.removal_times_s.get(site, np.inf)
+        }
+
+    @cached_property
     def fault_edges_s(self) -> list[float]:
-        """The times at which a fault starts or ends. A meter reset has no end."""
+        """The times at which a fault or a retirement starts or ends. A meter reset has no end."""
         return sorted(
             {
                 time_s
@@ -99,6 +118,8 @@ class Recording:
                 if fault.nodes
                 and (fault.action, time_s) != ("meter_reset", fault.end_s)
             }
+            | {retirement.start_s for retirement in self.plan.retirements}
+            | set(self.removal_times_s.values())
         )
 
     def list_absent_nodes(self, time_s: float) -> set[str]:
@@ -123,18 +144,35 @@ class Recording:
     def has_gateway_majority(self, time_s: float) -> bool:
         return sum(node.startswith("g") for node in self.list_absent_nodes(time_s)) < 2
 
+    @cached_property
+    def initial_links(self) -> set[tuple[str, str]]:
+        return (
+            {(str(a), str(b)) for a, b in self.plan.links}
+            | set(combinations(GATEWAYS, 2))
+            | {
+                (event["site"], peer)
+                for event in self.get_events("neighbors")
+                for peer in event["peers"]
+                if peer in GATEWAYS
+            }
+        )
+
     def list_disconnected_sites(self, time_s: float) -> set[str]:
-        """The absent sites, and those outside the largest component, which a gateway may or may not reach."""
+        """The absent sites, and those outside the largest component."""
         absent = self.list_absent_nodes(time_s)
         components = {
-            id: {id} for id in range(self.plan.site_count) if str(id) not in absent
+            node: {node} for node in self.plan.sites + GATEWAYS if node not in absent
         }
-        for a, b in self.plan.links:
-            if a in components and b in components:
+        for a, b in self.initial_links:
+            if a in components and b in components and b not in components[a]:
                 merged = components[a] | components[b]
                 components.update(dict.fromkeys(merged, merged))
-        largest = max([set(), *components.values()], key=len)
-        return set(self.plan.sites) - {str(id) for id in largest}
+        largest = max(
+            [set(), *components.values()], key=lambda nodes: len(nodes - set(GATEWAYS))
+        )
+        # The product chooses the links of an added site.
+        added = self.plan.join_times_s.keys() - absent
+        return set(self.plan.sites) - largest - added
 
     @cached_property
     def commands(self) -> list[tuple[float, int]]:

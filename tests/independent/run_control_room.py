@@ -1,6 +1,7 @@
 """Sends a plan's setpoints and prices, logs every gateway's status, and closes the period."""
 
 import random
+import shutil
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -21,10 +22,14 @@ class ControlRoom:
             f"https://{plan.get_http_address(gateway)}" for gateway in GATEWAYS
         ]
         self.pool = ThreadPoolExecutor(24)
-        self.options = [
-            f"--fleet={directory}/fleet",
-            f"--token-file={directory}/token",
-            f"--ca-file={directory}/tls.pem",
+        self.fleet_directory = directory / "fleet"
+
+    @property
+    def options(self) -> list[str]:
+        return [
+            f"--fleet={self.fleet_directory}",
+            f"--token-file={self.directory}/token",
+            f"--ca-file={self.directory}/tls.pem",
             *(f"--url={url}" for url in self.urls),
         ]
 
@@ -106,7 +111,24 @@ class ControlRoom:
             stderr=process.stderr,
         )
 
+    def change_membership(self) -> None:
+        """Ends the period after the last retirement, so that the new weights apply."""
+        for index, fault in enumerate(self.plan.enrollments):
+            self.log.sleep_until(fault.end_s)
+            self.fleet_directory = self.directory / f"fleet-{index}"
+            self.run_logged_command("fleet", "publish")
+        tasks = []
+        for retirement in self.plan.retirements:
+            self.log.sleep_until(retirement.start_s)
+            arguments = ["retire", retirement.site, *["--force"] * retirement.is_forced]
+            tasks.append(self.pool.submit(self.run_logged_command, "fleet", *arguments))
+        for task in tasks:
+            task.result()
+        if tasks:
+            self.run_logged_command("fleet", "end-period")
+
     def administer_fleet(self) -> None:
+        self.change_membership()
         for fault in self.plan.faults:
             if fault.action == "wipe" and set(GATEWAYS) <= set(fault.nodes):
                 self.log.sleep_until(fault.end_s + 10)
@@ -119,8 +141,10 @@ class ControlRoom:
                 f"{url}/v1/settlement/headers?first_interval=0"
             )
             self.log.write_event("headers", code=code, headers=headers)
+        shutil.copy(self.fleet_directory / "fleet.manifest", self.log.path.parent)
         month = time.strftime("--month=%Y-%m", time.gmtime())
-        for options in ([], ["--final"]):
+        periods = range(self.plan.period_count)
+        for options in ([], *(["--final", f"--period={period}"] for period in periods)):
             self.run_logged_command(
                 "ledger",
                 "close",

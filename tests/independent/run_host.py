@@ -1,6 +1,7 @@
 """Runs one host's nodes, applies the plan's faults to them, and logs each change of their saved records."""
 
 import csv
+import json
 import os
 import shutil
 import signal
@@ -23,6 +24,7 @@ RECORD_COLUMNS = (
 )
 
 PARTITION_ROUTING_TABLE = 100
+NEIGHBOR_QUERY_TIME_S = 4
 
 
 def copy_durably(source: str, destination: str) -> None:
@@ -45,11 +47,21 @@ class Host:
     def select_local(self, nodes: list[str]) -> list[str]:
         return [node for node in nodes if self.plan.get_host(node) == self.index]
 
+    def install_credentials(self, node: str) -> tuple[Path, Path]:
+        """Returns the node's current key and fleet directories. A new key gets the inverter's profile."""
+        for index, fault in enumerate(self.plan.enrollments):
+            if node in fault.nodes and fault.end_s <= self.log.get_time():
+                for path in self.directory.glob(f"keys/{node}.inverter.json"):
+                    shutil.copy(path, self.directory / "new-keys")
+                return self.directory / "new-keys", self.directory / f"fleet-{index}"
+        return self.directory / "keys", self.directory / "fleet"
+
     def start_node(self, node: str, lie: str = "") -> None:
+        key_directory, fleet_directory = self.install_credentials(node)
         if node in GATEWAYS:
             options = [
                 "gateway",
-                f"--manifest={self.directory}/fleet/fleet.manifest",
+                f"--manifest={fleet_directory}/fleet.manifest",
                 f"--http={self.plan.get_http_address(node)}",
                 f"--tls-certificate={self.directory}/tls.pem",
                 f"--tls-key={self.directory}/tls.key",
@@ -63,12 +75,12 @@ class Host:
         else:
             options = [
                 "site",
-                f"--manifest={self.directory}/fleet/manifests/{node}.manifest",
+                f"--manifest={fleet_directory}/manifests/{node}.manifest",
             ]
             options += self.plan.get_battery_options(int(node))
         command = build_command(
             *options,
-            f"--key={self.directory}/keys/{node}.key",
+            f"--key={key_directory}/{node}.key",
             f"--data={self.data_directory / node}",
             f"--listen={self.plan.get_mesh_address(node)}",
         )
@@ -104,7 +116,20 @@ class Host:
             if row["is_saved"] == "true"
         }
 
+    def log_neighbors(self, site: str) -> None:
+        """The product chooses the gateways' links, so the plan lacks them."""
+        process = try_command(
+            "site", "status", f"--data={self.data_directory / site}", "--json"
+        )
+        if process.returncode == 0:
+            peers = [link["peer"] for link in json.loads(process.stdout)["links"]]
+            self.log.write_event("neighbors", site=site, peers=peers)
+
     def watch_ledgers(self) -> None:
+        if self.log.get_time() < NEIGHBOR_QUERY_TIME_S:
+            self.log.sleep_until(NEIGHBOR_QUERY_TIME_S)
+            for site in self.select_local(self.plan.sites):
+                self.log_neighbors(site)
         while self.log.get_time() < self.plan.end_s - 3:
             start_s = self.log.get_time()
             for site in self.select_local(self.plan.sites):
@@ -117,6 +142,8 @@ class Host:
     def set_partition(self, fault: Fault, is_active: bool) -> None:
         """Routes this fleet's datagrams for the other side to the loopback device, which drops them. Needs root."""
         side = {self.plan.get_host(node) for node in fault.nodes}
+        if self.plan.is_partition_one_way and self.index not in side:
+            return
         ports = "-".join(
             self.plan.get_mesh_address(node).partition(":")[2]
             for node in (GATEWAYS[0], self.plan.sites[-1])
@@ -182,7 +209,7 @@ class Host:
 
     def start_due_nodes(self, time_s: int) -> None:
         down_nodes = self.list_affected_nodes(
-            time_s, ("kill", "pause", "wipe", "rollback")
+            time_s, ("kill", "pause", "wipe", "rollback", "add", "rekey")
         )
         lies = self.list_affected_nodes(time_s, LIES)
         for node in self.select_local(GATEWAYS + self.plan.sites):

@@ -80,7 +80,10 @@ def build_idle_recording() -> Recording:
                 "prices": [100_000, 30_000],
             }
         ],
-        "command": [{"arguments": ["--final"], "stdout": close, "stderr": ""}],
+        "command": [
+            {"arguments": ["fleet", "end-period"], "code": 0, "stderr": ""},
+            {"arguments": ["--final"], "stdout": close, "stderr": ""},
+        ],
         "batteries": [
             {
                 "time_s": index / 2,
@@ -203,6 +206,7 @@ DEFECTS: list[tuple[str, Callable[[Recording], object]]] = [
     ),
     ("islands", add_power_of_stopped_site),
     ("circulation", add_circulation),
+    ("membership", lambda run: run.events["command"][0].update(code=1)),
     ("close", add_unbilled_energy),
 ]
 
