@@ -36,9 +36,11 @@ def list_headers(run: Recording) -> list[dict[str, Any]]:
 
 
 def compute_weights_kwh(run: Recording, period: int) -> Array:
-    """Returns the capacity of each site that was a member at the start of `period`, and 0 for the others."""
+    """Returns the capacity of each site that was a member and not retiring at the start of `period`, and 0 for the others."""
     end_s = min(h["end_s"] for h in list_headers(run) if h["period"] == period)
-    members = run.list_members(end_s - INTERVAL_S)
+    start_s = end_s - INTERVAL_S
+    retiring = {r.site for r in run.plan.retirements if r.start_s < start_s}
+    members = run.list_members(start_s) - retiring
     return np.array(
         [
             p.capacity_wh / 1000 * (str(id) in members)

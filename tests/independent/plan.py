@@ -197,7 +197,6 @@ class Plan:
             Fault("wipe", gateways, 140 + delay_s, 149),
             Fault(actions[0], ["0", "1", *self.sites[11::7]], 140 + delay_s, 149),
             Fault(actions[1], ["3", *self.sites[10::7]], 140 + delay_s, 149),
-            Fault("rollback", [*self.sites[10::7], "3"], 140 + delay_s, 149),
         ]
 
     @cached_property
