@@ -224,3 +224,10 @@ out of tolerance for 78% of a run, by up to 5.5 tolerances, and nobody was exclu
 The signed `issued_at` cannot bound the lifetime, because the operator's clock may be wrong. Nodes now adopt the longest lifetime among the
 copies of the first 3 s, and the errors fell to under 0.1 and 0.2 tolerances. In exchange, a liar can extend a setpoint at all
 nodes that get it late at the same time, and not only at those that it reaches first.
+
+## Lowered ratings
+
+The independent check found that `fleet retire` got honest sites suspended. It sets their ratings to 0 W, so a ramp to zero, a meter's noise or an
+audit of an earlier epoch was out of bounds. A grace period would depend on the ramp and on a gateway's memory, and exempting retiring sites would
+free exactly the site that the authority distrusts. The manifest now keeps each member's highest ratings, and audits use those. The price is that
+correcting a rating downward does not narrow what that site can claim.

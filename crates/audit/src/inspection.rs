@@ -39,14 +39,14 @@ impl VerifiedReport {
         let claim = Claim {
             request,
             node: member.id,
-            nameplate: member.nameplate,
+            nameplate: member.compute_peak_nameplate(),
             unit,
         };
         let proof_state = match &report.evidence {
             None => ProofState::Valid,
             Some(evidence) if !is_well_formed(member.id, evidence) => ProofState::Invalid,
             Some(_) if !request.requires_proof(member.id) => ProofState::Valid,
-            Some(evidence) if evidence.nameplate != member.nameplate => ProofState::Inconclusive,
+            Some(evidence) if evidence.nameplate != claim.nameplate => ProofState::Inconclusive,
             Some(evidence) if matches!(evidence.proof, Proof::None) => ProofState::Absent,
             Some(evidence) if claim.verify_proof(evidence, secret) => ProofState::Valid,
             Some(_) => ProofState::Invalid,

@@ -224,7 +224,7 @@ fn build_claim(request: Request, manifest: &NodeManifest, epoch: &EpochSums) -> 
     Claim {
         request,
         node: manifest.member.id,
-        nameplate: manifest.member.nameplate,
+        nameplate: manifest.member.compute_peak_nameplate(),
         unit: epoch.unit,
     }
 }

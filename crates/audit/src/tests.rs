@@ -180,6 +180,26 @@ fn inputs_within_bounds_pass_and_others_are_admitted() {
 }
 
 #[test]
+fn retiring_site_is_judged_by_its_earlier_ratings() {
+    let request = build_request(KNOT);
+    let reports = build_reports(request, build_input(2_000_000));
+    let mut inspection = Inspection::new(request, UNIT, reports[&request.gateway].sum_id);
+    for (node, report) in reports.clone() {
+        let mut member = build_member(node);
+        member.earlier_nameplate = Some(NAMEPLATE);
+        member.nameplate.max_discharge = Power::ZERO;
+        let signed = Signed::new(report, &get_secret(node));
+        let secret = get_secret(request.gateway);
+        inspection
+            .add_report(VerifiedReport::verify(signed, (request, UNIT), &member, &secret).unwrap());
+    }
+    assert_eq!(
+        inspection.compute_findings(),
+        inspect_reports(request, reports)
+    );
+}
+
+#[test]
 fn proof_of_another_input_names_its_signer() {
     let false_input = EpochSum {
         check: 1,

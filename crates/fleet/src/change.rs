@@ -150,17 +150,19 @@ impl Change {
             !is_version_1(&old.parameters) || matches!(self, Self::Upgrade { .. }),
             "the manifest has version 1; run `nexbridge fleet upgrade` first"
         );
-        record_weight_changes(old, &mut new);
+        record_member_changes(old, &mut new);
         update_totals(&mut new.parameters, &new.members, &new.links);
         validate_manifest(&new).context("the change would make the manifest invalid")?;
         Ok(new)
     }
 }
 
-fn record_weight_changes(old: &Manifest, new: &mut Manifest) {
+fn record_member_changes(old: &Manifest, new: &mut Manifest) {
     let revision = new.parameters.revision;
     for member in &mut new.members {
         let previous = old.find_member(member.id);
+        member.earlier_nameplate =
+            (previous.map(Member::compute_peak_nameplate)).filter(|peak| *peak != member.nameplate);
         let previous_weight_kwh = previous.map_or(0, |member| member.get_weight_kwh(revision));
         if previous.is_none() || member.get_weight_kwh(revision) != previous_weight_kwh {
             member.weight_changes.push(WeightChange {

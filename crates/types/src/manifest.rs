@@ -114,6 +114,8 @@ pub struct Member {
     pub address: Option<SocketAddr>,
     /// All zero for a gateway.
     pub nameplate: Nameplate,
+    /// The maxima over the earlier revisions, unless they equal `nameplate`.
+    pub earlier_nameplate: Option<Nameplate>,
     /// The site has no power ratings, and keeps its links only to file its last receipt.
     pub is_retiring: bool,
     /// Oldest first.
@@ -132,8 +134,20 @@ impl Member {
             keys,
             address,
             nameplate,
+            earlier_nameplate: None,
             is_retiring: false,
             weight_changes: Vec::new(),
+        }
+    }
+
+    /// Returns the highest figures that the member has ever had. A revision lowers what a site may be
+    /// commanded, but not what its meter can read or what it has offered in earlier epochs.
+    pub fn compute_peak_nameplate(&self) -> Nameplate {
+        let earlier = self.earlier_nameplate.unwrap_or(self.nameplate);
+        Nameplate {
+            capacity: self.nameplate.capacity.max(earlier.capacity),
+            max_charge: self.nameplate.max_charge.max(earlier.max_charge),
+            max_discharge: self.nameplate.max_discharge.max(earlier.max_discharge),
         }
     }
 

@@ -173,6 +173,15 @@ fn weights_of_earlier_revisions_survive_joining_resizing_rekeying_and_retiring()
     ] {
         authority.commit_change(&change).unwrap();
     }
+    let member = authority
+        .get_manifest()
+        .former_members
+        .iter()
+        .find(|former| former.member.id == id);
+    assert_eq!(
+        member.unwrap().member.compute_peak_nameplate(),
+        generate_member(id).nameplate
+    );
     let list_weights = |id| {
         Vec::from_iter(
             (1..=7).map(|revision| authority.get_manifest().get_weight_kwh(id, revision)),

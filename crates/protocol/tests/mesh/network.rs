@@ -116,6 +116,7 @@ pub fn build_ring_manifest(site_count: u32, gateway_count: u8) -> Manifest {
             nameplate
         },
         is_retiring: false,
+        earlier_nameplate: None,
         weight_changes: Vec::new(),
     });
     let mut links: Vec<_> = (1..site_count)
