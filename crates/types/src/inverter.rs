@@ -40,6 +40,9 @@ pub struct Overshoot {
 }
 
 impl InverterProfile {
+    /// The largest offset and noise that pass commissioning, as shares of the larger rating.
+    pub const MAX_OFFSET_SHARE: f64 = 0.02;
+    pub const MAX_NOISE_SHARE: f64 = 0.01;
     /// The gains that commissioning accepts.
     pub const GAIN_RANGE: RangeInclusive<f64> = 0.9..=1.1;
     /// The longest settling time that commissioning accepts.

@@ -21,9 +21,6 @@ use std::time::Duration;
 use step::{MAX_REFRESH_S, MIN_POLL_INTERVAL_S, Register, Sample, Step, estimate_noise};
 
 const MAX_RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
-/// Shares of the larger rating.
-const MAX_OFFSET_SHARE: f64 = 0.02;
-const MAX_NOISE_SHARE: f64 = 0.01;
 /// A metered power above this multiple of the largest setpoint so far ends the test at once.
 const ABORT_FACTOR: f64 = 3.0;
 const MAX_STEP_COUNT: usize = 16;
@@ -199,8 +196,8 @@ impl Commissioning {
     }
 
     fn advance_step(&mut self, now: Instant, time_s: f64) -> Result<(), Check> {
-        let max_power_w =
-            ABORT_FACTOR * self.largest_setpoint_w + MAX_OFFSET_SHARE * self.get_rating_w();
+        let max_power_w = ABORT_FACTOR * self.largest_setpoint_w
+            + InverterProfile::MAX_OFFSET_SHARE * self.get_rating_w();
         let Phase::Stepping(step) = &mut self.phase else {
             unreachable!("the caller has matched the phase");
         };
@@ -240,8 +237,8 @@ impl Commissioning {
         let idle_w = self.finished_steps[0].compute_settled_power();
         if is_idle_step {
             let (rating_w, noise_w) = (self.get_rating_w(), self.register.noise_w);
-            let is_idle = idle_w.abs() <= MAX_OFFSET_SHARE * rating_w
-                && noise_w <= MAX_NOISE_SHARE * rating_w;
+            let is_idle = idle_w.abs() <= InverterProfile::MAX_OFFSET_SHARE * rating_w
+                && noise_w <= InverterProfile::MAX_NOISE_SHARE * rating_w;
             let detail = format!("{} with {noise_w:.0} W of noise", describe(idle_w));
             self.checks
                 .push_back(CheckKind::Precondition.evaluate(is_idle, detail)?);

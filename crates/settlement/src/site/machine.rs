@@ -292,9 +292,8 @@ impl SiteSettlement {
             }
             (None, _) => {}
         }
-        let is_moving =
-            reading.is_some_and(|reading| !account.limits.is_idle_power(reading.power.0));
-        (self.retirement).update(time, self.manifest.member.is_retiring, is_moving);
+        let power = reading.map(|reading| reading.power).unwrap_or_default();
+        self.retirement.update(time, &self.manifest.member, power);
     }
 
     fn handle_uplink_event(&mut self, now: Instant, event: Event) {
@@ -431,7 +430,8 @@ impl SiteSettlement {
         };
         draft.is_final =
             (self.retirement).is_complete_at(self.schedule.get_end_time(last_interval));
-        if self.headers.is_clearing_open(now, last_interval) {
+        // A final receipt has no links, because the site may be removed before it learns which of them matched.
+        if !draft.is_final && self.headers.is_clearing_open(now, last_interval) {
             let headers = draft.list_headers();
             let clearing =
                 Clearing::new(now, &self.manifest, &headers, draft.balance, &mut self.rng);
