@@ -57,13 +57,20 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
 }
 
 fn format_heading(status: &Status) -> String {
-    let state = match (status.age_s, status.is_fresh, status.holds_command) {
+    let bounds = (status.min_age_s.zip(status.max_age_s))
+        .map_or(String::new(), |(min_s, max_s)| {
+            format!(" ({min_s:.1} to {max_s:.1} s)")
+        });
+    let age = status
+        .age_s
+        .map(|age_s| format!("{age_s:.1} s old{bounds}"));
+    let state = match (age, status.is_fresh, status.holds_command) {
         (None, ..) => "NO FIGURES: no round has finished yet".into(),
-        (Some(age_s), false, _) => format!("NO FRESH FIGURES: the last ones are {age_s:.1} s old"),
-        (Some(age_s), true, false) => {
-            format!("DOES NOT HOLD THE COMMAND: no gateway majority; figures {age_s:.1} s old")
+        (Some(age), false, _) => format!("NO FRESH FIGURES: the last ones are {age}"),
+        (Some(age), true, false) => {
+            format!("DOES NOT HOLD THE COMMAND: no gateway majority; figures {age}")
         }
-        (Some(age_s), true, true) => format!("holds the command; figures {age_s:.1} s old"),
+        (Some(age), true, true) => format!("holds the command; figures {age}"),
     };
     format!("Gateway {} {state}", status.gateway)
 }

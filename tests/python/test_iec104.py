@@ -25,6 +25,7 @@ DELIVERED, AVAILABLE_DISCHARGE, AVAILABLE_CHARGE, COMMANDED, SHORTFALL, UNREACHA
     range(101, 107)
 )
 CIRCULATING, DISCHARGE_15_MIN, OUTCOME = 107, 108, 112
+MIN_AGE, MAX_AGE = 113, 114
 HOLDS_COMMAND, IS_STOPPED = 201, 202
 OUTCOME_UNKNOWN = 3
 FRAME_DELAY_S = 0.5
@@ -126,7 +127,7 @@ def connect_master(fleet: Fleet, setpoint_type: c104.Type) -> Iterator[Master]:
     types = {
         **dict.fromkeys([SETPOINT, UNKNOWN_SETPOINT], setpoint_type),
         STOP: c104.Type.C_SC_NA_1,
-        **dict.fromkeys(range(DELIVERED, OUTCOME + 1), c104.Type.M_ME_NC_1),
+        **dict.fromkeys(range(DELIVERED, MAX_AGE + 1), c104.Type.M_ME_NC_1),
         **dict.fromkeys([HOLDS_COMMAND, IS_STOPPED], c104.Type.M_SP_NA_1),
     }
     points = {
@@ -171,6 +172,10 @@ def test_commands_are_delivered_measured_refused_and_stopped(fleet: Fleet) -> No
         wait_until(
             "the sustainable power is the rating",
             lambda: master.points[DISCHARGE_15_MIN].value > 5.8,
+        )
+        wait_until(
+            "the ages span the reading timeout",
+            lambda: master.points[MAX_AGE].value > master.points[MIN_AGE].value + 2,
         )
         assert master.send_request(MEASUREMENT_TYPE, master.points[DELIVERED].read)
         master.points[SETPOINT].command_mode = c104.CommandMode.SELECT_AND_EXECUTE

@@ -27,8 +27,9 @@ mod timing;
 mod tracker;
 
 pub use controller::{Controller, OfferRequest, StatusNoise};
-pub use device::Device;
+pub use device::{Device, READING_TIMEOUT};
 pub use limits::{OwnerLimits, OwnerLimitsError};
+pub use meter::READING_AGE;
 pub use offer::{FleetTotals, LANE_COUNT, LaneUnit, Offer, SITE_COUNT_LANE, UNBALANCED_COUNT_LANE};
 pub use quantity::OfferQuantity;
 pub use schedule::Lease;

@@ -7,6 +7,8 @@ import { getElement } from "./poll.js";
  * @property {string} gateway
  * @property {boolean} is_fresh
  * @property {number | null} age_s
+ * @property {number | null} min_age_s
+ * @property {number | null} max_age_s
  * @property {{severity: Severity, message: string}[]} alarms
  * @property {{issued_at_ms: number} | null} stop
  * @property {{expires_in_ms: number} | null} setpoint
@@ -73,13 +75,20 @@ export function showStatus(status) {
   getElement("#source").textContent = [
     `Gateway ${status.gateway}`,
     ...(status.is_fresh ? [`${status.reachable_gateways.length} of ${status.gateway_count} gateways reachable`] : []),
-    status.age_s === null ? "no round has finished" : `figures ${status.age_s.toFixed(1)} s old`,
+    formatAge(status),
   ].join(" · ");
   showCommand(status);
   if (status.is_fresh) {
     showPower(status);
     showSites(status);
   }
+}
+
+/** @param {Status} status */
+function formatAge({ age_s: ageS, min_age_s: minAgeS, max_age_s: maxAgeS }) {
+  if (ageS === null) return "no round has finished";
+  const bounds = minAgeS === null || maxAgeS === null ? "" : ` (${minAgeS.toFixed(1)} to ${maxAgeS.toFixed(1)} s)`;
+  return `figures ${ageS.toFixed(1)} s old${bounds}`;
 }
 
 /** @param {Status} status */

@@ -295,8 +295,13 @@ pub struct Status {
     pub manifest_revision: u64,
     /// Whether the measured figures come from a recent round.
     pub is_fresh: bool,
-    /// The age of the measured figures.
+    /// The age of the measured figures: every site whose battery answers its polls has read its meter since then.
     pub age_s: Option<f64>,
+    /// No part of the measured figures is newer.
+    pub min_age_s: Option<f64>,
+    /// No part is older. It adds a failed poll and the longest commissioned refresh period of a power register
+    /// to `age_s`. Null until the gateway has listed the sites.
+    pub max_age_s: Option<f64>,
     /// Whether the figures are fresh and this gateway's component has the gateway majority.
     pub holds_command: bool,
     /// The most severe first.

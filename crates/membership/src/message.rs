@@ -3,7 +3,7 @@
 use nexbridge_types::{FleetTime, NodeId};
 use serde::{Deserialize, Serialize};
 
-/// An entry takes at most 14 bytes, so a page and its header fit `MAX_RELIABLE_MESSAGE_LENGTH`.
+/// An entry takes at most 15 bytes, so a page and its header fit `MAX_RELIABLE_MESSAGE_LENGTH`.
 pub(super) const PAGE_ENTRY_COUNT: usize = 1 << 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -45,6 +45,8 @@ pub struct SiteDetails {
     pub version: SoftwareVersion,
     /// The time without writes after which the battery idles. `None` if it keeps its last setpoint.
     pub watchdog_timeout_s: Option<u16>,
+    /// The commissioned time between two updates of the power register, in tenths of a second.
+    pub refresh_period_ds: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -21,6 +21,7 @@ struct SharedSiteState {
     is_drained: bool,
     saved_interval: Option<u64>,
     watchdog_timeout_s: Option<u16>,
+    refresh_period_ds: u8,
 }
 
 /// Sets what a site reports about itself, from any thread.
@@ -40,6 +41,12 @@ impl SiteStateHandle {
     /// Sets the newest interval that the site has saved on all of its links.
     pub fn set_saved_interval(&self, interval: Option<u64>) {
         self.lock_state().saved_interval = interval;
+    }
+
+    /// Sets the time between two updates of the power register, by which status extends the age of its figures.
+    pub fn set_refresh_period(&self, period: Duration) {
+        self.lock_state().refresh_period_ds =
+            u8::try_from(period.as_millis().div_ceil(100)).unwrap_or(u8::MAX);
     }
 
     /// Sets the time without writes after which the battery idles. With `None`, the default, status
@@ -141,6 +148,7 @@ impl MembershipService {
             let details = Some(SiteDetails {
                 version: SoftwareVersion::get_current(),
                 watchdog_timeout_s: shared_state.watchdog_timeout_s,
+                refresh_period_ds: shared_state.refresh_period_ds,
             });
             let entry = (self.id, SiteReport { state, details });
             summary = Summary::from_site(entry, shared_state.saved_interval, &query);

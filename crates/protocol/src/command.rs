@@ -165,7 +165,7 @@ impl Command {
         self.diffused_offer = (parameters.finish == Finish::Diffuse)
             .then(|| self.diffused_offer.unwrap_or(Offer::EMPTY));
         let mut offer = match self.diffused_offer {
-            Some(offer) => controller.add_measurements(now, request, offer, command),
+            Some(offer) => controller.add_measurements(now, request, offer),
             None => controller.build_offer(now, request, command),
         };
         let site_count = parameters.site_count;

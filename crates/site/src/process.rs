@@ -101,6 +101,10 @@ pub fn run_site(options: SiteOptions) -> Result<()> {
             let timeout = (status.watchdog).map(|timeout| timeout.saturating_add(stop_time));
             watchdog_state.set_watchdog_timeout(timeout);
         }
+        if let Some(profile) = get_device(node).get_profile() {
+            watchdog_state
+                .set_refresh_period(std::time::Duration::from_secs_f64(profile.refresh_s));
+        }
         let enrolled = &node.get_manifest().member.nameplate;
         battery_observer.update_battery_report(BatteryReport::new(condition, status, enrolled));
     });

@@ -38,8 +38,6 @@ pub struct Controller {
     write_deadband: f64,
     write_at: Instant,
     renew_at: Instant,
-    /// The start of the newest lease that has made the meter hold a report.
-    report_held_from: Instant,
     /// The curve of the previous offer.
     curve: Curve,
     offered_at: Instant,
@@ -82,7 +80,6 @@ impl Controller {
             write_deadband: 0.0,
             write_at: Instant::default(),
             renew_at: Instant::default(),
-            report_held_from: Instant::default(),
             curve: [0.0; KNOT_COUNT],
             offered_at: Instant::default(),
             balancing_since: Instant::default(),
@@ -172,7 +169,7 @@ impl Controller {
             self.device.handle_first_start();
         }
         if lease.is_interrupted {
-            self.hold_report(now, &lease);
+            self.request_step_poll(now, &lease);
         }
         self.schedule.insert_lease(now, lease);
     }
@@ -227,7 +224,7 @@ impl Controller {
     /// Builds the input to a new epoch. `command` is as for [`Self::poll_write`].
     pub fn build_offer(&mut self, now: Instant, request: OfferRequest, command: Power) -> Offer {
         let offer = self.build_dispatch_offer(now, request, command);
-        self.add_measurements(now, request, offer, command)
+        self.add_measurements(now, request, offer)
     }
 
     /// Builds the lanes on which the sites' powers depend.
@@ -306,13 +303,7 @@ impl Controller {
     }
 
     /// Adds the site's presence and its metered power to `offer`.
-    pub fn add_measurements(
-        &mut self,
-        now: Instant,
-        request: OfferRequest,
-        mut offer: Offer,
-        command: Power,
-    ) -> Offer {
+    pub fn add_measurements(&self, now: Instant, request: OfferRequest, mut offer: Offer) -> Offer {
         let capacity = self.device.get_nameplate().capacity.0 as f64;
         let lanes = &mut offer.lanes;
         lanes[SITE_COUNT_LANE] = 1;
@@ -321,7 +312,7 @@ impl Controller {
             lanes[REACHABLE_REMAINDER_LANE],
         ) = request.unit.encode_capacity(capacity);
         lanes[METERED_POWER_LANE] =
-            (request.unit).encode(self.report_power(now, request.started_at, command));
+            (request.unit).encode(self.report_power(now, request.started_at));
         offer
     }
 

@@ -2,59 +2,34 @@
 
 use super::Controller;
 use crate::schedule::Lease;
-use nexbridge_types::{Instant, Power};
-use std::time::Duration;
-
-/// The meters follow a ramp by less than this. A report that led them could show a shortfall that the
-/// next result prevents.
-const RAMP_LAG: Duration = Duration::from_millis(150);
+use nexbridge_types::Instant;
 
 impl Controller {
-    /// Takes an interrupted lease. If only a battery has caused it, the first epoch after its start reports
-    /// the power before it.
-    pub(super) fn hold_report(&mut self, now: Instant, lease: &Lease) {
+    /// Takes an interrupted lease. If only a battery has caused it, the site polls once the step has settled.
+    pub(super) fn request_step_poll(&mut self, now: Instant, lease: &Lease) {
         let site_count = lease.totals.get_site_count();
-        // A site that the previous result omitted holds its report too, or the reports would not cancel.
         if (self.schedule.get_newest_lease(now))
             .is_some_and(|previous| previous.totals.get_site_count() == site_count)
         {
-            let power = self.compute_reported_power(now, lease.start, self.command);
-            self.device.meter.hold_report(lease.start.max(now), power);
-            self.report_held_from = lease.start;
+            self.device.meter.request_poll(lease.start.max(now));
         }
     }
 
-    /// Returns the value of `METERED_POWER_LANE` in W for an epoch that started at `started_at`.
-    pub(super) fn report_power(
-        &mut self,
-        now: Instant,
-        started_at: Instant,
-        command: Power,
-    ) -> f64 {
-        self.device.meter.handle_target(now, Some(command));
-        let held =
-            (started_at >= self.report_held_from).then(|| self.device.meter.take_held_report());
-        let power = (held.flatten())
-            .unwrap_or_else(|| self.compute_reported_power(now, started_at, command));
-        self.device.clamp_to_ramp(now, power)
-    }
-
-    /// All sites of an epoch pass the same `time`, so that their balancing flows cancel.
-    fn compute_reported_power(&self, now: Instant, time: Instant, command: Power) -> f64 {
+    /// Returns the value of `METERED_POWER_LANE` in W. All sites of an epoch pass the same `started_at`, so that
+    /// their balancing flows cancel.
+    pub(super) fn report_power(&self, now: Instant, started_at: Instant) -> f64 {
         let Some(reading) = self.device.get_fresh_reading(now) else {
             return 0.0;
         };
-        if !reading.is_operating {
+        let meter = &self.device.meter;
+        if !reading.is_operating || meter.is_off_ramp(started_at) {
             return reading.power.0 as f64;
         }
-        let metered_command =
-            (self.device.meter.get_metered_target(now)).map_or(command, |(command, _)| command);
-        let assigned = if self.is_fleet_active {
-            (self.schedule).compute_continuous_power(time - RAMP_LAG, metered_command)
-        } else {
-            Power::ZERO
-        };
-        self.device.predict_power(now, assigned.0 as f64) + self.device.meter.get_deviation()
+        let written = meter.compute_mean_write(started_at, |time, target| {
+            let assigned = self.schedule.compute_continuous_power(time, target);
+            self.device.predict_power(now, assigned.0 as f64)
+        });
+        meter.add_deviation(written)
     }
 }
 
@@ -64,7 +39,8 @@ mod tests {
     use crate::offer::*;
     use crate::{LeaseTiming, OfferRequest};
     use nexbridge_types::battery::OffsetCharge;
-    use nexbridge_types::{BatteryReading, Energy, GatewaySet, Nameplate};
+    use nexbridge_types::{BatteryReading, Energy, GatewaySet, Nameplate, Power};
+    use std::time::Duration;
 
     const UNIT: LaneUnit = LaneUnit { exponent: 0 };
     const TARGET: Power = Power(1_000_000);
@@ -161,6 +137,28 @@ mod tests {
     }
 
     #[test]
+    fn stopped_inverter_is_reported_until_its_ramp_has_ended() {
+        let mut controller = Controller::new(NAMEPLATE);
+        let profile = crate::meter::tests::build_profile(0.5, Some(100_000.0));
+        controller.device.set_profile(profile);
+        controller.handle_setpoint(Instant(0));
+        for time_s in 0..=24_i64 {
+            let now = Instant(time_s as u64 * 1_000_000);
+            if time_s == 20 {
+                controller.handle_stop();
+            }
+            grant_lease(&mut controller, now, 800_000, time_s == 0);
+            read_and_write(
+                &mut controller,
+                now,
+                100_000 * time_s.min(8).min(28 - time_s),
+            );
+        }
+        let power_w = build_report(&mut controller, Instant(24_000_000));
+        assert!((400_000..=525_000).contains(&power_w), "{power_w} W");
+    }
+
+    #[test]
     fn step_into_an_unknown_limit_is_never_reported_as_delivered() {
         let mut controller = start_site(100_000);
         let step_at = Instant(20_010_000);
@@ -168,12 +166,21 @@ mod tests {
         grant_lease(&mut controller, step_at, 800_000, true);
         read_and_write(&mut controller, step_at, 100_000);
         assert_eq!(build_report(&mut controller, step_at), 100_000);
-        let next_offer_at = step_at + TIMING.period;
-        while let Some(poll_at) =
-            (controller.get_next_poll_time()).filter(|time| *time < next_offer_at)
-        {
-            read_and_write(&mut controller, poll_at, 500_000);
+        // The inverter's delay is 50 ms.
+        let reported_at = step_at + Duration::from_millis(50) + crate::READING_AGE;
+        for now in (1..=200).map(|step| step_at + Duration::from_millis(10 * step)) {
+            if controller
+                .get_next_poll_time()
+                .is_some_and(|time| time <= now)
+            {
+                read_and_write(&mut controller, now, 500_000);
+            }
+            let lowest_w = if now < reported_at { 100_000 } else { 500_000 };
+            let power_w = build_report(&mut controller, now);
+            assert!(
+                (lowest_w..=500_000).contains(&power_w),
+                "{power_w} W at {now:?}"
+            );
         }
-        assert_eq!(build_report(&mut controller, next_offer_at), 500_000);
     }
 }

@@ -16,7 +16,7 @@ impl Controller {
     pub fn poll_write(&mut self, now: Instant, command: Power) -> Option<Power> {
         let is_renewal_due = now >= self.renew_at;
         let has_new_command = std::mem::replace(&mut self.command, command) != command;
-        self.device.meter.handle_target(now, Some(command));
+        self.device.meter.handle_target(now, command);
         let assigned = self.compute_early_assignment(now, command);
         if is_renewal_due || has_new_command || self.is_worth_a_write(assigned) {
             self.assigned = assigned;

@@ -10,8 +10,6 @@ mod shaper;
 #[cfg(test)]
 mod tests;
 
-pub(crate) use envelope::Envelope;
-
 use crate::charge_filter::ChargeFilter;
 use crate::limits::{OwnerLimits, OwnerLimitsError, PowerRange, get_rating};
 use crate::meter::MeterAligner;
@@ -27,7 +25,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 /// A site whose newest reading is older than this leaves service. One poll may fail.
-const READING_TIMEOUT: Duration = Duration::from_millis(2400);
+pub const READING_TIMEOUT: Duration = Duration::from_millis(2400);
 /// So does one whose poll fails again this long after a failure. The battery has fallen silent before the first
 /// failure, so its inverter is then about to revert.
 const SILENCE_CONFIRMATION_TIME: Duration = REVERT_TIMEOUT.checked_div(2).unwrap();
@@ -455,16 +453,6 @@ impl Device {
     pub(crate) fn compute_reach(&self, now: Instant, duration: Duration) -> Option<PowerRange> {
         let power = self.ramp.as_ref()?.predict_power(now);
         Some(PowerRange::from_point(power).widen(self.get_ramp_rate() * duration.as_secs_f64()))
-    }
-
-    /// Limits `power` to the part of the inverter's ramp between the newest reading and `now`.
-    pub(crate) fn clamp_to_ramp(&self, now: Instant, power: f64) -> f64 {
-        let reading = (self.get_fresh_reading(now)).filter(|reading| reading.is_operating);
-        let Some((reading, ramp)) = reading.zip(self.ramp.as_ref()) else {
-            return power;
-        };
-        let ends = [reading.power.0 as f64, ramp.predict_power(now)];
-        PowerRange::from_points(ends.into_iter()).clamp(power)
     }
 
     /// Whether the battery follows its setpoint in neither direction.

@@ -113,6 +113,16 @@ fn list_gauges(status: &Status) -> Vec<(&'static str, &'static str, Option<f64>)
             status.age_s,
         ),
         (
+            "figures_min_age_seconds",
+            "Lower bound of the age of every measurement in the figures",
+            status.min_age_s,
+        ),
+        (
+            "figures_max_age_seconds",
+            "Upper bound of the age of every measurement in the figures",
+            status.max_age_s,
+        ),
+        (
             "holds_command",
             "1 if this gateway's component has the gateway majority",
             from_flag(status.holds_command),

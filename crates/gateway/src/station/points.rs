@@ -86,6 +86,8 @@ impl Snapshot {
             build_power(110, sustainable.discharge_60_min_w),
             build_power(111, sustainable.charge_60_min_w),
             build_measurement(112, Some(outcome_code), true),
+            build_measurement(113, status.min_age_s, is_current),
+            build_measurement(114, status.max_age_s, is_current),
             build_indication(201, is_current, true),
             build_indication(202, status.stop.is_some(), self.has_gateway),
         ]

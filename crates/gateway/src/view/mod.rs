@@ -13,9 +13,10 @@ pub use roster::NEVER_MS;
 
 use crate::api::{Acknowledgement, Event, Outage, Refusal, RefusalCode, SettlementProgress};
 use admission::Admission;
-use commands::{CommandTimeline, MAX_READING_AGE};
+use commands::CommandTimeline;
 use events::EventDetector;
 use nexbridge_audit::AuditHandle;
+use nexbridge_dispatch::READING_AGE;
 use nexbridge_membership::CensusResult;
 use nexbridge_protocol::{Node, SetpointError};
 use nexbridge_types::service::SustainedPeriod;
@@ -49,6 +50,7 @@ impl Round {
         self.received_at - self.grown_at >= self.report.age
     }
 
+    /// Returns the time since the round started.
     fn get_age(&self, now: Instant) -> Duration {
         now - self.received_at + self.report.age
     }
@@ -152,7 +154,7 @@ impl FleetView {
             .filter(|_| report.holds_command);
         let started_at = Instant(now.0.saturating_sub(report.age.as_micros() as u64));
         let measured_command = held_since
-            .filter(|since| *since + MAX_READING_AGE <= started_at)
+            .filter(|since| *since + READING_AGE <= started_at)
             .map(|_| (self.timeline).find_measured_command(started_at, report.metered_power));
         self.sustainable_powers[report.sustained_period as usize] =
             Some((report.sustainable_power, now));
@@ -205,6 +207,7 @@ impl FleetView {
                 let lifetime_us = u64::from(setpoint.lifetime_ms) * 1000;
                 let start = Instant(expires_at.0.saturating_sub(lifetime_us));
                 (self.timeline).record_setpoint(
+                    now,
                     setpoint.sequence,
                     setpoint.power,
                     start,

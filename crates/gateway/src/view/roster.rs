@@ -4,6 +4,7 @@ use crate::api::{Event, EventKind, Outage, OutageCause, VersionCount};
 use nexbridge_membership::{SiteDetails, SiteReport, SiteState};
 use nexbridge_types::{FleetTime, Manifest, NodeId};
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 /// Ids beyond this count appear in an event's `site_ids` but not in its message.
 const MAX_MESSAGE_ID_COUNT: usize = 8;
@@ -19,6 +20,8 @@ pub(super) struct Roster {
     /// The count and capacity of the unreachable sites, once a census has listed them.
     pub unreachable: Option<(u32, i64)>,
     pub versions: Vec<VersionCount>,
+    /// The longest among the power registers of the listed sites, once a census has listed them.
+    pub max_refresh_period: Option<Duration>,
     /// As of the newest list that had the site.
     details: BTreeMap<NodeId, SiteDetails>,
     /// The rating of each site with an `uncontrolled_until_ms`, and that time.
@@ -108,10 +111,13 @@ impl Roster {
 
     fn update_details(&mut self, sites: &BTreeMap<NodeId, SiteReport>) {
         let mut counts = BTreeMap::new();
+        let mut max_period_ds = 0;
         for (id, details) in (sites.iter()).filter_map(|(id, site)| Some((*id, site.details?))) {
             self.details.insert(id, details);
             *counts.entry(details.version).or_default() += 1;
+            max_period_ds = details.refresh_period_ds.max(max_period_ds);
         }
+        self.max_refresh_period = Some(Duration::from_millis(100 * u64::from(max_period_ds)));
         let versions = counts
             .into_iter()
             .map(|(version, site_count)| VersionCount {
@@ -191,6 +197,7 @@ mod tests {
         let details = Some(SiteDetails {
             version: nexbridge_membership::SoftwareVersion([1, if id.0 == 2 { 9 } else { 10 }, 0]),
             watchdog_timeout_s: [None, Some(60), Some(2)][id.0 as usize],
+            refresh_period_ds: [0, 30, 2][id.0 as usize],
         });
         SiteReport { state, details }
     }
@@ -210,6 +217,19 @@ mod tests {
                 let power_w = roster.compute_uncontrolled_power(FleetTime(time_ms));
                 assert_eq!(power_w, site_count * rating_w, "at {time_ms} ms");
             }
+        }
+    }
+
+    #[test]
+    fn refresh_period_is_the_longest_of_the_listed_sites() {
+        let mut roster = Roster::default();
+        assert_eq!(roster.max_refresh_period, None);
+        for (state, expected_ms) in [(Some(InService), 3_000), (None, 200)] {
+            apply_states(&mut roster, [Some(InService), state, Some(InService)], 0);
+            assert_eq!(
+                roster.max_refresh_period,
+                Some(Duration::from_millis(expected_ms))
+            );
         }
     }
 

@@ -7,7 +7,7 @@ use crate::api::{
     ActiveSetpoint, ActiveStop, BalancingState, OutageList, SettlementProgress, Status,
     SustainablePower,
 };
-use nexbridge_dispatch::LaneUnit;
+use nexbridge_dispatch::{LaneUnit, READING_AGE, READING_TIMEOUT};
 use nexbridge_membership::SoftwareVersion;
 use nexbridge_types::manifest::Finish;
 use nexbridge_types::service::SustainedPeriod;
@@ -23,6 +23,7 @@ impl FleetView {
     pub fn build_status(&self, now: Instant) -> Status {
         let report = self.round.as_ref().map(|round| &round.report);
         let fresh_report = self.get_fresh_report(now);
+        let round_age = self.round.as_ref().map(|round| round.get_age(now));
         let setpoint = self
             .setpoint
             .as_ref()
@@ -36,7 +37,11 @@ impl FleetView {
             fleet_time_ms: self.get_fleet_time(now).0,
             manifest_revision: self.parameters.revision,
             is_fresh: fresh_report.is_some(),
-            age_s: (self.round.as_ref()).map(|round| round.get_age(now).as_millis() as f64 / 1e3),
+            age_s: round_age.map(|age| convert_to_seconds(age + READING_AGE)),
+            min_age_s: (self.round.as_ref())
+                .map(|round| convert_to_seconds(now - round.received_at)),
+            max_age_s: (round_age.zip(self.roster.max_refresh_period))
+                .map(|(age, period)| convert_to_seconds(age + READING_TIMEOUT + period)),
             holds_command: fresh_report.is_some_and(|report| report.holds_command),
             alarms: Vec::new(),
             stop: stop.map(|order| ActiveStop {
@@ -114,9 +119,8 @@ impl FleetView {
         let (setpoint, expires_at) = self.setpoint.as_ref()?;
         let issued_at = *expires_at - Duration::from_millis(setpoint.lifetime_ms.into());
         let started_at = round.received_at - round.report.age;
-        let command = (self.timeline).find_measured_command(started_at, round.report.metered_power);
-        (round.report.holds_command && started_at < issued_at && command != Power::ZERO)
-            .then_some(command)
+        (self.timeline.find_known_command(started_at))
+            .filter(|_| round.report.holds_command && started_at < issued_at)
     }
 
     /// The sites' noise, or a fault since a figure's round, may put it above that of a shorter period.
@@ -195,6 +199,10 @@ impl FleetView {
         (site_count == self.count_unreachable_sites(report) && difference_wh <= max_error_wh)
             .then_some(capacity_wh)
     }
+}
+
+fn convert_to_seconds(age: Duration) -> f64 {
+    age.as_millis() as f64 / 1e3
 }
 
 fn list_gateway_names(gateways: GatewaySet) -> Vec<String> {

@@ -178,7 +178,7 @@ fn a_late_result_is_stale_unless_the_mesh_is_consistently_slow() {
         };
         view.handle_event(now, &ServiceEvent::Round(report));
         let status = view.build_status(now);
-        assert_eq!((status.age_s, status.is_fresh), (Some(9.0), is_fresh));
+        assert_eq!((status.age_s, status.is_fresh), (Some(10.25), is_fresh));
     }
 }
 
@@ -202,6 +202,18 @@ fn replay_is_refused_as_soon_as_a_slow_wall_clock_is_corrected() {
 }
 
 #[test]
+fn ages_span_the_readings_and_the_slowest_register() {
+    let (mut view, now) = (build_view(4_000, Instant(0)), Instant(100_000));
+    let status = view.build_status(now);
+    assert_eq!(
+        [status.min_age_s, status.age_s, status.max_age_s],
+        [Some(0.1), Some(1.75), None]
+    );
+    view.roster.max_refresh_period = Some(Duration::from_secs(3));
+    assert_eq!(view.build_status(now).max_age_s, Some(5.9));
+}
+
+#[test]
 fn old_figures_are_marked_stale() {
     let now = Instant(0);
     let view = build_view(4_000, now);
@@ -213,7 +225,7 @@ fn old_figures_are_marked_stale() {
     assert!(!status.is_fresh && !status.holds_command);
     assert_eq!(
         (status.age_s, status.balancing),
-        (Some(3.4), BalancingState::Unknown)
+        (Some(4.65), BalancingState::Unknown)
     );
 }
 

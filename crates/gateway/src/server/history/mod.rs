@@ -47,6 +47,14 @@ const SCHEMA: &str = "
         commanded_j / 3600 AS commanded_wh, deviation_j / 3600 AS deviation_wh, recorded_s, unmeasured_s
         FROM scores;
 ";
+/// Follows `SCHEMA` in a file whose `user_version` is 0.
+const AGE_MIGRATION: &str = "
+    BEGIN;
+    ALTER TABLE power ADD COLUMN min_age_ms INTEGER;
+    ALTER TABLE power ADD COLUMN max_age_ms INTEGER;
+    PRAGMA user_version = 1;
+    COMMIT;
+";
 
 #[derive(Clone, Debug)]
 pub(super) struct CommandRecord {
@@ -74,9 +82,15 @@ impl HistoryWriter {
     /// Sets a damaged file aside, because a gateway must take commands without its history.
     pub fn open(directory: &Path) -> Result<Self> {
         let path = directory.join(FILE_NAME);
-        let open_database = || {
+        let open_database = || -> rusqlite::Result<Connection> {
             let connection = Connection::open(&path)?;
-            connection.execute_batch(SCHEMA).map(|()| connection)
+            connection.execute_batch(SCHEMA)?;
+            let version: u32 =
+                connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
+            if version == 0 {
+                connection.execute_batch(AGE_MIGRATION)?;
+            }
+            Ok(connection)
         };
         let mut connection = open_database();
         if let Err(error) = &connection
@@ -137,8 +151,13 @@ fn insert_status(connection: &Connection, status: &Status) -> Result<()> {
     let measured = Some(status).filter(|status| status.holds_command);
     let shortfall_w = measured.and_then(|status| status.shortfall_w);
     let delivered_w = measured.and_then(|status| status.delivered_w);
+    let [min_age_ms, max_age_ms] = [status.min_age_s, status.max_age_s].map(|age_s| {
+        measured
+            .and(age_s)
+            .map(|age_s| (age_s * 1e3).round() as i64)
+    });
     let mut insert =
-        connection.prepare_cached("INSERT OR IGNORE INTO power VALUES (?, ?, ?, ?, ?, ?)")?;
+        connection.prepare_cached("INSERT OR IGNORE INTO power VALUES (?, ?, ?, ?, ?, ?, ?, ?)")?;
     let row_count = insert.execute(params![
         time_ms as i64,
         status.commanded_w,
@@ -146,6 +165,8 @@ fn insert_status(connection: &Connection, status: &Status) -> Result<()> {
         shortfall_w,
         measured.and_then(|status| status.circulating_w),
         measured.and_then(|status| status.unreachable_site_count),
+        min_age_ms,
+        max_age_ms,
     ])?;
     if row_count == 0 {
         return Ok(());
@@ -297,7 +318,7 @@ impl HistoryReader {
         let (source, columns) = match table {
             HistoryTable::Power => (
                 "power",
-                "commanded_w,delivered_w,shortfall_w,circulating_w,unreachable_site_count",
+                "commanded_w,delivered_w,shortfall_w,circulating_w,unreachable_site_count,min_age_ms,max_age_ms",
             ),
             HistoryTable::Commands => (
                 "commands",

@@ -6,6 +6,8 @@ fn build_status(time_ms: u64, commanded_w: i64, delivered_w: Option<i64>) -> Rec
     Record::Status(Box::new(Status {
         fleet_time_ms: time_ms,
         holds_command: delivered_w.is_some(),
+        min_age_s: Some(0.3),
+        max_age_s: Some(4.35),
         commanded_w,
         delivered_w: delivered_w.or(Some(7)),
         shortfall_w: Some(commanded_w - delivered_w.unwrap_or(7)),
@@ -69,7 +71,7 @@ fn score_counts_each_second_once_and_unmeasured_commands_as_undelivered() {
     );
     let lines = export_table(directory.path(), HistoryTable::Power);
     assert_eq!(lines.len(), 1 + 3_610);
-    assert_eq!(lines[3_600], "2027-01-15T08:59:59.000Z,1000,,,,");
+    assert_eq!(lines[3_600], "2027-01-15T08:59:59.000Z,1000,,,,,,");
     let reader = HistoryReader::new(directory.path());
     assert_eq!(reader.read_scores(2).unwrap()[0].score, Some(0.8));
     let samples = reader
@@ -81,6 +83,25 @@ fn score_counts_each_second_once_and_unmeasured_commands_as_undelivered() {
     assert_eq!(
         Vec::from_iter(powers_w),
         [(1_000, Some(1_000)), (-600, Some(-750))]
+    );
+}
+
+#[test]
+fn file_without_ages_keeps_its_rows_and_stores_the_ages_of_new_ones() {
+    let directory = tempfile::tempdir().unwrap();
+    let statements = format!("{SCHEMA} INSERT INTO power VALUES ({START_MS}, 5, 4, 1, 0, 0);");
+    let connection = Connection::open(directory.path().join(FILE_NAME)).unwrap();
+    connection.execute_batch(&statements).unwrap();
+    HistoryWriter::open(directory.path())
+        .unwrap()
+        .append_records(&[build_status(START_MS + 1_000, 5, Some(5))])
+        .unwrap();
+    assert_eq!(
+        export_table(directory.path(), HistoryTable::Power)[1..],
+        [
+            "2027-01-15T08:00:00.000Z,5,4,1,0,0,,",
+            "2027-01-15T08:00:01.000Z,5,5,0,,,300,4350",
+        ]
     );
 }
 
