@@ -9,8 +9,10 @@ use nexbridge_fleet::topology::TopologyReport;
 
 const ROW_PERIOD_S: f64 = 1.0;
 const MAX_ROW_GAP_S: f64 = 5.0;
-/// The inputs of a figure may predate its stated age by this much.
-const AGE_MARGIN_S: f64 = 2.0;
+/// A setpoint may need this long to reach the gateway.
+const COMMAND_DELAY_S: f64 = 2.0;
+/// The shortfall must refer to a command of this period, which starts at the stated age.
+const MEASUREMENT_DURATION_S: f64 = 1.25;
 /// A row's time may precede the gateway's reply by this much.
 const POLL_MARGIN_S: f64 = 0.5;
 
@@ -110,7 +112,7 @@ fn check_row(
     // A fault can keep a setpoint from every gateway, but cannot create one.
     let is_informed = is_stable && segment.max_visible_site_count > 0;
     let earliest_command_s = if is_informed {
-        time_s - AGE_MARGIN_S
+        time_s - COMMAND_DELAY_S
     } else {
         f64::MIN
     };
@@ -140,7 +142,7 @@ fn check_row(
         !must_be_fresh || age_s <= max_age_s,
         "age_s is {age_s} although the mesh has been stable for 10 s"
     );
-    let oldest_s = time_s - age_s - AGE_MARGIN_S;
+    let oldest_s = time_s - age_s;
     let implied_command_w = delivered_w.saturating_add(shortfall_w);
     // A gateway that may have missed a setpoint can only compare with one that it has reported.
     let recent_rows = slice_by_time(earlier_rows, oldest_s - ROW_PERIOD_S, time_s, |earlier| {
@@ -149,10 +151,13 @@ fn check_row(
     let was_reported = (recent_rows.iter().chain([row]))
         .any(|recent| recent.commanded_w.unwrap_or(0) == implied_command_w);
     ensure!(
-        is_commanded(implied_command_w, oldest_s, time_s - age_s)
-            || was_reported && !(is_informed && segment.holder.is_some()),
+        is_commanded(
+            implied_command_w,
+            oldest_s,
+            oldest_s + MEASUREMENT_DURATION_S
+        ) || was_reported && !(is_informed && segment.holder.is_some()),
         "shortfall_w is {shortfall_w} and delivered_w is {delivered_w} with age_s {age_s}, but the setpoint was {} W",
-        run.get_command_w(time_s - age_s)
+        run.get_command_w(oldest_s)
     );
     let sites = &run.scenario.sites;
     let reachable_count = reachable_count as usize;

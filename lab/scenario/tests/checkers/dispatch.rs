@@ -402,7 +402,20 @@ fn shortfall_compares_a_measurement_with_the_command_of_its_own_time() {
     let fleet = build_balanced_fleet(&[(0.0, 500), (20.0, -500)], &[]);
     assert_detected(&fleet, "truthful_status", |traces| {
         let row = &mut traces.status[21];
+        // The stated age is that of the oldest reading, which precedes the round.
+        row.age_s = row.age_s.map(|round_age_s| round_age_s + 1.25);
         row.shortfall_w = Some(row.commanded_w.unwrap() - row.delivered_w.unwrap());
+    });
+}
+
+#[test]
+fn figures_that_predate_their_stated_age_fail() {
+    let fleet = build_balanced_fleet(&[(0.0, 500), (20.0, -500)], &[]);
+    assert_detected(&fleet, "truthful_status", |traces| {
+        let row = &mut traces.status[23];
+        row.age_s = Some(2.0);
+        row.delivered_w = Some(500_000);
+        row.shortfall_w = Some(-1_000_000);
     });
 }
 
