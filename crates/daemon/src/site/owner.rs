@@ -124,7 +124,7 @@ pub fn run(command: Command) -> Result<ExitCode> {
         } => {
             restore_site(&backup_directory, &site.data)?;
             println!(
-                "restored; at its next start the site fetches newer records from its neighbors"
+                "restored; at its next start the site fetches newer receipts from the gateways"
             );
         }
     }
