@@ -16,6 +16,13 @@ pub struct Registers {
     pub charged_wh: i64,
 }
 
+impl Registers {
+    /// Whether this difference is negative for either register.
+    pub(crate) fn is_decrease(self) -> bool {
+        self.discharged_wh < 0 || self.charged_wh < 0
+    }
+}
+
 /// The time since a register's last valid value. It is zero while the register works.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RegisterOutage {

@@ -31,6 +31,10 @@ impl ChargeMask {
     }
 }
 
+fn compute_efficiency_error_wh(increases_wh: [i64; 2]) -> f64 {
+    RELATIVE_ERROR * (increases_wh[0].abs() + increases_wh[1].abs()) as f64
+}
+
 /// The change of the charge level across a gap in the readings.
 pub(super) struct ChargeChange {
     /// The decrease of the stored energy.
@@ -51,15 +55,19 @@ impl ChargeChange {
     }
 
     /// Returns the decrease that `increases_wh` of the discharge and charge registers leave unexplained.
-    pub fn compute_residual_wh(&self, increases_wh: [i64; 2]) -> f64 {
+    fn compute_residual_wh(&self, increases_wh: [i64; 2]) -> f64 {
         let [discharged_wh, charged_wh] = increases_wh.map(|wh| wh as f64);
         self.decrease_wh - discharged_wh / ONE_WAY_EFFICIENCY + charged_wh * ONE_WAY_EFFICIENCY
     }
 
     pub fn is_consistent_with(&self, increases_wh: [i64; 2]) -> bool {
-        let throughput_wh = (increases_wh[0].abs() + increases_wh[1].abs()) as f64;
         self.compute_residual_wh(increases_wh).abs()
-            <= self.resolution_wh + RELATIVE_ERROR * throughput_wh
+            <= self.resolution_wh + compute_efficiency_error_wh(increases_wh)
+    }
+
+    /// Includes the unknown efficiency, so that large increases do not fit by cancelling each other.
+    pub fn compute_max_error_wh(&self, increases_wh: [i64; 2]) -> f64 {
+        self.compute_residual_wh(increases_wh).abs() + compute_efficiency_error_wh(increases_wh)
     }
 
     /// Returns the increases from `registers` to `values_wh`, modulo 65,536 Wh, that fit this change best.
@@ -76,8 +84,9 @@ impl ChargeChange {
             (1, -residual_wh / ONE_WAY_EFFICIENCY)
         };
         if registers[index].may_hide_rollover(values_wh[index]) {
-            increases_wh[index] +=
-                (missing_wh / BINARY_MODULUS_WH as f64).round() as i64 * BINARY_MODULUS_WH;
+            let target_wh = increases_wh[index] + missing_wh as i64;
+            increases_wh[index] =
+                registers[index].unwrap_increase_wh(values_wh[index], BINARY_MODULUS_WH, target_wh);
         }
         increases_wh
     }

@@ -4,6 +4,7 @@
 mod charge;
 mod estimate;
 mod register;
+mod step;
 #[cfg(test)]
 mod tests;
 
@@ -14,6 +15,7 @@ use charge::ChargeChange;
 use estimate::{Estimate, MAX_READING_GAP_MS};
 use nexbridge_types::{BatteryReading, FleetTime, Nameplate};
 use register::Register;
+use step::Step;
 
 /// A larger register value is a device's marker for an error, and is treated like zero.
 const MAX_REGISTER_WH: i64 = 1 << 50;
@@ -77,8 +79,7 @@ pub(super) fn read_registers(reading: &BatteryReading) -> Registers {
 
 /// Whether a register is lower in `reading` than in `previous`.
 pub(super) fn has_decreased(previous: &BatteryReading, reading: &BatteryReading) -> bool {
-    let increase = read_registers(reading) - read_registers(previous);
-    increase.discharged_wh < 0 || increase.charged_wh < 0
+    (read_registers(reading) - read_registers(previous)).is_decrease()
 }
 
 pub(super) struct Meter {
@@ -134,22 +135,15 @@ impl Meter {
         let values_wh = [values.discharged_wh, values.charged_wh];
         self.has_reading_gap |=
             elapsed_ms > MAX_READING_GAP_MS || self.power_w.is_none() || values_wh == [0, 0];
-        let previous = self.registers;
-        let is_reset = self.is_reset(values_wh, limits);
-        for (register, value_wh) in self.registers.iter_mut().zip(values_wh) {
-            if is_reset {
-                register.handle_reset(value_wh);
-            } else {
-                register.handle_value(value_wh, limits);
-            }
-        }
+        let step = Step {
+            registers: self.registers,
+            values_wh,
+            charge_change: ChargeChange::new(self.charge, charge, self.charge_step, limits)
+                .filter(|_| self.has_reading_gap && values_wh != [0, 0]),
+            limits,
+        };
+        self.registers = step.choose_successors();
         if values_wh != [0, 0] {
-            if self.has_reading_gap
-                && let Some(change) =
-                    ChargeChange::new(self.charge, charge, self.charge_step, limits)
-            {
-                self.count_unobserved_rollovers(previous, values_wh, &change, limits);
-            }
             for (register, value_wh) in self.registers.iter_mut().zip(values_wh) {
                 if value_wh == 0 {
                     register.confirm_zero();
@@ -171,44 +165,6 @@ impl Meter {
         }
         self.charge = charge;
         self.has_reading_gap = false;
-    }
-
-    /// Replaces the explanation of the step from `previous` to `values_wh` by rollovers, if those fit
-    /// `change` better. An exact explanation is replaced only if `change` refutes it.
-    fn count_unobserved_rollovers(
-        &mut self,
-        previous: [Register; 2],
-        values_wh: [i64; 2],
-        change: &ChargeChange,
-        limits: Limits,
-    ) {
-        let explained_wh =
-            [0, 1].map(|index| self.registers[index].compute_increase_wh(&previous[index]));
-        let is_exact = !self.registers.iter().any(Register::is_inexact);
-        if is_exact && change.is_consistent_with(explained_wh) {
-            return;
-        }
-        let unwrapped_wh = change.unwrap_increases_wh(&previous, values_wh);
-        let is_permitted = (0..2)
-            .all(|index| previous[index].permits_increase(values_wh[index], unwrapped_wh[index]));
-        let is_closer = change.compute_residual_wh(unwrapped_wh).abs()
-            < change.compute_residual_wh(explained_wh).abs();
-        if is_permitted && is_closer && change.is_consistent_with(unwrapped_wh) {
-            self.registers = previous;
-            for (index, register) in self.registers.iter_mut().enumerate() {
-                register.handle_increase(values_wh[index], unwrapped_wh[index], limits);
-            }
-        }
-    }
-
-    /// Whether both registers have restarted from zero. A single register does not show that if it
-    /// stays at zero, or has already passed its old value.
-    fn is_reset(&self, values_wh: [i64; 2], limits: Limits) -> bool {
-        let iterate_registers = || self.registers.iter().zip(values_wh);
-        values_wh != [0, 0]
-            && (values_wh[0] - values_wh[1]).abs() <= limits.capacity_wh
-            && iterate_registers().any(|(register, wh)| register.indicates_reset(wh, limits))
-            && iterate_registers().all(|(register, wh)| register.permits_reset(wh, limits))
     }
 
     /// A meter that starts from the result continues this one.

@@ -63,12 +63,25 @@ impl Anchor {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Discontinuity {
+pub(super) enum Discontinuity {
     Reset,
     Rollover,
     StepBack,
     /// An arbitrary change, such as an invalid read or a replaced meter.
     Jump,
+}
+
+/// One way in which a register may have reached its newest value.
+#[derive(Clone, Copy)]
+pub(super) struct Explanation {
+    /// The register's state if this explanation is chosen.
+    pub successor: Register,
+    /// `None` if the value starts no suspect run.
+    pub cause: Option<Discontinuity>,
+    /// The energy since the last valid value.
+    pub increase_wh: i64,
+    /// Whether the energy is exact, and only the charge level could refute it.
+    pub is_conclusive: bool,
 }
 
 /// Consecutive values that agree with each other, but not with the accepted one.
@@ -127,20 +140,9 @@ impl Register {
         self.get_current_anchor().value_wh
     }
 
-    /// Returns the energy since the last valid value of `earlier`, a previous state of this register.
-    pub fn compute_increase_wh(&self, earlier: &Self) -> i64 {
-        self.get_total_wh() - earlier.get_current_anchor().total_wh
-    }
-
-    /// Whether the newest value follows a discontinuity across which the energy is not exact.
-    pub fn is_inexact(&self) -> bool {
-        (self.suspect_run).is_some_and(|run| run.cause != Discontinuity::Rollover)
-    }
-
-    /// Whether `value_wh` can follow the last valid value by `increase_wh`.
-    pub fn permits_increase(&self, value_wh: i64, increase_wh: i64) -> bool {
-        (value_wh != 0 || increase_wh == 0 && self.get_valid_value_wh() == 0)
-            && increase_wh <= *self.get_current_anchor().estimate.get_range_wh().end()
+    /// The energy since the last valid value, according to the power readings.
+    pub fn get_likely_wh(&self) -> i64 {
+        self.get_current_anchor().estimate.get_likely_wh()
     }
 
     /// Whether `value_wh` may hide a 16-bit rollover. The charge level alone does not refute the
@@ -150,15 +152,6 @@ impl Register {
         let difference_wh = value_wh - anchor.value_wh;
         let is_below_estimate = difference_wh < *anchor.estimate.get_range_wh().start();
         difference_wh != 0 && (anchor.value_wh < BINARY_MODULUS_WH || is_below_estimate)
-    }
-
-    /// `value_wh` follows the last valid value by `increase_wh`, which may include rollovers.
-    pub fn handle_increase(&mut self, value_wh: i64, increase_wh: i64, limits: Limits) {
-        if increase_wh == value_wh - self.get_valid_value_wh() {
-            self.handle_value(value_wh, limits);
-        } else {
-            self.start_run(Discontinuity::Rollover, value_wh, increase_wh);
-        }
     }
 
     pub fn get_value_wh(&self) -> i64 {
@@ -187,47 +180,134 @@ impl Register {
         }
     }
 
-    /// Whether `value_wh` is a decrease that a reset explains best.
-    pub fn indicates_reset(&self, value_wh: i64, limits: Limits) -> bool {
-        let anchor = self.get_current_anchor();
-        let previous = self.suspect_run.map_or(anchor, |run| run.latest);
-        value_wh < anchor.value_wh.min(previous.value_wh)
-            && explain_gap(anchor, value_wh, limits).0 == Discontinuity::Reset
+    /// Returns the explanations of `value_wh` that this register and the power readings allow. There is
+    /// at least one.
+    pub fn list_explanations(&self, value_wh: i64, limits: Limits) -> Vec<Explanation> {
+        match self.find_continuation(value_wh, limits) {
+            Some(continuation) => vec![continuation],
+            None => self.list_discontinuities(value_wh, limits),
+        }
     }
 
-    /// Whether `value_wh` can be a count from zero. One that ends at exactly the old value is not.
-    pub fn permits_reset(&self, value_wh: i64, limits: Limits) -> bool {
-        let anchor = self.get_current_anchor();
-        value_wh == 0 || value_wh != anchor.value_wh && anchor.can_count(value_wh, limits)
-    }
-
-    /// `value_wh` is the count since a reset of the whole meter.
-    pub fn handle_reset(&mut self, value_wh: i64) {
-        let increase_wh = self.get_current_anchor().compute_reset_energy_wh(value_wh);
-        self.start_run(Discontinuity::Reset, value_wh, increase_wh);
-    }
-
-    pub fn handle_value(&mut self, value_wh: i64, limits: Limits) {
+    /// Explains `value_wh` as a further count of the accepted value or of the suspect run, or as no value.
+    fn find_continuation(&self, value_wh: i64, limits: Limits) -> Option<Explanation> {
+        let mut successor = *self;
         // Devices report zero while they have no value, so a zero neither starts nor ends a run.
         if value_wh == 0 {
-            self.is_interrupted = true;
+            successor.is_interrupted = true;
         } else if self.is_continuation(value_wh, limits) {
-            self.accepted.count_to(value_wh);
-            self.end_interruption();
-        } else if let Some(run) = &mut self.suspect_run
-            && run.latest.can_reach(value_wh, limits)
-        {
+            successor.accepted.count_to(value_wh);
+            successor.end_interruption();
+        } else {
+            let run = (successor.suspect_run.as_mut())
+                .filter(|run| run.latest.can_reach(value_wh, limits))?;
             run.latest.count_to(value_wh);
             if run.first.elapsed_ms >= CONFIRMATION_TIME_MS
                 && (run.has_counted() || run.is_explained())
             {
-                self.accepted = run.latest;
-                self.end_interruption();
+                successor.accepted = run.latest;
+                successor.end_interruption();
             }
-        } else {
-            let (cause, increase_wh) = explain_gap(self.get_current_anchor(), value_wh, limits);
-            self.start_run(cause, value_wh, increase_wh);
         }
+        Some(Explanation {
+            successor,
+            cause: None,
+            increase_wh: successor.get_total_wh() - self.get_current_anchor().total_wh,
+            is_conclusive: (successor.suspect_run)
+                .is_none_or(|run| run.cause == Discontinuity::Rollover),
+        })
+    }
+
+    fn list_discontinuities(&self, value_wh: i64, limits: Limits) -> Vec<Explanation> {
+        let anchor = self.get_current_anchor();
+        let may_be_reset = anchor.can_count(value_wh, limits);
+        let mut explanations = Vec::from_iter(
+            (MODULI_WH.iter()).filter_map(|wh| self.find_rollover(value_wh, *wh, may_be_reset)),
+        );
+        if let Some(rollover) = explanations.iter().find(|rollover| rollover.is_conclusive) {
+            return vec![*rollover];
+        }
+        // A meter that loses power resumes from an older value, and counts that range again. If a reset
+        // fits too, a step back is believed only for a small part of the value.
+        let max_step_back_wh = if may_be_reset {
+            limits.resolution_wh.min(value_wh / 8)
+        } else {
+            limits.resolution_wh
+        };
+        let difference_wh = value_wh - anchor.value_wh;
+        if (-max_step_back_wh..=*anchor.estimate.get_range_wh().end()).contains(&difference_wh) {
+            explanations.push(self.start_run(Discontinuity::StepBack, value_wh, difference_wh));
+        }
+        explanations.extend(self.find_reset(value_wh, limits));
+        if explanations.is_empty() {
+            explanations.push(self.start_run(Discontinuity::Jump, value_wh, self.get_likely_wh()));
+        }
+        explanations
+    }
+
+    /// Returns the rollover that is nearest to the power readings, unless they speak against it.
+    fn find_rollover(
+        &self,
+        value_wh: i64,
+        modulus_wh: i64,
+        may_be_reset: bool,
+    ) -> Option<Explanation> {
+        let anchor = self.get_current_anchor();
+        let range_wh = anchor.estimate.get_range_wh();
+        let difference_wh = value_wh - anchor.value_wh;
+        let increase_wh = self.unwrap_increase_wh(value_wh, modulus_wh, self.get_likely_wh());
+        let span_wh = increase_wh - difference_wh;
+        let is_usual_span = span_wh > anchor.value_wh
+            && (span_wh.count_ones() == 1 && span_wh.ilog2() % 16 == 0
+                || 10_i64.pow(span_wh.ilog10()) == span_wh);
+        // A jump passes for a rollover by chance in the ratio of the range's width to the modulus.
+        let is_range_narrow = 64 * (range_wh.end() - range_wh.start())
+            < if is_usual_span { span_wh } else { modulus_wh };
+        let is_power_known = anchor.elapsed_ms <= MAX_READING_GAP_MS && *range_wh.start() > 0;
+        let is_conclusive = range_wh.contains(&increase_wh)
+            && (is_range_narrow || is_usual_span && (is_power_known || !may_be_reset));
+        // In doubt it is a reset, which bills only energy that the register shows, unless that needs a
+        // power peak between two readings.
+        let is_reset_unlikely = difference_wh < 0 && may_be_reset && value_wh > *range_wh.end();
+        (is_conclusive || is_reset_unlikely).then(|| Explanation {
+            is_conclusive,
+            ..self.start_run(Discontinuity::Rollover, value_wh, increase_wh)
+        })
+    }
+
+    /// Returns the increase to `value_wh`, modulo `modulus_wh`, that is nearest to `target_wh`.
+    pub fn unwrap_increase_wh(&self, value_wh: i64, modulus_wh: i64, target_wh: i64) -> i64 {
+        let min_wh = (target_wh - modulus_wh / 2).max(0);
+        min_wh + (value_wh - self.get_valid_value_wh() - min_wh).rem_euclid(modulus_wh)
+    }
+
+    /// Explains `value_wh` by `increase_wh`, which may include rollovers, if the power readings allow it.
+    pub fn find_increase(
+        &self,
+        value_wh: i64,
+        increase_wh: i64,
+        limits: Limits,
+    ) -> Option<Explanation> {
+        let anchor = self.get_current_anchor();
+        if increase_wh == value_wh - anchor.value_wh {
+            return self.list_explanations(value_wh, limits).first().copied();
+        }
+        (value_wh != 0 && increase_wh <= *anchor.estimate.get_range_wh().end())
+            .then(|| self.start_run(Discontinuity::Rollover, value_wh, increase_wh))
+    }
+
+    /// Explains `value_wh` as a count from zero. One that ends at exactly the old value is none.
+    pub fn find_reset(&self, value_wh: i64, limits: Limits) -> Option<Explanation> {
+        let anchor = self.get_current_anchor();
+        let increase_wh = anchor.compute_reset_energy_wh(value_wh);
+        (value_wh == 0 || value_wh != anchor.value_wh && anchor.can_count(value_wh, limits))
+            .then(|| self.start_run(Discontinuity::Reset, value_wh, increase_wh))
+    }
+
+    /// Whether `value_wh` is below both the last valid value and the suspect run.
+    pub fn is_decrease(&self, value_wh: i64) -> bool {
+        value_wh < self.get_valid_value_wh()
+            && (self.suspect_run).is_none_or(|run| value_wh < run.latest.value_wh)
     }
 
     /// Takes a zero from a meter that works. A register that has never counted then bills no estimate.
@@ -237,7 +317,7 @@ impl Register {
         }
     }
 
-    fn start_run(&mut self, cause: Discontinuity, value_wh: i64, increase_wh: i64) {
+    fn start_run(mut self, cause: Discontinuity, value_wh: i64, increase_wh: i64) -> Explanation {
         let first = (self.get_current_anchor()).build_successor(value_wh, increase_wh);
         self.is_interrupted = true;
         self.suspect_run = Some(SuspectRun {
@@ -245,6 +325,12 @@ impl Register {
             first,
             latest: first,
         });
+        Explanation {
+            successor: self,
+            cause: Some(cause),
+            increase_wh,
+            is_conclusive: false,
+        }
     }
 
     fn end_interruption(&mut self) {
@@ -266,54 +352,4 @@ impl Register {
         self.accepted.can_reach(value_wh, limits)
             && !(self.is_interrupted && (is_reset || is_jump || continues_run))
     }
-}
-
-/// Returns the likely cause of a discontinuity between `anchor` and `to_wh`, and the energy across it.
-fn explain_gap(anchor: Anchor, to_wh: i64, limits: Limits) -> (Discontinuity, i64) {
-    let (from_wh, likely_wh) = (anchor.value_wh, anchor.estimate.get_likely_wh());
-    let (range_wh, difference_wh) = (anchor.estimate.get_range_wh(), to_wh - from_wh);
-    let may_be_reset = anchor.can_count(to_wh, limits);
-    let find_wrapped_wh = |modulus_wh: i64| {
-        let wrapped_wh =
-            range_wh.start() + (difference_wh - range_wh.start()).rem_euclid(modulus_wh);
-        let span_wh = wrapped_wh - difference_wh;
-        let is_usual_span = span_wh > from_wh
-            && (span_wh.count_ones() == 1 && span_wh.ilog2() % 16 == 0
-                || 10_i64.pow(span_wh.ilog10()) == span_wh);
-        // A jump passes for a rollover by chance in the ratio of the range's width to the modulus.
-        let is_conclusive = 64 * (range_wh.end() - range_wh.start())
-            < if is_usual_span { span_wh } else { modulus_wh };
-        let is_power_known = anchor.elapsed_ms <= MAX_READING_GAP_MS && *range_wh.start() > 0;
-        // In doubt it is a reset, which bills only energy that the register shows.
-        let is_rollover = is_conclusive || is_usual_span && (is_power_known || !may_be_reset);
-        (range_wh.contains(&wrapped_wh) && is_rollover).then_some(wrapped_wh)
-    };
-    // If only a power peak between two readings could have counted from zero to `to_wh`, a rollover that
-    // is nearer to the power readings is preferred.
-    let find_nearer_wrapped_wh = |modulus_wh: i64| {
-        let min_wh = (likely_wh - modulus_wh / 2).max(0);
-        let wrapped_wh = min_wh + (difference_wh - min_wh).rem_euclid(modulus_wh);
-        let is_nearer = (wrapped_wh - likely_wh).abs() < to_wh - likely_wh;
-        (difference_wh < 0 && may_be_reset && to_wh > *range_wh.end() && is_nearer)
-            .then_some(wrapped_wh)
-    };
-    if let Some(wrapped_wh) = (MODULI_WH.into_iter().find_map(find_wrapped_wh))
-        .or_else(|| MODULI_WH.into_iter().find_map(find_nearer_wrapped_wh))
-    {
-        return (Discontinuity::Rollover, wrapped_wh);
-    }
-    // A meter that loses power resumes from an older value, and counts that range again. If a reset
-    // fits too, a step back is believed only for a small part of the value.
-    let max_step_back_wh = if may_be_reset {
-        limits.resolution_wh.min(to_wh / 8)
-    } else {
-        limits.resolution_wh
-    };
-    let step_wh =
-        Some(difference_wh).filter(|wh| (-max_step_back_wh..=*range_wh.end()).contains(wh));
-    let step_back = step_wh.map(|wh| (Discontinuity::StepBack, wh));
-    let reset = may_be_reset.then(|| (Discontinuity::Reset, anchor.compute_reset_energy_wh(to_wh)));
-    (step_back.into_iter().chain(reset))
-        .min_by_key(|(_, wh)| (wh - likely_wh).abs())
-        .unwrap_or((Discontinuity::Jump, likely_wh))
 }

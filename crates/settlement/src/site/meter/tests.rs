@@ -337,6 +337,12 @@ fn charge_level_adds_no_rollover_to_a_wide_or_constant_register() {
 }
 
 #[test]
+fn self_discharge_does_not_turn_a_step_back_into_a_reset() {
+    let measured_wh = measure_gap_wh([200_000, 200_000], [199_900, 199_900], 20_500);
+    assert_eq!(measured_wh, [-100, -100]);
+}
+
+#[test]
 fn charge_change_beyond_the_rating_adds_no_rollover() {
     assert_eq!(measure_gap_wh([500, 300], [600, 300], 690_000), [100, 0]);
 }

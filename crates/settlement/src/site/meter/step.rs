@@ -1,0 +1,104 @@
+//! Chooses one explanation for the newest values of both registers.
+
+use super::Limits;
+use super::charge::ChargeChange;
+use super::register::{Discontinuity, Explanation, Register};
+
+/// The explanations of the discharge register and the charge register.
+type Candidate = [Explanation; 2];
+
+/// The least score wins. The fields are in the order of their priority.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Score {
+    /// Whether an explanation is inconclusive, or the charge level refutes them.
+    is_inconclusive: bool,
+    /// After a gap this is relative to the charge level's change, and otherwise to the power readings.
+    error_wh: i64,
+}
+
+/// The step from the state of both registers to their next values.
+pub(super) struct Step {
+    pub registers: [Register; 2],
+    pub values_wh: [i64; 2],
+    /// Present after a gap in the readings.
+    pub charge_change: Option<ChargeChange>,
+    pub limits: Limits,
+}
+
+impl Step {
+    pub fn choose_successors(&self) -> [Register; 2] {
+        (self.list_candidates().into_iter())
+            .min_by_key(|candidate| self.compute_score(candidate))
+            .expect("every value has an explanation")
+            .map(|explanation| explanation.successor)
+    }
+
+    fn list_candidates(&self) -> Vec<Candidate> {
+        let [discharged, charged] = [0, 1].map(|index| {
+            self.registers[index].list_explanations(self.values_wh[index], self.limits)
+        });
+        let mut candidates = Vec::new();
+        for first in discharged {
+            candidates.extend(charged.iter().map(|second| [first, *second]));
+        }
+        if let Some(meter_reset) = self.find_meter_reset() {
+            for candidate in &mut candidates {
+                if self.implies_reset(candidate) {
+                    *candidate = meter_reset;
+                }
+            }
+        }
+        candidates.extend(self.find_unobserved_rollovers());
+        candidates
+    }
+
+    /// Whether `candidate` has a register that has fallen to zero, or to a count from zero.
+    fn implies_reset(&self, candidate: &Candidate) -> bool {
+        (0..2).any(|index| {
+            let value_wh = self.values_wh[index];
+            self.registers[index].is_decrease(value_wh)
+                && (value_wh == 0 || candidate[index].cause == Some(Discontinuity::Reset))
+        })
+    }
+
+    /// The reset of both registers. One of them does not show it if it stays at zero, or has already
+    /// passed its old value.
+    fn find_meter_reset(&self) -> Option<Candidate> {
+        let net_wh = self.values_wh[0] - self.values_wh[1];
+        if self.values_wh == [0, 0] || net_wh.abs() > self.limits.capacity_wh {
+            return None;
+        }
+        let [discharged, charged] = [0, 1]
+            .map(|index| self.registers[index].find_reset(self.values_wh[index], self.limits));
+        Some([discharged?, charged?])
+    }
+
+    fn find_unobserved_rollovers(&self) -> Option<Candidate> {
+        let change = self.charge_change.as_ref()?;
+        let increases_wh = change.unwrap_increases_wh(&self.registers, self.values_wh);
+        let [discharged, charged] = [0, 1].map(|index| {
+            let register = &self.registers[index];
+            register.find_increase(self.values_wh[index], increases_wh[index], self.limits)
+        });
+        (change.is_consistent_with(increases_wh)).then_some([discharged?, charged?])
+    }
+
+    fn compute_score(&self, candidate: &Candidate) -> Score {
+        let increases_wh = candidate.map(|explanation| explanation.increase_wh);
+        let error_wh = match &self.charge_change {
+            Some(change) => change.compute_max_error_wh(increases_wh) as i64,
+            None => (self.registers.iter().zip(increases_wh))
+                .map(|(register, increase_wh)| (increase_wh - register.get_likely_wh()).abs())
+                .sum(),
+        };
+        let is_refuted = (self.charge_change.as_ref())
+            .is_some_and(|change| !change.is_consistent_with(increases_wh));
+        Score {
+            is_inconclusive: is_refuted
+                || candidate
+                    .iter()
+                    .any(|explanation| !explanation.is_conclusive),
+            error_wh,
+        }
+    }
+}
