@@ -30,6 +30,7 @@ pub struct StoredState {
     pub pending: Option<Entry>,
     /// Those from `last_saved`'s `next_interval` on, sorted by interval.
     pub readings: Vec<Reading>,
+    pub undated_sample: Option<Sample>,
     pub gap: Option<Gap>,
     /// Used only for an opening receipt.
     pub migration: Option<Migration>,
@@ -41,9 +42,11 @@ pub struct StoreRequest {
     /// Each replaces the reading of its interval. The newest may be of an interval that has not ended.
     pub readings: Vec<Reading>,
     /// In order. Each replaces a pending entry with its sequence number, and never an acknowledged one.
-    /// An acknowledged entry also deletes older pending entries, and the readings before its
-    /// `next_interval`.
+    /// An acknowledged entry also deletes older pending entries, the undated sample, and the readings
+    /// before its `next_interval`.
     pub entries: Vec<Entry>,
+    /// Replaces the sample that was read without the fleet time. Its `time` is the wall clock's.
+    pub undated_sample: Option<Sample>,
     /// Asks for this acknowledged entry, after the changes.
     pub read_sequence: Option<Sequence>,
 }
@@ -66,6 +69,7 @@ pub enum StoreResponse {
 pub struct MemoryStore {
     pub entries: BTreeMap<Sequence, Entry>,
     pub readings: BTreeMap<Interval, Reading>,
+    pub undated_sample: Option<Sample>,
     pub migration: Option<Migration>,
 }
 
@@ -76,6 +80,7 @@ impl MemoryStore {
             last_saved: self.list_saved_entries().next_back().cloned(),
             pending: (newest.filter(|entry| entry.acknowledgement.is_none())).cloned(),
             readings: self.readings.values().copied().collect(),
+            undated_sample: self.undated_sample,
             gap: self.find_gap(),
             migration: self.migration,
         }
@@ -92,12 +97,14 @@ impl MemoryStore {
             }
             if let Some(acknowledgement) = &entry.acknowledgement {
                 let next_interval = acknowledgement.value.next_interval;
+                self.undated_sample = None;
                 (self.readings).retain(|&interval, _| interval >= next_interval);
                 (self.entries)
                     .retain(|&other, entry| other > sequence || entry.acknowledgement.is_some());
             }
             self.entries.insert(sequence, entry);
         }
+        self.undated_sample = request.undated_sample.or(self.undated_sample);
         let entry = (request.read_sequence).and_then(|sequence| self.find_saved_entry(sequence));
         StoreResponse::Stored {
             gap: self.find_gap(),

@@ -4,7 +4,7 @@ use nexbridge_settlement::rows::LedgerRows;
 use nexbridge_settlement::store::{MemoryStore, StoreRequest, StoreResponse};
 use nexbridge_settlement::{Interval, Sequence, SiteSettlement};
 use nexbridge_types::{
-    Channel, Instant, NodeManifest, SecretKey, Service, ServiceEvent, ServiceOutput,
+    Channel, FleetTime, Instant, NodeManifest, SecretKey, Service, ServiceEvent, ServiceOutput,
 };
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -57,12 +57,13 @@ pub struct LedgerService {
 impl LedgerService {
     pub fn start(
         now: Instant,
+        wall_time: FleetTime,
         (manifest, secret): (&NodeManifest, &SecretKey),
         ledger: &Ledger,
         seed: [u8; 32],
         commit_latency: Duration,
     ) -> Self {
-        let mut settlement = SiteSettlement::new(secret, manifest, seed);
+        let mut settlement = SiteSettlement::new(secret, manifest, seed, wall_time);
         let state = Box::new(ledger.store.read_state());
         settlement.handle_store_response(now, StoreResponse::Opened(state));
         Self {

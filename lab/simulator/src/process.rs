@@ -91,6 +91,7 @@ impl Process {
                 let commit_latency = Duration::from_millis(rng.random_range(COMMIT_LATENCY_MS));
                 let settlement = LedgerService::start(
                     local_now,
+                    wall_time,
                     (manifest, secret),
                     &directory.ledger,
                     rng.random(),

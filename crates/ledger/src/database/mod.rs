@@ -31,7 +31,10 @@ const SCHEMA: &str = "
     CREATE INDEX IF NOT EXISTS saved_by_interval ON saved (interval);
     CREATE TABLE IF NOT EXISTS gaps (sequence INTEGER PRIMARY KEY) STRICT;
     CREATE TABLE IF NOT EXISTS pending (sequence INTEGER PRIMARY KEY, bytes BLOB NOT NULL) STRICT;
-    CREATE TABLE IF NOT EXISTS readings (interval INTEGER PRIMARY KEY, bytes BLOB NOT NULL) STRICT;";
+    CREATE TABLE IF NOT EXISTS readings (interval INTEGER PRIMARY KEY, bytes BLOB NOT NULL) STRICT;
+    CREATE TABLE IF NOT EXISTS undated_sample (
+        id INTEGER PRIMARY KEY CHECK (id = 0), bytes BLOB NOT NULL
+    ) STRICT;";
 
 /// What a ledger belongs to. A site refuses a ledger with a different identity.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -58,6 +58,8 @@ impl LedgerWriter {
             state.last_saved = tail.last_saved;
             state.pending = tail.pending;
             state.readings = tail.readings;
+            let query = "SELECT bytes FROM undated_sample";
+            state.undated_sample = query_values(&connection, query, [])?.pop();
             state.gap = find_gap(&connection)?;
         }
         writer.connection = Some(connection);
@@ -88,6 +90,10 @@ impl LedgerWriter {
         }
         for entry in &request.entries {
             insert_entry(&transaction, entry)?;
+        }
+        if let Some(sample) = &request.undated_sample {
+            let bytes = encode_value(sample);
+            transaction.execute("REPLACE INTO undated_sample VALUES (0, ?)", [bytes])?;
         }
         transaction.commit()?;
         self.stored_owner = Some(self.owner);
@@ -136,6 +142,7 @@ fn insert_entry(connection: &Connection, entry: &Entry) -> Result<(), ErrorKind>
     }
     let next_interval = acknowledgement.value.next_interval;
     connection.execute("DELETE FROM readings WHERE interval < ?", [next_interval])?;
+    connection.execute("DELETE FROM undated_sample WHERE id = 0", [])?;
     Ok(())
 }
 

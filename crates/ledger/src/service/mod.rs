@@ -9,13 +9,13 @@ use machine::{Input, MachineThread, TimedEvent};
 use nexbridge_settlement::site::WakeFilter;
 use nexbridge_settlement::{Interval, Price, SiteSettlement};
 use nexbridge_types::{
-    Channel, Instant, NodeManifest, SecretKey, Service, ServiceEvent, ServiceOutput,
+    Channel, FleetTime, Instant, NodeManifest, SecretKey, Service, ServiceEvent, ServiceOutput,
 };
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::mpsc::{Receiver, Sender, channel};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 use std::{io, thread};
 use store::StoreThread;
 
@@ -62,8 +62,10 @@ impl LedgerService {
         let (request_sender, request_receiver) = channel();
         let queued_event_count = Arc::new(AtomicUsize::new(0));
         let deferral_deadline = Arc::new(AtomicU64::new(0));
+        let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let wall_time = FleetTime(unix_time.as_millis() as u64);
         let machine = MachineThread {
-            settlement: SiteSettlement::new(secret, manifest, rand::random()),
+            settlement: SiteSettlement::new(secret, manifest, rand::random(), wall_time),
             inputs: input_receiver,
             deferral_deadline: deferral_deadline.clone(),
             outputs: output_sender,

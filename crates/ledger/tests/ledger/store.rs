@@ -49,6 +49,10 @@ fn sqlite_store_answers_like_the_reference_store() {
                     rng.random(),
                 )],
                 entries: vec![entry],
+                undated_sample: rng.random_bool(0.3).then(|| Sample {
+                    charge_step: rng.random(),
+                    ..Sample::default()
+                }),
                 read_sequence: Some(rng.random_range(0..=INTERVAL_COUNT)),
             };
             let response = writer.execute_request(&request).unwrap();

@@ -243,6 +243,10 @@ impl Account {
         (self.unstored.entries).push(Entry::from_acknowledged(saved, key));
     }
 
+    pub fn store_undated_sample(&mut self, sample: Sample) {
+        self.unstored.undated_sample = Some(sample);
+    }
+
     pub fn request_entry(&mut self, sequence: Sequence) {
         self.unstored.read_sequence = Some(sequence);
     }
@@ -252,7 +256,9 @@ impl Account {
         if let Some(recorder) = &mut self.recorder {
             request.readings = recorder.take_unstored_readings();
         }
-        let has_changes = !request.readings.is_empty() || !request.entries.is_empty();
+        let has_changes = !request.readings.is_empty()
+            || !request.entries.is_empty()
+            || request.undated_sample.is_some();
         (has_changes || request.read_sequence.is_some()).then_some(request)
     }
 }

@@ -4,10 +4,11 @@ use super::account::Account;
 use super::clearing::{Clearing, SignedLink};
 use super::draft::Draft;
 use super::headers::{HeaderBatch, HeaderBuffer};
-use super::meter::{ChargeMask, Limits, has_decreased};
+use super::meter::{ChargeMask, Limits};
 use super::replicas::Replicas;
 use super::retirement::Retirement;
 use super::timer::{Task, Timer};
+use super::undated::UndatedReadings;
 use super::wire::ClearingMessage;
 use crate::store::{Gap, StoreRequest, StoreResponse, StoredState};
 use crate::transport::{Event, Uplink};
@@ -65,8 +66,7 @@ pub struct SiteSettlement {
     headers: HeaderBuffer,
     clearing: Option<(Draft, Clearing)>,
     retirement: Retirement,
-    /// The highest registers that were read without the time or the store. A meter reset would lose them.
-    undated_reading: Option<(Instant, BatteryReading)>,
+    undated_readings: UndatedReadings,
     /// Set while the account waits for a reading.
     reading_deadline: Option<Instant>,
     /// From this time on, the process counts as paused since its last battery event.
@@ -89,8 +89,13 @@ pub struct SiteSettlement {
 }
 
 impl SiteSettlement {
-    /// `seed` must be fresh at every start.
-    pub fn new(secret: &SecretKey, manifest: &NodeManifest, seed: [u8; 32]) -> Self {
+    /// `seed` must be fresh at every start. `wall_time` is the machine's clock, which may be wrong.
+    pub fn new(
+        secret: &SecretKey,
+        manifest: &NodeManifest,
+        seed: [u8; 32],
+        wall_time: FleetTime,
+    ) -> Self {
         let mut rng = ChaCha20Rng::from_seed(seed);
         let schedule = Schedule::new(&manifest.parameters);
         let mut uplink = Uplink::new(manifest, rng.random());
@@ -108,7 +113,7 @@ impl SiteSettlement {
             headers: HeaderBuffer::default(),
             clearing: None,
             retirement: Retirement::default(),
-            undated_reading: None,
+            undated_readings: UndatedReadings::new(ChargeMask::from_secret(secret), wall_time),
             reading_deadline: None,
             pause_deadline: None,
             last_reading: None,
@@ -219,6 +224,7 @@ impl SiteSettlement {
         self.saved_interval = None;
         self.gap = None;
         self.fetch_gap(now, state.gap);
+        self.undated_readings.earlier_sample = state.undated_sample;
         let limits = Limits::new(&self.manifest.member.nameplate);
         let charge_mask = ChargeMask::from_secret(&self.secret);
         let mut account = Account::new(state.clone(), self.schedule, limits, charge_mask);
@@ -266,10 +272,8 @@ impl SiteSettlement {
     }
 
     fn handle_battery(&mut self, now: Instant, reading: Option<&BatteryReading>) {
-        if let Some(reading) = reading.filter(|_| self.clock.is_none() || self.account.is_none())
-            && (self.undated_reading).is_none_or(|(_, old)| !has_decreased(&old, reading))
-        {
-            self.undated_reading = Some((now, *reading));
+        if let Some(reading) = reading.filter(|_| self.clock.is_none() || self.account.is_none()) {
+            self.undated_readings.handle_reading(now, reading);
         }
         let Some(time) = self.clock.map(|clock| clock.read(now)) else {
             return;
@@ -344,7 +348,7 @@ impl SiteSettlement {
         if matches!(self.restoration, Restoration::NotStarted) {
             self.restoration = Restoration::Waiting {
                 deadline: now + RESTORE_TIMEOUT,
-                battery_readings: Vec::from_iter(self.undated_reading.take()),
+                battery_readings: Vec::from_iter(self.undated_readings.take_highest_reading()),
             };
         }
         let Restoration::Waiting {
@@ -357,7 +361,10 @@ impl SiteSettlement {
         if now < *deadline && !self.replicas.have_all_peers_restored() {
             return false;
         }
-        account.restore_readings(self.replicas.take_restored_readings());
+        let mut readings = self.replicas.take_restored_readings();
+        let undated = &self.undated_readings;
+        readings.extend(undated.date_earlier_sample(now, clock.read(now), self.schedule));
+        account.restore_readings(readings);
         for (read_at, reading) in battery_readings {
             let time = clock.read(*read_at);
             if let Some(recorder) = account
@@ -470,6 +477,11 @@ impl SiteSettlement {
         }
         self.advance_clearing(now);
         self.store_and_replicate_readings(now);
+        if let Some(sample) = (self.undated_readings).take_due_sample(now, self.clock.is_some())
+            && let Some(account) = &mut self.account
+        {
+            account.store_undated_sample(sample);
+        }
         (self.outputs).extend(std::iter::from_fn(|| self.replicas.poll_output()));
         // Energy that moved earlier would be in no receipt if the disk were lost.
         let is_power_held = self.clock.is_none() || !self.is_enrolled;
@@ -532,6 +544,7 @@ impl Service for SiteSettlement {
         [
             clearing_deadline,
             restore_deadline,
+            self.undated_readings.get_store_deadline(),
             self.get_timer_deadline(),
             self.uplink.poll_timeout(),
         ]

@@ -23,6 +23,7 @@ mod recorder;
 mod replicas;
 mod retirement;
 mod timer;
+mod undated;
 mod wake_filter;
 mod wire;
 

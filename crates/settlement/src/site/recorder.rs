@@ -20,7 +20,7 @@ pub(super) struct Recorder {
     is_store_due: bool,
 }
 
-fn build_empty_reading(interval: Interval, sample: Sample) -> Reading {
+pub(super) fn build_empty_reading(interval: Interval, sample: Sample) -> Reading {
     Reading {
         interval,
         start: sample,

@@ -7,7 +7,7 @@ use crate::{Interval, Schedule};
 use nexbridge_types::{FleetTime, NodeId};
 
 /// A meter that is reset while the site is down loses the energy of at most this time.
-const STORE_PERIOD_MS: u64 = 10_000;
+pub(super) const STORE_PERIOD_MS: u64 = 10_000;
 /// How long `Task::StoreIntervalEnd` waits for the interval's header. The replicas then share the
 /// datagrams of its flood, and on a shared disk the sites' writes do not delay its commit.
 const HEADER_TIMEOUT_MS: u64 = 500;

@@ -15,6 +15,7 @@ pub const TREASURER: SecretKey = SecretKey::from_bytes([255; 32]);
 pub const GATEWAY: NodeId = NodeId::from_gateway_index(0);
 /// Every discharge register starts here.
 pub const INITIAL_WH: i64 = 5_000_000;
+const WALL_CLOCK_ERROR_MS: u64 = 86_400_000;
 const TICK: Duration = Duration::from_millis(50);
 
 pub type Rewrite = fn(Vec<u8>) -> Option<Vec<u8>>;
@@ -168,7 +169,9 @@ impl Fleet {
     pub fn start_site(&mut self, index: usize) {
         let (id, site) = (NodeId(index as u32), &mut self.sites[index]);
         let manifest = self.manifest.build_node_manifest(id).unwrap();
-        let mut machine = SiteSettlement::new(&site.secret, &manifest, self.rng.random());
+        let wall_time = FleetTime(self.now.0 / 1_000 + WALL_CLOCK_ERROR_MS);
+        let mut machine =
+            SiteSettlement::new(&site.secret, &manifest, self.rng.random(), wall_time);
         if !site.is_store_stuck {
             let state = Box::new(site.store.read_state());
             machine.handle_store_response(self.now, StoreResponse::Opened(state));

@@ -85,6 +85,48 @@ fn meter_reset_before_a_wiped_site_has_the_time_loses_no_energy() {
     fleet.assert_billed_once(1);
 }
 
+/// Every site loses its disk and its replicas. Site 1 then runs without the fleet time, and crashes
+/// just after a reset of its meter.
+fn crash_after_undated_reset() -> Fleet {
+    let mut fleet = Fleet::start();
+    fleet.run_until(19.5);
+    // A small value after this reset lets a stale sample pass for a later one.
+    fleet.sites[1].reset_wh = fleet.sites[1].discharged_wh;
+    fleet.run_until(39.5);
+    (0..SITE_COUNT).for_each(|index| fleet.sites[index].machine = None);
+    fleet.sites[1].has_fleet_time = false;
+    (0..SITE_COUNT).for_each(|index| fleet.wipe_site(index));
+    fleet.run_until(52.0);
+    fleet.sites[1].reset_wh = fleet.sites[1].discharged_wh;
+    fleet.start_site(1);
+    fleet
+}
+
+#[test]
+fn meter_reset_and_crashes_before_a_wiped_site_has_the_time_lose_no_energy() {
+    let mut fleet = crash_after_undated_reset();
+    fleet.run_until(65.0);
+    fleet.sites[1].has_fleet_time = true;
+    fleet.start_site(1);
+    fleet.run_until(80.0);
+    fleet.settle_all_energy();
+    fleet.assert_billed_once(1);
+}
+
+#[test]
+fn undated_sample_of_an_old_disk_is_not_billed_again() {
+    let mut fleet = crash_after_undated_reset();
+    let old_store = fleet.sites[1].store.clone();
+    assert!(old_store.undated_sample.is_some());
+    fleet.sites[1].has_fleet_time = true;
+    fleet.run_until(60.0);
+    fleet.settle_all_energy();
+    fleet.sites[1].store = old_store;
+    fleet.start_site(1);
+    fleet.settle_all_energy();
+    fleet.assert_billed_once(1);
+}
+
 #[test]
 fn wipe_while_the_registers_read_zero_loses_no_energy() {
     let mut fleet = Fleet::start();

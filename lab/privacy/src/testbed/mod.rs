@@ -130,6 +130,7 @@ impl<A: Adversary> Testbed<A> {
 
     pub fn start_host(&mut self, index: usize, disk: Ledger) -> Host {
         let (manifest, secret) = (&self.manifests[index], &self.secrets[index]);
+        let wall_time = self.read_wall_clock();
         let rng = &mut self.rng;
         let directory = self.data_directory.path().join(index.to_string());
         let store = ManifestStore::open_site(manifest.clone(), &directory);
@@ -139,6 +140,7 @@ impl<A: Adversary> Testbed<A> {
         if index < SITE_COUNT {
             ledger_service = Some(LedgerService::start(
                 self.now,
+                wall_time,
                 (manifest, secret),
                 &disk,
                 rng.random(),
