@@ -379,6 +379,48 @@ fn saved_records_survive_the_loss_of_every_gateways_disk() {
     }
 }
 
+#[test]
+fn pool_takes_the_other_side_of_a_record_whose_only_acknowledgement_is_at_an_absent_site() {
+    let mut fleet = Fleet::start();
+    let mut time_s = 20.0;
+    let mut kill_after_store = |fleet: &mut Fleet, index: usize, is_saved: bool| {
+        while (fleet.sites[index].store.entries.get(&2))
+            .is_none_or(|entry| entry.acknowledgement.is_some() != is_saved)
+        {
+            time_s += 0.05;
+            assert!(time_s < 30.0, "site {index} has not stored receipt 2");
+            fleet.run_until(time_s);
+        }
+        // The site submits a stored receipt in the next tick.
+        fleet.run_until(time_s + 0.1);
+        fleet.sites[index].machine = None;
+    };
+    kill_after_store(&mut fleet, 1, false);
+    kill_after_store(&mut fleet, 0, true);
+    fleet.pool = None;
+    fleet.revise_manifest(|manifest| manifest.parameters.log_generation += 1);
+    fleet.start_empty_gateway();
+    fleet.start_site(1);
+    fleet.run_until(69.0);
+    assert_eq!(
+        fleet.sites[1].get_last_entry().receipt.value.intervals.end,
+        6
+    );
+    fleet.start_site(0);
+    fleet.settle_all_energy();
+    (0..SITE_COUNT).for_each(|index| fleet.assert_billed_once(index));
+    let [absent, present] = [0, 1].map(|index| {
+        let entry = &fleet.sites[index].store.entries[&2];
+        entry.list_records(&entry.open_statement().unwrap())[0]
+    });
+    assert_eq!(absent.counterparty, Counterparty::Site(NodeId(1)));
+    assert_eq!(present.counterparty, Counterparty::Pool);
+    assert_eq!(
+        (present.peer, present.amount),
+        (Some(NodeId(0)), -absent.amount)
+    );
+}
+
 fn rewrite_step(
     payload: Vec<u8>,
     rewrite: fn(ClearingStep) -> Option<ClearingStep>,
