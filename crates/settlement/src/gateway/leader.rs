@@ -132,8 +132,7 @@ impl Leader {
                 generation: parameters.log_generation,
             }));
         }
-        // No site holds the price lists. One that is published again during a restoration precedes the
-        // headers of the outage.
+        // A list that is returned or published during a restoration precedes the headers of the outage.
         if progress.cursor.is_some()
             && let Some((_, list)) = self.price_lists.pop_first()
         {

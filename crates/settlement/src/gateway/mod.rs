@@ -22,6 +22,7 @@ mod leader;
 mod links;
 mod parallel;
 mod pool;
+mod price_replicas;
 mod prices;
 mod queries;
 mod replies;

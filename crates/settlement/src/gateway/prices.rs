@@ -37,7 +37,7 @@ pub struct PriceList {
     /// Must exceed that of every accepted list, so that none can be replayed. Clients use the Unix
     /// time in microseconds.
     pub sequence: u64,
-    /// One of the manifest's `operator_keys`.
+    /// One of the manifest's `operator_keys`, or a gateway's key in a replica.
     pub operator_key: SignerKey,
     /// By strictly ascending interval.
     pub changes: Vec<PriceChange>,

@@ -6,9 +6,7 @@ use super::command::ReceiptReader;
 use super::prices::{PriceChange, PriceList, PriceOutcome};
 use super::replies::read_acknowledged_receipt;
 use super::store::Store;
-use super::tables::{
-    HEADERS, PERIOD_RECEIPTS, PERIODS, PRICE_CHANGES, RECEIPTS, read_last_receipt,
-};
+use super::tables::{HEADERS, PERIOD_RECEIPTS, PERIODS, RECEIPTS, read_last_receipt};
 use crate::{AcknowledgedReceipt, Certified, Header, Interval, Period, Price};
 use nexbridge_types::NodeId;
 use std::io;
@@ -98,25 +96,13 @@ impl<S: Store> Queries<'_, S> {
     /// Returns both prices of the first interval without a header, and then up to `max_count` later
     /// changes. It is empty until the log has started.
     pub fn list_prices(&self, max_count: usize) -> io::Result<Vec<PriceChange>> {
-        let Some(cursor) = self.book.progress.cursor else {
-            return Ok(Vec::new());
-        };
-        let (store, parameters) = (self.certifier.store, self.certifier.parameters);
-        let defaults = PriceChange {
-            first_interval: cursor.interval,
-            energy_price: Some(Price(parameters.tariff_micros_per_kwh)),
-            throughput_price: Some(Price(parameters.throughput_price_micros_per_kwh)),
-        };
-        let mut changes = vec![
-            self.book
-                .read_prices(store, cursor.interval)?
-                .merge_over(defaults),
-        ];
-        changes.extend(PRICE_CHANGES.scan(
-            store,
-            [cursor.interval + 1, 0]..=[u32::MAX; 2],
-            max_count,
-        )?);
+        let parameters = self.certifier.parameters;
+        let mut changes = self.book.list_prices(self.certifier.store, max_count)?;
+        if let Some(current) = changes.first_mut() {
+            (current.energy_price).get_or_insert(Price(parameters.tariff_micros_per_kwh));
+            (current.throughput_price)
+                .get_or_insert(Price(parameters.throughput_price_micros_per_kwh));
+        }
         Ok(changes)
     }
 

@@ -36,6 +36,18 @@ pub(crate) enum Message {
         #[serde(with = "serde_bytes")]
         body: Vec<u8>,
     },
+    /// Between a gateway and its neighbors only.
+    Prices(PriceReplica),
+}
+
+/// The published prices, which a site keeps for a gateway that may lose its disk.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct PriceReplica {
+    /// That of the newest price list in it.
+    pub sequence: u64,
+    /// An encoded price list, signed by a gateway.
+    #[serde(with = "serde_bytes")]
+    pub body: Vec<u8>,
 }
 
 /// Equal routes take the same path while the distances do not change.

@@ -2,8 +2,8 @@
 
 use super::call::{Call, Transmission};
 use super::message::{
-    MAX_BODY_LENGTH, MAX_HEADER_BATCH_COUNT, Message, Reply, Request, RequestId, Route,
-    TRANSPORT_TAG, decode_tagged,
+    MAX_BODY_LENGTH, MAX_HEADER_BATCH_COUNT, Message, PriceReplica, Reply, Request, RequestId,
+    Route, TRANSPORT_TAG, decode_tagged,
 };
 use super::relay::Relay;
 use super::routes::Routes;
@@ -58,6 +58,7 @@ pub struct Uplink {
     informed_peers: BTreeSet<NodeId>,
     /// The arguments of `set_history`.
     history: Option<(Option<Sequence>, Vec<Certified<Header>>)>,
+    price_replica: Option<PriceReplica>,
     rng: ChaCha12Rng,
     events: VecDeque<Event>,
     outputs: VecDeque<ServiceOutput>,
@@ -78,6 +79,7 @@ impl Uplink {
             newest_header: None,
             informed_peers: BTreeSet::new(),
             history: None,
+            price_replica: None,
             rng: ChaCha12Rng::from_seed(seed),
             events: VecDeque::new(),
             outputs: VecDeque::new(),
@@ -158,6 +160,13 @@ impl Uplink {
         }
     }
 
+    fn return_price_replica(&mut self, peer: NodeId) {
+        if let Some(replica) = self.price_replica.as_ref().filter(|_| peer.is_gateway()) {
+            let message = Message::Prices(replica.clone());
+            self.outputs.push_back(message.build_output(peer));
+        }
+    }
+
     fn report_history(&mut self, now: Instant) {
         if let Some((last_sequence, headers)) =
             self.history.clone().filter(|_| self.log_generation > 0)
@@ -190,6 +199,7 @@ impl Uplink {
                 if is_new_session {
                     self.informed_peers.remove(&peer);
                     self.show_stored_header(peer);
+                    self.return_price_replica(peer);
                 }
                 self.flood_newest_header();
             }
@@ -208,6 +218,9 @@ impl Uplink {
                     != parameters.log_generation
                 {
                     self.report_history(now);
+                    for peer in Vec::from_iter(self.routes.iterate_up_peers()) {
+                        self.return_price_replica(peer);
+                    }
                 }
             }
             _ => {}
@@ -218,6 +231,12 @@ impl Uplink {
         match message {
             Message::Distance(distance) => self.routes.handle_distance(peer, distance),
             Message::Header(header) => self.handle_flooded_header(Some(peer), &header),
+            Message::Prices(replica) => {
+                let held_sequence = self.price_replica.as_ref().map(|held| held.sequence);
+                if peer.is_gateway() && Some(replica.sequence) >= held_sequence {
+                    self.price_replica = Some(replica);
+                }
+            }
             Message::Request { body, .. } | Message::Reply { body, .. }
                 if body.len() > MAX_BODY_LENGTH => {}
             Message::Request { id, route, body } => {

@@ -321,23 +321,65 @@ fn new_weight_applies_from_the_next_period_which_the_manifest_can_start_early() 
     );
 }
 
+/// Each change has its offset from `FIRST_INTERVAL`, its energy price and its throughput price.
+fn build_price_list(sequence: u64, changes: &[(u32, Option<i64>, Option<i64>)]) -> PriceList {
+    let changes = changes
+        .iter()
+        .map(|&(offset, energy, throughput)| PriceChange {
+            first_interval: FIRST_INTERVAL + offset,
+            energy_price: energy.map(Price),
+            throughput_price: throughput.map(Price),
+        });
+    PriceList {
+        fleet_id: [0; 16],
+        sequence,
+        operator_key: OPERATOR.derive_public_keys().signing,
+        changes: changes.collect(),
+    }
+}
+
+/// Returns in the tick in which gateway 0 confirms `list`.
+fn publish_prices(fleet: &mut Fleet, list: PriceList) {
+    let (now, signed) = (fleet.now, Signed::new(list.clone(), &OPERATOR));
+    fleet.get_pool(0).submit_prices(now, signed).unwrap();
+    let outcome = (0..20).find_map(|_| {
+        fleet.run_tick();
+        let outcome = fleet
+            .get_pool(0)
+            .run_query(|queries| queries.find_price_outcome(&list));
+        outcome.unwrap().flatten()
+    });
+    assert!(matches!(outcome, Some(PriceOutcome::Accepted { .. })));
+}
+
+#[test]
+fn confirmed_prices_survive_the_loss_of_every_gateways_disk_and_key() {
+    let mut fleet = start_fleet(12);
+    let changes = [
+        (2, Some(7), None),
+        (4, Some(9), Some(1)),
+        (6, Some(-11), None),
+    ];
+    publish_prices(&mut fleet, build_price_list(5, &changes));
+    publish_prices(&mut fleet, build_price_list(6, &[(3, Some(8), None)]));
+    // Delivers what the gateways had sent before their confirmation.
+    fleet.run_tick();
+    (0..3).for_each(|index| fleet.replace_gateway_key(index));
+    (0..3).for_each(|index| fleet.restart_gateway(index, MemoryStore::default()));
+    assert_rebuild_is_needed_and_suffices(&mut fleet);
+    let headers = list_headers(&fleet);
+    let prices =
+        (headers[2..].iter()).map(|header| (header.energy_price.0, header.throughput_price.0));
+    assert_eq!(
+        Vec::from_iter(prices),
+        [(7, 30_000), (8, 30_000), (9, 1), (9, 1), (-11, 1)]
+    );
+}
+
 #[test]
 fn prices_change_only_intervals_without_a_header_and_cannot_be_replayed() {
     let mut fleet = start_fleet(7);
-    let build_list =
-        |sequence, changes: &[(u32, Option<i64>, Option<i64>)]| PriceList {
-            fleet_id: [0; 16],
-            sequence,
-            operator_key: OPERATOR.derive_public_keys().signing,
-            changes: Vec::from_iter(changes.iter().map(|&(offset, energy, throughput)| {
-                PriceChange {
-                    first_interval: FIRST_INTERVAL + offset,
-                    energy_price: energy.map(Price),
-                    throughput_price: throughput.map(Price),
-                }
-            })),
-        };
-    let first = build_list(
+    let first = build_price_list(
         5,
         &[
             (0, Some(-7), None),
@@ -345,8 +387,8 @@ fn prices_change_only_intervals_without_a_header_and_cannot_be_replayed() {
             (6, Some(11), None),
         ],
     );
-    let correction = build_list(6, &[(3, Some(8), None), (5, Some(10), None)]);
-    let replayed = build_list(4, &[(3, Some(0), None)]);
+    let correction = build_price_list(6, &[(3, Some(8), None), (5, Some(10), None)]);
+    let replayed = build_price_list(4, &[(3, Some(0), None)]);
     let now = fleet.now;
     let forged = Signed::new(first.clone(), &SecretKey::from_bytes([1; 32]));
     assert_eq!(

@@ -81,6 +81,22 @@ impl Book {
         })
     }
 
+    /// Returns the published prices of the first interval without a header, and then up to `max_count`
+    /// later changes. It is empty until the log has started.
+    pub fn list_prices(
+        &self,
+        store: &impl Store,
+        max_count: usize,
+    ) -> io::Result<Vec<PriceChange>> {
+        let Some(cursor) = self.progress.cursor else {
+            return Ok(Vec::new());
+        };
+        let mut changes = vec![self.read_prices(store, cursor.interval)?];
+        let later_keys = [cursor.interval + 1, 0]..=[u32::MAX; 2];
+        changes.extend(PRICE_CHANGES.scan(store, later_keys, max_count)?);
+        Ok(changes)
+    }
+
     /// Consumes the changes up to `interval`, which has just got its header.
     pub(super) fn advance_prices(
         &mut self,

@@ -160,6 +160,20 @@ impl<S: Store> Pool<S> {
         Ok(())
     }
 
+    pub(super) fn replicate_prices(&mut self) -> io::Result<()> {
+        if self.can_apply_entry() {
+            return Ok(());
+        }
+        let fleet_id = self.manifest.parameters.fleet_id;
+        let replicas = &mut self.price_replicas;
+        let renewed =
+            replicas.renew_replica(&self.book, &self.store, fleet_id, &self.signing_key)?;
+        if let Some(message) = renewed {
+            self.links.send_to_sites(&message);
+        }
+        Ok(())
+    }
+
     /// Forgets the unknown header once it is no evidence of a loss.
     pub(super) fn check_unknown_header(&mut self) -> io::Result<()> {
         let Some(header) = self.unknown_header else {

@@ -10,6 +10,7 @@ use super::delivery::Delivery;
 use super::inbox::Inbox;
 use super::leader::Leader;
 use super::links::Links;
+use super::price_replicas::PriceReplicas;
 use super::prices::{PriceError, PriceList, verify_price_list};
 use super::queries::Queries;
 use super::requests::{Context, Requests};
@@ -77,6 +78,7 @@ pub struct Pool<S> {
     unknown_header: Option<Header>,
     /// Each with its submission time.
     price_lists: VecDeque<(Signed<PriceList>, Instant)>,
+    price_replicas: PriceReplicas,
     /// When price lists and the request for the newest header's signatures are next repeated.
     repeat_deadline: Instant,
     last_leader_contact: Instant,
@@ -130,6 +132,7 @@ impl<S: Store> Pool<S> {
             newest_header: None,
             unknown_header: None,
             price_lists: VecDeque::new(),
+            price_replicas: PriceReplicas::default(),
             repeat_deadline: now,
             last_leader_contact: now,
             is_following_log: false,
@@ -224,6 +227,7 @@ impl<S: Store> Pool<S> {
         self.pass_to_leader(now, is_repeat_due)?;
         self.propose_commands(now)?;
         self.publish_newest_header(is_repeat_due)?;
+        self.replicate_prices()?;
         self.sign_requested_subjects(now)?;
         let (requests, mut context) = self.split_requests(now);
         requests.answer_waiters(&mut context)?;

@@ -50,7 +50,8 @@ impl<S: Store> Pool<S> {
             self.price_lists.retain(|(list, time)| {
                 list.value.sequence > accepted_sequence && now - *time < PRICE_LIST_TIMEOUT
             });
-            for (list, _) in &self.price_lists {
+            let submitted = self.price_lists.iter().map(|(list, _)| list);
+            for list in submitted.chain(self.price_replicas.find_lost_prices(&self.book)) {
                 match &mut self.leader {
                     Some(leader) => leader.push_price_list(list.clone()),
                     None => self

@@ -61,6 +61,9 @@ impl<S: Store> Pool<S> {
                     self.links
                         .send_to_site(peer, &Message::Header(header.clone()));
                 }
+                if let Some(message) = self.price_replicas.build_message() {
+                    self.links.send_to_site(peer, &message);
+                }
             }
         }
     }
@@ -83,6 +86,9 @@ impl<S: Store> Pool<S> {
                     let (requests, mut context) = self.split_requests(now);
                     requests.handle_request(&mut context, peer, id, request)?;
                 }
+            }
+            Message::Prices(replica) => {
+                (self.price_replicas).handle_returned_replica(&self.book, &self.manifest, &replica)
             }
             Message::Distance(_) | Message::Reply { .. } => {}
         }
