@@ -116,3 +116,38 @@ verify its stored header and so did not flood it. It now shows that header to it
 The sites hold headers, but no price lists. The manual said to publish the list again, but the gateways refused it until they had
 issued the outage's headers at the last known price. They now accept it during the restoration. Flooding every list to all sites
 would need no operator, at up to 4,000 rows per site and list. That was not built, since a rebuild needs a person anyway.
+
+The independent check then lost prices that the gateways had confirmed, and billed the outage at the previous ones.
+
+| Option | Outcome |
+|---|---|
+| The CLI keeps its lists, and `fleet rebuild-log` publishes them again | Not built. It does nothing for an HTTP client |
+| Sites keep the operator's signed lists | Not built. Lists overlap and are clamped to the interval of their acceptance, so a site would need all of them, and one could replay a consumed list |
+| **A gateway signs its whole schedule, and its neighbors keep the newest in memory** | Chosen. That is an ordinary price list, so the log has no new command. Only the sites on entry links hold it |
+
+A rebuilt log takes such a list only while it restores. The test empties all gateways and replaces their keys one tick after a confirmation.
+The prices are still lost if every neighbor of every gateway restarts before the gateways return, or if none of the datagrams arrives.
+
+## An absent site holds the only acknowledgement
+
+The independent check found saved records that name a neighbor whose copy names the pool, in 2 of 5 runs and in none on `a831519`. I
+expected a regression in the restoration, and found none: no commit in between touches the matching. Its profile kills a quarter
+of the sites at the instant at which it empties the gateways, and keeps them down during the rebuild. `c02d18f` spread the end of a
+clearing, which probably moved the acknowledgements to those seeds' instant. A directed test in `tests/site` now reproduces it.
+
+Site `t` has a pending receipt with a record that `s` has signed. All gateways are empty, and `s` is absent.
+
+1. `s` has saved the record, with `t` as its counterparty. The acknowledgement of `t` was lost with the gateways.
+2. `s` died between signing and storing, and has no copy.
+
+Every running node is in the same state in both. This is atomic commitment without its coordinator, which blocks.
+
+| Answer for `t` | Cost |
+|---|---|
+| Name `s` | Breaks S1 in the second execution: the counterparty has stored nothing |
+| Wait for `s` | Breaks S6. If `s` never returns, `t` is missing from every close |
+| Save the other records, and leave this one pending | Breaks S3: the saved sum is off by a mask |
+| **Name the pool** | In the first execution the two names differ. Both sites have stored the same signed commitment, and no amount or saved record changes |
+
+Two refinements were not built. Sending every acknowledgement to the neighbors costs six messages per site and interval, and only makes the case
+rarer. A later pair of records that moves the amount from the pool to `s` changes no bill, and would bring corrections back.

@@ -50,3 +50,31 @@ register. I expect those at real sites, and no register that changes its width t
 Of the fresh seeds 1400000 to 1411999, one fails, and it failed before too. In 1401189 a site restarts in an island with an empty disk. Without the
 time and a receipt it keeps its registers only in memory, so a reset and a second crash destroy 1.5 kWh. Storing that undated reading would
 save it. But after a rollback, nothing would show whether it precedes the last receipt, and it could be billed twice. That was not built.
+
+It is now, with the wall clock: the next process computes the sample's age, and merges it like a replica. A sample that is older than the
+last receipt is ignored. The write runs on a timer of 10 s, so a normal start has none, and its time reveals nothing. A directed test covers
+each case. The seed passes too, but that proves little, because other changes redraw its losses.
+
+| Alternative, not built | Why not |
+|---|---|
+| Order the samples by their values | In that seed the registers are zero both at the last receipt and after the reset |
+| A tag of the consumed sample in each statement | It misses a sample that was never consumed, and returns with a backup |
+
+Four seeds of the general campaign were listed as lost energy. In each, the error is 2.5 to 3.8 s of the site's power, which has moved between
+intervals. In 901289, 21 of 23 sites are rolled back 3.5 s after an interval's end, which loses that reading and its replicas. In 920516, 922116 and
+927903, gateways restart around clock errors of 3 s, so I infer a [fleet time](fleet-time.md#clocks-that-jump-during-a-blackout) that is 3 s off. Nothing was changed for them.
+
+## One scored choice
+
+A register searched for a rollover in two ways, a joint reset overrode the result, and the charge level overrode both. Now each register lists its
+explanations, and `step.rs` takes the pair with the least score: first whether it is conclusive and not refuted by the charge level, then its error.
+
+| Variant with two sites of 50 times the size, seeds 1 to 4,000 | Failing `metered_energy` |
+|---|---|
+| Before | 11 |
+| One score, in which a refutation ranks first | 13; the price replicas had redrawn the losses |
+| Ten scenarios that failed in only one of those rows, 10 simulation seeds each: before, and with the final score | 23 and 19 of 100 |
+
+So it is no more accurate than before. The first score had a defect that no seed showed. The tolerance for the efficiency grows with the energy, so after
+self-discharge and a step back, a reset that bills both lifetime values could fit the charge level best. The error now includes that tolerance.
+For the same reason the charge level may not prefer a reset to registers that continue, although that should resolve seed 868.
