@@ -82,6 +82,13 @@ pub(super) fn has_decreased(previous: &BatteryReading, reading: &BatteryReading)
     (read_registers(reading) - read_registers(previous)).is_decrease()
 }
 
+/// Whether the battery has moved, and by enough to count from zero to `values_wh`.
+fn fits_estimates(values_wh: [i64; 2], estimates: [Estimate; 2]) -> bool {
+    let iterate_registers = || values_wh.into_iter().zip(estimates);
+    iterate_registers().any(|(wh, estimate)| wh > 0 && estimate.get_likely_wh() > 0)
+        && iterate_registers().all(|(wh, estimate)| wh <= *estimate.get_range_wh().end())
+}
+
 pub(super) struct Meter {
     /// The discharge register and the charge register.
     registers: [Register; 2],
@@ -93,6 +100,8 @@ pub(super) struct Meter {
     charge_step: u32,
     /// Whether readings have been missing or zero since those values.
     has_reading_gap: bool,
+    /// Whether both registers read zero at `time`, unlike their last valid values.
+    has_fallen_to_zero: bool,
 }
 
 impl Meter {
@@ -106,6 +115,7 @@ impl Meter {
             charge: baseline.charge,
             charge_step: baseline.charge_step,
             has_reading_gap: false,
+            has_fallen_to_zero: false,
         }
     }
 
@@ -127,9 +137,12 @@ impl Meter {
                     power_w
                 }
             });
-        for (register, sign) in self.registers.iter_mut().zip([1, -1]) {
+        let estimates = [1, -1].map(|sign| {
             let powers_w = (self.power_w.zip(power_w)).map(|(old, new)| [sign * old, sign * new]);
-            register.advance(elapsed_ms, Estimate::new(powers_w, elapsed_ms, max_power_w));
+            Estimate::new(powers_w, elapsed_ms, max_power_w)
+        });
+        for (register, estimate) in self.registers.iter_mut().zip(estimates) {
+            register.advance(elapsed_ms, estimate);
         }
         let values = read_registers(reading);
         let values_wh = [values.discharged_wh, values.charged_wh];
@@ -138,6 +151,7 @@ impl Meter {
         let step = Step {
             registers: self.registers,
             values_wh,
+            is_count_from_zero: self.has_fallen_to_zero && fits_estimates(values_wh, estimates),
             charge_change: ChargeChange::new(self.charge, charge, self.charge_step, limits)
                 .filter(|_| self.has_reading_gap && values_wh != [0, 0]),
             limits,
@@ -153,6 +167,8 @@ impl Meter {
                 self.update_charge(charge);
             }
         }
+        self.has_fallen_to_zero = values_wh == [0, 0]
+            && self.registers.each_ref().map(Register::get_valid_value_wh) != [0, 0];
         self.time = self.time.max(time);
         self.power_w = power_w;
     }

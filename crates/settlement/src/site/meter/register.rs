@@ -238,7 +238,7 @@ impl Register {
         if (-max_step_back_wh..=*anchor.estimate.get_range_wh().end()).contains(&difference_wh) {
             explanations.push(self.start_run(Discontinuity::StepBack, value_wh, difference_wh));
         }
-        explanations.extend(self.find_reset(value_wh, limits));
+        explanations.extend(may_be_reset.then(|| self.explain_as_reset(value_wh)));
         if explanations.is_empty() {
             explanations.push(self.start_run(Discontinuity::Jump, value_wh, self.get_likely_wh()));
         }
@@ -258,7 +258,7 @@ impl Register {
         let increase_wh = self.unwrap_increase_wh(value_wh, modulus_wh, self.get_likely_wh());
         let span_wh = increase_wh - difference_wh;
         let is_usual_span = span_wh > anchor.value_wh
-            && (span_wh.count_ones() == 1 && span_wh.ilog2() % 16 == 0
+            && (span_wh.count_ones() == 1 && span_wh.ilog2().is_multiple_of(16)
                 || 10_i64.pow(span_wh.ilog10()) == span_wh);
         // A jump passes for a rollover by chance in the ratio of the range's width to the modulus.
         let is_range_narrow = 64 * (range_wh.end() - range_wh.start())
@@ -296,12 +296,16 @@ impl Register {
             .then(|| self.start_run(Discontinuity::Rollover, value_wh, increase_wh))
     }
 
-    /// Explains `value_wh` as a count from zero. One that ends at exactly the old value is none.
-    pub fn find_reset(&self, value_wh: i64, limits: Limits) -> Option<Explanation> {
+    /// Whether `value_wh` can be a count from zero. One that ends at exactly the old value is not.
+    pub fn permits_reset(&self, value_wh: i64, limits: Limits) -> bool {
         let anchor = self.get_current_anchor();
-        let increase_wh = anchor.compute_reset_energy_wh(value_wh);
-        (value_wh == 0 || value_wh != anchor.value_wh && anchor.can_count(value_wh, limits))
-            .then(|| self.start_run(Discontinuity::Reset, value_wh, increase_wh))
+        value_wh == 0 || value_wh != anchor.value_wh && anchor.can_count(value_wh, limits)
+    }
+
+    /// Explains `value_wh` as a count from zero.
+    pub fn explain_as_reset(&self, value_wh: i64) -> Explanation {
+        let increase_wh = self.get_current_anchor().compute_reset_energy_wh(value_wh);
+        self.start_run(Discontinuity::Reset, value_wh, increase_wh)
     }
 
     /// Whether `value_wh` is below both the last valid value and the suspect run.

@@ -20,6 +20,9 @@ struct Score {
 pub(super) struct Step {
     pub registers: [Register; 2],
     pub values_wh: [i64; 2],
+    /// Whether the registers had fallen to zero, and the power since that reading explains `values_wh`.
+    /// Zeros that stand for no value would end at this moment only by chance.
+    pub is_count_from_zero: bool,
     /// Present after a gap in the readings.
     pub charge_change: Option<ChargeChange>,
     pub limits: Limits,
@@ -41,11 +44,13 @@ impl Step {
         for first in discharged {
             candidates.extend(charged.iter().map(|second| [first, *second]));
         }
-        if let Some(meter_reset) = self.find_meter_reset() {
-            for candidate in &mut candidates {
-                if self.implies_reset(candidate) {
-                    *candidate = meter_reset;
-                }
+        // One register does not show a reset if it stays at zero, or has already passed its old value.
+        for candidate in &mut candidates {
+            if self.is_count_from_zero
+                || self.implies_reset(candidate) && self.permits_meter_reset()
+            {
+                *candidate = [0, 1]
+                    .map(|index| self.registers[index].explain_as_reset(self.values_wh[index]));
             }
         }
         candidates.extend(self.find_unobserved_rollovers());
@@ -61,16 +66,11 @@ impl Step {
         })
     }
 
-    /// The reset of both registers. One of them does not show it if it stays at zero, or has already
-    /// passed its old value.
-    fn find_meter_reset(&self) -> Option<Candidate> {
-        let net_wh = self.values_wh[0] - self.values_wh[1];
-        if self.values_wh == [0, 0] || net_wh.abs() > self.limits.capacity_wh {
-            return None;
-        }
-        let [discharged, charged] = [0, 1]
-            .map(|index| self.registers[index].find_reset(self.values_wh[index], self.limits));
-        Some([discharged?, charged?])
+    fn permits_meter_reset(&self) -> bool {
+        self.values_wh != [0, 0]
+            && (self.values_wh[0] - self.values_wh[1]).abs() <= self.limits.capacity_wh
+            && (self.registers.iter().zip(self.values_wh))
+                .all(|(register, value_wh)| register.permits_reset(value_wh, self.limits))
     }
 
     fn find_unobserved_rollovers(&self) -> Option<Candidate> {

@@ -221,6 +221,22 @@ fn zero_readings_of_a_new_meter_are_no_reset_although_the_power_reads_high() {
 }
 
 #[test]
+fn zeros_are_a_reset_only_if_they_end_when_the_battery_starts_to_move() {
+    for (first_value_s, offset_wh) in [(20, 0), (23, 60)] {
+        let readings = (0..30).map(|second| {
+            let power_w = if second < 20 { 0 } else { POWER_W };
+            let value_wh = match second {
+                0 => 60,
+                _ if second < first_value_s => 0,
+                _ => offset_wh + 100 + 200 * (second - 20),
+            };
+            (second, power_w, [value_wh, 0])
+        });
+        assert_eq!(measure_registers_wh(readings), [1_900, 0], "{offset_wh}");
+    }
+}
+
+#[test]
 fn decrease_of_one_register_reveals_the_reset_of_the_other() {
     for charged_wh in [0, 300] {
         let later = (60..80).map(|second| (second, 0, [9_000, charged_wh]));
