@@ -14,7 +14,7 @@ use crate::{MaskedCharge, Registers, Sample};
 use charge::ChargeChange;
 use estimate::{Estimate, MAX_READING_GAP_MS};
 use nexbridge_types::{BatteryReading, FleetTime, Nameplate};
-use register::Register;
+use register::{Register, share_reset_evidence};
 use step::Step;
 
 /// A larger register value is a device's marker for an error, and is treated like zero.
@@ -157,6 +157,7 @@ impl Meter {
             limits,
         };
         self.registers = step.choose_successors();
+        share_reset_evidence(&mut self.registers);
         if values_wh != [0, 0] {
             for (register, value_wh) in self.registers.iter_mut().zip(values_wh) {
                 if value_wh == 0 {

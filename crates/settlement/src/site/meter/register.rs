@@ -90,17 +90,15 @@ struct SuspectRun {
     cause: Discontinuity,
     first: Anchor,
     latest: Anchor,
+    /// Whether the value has risen since `first`, or the other register's since their common reset.
+    has_counted: bool,
 }
 
 impl SuspectRun {
-    fn has_counted(&self) -> bool {
-        self.latest.value_wh > self.first.value_wh
-    }
-
     /// A nonzero value that stays constant although the battery moves is a stuck read.
     fn is_explained(&self) -> bool {
         let is_stuck = self.first.value_wh != 0
-            && !self.has_counted()
+            && !self.has_counted
             && self.first.estimate.get_likely_wh() > self.latest.estimate.get_likely_wh();
         self.cause != Discontinuity::Jump && !is_stuck
     }
@@ -202,8 +200,9 @@ impl Register {
             let run = (successor.suspect_run.as_mut())
                 .filter(|run| run.latest.can_reach(value_wh, limits))?;
             run.latest.count_to(value_wh);
+            run.has_counted |= value_wh > run.first.value_wh;
             if run.first.elapsed_ms >= CONFIRMATION_TIME_MS
-                && (run.has_counted() || run.is_explained())
+                && (run.has_counted || run.is_explained())
             {
                 successor.accepted = run.latest;
                 successor.end_interruption();
@@ -328,6 +327,7 @@ impl Register {
             cause,
             first,
             latest: first,
+            has_counted: false,
         });
         Explanation {
             successor: self,
@@ -355,5 +355,16 @@ impl Register {
             .is_some_and(|run| run.latest.can_count(value_wh - run.latest.value_wh, limits));
         self.accepted.can_reach(value_wh, limits)
             && !(self.is_interrupted && (is_reset || is_jump || continues_run))
+    }
+}
+
+/// A reset of both registers is believed for both or for neither. Otherwise a sample would keep the old
+/// value of one, and a meter that starts from it would count the reset again.
+pub(super) fn share_reset_evidence([discharged, charged]: &mut [Register; 2]) {
+    if let (Some(first), Some(second)) = (&mut discharged.suspect_run, &mut charged.suspect_run)
+        && [first.cause, second.cause] == [Discontinuity::Reset; 2]
+    {
+        first.has_counted |= second.has_counted;
+        second.has_counted = first.has_counted;
     }
 }

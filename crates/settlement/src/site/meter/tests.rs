@@ -263,6 +263,16 @@ fn register_that_stays_zero_after_a_reset_counts_from_zero_after_a_restart() {
 }
 
 #[test]
+fn reset_during_a_reversal_is_not_counted_again_after_a_restart() {
+    let charging = (2..20).map(|second| (second, -POWER_W, [4, 200 * (second - 1)]));
+    let readings = [(0, POWER_W, [15, 0]), (1, 20_000, [4, 0])]
+        .into_iter()
+        .chain(charging)
+        .chain([(60, 0, [4, 3_700])]);
+    assert_eq!(measure_registers_wh(readings)[1], 3_700);
+}
+
+#[test]
 fn noisy_power_bills_nothing_to_a_register_that_has_never_counted() {
     let readings = (0..=100).map(|second| (second, 8_000 * (second % 2), [0, 50 + second]));
     assert_eq!(measure_registers_wh(readings), [0, 100]);
