@@ -44,6 +44,7 @@ impl Step {
         for first in discharged {
             candidates.extend(charged.iter().map(|second| [first, *second]));
         }
+        candidates.extend(self.find_unobserved_rollovers());
         // One register does not show a reset if it stays at zero, or has already passed its old value.
         for candidate in &mut candidates {
             if self.is_count_from_zero
@@ -53,7 +54,6 @@ impl Step {
                     .map(|index| self.registers[index].explain_as_reset(self.values_wh[index]));
             }
         }
-        candidates.extend(self.find_unobserved_rollovers());
         candidates
     }
 

@@ -237,6 +237,28 @@ fn zeros_are_a_reset_only_if_they_end_when_the_battery_starts_to_move() {
 }
 
 #[test]
+fn count_from_zero_to_the_old_value_is_a_reset_although_the_charge_level_is_constant() {
+    let build_reading = |power_w, value_wh| BatteryReading {
+        power: Power(power_w),
+        discharged_energy: Energy(value_wh),
+        ..BatteryReading::default()
+    };
+    let registers = read_registers(&build_reading(0, 60));
+    let baseline = Sample::new(FleetTime(0), registers, MaskedCharge(0));
+    let mut meter = Meter::new(baseline, build_limits());
+    for (time_ms, power_w, value_wh) in [(1_000, 0, 0), (2_000, POWER_W, 60)] {
+        let reading = build_reading(power_w, value_wh);
+        meter.handle_reading(
+            FleetTime(time_ms),
+            &reading,
+            MaskedCharge(0),
+            build_limits(),
+        );
+    }
+    assert_eq!(meter.get_total().discharged_wh, 60);
+}
+
+#[test]
 fn decrease_of_one_register_reveals_the_reset_of_the_other() {
     for charged_wh in [0, 300] {
         let later = (60..80).map(|second| (second, 0, [9_000, charged_wh]));
