@@ -74,8 +74,7 @@ fn field_inverters_pass_with_profiles_near_their_parameters() {
                 (profile.gain - inverter.gain).abs() < max_gain_error,
                 (convert_to_percent(profile.offset_w) - inverter.offset_percent).abs() < 0.12,
                 (0.13..0.3).contains(&convert_to_percent(profile.noise_w)),
-                (profile.delay_s - delay_s).abs()
-                    < 0.04 + 0.15 * inverter.reading_refresh_s + 0.25 * inverter.lag_s,
+                (profile.delay_s - delay_s).abs() < 0.02 + 0.04 * inverter.reading_refresh_s,
                 profile.settling_time_s > delay_s + inverter.reading_refresh_s,
                 (ramp_percent.recip() - inverter.ramp_limit_percent_per_s.recip()).abs() < 0.01,
                 (limit_percent - inverter.hidden_limit_percent.min(test_percent)).abs() < 1.5,
@@ -85,6 +84,21 @@ fn field_inverters_pass_with_profiles_near_their_parameters() {
             ];
             assert!(!conditions.contains(&false), "{conditions:?}: {context}");
         }
+    }
+}
+
+#[test]
+fn delay_is_resolved_behind_a_slow_register_without_noise() {
+    for damping_ratio in [None, Some(0.7)] {
+        let inverter = Inverter {
+            dead_time_s: 1.2,
+            lag_s: 0.3,
+            damping_ratio,
+            reading_refresh_s: 3.0,
+            ..Inverter::IDEAL
+        };
+        let delay_s = commission_inverter(inverter).unwrap().delay_s;
+        assert!((delay_s - 1.5).abs() < 0.1, "{inverter:?}: {delay_s} s");
     }
 }
 

@@ -144,3 +144,18 @@ fn ramp_limited_fleet_reverses_within_two_seconds_while_it_balances_at_its_ratin
         assert!(times_s.max < 2.0, "seed {seed}: {} s", times_s.max);
     }
 }
+
+#[test]
+fn single_vendor_fleets_with_slow_registers_meet_their_targets_while_balancing_begins() {
+    for (inverters, seed, target_s) in [
+        (InverterPopulation::Standard, 12, 3.0),
+        (InverterPopulation::Slow, 22, 5.0),
+    ] {
+        let mut options = build_reversal_options(inverters);
+        options.seed = seed;
+        options.site_count = 200;
+        options.settings.duration_s = 20.0;
+        let times_s = simulate_fleet(&options).figures.response_time_s.unwrap();
+        assert!(times_s.max < target_s, "{inverters}: {} s", times_s.max);
+    }
+}

@@ -1,9 +1,8 @@
 //! Derives an inverter's profile from the readings of the test steps.
 
-use super::step::{Register, Step, estimate_noise};
+use super::step::{POLL_INTERVAL_S, Register, Step, estimate_noise};
 use nexbridge_types::Power;
 use nexbridge_types::inverter::{InverterProfile, Overshoot};
-use std::f64::consts::E;
 
 /// Covers steps beyond those of the test, and a busier host.
 const SETTLING_FACTOR: f64 = 1.25;
@@ -17,8 +16,9 @@ const MIN_LIMIT_SHORTFALL: f64 = 0.01;
 const MIN_FIT_POINT_COUNT: usize = 4;
 /// A sample within this multiple of the noise is settled. The estimator's margin is the same.
 const SETTLED_NOISE_COUNT: f64 = 6.0;
-/// A second-order lag that overshoots by 1% or more peaks within this multiple of its delay.
-const MAX_PEAK_DELAY_COUNT: f64 = 3.0;
+/// A second-order lag that overshoots by 1% or more peaks within this multiple of the time in which it
+/// passes the middle one of `FIT_FRACTIONS`.
+const MAX_PEAK_RISE_TIME_COUNT: f64 = 3.0;
 
 /// A least-squares fit of `y = intercept + slope * x`.
 struct Line {
@@ -61,6 +61,14 @@ struct Progress {
     /// The part of the step that is complete, and the same in W.
     fraction: f64,
     distance_w: f64,
+}
+
+/// A sample at any time of a step.
+struct ResponsePoint {
+    time_s: f64,
+    /// The part of the step that is complete, and the magnitude of the whole step.
+    fraction: f64,
+    size_w: f64,
 }
 
 /// Returns `None` if no larger setpoint yielded more power. `rating_w` is the larger rating.
@@ -106,7 +114,7 @@ pub(super) fn build_profile(
         settling_time_s: SETTLING_FACTOR * settling_time_s,
         ramp_w_per_s,
         first_order_lag_s,
-        overshoot: measure_overshoot(steps, register, delay_s)
+        overshoot: measure_overshoot(steps, register)
             .filter(|_| first_order_lag_s.is_none() && ramp_fit.is_none()),
         max_charge_w: max_charge_w.filter(|limit| (limit.0 as f64) < rating_w),
         max_discharge_w: max_discharge_w.filter(|limit| (limit.0 as f64) < rating_w),
@@ -209,27 +217,40 @@ fn is_first_order(points: &[Progress], lag_s: f64) -> bool {
     })
 }
 
-/// Returns the largest overshoot that noise does not explain.
-fn measure_overshoot(steps: &[Step], register: &Register, delay_s: f64) -> Option<Overshoot> {
-    let threshold_w = compute_settled_threshold_w(register);
-    let (mut dead_time_s, mut peak) = (0_f64, None::<(f64, f64)>);
+/// Returns the samples of all steps larger than `min_size_w`, in the order of their times. Each step meets the
+/// register's refresh at another phase, so together they resolve a response that is shorter than its period.
+fn pool_responses(steps: &[Step], min_size_w: f64) -> Vec<ResponsePoint> {
+    let mut points = Vec::new();
     for (step, initial_w, final_w) in list_transitions(steps) {
-        let change_w = final_w - initial_w;
-        // In a smaller step, noise can hide the start of the movement.
-        if change_w.abs() * FIT_FRACTIONS[0] < threshold_w / 2.0 {
-            continue;
+        let size_w = (final_w - initial_w).abs();
+        if size_w > min_size_w {
+            points.extend(step.samples[1..].iter().map(|sample| ResponsePoint {
+                time_s: sample.time_s,
+                fraction: (sample.power_w - initial_w) / (final_w - initial_w),
+                size_w,
+            }));
         }
-        let samples = step.get_transient().iter();
-        for sample in samples.filter(|sample| sample.time_s <= MAX_PEAK_DELAY_COUNT * delay_s) {
-            let fraction = (sample.power_w - initial_w) / change_w;
-            let share = fraction - 1.0;
-            if fraction < FIT_FRACTIONS[0] {
-                dead_time_s = dead_time_s.max(sample.time_s);
-            } else if share * change_w.abs() > threshold_w
-                && peak.is_none_or(|(largest, _)| share > largest)
-            {
-                peak = Some((share, sample.time_s));
-            }
+    }
+    points.sort_by(|left, right| left.time_s.total_cmp(&right.time_s));
+    points
+}
+
+/// Returns the largest overshoot that noise does not explain.
+fn measure_overshoot(steps: &[Step], register: &Register) -> Option<Overshoot> {
+    let threshold_w = compute_settled_threshold_w(register);
+    // In a smaller step, noise can hide the start of the movement.
+    let points = pool_responses(steps, threshold_w / 2.0 / FIT_FRACTIONS[0]);
+    let risen = (points.iter()).find(|point| point.fraction > FIT_FRACTIONS[1])?;
+    let max_time_s = MAX_PEAK_RISE_TIME_COUNT * risen.time_s;
+    let (mut dead_time_s, mut peak) = (0.0, None::<(f64, f64)>);
+    for point in points.iter().take_while(|point| point.time_s <= max_time_s) {
+        let share = point.fraction - 1.0;
+        if point.fraction < FIT_FRACTIONS[0] {
+            dead_time_s = point.time_s;
+        } else if share * point.size_w > threshold_w
+            && peak.is_none_or(|(largest, _)| share > largest)
+        {
+            peak = Some((share, point.time_s));
         }
     }
     let (share, time_s) = peak?;
@@ -245,22 +266,28 @@ fn compute_settled_threshold_w(register: &Register) -> f64 {
     SETTLED_NOISE_COUNT * register.noise_w + register.step_w / 2.0
 }
 
-/// Returns the time at which a step is as complete as a first-order lag after one time constant: the middle
-/// between the latest sample before that point and the earliest one after it, over all steps.
+/// Returns the area between a unit step and its response. That is the time by which the power trails a ramp,
+/// whatever the order of the lag.
 fn measure_delay(steps: &[Step], register: &Register) -> f64 {
-    let brackets = list_transitions(steps).filter_map(|(step, initial_w, final_w)| {
-        let change_w = (final_w - initial_w).abs();
-        let pair = (step.samples.windows(2))
-            .find(|pair| (pair[1].power_w - final_w).abs() < change_w / E)?;
-        // A register without noise does not show its refreshes during the dead time.
-        let earlier_s = pair[0].time_s.max(pair[1].time_s - register.refresh_s);
-        (change_w > 2.0 * register.get_threshold_w()).then_some((earlier_s, pair[1].time_s))
-    });
-    let bracket = brackets.reduce(|left, right| (left.0.max(right.0), left.1.min(right.1)));
+    let points = pool_responses(steps, 2.0 * register.get_threshold_w());
+    let Some(first) = points.first() else {
+        return 0.0;
+    };
+    // A register without noise has no samples during the dead time, whose last refresh precedes `first` by about
+    // the mean spacing of the points.
+    let gap_s = (register.refresh_s / (steps.len() - 1) as f64).min(first.time_s);
+    let mut area_s = first.time_s - gap_s * first.fraction / 2.0;
+    // The points after the first settled one would add only their noise.
+    let threshold_w = compute_settled_threshold_w(register);
+    let unsettled_count = (points.iter())
+        .rposition(|point| (1.0 - point.fraction).abs() * point.size_w > threshold_w)
+        .map_or(0, |index| index + 1);
+    for pair in points.windows(2).take(unsettled_count) {
+        let fraction = pair[0].fraction.midpoint(pair[1].fraction);
+        area_s += (pair[1].time_s - pair[0].time_s) * (1.0 - fraction);
+    }
     // A sample is seen half a poll interval late, on average.
-    bracket.map_or(0.0, |(earlier_s, later_s)| {
-        (earlier_s.midpoint(later_s) - register.get_poll_interval_s() / 2.0).max(0.0)
-    })
+    (area_s - POLL_INTERVAL_S / 2.0).max(0.0)
 }
 
 /// Returns the latest time at which the readings of a step settled. The steps may have missed the least

@@ -18,7 +18,7 @@ use nexbridge_types::inverter::InverterProfile;
 use nexbridge_types::{BatteryReading, Instant, Nameplate, Power};
 use std::collections::VecDeque;
 use std::time::Duration;
-use step::{MAX_REFRESH_S, MIN_POLL_INTERVAL_S, Register, Sample, Step, estimate_noise};
+use step::{MAX_REFRESH_S, POLL_INTERVAL_S, Register, Sample, Step, estimate_noise};
 
 const MAX_RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
 /// A metered power above this multiple of the largest setpoint so far ends the test at once.
@@ -95,13 +95,7 @@ impl Commissioning {
     }
 
     pub fn get_next_poll_time(&self) -> Instant {
-        let is_refresh_known = self.finished_steps.len() > 1;
-        let interval_s = if is_refresh_known {
-            self.register.get_poll_interval_s()
-        } else {
-            MIN_POLL_INTERVAL_S
-        };
-        self.read_at + Duration::from_secs_f64(interval_s)
+        self.read_at + Duration::from_secs_f64(POLL_INTERVAL_S)
     }
 
     /// Call it after each reading, at the time of the write.

@@ -4,9 +4,8 @@ use std::f64::consts::GOLDEN_RATIO;
 
 /// The longest refresh period of a power register that commissioning supports.
 pub(super) const MAX_REFRESH_S: f64 = 4.0;
-pub(super) const MIN_POLL_INTERVAL_S: f64 = 0.01;
-/// A slow register is polled this many times per refresh period.
-const POLLS_PER_REFRESH: f64 = 20.0;
+/// The resolution of a sample's time. A slow register needs it most, because its few samples average nothing out.
+pub(super) const POLL_INTERVAL_S: f64 = 0.01;
 /// A register that is constant for this time has no noise. Two noisy samples may be equal by chance.
 const MIN_NOISELESS_TIME_S: f64 = 2.5 * MAX_REFRESH_S;
 /// A device that has not moved after this time ignores the step.
@@ -39,10 +38,6 @@ pub(super) struct Register {
 }
 
 impl Register {
-    pub fn get_poll_interval_s(&self) -> f64 {
-        (self.refresh_s / POLLS_PER_REFRESH).max(MIN_POLL_INTERVAL_S)
-    }
-
     /// Returns the least difference between two readings that is no noise.
     pub fn get_threshold_w(&self) -> f64 {
         7.0 * self.noise_w + 1.5 * self.step_w
