@@ -113,7 +113,8 @@ impl Step {
 
     /// Ends the first step, to 0 W, once its samples show the noise.
     pub fn poll_idle(&mut self, time_s: f64) -> bool {
-        if time_s - self.get_last_sample().time_s > MIN_NOISELESS_TIME_S {
+        // A register that has moved must be constant for that much longer: a coarse one can repeat a noisy value.
+        if time_s - self.get_last_sample().time_s > MIN_NOISELESS_TIME_S + self.anchor.time_s {
             self.plateau_index = self.samples.len() - 1;
             return true;
         }
@@ -144,4 +145,25 @@ pub(super) fn estimate_noise(steps: &[Step]) -> f64 {
         .map(|pair| (pair[1].power_w - pair[0].power_w).powi(2))
         .fold(0.0, |sum, square| sum + square);
     (square_sum / (2 * pairs.count()).max(1) as f64).sqrt()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn noisy_register_that_repeats_a_value_does_not_end_the_idle_step() {
+        let register = Register {
+            noise_w: 0.0,
+            step_w: 1_000.0,
+            refresh_s: 3.0,
+            onset_s: None,
+        };
+        assert!(Step::new(0.0, 0.0).poll_idle(11.0));
+        let mut step = Step::new(0.0, 0.0);
+        for (time_s, power_w) in [(3.0, 7_000.0), (6.0, -4_000.0)] {
+            step.add_sample(Sample { time_s, power_w }, &register);
+        }
+        assert!(!step.poll_idle(6.0 + 11.0));
+    }
 }
