@@ -7,8 +7,9 @@ use nexbridge_types::{Instant, Power};
 use std::time::Duration;
 
 /// An inverter with a longer delay writes its ramps early by the excess, so that the powers of all sites
-/// change together.
-const NOMINAL_DELAY: Duration = Duration::from_millis(100);
+/// change together. It is the lag of the fastest inverters plus the resolution of commissioning, because a
+/// faster inverter leads all others by the difference.
+const NOMINAL_DELAY: Duration = Duration::from_millis(60);
 
 impl Controller {
     /// Returns the setpoint to write to the battery, if any. `command` is the fleet's, or zero once it has
@@ -57,8 +58,8 @@ impl Controller {
         }
     }
 
-    /// Returns the assignment for the time at which a write at `now` takes effect. Beyond the time for which
-    /// every lease has arrived, it is extrapolated.
+    /// Returns the assignment for the time at which a write at `now` takes effect. Beyond the expected start
+    /// of the next lease, it is extrapolated.
     fn compute_early_assignment(&self, now: Instant, command: Power) -> Power {
         let Some(step_at) = (self.schedule.find_last_step(now)).filter(|_| self.is_fleet_active)
         else {
@@ -67,9 +68,10 @@ impl Controller {
         // A setpoint that is held for a whole write interval is best for the middle of it.
         let delay = self.device.get_delay() + self.device.get_write_interval() / 2;
         let (lead, known_lead) = match self.schedule.get_newest_lease(now) {
-            Some(Lease { timing, .. }) => (
+            Some(Lease { timing, start, .. }) => (
                 delay.saturating_sub(NOMINAL_DELAY),
-                timing.get_regular_lead() - timing.get_lead(),
+                (*start + timing.period - step_at)
+                    .max(timing.get_regular_lead() - timing.get_lead()),
             ),
             None => (Duration::ZERO, Duration::ZERO),
         };
