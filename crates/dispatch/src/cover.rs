@@ -10,7 +10,7 @@ use crate::balance::BalanceInput;
 use crate::device::Device;
 use crate::knots::FIRST_SHARE;
 use crate::limits::{PowerRange, get_rating};
-use crate::offer::{CENTER_KNOT, Curve};
+use crate::offer::{CENTER_KNOT, Curve, KNOT_COUNT};
 use crate::timing::LeaseTiming;
 use std::time::Duration;
 
@@ -78,6 +78,24 @@ impl SlowInverter {
             max_in_band_w_per_s,
             extrapolation_s,
         })
+    }
+
+    /// Shifts `curve` so that its center exceeds `assigned` by no more than the inverter can follow in
+    /// `ramp_duration`. A small island clears little of a site's balancing power, and a merge would otherwise
+    /// assign all of the rest in one ramp.
+    pub(crate) fn limit_unassigned_power(
+        &self,
+        curve: &mut Curve,
+        assigned: f64,
+        ramp_duration: Duration,
+    ) {
+        let centers = PowerRange::from_points([0.0, assigned].into_iter())
+            .widen(self.max_w_per_s * ramp_duration.as_secs_f64());
+        let shift = centers.clamp(curve[CENTER_KNOT]) - curve[CENTER_KNOT];
+        let limits = PowerRange::from_points(curve.iter().copied());
+        for power in &mut curve[1..KNOT_COUNT - 1] {
+            *power = limits.clamp(*power + shift);
+        }
     }
 
     /// Keeps `curve` within what the inverter can follow in one `period` from `previous`. `range` holds its limits.

@@ -1,8 +1,8 @@
 //! Fleets of commissioned inverters keep their promises and their response times, in virtual time.
 
 use nexbridge_scenario::{
-    GeneratorOptions, InverterPopulation, Report, Scenario, SetpointPattern, Settings, Verdict,
-    check_promises, generate_scenario,
+    Fault, FaultAction, GeneratorOptions, Inverter, InverterPopulation, Report, Scenario,
+    SetpointPattern, Settings, Verdict, check_promises, generate_scenario,
 };
 use nexbridge_simulator::{Simulation, SimulationOptions};
 
@@ -158,4 +158,44 @@ fn single_vendor_fleets_with_slow_registers_meet_their_targets_while_balancing_b
         let times_s = simulate_fleet(&options).figures.response_time_s.unwrap();
         assert!(times_s.max < target_s, "{inverters}: {} s", times_s.max);
     }
+}
+
+#[test]
+fn slow_site_returns_from_a_partition_without_a_step_to_its_balancing_power() {
+    let mut scenario = generate_scenario(&GeneratorOptions {
+        site_count: 12,
+        pattern: SetpointPattern::Constant,
+        ..build_reversal_options(InverterPopulation::Fast)
+    })
+    .unwrap();
+    let (site_index, site) = (scenario.sites.iter_mut().enumerate())
+        .max_by_key(|(_, site)| site.nameplate.get_rating())
+        .unwrap();
+    site.initial_soc_percent = 60.0;
+    let rating_w = site.nameplate.get_rating().0 as f64;
+    scenario.inverters[site_index] = Inverter {
+        dead_time_s: 1.2,
+        lag_s: 0.3,
+        ..Inverter::IDEAL
+    };
+    scenario.faults = vec![Fault {
+        time_s: 30.0,
+        action: FaultAction::Partition,
+        nodes: vec![site.id],
+        duration_s: Some(30.0),
+        value: None,
+    }];
+    let outcome = Simulation::new(&scenario, SimulationOptions::default())
+        .unwrap()
+        .finish();
+    let command_w = scenario.setpoints[0].power.0 as f64;
+    let max_error_w = (outcome.traces.power.iter())
+        .filter(|row| row.time_s >= 60.0)
+        .map(|row| (row.total_power_w - command_w).abs())
+        .fold(0.0, f64::max);
+    // That is the tolerance of a balancing fleet.
+    assert!(
+        max_error_w < 0.05 * rating_w,
+        "the error is {max_error_w} W at a rating of {rating_w} W"
+    );
 }

@@ -9,7 +9,7 @@ use crate::offer::*;
 use crate::slew::SlewBudget;
 use crate::timing::LeaseTiming;
 use crate::tracker::Goal;
-use nexbridge_types::Instant;
+use nexbridge_types::{Instant, Power};
 
 /// Near a charge limit, the site offers what it can sustain for these times. The inner knots taper
 /// earlier, so that the site hands over its share slowly while the fleet has power to spare. At 1C
@@ -77,6 +77,17 @@ impl Controller {
                 f64::from(self.device.is_level_suspect()) * SENSOR_TEST_SHARE * range.lowest;
             curve.map(|power| range.clamp(power + test_power))
         };
+        // A connected site keeps its center, which is its priority when a large command makes power scarce.
+        let lease = self.get_counted_lease(now);
+        if let Some(inverter) = SlowInverter::detect(&self.device)
+            && lease.is_none_or(|lease| !lease.holds_command)
+        {
+            let assigned = lease.map_or(Power::ZERO, |lease| {
+                lease.totals.compute_site_power(&lease.offer, Power::ZERO)
+            });
+            let ramp_duration = request.timing.get_ramp_duration();
+            inverter.limit_unassigned_power(&mut self.curve, assigned.0 as f64, ramp_duration);
+        }
         let previous_curve = self.curve;
         let is_continuous = self.is_fleet_active
             && (self.schedule.get_newest_lease(request.continuity_until)).is_some();
