@@ -3,7 +3,7 @@
 //! Sites poll their batteries at different times. While large balancing flows start or ramp, the sum
 //! of their readings is a power that the fleet never had. A site therefore reports the mean of the writes
 //! that were in effect during a window that all sites of an epoch share, plus the deviation of its newest
-//! reading from its writes. A new command is reported only once a reading has followed it. At constant
+//! reading from its writes. A command after the window counts once a reading has followed it. At constant
 //! power, the report equals the reading.
 
 use crate::history::History;
@@ -70,8 +70,8 @@ pub(crate) struct MeterAligner {
     is_deviation_noise: bool,
     mean_deviation: f64,
     noisy_count: f64,
-    /// The target that the newest reading has settled on.
-    metered_target: Power,
+    /// The newest reading has settled on the writes up to this time.
+    metered_until: Instant,
     target_poll_at: Option<Instant>,
     step_poll_at: Option<Instant>,
 }
@@ -100,7 +100,7 @@ impl MeterAligner {
             mean_deviation: 0.0,
             // Commissioning has shown that the mean is zero. A few readings would only report their noise.
             noisy_count: profile.map_or(0.0, |_| MAX_MEAN_COUNT),
-            metered_target: Power::ZERO,
+            metered_until: Instant::default(),
             target_poll_at: None,
             step_poll_at: None,
         }
@@ -156,10 +156,10 @@ impl MeterAligner {
         self.step_poll_at.take_if(|time| *time <= now);
         self.newest_reading = metered;
         self.range = range;
-        self.metered_target = self.writes.find_value(now - self.settling_time).target;
+        self.metered_until = now - self.settling_time;
         // During a step, the writes explain any power between the old and the new one, even that of a
         // stuck battery. The previous deviation then stands, as far as the reading allows.
-        let is_stepping = self.metered_target != self.writes.get_newest_value().target;
+        let is_stepping = self.find_metered_target() != self.writes.get_newest_value().target;
         let presumed = metered - if is_stepping { self.deviation } else { 0.0 };
         let [recent, settling] =
             [self.write_window, self.tail_window].map(|window| {
@@ -183,6 +183,10 @@ impl MeterAligner {
         }
     }
 
+    fn find_metered_target(&self) -> Power {
+        self.writes.find_value(self.metered_until).target
+    }
+
     /// Whether a ramp-limited inverter may have been off its ramp during the window of the epoch that started at
     /// `started_at`, as after a restart. The writes then do not determine its power.
     pub(crate) fn is_off_ramp(&self, started_at: Instant) -> bool {
@@ -191,7 +195,7 @@ impl MeterAligner {
     }
 
     /// Returns the mean of the writes in effect during the window of the epoch that started at `started_at`. One for
-    /// another target than the metered one counts as what `compute_assignment` gives for that target and its time,
+    /// an earlier target than the metered one counts as what `compute_assignment` gives for that target and its time,
     /// unless the inverter cannot step.
     pub(crate) fn compute_mean_write(
         &self,
@@ -199,13 +203,15 @@ impl MeterAligner {
         compute_assignment: impl Fn(Instant, Power) -> f64,
     ) -> f64 {
         let start = started_at - READING_AGE - self.delay;
+        let metered_target = self.find_metered_target();
         let mut energy = 0.0;
         for span in self.writes.list_spans(start, start + WINDOW_LENGTH) {
             let (write, duration) = (span.value, span.end - span.start);
             let mut power = write.power;
-            if write.target != self.metered_target && self.max_ramp_w_per_s.is_none() {
+            let is_superseded = write.target != metered_target && span.start < self.metered_until;
+            if is_superseded && self.max_ramp_w_per_s.is_none() {
                 let time = span.start + duration / 2 + self.delay;
-                power = compute_assignment(time, self.metered_target);
+                power = compute_assignment(time, metered_target);
             }
             energy += power * duration.as_secs_f64() - write.compute_ramp_deficit(span.start)
                 + write.compute_ramp_deficit(span.end);
@@ -297,6 +303,15 @@ pub(crate) mod tests {
                 "at {time_ms} ms"
             );
         }
+    }
+
+    #[test]
+    fn late_poll_does_not_keep_a_command_from_before_the_window() {
+        let mut aligner = MeterAligner::new(None);
+        read_and_report(&mut aligner, 1_900, 0.0);
+        write_power(&mut aligner, 2_000, 100, 100.0);
+        let power = aligner.compute_mean_write(Instant(3_400_000), |_, target| target.0 as f64);
+        assert_eq!(power, 100.0);
     }
 
     #[test]
