@@ -179,7 +179,7 @@ def check_status(run: Recording) -> Cases:
 
 
 def check_status_age(run: Recording) -> Cases:
-    """During transients and outages too, `delivered_w` is a sum of values that the power registers have held since the stated age."""
+    """During transients and outages too, `delivered_w` is a sum of values that the power registers have held between the stated ages."""
     refreshes_s = np.array([p.refresh_s for p in run.parameters])
     times_s = STATE_PERIOD_S * np.arange(len(run.states))[:, None]
     outages = [
@@ -192,7 +192,7 @@ def check_status_age(run: Recording) -> Cases:
             continue
         measured_s = time_s - status["age_s"]
         is_readable = (times_s > measured_s - refreshes_s - STATE_PERIOD_S) & (
-            times_s < time_s + STATE_PERIOD_S
+            times_s < time_s - status.get("min_age_s", 0) + STATE_PERIOD_S
         )
         powers_w = np.ma.masked_where(~is_readable, run.states[:, :, POWER])
         lowest_w, highest_w = powers_w.min(axis=0), powers_w.max(axis=0)

@@ -1,7 +1,7 @@
 """Checks the commands that change a fleet. Each check yields a verdict and a description per case."""
 
 from check_dispatch import DEADLINE_S, Cases
-from recording import POWER, STATE_PERIOD_S, Recording
+from recording import CHARGE_PERCENT, POWER, STATE_PERIOD_S, Recording
 
 
 def compute_peak_fraction(run: Recording, site: str, start_s: float) -> float:
@@ -11,8 +11,19 @@ def compute_peak_fraction(run: Recording, site: str, start_s: float) -> float:
     return float(peak_w / run.parameters[int(site)].rating_w)
 
 
+def is_power_expected(run: Recording, site: str, start_s: float) -> bool:
+    """True if a command after `start_s` moves the site toward the mean charge level."""
+    levels = run.get_states(start_s)[:, CHARGE_PERCENT]
+    deviation = levels[int(site)] - levels.mean()
+    return any(
+        power_w * deviation > 0
+        for time_s, power_w in run.commands
+        if time_s >= start_s and site not in run.list_absent_nodes(time_s + DEADLINE_S)
+    )
+
+
 def check_membership(run: Recording) -> Cases:
-    """Every `fleet` command succeeds, added and rekeyed sites move power, and retired ones idle once they are reachable."""
+    """Every `fleet` command succeeds, added and rekeyed sites move power, and retired ones ramp to 0 W."""
     for event in run.get_events("command"):
         if event["arguments"][0] == "fleet":
             yield event["code"] == 0, f"{event['arguments']}: {event['stderr']}"
@@ -20,7 +31,7 @@ def check_membership(run: Recording) -> Cases:
         for site in set(fault.nodes) & set(run.plan.sites):
             fraction = compute_peak_fraction(run, site, fault.end_s + DEADLINE_S)
             yield (
-                fraction > 0.01,
+                fraction > 0.01 or not is_power_expected(run, site, fault.end_s),
                 f"site {site} reaches {fraction:.1%} of its rating after the {fault.action}",
             )
     for retirement in run.plan.retirements:
@@ -30,9 +41,10 @@ def check_membership(run: Recording) -> Cases:
             for fault in run.faults
             if site in fault.nodes and fault.start_s <= retirement.start_s
         ]
-        start_s = max([retirement.start_s, *ends_s]) + DEADLINE_S
+        start_s = max([retirement.start_s, *ends_s])
+        start_s += DEADLINE_S + 1 / run.parameters[int(site)].ramp_fraction_per_s
         fraction = compute_peak_fraction(run, site, start_s)
         yield (
             fraction <= 0.01,
-            f"retired site {site} reaches {fraction:.1%} of its rating after {start_s} s",
+            f"retired site {site} reaches {fraction:.1%} of its rating after {start_s:.0f} s",
         )

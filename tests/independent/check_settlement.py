@@ -248,6 +248,8 @@ def check_save_time(run: Recording) -> Cases:
         for header in list_headers(run):
             if any(header["end_s"] > time_s + INTERVAL_S for time_s in retirements_s):
                 break
+            if header["end_s"] <= run.plan.join_times_s.get(site, -np.inf):
+                continue
             saved_s = min(
                 (time_s for time_s, last in saves if last >= header["interval"]),
                 default=np.inf,
