@@ -49,3 +49,13 @@ fleet delivered -3.47 of -5 MW with all sites counted. Storing first protected n
 supply again, so a node now applies and forwards the update from memory, and retries the write every 10 s.
 With the disks of one site and one gateway full (tmpfs), five sites delivered -4.5 of -4.5 MW on the new
 key, and both files appeared once there was room.
+
+## Catching up without losing epochs
+
+A node whose link indexes change leaves its open epochs, which then have no total. After a partition with ten revisions, the stale
+sites applied one per round trip, and on mobile links the fleet had no result for the whole 5 to 9 s. The independent check
+missed P1's deadline that way in 3 of 9 runs. A change of a neighbor's ratings did the same, although it moves no index.
+
+Links are now rebuilt only if a neighbor's id or key changes, and a node that knows of a newer revision defers that for up to 5 s, as it
+already does for a handover. Other revisions, such as a revoked operator key, do not wait. Remapping the indexes inside open gathers would
+lose no epoch at all, but would have to enter their model check; it was not built.

@@ -204,6 +204,14 @@ pub struct NodeManifest {
     pub neighbors: Vec<Member>,
 }
 
+impl NodeManifest {
+    /// Whether both list the same neighbors with the same keys, in the same order.
+    pub fn has_same_links(&self, other: &Self) -> bool {
+        let get_identity = |member: &Member| (member.id, member.keys);
+        (self.neighbors.iter().map(get_identity)).eq(other.neighbors.iter().map(get_identity))
+    }
+}
+
 impl Signable for Manifest {
     const DOMAIN: &'static str = "nexbridge manifest v2\0";
 }

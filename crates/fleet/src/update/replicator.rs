@@ -283,7 +283,10 @@ impl Replicator {
         let is_handed_over = |(&id, peer): (&NodeId, &Peer)| {
             is_kept(id) || !peer.is_up || peer.revision == self.revision
         };
-        if now < *deadline && !self.peers.iter().all(is_handed_over) {
+        // Each change of a node's links costs the fleet an epoch, so a node that catches up makes only one.
+        let is_intermediate =
+            self.select_source().is_some() && !manifest.has_same_links(&self.applied);
+        if now < *deadline && (is_intermediate || !self.peers.iter().all(is_handed_over)) {
             return None;
         }
         self.peers.retain(|&id, _| is_kept(id));

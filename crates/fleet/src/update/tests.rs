@@ -1,7 +1,8 @@
 //! Replication on virtual time, with real stores and links that deliver in order after a random delay.
 
 use super::ManifestStore;
-use super::replicator::Replicator;
+use super::message::Message;
+use super::replicator::{HANDOVER_TIMEOUT, Replicator};
 use super::service::run_job;
 use crate::authority::Authority;
 use crate::change::Change;
@@ -382,4 +383,34 @@ fn site_that_cannot_write_applies_updates_and_stores_them_later() {
         open_store(&directory, NodeId(1)).get_node_manifest(),
         store.get_node_manifest()
     );
+}
+
+#[test]
+fn links_change_at_the_newest_revision_or_at_the_timeout() {
+    let (_temporary, _, authority) = create_authority(&build_specification(8, None));
+    let first = authority
+        .get_manifest()
+        .build_node_manifest(NodeId(0))
+        .unwrap();
+    let source = first.neighbors[0].id;
+    for (revision, delay, expected) in [
+        (2, Duration::ZERO, false),
+        (2, HANDOVER_TIMEOUT, true),
+        (3, Duration::ZERO, true),
+    ] {
+        let mut replicator = Replicator::new(first.clone(), 1);
+        replicator.handle_link_change(source, true, true);
+        let announcement = postcard::to_stdvec(&Message::Announce { revision: 3 }).unwrap();
+        replicator.handle_message(Instant(0), source, &announcement);
+        let mut manifest = first.clone();
+        manifest.parameters.revision = revision;
+        manifest.neighbors.pop();
+        replicator.handle_stored_revision(Instant(0), revision, manifest);
+        let is_applied = std::iter::from_fn(|| replicator.poll_output(Instant(0) + delay))
+            .any(|output| matches!(output, ServiceOutput::ApplyManifest(_)));
+        assert_eq!(
+            is_applied, expected,
+            "revision = {revision}, delay = {delay:?}"
+        );
+    }
 }

@@ -23,7 +23,11 @@ impl Node {
         {
             controller.set_nameplate(manifest.member.nameplate);
         }
-        if old.neighbors != manifest.neighbors {
+        if old.has_same_links(&manifest) {
+            for (neighbor, member) in self.neighbors.iter_mut().zip(&manifest.neighbors) {
+                neighbor.link.peer = member.clone();
+            }
+        } else {
             self.rebuild_links(now);
         }
         self.events
