@@ -243,7 +243,8 @@ impl Rounds {
         }
         if self.election.get_own_rank() == Some(id.rank) || !announcement.is_valid(id, parameters) {
             context.counters.rejected_announcements += 1;
-            return;
+            // This node's manifest may lack the initiator's new key. The link is up, so the peer would never time out.
+            return self.epochs.decline(link_index, id);
         }
         if is_accepted && participation == Participation::New {
             let reply_timeout = (context.get_reply_timeout)();

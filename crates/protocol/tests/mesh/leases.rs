@@ -1,6 +1,7 @@
 //! The fleet's power while results change, sites are lost and leases end.
 
 use crate::network::{Network, build_ring_manifest};
+use nexbridge_types::NodeId;
 use nexbridge_types::battery::REVERT_TIMEOUT;
 
 const COMMAND_W: i64 = 600_000;
@@ -143,4 +144,22 @@ fn gateway_with_another_signing_key_holds_no_command_and_sets_no_time() {
         assert_eq!(host.power.0, 0);
         assert_eq!(host.node.get_fleet_time(network.now), None);
     }
+}
+
+#[test]
+fn site_with_a_stale_gateway_key_does_not_block_the_epochs_of_the_others() {
+    let mut manifest = build_ring_manifest(6, 1);
+    // Every neighbor of site 3 needs two other links, or it withdraws too.
+    let chords = [(0, 2), (0, 4), (1, 5)].map(|(a, b)| (NodeId(a), NodeId(b)));
+    manifest.links.extend(chords);
+    let mut network = Network::start(manifest);
+    network.submit_setpoint(6, network.build_setpoint(1, COMMAND_W, 600_000));
+    network.manifest.parameters.gateway_keys[0] = network.manifest.members[0].keys.signing;
+    network.hosts[3] = network.start_host(3);
+    network.run_for(5.0);
+    for _ in 0..100 {
+        network.run_for(0.1);
+        network.assert_power(0..6, COMMAND_W);
+    }
+    assert_eq!(network.get_site_count(6), Some(5));
 }
