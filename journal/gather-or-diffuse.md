@@ -115,7 +115,7 @@ replaces the flag for changed peers, so a join no longer causes a quick switch.
 
 The day of 24 sites then broke `no_swing` in none of its 655,547 samples, and kept P2 to P4. Two recoveries were still late, by 0.1 and 1.0 s.
 **It had 35 wrong status rows of 86,401, where the previous design's day recorded none.** They were not diagnosed. A stop keeps the site count,
-so `hold_report` takes it for a battery's fault, which is my guess.
+so `hold_report` takes it for a battery's fault, which is my guess. [Deleting that hold](status-metered-power.md#writes-in-a-common-window) removed them.
 
 The stop's small steps exposed a defect in the inverter's estimator. A step that a late poll had timed also raised the *lower* bound of the
 delay, and uncommissioned sites learned a gain that was 1% off. I first blamed overdrive, which those sites do not have.

@@ -59,4 +59,54 @@ old target's power. With a 44 MW site, whose register has steps of 10 kW, status
   did not help (seed 209). The tail of a step is now excused on both sides, which fixed two of six seeds.
 - A held report froze a ramping site's power for 1.5 s (seed 280). It is now limited to the ramp at the time of the report.
 - `uncontrolled_w` ended with the watchdog, although a ramp limit adds up to 10 s. Sites now include that time in the census.
-- `age_s` is the age of the round. Its readings are older by up to a poll interval and a refresh period, which status does not state.
+
+## Writes in a common window
+
+The design above broke two invariants. A report must derive from what the site wrote and read, and none of its inputs may
+predate the stated age.
+
+| Seen in | Cause | Change |
+|---|---|---|
+| `--inverters` 230 and 321: the command shown as delivered in 17 and 18 wrong rows, with the meters up to 14% short | The report used the assignment, and the deviation the writes. On slow links the writes are smaller | The report is the mean of the writes, delayed and ramped as commissioned, from 1.25 to 0.8 s before the epoch |
+| A day of 24 sites with `diffuse`: 25 wrong rows | A report was held from a lease's arrival until after its start, so it could be older than any allowance | That window already ends before a step's poll, so the held report is deleted |
+| 921526, 923311, 923475: a stuck or derated battery's share shown as delivered | The previous write still explained the reading that confirmed a new command, for one refresh period | A register that refreshes within the settling time gets no such excuse |
+| 924596: 0 W shown for a gap of 0.2 s in which the power fell to 11% | The report was of one instant | The mean |
+| The independent `status_age` and `status_command` | `age_s` was the round's | It adds the poll interval. `min_age_s` and `max_age_s` bound every sample |
+
+Each variant below was judged without the checker's former allowance of 2 s. The first row has it.
+
+| Variant | `truthful_status` in `--inverters` 0 to 599 | Remark |
+|---|---|---|
+| Before | 8 | |
+| The assignment at two earlier instants | 15 | I had blamed merged writes for 921526. That fix passed, but only because it delayed the poll by 31 ms |
+| The writes from 0.95 to 0.5 s before the epoch | 4 | The independent `status` failed 68 cases in three runs on an overloaded machine. Each figure was true within its interval, but not at `age_s` |
+| The window starts at `age_s`, and ramps are modelled | 12 | After a restart, the model starts from 0 W and the inverter does not |
+| **A site whose readings contradict its ramp reports its reading** | 5 | |
+
+A lane cannot give the oldest reading's age, because a masked sum has no maximum, and an unmasked one would show when a site polls.
+The census carries each site's refresh period instead, for one byte per listing.
+
+| Fresh seeds | Before | After |
+|---|---|---|
+| `--inverters` 5000 to 5599 | 18 | 6, of which 5 also failed before |
+| General | 8 of about 7,700 from 920000, which guided the change | 2 of about 4,470 from 950000, when the run was stopped for lack of CPU time |
+
+The day had no wrong row with the third variant. Its repeat with the last one was stopped unfinished.
+
+| Independent check, 60 sites | `status` | `status_age` | `status_command` |
+|---|---|---|---|
+| Before, `random` 12 and 25 | 6 of 8,008 | 10 of 3,154 | 12 of 3,154 |
+| After, the same, at a lower load | 0 of 8,653 | 0 of 3,616 | 0 of 3,616 |
+| After, `quiet` 27 | 0 of 3,042 | 0 of 1,023 | 0 of 1,023 |
+| After, `sites` 24 | 7 of 4,425 | 1 of 1,905 | 0 of 1,905 |
+
+The 7 cases are paused sites whose inverters still ramped down. Status omitted their 0.3 MW, and gave 1.3 MW as uncontrolled. The other case
+was my regression: a stop clamped past writes to 0 W. It is fixed, and has a unit test, but that run was not repeated.
+
+What remains:
+
+- In 923060 and 952022, status is up to 3% and 5% off a small command while balancing ramps. Both have round trips of 200 ms with reordering, so the
+  sites probably disagree about the epoch's start.
+- In 941033, status compares with a setpoint that was in force because no gateway had accepted its successor. The rule
+  accepts that only if an earlier row showed it. 954299 fails with the same message, and was not traced.
+- A battery with a register slower than the settling time counts as following until a refresh period has passed.
