@@ -163,6 +163,31 @@ The other changes were not measured alone, beyond their seeds. Two were built an
 The largest class that remains is a battery that derates silently or ignores its setpoint. A derate shows only once a ramp reaches it,
 and either takes about 2 s of readings. Most others are takeovers on links of 200 ms or more, whose epoch alone takes 2 s.
 
+## Round trips of exactly 300 ms
+
+Reordering raises the smoothed round trip of a 300 ms link to about 304 ms, so its sites offer no counterflow although the balance
+deadline applies. I tried comparing the smoothed round trip minus its mean deviation with the limit. The sample is the 339 seeds of
+940000 to 947999 with 300 ms, reordering and at most 10 ms of jitter.
+
+| Compared with 300 ms | `balance_time` | `no_swing` | `truthful_status` |
+|---|---|---|---|
+| **The smoothed round trip** | 7 | 0 | 2 |
+| The same minus its deviation | 4 | 5 | 2 |
+
+It trades late balancing for wrong power, so it is not in use. Moving the limit cannot keep both rules while a takeover on such links takes over 3 s.
+
+## Stale manifests
+
+In the independent check's `membership` profile, nodes returned with old manifests, and the whole fleet had no result for 5 to 9 s.
+
+| Broken invariant | Cause | Change |
+|---|---|---|
+| A neighbor whose link is up either joins an epoch or declines it | A node that lacked a gateway's new key dropped its announcements, but acknowledged the datagrams. Its neighbors waited for its offer without a timeout | It declines. In a mesh test with one such site of six, the other five now hold the command |
+| An epoch survives one node's change of links | A manifest revision that changes a node's neighbors ends its part in every open gather, and a returning node applies up to 15 revisions in 5 s. This is from the code, not from a trace | [It changes its links once](manifest-updates.md#catching-up-without-losing-epochs) |
+
+The first change alone is not enough. In one real run each of the four seeds that had shown the gap, on a host with a load of 80, seeds 5 and 15 met
+P1's deadline. Seeds 1 and 7 each missed it twice, with 10.4 to 11.0 s, where the period ends. Before it, seed 1 had missed it once and seed 7 not at all.
+
 ## Recovery
 
 One simulated run each with 4,000 sites, on successive builds of the same hour. Kills, pauses and partitions strike 0.1 s after

@@ -149,3 +149,15 @@ No invariant broke, and no site was named or suspended. One seed raised a false 
 
 A campaign of 24 large fleets, from 830000 and on an earlier build, was stopped unfinished after 70 CPU minutes. Two seeds had failed, both by
 old figures in status. 830012 passes now. 830002 led to [a change of the gather](gather-repair.md#a-subtree-that-loses-its-root), and was not rerun in full.
+
+## A second look at the remaining failures
+
+At `7e89a26`, 48 of the seeds 920000 to 923999 fail: 22 `no_swing`, 16 `balance_time`, 5 `power_tolerance`, 4 `truthful_status` and
+2 `metered_energy`. These were traced, and none is fixed:
+
+| Seed | Finding |
+|---|---|
+| 921232, 922712 | Under bursts of 1 s and with no fault, one total has 3 of 22 sites, or 0 of 23, and no withdrawals. The epochs before it were late, so the takeover's deadline has passed and it is leased at once. The omitted sites still deliver: 11.6 of 5.1 MW for under 1 s in the first |
+| 922891 | 0 of 5.3 MW for 15 s, under a lease with a gateway majority. Every running site has an empty disk, and such a site stays out of service until settlement has enrolled it. One gateway is wiped and one paused, so probably the log cannot answer. Status shows the shortfall |
+
+Of the 22 swings, 9 have an active battery fault, and 11 others lose datagrams in bursts of 1 s.
