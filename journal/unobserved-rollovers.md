@@ -78,3 +78,22 @@ explanations, and `step.rs` takes the pair with the least score: first whether i
 So it is no more accurate than before. The first score had a defect that no seed showed. The tolerance for the efficiency grows with the energy, so after
 self-discharge and a step back, a reset that bills both lifetime values could fit the charge level best. The error now includes that tolerance.
 For the same reason the charge level may not prefer a reset to registers that continue, although that should resolve seed 868.
+
+## Campaigns on fresh seeds
+
+With that score, 2 of the seeds 2000000 to 2019999 failed, both by `metered_energy`. Both pass after these changes, and have unit tests.
+
+| Seed | Cause | Change |
+|---|---|---|
+| 2000875 | A reset during a reversal left one register at 4 Wh, while the power readings gave it 1 Wh more. It counted as stuck and kept its old value, so a restart found the reset again and billed the other register's 0.7 kWh twice | After a common reset, a count of either register confirms both |
+| 2002686 | An idle meter was reset at 11 Wh, and its first count passed for a continuation | Zeros are a reset if the power since the last of them explains the whole new value. My first version let the charge level's candidate win over that |
+
+A second campaign, from seed 2100000 and with both changes, was stopped for lack of time after 132 CPU minutes. That is at least 5,200 seeds, and about
+8,000 by the usual second per seed. So the present code has not had 20,000 seeds. One failed:
+
+| Seed | Failure | State |
+|---|---|---|
+| 2105225 | `saved_in_time`: one site saved 0.1 s after its 30 s. The majority had been absent for 24 s, and a gateway was emptied again 16 s after its return | **Open**. Probably a request that repeats only every 8 s after ten attempts; it was not traced. A new header could restart the fast repetitions |
+
+The variant still fails where two explanations fit the same readings, mostly after 16-bit rollovers of very large sites. Its rate suggests 1 in 40,000 ordinary
+seeds. A profile of the campaign is flat: curve arithmetic takes about 30%, and no function over 7%.
