@@ -136,6 +136,30 @@ after the recovery, so I attribute both to 3,600 processes that write at once on
 affects all. Brief errors of 1 to 2 MW also occurred throughout, each of which restarts a response time. That probably explains the earlier 7 to 9 s.
 With the final code, two simulations of 4,000 sites with a crash and a 10% kill kept P1 and P2 at 4.4 kB/s. It has not run on 4,000 processes.
 
+### Six kills at 4,000 sites, and shorter frames
+
+Each run simulates 80 or 100 s of RegD with 2% loss, one crash a minute, and 10% of the sites killed for 60 s. All six kept P2. Five kept P1, and
+recovered in at most 6.3 s. **One took 10.45 s.** Its kill came late in an instance, which was accepted with the dead sites in its totals. A single crash 1.7 s later
+had the next instance vetoed. `DIFFUSION_PERIOD` leaves room for one lost instance, so two faults within a period can break P1. That is not fixed.
+
+P2's margin is thin too. In the one run that I traced, the central dispatcher needed 37 s and the fleet 51 s, so one more stop of balancing would use up the rest.
+An instance with a stop but no veto either omits the lost site or has heard it again, so balancing might resume one period sooner. That was reasoned, not tried.
+
+The exchanges are about 4.3 of the mean site's 5.4 kB/s at 400 sites, and half of that is headers. Without a kill, the median of 100 sites sends
+5.24 kB/s over a day. The runs with kills stay under 5 because the median site loses a link.
+
+The six runs used an experiment, `9957fab`. It rounds each masked running sum to at most a quarter of its mask's deviation and omits the low bits, which leaves
+8 bits in the first exchange and 32 from the 19th. The remainder stays in the sender's mass. Unmasked lanes stay exact, because a rounded
+capacity would disable a feature of the privacy audit.
+
+| Two of the scenarios | Median kB/s | Slowest recovery (s) |
+|---|---|---|
+| **32 bits** | 4.68, 4.68 | 5.77, 10.45 |
+| Rounded | 4.33, 4.32 | 5.77, 10.45 |
+
+The other four sent 4.30 to 4.42 kB/s. **The experiment is not in the product**, because it fails the hostile neighbor's test: in 1 of 30 trials the estimate was
+within 0.25 points of a connected site's level. In 150 fresh trials, neither version had such a trial. I suspect chance, but did not establish it.
+
 ## The first `diffuse`
 
 ### Problem

@@ -103,5 +103,7 @@ The same day again, in which P2 to P4 and every invariant held, so the drift was
 | `diffuse` | 60 | `1ad173d` | Two of 2,880 recoveries were late, by 0.3 and 0.8 s |
 | `diffuse` | 24 | With the [flooded flag](gather-or-diffuse.md#sites-that-disagree) | Two recoveries were late, by 0.1 and 1.0 s, and 199 of 655,547 samples broke `no_swing`, the first by 0.28 MW. That was a [lost site's balancing flow](gather-or-diffuse.md#swings-after-a-loss) |
 | `diffuse` | 24 | With the stop of balancing | No swing. Two recoveries were as late as before, and 35 status rows were wrong |
+| `gather` | 100 | `7e89a26` | Kept. The slowest recovery took 4.2 s, and the ratio was in use 98.9% of the time |
+| `diffuse` | 100 | `7e89a26` | No swing. Three checks of the power failed, the slowest recovery took 12.1 s, and 19 status rows were wrong. The first late recovery had two crashes 3.1 s apart |
 
-Days with 200 sites were started and abandoned for lack of CPU time. One with 4,000 sites would take about 20 CPU-hours per mode.
+The days with 100 sites took 39 and 58 CPU-minutes. Days with 200 sites were started and abandoned for lack of CPU time. One with 4,000 sites would take at least 26 and 39 CPU-hours.
