@@ -111,8 +111,39 @@ The price is a first step from idle that takes 1.46 instead of 1.06 s.
 Of 600 fresh campaign seeds, 83 failed before these changes and those to the estimator, and 82 after. I traced 20 other seeds. Four had reversals beyond the
 fleet's rating every 10 s, which no split can follow, and at least three the ramp of a lost site. The rest had no common cause.
 
-One standard and one slow fleet of eight were 230 to 330 kW off throughout the first balancing ramp, before these changes too. I suspect the error of
-each commissioned delay behind a slow register, but did not test it.
+One standard and one slow fleet of eight were 230 to 330 kW off throughout the first balancing ramp, before these changes too. The cause was
+[the error of each commissioned delay](commissioning.md#the-delay-as-an-area) behind a slow register.
+
+## Classes of the campaign's failures
+
+Seeds 5000 to 5999 guided no change. 163 failed before the changes below, and 139 after. The second build also has the new
+[delay estimate](commissioning.md#the-delay-as-an-area) and reports from the actual writes; without the latter, 147 failed.
+The classes come from each scenario's contents. I traced about 45 other seeds.
+
+| Rule | Class | Before | After | What the traces show |
+|---|---|---|---|---|
+| `power_tolerance` | Ramp limits, and a further setpoint within the excursion | 45 | 45 | The inverters ramp at their limits, and the rule keeps the first event's deadline |
+| | Other | 14 | 13 | A fault during a ramp, or a lost site's ramp |
+| `no_swing` | Slow or ramp-limited inverters | 46 | 43 | A lease that is interrupted or ends steps their assignments, or a lost site ramps down |
+| | A recent battery fault | 10 | 12 | Not traced |
+| | Round trips of 300 ms, or other | 13 | 8 | Handovers a few percent beyond the command |
+| `truthful_status` | Round trips of 300 ms | 27 | 7 | The report omitted the deliberate shortfall of a handover |
+| | Other | 6 | 10 | Not traced |
+| `metered_energy` | | 4 | 3 | In the one traced, the statement was right. The rule allows for the offset before time 0, but not for the error of its correction |
+| `balance_time` | | 1 | 1 | Not traced |
+
+| Change, each with those above it | Failures / swings of seeds 2000 to 2999 | Other effect |
+|---|---|---|
+| The new delay estimate | 147 / 86 | |
+| Ramps aligned to a delay of 60 instead of 100 ms | 150 / 85 | Of 200 fleets of 6 sites, 22 instead of 46 need the tolerance for balancing |
+| Extrapolation only beyond the next lease's expected start | 143 / 79 | By itself, 42 instead of those 46 |
+| **A slow island site's center stays near its assignment** | 136 / 73 | One site of 2.6 MW returns with an error of 92 instead of 1,157 kW |
+| The same for connected sites (not kept) | 131 / 71 | Under large reversals, 14 instead of 9 of 32 mixed fleets balance late |
+
+I expected precise delays to make the short handover on slow links unnecessary. Without it, 34 instead of 19 of 185 such seeds swung.
+
+The two large classes remain. A shorter ramp is physically impossible in the first. The second needs the fast sites to know the slow ones' summed curve,
+which takes further lanes.
 
 ## Slow writes
 
@@ -147,3 +178,7 @@ Ideal fleets, before and after the changes under "Swings and late ramps": four s
 0.14 s with both, and their longest responses differed by at most 0.01 s. On 50 real processes, alternately on a busy host,
 the p50 was 0.13, 0.18 and 0.13 s before and 0.14, 0.13 and 0.16 s after. The longest were 0.17, 0.23 and 0.26 s before, and
 0.22, 0.30 and 0.26 s after.
+
+On 4,000 real processes at `50bac7a`, two runs of reversals had a p50 of 0.49 s and longest responses of 0.52 and 0.64 s, and one of RegD 0.18 and 0.40 s.
+Each logged as many derated sites as its scenario has hidden limits. Both runs of reversals needed the runner's second start. In one of those starts, the
+gateways counted 662 sites without a working battery until 9 s before time 0, although no site logged an exit from service.
