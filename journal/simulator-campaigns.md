@@ -161,3 +161,12 @@ At `7e89a26`, 48 of the seeds 920000 to 923999 fail: 22 `no_swing`, 16 `balance_
 | 922891 | 0 of 5.3 MW for 15 s, under a lease with a gateway majority. Every running site has an empty disk, and such a site stays out of service until settlement has enrolled it. One gateway is wiped and one paused, so probably the log cannot answer. Status shows the shortfall |
 
 Of the 22 swings, 9 have an active battery fault, and 11 others lose datagrams in bursts of 1 s.
+
+| Fresh seeds | Build | Failing |
+|---|---|---|
+| Large, 840000 to 840013 | `7e89a26` | 0 of 14. One raised the false alarm "Epochs do not finish" |
+| Small, 950000 to 950999 | Shortly before `7a9272a`, with its change | 6 of 1,000: `no_swing` 950428 and 950850, `power_tolerance` 950294 and 950969, `balance_time` 950639 and 950765 |
+
+No change between the two builds addressed these classes, so the lower rate is probably chance. On the later build, a 50/50 partition of 4,000
+sites with round trips of 200 ms breaks `no_swing` for 0.15 s, from 3 s after it heals: at most 183.1 of 180 MW. It passes at `7e89a26`.
+The two runs differ from 0.11 s on, long before the fault. That was not bisected.
