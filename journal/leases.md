@@ -246,3 +246,10 @@ processes or on an overloaded host, where a site that stalls for 0.6 s now loses
 
 - A limit on new terms per link. Gateways' terms have a history of their own, and a site's terms are ignored while a gateway announces.
 - A revert timeout in the manifest. The protocol needs one upper bound, and a slower watchdog only prolongs one site's over-delivery.
+
+## A large island's return over mobile links
+
+`partition-4000-rtt200` passes with its default seed at `7e89a26` and fails `no_swing` at `7a9272a`, which looked like a regression. Seeds 0 to 3 show
+the same error in both: -2, -2, -2 and +12 MW before, and +3, 0, +6 and +19 MW after, of 180 MW. Only a positive one leaves the allowed range.
+It ramps up from 1.5 s after the partition's end and is gone at 4.3 s. Its random sign and size fit a part of the island's sites that leaves their
+balancing flows before the rest. That was not traced, and is not fixed.

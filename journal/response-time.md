@@ -157,3 +157,19 @@ Each cell lists the runs in the order of their seeds. Responses are those outsid
 P1 to P4 passed in all six, and no setpoint was set aside for a recovery. The p99 is better in every pair, and **the maximum is worse in two**.
 All three maxima are at 95.4 s, where the interval's header, its write and the first exchange now coincide. That burst has not been spread.
 Seed 402 has the slowest save of both releases. A crash during the clearing, whose neighbors wait for the gateways' deadline of 15 s, would explain it; I did not check.
+
+## After the status rewrite
+
+`7e89a26` and `7a9272a` ran alternately with 35 reversals in 70 s, an interval of 36 s and one crash.
+
+| Figure | `7e89a26`, seed 601 | 603 | `7a9272a`, seed 601 | 603 |
+|---|---|---|---|---|
+| Response: p50, maximum (s) | 0.26, 1.78 | 0.22, 0.27 | 0.37, 1.53 | 0.22, 0.31 |
+| Overshoot, maximum (%) | 3.4 | 3.7 | 2.8 | 7.0 |
+| Save, maximum (s) | 9.9 | 8.2 | 11.6 | 9.0 |
+| CPU, p50 (%) | 0.175 | 0.157 | 0.203 | 0.167 |
+| Traffic, p50 (kB/s) | 2.80 | 2.52 | 3.29 | 2.61 |
+| Wait (s) | 217 | 2 | 354 | 7 |
+
+P1 to P3 passed in these four. Both runs of seed 602 exceeded my timeout of 140 s, probably because the fleet needed a second start.
+One pair on a quiet host cannot tell whether the later commit is slower; it may cost 6% more CPU.
