@@ -242,3 +242,6 @@ check lane, and at 300 sites it was 1% off for 1.4 s.
 Gather stays the default. It was better in every measured figure. Its costs are an elected initiator,
 and an epoch that never finishes when a committed node dies. Diffuse stays behind `finish = "diffuse"`,
 for comparison only.
+
+At `7a9272a`, two runs of 4,000 real processes for 80 s, each with a 10% kill and one more crash, kept P1 and P2. Their slowest recoveries took 3.9 and 6.7 s.
+The median site sent 5.07 and 5.06 kB/s, so the limit of 5 kB/s needs the shorter frames.
