@@ -76,7 +76,7 @@ class Recording:
                 for event in self.get_events("heartbeat")
                 if event["host"] == start["host"] and event["time_s"] < start["time_s"]
             ]
-            if times_s:
+            if times_s and start["time_s"] < self.plan.end_s:
                 nodes = [
                     n
                     for n in [*self.plan.sites, "g0", "g1", "g2"]
