@@ -316,3 +316,20 @@ The earlier changes to the [independent check](independent-check.md):
 | `06c6461`: the stop starts a window | Accepted | It is a command. The new `stop` also requires each battery to idle, which a zero sum does not show |
 | `06c6461`: the upgrade's old shares | Accepted | Saved statements must not change, so they are the upgrade's input. The energy still comes from the meters. The throughput rule was fitted to the product; no promise covers it |
 | `3fb262c`: short windows are not counted | Accepted, and the windows **tightened** | No verdict changes. But the nominal end of a meter reset, and a fault without nodes, restarted the deadline. In `random`, many windows are still too short to judge |
+
+## Eighth review
+
+It is by a model that wrote none of the reviewed changes and none of the product. The verdicts are by reading, without mutants.
+
+| Commit | Verdict | Reason |
+|---|---|---|
+| `4fefc28`: the dashboard's metered values | Accepted | P1 allows 40 kW there. The patterns allow 9 kW, and only as a shortfall. The command and the unreachable count stay exact |
+| `9283847`: `truthful_status` | Accepted | Stricter. Power may no longer predate the stated age, and the window of the command shrinks from 2 to 1.25 s |
+| `19e38ee`: the test of a step into an unknown limit | Accepted | The exact value is due later, by a delay that status now states. The upper bound is checked at 200 instants instead of one |
+| `a772f3f`: the tolerance of the commissioned delay | Accepted | Stricter |
+| `e5f2e97`: after the loss of every gateway's disk, [one end names the pool](gateway-log.md#an-absent-site-holds-the-only-acknowledgement) | Accepted as a proof, **not as a kept P3** | See below |
+
+The two executions of that proof are indistinguishable, so no answer keeps S1, S3 and S6 together. A further phase or copies at the neighbors only move
+the window, and a quorum of sites would break S6. But S3 and S6 are the project's reading. The cooperative's words, "may be delayed, never
+altered", allow waiting for the absent site, so the mismatch is unavoidable only without blocking. Both ends do store the same signed commitment, no saved record changes, and
+no bill is wrong. Their records name different counterparties, and with the pool's side that clearing does not sum to zero. The independent `counterparties` check still fails on it.

@@ -1,5 +1,67 @@
 # Independent check of the promises
 
+## On `7a9272a`
+
+A further model, which wrote none of the product, added the `membership` profile and repeated the check on real machines. It read product
+code to name causes. No person has reviewed it. **Three of 11 fleets passed every check. The others break P1 to P4 as the findings say.**
+
+The fleets had 36 to 72 sites and mobile links. Five and then six shared 6 machines of 3 cores, with an MTU of 1,500; a sample of the first group's CPU load
+had a median of 22%. One more machine served the batteries, up to 0.14 s late, and the clients. `4fb6a9a` commissioned all 72 inverters without a failed check.
+
+| Where | Profile and seeds | Power losses |
+|---|---|---|
+| Real machines | `sites` 61, `random` 62, `gateways` 63, `membership` 33 and 36 | All machines at 182 s, during a clearing; one at 224 s; a gateway's at 284 s |
+| Real machines | `sites` 64 with a one-way partition, `dishonest` 66 and 67, `gateways` 69, `membership` 39 and 42 | One machine at 172 s, and another at 264 s |
+| Namespaces, 30 sites | `membership` 0, 4, 17 and 19, which had missed P1's deadline before | None |
+
+On the real machines:
+
+- Power met its deadline in 134 of 135 windows. Without the floor for balancing, 19 fail.
+- `status_age` passed all 15,256 cases, and all 110 accepted prices were applied. Both failed on `55230fb`.
+- No saved record changed, and every one was on its disk after each power loss.
+- All four liars were cut off, and no honest site. Limits, refusals, the stop and islands passed.
+
+On one machine, a running fleet of 30 sites of `f70151d` was upgraded with its records unchanged and every amount within 2 cents.
+
+| | Finding; all are **open** |
+|---|---|
+| 1 | P2, new, without a fault: in `sites` 61, site 22 started 2.34 points above the mean, which its rating brings into the band in 25 s. It was 2.13 points off at the deadline and 2.07 after 120 s. At a command of zero it got 3% of its rating while the others moved 20 MW. Its secret offset probably lowered its priority; that was not traced. The same batteries were in the band after 36 s in `gateways` 63 |
+| 2 | P4, new: a retiring site that has lost its disk is removed before it has fetched its history. Saved records are then missing from its ledger for good, and `ledger verify` fails. The closes were right. `membership` 33 and 19, of four runs with that fault |
+| 3 | P1: in `membership` 39, power settled 10.02 s after the end of a partition with changed keys |
+| 4 | P1: 10 to 12 s after a fault, the shortfall was 0.27 to 0.56 MW below the meters', in 13 rows of `random` 62 and `membership` 36 and 39. In the local `membership` 4, 10 rows fail `status_age`, from 3 s after a kill |
+| 5 | P3: a gateway is rolled back while another is cut off, and the third is then killed. 132 saves were late in `random` 62 |
+| 6 | P3: after `fleet rebuild-log`, saves took up to 37 s; 21 were late in `membership` 42. Retired members are then `missing` in a close without their files, which the manual now requires and the check does not supply |
+| 7 | P4: an island loses all of its disks. 6 of the 144 amounts of `sites` 61 and 64 were wrong, by up to 4% |
+
+Two other checks failed, perhaps wrongly, and were left as they are. `status_command` failed 9 rows just after all gateways had restarted, because it takes a
+setpoint to be in force that no gateway had received or still knew. And in the local `membership` 0, a rekeyed site 0.85 points below the mean idled under a small charge command, which its offset can explain.
+
+### Earlier runs of `membership`
+
+21 fleets of 30 or 45 sites ran on `3c4a188`, `3671fef` and `d968e54`, all but two in the namespaces of a loaded machine.
+
+| Finding | State |
+|---|---|
+| Retiring sets the ratings to 0 W, so an audit suspended honest sites for their ramp or noise. They never filed again | Fixed by `6e0c5bd`; not seen in 16 later runs |
+| A site with an offset of 0.44% and meter noise did not count as idle, so `fleet retire` timed out | Fixed by `3671fef`; the same |
+| A site was removed with a pending receipt, while its neighbors saved their copies | Fixed by `3671fef`. A last record with the pool can still stay pending at the site: once in those 16 runs |
+| Nodes that returned with an old manifest stalled the epochs for up to 9 s, and the fleet dropped its power. 7 of the 21 runs missed P1's deadline | After `91aa7d8` and `7a9272a`, 1 of 8 does: finding 3. Those runs also had less load |
+
+The check itself changed, and nobody else has reviewed that:
+
+| Change | Reason |
+|---|---|
+| Components include the gateways' links | The next section's false alarm |
+| `status_age` ends its window at `min_age_s` | Stricter; the field is new |
+| `membership` keeps the sites' disks when it empties every gateway's | After a failure: P4 promises no more. Three of the 21 runs lost both, and with them saved records |
+| An added site owes no earlier interval, and is billed from its first connection | After failures. Its inverter's offset moved about 25 Wh before the opening receipt |
+| A weight ends with the period in which the retirement begins | After a failure; the manual says so |
+| A retiring site gets the time of its ramp, and a site may idle under a command that would move it away from the mean | After failures of the new `membership` check |
+
+Not checked: P5; consensus mass and drift; more than 72 sites; the response-time targets; circulation and expiry; balance from a wide start, after faults
+or in islands; full and empty batteries; a real reboot; clock skew; full disks; `diffuse`; other register maps; `fleet set-ratings`; adding, retiring or waiving a
+gateway; operator keys; a liar in settlement; IEC 104's confirmations; the dashboard; and the README's commands in a fresh clone.
+
 ## On `55230fb`
 
 A further model, which wrote none of the product, [tightened](checker-reviews.md#seventh-review) the check and repeated it. No person has
@@ -15,7 +77,7 @@ A power loss dropped the unsynchronized writes of a host's ext4 image, and chang
 | 17 others, mostly at 17 to 52 | Again 21, 23, 24 and 25; `random` 12, 13 and 42; `sites` 41; `gateways` 43 and 53; `dishonest` 20, 21, 44 and 45; `quiet` 23 and 25; `steady` 40. 41 to 43 had a power loss each | 1 of 277; 24 without that floor | All pass | 4 of 74,887 |
 
 One late window of each row is a false alarm, at 210 s of `sites` 21. The check clamps the command to the largest component without the gateways' links,
-13.6 MW. Those links joined 39 sites, which delivered the whole command of 24.0 MW. The check is not yet corrected.
+13.6 MW. Those links joined 39 sites, which delivered the whole command of 24.0 MW. The check was corrected later.
 
 In the first six, figures were up to 6 s old, one fleet needed 23 s to enter service, and the batteries ran up to 0.45 s late. The router's lateness was not
 yet recorded, so the links may have been slower than mobile ones. Overload is the inferred cause: `steady`, with 60 sites, passed at the same time. Later, `a831519` and
