@@ -21,6 +21,8 @@ const SITE_COUNT_SCALE: f64 = 16.0;
 
 pub const MEAN_LANE_COUNT: usize = 2;
 pub const DIFFUSED_LANE_COUNT: usize = KNOT_COUNT + 5;
+/// The indexes in [`list_diffused_lanes`] of the capacity and the site count.
+pub const UNMASKED_DIFFUSED_LANES: [usize; 2] = [KNOT_COUNT + 1, KNOT_COUNT + 2];
 
 /// One mixed lane.
 #[derive(Clone, Copy)]

@@ -144,3 +144,21 @@ fn first_share_has_the_variance_of_both_masks() {
     let variance = squares.sum::<f64>() / 20_000.0;
     assert!((variance - 1.25).abs() < 0.05, "variance {variance}");
 }
+
+#[test]
+fn rounded_running_sums_conserve_mass_and_converge() {
+    let mut mesh = Mesh::new(500, 4);
+    for bit_count in (2..=24).rev().step_by(2) {
+        for mixer in &mut mesh.mixers {
+            mixer.run_exchange(&mut mesh.rng);
+            mixer.round_running_sums([bit_count, 0]);
+            let MixMessage::RunningSum { lanes, .. } = mixer.get_message(0) else {
+                panic!("link 0 is reset at bit_count {bit_count}");
+            };
+            assert!(lanes[0].trailing_zeros() >= bit_count);
+        }
+        mesh.deliver_messages(0.02);
+    }
+    mesh.run_exchanges(28);
+    mesh.assert_consensus();
+}

@@ -9,20 +9,18 @@ use super::instance::{Instance, InstanceInput, derive_instance_id};
 use super::leases::DiffusedLeases;
 use crate::context::Context;
 use crate::wire::announcement::Rank;
-use crate::wire::mix::{Continuity, DIFFUSION_LANE_COUNT, DiffusionFrame, MixBody};
+use crate::wire::mix::{
+    CHECK_LANE, Continuity, DIFFUSION_LANE_COUNT, DiffusionFrame, MixBody, WEIGHT_LANE,
+};
 use nexbridge_dispatch::ratio_lanes::{
-    DIFFUSED_LANE_COUNT, compute_max_diffusion_error, decode_diffused_totals,
-    estimate_diffusion_error, list_diffused_lanes,
+    compute_max_diffusion_error, decode_diffused_totals, estimate_diffusion_error,
+    list_diffused_lanes,
 };
 use nexbridge_dispatch::{Controller, LaneUnit, Lease, LeaseTiming, Offer, OfferRequest};
 use nexbridge_types::manifest::DIFFUSION_PERIOD;
 use nexbridge_types::{Energy, FleetParameters, FleetTime, GatewaySet, Instant};
 use std::array::from_fn;
 use std::time::Duration;
-
-const WEIGHT_LANE: usize = DIFFUSED_LANE_COUNT;
-/// Carries masks only, so its ratio is a sample of the other lanes' error.
-const CHECK_LANE: usize = DIFFUSED_LANE_COUNT + 1;
 
 pub(super) const EXCHANGE_INTERVAL: Duration = Duration::from_millis(145);
 const EXCHANGE_COUNT: u8 = 25;

@@ -85,6 +85,8 @@ impl<const N: usize> Instance<N> {
 
     pub fn run_exchange(&mut self, rng: &mut impl Rng) {
         self.mixer.run_exchange(rng);
+        let bit_counts = MixFrame::<N>::count_omitted_bits(self.mixer.get_exchange_count());
+        self.mixer.round_running_sums(bit_counts);
         // On a single link the masks decay until the peer can read the input, so the node withdraws
         // before it sends this exchange. A hostile peer can start an instance that no other one joins.
         let open_links = self.find_open_links();

@@ -212,6 +212,19 @@ impl<const N: usize> Mixer<N> {
             link.arrived = [0; N];
         }
     }
+
+    /// Rounds each lane of every running sum to the nearest multiple of 2^`bit_counts[lane]` within its limit.
+    /// The remainder stays in this node's mass. Call it after an exchange, before its messages are sent.
+    pub fn round_running_sums(&mut self, bit_counts: [u32; N]) {
+        for (lane, bit_count) in bit_counts.into_iter().enumerate() {
+            let round_down = |value: i128| value >> bit_count << bit_count;
+            let half_step = (1 << bit_count) / 2;
+            let limit = round_down(self.settings.max_running_sum[lane]);
+            for link in &mut self.links {
+                link.sent[lane] = round_down(link.sent[lane] + half_step).clamp(-limit, limit);
+            }
+        }
+    }
 }
 
 /// Returns one link's share of `mass`, of which `inflow` has just arrived, and `arrived` on this link.
