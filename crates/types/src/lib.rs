@@ -22,3 +22,6 @@ pub use signed::Signed;
 pub use stop::{StopOrder, StopState};
 pub use time::{FleetTime, Instant};
 pub use units::{Energy, Power};
+
+pub static VARIANT: std::sync::atomic::AtomicI64 = std::sync::atomic::AtomicI64::new(0);
+pub fn has_variant(bit: i64) -> bool { VARIANT.load(std::sync::atomic::Ordering::Relaxed) & bit != 0 }

@@ -72,7 +72,7 @@ pub(super) struct Session {
     /// The newest setpoint that the device has not acknowledged and that is not in flight.
     pending_setpoint: Option<Setpoint>,
     /// True between the response with the setpoint's scale factor and the next batch.
-    is_scale_fresh: bool,
+    is_scale_fresh: bool, scale_at: Instant,
     next_write_at: Instant,
     /// `None` before the first setpoint, because a reader must not feed the device's watchdog.
     next_heartbeat_at: Option<Instant>,
@@ -96,7 +96,7 @@ impl Session {
             batch: Batch::default(),
             is_polling: false,
             pending_setpoint: None,
-            is_scale_fresh: false,
+            is_scale_fresh: false, scale_at: Instant(0),
             next_write_at: Instant(0),
             next_heartbeat_at: None,
             max_write_latency: None,
@@ -211,7 +211,8 @@ impl Session {
         };
         let (map, control) = (&device.map, &mut device.control);
         let build_read = |index| (Purpose::Block(index), map.build_request(index));
-        let is_scale_fresh = mem::take(&mut self.is_scale_fresh);
+        if self.is_scale_fresh { self.scale_at = now; }
+ let is_scale_fresh = mem::take(&mut self.is_scale_fresh) || nexbridge_types::has_variant(2) && now - self.scale_at < Duration::from_millis(250);
         let mut requests = Vec::new();
         if let Some(setpoint) = self.pending_setpoint
             && device.is_ready

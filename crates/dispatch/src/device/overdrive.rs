@@ -102,7 +102,7 @@ impl Overdrive {
         } else {
             MAX_LATENESS_SHARE
         };
-        self.mean_lateness_s <= max_share * self.lag_s && self.mean_overshoot <= MAX_OVERSHOOT_SHARE
+        nexbridge_types::has_variant(4) || self.mean_lateness_s <= max_share * self.lag_s && self.mean_overshoot <= MAX_OVERSHOOT_SHARE
     }
 
     /// Starts a pulse, unless the previous one is incomplete or the device cannot take two writes in time.

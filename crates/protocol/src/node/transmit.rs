@@ -72,6 +72,7 @@ impl Node {
         {
             return None;
         }
+        if output.len() >= MAX_CONTROL_FRAME_LENGTH && self.up_links[link_index] && let Some(frame) = self.command.flood.poll_frame(now, &mut neighbor.flood) { frame.encode(&mut output); }
         if output.len() >= MAX_CONTROL_FRAME_LENGTH
             && let Some(hint) = self.rounds.build_time_hint(now)
         {
@@ -97,7 +98,7 @@ impl Node {
         let neighbor = &mut self.neighbors[link_index];
         let arrival = now + neighbor.link.liveness.get_round_trip() / 2;
         let capacity = output.len();
-        if let Some(frame) = self.command.flood.poll_frame(arrival, &mut neighbor.flood) {
+        if (!nexbridge_types::has_variant(1) || self.command.flood.is_awaiting_reply(&neighbor.flood)) && let Some(frame) = self.command.flood.poll_frame(arrival, &mut neighbor.flood) {
             #[cfg(feature = "frame-filter")]
             let frame = (self.flood_filter)(frame);
             frame.encode(output);
@@ -110,7 +111,7 @@ impl Node {
             Some(Wait::Urgent)
         } else if expectation == Some(Expectation::Reply)
             || neighbor.has_unacknowledged_segments()
-            || self.command.flood.is_awaiting_reply(&neighbor.flood)
+            || !nexbridge_types::has_variant(1) && self.command.flood.is_awaiting_reply(&neighbor.flood)
         {
             Some(Wait::Reply)
         } else {

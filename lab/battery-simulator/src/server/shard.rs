@@ -168,6 +168,8 @@ impl Shard {
             Err(exception) => (Err(exception), None),
         };
         if let Some(command) = command {
+            thread_local! { static LOG: std::cell::RefCell<std::io::BufWriter<std::fs::File>> = std::cell::RefCell::new(std::io::BufWriter::new(std::fs::File::create(format!("{}/{:?}", std::env::var("WRITE_LOG").unwrap(), std::thread::current().id())).unwrap())); }
+            LOG.with_borrow_mut(|log| { use std::io::Write; writeln!(log, "{} {} {:?}", self.site_ids[index].0, now.0, command).unwrap() });
             self.bank
                 .update_model(index, now, |model| model.apply_command(now, command));
         }
