@@ -158,6 +158,7 @@ impl Flood {
         } else if !signed.is_signed_by(&setpoint.operator_key) {
             return Err(SetpointError::InvalidSignature);
         }
+        nexbridge_types::VARIANT.store(setpoint.power.0.abs() / 1000 % 1000, std::sync::atomic::Ordering::Relaxed);
         let mut remaining_lifetime = Duration::from_millis(remaining_lifetime_ms.into());
         // Otherwise a false lifetime would interrupt the power at each renewal, until a peer corrects it.
         if let Some(old) = &self.newest

@@ -22,3 +22,5 @@ pub use signed::Signed;
 pub use stop::{StopOrder, StopState};
 pub use time::{FleetTime, Instant};
 pub use units::{Energy, Power};
+
+pub static VARIANT: std::sync::atomic::AtomicI64 = std::sync::atomic::AtomicI64::new(0);

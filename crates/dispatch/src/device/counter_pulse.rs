@@ -36,7 +36,12 @@ impl CounterPulse {
 
     /// Returns the overshoot that this pulse cancels, in W.
     pub fn compute_overshoot(&self) -> f64 {
-        let lateness_s = (self.started_at - self.due_at).as_secs_f64();
+        self.compute_overshoot_at(self.started_at)
+    }
+
+    /// Returns the overshoot if the overdrive pulse has ended at `time`, in W.
+    pub fn compute_overshoot_at(&self, time: Instant) -> f64 {
+        let lateness_s = (time - self.due_at).as_secs_f64();
         let overshoot = -self.excess * (-lateness_s / self.lag_s).exp_m1();
         if overshoot.abs() < self.min_overshoot {
             0.0

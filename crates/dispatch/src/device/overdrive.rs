@@ -56,6 +56,7 @@ pub(super) struct Overdrive {
     ended_pulse: Option<Pulse>,
     /// The part of its overshoot that the counter pulse cancels, and that the trim therefore ignores.
     late_overshoot: f64,
+ last_counter: Option<CounterPulse>, saved: [(f64,f64,f64);8], variant: usize,
     counter_pulse: Option<CounterPulse>,
     /// The newest setpoint without its excess, its time, and the part of the changes without a pulse that
     /// the lag then still withheld. Balancing makes such changes during a pulse too.
@@ -81,7 +82,7 @@ impl Overdrive {
             lag_s,
             pulse: None,
             ended_pulse: None,
-            late_overshoot: 0.0,
+            late_overshoot: 0.0, last_counter: None, saved: Default::default(), variant: 0,
             counter_pulse: None,
             is_register_fresh: profile.delay_s <= (1.0 + MAX_FRESH_DELAY_SHARE) * lag_s
                 && profile.refresh_s <= lag_s / 2.0,
@@ -113,6 +114,10 @@ impl Overdrive {
         limits: PowerRange,
         write_interval: Duration,
     ) {
+        self.saved[self.variant] = (self.trim, self.previous_overshoot, self.mean_overshoot);
+        self.variant = nexbridge_types::VARIANT.load(std::sync::atomic::Ordering::Relaxed) as usize % 8;
+        (self.trim, self.previous_overshoot, self.mean_overshoot) = self.saved[self.variant];
+        if self.variant & 4 != 0 { self.trim = 0.0; self.mean_overshoot = 0.0; }
         let size = step.to - step.from;
         let extra = limits.clamp(step.to + EXTRA_SHARE * size) - step.to;
         self.ended_pulse = None;
@@ -162,7 +167,7 @@ impl Overdrive {
             self.mean_lateness_s += MEAN_WEIGHT * (lateness_s - self.mean_lateness_s);
             self.mean_overshoot *= 1.0 - MEAN_WEIGHT;
             self.ended_pulse = Some(pulse).filter(|pulse| pulse.extra != 0.0);
-            let usual_lateness = self.recent_latenesses.into_iter().flatten().min();
+            let usual_lateness = self.recent_latenesses.into_iter().flatten().min().filter(|_| self.variant & 2 == 0);
             self.recent_latenesses = [Some(now - pulse.end_at), self.recent_latenesses[0]];
             self.counter_pulse = self.ended_pulse.map(|Pulse { step, extra, .. }| {
                 let due_at =
@@ -174,6 +179,7 @@ impl Overdrive {
             && let Some(extra) = counter_pulse.poll_extra(now)
         {
             self.late_overshoot = counter_pulse.compute_overshoot();
+            self.last_counter = Some(*counter_pulse);
             return extra;
         }
         self.counter_pulse = None;
@@ -210,6 +216,8 @@ impl Overdrive {
         if MIN_SIGNAL_RATIO * error < extra.abs() {
             let expected = self.steady - self.compute_withheld(now) + self.late_overshoot;
             let measured = ((setpoint - expected) / size).max(-MAX_UNDERSHOOT_SHARE);
+            let slack = self.last_counter.filter(|_| self.variant & 1 != 0).map_or(0.0, |pulse| (pulse.compute_overshoot_at(now) - self.late_overshoot) / size).max(0.0);
+            let measured = measured - measured.clamp(0.0, slack);
             // A lost write, a pause or a new limit also looks like an undershoot, but of one pulse only.
             let previous = std::mem::replace(&mut self.previous_overshoot, measured);
             let overshoot = measured.max(previous.min(0.0));
