@@ -170,3 +170,9 @@ Of the 22 swings, 9 have an active battery fault, and 11 others lose datagrams i
 No change between the two builds addressed these classes, so the lower rate is probably chance. On the later build, a 50/50 partition of 4,000
 sites with round trips of 200 ms breaks `no_swing` for 0.15 s, from 3 s after it heals: at most 183.1 of 180 MW. It passes at `7e89a26`.
 The two runs differ from 0.11 s on, long before the fault. That was not bisected.
+
+## After the status rewrite
+
+At `7a9272a`, 35 of the seeds 3100000 to 3102999 fail: 17 swing, 8 miss the tolerance, 7 balance late, 6 have a wrong status row, and 3101078 states
+1.4 kWh too much charge up to an interval. Some break two rules. None was diagnosed. No site was named or suspended. The status rate is
+four times that of the 4,470 seeds in [status-metered-power.md](status-metered-power.md), so the rewrite has not clearly lowered it, although its rule is stricter.
