@@ -10,7 +10,7 @@ pub mod stream;
 
 /// Fits the minimum IPv6 MTU of 1,280 bytes.
 pub const MAX_DATAGRAM_LENGTH: usize = 1232;
-pub const WIRE_VERSION: u8 = 2;
+pub const WIRE_VERSION: u8 = 3;
 
 /// Why a datagram was dropped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
