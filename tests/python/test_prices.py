@@ -22,7 +22,8 @@ def test_independently_signed_prices_are_listed(tmp_path: Path) -> None:
             ),
         )
         fleet_id = fleet.fetch_status()["fleet_id"]
-        sequence = time.time_ns() // 1000
+        # The clock of this client is 50 s ahead.
+        sequence = time.time_ns() // 1000 + 50_000_000
         interval, price = 1_000, -45_500
         signature = key.sign(
             b"nexbridge price list v2\0"
@@ -47,3 +48,6 @@ def test_independently_signed_prices_are_listed(tmp_path: Path) -> None:
         assert receipt == {"first_interval": interval}
         rows = json.loads(fleet.fetch_path("/v1/prices"))
         assert rows[1:] == [{**change, "throughput_price_micros_per_kwh": None}]
+        fleet.run_command("prices set 0.37")
+        rows = json.loads(fleet.fetch_path("/v1/prices"))
+        assert 370_000 in [row["energy_price_micros_per_kwh"] for row in rows]

@@ -1,123 +1,81 @@
 //! The CSV file of `prices import`.
 
-use jiff::Timestamp;
-use jiff::civil::DateTime;
+use super::start_time::{StartTime, select_rival_format};
 use jiff::tz::TimeZone;
 use nexbridge_settlement::gateway::PriceChange;
 use nexbridge_settlement::{Price, Schedule};
 use nexbridge_tables::FileError;
-use nexbridge_tables::table::{Row, read_table};
-use nexbridge_types::FleetTime;
+use nexbridge_tables::table::{Columns, Row, read_columns};
 use nexbridge_types::manifest::MAX_PRICE_MICROS_PER_KWH;
 use std::collections::BTreeMap;
 use std::path::Path;
 
 /// A year of 5-minute prices.
 const MAX_ROW_COUNT: usize = 110_000;
-/// Besides ISO 8601.
-const DATE_FORMATS: [&str; 6] = [
-    "%Y-%m-%d",
-    "%Y/%m/%d",
-    "%d.%m.%Y",
-    "%d %b %Y",
-    "%d-%b-%Y",
-    "%b %d, %Y",
-];
-/// One of these applies only if the other does not fit some row of the file.
-const RIVAL_DATE_FORMATS: [&str; 2] = ["%d/%m/%Y", "%m/%d/%Y"];
-const TIME_FORMATS: [&str; 5] = [" %H:%M", " %H:%M:%S", " %I:%M %p", " %I:%M:%S %p", ""];
+/// The names without `per` are those of headers such as `Price/MWh`.
+const COLUMNS: Columns = Columns {
+    required: &["start_time"],
+    optional: &[
+        "price_per_mwh",
+        "price_per_kwh",
+        "price_mwh",
+        "price_kwh",
+        "throughput_price_per_mwh",
+        "throughput_price_per_kwh",
+        "throughput_price_mwh",
+        "throughput_price_kwh",
+    ],
+};
 
-fn parse_local_time(text: &str, date_format: &str) -> Option<DateTime> {
-    TIME_FORMATS.iter().find_map(|time_format| {
-        DateTime::strptime(format!("{date_format}{time_format}"), text).ok()
-    })
+#[derive(Clone, Copy, PartialEq)]
+enum PriceKind {
+    Energy,
+    Throughput,
 }
 
-fn select_rival_format(texts: &[String]) -> Option<&'static str> {
-    let has_only_reading = |format, other| {
-        texts.iter().any(|text| {
-            parse_local_time(text, format).is_some() && parse_local_time(text, other).is_none()
-        })
-    };
-    let [day_first, month_first] = RIVAL_DATE_FORMATS;
-    match (
-        has_only_reading(day_first, month_first),
-        has_only_reading(month_first, day_first),
-    ) {
-        (true, false) => Some(day_first),
-        (false, true) => Some(month_first),
-        _ => None,
+/// Returns the price that a column may hold, also if its name is not one of [`COLUMNS`].
+fn classify_column(name: &str) -> Option<PriceKind> {
+    if !["price", "per_mwh", "per_kwh"]
+        .iter()
+        .any(|part| name.contains(part))
+    {
+        None
+    } else if name.contains("throughput") {
+        Some(PriceKind::Throughput)
+    } else {
+        Some(PriceKind::Energy)
     }
 }
 
-/// The two differ for a local time that occurs twice, at the end of daylight saving time.
-#[derive(Clone, Copy)]
-pub struct StartTime {
-    earlier: FleetTime,
-    later: FleetTime,
-}
-
-impl StartTime {
-    pub fn parse(text: &str, zone: Option<&TimeZone>) -> Result<Self, &'static str> {
-        Self::parse_with_format(text, zone, select_rival_format(&[text.to_owned()]))
+fn parse_price_cell(row: &Row, kind: PriceKind) -> Result<Option<Price>, FileError> {
+    let (known, unknown): (Vec<_>, Vec<_>) = (row.get_column_names().iter())
+        .filter(|name| classify_column(name) == Some(kind))
+        .partition(|name| COLUMNS.optional.contains(&name.as_str()));
+    if let ([], [name, ..]) = (&known[..], &unknown[..]) {
+        return Err(row.build_error(format!(
+            "the column {name} is not read as a price; name it price_per_mwh, price_per_kwh, throughput_price_per_mwh or throughput_price_per_kwh, or remove it"
+        )));
     }
-
-    fn parse_with_format(
-        text: &str,
-        zone: Option<&TimeZone>,
-        rival_format: Option<&str>,
-    ) -> Result<Self, &'static str> {
-        let convert = |time: Timestamp| FleetTime(time.as_millisecond().max(0).cast_unsigned());
-        if let Ok(time) = text.parse().map(convert) {
-            return Ok(Self {
-                earlier: time,
-                later: time,
-            });
-        }
-        let mut formats = DATE_FORMATS.into_iter().chain(rival_format);
-        let local = (text.parse().ok())
-            .or_else(|| formats.find_map(|format| parse_local_time(text, format)))
-            .filter(|local: &DateTime| local.year() >= 1970)
-            .ok_or("is not a time such as 2027-01-31 08:00+01:00, with a four-digit year and no doubt about day and month")?;
-        let zone =
-            zone.ok_or("has no UTC offset; append one such as Z or +01:00, or pass --time-zone")?;
-        let candidates = zone.to_ambiguous_timestamp(local);
-        let resolve = |time: Result<Timestamp, _>| {
-            time.ok()
-                .filter(|time| zone.to_datetime(*time) == local)
-                .map(convert)
-        };
-        let (earlier, later) = resolve(candidates.earlier())
-            .zip(resolve(candidates.later()))
-            .ok_or("does not exist in that time zone")?;
-        Ok(Self { earlier, later })
-    }
-
-    pub fn require_unique(self) -> Result<FleetTime, &'static str> {
-        (self.earlier == self.later)
-            .then_some(self.earlier)
-            .ok_or("occurs twice in that time zone; append its UTC offset")
-    }
-}
-
-/// Reads the column `{name}_per_mwh` or `{name}_per_kwh`.
-fn parse_price_cell(
-    row: &Row,
-    name: &str,
-    may_be_negative: bool,
-) -> Result<Option<Price>, FileError> {
-    let parse_column = |unit: &str, micros_per_kwh: f64| {
+    let mut found = None;
+    for name in known {
+        let micros_per_kwh = if name.ends_with("mwh") { 1e3 } else { 1e6 };
         let maximum = MAX_PRICE_MICROS_PER_KWH as f64 / micros_per_kwh;
-        let minimum = if may_be_negative { -maximum } else { 0.0 };
-        let number = row.get_optional_number(&format!("{name}_per_{unit}"), minimum..=maximum)?;
-        Ok::<_, FileError>(number.map(|number| Price((number * micros_per_kwh).round() as i64)))
-    };
-    match (parse_column("mwh", 1e3)?, parse_column("kwh", 1e6)?) {
-        (Some(per_mwh), Some(per_kwh)) if per_mwh != per_kwh => {
-            Err(row.build_error(format!("{name}_per_mwh and {name}_per_kwh disagree")))
+        let minimum = if kind == PriceKind::Energy {
+            -maximum
+        } else {
+            0.0
+        };
+        let Some(number) = row.get_optional_number(name, minimum..=maximum)? else {
+            continue;
+        };
+        let price = Price((number * micros_per_kwh).round() as i64);
+        if let Some((other_name, other_price)) = found.replace((name, price))
+            && other_price != price
+        {
+            return Err(row.build_error(format!("{other_name} and {name} disagree")));
         }
-        (per_mwh, per_kwh) => Ok(per_mwh.or(per_kwh)),
     }
+    Ok(found.map(|(_, price)| price))
 }
 
 /// Returns at least one change, by strictly ascending interval. A row holds for the intervals that
@@ -127,13 +85,15 @@ pub fn read_price_file(
     schedule: Schedule,
     zone: Option<&TimeZone>,
 ) -> Result<Vec<PriceChange>, FileError> {
-    let texts = read_table(path, &["start_time"], MAX_ROW_COUNT, |row| {
+    let texts = read_columns(path, COLUMNS, MAX_ROW_COUNT, |row| {
         Ok(row.get_text("start_time").to_owned())
     })?;
     let rival_format = select_rival_format(&texts);
     let mut rows = BTreeMap::new();
     let mut previous_time = None;
-    read_table(path, &["start_time"], MAX_ROW_COUNT, |row| {
+    read_columns(path, COLUMNS, MAX_ROW_COUNT, |row| {
+        let energy_price = parse_price_cell(row, PriceKind::Energy)?;
+        let throughput_price = parse_price_cell(row, PriceKind::Throughput)?;
         let start = StartTime::parse_with_format(row.get_text("start_time"), zone, rival_format)
             .map_err(|reason| row.reject_value("start_time", reason))?;
         // A list in local time has the repeated hour twice, in order.
@@ -145,12 +105,9 @@ pub fn read_price_file(
         previous_time = Some(time);
         let change = PriceChange {
             first_interval: schedule.get_first_interval_from(time),
-            energy_price: parse_price_cell(row, "price", true)?,
-            throughput_price: parse_price_cell(row, "throughput_price", false)?,
+            energy_price,
+            throughput_price,
         };
-        if change.energy_price.or(change.throughput_price).is_none() {
-            return Err(row.build_error("the row has no price_per_mwh, price_per_kwh, throughput_price_per_mwh or throughput_price_per_kwh"));
-        }
         match rows.insert(time, (row.line, change)) {
             Some((line, other)) if other != change => {
                 Err(row.reject_value("start_time", format!("has other prices in line {line}")))
@@ -163,8 +120,11 @@ pub fn read_price_file(
         let earlier = changes.pop_if(|earlier| earlier.first_interval == change.first_interval);
         changes.push(change.merge_over(earlier.unwrap_or_default()));
     }
-    if changes.is_empty() {
-        return Err(FileError::new(path, "the file lists no prices"));
+    if (changes.iter()).all(|change| change.energy_price.or(change.throughput_price).is_none()) {
+        return Err(FileError::new(
+            path,
+            "the file lists no prices in a column price_per_mwh, price_per_kwh, throughput_price_per_mwh or throughput_price_per_kwh",
+        ));
     }
     Ok(changes)
 }
@@ -172,6 +132,8 @@ pub fn read_price_file(
 #[cfg(test)]
 mod tests {
     use super::*;
+    use jiff::Timestamp;
+    use nexbridge_types::FleetTime;
 
     /// Intervals of 15 minutes from 2027-10-31T00:00Z, an hour before the zone's clocks go back.
     fn read_changes(text: &str, has_zone: bool) -> Result<Vec<(u32, Option<i64>)>, String> {
@@ -207,6 +169,7 @@ mod tests {
             "Day-ahead prices\r\nStart time;Price per MWh\r\n31.10.2027 02:00;45,50\r\n31.10.2027 02:00;-3,00\r\n\r\n31.10.2027 03:00;0\r\n",
             "start_time,price_per_mwh\n10/31/2027 2:00,45.5\n10/31/2027 2:00,-3\n31 Oct 2027 03:00,0\n",
             "start_time\tprice_per_mwh\n2027/10/31 1:00\t99\n2027/10/31 2:00\t45.5\n2027/10/31 2:00\t(3)\n2027/10/31 3:00 AM\t0\n",
+            "start_time,price_per_mwh\n2027-10-30 19:00-05:00,45.5\n2027-10-31 00:00:00-01:00,-3\n2027-10-31T00:00-02:00,0\n",
         ] {
             assert_eq!(
                 read_changes(text, true).unwrap(),
@@ -228,12 +191,83 @@ mod tests {
                 false,
                 "has other prices in line 2",
             ),
-            ("2027-10-31T08:00Z,", false, "has no price_per_mwh"),
+            (
+                "2027-10-31T08:00Z,",
+                false,
+                "no prices in a column price_per_mwh",
+            ),
+            ("2027-10-31 17:00-18:00,5", true, "may be a period"),
+            ("2027-10-31 04:00-05:00,5", true, "may be a period"),
+            ("2027-10-31 23:00-00:00,5", false, "may be a period"),
+            (
+                ",ct/MWh\n2027-10-31T08:00Z,5",
+                false,
+                "`ct/MWh` is not a number",
+            ),
             ("", false, "lists no prices"),
         ] {
             let message =
                 read_changes(&format!("start_time,price_per_mwh\n{rows}\n"), has_zone).unwrap_err();
             assert!(message.contains(expected), "{rows}: {message}");
+        }
+    }
+
+    #[test]
+    fn preambles_headers_and_unit_rows_do_not_change_the_prices() {
+        for header in [
+            "Start time,Price/MWh,Throughput price per MWh",
+            "Start time,2027-10-31\nEnd time,2027-11-01\n\nstart_time,price_per_mwh,volume",
+            "start_time,price_per_mwh,volume\n-,MWh",
+            "start_time,price_per_mwh,volume\n,EUR/MWh,MW",
+            "start_time,price_per_mwh,\"Volume\n(MWh)\"",
+            "\"Start\ntime\",\"Price\nper MWh\",price_area",
+        ] {
+            let text = format!("{header}\n2027-10-31T00:00Z,45,1\n2027-10-31T01:00Z,,1\n");
+            let expected = vec![(0, Some(45_000)), (4, None)];
+            assert_eq!(read_changes(&text, false), Ok(expected), "{header}");
+        }
+    }
+
+    #[test]
+    fn unused_column_does_not_select_the_decimal_mark() {
+        let text = "start_time;hour;price_per_mwh\n2027-10-31T00:00Z;01.00;85,125\n";
+        assert!(
+            read_changes(text, false)
+                .unwrap_err()
+                .contains("is ambiguous")
+        );
+        let text = format!("{text}2027-10-31T01:00Z;02.00;90,25\n");
+        let expected = vec![(0, Some(85_125)), (4, Some(90_250))];
+        assert_eq!(read_changes(&text, false), Ok(expected));
+    }
+
+    #[test]
+    fn files_that_would_lose_prices_are_refused_with_their_cause() {
+        for (columns, cell, expected) in [
+            (
+                "Price (ct/kWh),throughput_price_per_kwh",
+                "1",
+                "price_ct_kwh is not read",
+            ),
+            (
+                "price_per_kwh,throughput_per_kwh",
+                "1",
+                "throughput_per_kwh is not read",
+            ),
+            ("price_per_kwh,price_per_kwh", "1", "price_per_kwh twice"),
+            (
+                "price_per_kwh,note",
+                "\"estimate",
+                "line 2: a quotation mark is not closed",
+            ),
+        ] {
+            for last_cell in ["", cell] {
+                let text = format!(
+                    "start_time,{columns}\n2027-10-31T00:00Z,4,{cell}\n2027-10-31T01:00Z,5,{last_cell}\n"
+                );
+                let message = read_changes(&text, false).unwrap_err();
+                assert!(message.contains(expected), "{text}: {message}");
+            }
         }
     }
 }

@@ -1,18 +1,20 @@
 //! `nexbridge prices`.
 
 mod file;
+mod start_time;
 
 use anyhow::{Context, Result, ensure};
-use file::{StartTime, read_price_file};
+use file::read_price_file;
 use jiff::tz::TimeZone;
 use nexbridge_fleet::price::parse_price;
 use nexbridge_gateway::client::ClientError;
 use nexbridge_gateway::quantity::format_time;
-use nexbridge_node::read_wall_clock;
 use nexbridge_settlement::gateway::PriceChange;
 use nexbridge_settlement::{Price, Schedule};
 use nexbridge_tables::table::format_number;
+use nexbridge_types::FleetTime;
 use nexbridged::gateway::{ConnectionArguments, OperatorArguments};
+use start_time::StartTime;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -75,10 +77,10 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
                     .and_then(StartTime::require_unique);
                 time.map_err(|reason| anyhow::anyhow!("--from `{text}` {reason}"))
             };
+            let from = from.map(parse_from).transpose()?;
+            let now = fetch_fleet_time(&options.operator.connection)?;
             let change = PriceChange {
-                first_interval: schedule.get_first_interval_from(
-                    from.map_or_else(|| Ok(read_wall_clock(None)), parse_from)?,
-                ),
+                first_interval: schedule.get_first_interval_from(from.unwrap_or(now)),
                 energy_price: price.map(Price),
                 throughput_price: throughput_price_per_kwh.map(Price),
             };
@@ -95,9 +97,10 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
                 print_changes(schedule, &changes);
                 return Ok(ExitCode::SUCCESS);
             }
+            let now = fetch_fleet_time(&options.operator.connection)?;
             ensure!(
                 changes.last().map(|change| change.first_interval)
-                    >= Some(schedule.get_interval(read_wall_clock(None))),
+                    >= Some(schedule.get_interval(now)),
                 "every row of {} is in the past, and settled intervals keep their prices; check the dates, or use `nexbridge prices set`",
                 file.display()
             );
@@ -105,10 +108,23 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         }
         Command::Show(connection) => {
             let schedule = Schedule::new(&connection.read_parameters()?);
+            fetch_fleet_time(&connection)?;
             print_changes(schedule, &connection.create_client()?.fetch_prices()?);
         }
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// Fails if the gateways belong to another fleet than the manifest, whose intervals would be misdated.
+fn fetch_fleet_time(connection: &ConnectionArguments) -> Result<FleetTime> {
+    let fleet_id = hex::encode(connection.read_parameters()?.fleet_id);
+    let (_, status) = connection.create_client()?.fetch_best_status()?;
+    ensure!(
+        status.fleet_id == fleet_id,
+        "the gateway belongs to fleet {}, but the manifest to fleet {fleet_id}",
+        status.fleet_id
+    );
+    Ok(FleetTime(status.fleet_time_ms))
 }
 
 fn publish_changes(operator: &OperatorArguments, changes: &[PriceChange]) -> Result<()> {
@@ -118,8 +134,12 @@ fn publish_changes(operator: &OperatorArguments, changes: &[PriceChange]) -> Res
         match client.publish_prices(parameters.fleet_id, &operator.read_secret()?, changes) {
             Err(error @ ClientError::NoGateway(_)) => Err(error)
                 .context("the prices may or may not take effect; repeating the command is safe")?,
-            outcome => outcome?.context("there are no prices to publish")?,
+            outcome => outcome?,
         };
+    let Some(first_interval) = first_interval else {
+        println!("No interval changes: later published changes have already ended these prices.");
+        return Ok(());
+    };
     let start_time = Schedule::new(&parameters).get_start_time(first_interval);
     println!(
         "The prices hold from interval {first_interval}, which starts at {}.",

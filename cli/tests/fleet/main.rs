@@ -10,6 +10,7 @@ mod journey;
 mod ledger;
 mod lifecycle;
 mod pool;
+mod prices;
 mod setpoints;
 mod station;
 #[path = "../support/mod.rs"]

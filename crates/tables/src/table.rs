@@ -3,17 +3,18 @@
 use crate::error::{FileError, WithPath, check_range};
 use nexbridge_types::NodeId;
 use std::cell::OnceCell;
+use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::fs::File;
 use std::io::Read;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::path::Path;
 
 const MAX_FILE_MIB: u64 = 256;
 /// The header must be among this many lines at the start of the file.
 const MAX_HEADER_LINE: usize = 20;
 const SEPARATORS: [u8; 4] = *b",;\t|";
-const UNITS: [&str; 5] = ["s", "kw", "mw", "kwh", "percent"];
+const UNITS: [&str; 6] = ["s", "kw", "mw", "kwh", "mwh", "percent"];
 
 /// Reads UTF-8, or UTF-16 with a byte order mark.
 pub fn read_text(path: &Path) -> Result<String, FileError> {
@@ -41,78 +42,157 @@ pub fn normalize_name(name: &str) -> String {
     words.join("_").to_lowercase()
 }
 
-fn parse_records(text: &str, separator: u8) -> impl Iterator<Item = csv::StringRecord> {
-    csv::ReaderBuilder::new()
+/// Returns each record with the range of `text` that it was read from.
+fn parse_records(
+    text: &str,
+    separator: u8,
+) -> impl Iterator<Item = (csv::StringRecord, Range<usize>)> {
+    let mut records = csv::ReaderBuilder::new()
         .delimiter(separator)
         .has_headers(false)
         .flexible(true)
         .from_reader(text.as_bytes())
-        .into_records()
-        .map(|record| record.expect("a flexible reader accepts any UTF-8 text in memory"))
+        .into_records();
+    std::iter::from_fn(move || {
+        let start = records.reader().position().byte() as usize;
+        let record = (records.next()?).expect("a flexible reader accepts any UTF-8 text in memory");
+        Some((record, start..records.reader().position().byte() as usize))
+    })
+}
+
+/// Whether a cell spans several lines of `source` although no pair of quotation marks encloses it.
+fn has_unclosed_quote(record: &csv::StringRecord, source: &str) -> bool {
+    record.iter().any(|cell| {
+        cell.trim_end().contains('\n')
+            && !source.contains(&format!("\"{}\"", cell.replace('"', "\"\"")))
+    })
+}
+
+/// The columns that a caller reads. The file's other columns have no effect.
+#[derive(Clone, Copy)]
+pub struct Columns<'a> {
+    pub required: &'a [&'a str],
+    pub optional: &'a [&'a str],
+}
+
+impl Columns<'_> {
+    fn contains(&self, name: &str) -> bool {
+        self.required.contains(&name) || self.optional.contains(&name)
+    }
 }
 
 struct Table<'a> {
     path: &'a Path,
-    /// The text after the header.
-    body: &'a str,
+    /// The text from the header on.
+    text: &'a str,
     separator: u8,
     header_line: u64,
+    columns: Columns<'a>,
     column_names: Vec<String>,
-    decimal_mark: OnceCell<Option<char>>,
+    /// The column index and the decimal mark of each unambiguous number in `columns`.
+    decimal_marks: OnceCell<BTreeSet<(usize, char)>>,
 }
 
 impl<'a> Table<'a> {
-    fn find_header(path: &'a Path, text: &'a str, required: &[&str]) -> Result<Self, FileError> {
-        let mut fewest_missing = required.to_vec();
+    /// Selects the first line with the required columns and the most optional ones.
+    fn find_header(path: &'a Path, text: &'a str, columns: Columns<'a>) -> Result<Self, FileError> {
+        let mut candidates = Vec::new();
         let mut offset = 0;
         for (line, header_line) in text.split_inclusive('\n').take(MAX_HEADER_LINE).zip(1..) {
+            let text = &text[offset..];
             offset += line.len();
             for separator in SEPARATORS {
-                let header = parse_records(line, separator).next().unwrap_or_default();
-                let column_names: Vec<_> = header.iter().map(normalize_name).collect();
-                let mut missing = required.to_vec();
-                missing.retain(|name| !column_names.iter().any(|column| column == name));
-                if missing.is_empty() {
-                    return Ok(Self {
+                if let Some((header, _)) = parse_records(text, separator).next()
+                    && line != "\n"
+                {
+                    candidates.push(Self {
                         path,
-                        body: &text[offset..],
+                        text,
                         separator,
                         header_line,
-                        column_names,
-                        decimal_mark: OnceCell::new(),
+                        columns,
+                        column_names: header.iter().map(normalize_name).collect(),
+                        decimal_marks: OnceCell::new(),
                     });
-                }
-                if missing.len() < fewest_missing.len() {
-                    fewest_missing = missing;
+                    candidates.sort_by_key(|table| {
+                        [columns.required, columns.optional]
+                            .map(|names| table.list_missing(names).len())
+                    });
+                    candidates.truncate(1);
                 }
             }
         }
+        let missing = match candidates.pop() {
+            Some(table) if table.list_missing(columns.required).is_empty() => return Ok(table),
+            Some(table) => table.list_missing(columns.required),
+            None => columns.required.to_vec(),
+        };
         let message = format!(
             "no header with the columns `{}` in the first {MAX_HEADER_LINE} lines (missing: {})",
-            required.join(","),
-            fewest_missing.join(", ")
+            columns.required.join(","),
+            missing.join(", ")
         );
         Err(FileError::new(path, message))
     }
 
-    /// The decimal mark that the file's unambiguous numbers use, if they agree on one.
-    fn get_decimal_mark(&self) -> Option<char> {
-        *self.decimal_mark.get_or_init(|| {
-            let (mut has_point, mut has_comma) = (false, false);
-            for record in parse_records(self.body, self.separator) {
-                for cell in record.iter().map(str::trim) {
-                    let is_point_number = parse_number(cell, '.').is_some();
-                    let is_comma_number = parse_number(cell, ',').is_some();
-                    has_point |= is_point_number && !is_comma_number;
-                    has_comma |= is_comma_number && !is_point_number;
+    fn list_missing(&self, names: &[&'a str]) -> Vec<&'a str> {
+        let mut missing = names.to_vec();
+        missing.retain(|name| !self.column_names.iter().any(|column| column == name));
+        missing
+    }
+
+    fn check_unique_columns(&self) -> Result<(), FileError> {
+        let mut names = BTreeSet::new();
+        for name in &self.column_names {
+            if self.columns.contains(name) && !names.insert(name) {
+                let message = format!("the header names the column {name} twice");
+                return Err(FileError::new(self.path, message).at_line(self.header_line));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the decimal mark on which the unambiguous numbers of `column` agree. If it has none,
+    /// those of the other columns that the caller reads decide.
+    fn get_decimal_mark(&self, column: &str) -> Option<char> {
+        let marks = self.decimal_marks.get_or_init(|| {
+            let mut marks = BTreeSet::new();
+            for (record, _) in parse_records(self.text, self.separator).skip(1) {
+                let cells = record.iter().zip(&self.column_names).enumerate();
+                for (index, (cell, name)) in
+                    cells.filter(|(_, (_, name))| self.columns.contains(name))
+                {
+                    let text = strip_unit(cell.trim(), name);
+                    marks.extend(match (parse_number(text, '.'), parse_number(text, ',')) {
+                        (Some(_), None) => Some((index, '.')),
+                        (None, Some(_)) => Some((index, ',')),
+                        _ => None,
+                    });
                 }
             }
-            match (has_point, has_comma) {
-                (true, false) => Some('.'),
-                (false, true) => Some(','),
-                _ => None,
-            }
-        })
+            marks
+        });
+        let is_in_column = |index: usize| self.column_names[index] == column;
+        let has_own_mark = marks.iter().any(|(index, _)| is_in_column(*index));
+        let mut marks = (marks.iter())
+            .filter(|(index, _)| !has_own_mark || is_in_column(*index))
+            .map(|(_, mark)| *mark);
+        let first = marks.next()?;
+        marks.all(|mark| mark == first).then_some(first)
+    }
+}
+
+/// Removes the currency from a unit such as `EUR/MWh` or `$/kWh`. A subunit such as `ct` stays.
+fn strip_currency(unit: &str) -> &str {
+    let is_code =
+        |text: &str| text.len() == 3 && text.bytes().all(|byte| byte.is_ascii_uppercase());
+    match unit.split_once('/') {
+        Some((currency, unit))
+            if is_code(currency.trim()) || ["$", "€", "£", "¥"].contains(&currency.trim()) =>
+        {
+            unit.trim()
+        }
+        _ => unit,
     }
 }
 
@@ -188,12 +268,21 @@ impl Row<'_> {
             .trim()
     }
 
-    /// Whether every cell is empty, a dash, or the unit of its column, as in `-,(kWh),%`.
+    /// The normalized names of all columns of the file.
+    pub fn get_column_names(&self) -> &[String] {
+        &self.table.column_names
+    }
+
+    /// Whether every cell that the caller reads is empty, a dash, or the unit of its column, as in
+    /// `-,(kWh),%`, and no other cell is a number.
     fn is_unit_row(&self) -> bool {
         let mut cells = self.record.iter().zip(&self.table.column_names);
         cells.all(|(cell, column)| {
             let text = cell.trim().trim_matches(['(', ')', '[', ']']);
-            matches!(strip_unit(text, column), "" | "-")
+            if !self.table.columns.contains(column) {
+                return !text.starts_with(|character: char| character.is_ascii_digit());
+            }
+            matches!(strip_unit(strip_currency(text), column), "" | "-")
         })
     }
 
@@ -215,7 +304,7 @@ impl Row<'_> {
             (None, None) => return Err(self.reject_value(column, "is not a number")),
             (Some(point), Some(comma)) if point != comma => {
                 let is_plain_csv = self.table.separator == b',' && !text.contains(',');
-                match self.table.get_decimal_mark() {
+                match self.table.get_decimal_mark(column) {
                     Some(',') => comma,
                     Some(_) => point,
                     None if is_plain_csv || !range.contains(&comma) => point,
@@ -249,36 +338,50 @@ pub fn read_table<T>(
     path: &Path,
     required: &[&str],
     max_row_count: usize,
+    convert_row: impl FnMut(&Row) -> Result<T, FileError>,
+) -> Result<Vec<T>, FileError> {
+    let optional = &[];
+    read_columns(
+        path,
+        Columns { required, optional },
+        max_row_count,
+        convert_row,
+    )
+}
+
+/// Like [`read_table`], for a caller that also reads optional columns.
+pub fn read_columns<T>(
+    path: &Path,
+    columns: Columns,
+    max_row_count: usize,
     mut convert_row: impl FnMut(&Row) -> Result<T, FileError>,
 ) -> Result<Vec<T>, FileError> {
     let text = read_text(path)?;
-    let table = Table::find_header(path, &text, required)?;
-    for name in required {
-        if table
-            .column_names
-            .iter()
-            .filter(|column| column == name)
-            .count()
-            > 1
-        {
-            let message = format!("the header names the column {name} twice");
-            return Err(FileError::new(path, message).at_line(table.header_line));
-        }
-    }
+    let table = Table::find_header(path, &text, columns)?;
+    table.check_unique_columns()?;
     let mut values = Vec::new();
-    for record in parse_records(table.body, table.separator) {
+    for (record, range) in parse_records(table.text, table.separator) {
+        let is_header = range.start == 0;
+        let source = &table.text[range];
         if record.iter().all(|cell| cell.trim().is_empty()) {
             continue;
         }
         // The position of a record precedes the empty lines that the parser skipped.
         let position = record.position().expect("the reader sets the position");
-        let remainder = table.body[position.byte() as usize..].bytes();
-        let skipped_line_count = remainder.take_while(|byte| *byte == b'\n').count() as u64;
+        let skipped_line_count = source.bytes().take_while(|byte| *byte == b'\n').count() as u64;
         let row = Row {
             table: &table,
-            line: table.header_line + position.line() + skipped_line_count,
+            line: table.header_line + position.line() - 1 + skipped_line_count,
             record,
         };
+        if has_unclosed_quote(&row.record, source) {
+            return Err(row.build_error(
+                "a quotation mark is not closed, so the following lines would be part of its value",
+            ));
+        }
+        if is_header {
+            continue;
+        }
         let column_count = table.column_names.len();
         if row
             .record

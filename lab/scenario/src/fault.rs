@@ -4,7 +4,7 @@ use nexbridge_tables::error::FileError;
 use nexbridge_tables::input::MAX_TIME_S;
 use nexbridge_tables::input::{MAX_ROW_COUNT, Site, find_site_index};
 use nexbridge_tables::table::{
-    Row, format_number, normalize_name, parse_number, read_table, write_table,
+    Columns, Row, format_number, normalize_name, parse_number, read_columns, write_table,
 };
 use nexbridge_types::NodeId;
 use std::ops::RangeInclusive;
@@ -231,7 +231,8 @@ pub fn read_faults(
     gateway_count: u8,
 ) -> Result<Vec<Fault>, FileError> {
     let mut total_node_count = 0;
-    let mut faults = read_table(path, &COLUMNS[..4], MAX_ROW_COUNT, |row| {
+    let (required, optional) = COLUMNS.split_at(4);
+    let mut faults = read_columns(path, Columns { required, optional }, MAX_ROW_COUNT, |row| {
         let time_s = row.get_number("time_s", 0.0..=MAX_TIME_S)?;
         let action: FaultAction = normalize_name(row.get_text("action"))
             .parse()

@@ -114,7 +114,8 @@ impl From<PriceRequest> for Signed<PriceList> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct PriceReceipt {
     /// The first interval that the request affects. An interval that had ended keeps its prices.
-    pub first_interval: u32,
+    /// It is null if later changes have already ended all prices of the request.
+    pub first_interval: Option<u32>,
 }
 
 /// The public terms of a finished interval, from which an owner can recompute a bill.

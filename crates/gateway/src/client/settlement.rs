@@ -1,10 +1,10 @@
 //! The requests for prices, headers and receipts. Each tries one gateway after the other.
 
 use super::{ClientError, Endpoint, GatewayClient, fetch_response};
-use crate::api::RefusalCode;
 use crate::api::settlement::{
     HeaderSummary, PriceReceipt, PriceRequest, PriceRow, SettlementStatus,
 };
+use crate::api::{Refusal, RefusalCode};
 use nexbridge_settlement::gateway::{MAX_PRICE_CHANGE_COUNT, PriceChange, PriceList};
 use nexbridge_settlement::{
     AcknowledgedReceipt, Certified, FleetId, Header, Interval, Period, decode,
@@ -16,6 +16,8 @@ use std::time::Duration;
 
 /// Longer than a gateway waits for the others.
 const SETTLEMENT_TIMEOUT: Duration = Duration::from_secs(15);
+/// An attempt after the second is needed only if another client publishes prices at the same time.
+const MAX_SEQUENCE_ATTEMPT_COUNT: u32 = 10;
 
 impl GatewayClient {
     /// Returns the first body. A refusal that another gateway would repeat ends the search.
@@ -109,38 +111,87 @@ impl GatewayClient {
     }
 
     /// Signs and publishes `changes`, which must have strictly ascending intervals. Returns the first
-    /// interval that they affect. After [`ClientError::NoGateway`], some may still take effect.
+    /// interval that they affect, if any. After an error, each interval has either its previous or
+    /// its new prices.
     pub fn publish_prices(
         &self,
         fleet_id: FleetId,
         operator: &SecretKey,
         changes: &[PriceChange],
     ) -> Result<Option<Interval>, ClientError> {
+        if changes.is_empty() {
+            return Ok(None);
+        }
+        let mut list = PriceList {
+            fleet_id,
+            sequence: self.fetch_best_status()?.1.fleet_time_ms * 1000,
+            operator_key: operator.derive_public_keys().signing,
+            changes: Vec::new(),
+        };
         let mut first_interval = None;
-        // Consecutive lists share a row, so that they replace the older changes between them too.
-        for start in (0..changes.len()).step_by(MAX_PRICE_CHANGE_COUNT - 1) {
-            let list = PriceList {
-                fleet_id,
-                sequence: jiff::Timestamp::now().as_microsecond().cast_unsigned(),
-                operator_key: operator.derive_public_keys().signing,
-                changes: changes[start..]
-                    .iter()
-                    .take(MAX_PRICE_CHANGE_COUNT)
-                    .copied()
-                    .collect(),
-            };
-            let request = PriceRequest::from(Signed::new(list, operator));
-            let body = self.fetch_from_any(|endpoint| {
-                endpoint
-                    .build_request(Method::POST, "v1/prices")
-                    .json(&request)
-            })?;
-            first_interval.get_or_insert(parse_json::<PriceReceipt>(&body)?.first_interval);
+        for batch in split_changes(changes) {
+            list.sequence += 1;
+            list.changes = batch.to_vec();
+            first_interval = self.publish_list(&mut list, operator)?.or(first_interval);
         }
         Ok(first_interval)
     }
+
+    /// Replaces the sequence of `list` if a gateway refuses it and names the accepted one.
+    fn publish_list(
+        &self,
+        list: &mut PriceList,
+        operator: &SecretKey,
+    ) -> Result<Option<Interval>, ClientError> {
+        let mut attempt_count = 0;
+        loop {
+            attempt_count += 1;
+            let request = PriceRequest::from(Signed::new(list.clone(), operator));
+            let response = self.fetch_from_any(|endpoint| {
+                endpoint
+                    .build_request(Method::POST, "v1/prices")
+                    .json(&request)
+            });
+            match response {
+                Err(ClientError::Refused(Refusal {
+                    highest_sequence: Some(sequence),
+                    ..
+                })) if attempt_count < MAX_SEQUENCE_ATTEMPT_COUNT => list.sequence = sequence + 1,
+                response => return Ok(parse_json::<PriceReceipt>(&response?)?.first_interval),
+            }
+        }
+    }
+}
+
+/// Returns batches that fit one list each, with the latest intervals first. A batch ends with the
+/// first row of the one that was published before it, so none of its prices outlasts its row.
+fn split_changes(changes: &[PriceChange]) -> impl Iterator<Item = &[PriceChange]> {
+    (0..changes.len())
+        .step_by(MAX_PRICE_CHANGE_COUNT - 1)
+        .rev()
+        .map(|start| &changes[start..changes.len().min(start + MAX_PRICE_CHANGE_COUNT)])
 }
 
 fn parse_json<T: DeserializeOwned>(body: &[u8]) -> Result<T, ClientError> {
     serde_json::from_slice(body).map_err(|error| ClientError::Transport(error.to_string()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_batch_ends_before_an_unpublished_row() {
+        let changes = Vec::from_iter((0..10_000).map(|first_interval| PriceChange {
+            first_interval,
+            ..PriceChange::default()
+        }));
+        let mut expected_last_interval = 9_999;
+        for batch in split_changes(&changes) {
+            assert!(batch.len() <= MAX_PRICE_CHANGE_COUNT);
+            assert_eq!(batch.last().unwrap().first_interval, expected_last_interval);
+            expected_last_interval = batch[0].first_interval;
+        }
+        assert_eq!(expected_last_interval, 0);
+    }
 }

@@ -19,6 +19,7 @@ pub(super) enum Command {
     /// Receipts of this interval and earlier ones are late from here on.
     Deadline(Interval),
     Items(Vec<Item>),
+    /// A replica of the schedule, or any list that release 0.2.0 has accepted.
     Prices(Signed<PriceList>),
     /// Suspends new headers and receipts while the sites return what the log has lost.
     BeginRestoration {
@@ -27,6 +28,8 @@ pub(super) enum Command {
     EndRestoration {
         weight_revision: u64,
     },
+    /// An operator's list.
+    Publication(Signed<PriceList>),
 }
 
 /// What reaches the log from a site.

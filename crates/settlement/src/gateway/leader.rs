@@ -136,7 +136,10 @@ impl Leader {
         if progress.cursor.is_some()
             && let Some((_, list)) = self.price_lists.pop_first()
         {
-            return Ok(Some(Command::Prices(list)));
+            if list.value.is_replica(view.manifest) {
+                return Ok(Some(Command::Prices(list)));
+            }
+            return Ok(Some(Command::Publication(list)));
         }
         if progress.is_restoring {
             if !has_site_majority {

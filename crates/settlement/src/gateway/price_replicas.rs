@@ -5,7 +5,7 @@ use super::book::Book;
 use super::prices::{MAX_PRICE_CHANGE_COUNT, PriceList};
 use super::store::Store;
 use crate::transport::message::{Message, PriceReplica};
-use crate::{FleetId, GatewayKeys, Interval, decode, encode};
+use crate::{FleetId, Interval, decode, encode};
 use ed25519_dalek::{Signer, SigningKey};
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::signed::Signable;
@@ -66,15 +66,11 @@ impl PriceReplicas {
         replica: &PriceReplica,
     ) {
         let returned_sequence = self.returned.as_ref().map_or(0, |list| list.value.sequence);
-        let is_gateway_key = |signer: SignerKey| {
-            let history = GatewayKeys::list_history(manifest);
-            (history.iter().flat_map(|keys| &keys.0)).any(|(_, key)| *key == signer)
-        };
         if replica.sequence > returned_sequence.max(book.progress.price_sequence)
             && let Some(list) = decode::<Signed<PriceList>>(&replica.body)
             && list.value.sequence == replica.sequence
             && list.value.fleet_id == manifest.parameters.fleet_id
-            && is_gateway_key(list.value.operator_key)
+            && list.value.is_replica(manifest)
             && list.is_signed_by(&list.value.operator_key)
         {
             self.returned = Some(list);

@@ -1,10 +1,10 @@
 //! The prices that an operator publishes.
 
-use crate::{FleetId, Interval, Price};
+use crate::{FleetId, GatewayKeys, Interval, Price};
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::manifest::MAX_PRICE_MICROS_PER_KWH;
 use nexbridge_types::signed::Signable;
-use nexbridge_types::{FleetParameters, Signed};
+use nexbridge_types::{FleetParameters, Manifest, Signed};
 use serde::{Deserialize, Serialize};
 
 /// A list of this length fits one command of the log.
@@ -27,10 +27,15 @@ impl PriceChange {
             ..self
         }
     }
+
+    /// Returns the energy price and the throughput price.
+    pub(super) fn get_prices(&self) -> [Option<Price>; 2] {
+        [self.energy_price, self.throughput_price]
+    }
 }
 
-/// Replaces the changes of the prices that it names, from its first interval to its last. An interval
-/// that already has a header keeps its prices.
+/// Each price replaces the published changes of that price until the list's next row. An absent price
+/// replaces nothing. An interval that already has a header keeps its prices.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PriceList {
     pub fleet_id: FleetId,
@@ -67,11 +72,19 @@ pub enum PriceError {
 pub enum PriceOutcome {
     /// The log has committed the list. It changes no interval before this one.
     Accepted { first_interval: Interval },
+    /// The log has committed the list, but later changes have already ended all of its prices.
+    Outdated,
     /// The log has accepted a list with this sequence, which is not lower, instead.
     Superseded { sequence: u64 },
 }
 
 impl PriceList {
+    /// Whether `operator_key` is, or has been, the key of a gateway.
+    pub(super) fn is_replica(&self, manifest: &Manifest) -> bool {
+        let history = GatewayKeys::list_history(manifest);
+        (history.iter().flat_map(|keys| &keys.0)).any(|(_, key)| *key == self.operator_key)
+    }
+
     pub(super) fn compute_hash(&self) -> [u8; 32] {
         blake3::hash(&self.to_signed_bytes()).into()
     }

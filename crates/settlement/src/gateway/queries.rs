@@ -106,6 +106,11 @@ impl<S: Store> Queries<'_, S> {
         Ok(changes)
     }
 
+    /// Returns the sequence of the newest accepted price list, or 0.
+    pub fn get_price_sequence(&self) -> u64 {
+        self.book.progress.price_sequence
+    }
+
     /// Returns `None` while the log may still accept `list`.
     pub fn find_price_outcome(&self, list: &PriceList) -> io::Result<Option<PriceOutcome>> {
         self.book.read_price_outcome(self.certifier.store, list)

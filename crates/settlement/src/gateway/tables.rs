@@ -38,7 +38,10 @@ pub(super) const RESTORED_MATCHES: Table<Vec<LinkCommitment>> = Table(7, Phantom
 /// By first interval.
 pub(super) const PRICE_CHANGES: Table<PriceChange> = Table(8, PhantomData);
 /// The hash and the first affected interval of each accepted list, by the halves of its sequence.
+/// The interval is `Interval::MAX` if the list affects none.
 pub(super) const PRICE_LISTS: Table<([u8; 32], Interval)> = Table(9, PhantomData);
+/// Per price of the newest header, the interval that its change named. The first publication adds the row.
+pub(super) const PRICE_ORIGINS: Table<[Interval; 2]> = Table(20, PhantomData);
 /// By interval.
 pub(super) const HEADER_SIGNATURES: Table<Vec<StoredSignature>> = Table(10, PhantomData);
 /// By sequence and site.

@@ -1,6 +1,7 @@
 //! The gateways' pools and the transport, with scripted sites.
 
 mod fleet;
+mod publications;
 mod site;
 mod status;
 

@@ -29,7 +29,6 @@ const MAX_PRICE_REQUEST_LENGTH: usize = 1 << 20;
 const MAX_SEQUENCE_LEAD_MS: u64 = 60_000;
 /// A page occupies the pool's thread for some milliseconds.
 const MAX_PAGE_LENGTH: usize = 1_000;
-const MAX_LISTED_PRICE_COUNT: usize = 100_000;
 
 pub(in crate::server) fn build_settlement_router() -> Router<Arc<GatewayState>> {
     Router::new()
@@ -102,10 +101,7 @@ pub(in crate::server) async fn get_settlement_status(
 pub(in crate::server) async fn get_prices(
     State(state): SharedState,
 ) -> Result<Json<Vec<PriceRow>>, Refusal> {
-    let changes = read_rows(&state, |queries| {
-        queries.list_prices(MAX_LISTED_PRICE_COUNT)
-    })
-    .await?;
+    let changes = read_rows(&state, |queries| queries.list_prices(usize::MAX)).await?;
     Ok(Json(changes.into_iter().map(PriceRow::from).collect()))
 }
 
@@ -127,16 +123,10 @@ pub(in crate::server) async fn submit_prices(
         .map_err(|error| Refusal::new(RefusalCode::InvalidRequest, error.to_string()))?;
     let signed = Signed::<PriceList>::from(request);
     let list = Arc::new(signed.value.clone());
-    if list.sequence / 1000 > state.read_wall_clock().0 + MAX_SEQUENCE_LEAD_MS {
-        let message = format!(
-            "sequence {} is ahead of the gateway's Unix time in microseconds",
-            list.sequence
-        );
-        return Err(Refusal::new(RefusalCode::StaleTime, message));
-    }
     if state.pool.get_status().state != SettlementState::Restoring {
         require_running(&state)?;
     }
+    check_sequence_lead(&state, list.sequence).await?;
     let outcome = state
         .pool
         .run_job(move |pool| Ok(pool.submit_prices(read_clock(), signed)))
@@ -149,12 +139,36 @@ pub(in crate::server) async fn submit_prices(
         Refusal::new(code, error.to_string())
     })?;
     match wait_for_result(&state, move |queries| queries.find_price_outcome(&list)).await? {
-        PriceOutcome::Accepted { first_interval } => Ok(Json(PriceReceipt { first_interval })),
-        PriceOutcome::Superseded { sequence } => Err(Refusal::new(
-            RefusalCode::StaleSequence,
-            format!("the log has accepted prices with sequence {sequence}"),
-        )),
+        PriceOutcome::Accepted { first_interval } => Ok(Json(PriceReceipt {
+            first_interval: Some(first_interval),
+        })),
+        PriceOutcome::Outdated => Ok(Json(PriceReceipt {
+            first_interval: None,
+        })),
+        PriceOutcome::Superseded { sequence } => Err(Refusal {
+            highest_sequence: Some(sequence),
+            ..Refusal::new(
+                RefusalCode::StaleSequence,
+                format!("the log has accepted prices with sequence {sequence}"),
+            )
+        }),
     }
+}
+
+/// The successor of the accepted sequence is always allowed, so that no accepted list blocks the next.
+async fn check_sequence_lead(state: &GatewayState, sequence: u64) -> Result<(), Refusal> {
+    let fleet_time_ms = state.lock_view().get_fleet_time(read_clock()).0;
+    let highest_sequence =
+        wait_for_result(state, |queries| Ok(Some(queries.get_price_sequence()))).await?;
+    if sequence / 1000 <= fleet_time_ms + MAX_SEQUENCE_LEAD_MS || sequence - 1 <= highest_sequence {
+        return Ok(());
+    }
+    let message = format!("sequence {sequence} is ahead of the fleet time in microseconds");
+    Err(Refusal {
+        highest_sequence: Some(highest_sequence),
+        fleet_time_ms: Some(fleet_time_ms),
+        ..Refusal::new(RefusalCode::StaleTime, message)
+    })
 }
 
 #[derive(Deserialize, IntoParams)]

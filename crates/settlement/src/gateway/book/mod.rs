@@ -1,6 +1,7 @@
 //! The state machine of the log. Every gateway derives the same rows from the same commands.
 
 mod matching;
+mod price_publication;
 mod price_schedule;
 mod receipts;
 mod restoration;
@@ -69,6 +70,7 @@ impl Book {
             Some(Command::Header(header)) => self.apply_header(store, &header)?,
             Some(Command::Deadline(interval)) => self.apply_deadline(store, interval)?,
             Some(Command::Prices(list)) => self.apply_prices(store, &list.value)?,
+            Some(Command::Publication(list)) => self.apply_publication(store, &list.value)?,
             Some(Command::BeginRestoration { generation }) => self.begin_restoration(generation),
             Some(Command::EndRestoration { weight_revision }) => {
                 self.end_restoration(store, weight_revision)?

@@ -1,6 +1,7 @@
 //! The published prices of the intervals that have no header yet.
 
 use super::Book;
+use super::price_publication::advance_origins;
 use crate::Interval;
 use crate::gateway::prices::{PriceChange, PriceList, PriceOutcome};
 use crate::gateway::store::Store;
@@ -9,6 +10,7 @@ use std::collections::BTreeMap;
 use std::io;
 
 impl Book {
+    /// Replaces all changes of the prices that `list` names, from its first interval to its last.
     pub(super) fn apply_prices(
         &mut self,
         store: &mut impl Store,
@@ -106,6 +108,7 @@ impl Book {
         let prices = self.read_prices(store, interval)?;
         self.progress.energy_price = prices.energy_price;
         self.progress.throughput_price = prices.throughput_price;
+        advance_origins(store, interval)?;
         PRICE_CHANGES.delete_range(store, [0; 2]..=[interval, 0])
     }
 
@@ -117,6 +120,9 @@ impl Book {
     ) -> io::Result<Option<PriceOutcome>> {
         let sequence = self.progress.price_sequence;
         Ok(match PRICE_LISTS.get(store, list.get_row_key())? {
+            Some((hash, Interval::MAX)) if hash == list.compute_hash() => {
+                Some(PriceOutcome::Outdated)
+            }
             Some((hash, first_interval)) if hash == list.compute_hash() => {
                 Some(PriceOutcome::Accepted { first_interval })
             }

@@ -1,0 +1,121 @@
+//! The spellings of the time from which a price holds.
+
+use jiff::Timestamp;
+use jiff::civil::{DateTime, Time};
+use jiff::fmt::temporal::Pieces;
+use jiff::tz::TimeZone;
+use nexbridge_types::FleetTime;
+
+/// No time zone is further west.
+const MIN_OFFSET_S: i32 = -12 * 3600;
+/// Besides ISO 8601.
+const DATE_FORMATS: [&str; 6] = [
+    "%Y-%m-%d",
+    "%Y/%m/%d",
+    "%d.%m.%Y",
+    "%d %b %Y",
+    "%d-%b-%Y",
+    "%b %d, %Y",
+];
+/// One of these applies only if the other does not fit some row of the file.
+const RIVAL_DATE_FORMATS: [&str; 2] = ["%d/%m/%Y", "%m/%d/%Y"];
+const TIME_FORMATS: [&str; 5] = [" %H:%M", " %H:%M:%S", " %I:%M %p", " %I:%M:%S %p", ""];
+
+fn parse_local_time(text: &str, date_format: &str) -> Option<DateTime> {
+    TIME_FORMATS.iter().find_map(|time_format| {
+        DateTime::strptime(format!("{date_format}{time_format}"), text).ok()
+    })
+}
+
+pub fn select_rival_format(texts: &[String]) -> Option<&'static str> {
+    let has_only_reading = |format, other| {
+        texts.iter().any(|text| {
+            parse_local_time(text, format).is_some() && parse_local_time(text, other).is_none()
+        })
+    };
+    let [day_first, month_first] = RIVAL_DATE_FORMATS;
+    match (
+        has_only_reading(day_first, month_first),
+        has_only_reading(month_first, day_first),
+    ) {
+        (true, false) => Some(day_first),
+        (false, true) => Some(month_first),
+        _ => None,
+    }
+}
+
+/// Whether `text` may be a period such as `2027-01-31 01:00-02:00`, whose end reads like a UTC offset.
+fn is_possible_period(text: &str, zone: Option<&TimeZone>) -> bool {
+    let Some((start_text, end_text)) = text.rsplit_once('-') else {
+        return false;
+    };
+    let (Ok(pieces), Ok(timestamp)) = (Pieces::parse(text), text.parse()) else {
+        return false;
+    };
+    let (Some(start), Some(offset)) = (pieces.time(), pieces.to_numeric_offset()) else {
+        return false;
+    };
+    if offset.seconds() < MIN_OFFSET_S {
+        return true;
+    }
+    // Both ends of a period have the same format, and a space precedes them.
+    let has_period_format = (start_text.rsplit_once(' '))
+        .is_some_and(|(_, time_text)| time_text.len() == end_text.len());
+    let is_ascending = (end_text.parse::<Time>()).is_ok_and(|end| end > start || end == Time::MIN);
+    has_period_format && is_ascending && zone.is_none_or(|zone| zone.to_offset(timestamp) != offset)
+}
+
+/// The two differ for a local time that occurs twice, at the end of daylight saving time.
+#[derive(Clone, Copy)]
+pub struct StartTime {
+    pub earlier: FleetTime,
+    pub later: FleetTime,
+}
+
+impl StartTime {
+    pub fn parse(text: &str, zone: Option<&TimeZone>) -> Result<Self, &'static str> {
+        Self::parse_with_format(text, zone, select_rival_format(&[text.to_owned()]))
+    }
+
+    pub fn parse_with_format(
+        text: &str,
+        zone: Option<&TimeZone>,
+        rival_format: Option<&str>,
+    ) -> Result<Self, &'static str> {
+        if is_possible_period(text, zone) {
+            return Err(
+                "may be a period instead of a time with a UTC offset; remove the period's end, or put a T between the date and the time",
+            );
+        }
+        let convert = |time: Timestamp| FleetTime(time.as_millisecond().max(0).cast_unsigned());
+        if let Ok(time) = text.parse().map(convert) {
+            return Ok(Self {
+                earlier: time,
+                later: time,
+            });
+        }
+        let mut formats = DATE_FORMATS.into_iter().chain(rival_format);
+        let local = (text.parse().ok())
+            .or_else(|| formats.find_map(|format| parse_local_time(text, format)))
+            .filter(|local: &DateTime| local.year() >= 1970)
+            .ok_or("is not a time such as 2027-01-31 08:00+01:00, with a four-digit year and no doubt about day and month")?;
+        let zone =
+            zone.ok_or("has no UTC offset; append one such as Z or +01:00, or pass --time-zone")?;
+        let candidates = zone.to_ambiguous_timestamp(local);
+        let resolve = |time: Result<Timestamp, _>| {
+            time.ok()
+                .filter(|time| zone.to_datetime(*time) == local)
+                .map(convert)
+        };
+        let (earlier, later) = resolve(candidates.earlier())
+            .zip(resolve(candidates.later()))
+            .ok_or("does not exist in that time zone")?;
+        Ok(Self { earlier, later })
+    }
+
+    pub fn require_unique(self) -> Result<FleetTime, &'static str> {
+        (self.earlier == self.later)
+            .then_some(self.earlier)
+            .ok_or("occurs twice in that time zone; append its UTC offset")
+    }
+}
