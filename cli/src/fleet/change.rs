@@ -11,7 +11,7 @@ use nexbridge_fleet::version_1::is_version_1;
 use nexbridge_fleet::{FleetDirectory, generate_secret_key, read_manifest, write_secret_key};
 use nexbridge_gateway::client::GatewayClient;
 use nexbridge_types::keys::SignerKey;
-use nexbridge_types::{Member, NodeId};
+use nexbridge_types::{FleetTime, Member, NodeId};
 use nexbridged::gateway::ConnectionArguments;
 use nexbridged::ratings::RatingArguments;
 use std::path::PathBuf;
@@ -194,7 +194,7 @@ fn upgrade_manifest(
     }
     authority.export_site_manifests()?;
     println!(
-        "Revision {} has format version 2. Once the gateways run, `nexbridge fleet publish` sends it \
+        "Revision {} has the current format. Once the gateways run, `nexbridge fleet publish` sends it \
          to the nodes that do not start from this directory.",
         authority.get_manifest().parameters.revision
     );
@@ -208,7 +208,12 @@ pub fn commit_change(change: Change, options: &ChangeOptions) -> Result<()> {
     let client = (!options.no_publish)
         .then(|| options.connection.create_client())
         .transpose()?;
-    let update = authority.commit_change(&change)?;
+    let update = match client.as_ref().map(GatewayClient::fetch_best_status) {
+        Some(Ok((_, status))) => {
+            authority.commit_change_at(&change, FleetTime(status.fleet_time_ms))?
+        }
+        _ => authority.commit_change(&change)?,
+    };
     println!(
         "Signed revision {}: {} sites, {} links added, {} links removed.",
         update.parameters.revision,

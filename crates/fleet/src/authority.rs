@@ -5,10 +5,12 @@ use crate::change::Change;
 use crate::files::{read_manifest, read_secret_key, write_manifest, write_node_manifest};
 use crate::update::{MAX_UPDATE_LENGTH, ManifestUpdate, UPDATE, UpdateLog};
 use anyhow::{Context, Result, ensure};
-use nexbridge_types::{Manifest, NodeId, SecretKey, Signed};
+use nexbridge_types::manifest::RevisionRecord;
+use nexbridge_types::{FleetTime, Manifest, NodeId, SecretKey, Signed};
 use rayon::prelude::*;
 use std::fs::File;
 use std::path::PathBuf;
+use std::time::UNIX_EPOCH;
 
 /// Holds an exclusive lock on the authority key, so that no revision number is signed twice.
 pub struct Authority {
@@ -65,9 +67,20 @@ impl Authority {
         &self.manifest
     }
 
-    /// Signs and stores the next revision. The running fleet learns it through `publish_updates`.
+    /// Like [`Self::commit_change_at`], with the wall clock in place of the fleet time.
     pub fn commit_change(&mut self, change: &Change) -> Result<ManifestUpdate> {
-        let next = change.derive_manifest(&self.manifest)?;
+        let time_ms = UNIX_EPOCH.elapsed()?.as_millis().try_into()?;
+        self.commit_change_at(change, FleetTime(time_ms))
+    }
+
+    /// Signs and stores the next revision. The running fleet learns it through `publish_updates`.
+    pub fn commit_change_at(&mut self, change: &Change, time: FleetTime) -> Result<ManifestUpdate> {
+        let mut next = change.derive_manifest(&self.manifest)?;
+        next.revisions.push(RevisionRecord {
+            revision: next.parameters.revision,
+            time,
+            kind: change.get_kind(),
+        });
         let update = ManifestUpdate::compute_difference(&self.manifest, &next, self.log.digest);
         let content = UPDATE.encode(&Signed::new(update.clone(), &self.secret));
         ensure!(

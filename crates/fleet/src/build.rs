@@ -82,6 +82,7 @@ pub fn build_manifest(
         members,
         links,
         former_members: Vec::new(),
+        revisions: Vec::new(),
     };
     validate_manifest(&manifest)?;
     Ok(manifest)

@@ -8,7 +8,7 @@ use crate::validate::{update_totals, validate_manifest};
 use crate::version_1::is_version_1;
 use anyhow::{Context, Result, bail, ensure};
 use nexbridge_types::keys::SignerKey;
-use nexbridge_types::manifest::WeightChange;
+use nexbridge_types::manifest::{RevisionKind, WeightChange};
 use nexbridge_types::{GatewaySet, Manifest, Member, Nameplate, NodeId, Power};
 
 #[derive(Clone, Debug)]
@@ -30,14 +30,23 @@ pub enum Change {
     },
     /// Makes the gateways rebuild their log from what remains of it and from the sites.
     StartLogGeneration,
-    /// Turns a version 1 manifest into version 2.
+    /// Turns a version 1 manifest into the current format.
     Upgrade {
         throughput_price_micros_per_kwh: i64,
     },
 }
 
 impl Change {
-    /// Returns the next revision, except for `former_members`, which applying the update extends.
+    pub(crate) fn get_kind(&self) -> RevisionKind {
+        match self {
+            Self::EndPeriod => RevisionKind::PeriodEnd,
+            Self::StartLogGeneration => RevisionKind::LogRebuild,
+            Self::Upgrade { .. } => RevisionKind::Upgrade,
+            _ => RevisionKind::Other,
+        }
+    }
+
+    /// Returns the next revision, except for `former_members` and `revisions`, which applying the update extends.
     pub(crate) fn derive_manifest(&self, old: &Manifest) -> Result<Manifest> {
         let mut new = old.clone();
         new.parameters.revision += 1;
@@ -141,7 +150,7 @@ impl Change {
             } => {
                 ensure!(
                     is_version_1(&old.parameters),
-                    "the manifest already has version 2"
+                    "the manifest is already upgraded"
                 );
                 new.parameters.throughput_price_micros_per_kwh = throughput_price_micros_per_kwh;
             }

@@ -1,7 +1,7 @@
 //! Key and manifest files. Each starts with the line `nexbridge <kind> v<version>`.
 
 use crate::validate::{validate_manifest, validate_node_manifest};
-use crate::version_1;
+use crate::{version_1, version_2};
 use anyhow::{Context, Result, bail, ensure};
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::signed::Signable;
@@ -29,7 +29,7 @@ const SECRET_KEY: Format = Format {
 };
 const MANIFEST: Format = Format {
     kind: "fleet manifest",
-    version: 2,
+    version: 3,
     max_length: 1 << 30,
 };
 pub(crate) const NODE_MANIFEST: Format = Format {
@@ -48,22 +48,33 @@ impl Format {
             .expect("encoding into a Vec is infallible")
     }
 
-    /// Decodes a signed document of either version, and verifies it with the key that `select_key` returns.
-    pub fn decode_signed<Old, New>(
+    /// Decodes a signed document of any version, and verifies it with the key that `select_key` returns.
+    pub fn decode_signed<Version1, Version2, New>(
         &self,
         content: &[u8],
         select_key: impl Fn(&New) -> SignerKey,
     ) -> Result<Signed<New>>
     where
-        Old: DeserializeOwned + Signable + Clone + Into<New>,
+        Version1: DeserializeOwned + Signable + Clone + Into<New>,
+        Version2: DeserializeOwned + Signable + Clone + Into<New>,
         New: DeserializeOwned + Signable,
     {
-        let (version, body) = self.parse_header(content)?;
-        if version == self.version {
-            let signed: Signed<New> = self.decode_body(body)?;
-            verify_authority(&signed, &select_key(&signed.value))?;
-            return Ok(signed);
+        match self.parse_header(content)? {
+            (version, body) if version == self.version => {
+                let signed: Signed<New> = self.decode_body(body)?;
+                verify_authority(&signed, &select_key(&signed.value))?;
+                Ok(signed)
+            }
+            (1, body) => self.convert_signed::<Version1, New>(body, select_key),
+            (_, body) => self.convert_signed::<Version2, New>(body, select_key),
         }
+    }
+
+    fn convert_signed<Old: DeserializeOwned + Signable + Clone + Into<New>, New>(
+        &self,
+        body: &[u8],
+        select_key: impl Fn(&New) -> SignerKey,
+    ) -> Result<Signed<New>> {
         let old: Signed<Old> = self.decode_body(body)?;
         let value = old.value.clone().into();
         verify_authority(&old, &select_key(&value))?;
@@ -168,13 +179,14 @@ pub(crate) fn create_secret_key_file(path: &Path, secret: &SecretKey) -> Result<
 }
 
 /// Checks the signature against the manifest's own authority key, and validates the structure.
-/// The signature of a version 1 file covers that version's encoding, not the returned value.
+/// The signature of an older file covers its version's encoding, not the returned value.
 pub fn read_manifest(path: &Path) -> Result<Signed<Manifest>> {
     MANIFEST.read_file(path, |content| {
         let manifest = MANIFEST
-            .decode_signed::<version_1::Manifest, Manifest>(content, |manifest| {
-                manifest.parameters.authority_key
-            })?;
+            .decode_signed::<version_1::Manifest, version_2::Manifest, Manifest>(
+                content,
+                |manifest| manifest.parameters.authority_key,
+            )?;
         validate_manifest(&manifest.value)?;
         Ok(manifest)
     })
@@ -197,9 +209,10 @@ pub fn read_fleet_parameters(path: &Path) -> Result<FleetParameters> {
 pub fn read_node_manifest(path: &Path) -> Result<Signed<NodeManifest>> {
     NODE_MANIFEST.read_file(path, |content| {
         let manifest = NODE_MANIFEST
-            .decode_signed::<version_1::NodeManifest, NodeManifest>(content, |manifest| {
-                manifest.parameters.authority_key
-            })?;
+            .decode_signed::<version_1::NodeManifest, NodeManifest, NodeManifest>(
+                content,
+                |manifest| manifest.parameters.authority_key,
+            )?;
         validate_node_manifest(&manifest.value)?;
         Ok(manifest)
     })

@@ -19,6 +19,7 @@ pub mod topology;
 pub mod update;
 pub mod validate;
 pub mod version_1;
+mod version_2;
 
 pub use build::{DEFAULT_GATEWAY_COUNT, FleetSettings, build_manifest};
 pub use directory::FleetDirectory;

@@ -120,6 +120,7 @@ impl From<Manifest> for current::Manifest {
             members: old.members.into_iter().map(Into::into).collect(),
             links: old.links,
             former_members: old.former_members.into_iter().map(convert_former).collect(),
+            revisions: Vec::new(),
         }
     }
 }

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::num::NonZeroU32;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 /// Links of one node, gateway links included.
@@ -69,7 +70,7 @@ pub struct FleetParameters {
     pub settlement_interval_s: u32,
     /// Length of a settlement period. `None` is a calendar month in UTC.
     pub period_interval_count: Option<NonZeroU32>,
-    /// A period whose weights come from an earlier revision ends with the current interval.
+    /// The newest revision that ends a period. See [`Manifest::has_period_end`].
     pub period_end_revision: u64,
     /// Price of net energy in millionths of the currency unit per kWh, until the operator publishes one.
     pub tariff_micros_per_kwh: i64,
@@ -183,6 +184,24 @@ pub struct FormerMember {
     pub last_revision: u64,
 }
 
+/// What settlement must know of the change that made a revision.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RevisionKind {
+    Other,
+    PeriodEnd,
+    LogRebuild,
+    /// The preceding revision has format version 1.
+    Upgrade,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RevisionRecord {
+    pub revision: u64,
+    /// When the authority signed it. It changes no weight or period of an interval that had ended by then.
+    pub time: FleetTime,
+    pub kind: RevisionKind,
+}
+
 /// The whole fleet. Gateways, auditors and tools read it; sites do not.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
@@ -193,6 +212,8 @@ pub struct Manifest {
     pub links: Vec<(NodeId, NodeId)>,
     /// Oldest first. Entries are never removed, so old records stay verifiable.
     pub former_members: Vec<FormerMember>,
+    /// Consecutive, and oldest first. The first revision and those of format versions 1 and 2 have none.
+    pub revisions: Vec<RevisionRecord>,
 }
 
 /// One node's excerpt of the manifest. Its size does not depend on the size of the fleet.
@@ -213,7 +234,7 @@ impl NodeManifest {
 }
 
 impl Signable for Manifest {
-    const DOMAIN: &'static str = "nexbridge manifest v2\0";
+    const DOMAIN: &'static str = "nexbridge manifest v3\0";
 }
 
 impl Signable for NodeManifest {
@@ -229,6 +250,34 @@ impl Manifest {
 
     pub fn find_member(&self, id: NodeId) -> Option<&Member> {
         self.find_member_index(id).map(|index| &self.members[index])
+    }
+
+    /// Returns the newest revision that was signed before `time`. One without a record counts as such.
+    pub fn find_revision_before(&self, time: FleetTime) -> u64 {
+        match self.revisions.iter().rfind(|record| record.time < time) {
+            Some(record) => record.revision,
+            None => (self.revisions.first())
+                .map_or(self.parameters.revision, |first| first.revision - 1),
+        }
+    }
+
+    pub fn find_revision_time(&self, revision: u64) -> Option<FleetTime> {
+        let index = (self.revisions).binary_search_by_key(&revision, |record| record.revision);
+        Some(self.revisions[index.ok()?].time)
+    }
+
+    pub fn find_newest_revision(&self, kind: RevisionKind) -> Option<u64> {
+        let record = self.revisions.iter().rfind(|record| record.kind == kind)?;
+        Some(record.revision)
+    }
+
+    /// Whether any of `revisions` ends the period in which it was signed.
+    pub fn has_period_end(&self, revisions: RangeInclusive<u64>) -> bool {
+        let is_end = |record: &RevisionRecord| {
+            record.kind == RevisionKind::PeriodEnd && revisions.contains(&record.revision)
+        };
+        revisions.contains(&self.parameters.period_end_revision)
+            || self.revisions.iter().any(is_end)
     }
 
     /// Returns the weight of `id` in `revision`, which must not be later than this manifest's.

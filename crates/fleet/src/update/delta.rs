@@ -3,7 +3,7 @@
 use crate::files::Format;
 use crate::topology::list_link_peers;
 use crate::version_1;
-use nexbridge_types::manifest::FormerMember;
+use nexbridge_types::manifest::{FormerMember, RevisionRecord};
 use nexbridge_types::signed::Signable;
 use nexbridge_types::{FleetParameters, Manifest, Member, NodeId, NodeManifest};
 use serde::{Deserialize, Serialize};
@@ -13,7 +13,7 @@ pub const MAX_UPDATE_LENGTH: usize = 1 << 16;
 
 pub(crate) const UPDATE: Format = Format {
     kind: "manifest update",
-    version: 2,
+    version: 3,
     max_length: MAX_UPDATE_LENGTH as u64,
 };
 
@@ -29,10 +29,12 @@ pub struct ManifestUpdate {
     pub removed_members: Vec<NodeId>,
     pub added_links: Vec<(NodeId, NodeId)>,
     pub removed_links: Vec<(NodeId, NodeId)>,
+    /// `None` in an update of format version 1 or 2.
+    pub record: Option<RevisionRecord>,
 }
 
 impl Signable for ManifestUpdate {
-    const DOMAIN: &'static str = "nexbridge manifest update v2\0";
+    const DOMAIN: &'static str = "nexbridge manifest update v3\0";
 }
 
 impl From<version_1::ManifestUpdate> for ManifestUpdate {
@@ -44,6 +46,7 @@ impl From<version_1::ManifestUpdate> for ManifestUpdate {
             removed_members: old.removed_members,
             added_links: old.added_links,
             removed_links: old.removed_links,
+            record: None,
         }
     }
 }
@@ -71,6 +74,7 @@ impl ManifestUpdate {
                 .collect(),
             removed_links: subtract_links(old, new),
             added_links,
+            record: new.revisions.get(old.revisions.len()).copied(),
         }
     }
 
@@ -113,6 +117,7 @@ impl ManifestUpdate {
                 manifest.links.insert(index, *link);
             }
         }
+        manifest.revisions.extend(self.record);
         manifest.parameters = self.parameters.clone();
     }
 

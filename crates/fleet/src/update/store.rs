@@ -4,7 +4,7 @@ use super::delta::{ManifestUpdate, UPDATE};
 use crate::build::FIRST_REVISION;
 use crate::files::{get_parent_directory, replace_file};
 use crate::validate::validate_node_manifest;
-use crate::version_1;
+use crate::{version_1, version_2};
 use anyhow::{Context, Result, ensure};
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::{Manifest, NodeId, NodeManifest};
@@ -68,7 +68,10 @@ impl UpdateLog {
 
     fn verify_update(&self, content: &[u8]) -> Result<ManifestUpdate> {
         let update = UPDATE
-            .decode_signed::<version_1::ManifestUpdate, _>(content, |_| self.authority_key)?;
+            .decode_signed::<version_1::ManifestUpdate, version_2::ManifestUpdate, _>(
+                content,
+                |_| self.authority_key,
+            )?;
         Ok(update.value)
     }
 

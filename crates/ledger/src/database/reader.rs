@@ -124,6 +124,13 @@ impl LedgerReader {
         self.query(Tail::read)
     }
 
+    /// Returns the opening receipt, if it is saved and this ledger has it.
+    pub fn read_opening_entry(&self) -> Result<Option<OpenedEntry>, LedgerError> {
+        let query = "SELECT bytes FROM saved WHERE sequence = 0";
+        let mut entries = self.query(|connection| query_values(connection, query, []))?;
+        Ok(entries.pop().and_then(OpenedEntry::new))
+    }
+
     /// Whether receipts that the gateways hold are absent before the end of `intervals`, because the
     /// site has not finished fetching its history.
     pub fn has_gap(&self, intervals: &RangeInclusive<Interval>) -> Result<bool, LedgerError> {

@@ -152,6 +152,7 @@ pub fn build_ring_manifest(site_count: u32, gateway_count: u8) -> Manifest {
         members: members.collect(),
         links,
         former_members: Vec::new(),
+        revisions: Vec::new(),
     }
 }
 

@@ -145,6 +145,10 @@ impl Leader {
             if !has_site_majority {
                 self.restoration_deadline = now + RESTORATION_TIMEOUT;
             }
+            let weight_revision = (progress.restored_interval)
+                .map_or(weight_revision, |interval| {
+                    find_final_revision(view.manifest, interval)
+                });
             return Ok((now >= self.restoration_deadline)
                 .then_some(Command::EndRestoration { weight_revision }));
         }
@@ -172,6 +176,11 @@ impl Leader {
     }
 }
 
+/// Returns the revision at the end of `interval`, so that a late command equals a timely one.
+fn find_final_revision(manifest: &Manifest, interval: Interval) -> u64 {
+    manifest.find_revision_before(Schedule::new(&manifest.parameters).get_end_time(interval))
+}
+
 fn build_header(
     view: &View<impl Store>,
     cursor: Cursor,
@@ -187,7 +196,8 @@ fn build_header(
         |header| header.total_weight_kwh,
     );
     let first_interval = previous.map_or(cursor.interval, |header| header.totals.first_interval);
-    let is_period_end = parameters.period_end_revision > cursor.weight_revision
+    let revision = find_final_revision(manifest, cursor.interval).max(cursor.weight_revision);
+    let is_period_end = manifest.has_period_end(cursor.weight_revision + 1..=revision)
         || is_scheduled_period_end(parameters, first_interval, cursor.interval);
     let prices = view.book.read_prices(view.store, cursor.interval)?;
     let [share_index, throughput_index] =
@@ -207,7 +217,7 @@ fn build_header(
         throughput_index,
         weight_revision: cursor.weight_revision,
         next_weight_revision: if is_period_end {
-            parameters.revision
+            revision
         } else {
             cursor.weight_revision
         },

@@ -93,6 +93,7 @@ impl Fleet {
                 members,
                 links,
                 former_members: Vec::new(),
+                revisions: Vec::new(),
             },
             secrets,
             pools: BTreeMap::new(),

@@ -2,6 +2,7 @@
 
 mod fleet;
 mod publications;
+mod revisions;
 mod site;
 mod status;
 

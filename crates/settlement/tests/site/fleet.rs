@@ -127,6 +127,7 @@ impl Fleet {
             links: pairs.filter(|(a, b)| a < b).collect(),
             members,
             former_members: Vec::new(),
+            revisions: Vec::new(),
         };
         Self {
             rng,
