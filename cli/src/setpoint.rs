@@ -1,13 +1,14 @@
 //! `nexbridge setpoint`.
 
+use crate::timed_input::TimedInput;
 use anyhow::{Context, Result, ensure};
-use nexbridge_gateway::api::RefusalCode;
-use nexbridge_gateway::client::{HoldEnd, OperatorClient, Receipt, Submission};
+use nexbridge_gateway::client::{Hold, HoldEnd, OperatorClient, Receipt, Submission};
 use nexbridge_gateway::quantity::{format_quantity, parse_power};
 use nexbridge_gateway::view::MAX_LIFETIME;
-use nexbridge_types::{FleetParameters, GatewaySet, NodeId, Power};
+use nexbridge_node::read_clock;
+use nexbridge_types::{FleetParameters, GatewaySet, Instant, NodeId, Power};
 use nexbridged::gateway::{OperatorArguments, parse_hold};
-use std::io::{BufRead, Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::process::ExitCode;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::thread;
@@ -60,7 +61,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         }
         Some(power) => {
             let (sender, reports) = sync_channel(QUEUE_LENGTH);
-            hold_power(&operator, power, hold, Persistence::IfAcknowledged, sender);
+            hold_power(&operator, power, operator.start_hold(power, hold), sender);
             print_reports(&operator, reports)
         }
         None => follow_standard_input(&operator, hold)?,
@@ -104,8 +105,9 @@ fn select_gateways(
     Ok(())
 }
 
-fn read_commands(commands: &SyncSender<Result<Power>>) -> Result<()> {
-    let mut input = std::io::stdin().lock();
+/// Each power comes with the time at which its line was written.
+fn read_commands(commands: &SyncSender<Result<(Power, Instant)>>) -> Result<()> {
+    let mut input = BufReader::new(TimedInput::new(std::io::stdin(), read_clock));
     for line_number in 1u64.. {
         let describe_line = || format!("standard input, line {line_number}");
         let mut line = String::new();
@@ -123,7 +125,8 @@ fn read_commands(commands: &SyncSender<Result<Power>>) -> Result<()> {
         if length == 0 {
             break;
         } else if !text.is_empty() {
-            commands.send(Ok(parse_power(text).with_context(describe_line)?))?;
+            let power = parse_power(text).with_context(describe_line)?;
+            commands.send(Ok((power, input.get_ref().written_at)))?;
         }
     }
     Ok(())
@@ -139,26 +142,14 @@ fn follow_standard_input(operator: &OperatorClient, hold: Duration) -> Result<bo
     let printer_operator = operator.clone();
     let printer = thread::spawn(move || print_reports(&printer_operator, reports));
     for command in &commands {
-        let power = commands.try_iter().last().unwrap_or(command)?;
-        hold_power(
-            operator,
-            power,
-            hold,
-            Persistence::Always,
-            report_sender.clone(),
-        );
+        let (power, written_at) = commands.try_iter().last().unwrap_or(command)?;
+        // The newest value of a stream takes effect as soon as a gateway is back.
+        let hold = operator.start_persistent_hold(power, hold, written_at);
+        hold_power(operator, power, hold, report_sender.clone());
         thread::sleep(MIN_COMMAND_INTERVAL);
     }
     drop(report_sender);
     Ok(printer.join().expect("the printing thread does not panic"))
-}
-
-/// Whether a setpoint that no gateway has acknowledged is held too.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Persistence {
-    IfAcknowledged,
-    /// The newest value of a stream takes effect as soon as a gateway is back.
-    Always,
 }
 
 enum Report {
@@ -171,21 +162,18 @@ enum Report {
 fn hold_power(
     operator: &OperatorClient,
     power: Power,
-    duration: Duration,
-    persistence: Persistence,
+    hold: Hold,
     reports: SyncSender<(Power, Report)>,
 ) {
-    let hold = operator.start_hold(power, duration);
     let send_report = move |report| drop(reports.try_send((power, report)));
     let mut submission = hold.submission.clone();
     send_report(Report::Command(
         submission.clone(),
-        SystemTime::now() + duration,
+        SystemTime::now() + (hold.ends_at - read_clock()),
     ));
     operator.get_client().get_runtime().spawn(async move {
         let receipt = submission.receive_receipt().await;
-        let is_invalid = receipt.has_refusal(RefusalCode::ExceedsRating);
-        if receipt.is_acknowledged() || (persistence == Persistence::Always && !is_invalid) {
+        if receipt.is_acknowledged() || receipt.is_repeated {
             let end = hold
                 .renew_until_end(|renewal| send_report(Report::Renewal(renewal)))
                 .await;
@@ -238,7 +226,7 @@ fn print_reports(operator: &OperatorClient, reports: Receiver<(Power, Report)>) 
                     is_delivered = receipt.is_delivered();
                 }
             }
-            Report::End(HoldEnd::Expired | HoldEnd::Replaced) => {}
+            Report::End(HoldEnd::Expired | HoldEnd::Replaced | HoldEnd::Refused) => {}
             Report::End(HoldEnd::Superseded) => {
                 print_line(&format!(
                     "{power_text} was superseded by another client's command"

@@ -16,14 +16,18 @@ pub struct SetpointRequest {
     #[serde(with = "hex")]
     #[schema(value_type = String, pattern = "^[0-9a-fA-F]{32}$")]
     pub fleet_id: [u8; 16],
-    /// Must exceed the sequence of every earlier setpoint.
+    /// The fleet time in microseconds. Must exceed the sequence of every earlier setpoint.
     pub sequence: u64,
     pub power_w: i64,
     pub issued_at_ms: u64,
     /// Validity from the submission, at most 30,000.
     pub lifetime_ms: u32,
     /// Bit `i` is gateway `g<i>`. The component with a majority of these delivers the command.
+    /// Must equal the status's `gateway_mask`, unless `overrides_gateways` is true.
     pub gateway_mask: u16,
+    /// Whether the operator has chosen a subset of the manifest's gateways. It is not signed.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub overrides_gateways: bool,
     #[serde(with = "hex")]
     #[schema(value_type = String, pattern = "^[0-9a-fA-F]{64}$")]
     pub operator_key: [u8; 32],
@@ -41,6 +45,7 @@ impl From<&Signed<Setpoint>> for SetpointRequest {
             issued_at_ms: value.issued_at.0,
             lifetime_ms: value.lifetime_ms,
             gateway_mask: value.gateways.0,
+            overrides_gateways: false,
             operator_key: value.operator_key.0,
             signature: signature.to_bytes(),
         }
@@ -138,8 +143,10 @@ pub enum RefusalCode {
     Forbidden,
     /// `sequence` does not exceed `highest_sequence`.
     StaleSequence,
-    /// `issued_at_ms` is too far from `fleet_time_ms`.
+    /// `issued_at_ms` or `sequence` is too far from `fleet_time_ms`.
     StaleTime,
+    /// `gateway_mask` is not that of the manifest.
+    StaleGateways,
     /// The power is more than ten times the fleet's rating.
     ExceedsRating,
     /// The fleet is stopped, and takes no setpoint until the release.
@@ -160,6 +167,13 @@ pub struct Refusal {
     pub highest_sequence: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub fleet_time_ms: Option<u64>,
+    /// This and the following fields are those of the status.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub holds_command: Option<bool>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub manifest_revision: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub gateway_mask: Option<u16>,
 }
 
 impl RefusalCode {
@@ -182,6 +196,9 @@ impl Refusal {
             message: message.into(),
             highest_sequence: None,
             fleet_time_ms: None,
+            holds_command: None,
+            manifest_revision: None,
+            gateway_mask: None,
         }
     }
 }
@@ -293,6 +310,8 @@ pub struct Status {
     pub fleet_id: String,
     pub fleet_time_ms: u64,
     pub manifest_revision: u64,
+    /// The gateways of the manifest. Bit `i` is gateway `g<i>`.
+    pub gateway_mask: Option<u16>,
     /// Whether the measured figures come from a recent round.
     pub is_fresh: bool,
     /// The age of the measured figures: every site whose battery answers its polls has read its meter since then.

@@ -49,6 +49,11 @@ impl PeerFloodState {
         }
     }
 
+    /// Whether the neighbor has acknowledged a setpoint with at least `sequence`.
+    pub fn holds_sequence(&self, sequence: u64) -> bool {
+        self.held.is_some_and(|id| id.sequence >= sequence)
+    }
+
     pub fn repeat_frame(&mut self) {
         self.told = None;
     }

@@ -210,7 +210,8 @@ impl Operator {
             if due_s > duration_s || clock.sleep_until(due_s, stop).is_err() {
                 return Ok(write_rows(trace_directory, &exclusions)?);
             }
-            let status = self.gateways.fetch_best_status().map(|reply| reply.1);
+            let reply = (self.gateways.get_runtime()).block_on(self.client.request_best_status());
+            let status = reply.map(|reply| reply.1);
             let row = StatusRow {
                 time_s: truncate_time(clock.get_time_s()),
                 ..status.as_ref().map(convert_status).unwrap_or_default()

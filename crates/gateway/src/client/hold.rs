@@ -1,7 +1,7 @@
 //! Holds a setpoint by renewing it, so that it expires soon after its client has gone.
 
+use super::issuer::Command;
 use super::{OperatorClient, Submission};
-use crate::api::RefusalCode;
 use nexbridge_types::{Instant, Power};
 use std::time::Duration;
 
@@ -17,12 +17,14 @@ pub enum HoldEnd {
     /// By another client's command.
     Superseded,
     Stopped,
+    /// No gateway would ever accept its power.
+    Refused,
 }
 
 /// A setpoint that lasts at most 10 s unless [`Hold::renew_until_end`] runs.
 pub struct Hold {
     pub submission: Submission,
-    ends_at: Instant,
+    pub ends_at: Instant,
 }
 
 impl OperatorClient {
@@ -31,6 +33,23 @@ impl OperatorClient {
         Hold {
             ends_at: self.read_clock() + duration,
             submission: self.submit_setpoint(power, duration.min(RENEWED_LIFETIME)),
+        }
+    }
+
+    /// Like `start_hold`, for a setpoint that the caller renews even if no gateway accepts it. Its hold and
+    /// its order among all commands count from `given_at`.
+    pub fn start_persistent_hold(
+        &self,
+        power: Power,
+        duration: Duration,
+        given_at: Instant,
+    ) -> Hold {
+        let ends_at = given_at + duration;
+        let expires_at = ends_at.min(self.read_clock() + RENEWED_LIFETIME);
+        let command = Command::Setpoint { power, expires_at };
+        Hold {
+            ends_at,
+            submission: self.start_command(command, given_at, true),
         }
     }
 }
@@ -42,17 +61,9 @@ impl Hold {
         let (mut newest, mut is_renewal) = (self.submission, false);
         let operator = newest.operator.clone();
         loop {
-            let receipt = newest.receive_receipt().await;
-            if receipt.has_refusal(RefusalCode::Stopped) {
-                return HoldEnd::Stopped;
-            }
-            let is_replaced = || operator.lock_issuer().oldest_held_command > newest.command_number;
-            if receipt.has_refusal(RefusalCode::StaleSequence) && !receipt.is_delivered() {
-                return if newest.is_newest() {
-                    HoldEnd::Superseded
-                } else {
-                    HoldEnd::Replaced
-                };
+            newest.receive_receipt().await;
+            if let Some(end) = find_end(&newest) {
+                return end;
             }
             if is_renewal {
                 handle_renewal(newest.clone());
@@ -60,13 +71,23 @@ impl Hold {
             let wake_at = self.ends_at.min(newest.submitted_at + RENEWAL_INTERVAL);
             tokio::time::sleep(wake_at - operator.read_clock()).await;
             let now = operator.read_clock();
-            if is_replaced() {
-                return HoldEnd::Replaced;
+            // Slower gateways have answered since.
+            if let Some(end) = find_end(&newest) {
+                return end;
             } else if now >= self.ends_at {
                 return HoldEnd::Expired;
             }
             newest = newest.renew_until(self.ends_at.min(now + RENEWED_LIFETIME));
             is_renewal = true;
         }
+    }
+}
+
+fn find_end(submission: &Submission) -> Option<HoldEnd> {
+    let oldest_number = submission.operator.lock_issuer().oldest_held_command;
+    match submission.get_receipt().find_hold_end() {
+        Some(HoldEnd::Superseded) if !submission.is_newest() => Some(HoldEnd::Replaced),
+        None if oldest_number > submission.origin.number => Some(HoldEnd::Replaced),
+        end => end,
     }
 }

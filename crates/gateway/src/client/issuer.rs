@@ -1,24 +1,26 @@
-//! Numbers, dates and signs an operator's commands. It has no I/O.
+//! Numbers, dates and signs an operator's commands. It has no I/O, and keeps no file.
 //!
-//! It keeps no file. A sequence is the wall clock in microseconds, so that the newest command of any
-//! client wins at once, and a refusal corrects both the sequence and the clock.
+//! A sequence is the fleet time in microseconds at which the command was given, so commands have the
+//! same order for all clients, whatever their clocks and however late they reach a gateway.
 
 use super::ClientError;
-use crate::api::{Acknowledgement, RefusalCode, SetpointRequest, StopRequest};
+use super::gateway_reports::{ClockSample, GatewayReport, GatewayReports};
+use crate::api::{Acknowledgement, Refusal, RefusalCode, SetpointRequest, Status, StopRequest};
+use crate::view::compute_max_sequence;
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::{
     FleetParameters, FleetTime, GatewaySet, Instant, Power, SecretKey, Setpoint, Signed, StopOrder,
     StopState,
 };
-use std::time::SystemTime;
+use std::ops::Range;
 
 /// A command advances the sequence by at least this and a renewal by 1, so that the renewals of a
 /// superseded client do not overtake a newer command.
 const SEQUENCE_STRIDE: u64 = 1_000;
 /// Each correction multiplies the stride by this, which outruns clients that keep issuing commands.
 const STRIDE_GROWTH: u64 = 8;
-/// A command is signed again if the gateways' clocks turn out to differ from it by more than this.
-const MAX_CLOCK_ERROR_MS: u64 = 250;
+/// Keeps a step near 1 s of fleet time, which the gateways accept.
+const MAX_STRIDE_EXPONENT: u32 = 3;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Command {
@@ -27,31 +29,49 @@ pub(super) enum Command {
     Release,
 }
 
+#[derive(Clone)]
 pub(super) struct SignedRequest {
     pub path: &'static str,
     pub body: Vec<u8>,
     pub sequence: u64,
-    pub issued_at: FleetTime,
+    pub gateways: GatewaySet,
+    /// By then, the fleet's clock has reached the request's `issued_at_ms`.
+    pub issued_by: Instant,
+}
+
+/// What another attempt needs in order to overcome a refusal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Correction {
+    RaiseSequence,
+    /// The sequence is too far ahead of the fleet's clock.
+    ResetSequence,
+    WaitForRate,
+    /// The issuer has corrected its clock or its gateways.
+    SignAgain,
 }
 
 pub(super) struct Issuer {
     secret: SecretKey,
     operator_key: SignerKey,
     fleet_id: [u8; 16],
-    pub gateways: GatewaySet,
-    /// Of this client's commands and those that gateways have reported.
-    highest_sequence: u64,
-    /// A reading of each gateway's clock, and when it arrived.
-    gateway_clocks: Vec<Option<(FleetTime, Instant)>>,
+    pub reports: GatewayReports,
+    /// The operator's choice in place of the manifest's gateways.
+    pub named_gateways: Option<GatewaySet>,
+    /// Of this client's newest command.
+    own_sequence: u64,
+    /// The highest that gateways have reported.
+    reported_sequence: u64,
     /// The number of commands that this client has issued. Renewals do not count.
     pub command_count: u64,
     /// The holds of the commands with a lower number have ended.
     pub oldest_held_command: u64,
 }
 
-fn read_wall_time_us() -> u64 {
-    let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    unix_time.as_micros() as u64
+/// Returns a sequence above `sequence`, for a command that has lost against others `loss_count` times.
+pub(super) fn advance_sequence(sequence: u64, loss_count: u32) -> u64 {
+    let stride = SEQUENCE_STRIDE * STRIDE_GROWTH.pow(loss_count.min(MAX_STRIDE_EXPONENT));
+    // The random part separates two clients that correct at the same time.
+    sequence.saturating_add(stride + rand::random_range(0..stride))
 }
 
 impl Issuer {
@@ -60,36 +80,40 @@ impl Issuer {
             operator_key: secret.derive_public_keys().signing,
             secret,
             fleet_id: parameters.fleet_id,
-            gateways: parameters.gateways,
-            highest_sequence: 0,
-            gateway_clocks: vec![None; gateway_count],
+            reports: GatewayReports::new(gateway_count, parameters.gateways),
+            named_gateways: None,
+            own_sequence: 0,
+            reported_sequence: 0,
             command_count: 0,
             oldest_held_command: 0,
         }
     }
 
-    /// The median of the gateways' clocks, or the local wall clock before the first answer.
-    fn estimate_fleet_time(&self, now: Instant) -> FleetTime {
-        let mut times_ms: Vec<_> = (self.gateway_clocks.iter().flatten())
-            .map(|(time, read_at)| time.0.saturating_add((now - *read_at).as_millis() as u64))
-            .collect();
-        times_ms.sort_unstable();
-        let median_ms = times_ms.get(times_ms.len() / 2).copied();
-        FleetTime(median_ms.unwrap_or_else(|| read_wall_time_us() / 1000))
+    fn get_gateways(&self) -> GatewaySet {
+        let members = self.reports.manifest_gateways;
+        GatewaySet(members.0 & self.named_gateways.unwrap_or(members).0)
     }
 
-    /// Returns a sequence above all known ones, for a command that has been refused `retry_count` times.
-    pub fn allocate_sequence(&mut self, retry_count: u32) -> u64 {
-        // The random part separates two clients that correct at the same time.
-        let stride = SEQUENCE_STRIDE * STRIDE_GROWTH.pow(retry_count);
-        let step = stride + rand::random_range(0..stride);
-        self.highest_sequence =
-            (self.highest_sequence.saturating_add(step)).max(read_wall_time_us());
-        self.highest_sequence
+    /// Returns the lowest sequence that follows this client's own commands.
+    pub fn get_min_sequence(&self) -> u64 {
+        self.own_sequence.saturating_add(SEQUENCE_STRIDE)
     }
 
-    pub fn sign_command(&self, now: Instant, command: Command, sequence: u64) -> SignedRequest {
-        let issued_at = self.estimate_fleet_time(now);
+    /// Of this client's commands and those that gateways have reported.
+    pub fn get_highest_sequence(&self) -> u64 {
+        self.own_sequence.max(self.reported_sequence)
+    }
+
+    pub fn sign_command(
+        &mut self,
+        now: Instant,
+        clock: ClockSample,
+        command: Command,
+        sequence: u64,
+    ) -> SignedRequest {
+        self.own_sequence = self.own_sequence.max(sequence);
+        let issued_at = FleetTime(clock.estimate_time_us(now) / 1000);
+        let gateways = self.get_gateways();
         let (path, body) = if let Command::Setpoint { power, expires_at } = command {
             let setpoint = Setpoint {
                 fleet_id: self.fleet_id,
@@ -100,10 +124,13 @@ impl Issuer {
                     .as_millis()
                     .try_into()
                     .unwrap_or(u32::MAX),
-                gateways: self.gateways,
+                gateways,
                 operator_key: self.operator_key,
             };
-            let request = SetpointRequest::from(&Signed::new(setpoint, &self.secret));
+            let request = SetpointRequest {
+                overrides_gateways: self.named_gateways.is_some(),
+                ..SetpointRequest::from(&Signed::new(setpoint, &self.secret))
+            };
             ("v1/setpoints", serde_json::to_vec(&request))
         } else {
             let order = StopOrder {
@@ -122,39 +149,115 @@ impl Issuer {
             path,
             body: body.expect("a request has only numbers and strings"),
             sequence,
-            issued_at,
+            gateways,
+            issued_by: now + clock.get_uncertainty(),
         }
     }
 
-    /// Learns the gateway's clock and sequence from `reply`. Returns the code of a refusal that signing
-    /// `request` again can overcome.
+    /// Learns from the reply to a status request that was in flight during `exchange`. Fails for the
+    /// status of another fleet.
+    pub fn handle_status(
+        &mut self,
+        gateway_index: usize,
+        exchange: Range<Instant>,
+        reply: Result<Status, ClientError>,
+    ) -> Result<Status, ClientError> {
+        let fleet_id = hex::encode(self.fleet_id);
+        let check_fleet = |status: Status| {
+            if status.fleet_id == fleet_id {
+                return Ok(status);
+            }
+            let message = format!(
+                "the gateway belongs to another fleet: its fleet_id is {}, expected {fleet_id}",
+                status.fleet_id
+            );
+            Err(ClientError::Refused(Refusal::new(
+                RefusalCode::Forbidden,
+                message,
+            )))
+        };
+        let status = (reply.and_then(check_fleet))
+            .inspect_err(|_| self.reports.handle_failure(gateway_index))?;
+        let report = GatewayReport {
+            clock: build_sample(status.fleet_time_ms, &exchange),
+            holds_command: status.holds_command,
+            manifest: (status.gateway_mask)
+                .map(|mask| (status.manifest_revision, GatewaySet(mask))),
+        };
+        self.reports.insert_report(gateway_index, report);
+        if status.holds_command {
+            self.reported_sequence = self.reported_sequence.max(status.highest_sequence);
+        }
+        Ok(status)
+    }
+
+    /// Learns from the reply to `request`, which was in flight during `exchange`.
     pub fn handle_reply(
         &mut self,
-        now: Instant,
         gateway_index: usize,
-        reply: &Result<Acknowledgement, ClientError>,
+        exchange: Range<Instant>,
         request: &SignedRequest,
-    ) -> Option<RefusalCode> {
-        let (time_ms, refusal) = match reply {
-            Ok(acknowledgement) => (Some(acknowledgement.fleet_time_ms), None),
-            Err(ClientError::Refused(refusal)) => (refusal.fleet_time_ms, Some(refusal)),
-            Err(_) => return None,
-        };
-        if let Some(time_ms) = time_ms {
-            self.gateway_clocks[gateway_index] = Some((FleetTime(time_ms), now));
-        }
-        let refusal = refusal?;
-        self.highest_sequence = (self.highest_sequence).max(refusal.highest_sequence.unwrap_or(0));
-        let is_correctable = match refusal.code {
-            RefusalCode::StaleSequence | RefusalCode::RateLimited => true,
-            RefusalCode::StaleTime => {
-                self.estimate_fleet_time(now)
-                    .0
-                    .abs_diff(request.issued_at.0)
-                    > MAX_CLOCK_ERROR_MS
+        reply: &Result<Acknowledgement, ClientError>,
+    ) -> Option<Correction> {
+        match reply {
+            Ok(acknowledgement) => {
+                let report = GatewayReport {
+                    clock: build_sample(acknowledgement.fleet_time_ms, &exchange),
+                    holds_command: acknowledgement.holds_command,
+                    manifest: None,
+                };
+                self.reports.insert_report(gateway_index, report);
             }
-            _ => false,
+            Err(ClientError::Refused(refusal)) if refusal.fleet_time_ms.is_some() => {
+                return self.handle_refusal(gateway_index, exchange, request, refusal);
+            }
+            Err(_) => self.reports.handle_failure(gateway_index),
+        }
+        None
+    }
+
+    fn handle_refusal(
+        &mut self,
+        gateway_index: usize,
+        exchange: Range<Instant>,
+        request: &SignedRequest,
+        refusal: &Refusal,
+    ) -> Option<Correction> {
+        let (time_ms, highest_sequence) = (refusal.fleet_time_ms?, refusal.highest_sequence?);
+        let report = GatewayReport {
+            clock: build_sample(time_ms, &exchange),
+            holds_command: refusal.holds_command != Some(false),
+            manifest: (refusal.manifest_revision).zip(refusal.gateway_mask.map(GatewaySet)),
         };
-        is_correctable.then_some(refusal.code)
+        self.reports.insert_report(gateway_index, report);
+        // The majority could refuse what satisfies a gateway that is cut off from it.
+        if !report.holds_command && self.reports.has_majority(exchange.end) {
+            return None;
+        }
+        self.reported_sequence = self.reported_sequence.max(highest_sequence);
+        match refusal.code {
+            RefusalCode::StaleSequence => Some(Correction::RaiseSequence),
+            RefusalCode::RateLimited => Some(Correction::WaitForRate),
+            RefusalCode::StaleGateways if self.get_gateways() != request.gateways => {
+                Some(Correction::SignAgain)
+            }
+            RefusalCode::StaleTime => {
+                self.reports.discard_other_reports(gateway_index);
+                if request.sequence <= compute_max_sequence(FleetTime(time_ms), highest_sequence) {
+                    return Some(Correction::SignAgain);
+                }
+                (self.own_sequence, self.reported_sequence) = (0, highest_sequence);
+                Some(Correction::ResetSequence)
+            }
+            _ => None,
+        }
+    }
+}
+
+pub(super) fn build_sample(fleet_time_ms: u64, exchange: &Range<Instant>) -> ClockSample {
+    ClockSample {
+        fleet_time_ms,
+        sent_at: exchange.start,
+        received_at: exchange.end,
     }
 }

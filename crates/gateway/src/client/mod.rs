@@ -1,5 +1,6 @@
 //! Blocking clients of the HTTP API. Do not call them from an asynchronous task.
 
+mod gateway_reports;
 mod hold;
 mod issuer;
 mod operator;
@@ -7,6 +8,7 @@ mod receipt;
 mod settlement;
 #[cfg(test)]
 mod tests;
+mod transmission;
 
 pub use hold::{Hold, HoldEnd, RENEWAL_INTERVAL};
 pub use operator::{OperatorClient, Submission};
@@ -44,6 +46,8 @@ pub enum ClientError {
     /// The request was never sent.
     #[error("cannot connect: {0}")]
     Unreachable(String),
+    #[error("not sent: {0}")]
+    NotSent(&'static str),
     /// The gateway may have acted on the request.
     #[error("no answer: {0}")]
     Transport(String),
@@ -97,6 +101,19 @@ impl Endpoint {
 
 async fn send_request<T: DeserializeOwned>(request: RequestBuilder) -> Result<T, ClientError> {
     Ok(fetch_response(request).await?.json().await?)
+}
+
+/// Each reply comes with its gateway's index. The requests outlive the result, which keeps their
+/// connections in the pool.
+fn spawn_requests<F: Future<Output: Send> + Send + 'static>(
+    gateway_count: usize,
+    send: impl Fn(usize) -> F,
+) -> FuturesUnordered<tokio::task::JoinHandle<(usize, F::Output)>> {
+    let spawn_request = |index| {
+        let request = send(index);
+        tokio::spawn(async move { (index, request.await) })
+    };
+    (0..gateway_count).map(spawn_request).collect()
 }
 
 async fn fetch_response(request: RequestBuilder) -> Result<reqwest::Response, ClientError> {
@@ -209,18 +226,20 @@ impl GatewayClient {
     /// Returns the index and status of the first gateway that answers and holds the command. If
     /// none does, it returns the choice of [`Status::select_best`].
     pub fn fetch_best_status(&self) -> Result<(usize, Status), ClientError> {
-        self.runtime.block_on(self.request_best_status())
+        self.runtime.block_on(self.select_best_status(|index| {
+            let endpoint = self.endpoints[index].clone();
+            async move { endpoint.fetch_json("v1/status").await }
+        }))
     }
 
-    pub(crate) async fn request_best_status(&self) -> Result<(usize, Status), ClientError> {
-        // Spawned requests outlive this call, which keeps their connections in the pool.
-        let mut replies: FuturesUnordered<_> = (self.endpoints.iter().cloned().enumerate())
-            .map(|(index, endpoint)| {
-                tokio::spawn(
-                    async move { (index, endpoint.fetch_json::<Status>("v1/status").await) },
-                )
-            })
-            .collect();
+    async fn select_best_status<F>(
+        &self,
+        request_status: impl Fn(usize) -> F,
+    ) -> Result<(usize, Status), ClientError>
+    where
+        F: Future<Output = Result<Status, ClientError>> + Send + 'static,
+    {
+        let mut replies = spawn_requests(self.endpoints.len(), request_status);
         let (mut statuses, mut failures) = (Vec::new(), Vec::new());
         while let Some(Ok((index, reply))) = replies.next().await {
             match reply {

@@ -3,22 +3,15 @@
 //!
 //! Each command is a task of its own, so none waits for an earlier one.
 
-use super::issuer::{Command, Issuer, SignedRequest};
-use super::{ClientError, Endpoint, GatewayClient, Receipt, send_request};
-use crate::api::{Acknowledgement, RefusalCode};
-use crate::view::MAX_COMMAND_AGE;
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
+use super::issuer::{Command, Issuer};
+use super::transmission::{CommandOrigin, Transmission, Transmitter};
+use super::{ClientError, GatewayClient, Receipt};
+use crate::api::Status;
 use nexbridge_types::{FleetParameters, GatewaySet, Instant, Power, SecretKey};
-use reqwest::{Method, header};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 use tokio::sync::watch;
 
-/// After this time no gateway accepts the request, even with a clock that is slightly behind.
-const COMMAND_TIMEOUT: Duration = MAX_COMMAND_AGE.saturating_add(Duration::from_millis(500));
-const MAX_RETRY_COUNT: u32 = 6;
-const RATE_LIMIT_DELAY: Duration = Duration::from_millis(10);
 const REPLY_WINDOW: Duration = Duration::from_millis(300);
 
 /// A command in flight. Dropping it does not cancel the requests.
@@ -26,18 +19,21 @@ const REPLY_WINDOW: Duration = Duration::from_millis(300);
 pub struct Submission {
     pub(super) operator: OperatorClient,
     pub(super) command: Command,
-    /// A renewal has the number of its command.
-    pub(super) command_number: u64,
+    pub(super) origin: CommandOrigin,
     pub(super) submitted_at: Instant,
     receipts: watch::Receiver<Receipt>,
 }
 
 impl Submission {
+    pub(super) fn get_receipt(&self) -> Receipt {
+        self.receipts.borrow().clone()
+    }
+
     /// Resolves once the command is delivered, or every gateway has answered or timed out.
     pub async fn receive_receipt(&mut self) -> Receipt {
         // An error means that the sending task has finished, so the receipt is final.
         drop(self.receipts.wait_for(Receipt::is_delivered).await);
-        self.receipts.borrow().clone()
+        self.get_receipt()
     }
 
     /// Blocks like `receive_receipt`, and also waits for the other gateways until 300 ms after the submission.
@@ -48,12 +44,19 @@ impl Submission {
             let window = self.submitted_at + REPLY_WINDOW - self.operator.read_clock();
             drop(tokio::time::timeout(window, self.receipts.wait_for(|_| false)).await);
         });
-        self.receipts.borrow().clone()
+        self.get_receipt()
+    }
+
+    /// Blocks until every gateway has answered or timed out.
+    pub fn wait_for_all_replies(&mut self) -> Receipt {
+        let runtime = self.operator.client.runtime.clone();
+        drop(runtime.block_on(self.receipts.wait_for(|_| false)));
+        self.get_receipt()
     }
 
     /// Whether its client has issued no command since.
     pub fn is_newest(&self) -> bool {
-        self.operator.lock_issuer().command_count == self.command_number
+        self.operator.lock_issuer().command_count == self.origin.number
     }
 
     /// Makes the setpoint valid for `lifetime` from now. The gateways refuse that once any client has
@@ -70,7 +73,14 @@ impl Submission {
             panic!("{:?} does not expire", self.command);
         };
         let command = Command::Setpoint { power, expires_at };
-        self.operator.start_submission(command, Some(self))
+        let previous = self.get_receipt();
+        let receipt = Receipt {
+            sequence: previous.sequence,
+            is_repeated: true,
+            was_acknowledged: previous.was_acknowledged || previous.is_acknowledged(),
+            ..Receipt::default()
+        };
+        (self.operator).start_submission(command, self.origin, true, receipt)
     }
 }
 
@@ -78,225 +88,118 @@ impl Submission {
 #[derive(Clone)]
 pub struct OperatorClient {
     pub(super) client: GatewayClient,
-    issuer: Arc<Mutex<Issuer>>,
-    source: Arc<str>,
-    /// It must count a suspend.
-    pub(super) clock: fn() -> Instant,
+    pub(super) transmitter: Transmitter,
 }
 
 impl OperatorClient {
     pub fn new(client: GatewayClient, secret: SecretKey, parameters: &FleetParameters) -> Self {
         let issuer = Issuer::new(secret, parameters, client.endpoints.len());
-        Self {
-            client,
+        let transmitter = Transmitter {
+            endpoints: client.endpoints.clone(),
             issuer: Arc::new(Mutex::new(issuer)),
             source: "nexbridge".into(),
             clock: nexbridge_node::read_clock,
+        };
+        Self {
+            client,
+            transmitter,
         }
     }
 
     /// Returns a clone whose commands name `source` in the gateways' command logs.
     pub fn with_source(&self, source: &str) -> Self {
-        Self {
-            source: source.escape_default().to_string().into(),
-            ..self.clone()
-        }
+        let mut operator = self.clone();
+        operator.transmitter.source = source.escape_default().to_string().into();
+        operator
+    }
+
+    /// Like [`GatewayClient::fetch_best_status`], among the gateways of the operator's fleet. It also reads
+    /// the fleet time, which saves the commands of the next 10 s a round trip.
+    pub async fn request_best_status(&self) -> Result<(usize, Status), ClientError> {
+        let request_status = |index| self.transmitter.clone().request_status(index);
+        self.client.select_best_status(request_status).await
     }
 
     pub fn get_client(&self) -> &GatewayClient {
         &self.client
     }
 
-    /// Names the gateways whose majority delivers later setpoints. The default is all of them.
+    /// Names the gateways whose majority delivers later setpoints. The default is all of the current manifest.
     pub fn set_gateways(&self, gateways: GatewaySet) {
-        self.lock_issuer().gateways = gateways;
+        self.lock_issuer().named_gateways = Some(gateways);
     }
 
     /// Issues a setpoint, which supersedes every earlier one. It does not block.
     pub fn submit_setpoint(&self, power: Power, lifetime: Duration) -> Submission {
-        let expires_at = self.read_clock() + lifetime;
-        self.start_submission(Command::Setpoint { power, expires_at }, None)
+        let now = self.read_clock();
+        let expires_at = now + lifetime;
+        self.start_command(Command::Setpoint { power, expires_at }, now, false)
     }
 
     /// Idles every battery, and makes the gateways refuse setpoints until the release.
     pub fn submit_stop(&self) -> Submission {
-        self.start_submission(Command::Stop, None)
+        self.start_command(Command::Stop, self.read_clock(), false)
     }
 
     pub fn submit_release(&self) -> Submission {
-        self.start_submission(Command::Release, None)
+        self.start_command(Command::Release, self.read_clock(), false)
     }
 
     pub(super) fn read_clock(&self) -> Instant {
-        (self.clock)()
+        self.transmitter.read_clock()
     }
 
     pub(super) fn lock_issuer(&self) -> MutexGuard<'_, Issuer> {
-        (self.issuer.lock()).expect("no holder of the issuer lock panics")
+        self.transmitter.lock_issuer()
     }
 
-    fn start_submission(&self, command: Command, renewed: Option<&Submission>) -> Submission {
-        let now = self.read_clock();
+    pub(super) fn start_command(
+        &self,
+        command: Command,
+        given_at: Instant,
+        is_repeated: bool,
+    ) -> Submission {
         let mut issuer = self.lock_issuer();
-        let (command_number, sequence) = match renewed {
-            Some(renewed) => (
-                renewed.command_number,
-                renewed.receipts.borrow().sequence.saturating_add(1),
-            ),
-            None => {
-                issuer.command_count += 1;
-                (issuer.command_count, issuer.allocate_sequence(0))
-            }
+        issuer.command_count += 1;
+        let origin = CommandOrigin {
+            number: issuer.command_count,
+            given_at,
+            min_sequence: issuer.get_min_sequence(),
         };
-        let request = issuer.sign_command(now, command, sequence);
         drop(issuer);
-        let (sender, receipts) = watch::channel(Receipt {
-            sequence,
-            replies: vec![None; self.client.endpoints.len()],
-            has_unresolved_attempt: false,
-        });
-        let submission = Submission {
-            operator: self.clone(),
-            command,
-            command_number,
-            submitted_at: now,
-            receipts,
+        let receipt = Receipt {
+            is_repeated,
+            ..Receipt::default()
         };
+        self.start_submission(command, origin, false, receipt)
+    }
+
+    fn start_submission(
+        &self,
+        command: Command,
+        origin: CommandOrigin,
+        is_renewal: bool,
+        receipt: Receipt,
+    ) -> Submission {
+        let submitted_at = self.read_clock();
+        let (sender, receipts) = watch::channel(Receipt {
+            replies: vec![None; self.client.endpoints.len()],
+            ..receipt
+        });
         let transmission = Transmission {
-            endpoints: self.client.endpoints.clone(),
-            issuer: self.issuer.clone(),
-            source: self.source.clone(),
-            clock: self.clock,
+            transmitter: self.transmitter.clone(),
             command,
-            command_number,
-            is_renewal: renewed.is_some(),
-            retry_deadline: now + MAX_COMMAND_AGE,
+            origin,
+            is_renewal,
             receipts: sender,
         };
-        self.client.runtime.spawn(transmission.run(request));
-        submission
-    }
-}
-
-/// The task that sends one command. It holds no reference to the runtime that runs it.
-struct Transmission {
-    endpoints: Arc<[Endpoint]>,
-    issuer: Arc<Mutex<Issuer>>,
-    source: Arc<str>,
-    clock: fn() -> Instant,
-    command: Command,
-    command_number: u64,
-    is_renewal: bool,
-    retry_deadline: Instant,
-    receipts: watch::Sender<Receipt>,
-}
-
-impl Transmission {
-    fn lock_issuer(&self) -> MutexGuard<'_, Issuer> {
-        (self.issuer.lock()).expect("no holder of the issuer lock panics")
-    }
-
-    async fn run(self, mut request: SignedRequest) {
-        let mut retry_count = 0;
-        while let Some(code) = self.send_attempt(&request, retry_count).await {
-            if code == RefusalCode::RateLimited {
-                tokio::time::sleep(RATE_LIMIT_DELAY).await;
-            }
-            retry_count += 1;
-            let Some(corrected) = self.sign_again(&request, retry_count) else {
-                break;
-            };
-            request = corrected;
+        transmission.spawn_task(self.client.get_runtime());
+        Submission {
+            operator: self.clone(),
+            command,
+            origin,
+            submitted_at,
+            receipts,
         }
-        // A mistyped power leaves the previous command in force.
-        if !self
-            .receipts
-            .borrow()
-            .has_refusal(RefusalCode::ExceedsRating)
-        {
-            self.end_earlier_holds();
-        }
-    }
-
-    /// Collects the replies. Returns early with the code of a refusal that calls for another attempt.
-    async fn send_attempt(&self, request: &SignedRequest, retry_count: u32) -> Option<RefusalCode> {
-        let mut replies: FuturesUnordered<_> = (self.endpoints.iter().enumerate())
-            .map(async |(index, endpoint)| (index, self.post_request(endpoint, request).await))
-            .collect();
-        while let Some((index, reply)) = replies.next().await {
-            let now = (self.clock)();
-            let code = self.lock_issuer().handle_reply(now, index, &reply, request);
-            if reply.is_ok() {
-                self.end_earlier_holds();
-            }
-            let code = code.filter(|code| {
-                retry_count < MAX_RETRY_COUNT
-                    && !(self.is_renewal && *code == RefusalCode::StaleSequence)
-                    && self.may_retry(now, &self.lock_issuer())
-            });
-            (self.receipts).send_modify(|receipt| receipt.replies[index] = Some(reply));
-            if code.is_some() {
-                return code;
-            }
-        }
-        None
-    }
-
-    /// Another attempt has a higher sequence, with which it could overtake a newer command. A stop
-    /// cannot, because only a release supersedes it.
-    fn may_retry(&self, now: Instant, issuer: &Issuer) -> bool {
-        let is_newest =
-            self.command_number == issuer.command_count || matches!(self.command, Command::Stop);
-        now < self.retry_deadline
-            && (is_newest || self.is_renewal)
-            && !self.receipts.borrow().is_delivered()
-    }
-
-    fn sign_again(&self, previous: &SignedRequest, retry_count: u32) -> Option<SignedRequest> {
-        let (now, mut issuer) = ((self.clock)(), self.lock_issuer());
-        if !self.may_retry(now, &issuer) {
-            return None;
-        }
-        let sequence = if self.is_renewal {
-            previous.sequence.saturating_add(1)
-        } else {
-            issuer.allocate_sequence(retry_count)
-        };
-        self.receipts.send_modify(|receipt| {
-            receipt.has_unresolved_attempt = receipt.get_outcome() != super::Outcome::Refused;
-            receipt.sequence = sequence;
-            receipt.replies.fill(None);
-        });
-        Some(issuer.sign_command(now, self.command, sequence))
-    }
-
-    fn end_earlier_holds(&self) {
-        let mut issuer = self.lock_issuer();
-        issuer.oldest_held_command = issuer.oldest_held_command.max(self.command_number);
-    }
-
-    /// A gateway may close an idle connection while a request is on its way, so a broken request is
-    /// repeated once. Repeating is harmless.
-    async fn post_request(
-        &self,
-        endpoint: &Endpoint,
-        request: &SignedRequest,
-    ) -> Result<Acknowledgement, ClientError> {
-        let send = || {
-            let builder = (endpoint.build_request(Method::POST, request.path))
-                .header(header::CONTENT_TYPE, "application/json")
-                .header(header::USER_AGENT, &*self.source)
-                .timeout(COMMAND_TIMEOUT);
-            send_request(builder.body(request.body.clone()))
-        };
-        let send_twice = async {
-            match send().await {
-                // The first request may have been accepted, so only an acknowledgement resolves it.
-                Err(error @ ClientError::Transport(_)) => send().await.or(Err(error)),
-                reply => reply,
-            }
-        };
-        let reply = tokio::time::timeout(COMMAND_TIMEOUT, send_twice).await;
-        reply.unwrap_or_else(|_| Err(ClientError::Transport("operation timed out".into())))
     }
 }

@@ -1,15 +1,15 @@
 //! The gateways' answers to one command, and the outcome that follows from them.
 
-use super::{ClientError, GatewayClient};
-use crate::api::{Acknowledgement, RefusalCode};
+use super::{ClientError, GatewayClient, HoldEnd};
+use crate::api::{Acknowledgement, Refusal, RefusalCode};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
-    /// A gateway whose component has the gateway majority has forwarded the command.
+    /// The command has reached the component that has the gateway majority.
     Delivered,
     /// No gateway has accepted the command, and none will.
     Refused,
-    /// A gateway has not answered, or has accepted the command without a majority.
+    /// A gateway has not answered, or has accepted the command without a majority, or the client repeats it.
     Unknown,
 }
 
@@ -20,6 +20,10 @@ pub struct Receipt {
     pub replies: Vec<Option<Result<Acknowledgement, ClientError>>>,
     /// Whether a gateway may have accepted the command before it was signed again.
     pub has_unresolved_attempt: bool,
+    /// Whether the client sends the command again even if no gateway accepts it now.
+    pub is_repeated: bool,
+    /// Whether this is a renewal of a command that a gateway has acknowledged.
+    pub was_acknowledged: bool,
 }
 
 impl Receipt {
@@ -36,25 +40,55 @@ impl Receipt {
             .any(|acknowledgement| acknowledgement.holds_command)
     }
 
+    fn iter_refusals(&self, code: RefusalCode) -> impl Iterator<Item = &Refusal> {
+        (self.replies.iter().flatten()).filter_map(move |reply| match reply {
+            Err(ClientError::Refused(refusal)) if refusal.code == code => Some(refusal),
+            _ => None,
+        })
+    }
+
     pub fn has_refusal(&self, code: RefusalCode) -> bool {
-        (self.replies.iter().flatten()).any(
-            |reply| matches!(reply, Err(ClientError::Refused(refusal)) if refusal.code == code),
-        )
+        self.iter_refusals(code).next().is_some()
+    }
+
+    /// Whether a gateway has or may have accepted one of the requests.
+    pub(super) fn may_be_accepted(&self) -> bool {
+        use ClientError::{NotSent, Refused, Unreachable};
+        self.has_unresolved_attempt
+            || (self.replies.iter())
+                .any(|reply| !matches!(reply, Some(Err(Refused(_) | Unreachable(_) | NotSent(_)))))
+    }
+
+    /// Returns why the setpoint must not be sent again.
+    pub(super) fn find_hold_end(&self) -> Option<HoldEnd> {
+        let is_accepted = self.was_acknowledged || self.is_acknowledged();
+        // A gateway that is cut off may have missed the release of a stop that preceded the setpoint.
+        let is_stop_current = |refusal: &Refusal| {
+            refusal.highest_sequence > Some(self.sequence)
+                || !is_accepted
+                || (refusal.holds_command != Some(false) && !self.is_delivered())
+        };
+        if self
+            .iter_refusals(RefusalCode::Stopped)
+            .any(is_stop_current)
+        {
+            Some(HoldEnd::Stopped)
+        } else if self.has_refusal(RefusalCode::StaleSequence) && !self.is_delivered() {
+            Some(HoldEnd::Superseded)
+        } else if self.has_refusal(RefusalCode::ExceedsRating) && !is_accepted {
+            Some(HoldEnd::Refused)
+        } else {
+            None
+        }
     }
 
     pub fn get_outcome(&self) -> Outcome {
-        let is_negative = |reply: &Option<Result<_, _>>| {
-            matches!(
-                reply,
-                Some(Err(ClientError::Refused(_) | ClientError::Unreachable(_)))
-            )
-        };
         if self.is_delivered() {
             Outcome::Delivered
-        } else if self.replies.iter().all(is_negative) && !self.has_unresolved_attempt {
-            Outcome::Refused
-        } else {
+        } else if self.may_be_accepted() || (self.is_repeated && self.find_hold_end().is_none()) {
             Outcome::Unknown
+        } else {
+            Outcome::Refused
         }
     }
 
@@ -68,6 +102,9 @@ impl Receipt {
             Outcome::Unknown if self.is_acknowledged() => format!(
                 "OUTCOME UNKNOWN: acknowledged by {names}, but NOT DELIVERED unless a gateway majority returns"
             ),
+            Outcome::Unknown if !self.may_be_accepted() => {
+                "OUTCOME UNKNOWN: not accepted, and repeated during its hold".into()
+            }
             Outcome::Unknown => "OUTCOME UNKNOWN".into(),
         }];
         // Gateways that fail for the same reason share a part.

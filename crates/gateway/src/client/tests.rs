@@ -1,56 +1,94 @@
 //! The command path against scripted gateways.
 
 use super::*;
-use crate::api::{Acknowledgement, RefusalCode, SetpointRequest};
+use crate::api::{Acknowledgement, RefusalCode, SetpointRequest, StopRequest};
 use axum::Json;
+use axum::routing::{get, post};
 use nexbridge_fixtures::{OPERATOR_SECRET, build_manifest};
-use nexbridge_types::{Instant, Power};
+use nexbridge_node::read_clock;
+use nexbridge_types::{GatewaySet, Instant, Power};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 const LIFETIME: Duration = Duration::from_secs(20);
+/// The manifest of the scripted refusals has two gateways more than the client's.
+const REVISED_GATEWAY_MASK: u16 = 0b11111;
 
 /// The reply to a request, and its delay.
 type Script = fn(&SetpointRequest) -> (Duration, Result<bool, RefusalCode>);
 type Requests = Arc<Mutex<Vec<SetpointRequest>>>;
 
-/// Starts one gateway per script. `Ok` holds whether it has the majority. Returns the requests of all.
-fn start_gateways(runtime: &Runtime, scripts: &[Script]) -> (OperatorClient, Requests) {
-    let requests = Requests::default();
-    let start_gateway = |&script: &Script| {
-        let requests = requests.clone();
-        let handle_request = async move |Json(request): Json<SetpointRequest>| {
-            requests.lock().unwrap().push(request.clone());
-            let (delay, reply) = script(&request);
-            tokio::time::sleep(delay).await;
-            let holds_command = reply.map_err(|code| Refusal {
-                highest_sequence: Some(request.sequence + 1),
-                ..Refusal::new(code, "scripted")
-            })?;
-            Ok::<_, Refusal>(Json(Acknowledgement {
-                gateway: "g0".into(),
-                sequence: request.sequence,
-                fleet_time_ms: request.issued_at_ms,
-                expires_in_ms: 0,
-                holds_command,
-            }))
-        };
-        let router =
-            axum::Router::new().route("/v1/setpoints", axum::routing::post(handle_request));
+/// Decades behind the client's wall clock.
+fn read_fleet_time_ms() -> u64 {
+    read_clock().0 / 1000
+}
+
+fn build_acknowledgement(sequence: u64, holds_command: bool) -> Acknowledgement {
+    Acknowledgement {
+        gateway: "g0".into(),
+        sequence,
+        fleet_time_ms: read_fleet_time_ms(),
+        expires_in_ms: 0,
+        holds_command,
+    }
+}
+
+fn build_refusal(code: RefusalCode, highest_sequence: u64) -> Refusal {
+    Refusal {
+        highest_sequence: Some(highest_sequence),
+        fleet_time_ms: Some(read_fleet_time_ms()),
+        holds_command: Some(true),
+        manifest_revision: Some(2),
+        gateway_mask: Some(REVISED_GATEWAY_MASK),
+        ..Refusal::new(code, "scripted")
+    }
+}
+
+/// Starts one gateway per router, each of which also serves a status.
+fn start_routers(runtime: &Runtime, routers: impl Iterator<Item = axum::Router>) -> OperatorClient {
+    let parameters = build_manifest(1).parameters;
+    let get_status = async move || {
+        Json(Status {
+            fleet_id: hex::encode(parameters.fleet_id),
+            fleet_time_ms: read_fleet_time_ms(),
+            holds_command: true,
+            ..Status::default()
+        })
+    };
+    let start_gateway = |router: axum::Router| {
         let listener = runtime
             .block_on(tokio::net::TcpListener::bind("127.0.0.1:0"))
             .unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
+        let router = router.route("/v1/status", get(get_status));
         runtime.spawn(axum::serve(listener, router).into_future());
         url
     };
     let client = GatewayClient::new(&ClientOptions {
-        urls: scripts.iter().map(start_gateway).collect(),
+        urls: routers.map(start_gateway).collect(),
         ..ClientOptions::default()
     });
-    let parameters = build_manifest(1).parameters;
+    OperatorClient::new(client.unwrap(), OPERATOR_SECRET, &parameters)
+}
+
+/// Starts one gateway per script. `Ok` holds whether it has the majority. Returns the requests of all.
+fn start_gateways(runtime: &Runtime, scripts: &[Script]) -> (OperatorClient, Requests) {
+    let requests = Requests::default();
+    let build_router = |&script: &Script| {
+        let requests = requests.clone();
+        let handle_request = async move |Json(request): Json<SetpointRequest>| {
+            requests.lock().unwrap().push(request.clone());
+            let (delay, reply) = script(&request);
+            let reply = reply
+                .map(|holds_command| Json(build_acknowledgement(request.sequence, holds_command)))
+                .map_err(|code| build_refusal(code, request.sequence + 1));
+            tokio::time::sleep(delay).await;
+            reply
+        };
+        axum::Router::new().route("/v1/setpoints", post(handle_request))
+    };
     (
-        OperatorClient::new(client.unwrap(), OPERATOR_SECRET, &parameters),
+        start_routers(runtime, scripts.iter().map(build_router)),
         requests,
     )
 }
@@ -87,6 +125,9 @@ fn late_refusal_does_not_make_a_delivered_or_replaced_command_overtake_a_newer_o
     for (scripts, is_replaced) in [(&[ACCEPT, refuse_late][..], false), (&[refuse_late], true)] {
         let (operator, requests) = start_gateways(&runtime, scripts);
         let mut submission = operator.submit_setpoint(Power(9), LIFETIME);
+        while requests.lock().unwrap().is_empty() {
+            std::thread::sleep(Duration::from_millis(1));
+        }
         if is_replaced {
             let receipt = operator
                 .submit_setpoint(Power(0), LIFETIME)
@@ -115,8 +156,7 @@ fn hold_that_expires_during_a_suspend_is_not_renewed() {
     static SUSPENDED_US: AtomicU64 = AtomicU64::new(0);
     let runtime = Runtime::new().unwrap();
     let (mut operator, requests) = start_gateways(&runtime, &[ACCEPT]);
-    operator.clock =
-        || Instant(nexbridge_node::read_clock().0 + SUSPENDED_US.load(Ordering::Relaxed));
+    operator.transmitter.clock = || Instant(read_clock().0 + SUSPENDED_US.load(Ordering::Relaxed));
     let hold = operator.start_hold(Power(3), LIFETIME);
     let suspend_machine = |_| SUSPENDED_US.store(30_000_000, Ordering::Relaxed);
     assert_eq!(
@@ -131,18 +171,169 @@ fn hold_that_expires_during_a_suspend_is_not_renewed() {
 }
 
 #[test]
-fn hold_outlasts_a_command_that_exceeds_the_rating_but_no_other() {
+fn hold_outlasts_a_refused_command_but_no_other() {
     let runtime = Runtime::new().unwrap();
-    let check_rating: Script = |request| match request.power_w {
-        1_000.. => (Duration::ZERO, Err(RefusalCode::ExceedsRating)),
+    let check_power: Script = |request| match request.power_w {
+        1_000 => (Duration::ZERO, Err(RefusalCode::ExceedsRating)),
+        2 => (Duration::ZERO, Err(RefusalCode::Unavailable)),
         _ => (Duration::ZERO, Ok(true)),
     };
-    for (power_w, expected_end) in [(1_000, HoldEnd::Expired), (0, HoldEnd::Replaced)] {
-        let (operator, _) = start_gateways(&runtime, &[check_rating]);
-        let hold = operator.start_hold(Power(3), Duration::from_millis(500));
-        operator
-            .submit_setpoint(Power(power_w), LIFETIME)
-            .wait_for_replies();
+    for (power_w, expected_end) in [
+        (1_000, HoldEnd::Expired),
+        (2, HoldEnd::Expired),
+        (0, HoldEnd::Replaced),
+    ] {
+        let (operator, _) = start_gateways(&runtime, &[check_power]);
+        let mut hold = operator.start_hold(Power(3), Duration::from_secs(1));
+        hold.submission.wait_for_all_replies();
+        (operator.submit_setpoint(Power(power_w), LIFETIME)).wait_for_all_replies();
         assert_eq!(runtime.block_on(hold.renew_until_end(drop)), expected_end);
     }
+}
+
+#[test]
+fn first_request_has_the_fleet_time_as_its_sequence_and_date() {
+    let runtime = Runtime::new().unwrap();
+    let (operator, requests) = start_gateways(&runtime, &[ACCEPT]);
+    let start_ms = read_fleet_time_ms();
+    operator
+        .submit_setpoint(Power(1), LIFETIME)
+        .wait_for_replies();
+    let max_error_ms = 2 * (read_fleet_time_ms() - start_ms + 1);
+    let request = &requests.lock().unwrap()[0];
+    for time_ms in [request.issued_at_ms, request.sequence / 1000] {
+        assert!(time_ms.abs_diff(start_ms) <= max_error_ms, "{request:?}");
+    }
+}
+
+#[test]
+fn delayed_line_keeps_the_sequence_of_its_time_and_an_expired_one_is_not_sent() {
+    let runtime = Runtime::new().unwrap();
+    let refuse_sequence: Script = |_| (Duration::ZERO, Err(RefusalCode::StaleSequence));
+    for (age_s, expected_count, expected_end) in
+        [(10, 1, HoldEnd::Superseded), (25, 0, HoldEnd::Expired)]
+    {
+        let (operator, requests) = start_gateways(&runtime, &[refuse_sequence]);
+        let given_at = read_clock() - Duration::from_secs(age_s);
+        let hold = operator.start_persistent_hold(Power(3), LIFETIME, given_at);
+        assert_eq!(runtime.block_on(hold.renew_until_end(drop)), expected_end);
+        let requests = requests.lock().unwrap();
+        assert_eq!(requests.len(), expected_count);
+        assert!((requests.iter()).all(|request| request.sequence.abs_diff(given_at.0) < 2_000_000));
+    }
+}
+
+#[test]
+fn line_that_will_be_repeated_is_not_reported_as_refused() {
+    let runtime = Runtime::new().unwrap();
+    let fail: Script = |_| (Duration::ZERO, Err(RefusalCode::Unavailable));
+    let refuse_power: Script = |_| (Duration::ZERO, Err(RefusalCode::ExceedsRating));
+    for (script, expected_outcome) in [(fail, Outcome::Unknown), (refuse_power, Outcome::Refused)] {
+        let (operator, _) = start_gateways(&runtime, &[script]);
+        let mut hold = operator.start_persistent_hold(Power(3), LIFETIME, read_clock());
+        assert_eq!(
+            hold.submission.wait_for_replies().get_outcome(),
+            expected_outcome
+        );
+    }
+}
+
+#[test]
+fn client_signs_the_current_gateways_unless_the_operator_has_named_others() {
+    let runtime = Runtime::new().unwrap();
+    let check_gateways: Script = |request| match (request.gateway_mask, request.overrides_gateways)
+    {
+        (REVISED_GATEWAY_MASK, false) | (0b100, true) => (Duration::ZERO, Ok(true)),
+        _ => (Duration::ZERO, Err(RefusalCode::StaleGateways)),
+    };
+    let (operator, requests) = start_gateways(&runtime, &[check_gateways]);
+    for _ in 0..2 {
+        let receipt = operator
+            .submit_setpoint(Power(1), LIFETIME)
+            .wait_for_replies();
+        assert!(receipt.is_delivered(), "{receipt:?}");
+        operator.set_gateways(GatewaySet(0b100));
+    }
+    let masks = Vec::from_iter(
+        requests
+            .lock()
+            .unwrap()
+            .iter()
+            .map(|request| request.gateway_mask),
+    );
+    assert_eq!(masks, [0b111, REVISED_GATEWAY_MASK, 0b100]);
+}
+
+#[test]
+fn broken_request_has_no_final_outcome_while_a_gateway_would_accept_it() {
+    let runtime = Runtime::new().unwrap();
+    let fail = post(async || axum::http::StatusCode::BAD_GATEWAY);
+    let router = axum::Router::new().route("/v1/setpoints", fail);
+    let (operator, start) = (start_routers(&runtime, [router].into_iter()), read_clock());
+    let receipt = operator
+        .submit_setpoint(Power(1), LIFETIME)
+        .wait_for_replies();
+    assert_eq!(receipt.get_outcome(), Outcome::Unknown);
+    assert!(read_clock() - start > crate::view::MAX_COMMAND_AGE);
+}
+
+#[test]
+fn stop_reaches_a_gateway_with_another_clock_and_sequence() {
+    let runtime = Runtime::new().unwrap();
+    let build_router = |offset_ms: u64| {
+        let highest_sequence = (read_fleet_time_ms() + offset_ms - 10_000) * 1000;
+        let handle_request = async move |Json(request): Json<StopRequest>| {
+            let time_ms = read_fleet_time_ms() + offset_ms;
+            if request.sequence > highest_sequence && request.issued_at_ms.abs_diff(time_ms) < 2_000
+            {
+                return Ok(Json(build_acknowledgement(
+                    request.sequence,
+                    offset_ms == 0,
+                )));
+            }
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            Err(Refusal {
+                fleet_time_ms: Some(time_ms),
+                holds_command: Some(offset_ms == 0),
+                ..build_refusal(RefusalCode::StaleTime, highest_sequence)
+            })
+        };
+        axum::Router::new().route("/v1/stop", post(handle_request))
+    };
+    let operator = start_routers(&runtime, [0, 60_000].into_iter().map(build_router));
+    let receipt = operator.submit_stop().wait_for_all_replies();
+    assert_eq!(receipt.iter_acknowledgements().count(), 2, "{receipt:?}");
+}
+
+#[test]
+fn stop_at_a_minority_gateway_ends_a_hold_only_if_it_is_newer() {
+    let unreachable = Err(ClientError::Unreachable("scripted".into()));
+    for majority_reply in [Ok(build_acknowledgement(50, true)), unreachable] {
+        for (stop_sequence, expected_end) in [(10, None), (90, Some(HoldEnd::Stopped))] {
+            let refusal = ClientError::Refused(Refusal {
+                holds_command: Some(false),
+                ..build_refusal(RefusalCode::Stopped, stop_sequence)
+            });
+            let receipt = Receipt {
+                sequence: 50,
+                replies: vec![Some(Err(refusal)), Some(majority_reply.clone())],
+                was_acknowledged: true,
+                ..Receipt::default()
+            };
+            assert_eq!(receipt.find_hold_end(), expected_end, "{receipt:?}");
+        }
+    }
+}
+
+#[test]
+fn status_of_another_fleet_is_not_used() {
+    let runtime = Runtime::new().unwrap();
+    let client = start_gateways(&runtime, &[ACCEPT]).0.client;
+    let mut parameters = build_manifest(1).parameters;
+    parameters.fleet_id = [8; 16];
+    let operator = OperatorClient::new(client, OPERATOR_SECRET, &parameters);
+    let error = runtime
+        .block_on(operator.request_best_status())
+        .unwrap_err();
+    assert!(error.to_string().contains("another fleet"), "{error}");
 }

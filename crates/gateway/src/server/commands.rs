@@ -20,6 +20,10 @@ const MAX_BODY_LENGTH: usize = 4096;
 const BODY_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_USER_AGENT_LENGTH: usize = 100;
 const RECENT_COMMAND_COUNT: usize = 64;
+/// Leaves 1 s of the client's timeout to the network.
+const DELIVERY_TIMEOUT: Duration = Duration::from_millis(1_500);
+const MIN_DELIVERY_POLL_PERIOD: Duration = Duration::from_millis(1);
+const MAX_DELIVERY_POLL_PERIOD: Duration = Duration::from_millis(100);
 
 /// Keeps repeated requests and the renewals of a hold out of the command log.
 #[derive(Default)]
@@ -47,7 +51,7 @@ impl RecentCommands {
     (status = 400, description = "Malformed, larger than 4,096 bytes, out of range, or far beyond the fleet's rating", body = Refusal),
     (status = 403, description = "Not signed by one of the fleet's operator keys", body = Refusal),
     (status = 408, description = "The body took more than 5 s", body = Refusal),
-    (status = 409, description = "Stale sequence or time, or the fleet is stopped", body = Refusal),
+    (status = 409, description = "Stale sequence, time or gateways, or the fleet is stopped", body = Refusal),
     (status = 429, description = "More than 100 setpoints a second", body = Refusal),
     (status = 503, description = "The node is overloaded or stopping", body = Refusal),
 ))]
@@ -67,14 +71,35 @@ async fn forward_setpoint(
     request: Request,
 ) -> Result<Acknowledgement, Refusal> {
     let source = describe_source(&request);
-    let signed = Signed::<Setpoint>::from(read_json::<SetpointRequest>(request).await?);
+    let request = read_json::<SetpointRequest>(request).await?;
+    // A task of its own outlives the connection, so that every accepted setpoint is logged.
+    (tokio::spawn(execute_setpoint(state.clone(), request, source)).await)
+        .map_err(|error| Refusal::new(RefusalCode::Unavailable, error.to_string()))?
+}
+
+async fn execute_setpoint(
+    state: Arc<GatewayState>,
+    request: SetpointRequest,
+    source: String,
+) -> Result<Acknowledgement, Refusal> {
+    let is_override = request.overrides_gateways;
+    let signed = Signed::<Setpoint>::from(request);
     let setpoint = signed.value.clone();
-    verify_command(state, &signed, setpoint.fleet_id, setpoint.operator_key)?;
+    verify_command(&state, &signed, setpoint.fleet_id, setpoint.operator_key)?;
     let submission = state.run_on_node(move |state, node, now| {
         let wall_time = state.read_wall_clock();
-        (state.lock_view()).submit_setpoint(now, node, wall_time, signed)
+        let mut view = state.lock_view();
+        view.synchronize_node(now, node, wall_time);
+        (view.check_gateways(signed.value.gateways, is_override))
+            .and_then(|()| view.check_sequence_lead(now, signed.value.sequence))
+            .and_then(|()| view.submit_setpoint(now, node, wall_time, signed))
+            .map_err(|refusal| view.complete_refusal(now, refusal))
     });
-    let outcome = submission.await;
+    let mut outcome = submission.await;
+    if let Ok(acknowledgement) = &mut outcome {
+        state.request_save();
+        acknowledgement.holds_command &= wait_for_delivery(&state, setpoint.sequence).await;
+    }
     let record = CommandRecord {
         time_ms: 0,
         sequence: setpoint.sequence,
@@ -84,8 +109,27 @@ async fn forward_setpoint(
         source,
         outcome: describe_outcome(&outcome),
     };
-    log_command(state, record);
+    log_command(&state, record);
     outcome
+}
+
+/// Returns whether the setpoint that the node has just taken reaches a gateway majority in time.
+async fn wait_for_delivery(state: &Arc<GatewayState>, sequence: u64) -> bool {
+    let submitted_at = nexbridge_node::read_clock();
+    let poll_delivery = async {
+        let mut period = MIN_DELIVERY_POLL_PERIOD;
+        loop {
+            let check = state.run_on_node(move |state, node, now| {
+                Ok((state.lock_view()).check_delivery(now, node, sequence, submitted_at))
+            });
+            if let Ok(Some(is_delivered)) = check.await {
+                return is_delivered;
+            }
+            tokio::time::sleep(period).await;
+            period = MAX_DELIVERY_POLL_PERIOD.min(period * 2);
+        }
+    };
+    (tokio::time::timeout(DELIVERY_TIMEOUT, poll_delivery).await).unwrap_or(false)
 }
 
 /// Submit a signed stop or its release

@@ -87,9 +87,10 @@ impl IntoResponse for Refusal {
             RefusalCode::Timeout => StatusCode::REQUEST_TIMEOUT,
             RefusalCode::Unauthenticated => StatusCode::UNAUTHORIZED,
             RefusalCode::Forbidden => StatusCode::FORBIDDEN,
-            RefusalCode::StaleSequence | RefusalCode::StaleTime | RefusalCode::Stopped => {
-                StatusCode::CONFLICT
-            }
+            RefusalCode::StaleSequence
+            | RefusalCode::StaleTime
+            | RefusalCode::StaleGateways
+            | RefusalCode::Stopped => StatusCode::CONFLICT,
             RefusalCode::RateLimited => StatusCode::TOO_MANY_REQUESTS,
             RefusalCode::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
         };

@@ -123,7 +123,7 @@ fn is_allowed(peer: IpAddr, allowed_peers: &[IpAddr]) -> bool {
 /// It shares its thread with the connections, so its watchdog notifications stop if they hang.
 async fn poll_status(station: Arc<Station>) {
     loop {
-        let reply = station.operator.get_client().request_best_status().await;
+        let reply = station.operator.request_best_status().await;
         station.metrics.has_gateway.set(reply.is_ok().into());
         station.snapshots.send_modify(|snapshot| {
             snapshot.has_gateway = reply.is_ok();

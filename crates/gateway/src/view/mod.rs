@@ -7,9 +7,11 @@ mod events;
 mod integrity;
 mod roster;
 mod status;
+mod submission;
 
 pub use admission::{MAX_COMMAND_AGE, MAX_LIFETIME, Watermark};
 pub use roster::NEVER_MS;
+pub use submission::compute_max_sequence;
 
 use crate::api::{Acknowledgement, Event, Outage, Refusal, RefusalCode, SettlementProgress};
 use admission::Admission;

@@ -36,6 +36,7 @@ impl FleetView {
             fleet_id: hex::encode(self.parameters.fleet_id),
             fleet_time_ms: self.get_fleet_time(now).0,
             manifest_revision: self.parameters.revision,
+            gateway_mask: Some(self.parameters.gateways.0),
             is_fresh: fresh_report.is_some(),
             age_s: round_age.map(|age| convert_to_seconds(age + READING_AGE)),
             min_age_s: (self.round.as_ref())

@@ -1,5 +1,6 @@
 //! One site or gateway: its state, its timers and its local inputs.
 
+mod delivery;
 mod integrity;
 mod manifest;
 mod neighbor;

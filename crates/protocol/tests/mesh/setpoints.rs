@@ -19,6 +19,23 @@ fn setpoint_is_clamped_to_the_fleet_and_expires_despite_restarts() {
 }
 
 #[test]
+fn gateway_counts_only_the_gateways_that_have_acknowledged_a_setpoint() {
+    let mut manifest = build_ring_manifest(6, 3);
+    let get_id = nexbridge_types::NodeId::from_gateway_index;
+    manifest
+        .links
+        .extend([1, 2].map(|index| (get_id(0), get_id(index))));
+    let mut network = Network::start(manifest);
+    for (sequence, expected_mask) in [(1, 0b111), (2, 0b001)] {
+        network.submit_setpoint(6, network.build_setpoint(sequence, 100_000, 10_000));
+        network.run_for(0.05);
+        let holders = network.hosts[6].node.list_setpoint_holders(sequence);
+        assert_eq!(holders, GatewaySet(expected_mask));
+        network.partition(&[6]);
+    }
+}
+
+#[test]
 fn invalid_setpoints_are_rejected_and_counted() {
     let mut network = Network::start(build_ring_manifest(2, 1));
     network.submit_setpoint(2, network.build_setpoint(5, 100_000, 10_000));

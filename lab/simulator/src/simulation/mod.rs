@@ -386,7 +386,7 @@ impl<'a> Simulation<'a> {
                 self.operator.receipt = Some(Receipt {
                     sequence: setpoint.value.sequence,
                     replies,
-                    has_unresolved_attempt: false,
+                    ..Receipt::default()
                 });
                 self.operator.renew_at = now + RENEWAL_INTERVAL;
             }

@@ -1,0 +1,339 @@
+//! The task that sends one command or renewal to all gateways, and signs it again after a refusal.
+
+use super::issuer::{Command, Correction, Issuer, SignedRequest, advance_sequence, build_sample};
+use super::{ClientError, Endpoint, Outcome, Receipt, send_request, spawn_requests};
+use crate::api::{Acknowledgement, RefusalCode, Status};
+use crate::view::MAX_COMMAND_AGE;
+use futures_util::StreamExt;
+use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
+use nexbridge_types::Instant;
+use reqwest::{Method, header};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+use tokio::sync::watch;
+
+/// This long after its `issued_at_ms`, no gateway accepts a request, even with a clock that is slightly behind.
+const COMMAND_TIMEOUT: Duration = MAX_COMMAND_AGE.saturating_add(Duration::from_millis(500));
+/// How long a command waits for the majority's clock if it has another one. A stop has the wall clock.
+const MAJORITY_CLOCK_TIMEOUT: Duration = Duration::from_millis(250);
+const MAX_RETRY_COUNT: u32 = 6;
+const RATE_LIMIT_DELAY: Duration = Duration::from_millis(10);
+
+/// What the tasks of one operator share. It holds no reference to the runtime that runs them.
+#[derive(Clone)]
+pub(super) struct Transmitter {
+    pub endpoints: Arc<[Endpoint]>,
+    pub issuer: Arc<Mutex<Issuer>>,
+    pub source: Arc<str>,
+    /// It must count a suspend.
+    pub clock: fn() -> Instant,
+}
+
+impl Transmitter {
+    pub fn read_clock(&self) -> Instant {
+        (self.clock)()
+    }
+
+    pub fn lock_issuer(&self) -> MutexGuard<'_, Issuer> {
+        (self.issuer.lock()).expect("no holder of the issuer lock panics")
+    }
+
+    /// The issuer learns from the reply.
+    pub async fn request_status(self, gateway_index: usize) -> Result<Status, ClientError> {
+        let sent_at = self.read_clock();
+        let request = self.endpoints[gateway_index].build_request(Method::GET, "v1/status");
+        let reply = send_request(request.timeout(COMMAND_TIMEOUT)).await;
+        (self.lock_issuer()).handle_status(gateway_index, sent_at..self.read_clock(), reply)
+    }
+
+    /// A gateway may close an idle connection while a request is on its way, so a broken request is
+    /// repeated once. Repeating is harmless.
+    async fn post_request(
+        &self,
+        gateway_index: usize,
+        request: &SignedRequest,
+    ) -> (Result<Acknowledgement, ClientError>, Option<Correction>) {
+        let send = || {
+            let builder = (self.endpoints[gateway_index].build_request(Method::POST, request.path))
+                .header(header::CONTENT_TYPE, "application/json")
+                .header(header::USER_AGENT, &*self.source)
+                .timeout(COMMAND_TIMEOUT);
+            send_request(builder.body(request.body.clone()))
+        };
+        let send_twice = async {
+            match send().await {
+                // The first request may have been accepted, so only an acknowledgement resolves it.
+                Err(error @ ClientError::Transport(_)) => send().await.or(Err(error)),
+                reply => reply,
+            }
+        };
+        let sent_at = self.read_clock();
+        let reply = (tokio::time::timeout(COMMAND_TIMEOUT, send_twice).await)
+            .unwrap_or_else(|_| Err(ClientError::Transport("operation timed out".into())));
+        let exchange = sent_at..self.read_clock();
+        let correction =
+            (self.lock_issuer()).handle_reply(gateway_index, exchange, request, &reply);
+        (reply, correction)
+    }
+}
+
+/// The position of a command among all others. Its renewals share it.
+#[derive(Clone, Copy)]
+pub(super) struct CommandOrigin {
+    /// Among the commands of its client.
+    pub number: u64,
+    pub given_at: Instant,
+    /// Exceeds the sequences of the client's earlier commands.
+    pub min_sequence: u64,
+}
+
+pub(super) struct Transmission {
+    pub transmitter: Transmitter,
+    pub command: Command,
+    pub origin: CommandOrigin,
+    pub is_renewal: bool,
+    /// Its `sequence` is 0 until the command has one.
+    pub receipts: watch::Sender<Receipt>,
+}
+
+impl Transmission {
+    /// Signs at once if the fleet time is known, so that the commands of a burst keep their order.
+    pub fn spawn_task(self, runtime: &tokio::runtime::Handle) {
+        let request = self.sign_attempt(None).ok();
+        runtime.spawn(self.run(request));
+    }
+
+    async fn run(mut self, request: Option<SignedRequest>) {
+        let request = match request {
+            Some(request) => Ok(request),
+            None => {
+                self.request_clock().await;
+                self.sign_attempt(None)
+            }
+        };
+        let issued_by = match (request, self.command) {
+            (Ok(request), Command::Stop) => Some(self.send_stop(request).await),
+            (Err(_), Command::Stop) => Some(self.send_stop(self.sign_by_wall_clock()).await),
+            (Ok(request), _) => Some(self.send_with_retries(request).await),
+            (Err(reason), _) => {
+                self.receipts.send_modify(|receipt| {
+                    for reply in &mut receipt.replies {
+                        reply.get_or_insert(Err(ClientError::NotSent(reason)));
+                    }
+                });
+                None
+            }
+        };
+        let receipt = self.receipts.borrow().clone();
+        // A command that cannot take effect leaves the previous one in force.
+        if receipt.get_outcome() != Outcome::Refused && (issued_by.is_some() || receipt.is_repeated)
+        {
+            self.end_earlier_holds();
+        }
+        // A request that was abandoned, or whose connection broke, may still be on its way.
+        if let Some(issued_by) = issued_by
+            && receipt.may_be_accepted()
+            && !receipt.is_acknowledged()
+        {
+            tokio::time::sleep(issued_by + COMMAND_TIMEOUT - self.transmitter.read_clock()).await;
+        }
+    }
+
+    /// Asks all gateways for their status. If none has answered, the receipt has their errors.
+    async fn request_clock(&self) {
+        let transmitter = &self.transmitter;
+        let request_status = |index| transmitter.clone().request_status(index);
+        let mut replies = spawn_requests(transmitter.endpoints.len(), request_status);
+        let mut errors = vec![None; transmitter.endpoints.len()];
+        let deadline = tokio::time::Instant::now() + MAJORITY_CLOCK_TIMEOUT;
+        let mut has_clock = matches!(self.command, Command::Stop);
+        loop {
+            let reply = tokio::select! {
+                reply = replies.next() => reply,
+                () = tokio::time::sleep_until(deadline), if has_clock => return,
+            };
+            match reply {
+                Some(Ok((_, Ok(status)))) if status.holds_command => return,
+                Some(Ok((_, Ok(_)))) => has_clock = true,
+                Some(Ok((index, Err(error)))) => errors[index] = Some(Err(error)),
+                _ if has_clock => return,
+                _ => return (self.receipts).send_modify(|receipt| receipt.replies = errors),
+            }
+        }
+    }
+
+    /// A command that has just been given may take a sequence above those of concurrent commands. Later it
+    /// could overtake a newer one.
+    fn may_overtake(&self, now: Instant, issuer: &Issuer) -> bool {
+        !self.is_renewal
+            && now - self.origin.given_at < MAX_COMMAND_AGE
+            && self.check_current(now, issuer).is_ok()
+    }
+
+    /// Fails with the reason if the command must not be signed any more. Only a release supersedes a stop.
+    fn check_current(&self, now: Instant, issuer: &Issuer) -> Result<(), &'static str> {
+        match self.command {
+            Command::Setpoint { expires_at, .. } if now >= expires_at => {
+                Err("the setpoint has expired")
+            }
+            Command::Stop => Ok(()),
+            _ if self.is_renewal || self.origin.number == issuer.command_count => Ok(()),
+            _ => Err("a later command has replaced it"),
+        }
+    }
+
+    /// With `loss_count`, the number of refusals of its sequence, the command gets a new sequence.
+    fn sign_attempt(&self, loss_count: Option<u32>) -> Result<SignedRequest, &'static str> {
+        let mut issuer = self.transmitter.lock_issuer();
+        let now = self.transmitter.read_clock();
+        self.check_current(now, &issuer)?;
+        let clock = (issuer.reports.find_clock(now)).ok_or("the fleet time is unknown")?;
+        let given_at_us = clock.estimate_time_us(self.origin.given_at);
+        let previous_sequence = self.receipts.borrow().sequence;
+        let overtake = |loss_count| advance_sequence(issuer.get_highest_sequence(), loss_count);
+        let sequence = match (
+            previous_sequence,
+            loss_count,
+            self.may_overtake(now, &issuer),
+        ) {
+            (0, _, true) => overtake(0).max(given_at_us),
+            (0, _, false) => self.origin.min_sequence.max(given_at_us),
+            (_, Some(loss_count), true) => overtake(loss_count).max(clock.estimate_time_us(now)),
+            _ => previous_sequence.saturating_add(1),
+        };
+        (self.receipts).send_modify(|receipt| receipt.sequence = sequence);
+        Ok(issuer.sign_command(now, clock, self.command, sequence))
+    }
+
+    fn sign_by_wall_clock(&self) -> SignedRequest {
+        let now = self.transmitter.read_clock();
+        let clock = build_sample(nexbridge_node::read_wall_clock(None).0, &(now..now));
+        let mut issuer = self.transmitter.lock_issuer();
+        let sequence = advance_sequence(issuer.get_highest_sequence(), 0)
+            .max(clock.estimate_time_us(self.origin.given_at));
+        (self.receipts).send_modify(|receipt| receipt.sequence = sequence);
+        issuer.sign_command(now, clock, self.command, sequence)
+    }
+
+    /// Returns the `issued_by` of the last attempt.
+    async fn send_with_retries(&mut self, mut request: SignedRequest) -> Instant {
+        let deadline = self.transmitter.read_clock() + MAX_COMMAND_AGE;
+        let mut loss_count = 0;
+        for retry_count in 0.. {
+            let retry_deadline = (retry_count < MAX_RETRY_COUNT).then_some(deadline);
+            let Some(correction) = self.send_attempt(&request, retry_deadline).await else {
+                break;
+            };
+            match correction {
+                Correction::RaiseSequence => loss_count += 1,
+                Correction::ResetSequence => {
+                    self.origin.min_sequence = 0;
+                    self.receipts.send_modify(|receipt| receipt.sequence = 0);
+                }
+                Correction::WaitForRate => tokio::time::sleep(RATE_LIMIT_DELAY).await,
+                Correction::SignAgain => {}
+            }
+            let loss_count = (correction != Correction::SignAgain).then_some(loss_count);
+            let Ok(corrected) = self.sign_attempt(loss_count) else {
+                break;
+            };
+            self.receipts.send_modify(|receipt| {
+                receipt.has_unresolved_attempt = receipt.may_be_accepted();
+                receipt.replies.fill(None);
+            });
+            request = SignedRequest {
+                issued_by: corrected.issued_by.max(request.issued_by),
+                ..corrected
+            };
+        }
+        request.issued_by
+    }
+
+    /// Collects the replies. Before `retry_deadline`, it returns early at a refusal that calls for another attempt.
+    async fn send_attempt(
+        &self,
+        request: &SignedRequest,
+        retry_deadline: Option<Instant>,
+    ) -> Option<Correction> {
+        let transmitter = &self.transmitter;
+        let mut replies: FuturesUnordered<_> = (0..transmitter.endpoints.len())
+            .map(async |index| (index, transmitter.post_request(index, request).await))
+            .collect();
+        while let Some((index, (reply, correction))) = replies.next().await {
+            self.record_reply(index, reply);
+            let (now, issuer) = (transmitter.read_clock(), transmitter.lock_issuer());
+            if let Some(correction) = correction
+                && retry_deadline.is_some_and(|deadline| now < deadline)
+                && !self.receipts.borrow().is_delivered()
+                && self.check_current(now, &issuer).is_ok()
+                && (correction != Correction::RaiseSequence || self.may_overtake(now, &issuer))
+            {
+                return Some(correction);
+            }
+        }
+        None
+    }
+
+    /// Each component of a partitioned mesh needs the stop, and has its own clock and sequence. The stop is
+    /// therefore corrected for each gateway separately. Returns the latest `issued_by`.
+    async fn send_stop(&self, request: SignedRequest) -> Instant {
+        let send_to_gateway = async |index| {
+            let mut request = request.clone();
+            for retry_count in 0.. {
+                let sent_at = self.transmitter.read_clock();
+                let (reply, _) = self.transmitter.post_request(index, &request).await;
+                if retry_count < MAX_RETRY_COUNT
+                    && let Some(corrected) = self.correct_stop(sent_at, &reply, retry_count)
+                {
+                    request = corrected;
+                } else {
+                    self.record_reply(index, reply);
+                    break;
+                }
+            }
+            request.issued_by
+        };
+        let times = join_all((0..self.transmitter.endpoints.len()).map(send_to_gateway)).await;
+        times.into_iter().fold(request.issued_by, Instant::max)
+    }
+
+    fn correct_stop(
+        &self,
+        sent_at: Instant,
+        reply: &Result<Acknowledgement, ClientError>,
+        retry_count: u32,
+    ) -> Option<SignedRequest> {
+        let Err(ClientError::Refused(refusal)) = reply else {
+            return None;
+        };
+        let now = self.transmitter.read_clock();
+        // Once the majority has the stop, a higher sequence there may be that of its release.
+        let is_delivered =
+            refusal.holds_command == Some(true) && self.receipts.borrow().is_delivered();
+        if !matches!(
+            refusal.code,
+            RefusalCode::StaleSequence | RefusalCode::StaleTime
+        ) || now - self.origin.given_at >= MAJORITY_CLOCK_TIMEOUT + COMMAND_TIMEOUT
+            || is_delivered
+        {
+            return None;
+        }
+        let clock = build_sample(refusal.fleet_time_ms?, &(sent_at..now));
+        let sequence = advance_sequence(refusal.highest_sequence?, retry_count)
+            .max(clock.estimate_time_us(self.origin.given_at));
+        Some((self.transmitter.lock_issuer()).sign_command(now, clock, Command::Stop, sequence))
+    }
+
+    fn record_reply(&self, gateway_index: usize, reply: Result<Acknowledgement, ClientError>) {
+        if reply.is_ok() {
+            self.end_earlier_holds();
+        }
+        (self.receipts).send_modify(|receipt| receipt.replies[gateway_index] = Some(reply));
+    }
+
+    fn end_earlier_holds(&self) {
+        let mut issuer = self.transmitter.lock_issuer();
+        issuer.oldest_held_command = issuer.oldest_held_command.max(self.origin.number);
+    }
+}

@@ -1,0 +1,159 @@
+//! What an operator's request must satisfy beyond its signed fields' validity, and what the answer may claim.
+
+use super::FleetView;
+use crate::api::{Refusal, RefusalCode};
+use nexbridge_protocol::Node;
+use nexbridge_types::{FleetTime, GatewaySet, Instant};
+
+/// As much as `issued_at_ms` may be ahead.
+const MAX_SEQUENCE_LEAD_US: u64 = 5_000_000;
+
+/// A higher sequence would outrank the commands that other clients give after it.
+pub fn compute_max_sequence(time: FleetTime, highest_sequence: u64) -> u64 {
+    (highest_sequence.max(time.0.saturating_mul(1000))).saturating_add(MAX_SEQUENCE_LEAD_US)
+}
+
+impl FleetView {
+    /// For a setpoint or a release. A stop is accepted from any clock.
+    pub fn check_sequence_lead(&self, now: Instant, sequence: u64) -> Result<(), Refusal> {
+        let highest_sequence = self.admission.get_highest_sequence();
+        let max_sequence = compute_max_sequence(self.get_fleet_time(now), highest_sequence);
+        if sequence <= max_sequence {
+            return Ok(());
+        }
+        let message = format!(
+            "sequence is {sequence}, expected the fleet time in microseconds and at most {max_sequence}"
+        );
+        Err(Refusal::new(RefusalCode::StaleTime, message))
+    }
+
+    /// Two components can each have a majority of different sets, so a client that has missed a revision
+    /// must not choose the set by accident.
+    pub fn check_gateways(&self, gateways: GatewaySet, is_override: bool) -> Result<(), Refusal> {
+        let (mask, members) = (gateways.0, self.parameters.gateways.0);
+        if mask == members || (is_override && mask & !members == 0) {
+            return Ok(());
+        }
+        let message = format!(
+            "gateway_mask is {mask}, expected the manifest's {members}, or a subset of it with overrides_gateways"
+        );
+        Err(Refusal::new(RefusalCode::StaleGateways, message))
+    }
+
+    /// Adds what the client needs to judge `refusal` and to sign again.
+    pub fn complete_refusal(&self, now: Instant, refusal: Refusal) -> Refusal {
+        let report = self.get_fresh_report(now);
+        Refusal {
+            highest_sequence: Some(self.admission.get_highest_sequence()),
+            fleet_time_ms: Some(self.get_fleet_time(now).0),
+            holds_command: Some(report.is_some_and(|report| report.holds_command)),
+            manifest_revision: Some(self.parameters.revision),
+            gateway_mask: Some(self.parameters.gateways.0),
+            ..refusal
+        }
+    }
+
+    /// Returns whether the setpoint with `sequence`, which the node took at `submitted_at`, has reached a
+    /// component that may deliver it, or `None` while that is open. An earlier round proves nothing, because
+    /// the links may have failed since.
+    pub fn check_delivery(
+        &self,
+        now: Instant,
+        node: &Node,
+        sequence: u64,
+        submitted_at: Instant,
+    ) -> Option<bool> {
+        let report = self.get_fresh_report(now);
+        if !report.is_some_and(|report| node.has_quorum(now, report.gateways)) {
+            return Some(false);
+        }
+        // Gateways whose direct links have failed are still connected through the sites.
+        let is_round_later =
+            (self.round.as_ref()).is_some_and(|round| round.get_age(now) < now - submitted_at);
+        (is_round_later || node.has_quorum(now, node.list_setpoint_holders(sequence)))
+            .then_some(true)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use nexbridge_fixtures::{OPERATOR_SECRET, build_manifest, build_setpoint};
+    use nexbridge_types::{NodeId, RoundReport, ServiceEvent, Setpoint, Signed};
+    use rand::SeedableRng;
+    use std::time::Duration;
+
+    const TIME: FleetTime = FleetTime(100_000);
+
+    /// Gateway g0 of three, without links.
+    fn start_gateway() -> (FleetView, Node) {
+        let manifest = build_manifest(1)
+            .build_node_manifest(NodeId::from_gateway_index(0))
+            .unwrap();
+        let view = FleetView::new(Instant(0), TIME, &manifest, None, Vec::new());
+        let rng = rand::rngs::StdRng::seed_from_u64(0);
+        (
+            view,
+            Node::new(Instant(0), manifest, &OPERATOR_SECRET, rng).unwrap(),
+        )
+    }
+
+    #[test]
+    fn gateways_must_be_those_of_the_manifest_or_an_explicit_subset() {
+        let (view, _) = start_gateway();
+        for (mask, is_override, is_accepted) in [
+            (0b111, false, true),
+            (0b011, false, false),
+            (0b011, true, true),
+            (0b1011, false, false),
+            (0xffff, true, false),
+        ] {
+            let outcome = view.check_gateways(GatewaySet(mask), is_override);
+            assert_eq!(outcome.is_ok(), is_accepted, "{mask:b}");
+        }
+    }
+
+    #[test]
+    fn sequence_must_not_be_far_ahead_of_the_fleet_time_and_the_highest_sequence() {
+        let (mut view, _) = start_gateway();
+        for (stop_sequence, max_sequence) in [(0, 105_000_000), (160_000_000, 165_000_000)] {
+            view.admission.stop.sequence = stop_sequence;
+            assert!(view.check_sequence_lead(Instant(0), max_sequence).is_ok());
+            assert!(
+                view.check_sequence_lead(Instant(0), max_sequence + 1)
+                    .is_err()
+            );
+        }
+    }
+
+    #[test]
+    fn delivery_needs_evidence_from_after_the_submission_and_every_unexpired_quorum() {
+        let (submitted_at, now) = (Instant(1_000_000), Instant(1_500_000));
+        for (masks, present_mask, round_age_ms, expected) in [
+            (&[0b111][..], 0b111, 600, None),
+            (&[0b111], 0b111, 400, Some(true)),
+            (&[0b111], 0b001, 400, Some(false)),
+            (&[0b001], 0b001, 600, Some(true)),
+            (&[0b111, 0b001], 0b001, 400, Some(false)),
+        ] {
+            let (mut view, mut node) = start_gateway();
+            for (sequence, mask) in (1..).zip(masks) {
+                let setpoint = Setpoint {
+                    gateways: GatewaySet(*mask),
+                    ..build_setpoint(sequence, TIME.0)
+                };
+                let signed = Signed::new(setpoint, &OPERATOR_SECRET);
+                view.submit_setpoint(submitted_at, &mut node, TIME, signed)
+                    .unwrap();
+            }
+            let report = RoundReport {
+                age: Duration::from_millis(round_age_ms),
+                gateways: GatewaySet(present_mask),
+                ..RoundReport::default()
+            };
+            view.handle_event(now, &ServiceEvent::Round(report));
+            let delivery = view.check_delivery(now, &node, masks.len() as u64, submitted_at);
+            assert_eq!(delivery, expected, "{masks:?} with {present_mask:b}");
+        }
+    }
+}
