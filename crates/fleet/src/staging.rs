@@ -1,7 +1,7 @@
 //! Creates a fleet directory all at once, so that `fleet init` can be repeated after a failure.
 
 use crate::FleetDirectory;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use std::fs::{self, File};
 use std::io;
 use std::path::Path;
@@ -47,6 +47,16 @@ fn synchronize_file_system(directory: &File) -> io::Result<()> {
 fn move_entries(source: &Path, destination: &Path) -> Result<()> {
     let names =
         (source.read_dir()?.map(|entry| Ok(entry?.file_name()))).collect::<io::Result<Vec<_>>>()?;
+    for path in names.iter().map(|name| destination.join(name)) {
+        let is_empty_directory = path
+            .read_dir()
+            .is_ok_and(|mut entries| entries.next().is_none());
+        ensure!(
+            is_empty_directory || path.symlink_metadata().is_err(),
+            "{} exists; choose a directory without a fleet",
+            path.display()
+        );
+    }
     for (index, name) in names.iter().enumerate() {
         if let Err(error) = fs::rename(source.join(name), destination.join(name)) {
             for moved in &names[..index] {
@@ -88,5 +98,19 @@ mod tests {
             create_staged_fleet(&directory, write_key),
             "authority.key exists",
         );
+    }
+
+    #[test]
+    fn existing_file_is_neither_replaced_nor_removed() {
+        let temporary = tempfile::tempdir().unwrap();
+        let directory = FleetDirectory::new(temporary.path());
+        fs::write(directory.get_plan_path(), "existing").unwrap();
+        let outcome = create_staged_fleet(&directory, |staging| {
+            staging.create_subdirectories(&["keys"])?;
+            Ok(fs::write(staging.get_plan_path(), "new")?)
+        });
+        assert_error(outcome, "launch.json exists");
+        assert_eq!(fs::read(directory.get_plan_path()).unwrap(), b"existing");
+        assert_eq!(temporary.path().read_dir().unwrap().count(), 1);
     }
 }

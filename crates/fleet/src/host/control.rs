@@ -133,7 +133,7 @@ pub fn detach_from_terminal() -> Result<()> {
         .context("cannot create a session")
 }
 
-/// Removes the nodes that `manifest` no longer lists from the directory's plan, if it has one, which
+/// Removes the nodes that `manifest` lists as retired from the directory's plan, if it has one, which
 /// makes the supervisor stop them. Returns their ids.
 pub fn remove_retired_nodes(
     directory: &FleetDirectory,
@@ -148,6 +148,7 @@ pub fn remove_retired_nodes(
         .map(|node| node.0);
     let retired_ids: Vec<_> = ids
         .filter(|id| manifest.find_member(*id).is_none())
+        .filter(|id| manifest.list_signing_keys(*id).next().is_some())
         .collect();
     if !retired_ids.is_empty() {
         if find_supervisor(directory)?.is_some() {
@@ -161,4 +162,34 @@ pub fn remove_retired_nodes(
         plan.save(directory)?;
     }
     Ok(retired_ids)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::change::Change;
+    use crate::host::Program;
+    use crate::test_fleet::{build_specification, create_authority, get_address};
+    use crate::{NodeLaunch, Role};
+
+    #[test]
+    fn site_that_an_older_manifest_does_not_know_stays_in_the_plan() {
+        let (_temporary, directory, mut authority) =
+            create_authority(&build_specification(8, None));
+        authority.commit_change(&Change::Retire(NodeId(1))).unwrap();
+        let mut plan = HostPlan::default();
+        for id in [0, 1, 8].map(NodeId) {
+            let listen = get_address(id);
+            let role = Role::Site {
+                battery: listen,
+                battery_unit: 1,
+            };
+            let program = Program::Node(NodeLaunch { listen, role });
+            plan.processes.insert(id.to_string(), program.into());
+        }
+        plan.save(&directory).unwrap();
+        remove_retired_nodes(&directory, authority.get_manifest()).unwrap();
+        let names = HostPlan::load(&directory).unwrap().processes.into_keys();
+        assert_eq!(Vec::from_iter(names), ["0", "8"]);
+    }
 }
