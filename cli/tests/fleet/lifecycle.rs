@@ -5,7 +5,10 @@ use crate::support::send_signal;
 use nexbridge_fleet::ProcessSet;
 use nexbridge_fleet::host::{HostPlan, find_supervisor};
 use std::fs;
+use std::io::Write;
 use std::net::UdpSocket;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 
 #[test]
 fn supervisor_restarts_processes_and_down_leaves_none() {
@@ -115,4 +118,24 @@ fn rolling_restart_keeps_the_metered_power_within_tolerance() {
             "{mean_w} W from sample {index}"
         );
     }
+}
+
+#[test]
+fn gateway_dispatches_while_its_log_is_blocked() {
+    let fleet = TestFleet::create(5, "--gateways 1");
+    let (directory, program) = (fleet.get_directory(), env!("CARGO_BIN_EXE_nexbridge"));
+    let mut gateway = HostPlan::load_command(program.as_ref(), &directory, "g0").unwrap();
+    fleet.run("fleet up");
+    fleet.stop_process("g0");
+    let (mut log, _reader) = UnixStream::pair().unwrap();
+    log.set_nonblocking(true).unwrap();
+    while log.write(&[0]).is_ok() {}
+    log.set_nonblocking(false).unwrap();
+    gateway.stderr(OwnedFd::from(log));
+    let mut processes = ProcessSet::new().unwrap();
+    processes.spawn("g0", gateway).unwrap();
+    fleet.wait_for_sites(5);
+    let operator = fleet.build_command("setpoint 3MW --hold 10min");
+    processes.spawn("operator", operator).unwrap();
+    fleet.wait_for_power(3_000_000);
 }

@@ -9,6 +9,7 @@ mod integrity;
 mod journey;
 mod ledger;
 mod lifecycle;
+mod owner;
 mod pool;
 mod prices;
 mod setpoints;

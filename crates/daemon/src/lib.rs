@@ -15,6 +15,9 @@ mod site;
 
 use std::process::ExitCode;
 
+/// Further lines are dropped while standard error is blocked.
+const MAX_QUEUED_LOG_LINE_COUNT: usize = 1024;
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Run or administer one site
@@ -43,10 +46,18 @@ impl Command {
 
 /// Starts the logger, calls `run_command`, and prints its error.
 pub fn run_main(run_command: impl FnOnce() -> anyhow::Result<ExitCode>) -> ExitCode {
+    // A write to a hung disk or a full pipe must not block the thread that logs.
+    let (writer, flush_guard) = tracing_appender::non_blocking::NonBlockingBuilder::default()
+        .buffered_lines_limit(MAX_QUEUED_LOG_LINE_COUNT)
+        .thread_name("log")
+        .finish(std::io::stderr());
     env_logger::Builder::from_env(env_logger::Env::new().filter_or("NEXBRIDGE_LOG", "info"))
         .format_target(false)
+        .target(env_logger::Target::Pipe(Box::new(writer)))
         .init();
-    run_command().unwrap_or_else(|error| {
+    let outcome = run_command();
+    drop(flush_guard);
+    outcome.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
         ExitCode::from(2)
     })

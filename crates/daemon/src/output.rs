@@ -34,7 +34,11 @@ impl Write for StandardOutput {
 /// Ends the process with exit code 2 if the line cannot be written, as on a full disk.
 pub fn write_line(line: std::fmt::Arguments) {
     if let Err(error) = writeln!(StandardOutput, "{line}") {
-        log::error!("cannot write to standard output: {error}");
+        // The exit would discard a queued log line.
+        drop(writeln!(
+            io::stderr(),
+            "error: cannot write to standard output: {error}"
+        ));
         std::process::exit(2);
     }
 }

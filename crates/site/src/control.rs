@@ -1,9 +1,9 @@
 //! The owner's control socket in the data directory: one JSON line in, one JSON line out.
 
-use crate::OwnerSettings;
 use crate::battery_report::BatteryReport;
 use crate::owner_service::OwnerService;
 use crate::settings::SettingsStore;
+use crate::{OwnerSettings, SettingsChange};
 use anyhow::{Context, Result, anyhow};
 use nexbridge_dispatch::Device;
 use nexbridge_membership::SiteStateHandle;
@@ -18,6 +18,8 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 const MAX_LINE_LENGTH: u64 = 65_536;
@@ -26,7 +28,7 @@ const TIMEOUT: Duration = Duration::from_secs(10);
 #[derive(Serialize, Deserialize)]
 pub enum Request {
     GetStatus,
-    SetSettings(OwnerSettings),
+    ChangeSettings(SettingsChange),
     ClearLatch,
 }
 
@@ -99,6 +101,8 @@ pub(crate) struct ControlServer {
     pub runtime: RuntimeHandle,
     pub observer: OwnerService,
     pub membership: SiteStateHandle,
+    /// Set on the node's thread once a shutdown drains the site, which no setting then undoes.
+    pub is_stopping: Arc<AtomicBool>,
 }
 
 impl ControlServer {
@@ -124,7 +128,8 @@ impl ControlServer {
     fn handle_request(&mut self, request: Request) -> Result<SiteStatus> {
         match request {
             Request::GetStatus => {}
-            Request::SetSettings(settings) => {
+            Request::ChangeSettings(change) => {
+                let settings = self.settings.apply_change(change);
                 (self.settings_store).store_settings(&settings, &self.settings)?;
                 self.settings = settings;
                 self.apply_settings()?;
@@ -143,9 +148,13 @@ impl ControlServer {
     }
 
     fn apply_settings(&self) -> Result<()> {
-        let settings = self.settings;
-        self.membership.set_drained(settings.is_drained);
-        Ok(self.runtime.submit(move |node, _| settings.apply(node))?)
+        let mut settings = self.settings;
+        let (membership, is_stopping) = (self.membership.clone(), self.is_stopping.clone());
+        Ok(self.runtime.submit(move |node, _| {
+            settings.is_drained |= is_stopping.load(Ordering::Relaxed);
+            membership.set_drained(settings.is_drained);
+            settings.apply(node);
+        })?)
     }
 }
 

@@ -9,5 +9,5 @@ mod process;
 pub mod profile;
 mod settings;
 
-pub use process::{SiteOptions, run_site};
-pub use settings::OwnerSettings;
+pub use process::{SiteOptions, idle_battery_on_panic, run_site};
+pub use settings::{OwnerSettings, SettingsChange, read_owner_limits};

@@ -18,6 +18,7 @@ use nexbridge_protocol::PlaintextTap;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 pub struct SiteOptions {
     pub key_path: PathBuf,
@@ -108,7 +109,9 @@ pub fn run_site(options: SiteOptions) -> Result<()> {
         let enrolled = &node.get_manifest().member.nameplate;
         battery_observer.update_battery_report(BatteryReport::new(condition, status, enrolled));
     });
+    let is_stopping = Arc::new(AtomicBool::new(false));
     let control = ControlServer {
+        is_stopping: is_stopping.clone(),
         data_directory: options.data_directory,
         settings_store,
         settings,
@@ -117,12 +120,15 @@ pub fn run_site(options: SiteOptions) -> Result<()> {
         membership: site_state.clone(),
     };
     control.start(&mut runtime, &locked_directory)?;
-    runtime.set_drain_handler(move || site_state.set_drained(true));
+    runtime.set_drain_handler(move || {
+        is_stopping.store(true, Ordering::Relaxed);
+        site_state.set_drained(true);
+    });
     Ok(runtime.run()?)
 }
 
 /// A panic aborts the process, so the hook is the last code that runs. It opens its own connection.
-fn idle_battery_on_panic(options: DriverOptions) {
+pub fn idle_battery_on_panic(options: DriverOptions) {
     let print_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         print_panic(panic);

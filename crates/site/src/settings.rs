@@ -42,7 +42,39 @@ impl Default for OwnerSettings {
     }
 }
 
+/// The settings that one command names. `None` keeps the current value.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct SettingsChange {
+    pub is_drained: Option<bool>,
+    /// Whether all limits are removed before the named ones apply.
+    pub resets_limits: bool,
+    pub min_charge_percent: Option<f64>,
+    pub max_charge_percent: Option<f64>,
+    pub max_charge_w: Option<Power>,
+    pub max_discharge_w: Option<Power>,
+}
+
 impl OwnerSettings {
+    pub(crate) fn apply_change(self, change: SettingsChange) -> Self {
+        let limits = if change.resets_limits {
+            Self::default()
+        } else {
+            self
+        };
+        Self {
+            version: FORMAT_VERSION,
+            is_drained: change.is_drained.unwrap_or(self.is_drained),
+            min_charge_percent: change
+                .min_charge_percent
+                .unwrap_or(limits.min_charge_percent),
+            max_charge_percent: change
+                .max_charge_percent
+                .unwrap_or(limits.max_charge_percent),
+            max_charge_w: change.max_charge_w.or(limits.max_charge_w),
+            max_discharge_w: change.max_discharge_w.or(limits.max_discharge_w),
+        }
+    }
+
     /// Reads the file in a data directory or a backup. A missing file gives the defaults.
     pub(crate) fn load(directory: &Path) -> Result<Self> {
         Ok(Self::read_file(&directory.join(FILE_NAME))?.unwrap_or_default())
@@ -101,6 +133,25 @@ impl OwnerSettings {
     }
 }
 
+/// The limits of the site with the key `17.key` are in `17.limits.json`.
+fn get_limits_path(key_path: &Path) -> PathBuf {
+    key_path.with_extension("limits.json")
+}
+
+/// Returns the limits that a site with this key and this data directory would start with.
+pub fn read_owner_limits(
+    key_path: Option<&Path>,
+    data_directory: Option<&Path>,
+) -> Result<OwnerLimits> {
+    let data_path = data_directory.map(|directory| directory.join(FILE_NAME));
+    for path in key_path.map(get_limits_path).into_iter().chain(data_path) {
+        if let Some(settings) = OwnerSettings::read_file(&path)? {
+            return Ok(settings.to_limits());
+        }
+    }
+    Ok(OwnerLimits::default())
+}
+
 /// The two files with a site's settings.
 pub(crate) struct SettingsStore {
     data_directory: PathBuf,
@@ -108,11 +159,10 @@ pub(crate) struct SettingsStore {
 }
 
 impl SettingsStore {
-    /// The limits of the site with the key `17.key` are in `17.limits.json`.
     pub fn new(data_directory: &Path, key_path: &Path) -> Self {
         Self {
             data_directory: data_directory.to_owned(),
-            limits_path: key_path.with_extension("limits.json"),
+            limits_path: get_limits_path(key_path),
         }
     }
 
@@ -126,7 +176,7 @@ impl SettingsStore {
                     is_drained,
                     ..limits
                 };
-                settings.store(&self.data_directory)?;
+                self.copy_limits(&settings);
             }
         } else if let Err(error) = self.store_limits(&settings) {
             log::warn!("{error:#}");
@@ -140,7 +190,20 @@ impl SettingsStore {
         if settings.to_limits() != previous.to_limits() {
             self.store_limits(settings)?;
         }
-        settings.store(&self.data_directory)
+        if settings.is_drained != previous.is_drained {
+            return settings.store(&self.data_directory);
+        }
+        self.copy_limits(settings);
+        Ok(())
+    }
+
+    /// Only backups need the limits in the data directory, so a failure stops nothing.
+    fn copy_limits(&self, settings: &OwnerSettings) {
+        if let Err(error) = settings.store(&self.data_directory) {
+            log::warn!(
+                "the limits apply, but a backup lacks them until the next start or `site limits`: {error:#}"
+            );
+        }
     }
 
     fn store_limits(&self, settings: &OwnerSettings) -> Result<()> {

@@ -44,6 +44,7 @@ pub fn commission_model(
     let offset = ChargeOffset::from_secret(&SecretKey::from_bytes([0; 32]));
     let options = CommissionOptions {
         nameplate: model.get_nameplate(),
+        owner_limits: Default::default(),
         test_power,
         revert_time: REVERT_TIMEOUT,
     };

@@ -16,7 +16,7 @@ const REFERENCE_SITE_COUNT: u64 = 4000;
 /// PSS, kernel stacks, page tables, socket buffers and traces, with a margin of about two.
 const MEMORY_PER_SITE: u64 = 6 << 20;
 /// Threads count against `RLIMIT_NPROC`, as do the user's other processes.
-const TASKS_PER_SITE: u64 = 6;
+const TASKS_PER_SITE: u64 = 7;
 
 pub fn count_cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)

@@ -1,15 +1,17 @@
 //! `nexbridge site commission`.
 
 use super::device::{DeviceArguments, SiteArguments};
+use super::signals::list_termination_signals;
 use anyhow::{Context, Result, ensure};
 use nexbridge_battery::{BatteryEvent, BlockingDriver, REVERT_TIMEOUT, Ratings};
 use nexbridge_dispatch::commission::{CommissionOptions, Commissioning};
 use nexbridge_node::{lock_data_directory, read_clock};
 use nexbridge_site::battery_report::{compare_capacity, describe_power_range};
 use nexbridge_site::profile::{get_profile_path, store_profile};
+use nexbridge_site::{idle_battery_on_panic, read_owner_limits};
 use nexbridge_types::inverter::InverterProfile;
 use nexbridge_types::{Nameplate, Power};
-use signal_hook::consts::TERM_SIGNALS;
+use std::io::Write;
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -59,6 +61,8 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let data_directory = site.data.as_deref().filter(|path| path.exists());
     let _lock = data_directory.map(lock_data_directory).transpose()?;
 
+    let owner_limits = read_owner_limits(site.key.as_deref(), data_directory)?;
+    idle_battery_on_panic(arguments.device.build_options()?);
     let mut driver = arguments.device.open_driver()?;
     driver.wait_for_reading()?;
     // The first write runs the start sequence, which settles the watchdog's timeout.
@@ -74,6 +78,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     }
     let options = CommissionOptions {
         nameplate: enrolled.map_or_else(|| build_nameplate(status.ratings), Ok)?,
+        owner_limits,
         test_power: arguments.test_power_kw,
         revert_time: status.watchdog.unwrap_or(REVERT_TIMEOUT),
     };
@@ -117,11 +122,13 @@ fn run_procedure(
     options: CommissionOptions,
 ) -> Result<Option<InverterProfile>> {
     let is_interrupted = Arc::new(AtomicBool::new(false));
-    for signal in TERM_SIGNALS {
-        signal_hook::flag::register(*signal, Arc::clone(&is_interrupted))?;
+    for signal in list_termination_signals() {
+        signal_hook::flag::register(signal, Arc::clone(&is_interrupted))?;
     }
     let mut commissioning = Commissioning::new(read_clock(), options);
     let mut power = None;
+    // `println!` would end the process after a failed write, with the test power still set.
+    let mut output = std::io::stdout();
     loop {
         ensure!(
             !is_interrupted.load(Ordering::Relaxed),
@@ -135,13 +142,13 @@ fn run_procedure(
         let problem = driver.get_status().problem.clone();
         let reading = reading.with_context(|| problem.clone().unwrap_or_default())?;
         if let Some(problem) = problem {
-            println!("{problem}");
+            writeln!(output, "{problem}")?;
         }
         let now = read_clock();
         commissioning.handle_reading(now, reading);
         power = commissioning.poll_write(now);
         while let Some(check) = commissioning.poll_check() {
-            println!("{check}");
+            writeln!(output, "{check}")?;
         }
         if let Some(outcome) = commissioning.get_outcome() {
             return Ok(outcome.ok());

@@ -3,7 +3,7 @@
 use super::status::{describe_battery, describe_limits, print_status};
 use anyhow::{Context, Result, ensure};
 use nexbridge_gateway::quantity::parse_power;
-use nexbridge_site::OwnerSettings;
+use nexbridge_site::SettingsChange;
 use nexbridge_site::backup::{back_up_site, restore_site};
 use nexbridge_site::control::{Request, SiteStatus, send_request};
 use nexbridge_types::Power;
@@ -76,12 +76,12 @@ pub fn run(command: Command) -> Result<ExitCode> {
     match command {
         Command::Status { site, json } => print_status(&fetch_status(&site)?, &site.data, json)?,
         Command::Drain(site) => {
-            change_settings(&site, |settings| settings.is_drained = true)?;
+            set_drained(&site, true)?;
             wait_until_drained(&site)?;
             println!("drained: the battery is idle, and the site may be stopped");
         }
         Command::Resume(site) => {
-            change_settings(&site, |settings| settings.is_drained = false)?;
+            set_drained(&site, false)?;
             println!("resumed");
         }
         Command::Limits {
@@ -92,16 +92,15 @@ pub fn run(command: Command) -> Result<ExitCode> {
             max_discharge_power,
             reset,
         } => {
-            let status = change_settings(&site, |settings| {
-                if reset {
-                    let is_drained = std::mem::take(settings).is_drained;
-                    settings.is_drained = is_drained;
-                }
-                settings.min_charge_percent = min_charge.unwrap_or(settings.min_charge_percent);
-                settings.max_charge_percent = max_charge.unwrap_or(settings.max_charge_percent);
-                settings.max_charge_w = max_charge_power.or(settings.max_charge_w);
-                settings.max_discharge_w = max_discharge_power.or(settings.max_discharge_w);
-            })?;
+            let change = SettingsChange {
+                is_drained: None,
+                resets_limits: reset,
+                min_charge_percent: min_charge,
+                max_charge_percent: max_charge,
+                max_charge_w: max_charge_power,
+                max_discharge_w: max_discharge_power,
+            };
+            let status = send_request(&site.data, &Request::ChangeSettings(change))?;
             println!("limits: {}", describe_limits(&status.settings));
         }
         Command::ClearLatch(site) => {
@@ -160,8 +159,10 @@ fn fetch_status(site: &Site) -> Result<SiteStatus> {
     send_request(&site.data, &Request::GetStatus)
 }
 
-fn change_settings(site: &Site, change: impl FnOnce(&mut OwnerSettings)) -> Result<SiteStatus> {
-    let mut settings = fetch_status(site)?.settings;
-    change(&mut settings);
-    send_request(&site.data, &Request::SetSettings(settings))
+fn set_drained(site: &Site, is_drained: bool) -> Result<SiteStatus> {
+    let change = SettingsChange {
+        is_drained: Some(is_drained),
+        ..SettingsChange::default()
+    };
+    send_request(&site.data, &Request::ChangeSettings(change))
 }

@@ -13,6 +13,7 @@ mod step;
 
 pub use check::{Check, CheckKind};
 
+use crate::OwnerLimits;
 use energy::EnergyCheck;
 use nexbridge_types::inverter::InverterProfile;
 use nexbridge_types::{BatteryReading, Instant, Nameplate, Power};
@@ -31,6 +32,7 @@ const MAX_ENERGY_HOLD_S: f64 = 60.0;
 #[derive(Clone, Copy, Debug)]
 pub struct CommissionOptions {
     pub nameplate: Nameplate,
+    pub owner_limits: OwnerLimits,
     /// The largest magnitude to write. The default is 20% of the larger rating. A test up to the rating
     /// also finds limits that the device does not report.
     pub test_power: Option<Power>,
@@ -176,9 +178,13 @@ impl Commissioning {
                     let power_w = reading.power.0 as f64;
                     step.add_sample(Sample { time_s, power_w }, &self.register);
                 }
+                self.check_charge_limits()?;
                 self.advance_step(now, time_s)?;
             }
-            Phase::Reverting(profile) => self.advance_revert(now, profile)?,
+            Phase::Reverting(profile) => {
+                self.check_charge_limits()?;
+                self.advance_revert(now, profile)?;
+            }
             Phase::Ending(profile) if time_s > self.compute_stop_time_s(&profile) => {
                 let check = self.energy.compare_registers(&reading, profile.refresh_s)?;
                 self.checks.push_back(check);

@@ -1,6 +1,9 @@
 //! The setpoints of the test.
 
 use super::{Check, CheckKind, Commissioning};
+use crate::charge_filter::MAX_STEP_PERCENT;
+use nexbridge_types::Power;
+use nexbridge_types::battery::MAX_CHARGE_OFFSET_PERCENT;
 use std::collections::VecDeque;
 
 /// Shares of the larger rating.
@@ -10,32 +13,62 @@ const MAX_FIRST_SETPOINT_SHARE: f64 = 0.05;
 const PENULTIMATE_SHARE: f64 = 0.85;
 /// The first setpoint must exceed this many steps of the power register.
 const MIN_RESOLUTION_STEP_COUNT: f64 = 5.0;
-/// Distance from full or empty, in percentage points, within which a direction is not tested.
+/// Distance from a charge limit, in percentage points, within which a direction is not tested.
 const CHARGE_MARGIN_PERCENT: f64 = 3.0;
 
 impl Commissioning {
+    /// Returns the distance to the charge limit that a power with the sign of `power_w` approaches.
+    fn compute_headroom_percent(&self, power_w: f64) -> f64 {
+        let (level, limits) = (self.reading.charge.get_percent(), self.options.owner_limits);
+        if power_w > 0.0 {
+            level - limits.min_charge_percent
+        } else {
+            limits.max_charge_percent - level
+        }
+    }
+
+    /// Fails if a long step has used up the margin with which it was planned.
+    pub(super) fn check_charge_limits(&self) -> Result<(), Check> {
+        let power_w = self.setpoint.0 as f64;
+        if power_w != 0.0
+            && self.compute_headroom_percent(power_w)
+                <= MAX_CHARGE_OFFSET_PERCENT + MAX_STEP_PERCENT / 2.0
+        {
+            return Err(CheckKind::Precondition.build_failure(format!(
+                "the battery has reached its charge limit at {power_w} W; repeat the test at another level"
+            )));
+        }
+        Ok(())
+    }
+
     /// Returns setpoints of doubling magnitude in each usable direction.
     pub(super) fn plan_setpoints(&self) -> Result<VecDeque<f64>, Check> {
         let (nameplate, reading, rating_w) =
             (self.options.nameplate, self.reading, self.get_rating_w());
         let test_power_w =
             (self.options.test_power).map_or(DEFAULT_TEST_SHARE * rating_w, |power| power.0 as f64);
-        let level = reading.charge.get_percent();
+        let owner = self.options.owner_limits;
         let directions = [
-            (1.0, nameplate.max_discharge, reading.max_discharge, level),
+            (
+                1.0,
+                nameplate.max_discharge,
+                [reading.max_discharge, owner.max_discharge_power],
+            ),
             (
                 -1.0,
                 nameplate.max_charge,
-                reading.max_charge,
-                100.0 - level,
+                [reading.max_charge, owner.max_charge_power],
             ),
         ];
         let min_power_w = MIN_RESOLUTION_STEP_COUNT * self.register.step_w;
         let mut setpoints = Vec::new();
-        for (sign, rating, limit, headroom_percent) in directions {
-            let largest_w = test_power_w.min(limit.unwrap_or(rating).min(rating).0 as f64);
+        for (sign, rating, limits) in directions {
+            let limit = limits.into_iter().flatten().fold(rating, Power::min);
+            let largest_w = test_power_w.min(limit.0 as f64);
             let first_w = (largest_w / 4.0).min(MAX_FIRST_SETPOINT_SHARE * rating_w);
-            if first_w >= min_power_w && headroom_percent >= CHARGE_MARGIN_PERCENT {
+            if first_w >= min_power_w
+                && self.compute_headroom_percent(sign) >= CHARGE_MARGIN_PERCENT
+            {
                 let doubling = std::iter::successors(Some(first_w), |power| Some(2.0 * power))
                     .take_while(|power| *power < 0.7 * largest_w);
                 let magnitudes = doubling.chain([PENULTIMATE_SHARE * largest_w, largest_w]);
@@ -44,7 +77,7 @@ impl Commissioning {
         }
         if setpoints.is_empty() {
             return Err(CheckKind::Precondition.build_failure(format!(
-                "the test power of {test_power_w:.0} W, the ratings and the charge level allow in neither \
+                "the test power of {test_power_w:.0} W, the ratings, the owner's limits and the charge level allow in neither \
                  direction the {:.0} W that the resolution of the meter requires",
                 4.0 * min_power_w
             )));
