@@ -161,6 +161,28 @@ fn stalled_requests_neither_block_commands_nor_stay_open() {
 }
 
 #[test]
+fn idle_connections_lock_no_client_out_at_a_low_descriptor_limit() {
+    let fleet = TestFleet::create(5, "--gateways 1");
+    let script = format!(
+        "ulimit -n 256 && exec \"$0\" gateway --key fleet/keys/g0.key --manifest fleet/fleet.manifest --data fleet/data/g0 --listen 127.0.0.1:0 --http 127.0.0.1:{}",
+        fleet.first_port
+    );
+    let mut command = std::process::Command::new("sh");
+    command
+        .args(["-c", &script, env!("CARGO_BIN_EXE_nexbridge")])
+        .current_dir(fleet.get_path(""));
+    let mut processes = nexbridge_fleet::ProcessSet::new().unwrap();
+    processes.spawn("g0", command).unwrap();
+    let connect = || TcpStream::connect(("127.0.0.1", fleet.first_port));
+    wait_until("the gateway listens", || connect().is_ok());
+    let _connections = Vec::from_iter((0..300).map(|_| connect().unwrap()));
+    assert_eq!(
+        read_response(open_request(&fleet, "GET /v1/status", "localhost", "")).0,
+        200
+    );
+}
+
+#[test]
 fn gateway_requires_tls_and_a_token_beyond_loopback_and_reloads_its_certificate() {
     let fleet = TestFleet::create(5, "--gateways 1");
     let certified = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
@@ -207,7 +229,7 @@ fn gateway_requires_tls_and_a_token_beyond_loopback_and_reloads_its_certificate(
     parameters.not_after = expiry.into();
     let key = rcgen::KeyPair::generate().unwrap();
     let renewed = parameters.self_signed(&key).unwrap().pem();
-    fs::write(fleet.get_path("certificate.pem"), renewed).unwrap();
+    fs::write(fleet.get_path("certificate.pem"), &renewed).unwrap();
     fs::write(fleet.get_path("key.pem"), key.serialize_pem()).unwrap();
     wait_until(
         "the gateway uses the new certificate and warns of its expiry",
@@ -218,6 +240,21 @@ fn gateway_requires_tls_and_a_token_beyond_loopback_and_reloads_its_certificate(
                 .contains("The TLS certificate expires 20")
         },
     );
+
+    // The first certificate lasts for centuries, and the one after it in the chain for a day.
+    let chain = certified.cert.pem() + &renewed;
+    fs::write(fleet.get_path("leaf.pem"), certified.cert.pem()).unwrap();
+    fs::write(fleet.get_path("certificate.pem"), chain).unwrap();
+    fs::write(
+        fleet.get_path("key.pem"),
+        certified.signing_key.serialize_pem(),
+    )
+    .unwrap();
+    wait_until("the gateway warns of the expiry within its chain", || {
+        let mut command = fleet.build_command(&format!("status --ca-file leaf.pem {token}"));
+        String::from_utf8_lossy(&command.output().unwrap().stdout)
+            .contains("The TLS certificate expires 20")
+    });
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use axum::Router;
 use axum::extract::{ConnectInfo, Request};
+use futures_util::Stream;
 use hyper::service::Service;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
@@ -11,17 +12,18 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{broadcast, mpsc};
 use tokio::task::AbortHandle;
 use tokio_rustls::TlsAcceptor;
 
-/// Leaves half of the usual limit of 1,024 file descriptors to storage and the node.
-const MAX_CONNECTION_COUNT: usize = 512;
+const MAX_CONNECTION_COUNT: u64 = 512;
 /// Closes idle connections too. It exceeds the 90 s for which the client library keeps one.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_HEADER_LENGTH: usize = 16 * 1024;
 /// Keeps the loop from spinning while `accept` fails, as without a free file descriptor.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+const MAX_QUEUED_ITEM_COUNT: usize = 64;
 
 /// When the connection was accepted, or last had a response.
 #[derive(Default)]
@@ -32,6 +34,12 @@ impl LastUse {
         self.0
             .store(nexbridge_node::read_clock().0, Ordering::Relaxed);
     }
+}
+
+/// Leaves half of the process's file descriptors to storage and the node.
+fn compute_connection_limit() -> usize {
+    let descriptor_limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
+    (descriptor_limit.unwrap_or(u64::MAX) / 2).clamp(1, MAX_CONNECTION_COUNT) as usize
 }
 
 pub(crate) async fn accept_connection(listener: &TcpListener) -> (TcpStream, SocketAddr) {
@@ -51,11 +59,12 @@ pub(crate) async fn serve_http(
     router: Router,
     get_acceptor: impl Fn() -> Option<TlsAcceptor>,
 ) {
+    let connection_limit = compute_connection_limit();
     let mut connections: Vec<(Arc<LastUse>, AbortHandle)> = Vec::new();
     loop {
         let (stream, peer) = accept_connection(&listener).await;
         connections.retain(|(_, task)| !task.is_finished());
-        if connections.len() >= MAX_CONNECTION_COUNT {
+        if connections.len() >= connection_limit {
             let oldest_index = (0..connections.len())
                 .min_by_key(|index| connections[*index].0.0.load(Ordering::Relaxed))
                 .expect("the limit is positive");
@@ -107,5 +116,43 @@ async fn serve_connection(
         .await;
     if let Err(error) = outcome {
         log::debug!("the connection from {peer} has failed: {error}");
+    }
+}
+
+/// Returns the items of `subscription` for a response body. A body is not polled while its client does not
+/// read, so a task of its own drops `subscription` once the client has fallen behind.
+pub(crate) fn stream_broadcast<T: Clone + Send + 'static>(
+    mut subscription: broadcast::Receiver<T>,
+) -> impl Stream<Item = T> {
+    let (sender, mut items) = mpsc::channel(MAX_QUEUED_ITEM_COUNT);
+    tokio::spawn(async move {
+        let forward_items = async {
+            while let Ok(item) = subscription.recv().await
+                && sender.try_send(item).is_ok()
+            {}
+        };
+        tokio::select! {
+            () = forward_items => {}
+            () = sender.closed() => {}
+        }
+    });
+    futures_util::stream::poll_fn(move |context| items.poll_recv(context))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use futures_util::StreamExt;
+
+    #[tokio::test]
+    async fn stream_that_is_not_read_gives_up_its_subscription() {
+        let sender = broadcast::Sender::new(2);
+        let stream = stream_broadcast(sender.subscribe());
+        for index in 0..=MAX_QUEUED_ITEM_COUNT {
+            sender.send(index).unwrap();
+            tokio::task::yield_now().await;
+        }
+        assert_eq!(sender.receiver_count(), 0);
+        assert_eq!(stream.count().await, MAX_QUEUED_ITEM_COUNT);
     }
 }

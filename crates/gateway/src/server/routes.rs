@@ -181,9 +181,7 @@ async fn stream_events(
             format!("the limit is {MAX_SUBSCRIBER_COUNT} subscribers"),
         ));
     }
-    let later = stream::unfold(state.notifications.subscribe(), async |mut receiver| {
-        Some((receiver.recv().await.ok()?, receiver))
-    });
+    let later = crate::http_server::stream_broadcast(state.notifications.subscribe());
     let first = stream::iter([Notification::Status(Arc::new(state.build_status()))]);
     Ok(Sse::new(first.chain(later).map(
         |notification| match notification {

@@ -26,6 +26,22 @@ pub(super) struct Certificate {
     loaded: Mutex<LoadedCertificate>,
 }
 
+/// Clients refuse the chain as soon as any of its certificates has expired.
+fn find_earliest_expiry_ms(chain: &[CertificateDer]) -> Result<u64> {
+    let read_expiry_ms = |bytes: &CertificateDer| {
+        let (_, certificate) = x509_parser::parse_x509_certificate(bytes)?;
+        Ok(certificate.validity().not_after.timestamp().max(0) as u64 * 1000)
+    };
+    let expiries_ms = chain
+        .iter()
+        .map(read_expiry_ms)
+        .collect::<Result<Vec<_>>>()?;
+    expiries_ms
+        .into_iter()
+        .min()
+        .context("the file has no PEM certificate")
+}
+
 impl TlsFiles {
     fn load_certificate(&self) -> Result<LoadedCertificate> {
         let load = || -> Result<_> {
@@ -35,9 +51,7 @@ impl TlsFiles {
             ];
             let chain =
                 CertificateDer::pem_slice_iter(&contents[0]).collect::<Result<Vec<_>, _>>()?;
-            let leaf = chain.first().context("the file has no PEM certificate")?;
-            let (_, leaf) = x509_parser::parse_x509_certificate(leaf)?;
-            let expires_at_ms = leaf.validity().not_after.timestamp().max(0) as u64 * 1000;
+            let expires_at_ms = find_earliest_expiry_ms(&chain)?;
             #[allow(
                 deprecated,
                 reason = "the HTTP client uses ring too, which has no post-quantum key exchange"
