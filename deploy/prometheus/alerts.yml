@@ -46,7 +46,9 @@ groups:
           summary: Gateway {{ $labels.instance }} has received setpoints without a valid signature.
 
       - alert: NexbridgeStopped
-        expr: max by (job) (nexbridge_stopped) == 1
+        expr: >-
+          (max by (job) (nexbridge_stopped and nexbridge_holds_command == 1)
+          or max by (job) (nexbridge_stopped)) == 1
         labels: { severity: critical }
         annotations:
           summary: The fleet is stopped, and refuses setpoints until the release.
@@ -65,7 +67,12 @@ groups:
           summary: The TLS certificate of {{ $labels.instance }} expires within 14 days.
 
       - alert: NexbridgeStationCommandsFailing
-        expr: increase(nexbridge_iec104_commands_total{outcome="unknown"}[5m]) > 0 or nexbridge_iec104_gateway_reachable == 0
+        expr: >-
+          max by (job, instance) (
+          up{job="nexbridge-iec104"} == 0
+          or nexbridge_iec104_gateway_reachable == 0
+          or increase(nexbridge_iec104_commands_total{outcome="unknown"}[5m]) > 0
+          or nexbridge_iec104_newest_command_refused == 1)
         for: 15s
         labels: { severity: critical }
         annotations:

@@ -8,6 +8,8 @@ tests:
     input_series:
       - { series: 'nexbridge_holds_command{job="nexbridge",instance="g0"}', values: 1x10 }
       - { series: 'nexbridge_holds_command{job="nexbridge",instance="g1"}', values: 0x10 }
+      - { series: 'nexbridge_stopped{job="nexbridge",instance="g0"}', values: 0x10 }
+      - { series: 'nexbridge_stopped{job="nexbridge",instance="g1"}', values: 1x10 }
       - { series: 'nexbridge_shortfall_persistent{job="nexbridge",instance="g1"}', values: 1x10 }
       - { series: 'nexbridge_capacity_joules{job="nexbridge",instance="g1"}', values: 100x10 }
       - { series: 'nexbridge_unreachable_capacity_joules{job="nexbridge",instance="g1"}', values: 90x10 }
@@ -62,3 +64,16 @@ tests:
           - { labels: '{alertname="NexbridgeUncontrolledPower"}', value: 1 }
           - { labels: '{alertname="NexbridgeCertificateExpiring"}', value: 1 }
           - { labels: '{alertname="NexbridgeStationCommandsFailing"}', value: 1 }
+
+  - name: a station that is dead, or whose newest command was refused, raises an alert
+    interval: 1m
+    input_series:
+      - { series: 'up{job="nexbridge-iec104",instance="dead"}', values: 0x10 }
+      - { series: 'up{job="nexbridge-iec104",instance="healthy"}', values: 1x10 }
+      - { series: 'nexbridge_iec104_newest_command_refused{job="nexbridge-iec104",instance="refusing"}', values: 1x10 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="NexbridgeStationCommandsFailing",alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{instance="dead"}', value: 1 }
+          - { labels: '{instance="refusing"}', value: 1 }

@@ -11,7 +11,7 @@ scrape_configs:
   - job_name: nexbridge
     static_configs:
       - targets: ["127.0.0.1:8470", "127.0.0.1:8471", "127.0.0.1:8472"]
-  # A station that runs with `--metrics 127.0.0.1:8480`.
+  # A station that runs with `--metrics 127.0.0.1:8480`. Delete this job if there is none.
   - job_name: nexbridge-iec104
     static_configs:
       - targets: ["127.0.0.1:8480"]

@@ -25,21 +25,29 @@ struct Master {
 }
 
 impl Master {
-    fn connect(address: &str) -> io::Result<Self> {
+    fn open_connection(address: &str) -> io::Result<Self> {
         let stream = TcpStream::connect(address)?;
         stream.set_read_timeout(Some(Duration::from_secs(60)))?;
-        let mut master = Self {
+        Ok(Self {
             stream,
             send_sequence: 0,
             receive_sequence: 0,
             replies: Vec::new(),
-        };
+        })
+    }
+
+    fn connect(address: &str) -> io::Result<Self> {
+        let mut master = Self::open_connection(address)?;
         master.exchange_function(STARTDT_ACT, STARTDT_CON)?;
         Ok(master)
     }
 
+    fn send_function(&mut self, function: u8) -> io::Result<()> {
+        self.stream.write_all(&[0x68, 4, function, 0, 0, 0])
+    }
+
     fn exchange_function(&mut self, request: u8, confirmation: u8) -> io::Result<()> {
-        self.stream.write_all(&[0x68, 4, request, 0, 0, 0])?;
+        self.send_function(request)?;
         while self.receive_frame()? != confirmation {}
         Ok(())
     }
@@ -147,9 +155,14 @@ fn newest_command_wins_and_none_runs_late_or_after_a_negative_confirmation() {
     let station_id = processes.get_process_id(&"station").unwrap();
     send_signal("STOP", station_id);
     master.send_setpoint(4.0);
+    // So is one on a connection that was made during the pause.
+    let mut waiting_master = Master::open_connection(&address).unwrap();
+    waiting_master.send_function(STARTDT_ACT).unwrap();
+    waiting_master.send_setpoint(4.0);
     std::thread::sleep(Duration::from_secs(4));
     send_signal("CONT", station_id);
     while master.receive_frame().is_ok() {}
+    assert!(waiting_master.receive_frame().is_err());
     let mut master = wait_for_master(&address);
     master.send_setpoint(1.0);
     master.wait_for_reply(CONFIRMATION, 1.0);

@@ -11,7 +11,7 @@ pub struct Arguments {
     /// The station's TCP address; beyond loopback it requires --allow-peer
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:2404")]
     listen: SocketAddr,
-    /// The controlling stations that may connect, besides loopback
+    /// The controlling stations that may connect [default: local processes of this user and root]
     #[arg(long, value_name = "IP", value_delimiter = ',')]
     allow_peer: Vec<IpAddr>,
     /// The common address of the ASDUs

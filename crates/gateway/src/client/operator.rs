@@ -25,7 +25,8 @@ pub struct Submission {
 }
 
 impl Submission {
-    pub(super) fn get_receipt(&self) -> Receipt {
+    /// Returns the replies so far.
+    pub fn get_receipt(&self) -> Receipt {
         self.receipts.borrow().clone()
     }
 

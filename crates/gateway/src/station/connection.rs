@@ -1,24 +1,25 @@
 //! Drives the link and the session of one TCP connection, and executes its commands.
 
-use super::Station;
 use super::asdu::{Asdu, cause};
 use super::link::Link;
+use super::order::Arrival;
 use super::points::{Point, encode_points};
 use super::session::{Action, Command, Session};
-use crate::client::{OperatorClient, Outcome, Receipt};
+use super::{MAX_PAUSE, Station, TICK_PERIOD};
+use crate::client::{OperatorClient, Outcome, Receipt, Submission};
 use crate::quantity::format_quantity;
 use anyhow::{Context, Result, ensure};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesOrdered;
 use nexbridge_node::{read_clock, read_wall_clock};
+use nexbridge_types::Instant;
 use std::net::SocketAddr;
 use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-const TICK_PERIOD: Duration = Duration::from_millis(250);
-/// After a longer pause of the process, the commands in the socket are of unknown age.
-const MAX_PAUSE: Duration = Duration::from_secs(3);
+/// The ages are sent again if no status has arrived for this long, which just exceeds the poll period.
+const AGE_UPDATE_PERIOD: Duration = Duration::from_millis(550);
 /// The c104 client misses a reply that arrives before it has begun to wait, as one over loopback can.
 const REPLY_DELAY: Duration = Duration::from_millis(1);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -31,6 +32,7 @@ pub(super) async fn serve_connection(
     station: &Station,
     mut stream: TcpStream,
     peer: SocketAddr,
+    accepted_at: Instant,
 ) -> Result<()> {
     let operator = station
         .operator
@@ -41,7 +43,7 @@ pub(super) async fn serve_connection(
     // As of the `start_count` of the link, so that each STARTDT, as in a switchover, sends every point.
     let mut sent_points: (u64, Vec<Point>) = (0, Vec::new());
     let mut buffer = [0; 2048];
-    let mut active_at = read_clock();
+    let (mut active_at, mut ages_updated_at) = (accepted_at, accepted_at);
     loop {
         let mut received_length = 0;
         tokio::select! {
@@ -51,20 +53,40 @@ pub(super) async fn serve_connection(
             },
             Some(replies) = confirmations.next() => queue_asdus(&mut link, replies),
             _ = snapshots.changed() => {}
-            () = tokio::time::sleep(TICK_PERIOD) => {}
+            () = tokio::time::sleep(TICK_PERIOD.min(ages_updated_at + AGE_UPDATE_PERIOD - active_at)) => {}
         }
         let now = read_clock();
         let pause = now - std::mem::replace(&mut active_at, now);
         ensure!(pause <= MAX_PAUSE, "the station was paused for {pause:.1?}");
 
-        let points = snapshots.borrow_and_update().list_points();
-        for bytes in link.handle_bytes(now, &buffer[..received_length])? {
-            let request = Asdu::decode(&bytes).context("an ASDU is shorter than its header")?;
-            match session.handle_request(now, read_wall_clock(None).0 as i64, request, &points) {
+        let snapshot = snapshots.borrow_and_update().clone();
+        for asdu in link.handle_bytes(now, &buffer[..received_length])? {
+            let request =
+                Asdu::decode(&asdu.bytes).context("an ASDU is shorter than its header")?;
+            let wall_time_ms = read_wall_clock(None).0 as i64;
+            let is_execution = session.is_execution(&request);
+            let mut action =
+                session.handle_request(now, wall_time_ms, request, &snapshot.list_points(now));
+            if let Action::Execute(Command::Setpoint(_), request) = &action
+                && !station.admit_setpoint(Arrival {
+                    peer,
+                    received_at: now,
+                    tag: session.find_time_tag(now, wall_time_ms, request),
+                    unacknowledged_since: asdu.unacknowledged_since,
+                })
+            {
+                let reply = request.build_reply(cause::ACTIVATION_CONFIRMATION, true);
+                action =
+                    Action::Refuse(reply, "another connection has sent a newer setpoint".into());
+            }
+            match action {
                 Action::Reply(replies) => queue_asdus(&mut link, replies),
                 Action::Refuse(reply, reason) => {
                     log::warn!("refused a request from {peer}: {reason}");
                     station.metrics.invalid_requests.inc();
+                    if is_execution {
+                        station.count_command(Some(Outcome::Refused));
+                    }
                     link.queue_asdu(reply.encode());
                 }
                 Action::Execute(command, request) => {
@@ -76,7 +98,14 @@ pub(super) async fn serve_connection(
                 }
             }
         }
+        if snapshot.exchange.end > ages_updated_at
+            || now - ages_updated_at >= AGE_UPDATE_PERIOD
+            || sent_points.0 != link.start_count
+        {
+            ages_updated_at = now;
+        }
         if link.is_writable() {
+            let points = snapshot.list_points(ages_updated_at);
             let is_sent =
                 |point: &Point| sent_points.0 == link.start_count && sent_points.1.contains(point);
             let changed: Vec<_> = points
@@ -123,7 +152,14 @@ fn execute_command(
         }
     };
     let (client, metrics) = (operator.get_client().clone(), station.metrics.clone());
-    let snapshots = station.snapshots.clone();
+    let (snapshots, number) = (station.snapshots.clone(), station.count_command(None));
+    let set_outcome = move |outcome| {
+        snapshots.send_modify(|snapshot| {
+            if snapshot.command_count == number {
+                snapshot.outcome = Some(outcome);
+            }
+        });
+    };
     let task = tokio::spawn(async move {
         let receipt = submission.receive_receipt().await;
         let outcome = receipt.get_outcome();
@@ -134,12 +170,14 @@ fn execute_command(
         };
         log::log!(level, "{name}: {}", receipt.describe_replies(&client));
         metrics.count_outcome(outcome);
-        if submission.is_newest() {
-            snapshots.send_modify(|snapshot| snapshot.outcome = Some(outcome));
-        }
+        set_outcome(outcome);
         // A command that is confirmed negatively is never renewed.
         if let Some(hold) = hold.filter(|_| receipt.is_acknowledged()) {
-            tokio::spawn(hold.renew_until_end(drop));
+            tokio::spawn(hold.renew_until_end(move |renewal: Submission| {
+                if renewal.get_receipt().is_delivered() {
+                    set_outcome(Outcome::Delivered);
+                }
+            }));
         }
         build_confirmations(&request, &receipt)
     });

@@ -52,6 +52,12 @@ enum Transfer {
     Stopping,
 }
 
+pub(super) struct ReceivedAsdu {
+    pub bytes: Vec<u8>,
+    /// When the oldest frame that the master had not received by then was sent.
+    pub unacknowledged_since: Option<Instant>,
+}
+
 pub(super) struct Link {
     transfer: Transfer,
     send_sequence: u16,
@@ -92,7 +98,11 @@ impl Link {
     }
 
     /// Returns the ASDUs that `bytes` complete.
-    pub fn handle_bytes(&mut self, now: Instant, bytes: &[u8]) -> Result<Vec<Vec<u8>>, LinkError> {
+    pub fn handle_bytes(
+        &mut self,
+        now: Instant,
+        bytes: &[u8],
+    ) -> Result<Vec<ReceivedAsdu>, LinkError> {
         self.input.extend(bytes);
         let mut asdus = Vec::new();
         while let [start, length, remainder @ ..] = &self.input[..] {
@@ -109,7 +119,7 @@ impl Link {
         Ok(asdus)
     }
 
-    fn handle_frame(&mut self, frame: &[u8]) -> Result<Option<Vec<u8>>, LinkError> {
+    fn handle_frame(&mut self, frame: &[u8]) -> Result<Option<ReceivedAsdu>, LinkError> {
         let (control, asdu) = frame.split_at(CONTROL_LENGTH);
         let read_sequence =
             |index: usize| u16::from_le_bytes([control[index], control[index + 1]]) >> 1;
@@ -123,7 +133,10 @@ impl Link {
             self.receive_sequence = (expected + 1) % SEQUENCE_MODULUS;
             self.is_acknowledgement_due = true;
             self.handle_acknowledgement(read_sequence(2))?;
-            return Ok(Some(asdu.to_vec()));
+            return Ok(Some(ReceivedAsdu {
+                bytes: asdu.to_vec(),
+                unacknowledged_since: self.send_times.front().copied(),
+            }));
         }
         match control[0] {
             _ if !asdu.is_empty() => return Err(LinkError::Malformed),

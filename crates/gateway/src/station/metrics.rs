@@ -12,6 +12,7 @@ pub(super) struct StationMetrics {
     pub failed_connections: IntCounter,
     pub invalid_requests: IntCounter,
     pub has_gateway: IntGauge,
+    pub is_command_refused: IntGauge,
     outcomes: IntCounterVec,
 }
 
@@ -32,6 +33,10 @@ impl StationMetrics {
                 "gateway_reachable",
                 "1 if a gateway answered the newest poll",
             )?,
+            is_command_refused: IntGauge::new(
+                "newest_command_refused",
+                "1 if the station or the gateways refused the newest command",
+            )?,
             outcomes: IntCounterVec::new(
                 Opts::new("commands_total", "Commands by outcome"),
                 &["outcome"],
@@ -42,6 +47,7 @@ impl StationMetrics {
         registry.register(Box::new(metrics.failed_connections.clone()))?;
         registry.register(Box::new(metrics.invalid_requests.clone()))?;
         registry.register(Box::new(metrics.has_gateway.clone()))?;
+        registry.register(Box::new(metrics.is_command_refused.clone()))?;
         registry.register(Box::new(metrics.outcomes.clone()))?;
         // A series that starts at zero lets `increase` see the first failure.
         for outcome in [Outcome::Delivered, Outcome::Refused, Outcome::Unknown] {

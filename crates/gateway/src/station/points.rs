@@ -3,10 +3,17 @@
 use super::asdu::{Asdu, type_id};
 use crate::api::Status;
 use crate::client::Outcome;
+use nexbridge_types::Instant;
+use std::collections::BTreeMap;
+use std::ops::{Range, RangeInclusive};
 
 pub(super) const WATTS_PER_MEGAWATT: f64 = 1e6;
 const NOT_TOPICAL_FLAG: u8 = 0x40;
 const INVALID_FLAG: u8 = 0x80;
+const MEASUREMENT_ADDRESSES: RangeInclusive<u32> = 101..=114;
+const OUTCOME_ADDRESS: u32 = 112;
+const MIN_AGE_ADDRESS: u32 = 113;
+const MAX_AGE_ADDRESS: u32 = 114;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct Point {
@@ -19,11 +26,17 @@ pub(super) struct Point {
 /// What the station knows of the fleet.
 #[derive(Clone, Default)]
 pub(super) struct Snapshot {
-    /// The newest status that any gateway has given.
-    pub status: Status,
+    /// By address: the last value from a gateway with the majority, and whether the newest poll gave it.
+    measurements: BTreeMap<u32, (f64, bool)>,
+    /// From the request of the newest poll to its reply.
+    pub exchange: Range<Instant>,
     /// Whether a gateway answered the newest poll.
-    pub has_gateway: bool,
-    /// Of the newest command that was sent to the gateways.
+    has_gateway: bool,
+    holds_command: bool,
+    is_stopped: bool,
+    /// The number of executions that masters have requested.
+    pub command_count: u64,
+    /// Of the newest of them.
     pub outcome: Option<Outcome>,
 }
 
@@ -54,43 +67,72 @@ fn build_indication(address: u32, is_on: bool, is_current: bool) -> Point {
     }
 }
 
+fn list_measurements(status: &Status) -> [(u32, Option<f64>); 13] {
+    let convert_power = |power_w: Option<i64>| Some(power_w? as f64 / WATTS_PER_MEGAWATT);
+    let sustainable = &status.sustainable;
+    [
+        (101, convert_power(status.delivered_w)),
+        (102, convert_power(status.available_discharge_w)),
+        (103, convert_power(status.available_charge_w)),
+        (104, convert_power(Some(status.commanded_w))),
+        (105, convert_power(status.shortfall_w)),
+        (106, status.unreachable_site_count.map(f64::from)),
+        (107, convert_power(status.circulating_w)),
+        (108, convert_power(sustainable.discharge_15_min_w)),
+        (109, convert_power(sustainable.charge_15_min_w)),
+        (110, convert_power(sustainable.discharge_60_min_w)),
+        (111, convert_power(sustainable.charge_60_min_w)),
+        (MIN_AGE_ADDRESS, status.min_age_s),
+        (MAX_AGE_ADDRESS, status.max_age_s),
+    ]
+}
+
 impl Snapshot {
-    /// Points of one type are adjacent.
-    pub fn list_points(&self) -> Vec<Point> {
-        let (status, sustainable) = (&self.status, &self.status.sustainable);
+    /// `status` is `None` if no gateway has answered.
+    pub fn apply_status(&mut self, status: Option<&Status>, exchange: Range<Instant>) {
+        self.exchange = exchange;
+        self.has_gateway = status.is_some();
+        self.is_stopped = status.map_or(self.is_stopped, |status| status.stop.is_some());
         // A gateway outside the majority measures only its own component.
-        let is_current = self.has_gateway && status.holds_command;
-        let build_power = |address, power_w: Option<i64>| {
-            let power_mw = power_w.map(|power_w| power_w as f64 / WATTS_PER_MEGAWATT);
-            build_measurement(address, power_mw, is_current)
-        };
+        let status = status.filter(|status| status.holds_command);
+        self.holds_command = status.is_some();
+        for (_, is_current) in self.measurements.values_mut() {
+            *is_current = false;
+        }
+        let values = status.into_iter().flat_map(list_measurements);
+        (self.measurements)
+            .extend(values.filter_map(|(address, value)| Some((address, (value?, true)))));
+    }
+
+    /// The ages are those at `now`. Points of one type are adjacent.
+    pub fn list_points(&self, now: Instant) -> Vec<Point> {
         let outcome_code = self.outcome.map_or(0.0, |outcome| match outcome {
             Outcome::Delivered => 1.0,
             Outcome::Refused => 2.0,
             Outcome::Unknown => 3.0,
         });
-        vec![
-            build_power(101, status.delivered_w),
-            build_power(102, status.available_discharge_w),
-            build_power(103, status.available_charge_w),
-            build_power(104, Some(status.commanded_w)),
-            build_power(105, status.shortfall_w),
-            build_measurement(
-                106,
-                status.unreachable_site_count.map(f64::from),
-                is_current,
-            ),
-            build_power(107, status.circulating_w),
-            build_power(108, sustainable.discharge_15_min_w),
-            build_power(109, sustainable.charge_15_min_w),
-            build_power(110, sustainable.discharge_60_min_w),
-            build_power(111, sustainable.charge_60_min_w),
-            build_measurement(112, Some(outcome_code), true),
-            build_measurement(113, status.min_age_s, is_current),
-            build_measurement(114, status.max_age_s, is_current),
-            build_indication(201, is_current, true),
-            build_indication(202, status.stop.is_some(), self.has_gateway),
-        ]
+        let build_point = |address| {
+            let (value, is_current) = match (address, self.measurements.get(&address).copied()) {
+                (OUTCOME_ADDRESS, _) => (outcome_code, true),
+                (MIN_AGE_ADDRESS, Some((age_s, true))) => {
+                    (age_s + (now - self.exchange.end).as_secs_f64(), true)
+                }
+                (MAX_AGE_ADDRESS, Some((age_s, true))) => {
+                    (age_s + (now - self.exchange.start).as_secs_f64(), true)
+                }
+                (_, Some(measurement)) => measurement,
+                (_, None) => return build_measurement(address, None, false),
+            };
+            build_measurement(address, Some(value), is_current)
+        };
+        let indications = [
+            build_indication(201, self.holds_command, true),
+            build_indication(202, self.is_stopped, self.has_gateway),
+        ];
+        MEASUREMENT_ADDRESSES
+            .map(build_point)
+            .chain(indications)
+            .collect()
     }
 }
 
@@ -115,4 +157,47 @@ pub(super) fn encode_points(
     };
     let groups = points.chunk_by(|first, second| first.type_id == second.type_id);
     groups.map(encode_group).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_snapshot() -> Snapshot {
+        let status = Status {
+            holds_command: true,
+            delivered_w: Some(3_000_000),
+            min_age_s: Some(0.5),
+            max_age_s: Some(3.0),
+            ..Status::default()
+        };
+        let mut snapshot = Snapshot::default();
+        snapshot.apply_status(Some(&status), Instant(0)..Instant(2_000_000));
+        snapshot
+    }
+
+    #[test]
+    fn measurement_keeps_its_last_value_without_a_new_one_from_the_majority() {
+        for (holds_command, delivered_w) in [(false, Some(0)), (true, None)] {
+            let status = Status {
+                holds_command,
+                delivered_w,
+                ..Status::default()
+            };
+            let mut snapshot = build_snapshot();
+            snapshot.apply_status(Some(&status), Range::default());
+            assert_eq!(
+                snapshot.list_points(Instant(0))[0],
+                build_measurement(101, Some(3.0), false)
+            );
+        }
+    }
+
+    #[test]
+    fn ages_include_the_time_since_the_gateway_answered() {
+        let points = build_snapshot().list_points(Instant(3_000_000));
+        for (address, age_s) in [(MIN_AGE_ADDRESS, 1.5), (MAX_AGE_ADDRESS, 6.0)] {
+            assert!(points.contains(&build_measurement(address, Some(age_s), true)));
+        }
+    }
 }

@@ -2,6 +2,7 @@
 
 use super::StationOptions;
 use super::asdu::{Asdu, cause, decode_time, type_id};
+use super::order::TimeTag;
 use super::points::{Point, WATTS_PER_MEGAWATT, encode_points};
 use crate::quantity::convert_to_power;
 use anyhow::{Context, Result, bail, ensure};
@@ -46,8 +47,8 @@ pub(super) struct Session<'a> {
     options: &'a StationOptions,
     /// By object address. The next execution there consumes it.
     selections: BTreeMap<u32, Selection>,
-    /// The master's clock minus the wall clock, from its newest clock synchronization.
-    clock_offset_ms: i64,
+    /// The master's time in its newest clock synchronization, and its arrival. The wall clock may step since.
+    master_clock: Option<(i64, Instant)>,
 }
 
 impl<'a> Session<'a> {
@@ -55,11 +56,68 @@ impl<'a> Session<'a> {
         Self {
             options,
             selections: BTreeMap::new(),
-            clock_offset_ms: 0,
+            master_clock: None,
         }
     }
 
+    fn estimate_master_time_ms(&self, now: Instant, wall_time_ms: i64) -> i64 {
+        self.master_clock
+            .map_or(wall_time_ms, |(time_ms, received_at)| {
+                time_ms + (now - received_at).as_millis() as i64
+            })
+    }
+
+    /// Returns the tag of a valid setpoint.
+    pub fn find_time_tag(
+        &self,
+        now: Instant,
+        wall_time_ms: i64,
+        request: &Asdu,
+    ) -> Option<TimeTag> {
+        let (address, elements) = request.get_single_object()?;
+        let time_ms = decode_time(decode_command(address, elements).ok()?.1)?;
+        let age_ms = (self.estimate_master_time_ms(now, wall_time_ms) - time_ms).max(0);
+        Some(TimeTag {
+            time_ms,
+            given_at: now - Duration::from_millis(age_ms as u64),
+        })
+    }
+
+    /// For an activation of one of this station's commands, however malformed, returns its object address
+    /// and whether it may be a selection.
+    fn find_activation(&self, request: &Asdu) -> Option<(u32, bool)> {
+        let address = match request.type_id {
+            type_id::C_SE_NC_1 | type_id::C_SE_TC_1 => SETPOINT_ADDRESS,
+            type_id::C_SC_NA_1 | type_id::C_SC_TA_1 => STOP_ADDRESS,
+            _ => return None,
+        };
+        let elements = request.objects.strip_prefix(&address.to_le_bytes()[..3])?;
+        (request.cause == cause::ACTIVATION
+            && request.common_address == self.options.common_address)
+            .then(|| (address, is_selection(address, elements)))
+    }
+
+    pub fn is_execution(&self, request: &Asdu) -> bool {
+        matches!(self.find_activation(request), Some((_, false)))
+    }
+
     pub fn handle_request(
+        &mut self,
+        now: Instant,
+        wall_time_ms: i64,
+        request: Asdu,
+        points: &[Point],
+    ) -> Action {
+        let activation = self.find_activation(&request);
+        let action = self.select_action(now, wall_time_ms, request, points);
+        // The next execution must not count as a direct one after a selection has failed.
+        if let (Action::Refuse(..), Some((address, true))) = (&action, activation) {
+            self.selections.insert(address, Selection::Cancelled);
+        }
+        action
+    }
+
+    fn select_action(
         &mut self,
         now: Instant,
         wall_time_ms: i64,
@@ -105,6 +163,11 @@ impl<'a> Session<'a> {
                 request.common_address
             );
             return refuse(cause::UNKNOWN_COMMON_ADDRESS, reason);
+        } else if request.is_negative {
+            return refuse(
+                cause::UNKNOWN_CAUSE,
+                "the P/N flag of a request is set".into(),
+            );
         } else if !is_cause_valid {
             return refuse(
                 cause::UNKNOWN_CAUSE,
@@ -151,7 +214,7 @@ impl<'a> Session<'a> {
             ),
             C_CS_NA_1 => match decode_time(elements) {
                 Some(time_ms) => {
-                    self.clock_offset_ms = time_ms - wall_time_ms;
+                    self.master_clock = Some((time_ms, now));
                     Action::Reply(vec![confirmation])
                 }
                 None => refuse(confirmation_cause, "the time is invalid".into()),
@@ -160,13 +223,7 @@ impl<'a> Session<'a> {
             _ => match self.handle_command(now, wall_time_ms, &request, address, elements) {
                 Ok(Some(command)) => Action::Execute(command, request),
                 Ok(None) => Action::Reply(vec![confirmation]),
-                Err(error) => {
-                    // The next execution must not count as a direct one after a selection has failed.
-                    if is_selection(address, elements) {
-                        self.selections.insert(address, Selection::Cancelled);
-                    }
-                    refuse(confirmation_cause, error.to_string())
-                }
+                Err(error) => refuse(confirmation_cause, error.to_string()),
             },
         }
     }
@@ -190,7 +247,7 @@ impl<'a> Session<'a> {
         let (command, time_tag) = decode_command(address, elements)?;
         if !time_tag.is_empty() {
             let time_ms = decode_time(time_tag).context("the time tag is invalid")?;
-            let age_ms = wall_time_ms + self.clock_offset_ms - time_ms;
+            let age_ms = self.estimate_master_time_ms(now, wall_time_ms) - time_ms;
             let max_age = self.options.max_command_age;
             ensure!(
                 u128::from(age_ms.unsigned_abs()) <= max_age.as_millis(),
@@ -236,8 +293,10 @@ fn get_qualifier_index(address: u32) -> usize {
     if address == SETPOINT_ADDRESS { 4 } else { 0 }
 }
 
+/// A command that is truncated before its qualifier counts as a selection.
 fn is_selection(address: u32, elements: &[u8]) -> bool {
-    elements[get_qualifier_index(address)] & SELECT_FLAG != 0
+    (elements.get(get_qualifier_index(address)))
+        .is_none_or(|qualifier| qualifier & SELECT_FLAG != 0)
 }
 
 /// Also returns the time tag, which is empty for a type without one.

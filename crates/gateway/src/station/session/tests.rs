@@ -32,7 +32,10 @@ fn build_setpoint(cause: u8, power_mw: f32, qualifier: u8) -> Asdu {
 
 /// Returns the action for the last request. Each has its time in seconds.
 fn handle_requests(options: &StationOptions, requests: &[(u64, Asdu)]) -> Action {
-    let (mut session, points) = (Session::new(options), Snapshot::default().list_points());
+    let (mut session, points) = (
+        Session::new(options),
+        Snapshot::default().list_points(Instant(0)),
+    );
     let actions = requests.iter().map(|(time_s, request)| {
         session.handle_request(
             Instant(time_s * 1_000_000),
@@ -48,6 +51,8 @@ fn handle_requests(options: &StationOptions, requests: &[(u64, Asdu)]) -> Action
 fn execution_must_match_a_selection_that_is_still_active() {
     let select = |power_mw| (0, build_setpoint(cause::ACTIVATION, power_mw, SELECT_FLAG));
     let deselect = (0, build_setpoint(cause::DEACTIVATION, 1.0, SELECT_FLAG));
+    let mut malformed = select(1.0);
+    malformed.1.objects.push(0);
     let execute = |time_s, power_mw| (time_s, build_setpoint(cause::ACTIVATION, power_mw, 0));
     for (requests, is_executed, is_executed_if_required) in [
         (vec![execute(0, 1.0)], true, false),
@@ -60,6 +65,7 @@ fn execution_must_match_a_selection_that_is_still_active() {
         (vec![select(1.0), execute(10, 1.0)], false, false),
         (vec![select(1.0), execute(0, 3.0)], false, false),
         (vec![select(1.0), deselect, execute(0, 1.0)], false, false),
+        (vec![malformed, execute(0, 1.0)], false, false),
         (vec![select(f32::NAN), execute(0, 1.0)], false, false),
     ] {
         for (is_required, expected) in [(false, is_executed), (true, is_executed_if_required)] {
@@ -108,6 +114,26 @@ fn time_tag_must_be_within_the_age_limit_on_the_clock_of_the_master() {
 }
 
 #[test]
+fn step_of_the_wall_clock_does_not_move_the_synchronized_clock() {
+    let encode_time = |minute| [0, 0, minute, 8, 15, 1, 27];
+    let options = build_options(false);
+    let mut session = Session::new(&options);
+    let synchronization = build_request(type_id::C_CS_NA_1, cause::ACTIVATION, 0, &encode_time(0));
+    session.handle_request(Instant(0), WALL_TIME_MS, synchronization, &[]);
+    // A minute passes, and the wall clock steps back by as much.
+    for (minute, is_executed) in [(1, true), (0, false)] {
+        let elements = [&[1][..], &encode_time(minute)].concat();
+        let stop = build_request(type_id::C_SC_TA_1, cause::ACTIVATION, 11, &elements);
+        let action = session.handle_request(Instant(60_000_000), WALL_TIME_MS, stop, &[]);
+        assert_eq!(
+            matches!(action, Action::Execute(..)),
+            is_executed,
+            "{action:?}"
+        );
+    }
+}
+
+#[test]
 fn invalid_request_is_mirrored_with_the_cause_of_its_refusal() {
     let setpoint = build_setpoint(cause::ACTIVATION, 1.0, 0);
     for (request, expected_cause) in [
@@ -117,6 +143,13 @@ fn invalid_request_is_mirrored_with_the_cause_of_its_refusal() {
         ),
         (
             build_setpoint(cause::SPONTANEOUS, 1.0, 0),
+            cause::UNKNOWN_CAUSE,
+        ),
+        (
+            Asdu {
+                is_negative: true,
+                ..setpoint.clone()
+            },
             cause::UNKNOWN_CAUSE,
         ),
         (
@@ -152,7 +185,10 @@ fn invalid_request_is_mirrored_with_the_cause_of_its_refusal() {
 
 #[test]
 fn random_requests_never_panic_and_execute_only_at_the_command_addresses() {
-    let (options, points) = (build_options(false), Snapshot::default().list_points());
+    let (options, points) = (
+        build_options(false),
+        Snapshot::default().list_points(Instant(0)),
+    );
     let (mut session, mut rng) = (
         Session::new(&options),
         rand_chacha::ChaCha8Rng::seed_from_u64(1),

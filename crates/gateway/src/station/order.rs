@@ -1,0 +1,84 @@
+//! Keeps a setpoint that was delayed on one connection from overriding a newer one of another. It has no I/O.
+
+use nexbridge_types::Instant;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+/// A master has processed a frame this long after it was sent, unless the connection has stalled.
+const MAX_FRAME_DELAY: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct TimeTag {
+    /// On the master's clock.
+    pub time_ms: i64,
+    /// The same time on the station's clock, but not after the command's arrival.
+    pub given_at: Instant,
+}
+
+/// What the station knows about when a master sent a setpoint.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Arrival {
+    /// Identifies the connection.
+    pub peer: SocketAddr,
+    pub received_at: Instant,
+    pub tag: Option<TimeTag>,
+    /// When the station sent the oldest frame that the setpoint's N(R) does not acknowledge.
+    pub unacknowledged_since: Option<Instant>,
+}
+
+impl Arrival {
+    /// Whether it was sent before `executed`, which arrived earlier.
+    pub fn is_older_than(&self, executed: &Self) -> bool {
+        if self.peer == executed.peer {
+            return false;
+        }
+        // Two masters may have different clocks, and one master may have synchronized only one of its
+        // connections. The tags decide if both clocks give the same order.
+        if let (Some(tag), Some(other)) = (self.tag, executed.tag)
+            && (tag.time_ms < other.time_ms) == (tag.given_at < other.given_at)
+        {
+            return tag.time_ms < other.time_ms;
+        }
+        (self.unacknowledged_since)
+            .is_some_and(|time| time + MAX_FRAME_DELAY < executed.received_at)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_arrival(
+        port: u16,
+        tag_ms: Option<(i64, u64)>,
+        unacknowledged_ms: Option<u64>,
+    ) -> Arrival {
+        Arrival {
+            peer: ([127, 0, 0, 1], port).into(),
+            received_at: Instant(10_000_000),
+            tag: tag_ms.map(|(time_ms, given_at_ms)| TimeTag {
+                time_ms,
+                given_at: Instant(given_at_ms * 1000),
+            }),
+            unacknowledged_since: unacknowledged_ms.map(|time_ms| Instant(time_ms * 1000)),
+        }
+    }
+
+    #[test]
+    fn setpoint_of_another_connection_is_older_by_its_tag_or_its_acknowledgement() {
+        let executed = build_arrival(1, Some((10_000, 10_000)), None);
+        for (port, tag_ms, unacknowledged_ms, is_older) in [
+            (2, Some((9_990, 9_990)), None, true),
+            (2, Some((10_010, 10_010)), Some(8_000), false),
+            (1, Some((8_000, 8_000)), Some(8_000), false),
+            (2, Some((500, 10_010)), None, false),
+            (2, Some((8_000, 10_010)), Some(8_000), true),
+            (2, None, Some(8_000), true),
+            (2, None, Some(9_900), false),
+            (2, None, None, false),
+        ] {
+            let arrival = build_arrival(port, tag_ms, unacknowledged_ms);
+            assert_eq!(arrival.is_older_than(&executed), is_older, "{arrival:?}");
+        }
+    }
+}
