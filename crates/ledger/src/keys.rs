@@ -1,6 +1,6 @@
 //! The public keys that an auditor trusts: those of a manifest.
 
-use nexbridge_settlement::{Certified, FleetId, GatewayKeys, Schedule};
+use nexbridge_settlement::{Certified, FleetId, GatewayKeys, Header, Schedule};
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::signed::Signable;
 use nexbridge_types::{FleetParameters, Manifest, Member, NodeId, NodeManifest, Signed};
@@ -48,6 +48,10 @@ impl FleetKeys {
 
     pub fn is_signed_by<T: Signable>(&self, signed: &Signed<T>, id: NodeId) -> bool {
         self.get_keys(id).iter().any(|key| signed.is_signed_by(key))
+    }
+
+    pub(crate) fn is_fleet_header(&self, header: &Certified<Header>) -> bool {
+        header.value.fleet_id == self.fleet_id && self.is_certified(header)
     }
 
     /// Whether a majority of the gateways of some revision has signed.

@@ -1,12 +1,14 @@
 //! What `ledger sign` discloses of a month: one net amount per period, with the gateways' word for it.
 
-use crate::database::{LedgerReader, Tail};
+use crate::database::LedgerReader;
 use crate::error::LedgerError;
+use crate::migration::find_migration_problem;
 use crate::receipts::OpenedEntry;
 use crate::selection::{Selection, SelectionError};
+use crate::supplement::{Supplement, UnfiledDetail};
 use crate::v1::{self, MonthlyStatement};
 use nexbridge_settlement::{
-    Acknowledgement, Amount, Certified, FleetId, Header, Interval, Opening, Period, Registers,
+    Acknowledgement, Amount, Certified, FleetId, Header, Interval, Opening, Period,
 };
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::signed::Signable;
@@ -27,8 +29,7 @@ pub struct PeriodStatement {
     pub header: Option<Certified<Header>>,
 }
 
-/// Energy that the site has metered since its last saved receipt. The close uses it only for a member
-/// that was removed before it could file that energy.
+/// How release 0.2.0 stated the energy since the last saved receipt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UnfiledEnergy {
     pub period: Period,
@@ -44,13 +45,16 @@ pub struct MemberStatement {
     pub month: String,
     pub periods: Vec<PeriodStatement>,
     pub unfiled: Option<UnfiledEnergy>,
+    /// Release 0.2.0 wrote none, and its signatures cover no byte for it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub supplement: Option<Supplement>,
 }
 
 impl Signable for MemberStatement {
     const DOMAIN: &'static str = "nexbridge member statement v2\0";
 }
 
-/// The month of a migration has both.
+/// In the month of a migration, `v2` contains the statement of the earlier records.
 pub struct SignedMonth {
     pub v1: Option<Signed<MonthlyStatement>>,
     pub v2: Option<Signed<MemberStatement>>,
@@ -79,6 +83,7 @@ pub fn sign_month(
     reader: &LedgerReader,
     month: Selection,
     secret: &SecretKey,
+    detail: UnfiledDetail,
 ) -> Result<SignedMonth, SignError> {
     let identity = reader.get_identity();
     let intervals = month.get_intervals(identity.schedule)?;
@@ -88,14 +93,20 @@ pub fn sign_month(
         return Err(SignError::WrongKey(identity.site));
     }
     let v1_statement = build_v1_statement(reader, month, &intervals, &key)?;
+    let entries = read_month_entries(reader, &intervals)?;
+    let periods = list_period_statements(&entries, &intervals)?;
+    let supplement = Supplement::read(reader, &intervals, &entries, v1_statement.as_ref(), detail)?;
+    let v1_statement = v1_statement.filter(|_| supplement.migration.is_none());
+    let has_content =
+        !periods.is_empty() || supplement.end.is_some() || supplement.opening.is_some();
     let statement = MemberStatement {
         fleet_id: identity.fleet_id,
         site_id: identity.site,
         month: month.to_string(),
-        periods: list_period_statements(reader, &intervals)?,
-        unfiled: find_unfiled_energy(&reader.read_tail()?, &intervals),
+        periods,
+        unfiled: None,
+        supplement: Some(supplement),
     };
-    let has_content = !statement.periods.is_empty() || statement.unfiled.is_some();
     if v1_statement.is_none() && !has_content {
         return Err(SignError::Empty(month));
     }
@@ -112,8 +123,10 @@ fn build_v1_statement(
     key: &SignerKey,
 ) -> Result<Option<MonthlyStatement>, SignError> {
     let is_migrated = reader.get_signing_key().is_some();
+    let opening_interval = reader.read_opening_entry()?.map(|opening| opening.interval);
+    let is_after_migration = is_migrated && opening_interval < Some(*intervals.start());
     let view = reader.read_v1_view(intervals)?;
-    let Some(view) = view.filter(|view| !(is_migrated && view.is_empty())) else {
+    let Some(view) = view.filter(|view| !(is_after_migration && view.is_empty())) else {
         return Ok(None);
     };
     // Only a whole chain ends in the summary, which has a checksum.
@@ -127,14 +140,18 @@ fn build_v1_statement(
     if !is_migrated && !history.has_signed_with(key) {
         return Err(SignError::WrongKey(reader.get_identity().site));
     }
-    Ok(Some(MonthlyStatement::new(&view, month, *intervals.end())))
+    let mut statement = MonthlyStatement::new(&view, month, *intervals.end());
+    // The opening receipt has taken over whatever was unsaved.
+    statement.is_final |= opening_interval > Some(*intervals.end())
+        && find_migration_problem(reader, intervals)?.is_none();
+    Ok(Some(statement))
 }
 
 /// A period belongs to the month in which it starts, and may end in a later one.
-fn list_period_statements(
+fn read_month_entries(
     reader: &LedgerReader,
     intervals: &RangeInclusive<Interval>,
-) -> Result<Vec<PeriodStatement>, SignError> {
+) -> Result<Vec<OpenedEntry>, LedgerError> {
     let mut entries = reader.read_entries(intervals)?;
     let last_header = entries
         .last()
@@ -142,8 +159,15 @@ fn list_period_statements(
     if last_header.is_some_and(|header| !header.value.is_period_end) {
         entries = reader.read_entries(&(*intervals.start()..=Interval::MAX))?;
     }
+    Ok(entries)
+}
+
+fn list_period_statements(
+    entries: &[OpenedEntry],
+    intervals: &RangeInclusive<Interval>,
+) -> Result<Vec<PeriodStatement>, SignError> {
     let mut periods = BTreeMap::<Period, Vec<&OpenedEntry>>::new();
-    for opened in &entries {
+    for opened in entries {
         if let Some(acknowledgement) = &opened.entry.acknowledgement {
             let period = acknowledgement.value.period;
             periods.entry(period).or_default().push(opened);
@@ -170,23 +194,4 @@ fn list_period_statements(
         statements.push(statement);
     }
     Ok(statements)
-}
-
-/// Returns `None` unless the site's next receipt would start within `intervals`.
-fn find_unfiled_energy(tail: &Tail, intervals: &RangeInclusive<Interval>) -> Option<UnfiledEnergy> {
-    let saved = tail.last_saved.as_ref()?;
-    let acknowledgement = saved.acknowledgement.as_ref()?.value;
-    if !intervals.contains(&acknowledgement.next_interval) {
-        return None;
-    }
-    let saved_header = saved.headers.last().map(|header| header.value);
-    let pending_headers = tail.pending.iter().flat_map(|entry| &entry.headers);
-    let pending_header = pending_headers.last().map(|header| header.value);
-    let prices = pending_header.or(saved_header).unwrap_or_default();
-    let metered: Registers = tail.readings.iter().map(|reading| reading.metered).sum();
-    let has_period_ended = saved_header.is_some_and(|header| header.is_period_end);
-    Some(UnfiledEnergy {
-        period: acknowledgement.period + Period::from(has_period_ended),
-        amount: prices.compute_position(0, metered).amount,
-    })
 }

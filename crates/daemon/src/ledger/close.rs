@@ -10,9 +10,10 @@ use nexbridge_ledger::close::{
 };
 use nexbridge_ledger::export::write_rows;
 use nexbridge_ledger::{Cents, FleetKeys, Selection};
-use nexbridge_settlement::Period;
+use nexbridge_node::read_wall_clock;
+use nexbridge_settlement::{Interval, Period, Schedule};
 use nexbridge_tables::table::parse_number;
-use nexbridge_types::{Manifest, NodeId};
+use nexbridge_types::{FleetTime, Manifest, NodeId};
 use std::fs::{self, DirBuilder};
 use std::io::Write;
 use std::os::unix::fs::DirBuilderExt;
@@ -114,11 +115,27 @@ impl Arguments {
             key_path.display()
         );
         let client = self.connection.create_client()?;
+        let (_, status) = client.fetch_best_status()?;
+        evidence.gateway_revision = status.manifest_revision;
+        evidence.current_interval =
+            Some(Schedule::new(&manifest.parameters).get_interval(FleetTime(status.fleet_time_ms)));
+        let headers = client.fetch_periods()?;
+        evidence.add_period_list(&headers);
         let mut warnings = Vec::new();
-        for header in client.fetch_periods()? {
+        for header in headers {
             if options.covers_period(&header.value) {
                 let receipts = client.fetch_period_receipts(header.value.period)?;
                 warnings.extend(evidence.add_log_period(&header, &receipts, &secret));
+            }
+        }
+        let mut next_interval = 0;
+        for interval in evidence.list_unpriced_intervals(manifest, options) {
+            if interval >= next_interval {
+                let page = client.fetch_signed_headers(interval)?;
+                next_interval = page.last().map_or(Interval::MAX, |header| {
+                    header.value.interval.saturating_add(1)
+                });
+                evidence.add_prices(&page);
             }
         }
         Ok(warnings)
@@ -144,18 +161,24 @@ impl Arguments {
     }
 }
 
-/// Returns the number of members that are missing, disputed or withheld.
+/// Returns the number of problems.
 pub fn write_close(arguments: &Arguments, mut output: impl Write) -> Result<usize> {
     let default_path = FleetDirectory::new(&arguments.connection.fleet).get_manifest_path();
     let manifest = read_manifest(arguments.manifest.as_ref().unwrap_or(&default_path))?.value;
     let keys = FleetKeys::from_manifest(&manifest);
-    for site in arguments.withhold.iter().chain(&arguments.accept) {
+    let previous_amounts = arguments.previous.as_deref().map(read_previous_amounts);
+    let previous_amounts = previous_amounts.transpose()?.unwrap_or_default();
+    for site in arguments
+        .withhold
+        .iter()
+        .chain(&arguments.accept)
+        .chain(previous_amounts.keys())
+    {
         ensure!(
             keys.keys.contains_key(site),
             "the manifest has never listed site {site}"
         );
     }
-    let previous_amounts = arguments.previous.as_deref().map(read_previous_amounts);
     let options = CloseOptions {
         intervals: arguments.month.get_intervals(keys.schedule)?,
         period: arguments.period,
@@ -163,9 +186,10 @@ pub fn write_close(arguments: &Arguments, mut output: impl Write) -> Result<usiz
         is_forced: arguments.is_forced,
         withheld_sites: arguments.withhold.iter().copied().collect(),
         accepted_sites: arguments.accept.iter().copied().collect(),
-        previous_amounts: previous_amounts.transpose()?.unwrap_or_default(),
+        previous_amounts,
     };
     let mut evidence = Evidence::new(&keys);
+    evidence.current_interval = Some(keys.schedule.get_interval(read_wall_clock(None)));
     let mut warnings =
         evidence.add_files(&expand_directories(&arguments.statements)?, arguments.month);
     if arguments.with_gateways || arguments.statements.is_empty() {
@@ -178,7 +202,7 @@ pub fn write_close(arguments: &Arguments, mut output: impl Write) -> Result<usiz
         arguments.write_invoices(directory, &closing)?;
     }
     write_rows(&closing.lines, arguments.format.into(), &mut output)?;
-    for problem in &closing.problems {
+    for problem in closing.note.iter().chain(&closing.problems) {
         eprintln!("{problem}");
     }
     Ok(closing.problems.len())

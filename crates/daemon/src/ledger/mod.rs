@@ -26,7 +26,7 @@ enum Command {
     Verify(audit::VerifyArguments),
     /// Write this site's signed monthly statement, for `ledger close`, to standard output
     Sign(owner::SignArguments),
-    /// Compute every member's amount for a month; exit 1 if one is missing, disputed or withheld
+    /// Compute every member's amount for a month; exit 1 if anything is missing, disputed or withheld
     Close(Box<close::Arguments>),
     /// List every signing key that each member has had, as CSV, for verification with other tools
     Keys(audit::KeysArguments),

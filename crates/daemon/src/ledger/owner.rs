@@ -7,6 +7,8 @@ use nexbridge_fleet::files::read_secret_key;
 use nexbridge_ledger::bill::BilledEntries;
 use nexbridge_ledger::export::{self, write_rows};
 use nexbridge_ledger::member_statement::sign_month;
+use nexbridge_ledger::migration::find_migration_problem;
+use nexbridge_ledger::supplement::UnfiledDetail;
 use nexbridge_ledger::v1::report::{Explanation, Report};
 use nexbridge_ledger::{LedgerReader, Selection};
 use std::io::Write;
@@ -67,6 +69,9 @@ pub struct SignArguments {
     key: PathBuf,
     #[arg(long, value_name = "YYYY-MM", value_parser = Selection::parse_month)]
     month: Selection,
+    /// Disclose the energy of each interval that the site has not reported, if the treasurer needs that
+    #[arg(long)]
+    per_interval: bool,
 }
 
 pub fn write_statement(arguments: &StatementArguments, mut output: impl Write) -> Result<()> {
@@ -93,15 +98,20 @@ pub fn write_statement(arguments: &StatementArguments, mut output: impl Write) -
     let bill =
         (!entries.is_empty() || !is_complete).then(|| billed.build_bill(selection, is_complete));
     let v1_report = v1_view.as_ref().map(|view| Report::new(view, selection));
+    let migration_problem = find_migration_problem(&reader, &billed.intervals)?;
     if arguments.json {
         let mut object = serde_json::to_value(&v1_report)?;
         if let Some(bill) = bill {
             let v1_object = std::mem::replace(&mut object, serde_json::to_value(bill)?);
             object["before_migration"] = v1_object;
         }
+        if migration_problem.is_some() {
+            object["is_complete"] = false.into();
+        }
         return Ok(writeln!(output, "{object:#}")?);
     }
-    let mut sections = Vec::new();
+    let mut sections =
+        Vec::from_iter(migration_problem.map(|problem| format!("INCOMPLETE: {problem}.\n")));
     if let Some((view, report)) = v1_view.as_ref().zip(v1_report) {
         sections.push(report.to_string());
         sections.extend(arguments.explain.then(|| Explanation(view).to_string()));
@@ -125,6 +135,9 @@ pub fn write_export(arguments: &ExportArguments, output: impl Write) -> Result<(
     let mut entries = reader.read_entries(&intervals)?;
     if reader.has_gap(&intervals)? {
         log::warn!("the site has not fetched all its receipts from the gateways yet");
+    }
+    if let Some(problem) = find_migration_problem(&reader, &intervals)? {
+        log::warn!("{problem}");
     }
     let format = arguments.format.into();
     Ok(match arguments.content {
@@ -162,7 +175,12 @@ pub fn write_export(arguments: &ExportArguments, output: impl Write) -> Result<(
 pub fn write_signed_statement(arguments: &SignArguments, mut output: impl Write) -> Result<()> {
     let reader = LedgerReader::open(&arguments.data)?;
     let secret = read_secret_key(&arguments.key)?;
-    let signed = sign_month(&reader, arguments.month, &secret)
+    let detail = if arguments.per_interval {
+        UnfiledDetail::PerInterval
+    } else {
+        UnfiledDetail::Total
+    };
+    let signed = sign_month(&reader, arguments.month, &secret, detail)
         .with_context(|| format!("cannot sign {}", arguments.data.display()))?;
     let intervals = (arguments.month).get_intervals(reader.get_identity().schedule)?;
     if reader.find_saved_interval()? < Some(*intervals.end()) {

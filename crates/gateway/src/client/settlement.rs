@@ -69,6 +69,16 @@ impl GatewayClient {
         self.fetch_postcard("v1/settlement/periods")
     }
 
+    /// Returns up to 1,000 headers. The caller verifies the certificates.
+    pub fn fetch_signed_headers(
+        &self,
+        first_interval: Interval,
+    ) -> Result<Vec<Certified<Header>>, ClientError> {
+        self.fetch_postcard(&format!(
+            "v1/settlement/signed-headers?first_interval={first_interval}"
+        ))
+    }
+
     /// Returns each site's newest acknowledged receipt in `period`. The caller verifies the certificates.
     pub fn fetch_period_receipts(
         &self,

@@ -1,27 +1,18 @@
 //! One member's position in a close, from its own claims and the headers alone.
 
+use super::defect::Defect;
+use super::enrollment::Enrollment;
 use super::evidence::{Claim, Disclosure, Evidence};
+use super::unfiled::sum_unfiled_energy;
+use super::v1_records::V1Records;
 use nexbridge_settlement::{Amount, Header, Interval, Schedule};
-use nexbridge_types::{Manifest, Member, NodeId};
+use nexbridge_types::Manifest;
 
 /// A meter may count this much more than the enrolled rating, in percent.
 const RATING_TOLERANCE_PERCENT: i128 = 10;
 /// A reading near the boundary of a period may hold energy of the neighboring interval.
 const BOUNDARY_INTERVAL_COUNT: u32 = 1;
 const MS_PER_HOUR: i128 = 3_600_000;
-
-/// Why a member's position is not its final one. The order is that of severity.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Defect {
-    /// Its statement ends before that of another member or the gateways' log.
-    Behind,
-    /// Its version 1 statement and a neighbor's differ on their link.
-    LinkMismatch,
-    Missing,
-    Contradicted,
-    BeyondRating,
-    WithheldOnRequest,
-}
 
 #[derive(Debug, Default)]
 pub(super) struct Account {
@@ -31,48 +22,15 @@ pub(super) struct Account {
     pub unfiled_share: Amount,
     /// The most that it can owe besides `unfiled_share`, for the intervals that it has not opened.
     pub max_unknown_picos: i128,
+    /// Whether it may owe a share that `unfiled_share` lacks, because its newest receipt is unknown.
+    pub is_share_unknown: bool,
     pub defect: Option<Defect>,
 }
 
-/// What the manifest says of one member, now or earlier.
-pub(super) struct Enrollment {
-    pub site: NodeId,
-    /// The largest that it has had.
-    rating_w: i128,
-    first_revision: u64,
-    is_retiring: bool,
-    is_removed: bool,
-}
-
-impl Enrollment {
-    pub fn new(manifest: &Manifest, site: NodeId, former_entries: &[&Member]) -> Self {
-        let member = manifest.find_member(site);
-        let entries = former_entries.iter().copied().chain(member);
-        let first_revision = entries.clone().map(Member::get_first_revision).min();
-        let ratings = entries.map(|entry| entry.nameplate.get_rating().0);
-        Self {
-            site,
-            rating_w: ratings.max().unwrap_or(0).into(),
-            first_revision: first_revision.unwrap_or(0),
-            is_retiring: member.is_none_or(|member| member.is_retiring),
-            is_removed: member.is_none(),
-        }
-    }
-
-    /// Whether the close needs this member's statement for the period of `header`. One that has joined
-    /// during the period has no weight, but may have moved energy unless the gateways know no receipt.
-    pub fn takes_part(&self, manifest: &Manifest, header: &Header, evidence: &Evidence) -> bool {
-        let has_joined = self.first_revision > header.weight_revision
-            && (!header.is_period_end || self.first_revision <= header.next_weight_revision);
-        manifest.get_weight_kwh(self.site, header.weight_revision) > 0
-            || evidence.claims.contains_key(&(self.site, header.period))
-            || (has_joined && !evidence.has_log)
-    }
-}
-
 /// The part of a month that release 0.1.0 settled, if it is closed together with the first period.
-pub(super) struct MigratedPart {
+pub(super) struct MigratedPart<'a> {
     pub first_interval: Interval,
+    pub records: &'a V1Records<'a>,
 }
 
 /// Bounds of the magnitudes of an amount.
@@ -119,7 +77,7 @@ pub(super) struct PeriodTerms<'a> {
     /// The newest that is known.
     pub header: &'a Header,
     pub weight_kwh: u64,
-    pub migrated_part: Option<&'a MigratedPart>,
+    pub migrated_part: Option<&'a MigratedPart<'a>>,
     /// Whether the treasurer has audited the member, so that its rating does not limit it.
     pub is_accepted: bool,
 }
@@ -132,6 +90,82 @@ impl PeriodTerms<'_> {
         let mut limit = Limit::default();
         limit.add_span(schedule, self.enrollment.rating_w, interval_count, price);
         limit
+    }
+
+    /// The most that the meter can have counted in the period's last `interval_count` intervals. A site
+    /// that is down adds what it finds at its return to the interval in which it stopped.
+    fn compute_unstated_limit(&self, evidence: &Evidence, interval_count: u32) -> i128 {
+        let later_count = evidence
+            .current_interval
+            .unwrap_or(0)
+            .saturating_sub(self.header.interval);
+        self.compute_meter_limit(interval_count + later_count)
+            .money_picos
+    }
+
+    fn get_next_interval(&self, claim: &Claim) -> Interval {
+        (claim.header).map_or(self.header.totals.first_interval, |header| {
+            header.interval + 1
+        })
+    }
+
+    fn find_migrated_amounts(&self, evidence: &Evidence) -> Result<[Amount; 2], Defect> {
+        let site = self.enrollment.site;
+        match self.migrated_part {
+            Some(part) if self.weight_kwh > 0 || part.records.has_site(site) => (part.records)
+                .find_migrated_amounts(self.manifest, evidence, site, self.is_accepted),
+            _ => Ok([Amount::ZERO; 2]),
+        }
+    }
+
+    /// Whether a neighbor's file shows a receipt that follows `newest`, and that no other evidence has.
+    fn has_unknown_receipt(&self, evidence: &Evidence, newest: &Claim) -> bool {
+        let site = self.enrollment.site;
+        let ledger_end = evidence
+            .ledger_ends
+            .get(&site)
+            .map_or(0, |end| end.next_interval);
+        !self
+            .enrollment
+            .is_log_complete(self.manifest, self.header, evidence)
+            && evidence.has_link_record_from(site, self.get_next_interval(newest).max(ledger_end))
+    }
+
+    /// Returns the value of the member's energy from the end of `claim` to that of the period, or why it is unknown.
+    fn find_remaining_energy(
+        &self,
+        evidence: &Evidence,
+        claim: &Claim,
+        newest: &Claim,
+    ) -> Result<Amount, Defect> {
+        let (enrollment, next_interval) = (self.enrollment, self.get_next_interval(claim));
+        if next_interval > self.header.interval {
+            return Ok(Amount::ZERO);
+        }
+        if claim.sequence < newest.sequence || self.has_unknown_receipt(evidence, newest) {
+            return Err(Defect::Outdated(next_interval));
+        }
+        if enrollment.is_retiring && claim.is_final {
+            return Ok(Amount::ZERO);
+        }
+        // A member files that energy itself when it returns.
+        let removal_revision = enrollment
+            .removal_revision
+            .ok_or(Defect::Behind(next_interval))?;
+        match (evidence.ledger_ends.get(&enrollment.site), claim.unfiled) {
+            (Some(end), _) if claim.header.is_none() || end.next_interval >= next_interval => {
+                sum_unfiled_energy(
+                    self,
+                    evidence,
+                    &end.unfiled,
+                    next_interval,
+                    removal_revision,
+                )
+            }
+            (_, Some(amount)) if amount == Amount::ZERO || self.is_accepted => Ok(amount),
+            (_, Some(_)) => Err(Defect::UnverifiedPrice),
+            (_, None) => Err(Defect::Behind(next_interval)),
+        }
     }
 
     /// A version 1 position is the member's own energy minus its share of the whole fleet's.
@@ -161,66 +195,68 @@ impl Account {
 
     pub fn add_period(&mut self, terms: &PeriodTerms, evidence: &Evidence) {
         let (enrollment, header) = (terms.enrollment, terms.header);
-        let site = enrollment.site;
-        let claim = evidence.claims.get(&(site, header.period));
-        let v1_statement = terms.migrated_part.and(evidence.v1_statements.get(&site));
-        let v1_amount = Amount {
-            energy_mwh: 0,
-            money_picos: v1_statement.map_or(0, |statement| statement.sum_picos()),
-        };
+        let migrated = terms.find_migrated_amounts(evidence);
         if !enrollment.takes_part(terms.manifest, header, evidence) {
-            self.position += v1_amount;
+            match migrated {
+                Ok([saved, _]) => self.position += saved,
+                Err(defect) => self.add_defect(defect),
+            }
             return;
         }
-        let is_filing_known = claim.is_some() || evidence.has_log;
-        let claim = claim.copied().unwrap_or_default();
-        let covered_count = claim.header.as_ref().map_or(0, count_intervals);
-        let covered_share = compute_share(claim.header.as_ref(), terms.weight_kwh);
-        let remaining_share = compute_share(Some(header), terms.weight_kwh) - covered_share;
-        let lacks_v1_statement =
-            terms.migrated_part.is_some() && terms.weight_kwh > 0 && v1_statement.is_none();
-        let unfiled = claim.unfiled.filter(|_| enrollment.is_removed);
-        let opened = [claim.net, unfiled.unwrap_or_default(), v1_amount];
-        let defect = match claim.disclosure {
-            Disclosure::Absent => Some(Defect::Missing),
-            Disclosure::Contradicted => Some(Defect::Contradicted),
-            Disclosure::Opened if lacks_v1_statement => Some(Defect::Missing),
-            Disclosure::Opened if !is_within_rating(terms, opened, covered_share) => {
-                Some(Defect::BeyondRating)
+        let claims = evidence.list_claims(enrollment.site, header.period);
+        let newest = claims.last().copied().unwrap_or_default();
+        let stated = claims
+            .iter()
+            .rfind(|claim| claim.disclosure != Disclosure::Absent);
+        let claim = stated.copied().unwrap_or_default();
+        let [stated_share, filed_share, whole_share] =
+            [claim.header.as_ref(), newest.header.as_ref(), Some(header)]
+                .map(|header| compute_share(header, terms.weight_kwh));
+        let remaining = terms.find_remaining_energy(evidence, &claim, &newest);
+        let [v1_saved, v1_omitted] = migrated.unwrap_or_default();
+        let opened = [
+            claim.net,
+            remaining.unwrap_or_default(),
+            v1_saved,
+            v1_omitted,
+        ];
+        let rejection = match (claim.disclosure, migrated) {
+            (Disclosure::Absent, _) => Some(Defect::Missing),
+            (Disclosure::Contradicted, _) => Some(Defect::Contradicted),
+            (Disclosure::Opened, Err(defect)) => Some(defect),
+            (Disclosure::Opened, Ok(_)) => {
+                (!is_within_rating(terms, opened, stated_share)).then_some(Defect::BeyondRating)
             }
-            Disclosure::Opened => None,
         };
-        if let Some(defect) = defect {
-            self.add_defect(defect);
-            self.max_unknown_picos += terms
-                .compute_meter_limit(count_intervals(header))
-                .money_picos;
-            self.max_unknown_picos += covered_share.money_picos;
-            if is_filing_known {
-                self.unfiled_share += remaining_share;
-            } else {
-                self.max_unknown_picos += remaining_share.money_picos;
-            }
+        let Some(defect) = rejection.or(remaining.err()) else {
+            self.position += opened.into_iter().sum::<Amount>() - (whole_share - stated_share);
             return;
-        }
-        self.position += opened.into_iter().sum();
-        let remaining_count = count_intervals(header) - covered_count;
-        if remaining_count == 0 || has_stopped_for_good(enrollment, &claim) {
-            self.position -= remaining_share;
+        };
+        self.add_defect(defect);
+        if rejection.is_none() {
+            self.position += opened.into_iter().sum();
+            let remaining_count = header.interval + 1 - terms.get_next_interval(&claim);
+            self.max_unknown_picos += terms.compute_unstated_limit(evidence, remaining_count)
+                + (filed_share - stated_share).money_picos;
         } else {
-            self.add_defect(Defect::Behind);
-            self.unfiled_share += remaining_share;
-            self.max_unknown_picos += terms.compute_meter_limit(remaining_count).money_picos;
+            let limit_picos = terms.compute_unstated_limit(evidence, count_intervals(header))
+                + filed_share.money_picos;
+            let max_picos = MAX_ACCEPTED.money_picos;
+            let stated_picos = opened.map(|amount| amount.money_picos.clamp(-max_picos, max_picos));
+            self.max_unknown_picos += limit_picos.max(-stated_picos.iter().sum::<i128>());
+        }
+        let unfiled_share = whole_share - filed_share;
+        if evidence.has_log || (stated.is_some() && !terms.has_unknown_receipt(evidence, &newest)) {
+            self.unfiled_share += unfiled_share;
+        } else {
+            self.max_unknown_picos += unfiled_share.money_picos;
+            self.is_share_unknown = unfiled_share != Amount::ZERO;
         }
     }
 }
 
-fn has_stopped_for_good(enrollment: &Enrollment, claim: &Claim) -> bool {
-    (enrollment.is_retiring && claim.is_final) || (enrollment.is_removed && claim.unfiled.is_some())
-}
-
 /// A position plus its share is what the member claims to have metered.
-fn is_within_rating(terms: &PeriodTerms, opened: [Amount; 3], covered_share: Amount) -> bool {
+fn is_within_rating(terms: &PeriodTerms, opened: [Amount; 4], covered_share: Amount) -> bool {
     let mut limit =
         terms.compute_meter_limit(count_intervals(terms.header) + BOUNDARY_INTERVAL_COUNT);
     if let Some(part) = terms.migrated_part {

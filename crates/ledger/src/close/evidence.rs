@@ -1,21 +1,19 @@
 //! Collects what members and gateways state about a month, and checks every signature and opening.
 
+use super::CloseOptions;
+use super::files::read_statement_file;
 use crate::keys::FleetKeys;
-use crate::member_statement::{MemberStatement, PeriodStatement};
 use crate::selection::Selection;
+use crate::supplement::{LedgerEnd, MigrationStatement, Supplement};
 use crate::v1::MonthlyStatement;
 use nexbridge_settlement::{
-    AcknowledgedReceipt, Acknowledgement, Amount, Certified, Header, Opening, Period, Sequence,
+    AcknowledgedReceipt, Acknowledgement, Amount, Certified, Commitment, Header, Interval,
+    LinkRecord, Opening, Period, Sequence,
 };
-use nexbridge_types::{NodeId, SecretKey, Signed};
+use nexbridge_types::{Manifest, NodeId, SecretKey, Signed};
 use rayon::prelude::*;
-use std::collections::BTreeMap;
-use std::fs::File;
-use std::io::{self, Read};
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
-
-/// A period takes about 2 kB of a statement.
-const MAX_FILE_LENGTH: u64 = 16 << 20;
 
 /// What is known of the sum of a member's records. The order is that of preference.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -37,10 +35,14 @@ pub(super) struct Claim {
     /// That of the last interval that `net` covers, if it covers any.
     pub header: Option<Header>,
     pub is_final: bool,
+    /// The gateways' commitment to `net`, if there is a receipt.
+    pub period_sum: Option<Commitment>,
+    /// Only in a file of release 0.2.0.
     pub unfiled: Option<Amount>,
 }
 
-enum Item {
+pub(super) enum Item {
+    Supplement(NodeId, Box<Supplement>),
     Claim(NodeId, Period, Box<Claim>),
     V1Statement(MonthlyStatement),
 }
@@ -49,10 +51,38 @@ pub struct Evidence<'a> {
     keys: &'a FleetKeys,
     /// The newest of each period.
     pub(super) headers: BTreeMap<Period, Header>,
-    pub(super) claims: BTreeMap<(NodeId, Period), Claim>,
+    /// The same for the periods that the gateways know, but whose receipts were not added.
+    pub(super) omitted_headers: BTreeMap<Period, Header>,
+    pub(super) interval_headers: BTreeMap<Interval, Header>,
+    pub(super) claims: BTreeMap<(NodeId, Period), Vec<Claim>>,
+    pub(super) ledger_ends: BTreeMap<NodeId, LedgerEnd>,
+    pub(super) opening_periods: BTreeMap<NodeId, Period>,
+    /// By signer. The signatures are not verified.
+    link_records: BTreeMap<NodeId, Vec<Signed<LinkRecord>>>,
     pub(super) v1_statements: BTreeMap<NodeId, MonthlyStatement>,
-    /// Whether the gateways were asked, so that a member without a claim has filed no receipt.
+    pub(super) migrations: BTreeMap<NodeId, MigrationStatement>,
+    pub(super) has_supplement: bool,
+    /// Whether the gateways were asked.
     pub(super) has_log: bool,
+    /// The manifest revision of the gateways, or zero.
+    pub gateway_revision: u64,
+    /// The interval that is running now, if it is known.
+    pub current_interval: Option<Interval>,
+}
+
+/// Inserts `value`, unless `map` has one of at least its rank.
+fn insert_highest<K: Ord, V, R: Ord>(
+    map: &mut BTreeMap<K, V>,
+    key: K,
+    value: V,
+    get_rank: impl Fn(&V) -> R,
+) {
+    if map
+        .get(&key)
+        .is_none_or(|known| get_rank(known) < get_rank(&value))
+    {
+        map.insert(key, value);
+    }
 }
 
 impl<'a> Evidence<'a> {
@@ -62,7 +92,16 @@ impl<'a> Evidence<'a> {
             headers: BTreeMap::new(),
             claims: BTreeMap::new(),
             v1_statements: BTreeMap::new(),
+            omitted_headers: BTreeMap::new(),
+            interval_headers: BTreeMap::new(),
+            ledger_ends: BTreeMap::new(),
+            opening_periods: BTreeMap::new(),
+            link_records: BTreeMap::new(),
+            migrations: BTreeMap::new(),
+            has_supplement: false,
             has_log: false,
+            gateway_revision: 0,
+            current_interval: None,
         }
     }
 
@@ -80,6 +119,47 @@ impl<'a> Evidence<'a> {
         self.add_results(results.collect())
     }
 
+    /// Adds the gateways' newest header of every period, which show where each one starts.
+    pub fn add_period_list(&mut self, headers: &[Certified<Header>]) {
+        self.has_log = true;
+        let certified = self.select_certified(headers).into_iter();
+        self.omitted_headers
+            .extend(certified.map(|header| (header.period, header)));
+    }
+
+    /// Returns the intervals whose prices the close needs and lacks. Call it after adding files and periods.
+    pub fn list_unpriced_intervals(
+        &self,
+        manifest: &Manifest,
+        options: &CloseOptions,
+    ) -> BTreeSet<Interval> {
+        let ends =
+            (self.ledger_ends.iter()).filter(|(site, _)| manifest.find_member(**site).is_none());
+        let spans = Vec::from_iter(ends.flat_map(|(_, end)| &end.unfiled));
+        (self
+            .headers
+            .values()
+            .filter(|header| options.covers_period(header)))
+        .flat_map(|header| header.totals.first_interval..=header.interval)
+        .filter(|interval| !self.interval_headers.contains_key(interval))
+        .filter(|interval| spans.iter().any(|span| span.intervals.contains(interval)))
+        .collect()
+    }
+
+    /// Adds the prices of those `headers` that the gateways have signed.
+    pub fn add_prices(&mut self, headers: &[Certified<Header>]) {
+        let certified = self.select_certified(headers).into_iter();
+        self.interval_headers
+            .extend(certified.map(|header| (header.interval, header)));
+    }
+
+    fn select_certified(&self, headers: &[Certified<Header>]) -> Vec<Header> {
+        let certified = headers
+            .par_iter()
+            .filter(|header| self.keys.is_fleet_header(header));
+        certified.map(|header| header.value).collect()
+    }
+
     /// Adds the gateways' newest header of a period and each site's newest receipt in it. Returns why
     /// any was ignored. Sites send no statement for an open period, so it counts only if a file that was
     /// added earlier covers it.
@@ -90,14 +170,18 @@ impl<'a> Evidence<'a> {
         treasurer_secret: &SecretKey,
     ) -> Vec<String> {
         let period = header.value.period;
-        if header.value.fleet_id != self.keys.fleet_id || !self.keys.is_certified(header) {
+        if !self.keys.is_fleet_header(header) {
             return vec![format!("period {period}: ignored, because {NOT_CERTIFIED}")];
         }
         self.has_log = true;
         if !header.value.is_period_end && !self.headers.contains_key(&period) {
-            return vec![format!(
-                "period {period}: ignored, because it has not ended; `fleet end-period` ends it now"
-            )];
+            self.omitted_headers.insert(period, header.value);
+            let reason = if self.find_newest_period() > Some(period) {
+                "the gateways have not restored its end yet"
+            } else {
+                "it has not ended; `fleet end-period` ends it now"
+            };
+            return vec![format!("period {period}: ignored, because {reason}")];
         }
         self.add_header(header.value);
         let check_receipt = |saved: &AcknowledgedReceipt| {
@@ -124,12 +208,9 @@ impl<'a> Evidence<'a> {
         match item {
             Item::Claim(site, period, claim) => {
                 claim.header.inspect(|header| self.add_header(*header));
-                let get_rank = |c: &Claim| (c.disclosure, c.sequence, c.unfiled.is_some());
-                let best = self.claims.entry((site, period)).or_insert(*claim);
-                if get_rank(&claim) > get_rank(best) {
-                    *best = *claim;
-                }
+                self.claims.entry((site, period)).or_default().push(*claim);
             }
+            Item::Supplement(site, supplement) => self.add_supplement(site, *supplement),
             Item::V1Statement(statement) => {
                 let site = NodeId(statement.site_id);
                 let known = self.v1_statements.get(&site);
@@ -140,17 +221,120 @@ impl<'a> Evidence<'a> {
         }
     }
 
-    fn add_header(&mut self, header: Header) {
-        let newest = self.headers.entry(header.period).or_insert(header);
-        if header.interval > newest.interval {
-            *newest = header;
+    fn add_supplement(&mut self, site: NodeId, supplement: Supplement) {
+        self.has_supplement = true;
+        (self.opening_periods).extend(
+            supplement
+                .opening
+                .map(|opening| (site, opening.value.period)),
+        );
+        if let Some(migration) = supplement.migration {
+            insert_highest(&mut self.migrations, site, migration, |migration| {
+                migration.records.is_some()
+            });
         }
+        if let Some(end) = supplement.end {
+            insert_highest(&mut self.ledger_ends, site, end, |end| {
+                let read_time = end.unfiled.last().map(|span| span.end_time);
+                (
+                    end.acknowledgement.value.sequence,
+                    end.next_interval,
+                    read_time,
+                    end.unfiled.len(),
+                )
+            });
+        }
+        if let Some(header) = supplement.previous_header {
+            self.add_header(header.value);
+        }
+        for header in supplement.pending_headers {
+            self.interval_headers
+                .insert(header.value.interval, header.value);
+        }
+        for signed in supplement.link_records {
+            let LinkRecord { site_a, site_b, .. } = signed.value;
+            let peer = if site == site_a { site_b } else { site_a };
+            self.link_records.entry(peer).or_default().push(signed);
+        }
+    }
+
+    fn add_header(&mut self, header: Header) {
+        self.interval_headers.insert(header.interval, header);
+        insert_highest(&mut self.headers, header.period, header, |header| {
+            header.interval
+        });
+    }
+
+    pub(super) fn find_period_header(&self, period: Period) -> Option<&Header> {
+        self.headers
+            .get(&period)
+            .or(self.omitted_headers.get(&period))
+    }
+
+    pub(super) fn find_newest_period(&self) -> Option<Period> {
+        self.headers
+            .keys()
+            .chain(self.omitted_headers.keys())
+            .max()
+            .copied()
+    }
+
+    /// Returns what is known of the site's records of `period`, oldest first.
+    pub(super) fn list_claims(&self, site: NodeId, period: Period) -> Vec<Claim> {
+        let mut claims = self
+            .claims
+            .get(&(site, period))
+            .cloned()
+            .unwrap_or_default();
+        if let Some(end) = self.ledger_ends.get(&site) {
+            let saved = end.acknowledgement.value;
+            if saved.period < period {
+                claims.push(Claim {
+                    disclosure: Disclosure::Opened,
+                    sequence: saved.sequence,
+                    is_final: end.is_final,
+                    ..Claim::default()
+                });
+            }
+            for claim in claims
+                .iter_mut()
+                .filter(|claim| claim.disclosure == Disclosure::Absent)
+            {
+                if let Some(opening) = end.pending_opening
+                    && claim.period_sum == Some(opening.compute_commitment())
+                {
+                    (claim.disclosure, claim.net) = (Disclosure::Opened, opening.amount);
+                }
+            }
+        }
+        claims.sort_by_key(|claim| {
+            (
+                claim.sequence,
+                claim.disclosure,
+                claim.is_final,
+                claim.unfiled.is_some(),
+            )
+        });
+        claims
+    }
+
+    /// Whether a neighbor has saved a record with `site` in `first_interval` or later.
+    pub(super) fn has_link_record_from(&self, site: NodeId, first_interval: Interval) -> bool {
+        self.link_records
+            .get(&site)
+            .into_iter()
+            .flatten()
+            .any(|signed| {
+                signed.value.interval >= first_interval
+                    && signed.value.fleet_id == self.keys.fleet_id
+                    && self.keys.is_signed_by(signed, site)
+            })
     }
 }
 
-const NOT_CERTIFIED: &str = "the gateways of this fleet have not signed it";
+pub(super) const NOT_CERTIFIED: &str = "the gateways of this fleet have not signed it";
 
-fn build_claim(
+pub(super) fn build_claim(
     keys: &FleetKeys,
     certified: &Certified<Acknowledgement>,
     header: Option<&Certified<Header>>,
@@ -158,8 +342,7 @@ fn build_claim(
 ) -> Result<Claim, String> {
     let acknowledgement = certified.value;
     let is_own_header = |header: &Certified<Header>| {
-        keys.is_certified(header)
-            && header.value.fleet_id == keys.fleet_id
+        keys.is_fleet_header(header)
             && header.value.interval.checked_add(1) == Some(acknowledgement.next_interval)
     };
     if acknowledgement.fleet_id != keys.fleet_id
@@ -179,6 +362,7 @@ fn build_claim(
         disclosure,
         net,
         sequence: acknowledgement.sequence,
+        period_sum: Some(acknowledgement.period_sum),
         header: header.map(|header| header.value),
         ..Claim::default()
     })
@@ -202,102 +386,4 @@ fn build_log_claim(
     };
     let period = acknowledgement.value.period;
     Ok(Item::Claim(receipt.site, period, Box::new(claim)))
-}
-
-/// A file has one statement per line: two in the month of a migration.
-fn read_statement_file(
-    path: &Path,
-    keys: &FleetKeys,
-    month: Selection,
-) -> Result<Vec<Item>, String> {
-    let read_bytes = || -> io::Result<_> {
-        let mut bytes = Vec::new();
-        (File::open(path)?.take(MAX_FILE_LENGTH)).read_to_end(&mut bytes)?;
-        Ok(bytes)
-    };
-    let bytes = read_bytes().map_err(|error| format!("it cannot be read: {error}"))?;
-    // A shell's redirection may write UTF-16 or a byte order mark.
-    let (text, ..) = encoding_rs::UTF_8.decode(&bytes);
-    let mut items = Vec::new();
-    for line in text.lines().filter(|line| !line.trim().is_empty()) {
-        if let Ok(signed) = serde_json::from_str(line) {
-            items.extend(check_statement(&signed, keys, month)?);
-        } else if let Ok(signed) = serde_json::from_str(line) {
-            items.push(check_v1_statement(signed, keys, month)?);
-        } else {
-            return Err("it is not the output of `ledger sign`".into());
-        }
-    }
-    if items.is_empty() {
-        return Err("it is empty".into());
-    }
-    Ok(items)
-}
-
-fn check_signer(
-    is_signed: bool,
-    site: NodeId,
-    stated: &str,
-    month: Selection,
-) -> Result<(), String> {
-    if !is_signed || site.is_gateway() {
-        return Err(format!("it is not signed by site {site} of this fleet"));
-    }
-    if stated != month.to_string() {
-        return Err(format!(
-            "it is for {:.20}, not {month}",
-            stated.escape_debug().to_string()
-        ));
-    }
-    Ok(())
-}
-
-fn check_v1_statement(
-    signed: Signed<MonthlyStatement>,
-    keys: &FleetKeys,
-    month: Selection,
-) -> Result<Item, String> {
-    let (statement, site) = (&signed.value, NodeId(signed.value.site_id));
-    let is_signed = statement.fleet_id == keys.fleet_id && keys.is_signed_by(&signed, site);
-    check_signer(is_signed, site, &statement.month, month)?;
-    if !statement.is_in_range() {
-        return Err("an amount is out of range".into());
-    }
-    Ok(Item::V1Statement(signed.value))
-}
-
-fn check_statement(
-    signed: &Signed<MemberStatement>,
-    keys: &FleetKeys,
-    month: Selection,
-) -> Result<Vec<Item>, String> {
-    let (statement, site) = (&signed.value, signed.value.site_id);
-    let is_signed = statement.fleet_id == keys.fleet_id && keys.is_signed_by(signed, site);
-    check_signer(is_signed, site, &statement.month, month)?;
-    let mut claims = BTreeMap::new();
-    for stated in &statement.periods {
-        let PeriodStatement {
-            acknowledgement,
-            header,
-            ..
-        } = stated;
-        if acknowledgement.value.site != site {
-            return Err(format!("it holds a receipt that is not of site {site}"));
-        }
-        let claim = Claim {
-            is_final: stated.is_final,
-            ..build_claim(keys, acknowledgement, header.as_ref(), Some(stated.opening))?
-        };
-        claims.insert(acknowledgement.value.period, claim);
-    }
-    if let Some(unfiled) = statement.unfiled {
-        let without_receipts = Claim {
-            disclosure: Disclosure::Opened,
-            ..Claim::default()
-        };
-        let claim = claims.entry(unfiled.period).or_insert(without_receipts);
-        claim.unfiled = Some(unfiled.amount);
-    }
-    let to_item = |(period, claim)| Item::Claim(site, period, Box::new(claim));
-    Ok(claims.into_iter().map(to_item).collect())
 }

@@ -1,6 +1,8 @@
 //! Shares out the pool and the operator's payment, and rounds each member's line to cents.
 
-use super::account::{Account, Defect};
+use super::account::Account;
+use super::coverage::Coverage;
+use super::defect::Defect;
 use crate::money::{Cents, divide_by_weight, round_keeping_sum};
 use nexbridge_settlement::{Header, Interval, Period};
 use nexbridge_types::NodeId;
@@ -72,8 +74,10 @@ fn serialize_site<S: Serializer>(site: &Option<NodeId>, serializer: S) -> Result
 pub struct Closing {
     /// The amounts sum to exactly the operator's payment. The pool has a line unless it is shared out.
     pub lines: Vec<Line>,
-    /// One for each member that is missing, disputed or withheld.
+    /// What is missing, disputed or withheld.
     pub problems: Vec<String>,
+    /// Names an unfinished period that is left out.
+    pub note: Option<String>,
 }
 
 /// The members' accounts of a period, or of a month of release 0.1.0.
@@ -83,27 +87,6 @@ pub(super) struct Part {
     pub interval_count: u32,
     pub accounts: Vec<Account>,
     pub has_ended: bool,
-}
-
-fn describe_defect(site: NodeId, defect: Defect) -> Option<(Status, String)> {
-    let (status, text) = match defect {
-        Defect::Behind => return None,
-        Defect::LinkMismatch => (
-            Status::Disputed,
-            "and a neighbor state different records; the pool holds the difference",
-        ),
-        Defect::Missing => (Status::Missing, "has no statement"),
-        Defect::Contradicted => (
-            Status::Disputed,
-            "states an amount that is not the sum of its receipts",
-        ),
-        Defect::BeyondRating => (
-            Status::Withheld,
-            "claims more than its rating allows in this time, so its amount is withheld",
-        ),
-        Defect::WithheldOnRequest => (Status::Withheld, "is withheld on request"),
-    };
-    Some((status, format!("site {site} {text}")))
 }
 
 /// Returns each member's position and its part of the pool, both exact.
@@ -124,18 +107,43 @@ fn sum_parts(parts: &[Part], site_count: usize, is_forced: bool) -> Vec<[i128; 2
     sums
 }
 
-pub(super) fn build_closing(sites: &[NodeId], parts: &[Part], options: &CloseOptions) -> Closing {
+/// This is the only place that calls a close final: when no interval and no member's position is unknown,
+/// or the treasurer has stopped waiting for members whose share is known.
+pub(super) fn build_closing(
+    sites: &[NodeId],
+    parts: &[Part],
+    coverage: Coverage,
+    options: &CloseOptions,
+) -> Closing {
     let find_defect = |(index, site): (usize, _)| {
         let request = (options.withheld_sites.contains(site)).then_some(Defect::WithheldOnRequest);
-        let defects = parts.iter().map(|part| part.accounts[index].defect);
-        defects.max().flatten().max(request)
+        // The statements of an open period are signed at different times.
+        let get_defect = |part: &Part| {
+            (part.accounts[index].defect)
+                .filter(|defect| part.has_ended || defect.get_status() != Status::Provisional)
+        };
+        parts.iter().map(get_defect).max().flatten().max(request)
     };
     let defects: Vec<_> = sites.iter().enumerate().map(find_defect).collect();
+    let has_ended = coverage.gaps.is_empty() && parts.iter().all(|part| part.has_ended);
+    let mut problems = coverage.gaps;
+    let mut is_forced = options.is_forced;
+    for (index, site) in sites.iter().enumerate().filter(|_| options.is_forced) {
+        if parts
+            .iter()
+            .any(|part| part.has_ended && part.accounts[index].is_share_unknown)
+        {
+            is_forced = false;
+            problems.push(format!(
+                "--final is ignored, because the last receipt of site {site} is unknown; pass --with-gateways"
+            ));
+        }
+    }
     // A position that is withheld on request is known, so it does not delay the pool.
     let is_pool_known = (parts.iter().flat_map(|part| &part.accounts)).all(|a| a.defect.is_none());
-    let is_pool_shared = is_pool_known || options.is_forced;
-    let is_final = is_pool_shared && parts.iter().all(|part| part.has_ended);
-    let sums = sum_parts(parts, sites.len(), options.is_forced);
+    let is_pool_shared = is_pool_known || is_forced;
+    let is_final = is_pool_shared && has_ended;
+    let sums = sum_parts(parts, sites.len(), is_forced);
     let totals: Vec<_> = sums
         .iter()
         .map(|[position, share]| position + share)
@@ -151,15 +159,13 @@ pub(super) fn build_closing(sites: &[NodeId], parts: &[Part], options: &CloseOpt
 
     let mut closing = Closing {
         lines: Vec::new(),
-        problems: Vec::new(),
+        problems,
+        note: coverage.note,
     };
     for (index, &site) in sites.iter().enumerate() {
         let mut line = Line::new(Some(site), is_final);
-        let is_held_back = match defects[index] {
-            None | Some(Defect::Behind | Defect::LinkMismatch) => false,
-            Some(Defect::WithheldOnRequest) => true,
-            Some(_) => !options.is_forced,
-        };
+        let is_held_back =
+            defects[index].is_some_and(|defect| defect.is_amount_withheld(is_forced));
         if !is_held_back {
             line.position = Cents::from_picos(sums[index][0]);
             line.operator_share = operator_shares[index];
@@ -168,11 +174,19 @@ pub(super) fn build_closing(sites: &[NodeId], parts: &[Part], options: &CloseOpt
             }
         }
         let accounts = parts.iter().map(|part| &part.accounts[index]);
-        let owed_picos = accounts.map(|account| account.compute_max_owed(options.is_forced));
-        line.max_owed = Cents::from_picos(owed_picos.sum::<i128>().max(0));
-        if let Some((status, problem)) = defects[index].and_then(|d| describe_defect(site, d)) {
-            line.status = status;
-            closing.problems.push(problem);
+        let owed_picos =
+            accounts.map(|account| account.compute_max_owed(is_forced && !is_held_back));
+        let unbilled = parts
+            .iter()
+            .filter(|_| is_held_back)
+            .map(|part| part.accounts[index].position.money_picos);
+        line.max_owed =
+            Cents::from_picos((owed_picos.sum::<i128>() - unbilled.sum::<i128>().min(0)).max(0));
+        if let Some(defect) = defects[index] {
+            if !matches!(defect, Defect::Behind(_)) {
+                line.status = defect.get_status();
+            }
+            closing.problems.push(format!("site {site} {defect}"));
         }
         line.set_totals(
             options

@@ -5,28 +5,41 @@
 //! when the treasurer gives up waiting.
 
 mod account;
+mod coverage;
+mod defect;
+mod enrollment;
 mod evidence;
+mod files;
 mod invoice;
 mod lines;
 mod previous;
+mod unfiled;
+mod v1_records;
 
 pub use evidence::Evidence;
 pub use invoice::Invoice;
 pub use lines::{CloseOptions, Closing, Line, Status};
 pub use previous::read_previous_amounts;
 
-use account::{Account, Defect, Enrollment, MigratedPart, PeriodTerms, count_intervals};
+use crate::migration::MigrationState;
+use account::{Account, MigratedPart, PeriodTerms, count_intervals};
+use coverage::check_coverage;
+use defect::Defect;
+use enrollment::{Enrollment, list_enrollments};
 use lines::{Part, build_closing};
 use nexbridge_settlement::Header;
-use nexbridge_types::{Manifest, Member, NodeId};
-use std::collections::{BTreeMap, BTreeSet};
+use nexbridge_types::manifest::RevisionKind;
+use nexbridge_types::{Manifest, NodeId};
+use v1_records::{V1Records, find_upgrade_revision};
 
 #[derive(Debug, thiserror::Error)]
 pub enum CloseError {
     #[error("no statement or header covers that time")]
     NoEvidence,
-    #[error("the weights are those of manifest revision {0}, which is newer than this manifest")]
+    #[error("the members are those of manifest revision {0}, which is newer than this manifest")]
     OldManifest(u64),
+    #[error("site {0} has a receipt, but joined after the revision of this manifest")]
+    UnknownSite(NodeId),
 }
 
 pub fn close_month(
@@ -37,56 +50,73 @@ pub fn close_month(
     let headers: Vec<_> = (evidence.headers.values())
         .filter(|header| options.covers_period(header))
         .collect();
-    let enrollments = list_enrollments(manifest, evidence, &headers, options);
+    check_manifest(manifest, evidence, &headers)?;
+    let v1_records = V1Records::new(evidence);
+    if headers.is_empty() && v1_records.statements.is_empty() {
+        return Err(CloseError::NoEvidence);
+    }
+    // The opening balances are in the log's first period, and cancel the masks in the old statements.
+    let has_migration = headers.first().is_some_and(|header| header.period == 0)
+        && (manifest
+            .find_newest_revision(RevisionKind::Upgrade)
+            .is_some()
+            || !v1_records.statements.is_empty()
+            || (evidence.migrations.values())
+                .any(|migration| migration.state != MigrationState::Empty));
+    let upgrade_revision = find_upgrade_revision(manifest);
+    let enrollments = list_enrollments(manifest, evidence, &headers, options, |site| {
+        ((headers.is_empty() || has_migration) && v1_records.has_site(site))
+            || (headers.is_empty() && manifest.get_weight_kwh(site, upgrade_revision) > 0)
+    });
     if enrollments.is_empty() {
         return Err(CloseError::NoEvidence);
     }
-    let revision = headers.iter().map(|header| header.weight_revision).max();
-    if let Some(revision) = revision.filter(|needed| *needed > manifest.parameters.revision) {
-        return Err(CloseError::OldManifest(revision));
-    }
-    let parts = if !headers.is_empty() {
-        let build_part =
-            |header| build_period_part(manifest, evidence, &enrollments, header, options);
-        headers.iter().copied().map(build_part).collect()
-    } else if !evidence.v1_statements.is_empty() {
-        vec![build_v1_part(manifest, evidence, &enrollments)]
-    } else {
-        return Err(CloseError::NoEvidence);
-    };
     let sites: Vec<_> = enrollments.iter().map(|entry| entry.site).collect();
-    Ok(build_closing(&sites, &parts, options))
+    let build_part = |header: &&Header| {
+        let migrated_part = (has_migration && header.period == 0).then_some(MigratedPart {
+            first_interval: *options.intervals.start(),
+            records: &v1_records,
+        });
+        build_period_part(
+            manifest,
+            evidence,
+            &enrollments,
+            header,
+            migrated_part,
+            options,
+        )
+    };
+    let mut parts = Vec::from_iter(headers.iter().map(build_part));
+    if parts.is_empty() {
+        let weights_kwh = sites
+            .iter()
+            .map(|site| manifest.get_weight_kwh(*site, upgrade_revision));
+        parts.push(build_v1_part(&v1_records, &sites, weights_kwh.collect()));
+    }
+    let coverage = check_coverage(&manifest.parameters, evidence, &headers, options);
+    Ok(build_closing(&sites, &parts, coverage, options))
 }
 
-/// The members that take part in a period or have an earlier amount, sorted by id.
-fn list_enrollments(
+/// An older manifest would omit the members that have joined since.
+fn check_manifest(
     manifest: &Manifest,
     evidence: &Evidence,
     headers: &[&Header],
-    options: &CloseOptions,
-) -> Vec<Enrollment> {
-    let mut former_entries = BTreeMap::<_, Vec<&Member>>::new();
-    for former in &manifest.former_members {
-        let member = &former.member;
-        former_entries.entry(member.id).or_default().push(member);
+) -> Result<(), CloseError> {
+    let revisions = headers
+        .iter()
+        .map(|header| header.weight_revision.max(header.next_weight_revision));
+    if let Some(revision) = revisions
+        .max()
+        .filter(|needed| *needed > manifest.parameters.revision)
+    {
+        return Err(CloseError::OldManifest(revision));
     }
-    let mut sites: BTreeSet<_> = manifest.members.iter().map(|member| member.id).collect();
-    sites.extend(former_entries.keys().chain(options.previous_amounts.keys()));
-    let build_enrollment = |site| {
-        let entries = former_entries.get(&site).map_or(&[][..], Vec::as_slice);
-        Enrollment::new(manifest, site, entries)
-    };
-    let has_line = |enrollment: &Enrollment| {
-        let site = enrollment.site;
-        let is_v1_member = headers.is_empty() && manifest.find_member(site).is_some();
-        !site.is_gateway()
-            && (is_v1_member
-                || (headers.iter()).any(|header| enrollment.takes_part(manifest, header, evidence))
-                || evidence.v1_statements.contains_key(&site)
-                || options.previous_amounts.contains_key(&site))
-    };
-    let enrollments = sites.into_iter().map(build_enrollment);
-    enrollments.filter(has_line).collect()
+    let mut sites = evidence.claims.keys().map(|(site, _)| *site);
+    match sites.find(|site| manifest.list_signing_keys(*site).next().is_none()) {
+        Some(site) => Err(CloseError::UnknownSite(site)),
+        None => Ok(()),
+    }
 }
 
 fn build_period_part(
@@ -94,13 +124,9 @@ fn build_period_part(
     evidence: &Evidence,
     enrollments: &[Enrollment],
     header: &Header,
+    migrated_part: Option<MigratedPart>,
     options: &CloseOptions,
 ) -> Part {
-    // The opening balances are in the log's first period, and cancel the masks in the old statements.
-    let has_migration = header.period == 0 && !evidence.v1_statements.is_empty();
-    let migrated_part = has_migration.then_some(MigratedPart {
-        first_interval: *options.intervals.start(),
-    });
     let mut part = Part {
         weights_kwh: Vec::new(),
         interval_count: count_intervals(header),
@@ -125,36 +151,27 @@ fn build_period_part(
 }
 
 /// Each member is paid its own saved total, and the pool takes what the two ends of a link disagree on.
-fn build_v1_part(manifest: &Manifest, evidence: &Evidence, enrollments: &[Enrollment]) -> Part {
-    let statements = &evidence.v1_statements;
-    let mut disputed_sites = BTreeSet::new();
-    for (&site, statement) in statements {
-        for peer in statement.links.keys().copied().map(NodeId) {
-            if (statements.get(&peer)).is_some_and(|other| !statement.agrees_with(other)) {
-                disputed_sites.extend([site, peer]);
-            }
-        }
-    }
-    let build_account = |enrollment: &Enrollment| {
+fn build_v1_part(records: &V1Records, sites: &[NodeId], weights_kwh: Vec<u64>) -> Part {
+    let build_account = |site| {
         let mut account = Account::default();
-        match statements.get(&enrollment.site) {
+        match records.statements.get(site) {
             Some(statement) => {
                 account.position.money_picos = statement.sum_rounded_links().to_picos()
             }
             None => account.add_defect(Defect::Missing),
         }
-        if disputed_sites.contains(&enrollment.site) {
+        if records.mismatched_sites.contains(site) {
             account.add_defect(Defect::LinkMismatch);
         }
         account
     };
-    let revision = manifest.parameters.revision;
     Part {
-        weights_kwh: (enrollments.iter())
-            .map(|enrollment| manifest.get_weight_kwh(enrollment.site, revision))
-            .collect(),
+        weights_kwh,
         interval_count: 1,
-        accounts: enrollments.iter().map(build_account).collect(),
-        has_ended: statements.values().all(|statement| statement.is_final),
+        accounts: sites.iter().map(build_account).collect(),
+        has_ended: records
+            .statements
+            .values()
+            .all(|statement| statement.is_final),
     }
 }

@@ -130,6 +130,10 @@ impl LedgerView {
         })
     }
 
+    pub(crate) fn get_summary(&self) -> &Summary {
+        &self.summary
+    }
+
     pub fn is_empty(&self) -> bool {
         self.intervals.is_empty()
     }

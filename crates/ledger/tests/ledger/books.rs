@@ -38,6 +38,8 @@ pub struct Clearing {
     pub is_period_end: bool,
     /// It makes each of its links pay it 100 GWh, and files no residual that would cancel them.
     pub mask_thief: Option<u32>,
+    /// Zero keeps the weights.
+    pub next_weight_revision: u64,
     pub final_sites: BTreeSet<u32>,
 }
 
@@ -83,14 +85,22 @@ impl Books {
                     .into(),
             )
         });
+        Self::open_fleet(
+            fleet.unwrap(),
+            vec![Statement::default(); capacities_kwh.len()],
+        )
+    }
+
+    /// `openings` has the statement of each site's opening receipt.
+    pub fn open_fleet(fleet: GeneratedFleet, openings: Vec<Statement>) -> Self {
         let mut books = Self {
-            fleet: fleet.unwrap(),
+            fleet,
             headers: Vec::new(),
-            entries: vec![Vec::new(); capacities_kwh.len()],
+            entries: vec![Vec::new(); openings.len()],
             directory: tempfile::tempdir().unwrap(),
         };
-        for site in 0..site_count {
-            books.file_receipt(site, Statement::default(), Vec::new(), false);
+        for (site, statement) in (0..).zip(openings) {
+            books.file_receipt(site, statement, Vec::new(), false);
         }
         books
     }
@@ -103,11 +113,14 @@ impl Books {
         self.fleet.manifest.get_weight_kwh(NodeId(site), 1) as u32
     }
 
-    fn certify<T: Signable>(&self, value: T) -> Certified<T> {
-        let Signed { value, signature } = Signed::new(value, self.fleet.secrets.last().unwrap());
+    fn certify<T: Signable + Copy>(&self, value: T) -> Certified<T> {
+        let secrets = &self.fleet.secrets[self.entries.len()..];
+        let signatures = secrets
+            .iter()
+            .map(|secret| Signed::new(value, secret).signature);
         Certified {
             value,
-            signatures: vec![(0, signature)],
+            signatures: (0..).zip(signatures).collect(),
         }
     }
 
@@ -125,6 +138,7 @@ impl Books {
             share_index,
             throughput_index: share_index.abs(),
             weight_revision: 1,
+            next_weight_revision: clearing.next_weight_revision.max(1),
             total_weight_kwh: total_weight_kwh as u64,
             ..Header::default()
         };

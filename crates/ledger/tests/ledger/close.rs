@@ -7,6 +7,7 @@ use nexbridge_ledger::close::{
 };
 use nexbridge_ledger::export::{Format, write_rows};
 use nexbridge_ledger::member_statement::{MemberStatement, sign_month};
+use nexbridge_ledger::supplement::UnfiledDetail;
 use nexbridge_ledger::{Cents, FleetKeys, Selection};
 use nexbridge_settlement::{Price, Reading};
 use nexbridge_types::manifest::FormerMember;
@@ -14,15 +15,15 @@ use nexbridge_types::{NodeId, Signed};
 use std::fs;
 use std::path::PathBuf;
 
-const EXACT_CENTS: [i128; 4] = [2400, -1550, -150, -700];
+pub const EXACT_CENTS: [i128; 4] = [2400, -1550, -150, -700];
 /// Before the pool has cancelled the error of the index.
 const POSITION_CENTS: [i128; 4] = [2520, -1430, 90, -220];
 
-fn get_month() -> Selection {
+pub fn get_month() -> Selection {
     Selection::parse_month(MONTH).unwrap()
 }
 
-fn build_options() -> CloseOptions {
+pub fn build_options() -> CloseOptions {
     CloseOptions {
         intervals: 0..=743,
         period: None,
@@ -34,32 +35,37 @@ fn build_options() -> CloseOptions {
     }
 }
 
-fn sign_statement(books: &Books, site: u32, readings: Vec<Reading>) -> Signed<MemberStatement> {
+pub fn sign_statement(books: &Books, site: u32, readings: Vec<Reading>) -> Signed<MemberStatement> {
     let reader = books.write_ledger(site, readings);
-    let signed = sign_month(&reader, get_month(), books.get_secret(site));
+    let signed = sign_month(
+        &reader,
+        get_month(),
+        books.get_secret(site),
+        UnfiledDetail::Total,
+    );
     signed.unwrap().v2.unwrap()
 }
 
-fn write_statement(books: &Books, statement: &Signed<MemberStatement>) -> PathBuf {
+pub fn write_statement(books: &Books, statement: &Signed<MemberStatement>) -> PathBuf {
     let path = (books.directory.path()).join(format!("{}.statement", statement.value.site_id));
     fs::write(&path, serde_json::to_string(statement).unwrap()).unwrap();
     path
 }
 
-fn write_statements(books: &Books, sites: &[u32]) -> Vec<PathBuf> {
+pub fn write_statements(books: &Books, sites: &[u32]) -> Vec<PathBuf> {
     let write = |site: &u32| write_statement(books, &sign_statement(books, *site, Vec::new()));
     sites.iter().map(write).collect()
 }
 
 /// Also checks that the amounts sum to the operator's payment.
-fn close_evidence(books: &Books, evidence: &Evidence, options: &CloseOptions) -> Closing {
+pub fn close_evidence(books: &Books, evidence: &Evidence, options: &CloseOptions) -> Closing {
     let closing = close_month(&books.fleet.manifest, evidence, options).unwrap();
     let total: Cents = closing.lines.iter().map(|line| line.amount).sum();
     assert_eq!(total, options.operator_payment);
     closing
 }
 
-fn close_files(books: &Books, paths: &[PathBuf], options: &CloseOptions) -> Closing {
+pub fn close_files(books: &Books, paths: &[PathBuf], options: &CloseOptions) -> Closing {
     let keys = FleetKeys::from_manifest(&books.fleet.manifest);
     let mut evidence = Evidence::new(&keys);
     assert_eq!(evidence.add_files(paths, get_month()), [""; 0]);
@@ -67,7 +73,7 @@ fn close_files(books: &Books, paths: &[PathBuf], options: &CloseOptions) -> Clos
 }
 
 /// Closes the newest period from what the gateways hold.
-fn close_log(books: &Books, options: &CloseOptions) -> Closing {
+pub fn close_log(books: &Books, options: &CloseOptions) -> Closing {
     let keys = FleetKeys::from_manifest(&books.fleet.manifest);
     let mut evidence = Evidence::new(&keys);
     let newest = books
@@ -83,7 +89,7 @@ fn close_log(books: &Books, options: &CloseOptions) -> Closing {
     close_evidence(books, &evidence, options)
 }
 
-fn list_cents(closing: &Closing, get: fn(&Line) -> Cents) -> Vec<i128> {
+pub fn list_cents(closing: &Closing, get: fn(&Line) -> Cents) -> Vec<i128> {
     closing.lines.iter().map(|line| get(line).0).collect()
 }
 
@@ -303,7 +309,7 @@ fn foreign_and_forged_files_are_ignored_by_name() {
     );
 }
 
-fn remove_member(books: &mut Books, site: usize) {
+pub fn remove_member(books: &mut Books, site: usize) {
     let manifest = &mut books.fleet.manifest;
     let member = manifest.members.remove(site);
     manifest.former_members.push(FormerMember {

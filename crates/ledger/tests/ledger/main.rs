@@ -2,8 +2,10 @@
 
 mod books;
 mod close;
+mod completeness;
 mod owner;
 #[cfg(target_os = "linux")]
 mod power_loss;
 mod store;
+mod upgrade;
 mod verify;

@@ -4,6 +4,7 @@ use crate::books::{Books, MONTH, build_example};
 use nexbridge_ledger::bill::BilledEntries;
 use nexbridge_ledger::export::{self, Format, write_rows};
 use nexbridge_ledger::member_statement::{SignError, sign_month};
+use nexbridge_ledger::supplement::UnfiledDetail;
 use nexbridge_ledger::{LEDGER_FILE_NAME, LedgerReader, Selection};
 use std::fs;
 
@@ -84,6 +85,7 @@ fn sign_refuses_a_wrong_key() {
         &reader,
         Selection::parse_month(MONTH).unwrap(),
         books.get_secret(1),
+        UnfiledDetail::Total,
     );
     assert!(matches!(result, Err(SignError::WrongKey(_))));
 }
@@ -97,7 +99,13 @@ fn sign_refuses_a_flipped_bit_in_any_receipt() {
     let intact = fs::read(&path).unwrap();
     let sign_file = || {
         let month = Selection::parse_month(MONTH).unwrap();
-        sign_month(&LedgerReader::open(&path)?, month, books.get_secret(0)).map(drop)
+        sign_month(
+            &LedgerReader::open(&path)?,
+            month,
+            books.get_secret(0),
+            UnfiledDetail::Total,
+        )
+        .map(drop)
     };
     sign_file().unwrap();
     for entry in &books.entries[0] {

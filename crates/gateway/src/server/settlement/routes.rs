@@ -35,6 +35,7 @@ pub(in crate::server) fn build_settlement_router() -> Router<Arc<GatewayState>> 
         .route("/v1/prices", get(get_prices).post(submit_prices))
         .route("/v1/settlement", get(get_settlement_status))
         .route("/v1/settlement/headers", get(get_headers))
+        .route("/v1/settlement/signed-headers", get(get_signed_headers))
         .route("/v1/settlement/periods", get(get_periods))
         .route("/v1/settlement/receipts", get(get_period_receipts))
         .route("/v1/settlement/last-receipt", get(get_last_receipt))
@@ -199,6 +200,22 @@ pub(in crate::server) async fn get_headers(
             .map(|header| HeaderSummary::new(&header.value, schedule))
             .collect(),
     ))
+}
+
+/// Get up to 1,000 certified headers, for `ledger close`
+#[utoipa::path(get, path = "/v1/settlement/signed-headers", params(HeaderParameters), responses(
+    (status = 200, description = "By ascending interval, encoded with postcard", content_type = "application/octet-stream", body = Vec<u8>),
+    (status = 503, description = "This gateway's log is not current", body = Refusal),
+))]
+pub(in crate::server) async fn get_signed_headers(
+    State(state): SharedState,
+    query: Result<Query<HeaderParameters>, QueryRejection>,
+) -> Result<Vec<u8>, Refusal> {
+    let first_interval = query?.first_interval.unwrap_or(0);
+    let page = read_rows(&state, move |queries| {
+        queries.list_headers(first_interval, MAX_PAGE_LENGTH)
+    });
+    Ok(encode(&page.await?))
 }
 
 /// Get the newest certified header of every period, for `ledger close`

@@ -1,0 +1,118 @@
+//! The part of a month that release 0.1.0 settled. Both ends of a link state its records, so each
+//! member's statement is a check on its neighbors'.
+
+use super::Evidence;
+use super::defect::Defect;
+use crate::migration::MigrationState;
+use crate::money::PICOS_PER_NANO;
+use crate::v1::MonthlyStatement;
+use nexbridge_settlement::Amount;
+use nexbridge_types::manifest::RevisionKind;
+use nexbridge_types::{Manifest, NodeId};
+use std::collections::{BTreeMap, BTreeSet};
+
+pub(super) struct V1Records<'a> {
+    pub statements: BTreeMap<NodeId, &'a MonthlyStatement>,
+    /// What is due to each site according to its counterparties.
+    pub mirrored_picos: BTreeMap<NodeId, i128>,
+    /// Both ends of each link whose statements differ.
+    pub mismatched_sites: BTreeSet<NodeId>,
+}
+
+impl<'a> V1Records<'a> {
+    pub fn new(evidence: &'a Evidence) -> Self {
+        let mut statements = BTreeMap::from_iter(
+            evidence
+                .v1_statements
+                .iter()
+                .map(|(site, statement)| (*site, statement)),
+        );
+        for (site, migration) in &evidence.migrations {
+            statements.extend(migration.records.as_ref().map(|records| (*site, records)));
+        }
+        let (mut mirrored_picos, mut mismatched_sites) = (BTreeMap::new(), BTreeSet::new());
+        for (&site, statement) in &statements {
+            for (&peer, net) in &statement.links {
+                *mirrored_picos.entry(NodeId(peer)).or_default() -=
+                    net.amount_nanos * PICOS_PER_NANO;
+                if statements
+                    .get(&NodeId(peer))
+                    .is_some_and(|other| !statement.agrees_with(other))
+                {
+                    mismatched_sites.extend([site, NodeId(peer)]);
+                }
+            }
+        }
+        Self {
+            statements,
+            mirrored_picos,
+            mismatched_sites,
+        }
+    }
+
+    pub fn has_site(&self, site: NodeId) -> bool {
+        self.statements.contains_key(&site) || self.mirrored_picos.contains_key(&site)
+    }
+
+    /// Returns what is due to `site` in the month of the upgrade besides its receipts: its saved total,
+    /// and any balance that its opening receipt has omitted.
+    pub fn find_migrated_amounts(
+        &self,
+        manifest: &Manifest,
+        evidence: &Evidence,
+        site: NodeId,
+        is_accepted: bool,
+    ) -> Result<[Amount; 2], Defect> {
+        let to_amount = |money_picos| Amount {
+            energy_mwh: 0,
+            money_picos,
+        };
+        let state = evidence
+            .migrations
+            .get(&site)
+            .map(|migration| migration.state);
+        let Some(statement) = self.statements.get(&site) else {
+            let mirrored_picos = self.mirrored_picos.get(&site).copied();
+            let has_all_neighbors = || {
+                let neighbors = manifest
+                    .build_node_manifest(site)
+                    .map_or(Vec::new(), |node| node.neighbors);
+                (neighbors.iter())
+                    .all(|peer| peer.id.is_gateway() || self.statements.contains_key(&peer.id))
+            };
+            let is_known = (state == Some(MigrationState::Empty) && mirrored_picos.is_none())
+                || (is_accepted && has_all_neighbors());
+            let amounts = [to_amount(mirrored_picos.unwrap_or(0)), Amount::ZERO];
+            return is_known.then_some(amounts).ok_or(Defect::MissingV1Records);
+        };
+        let is_mismatched = self.mismatched_sites.contains(&site);
+        let omitted = match state {
+            // A record that only the neighbor had saved is in this site's opening balance.
+            Some(MigrationState::Complete) => Amount::ZERO,
+            Some(MigrationState::Omitted(amount)) if !is_mismatched || is_accepted => amount,
+            // A member that left before the upgrade has no receipt that could confirm its records.
+            _ if !is_mismatched || (is_accepted && manifest.find_member(site).is_none()) => {
+                Amount::ZERO
+            }
+            _ => return Err(Defect::UnconfirmedV1Records),
+        };
+        Ok([to_amount(statement.sum_picos()), omitted])
+    }
+}
+
+/// Returns a revision with the members and capacities at the upgrade. Release 0.1.0 had no weights and
+/// did not date its revisions, and release 0.2.0 did not record which one was the upgrade.
+pub(super) fn find_upgrade_revision(manifest: &Manifest) -> u64 {
+    manifest
+        .find_newest_revision(RevisionKind::Upgrade)
+        .unwrap_or_else(|| {
+            let members = (manifest.members.iter())
+                .chain(manifest.former_members.iter().map(|former| &former.member));
+            let changes = members.flat_map(|member| &member.weight_changes);
+            let later_revisions = (changes.map(|change| change.revision))
+                .chain(manifest.revisions.first().map(|record| record.revision));
+            later_revisions
+                .min()
+                .map_or(manifest.parameters.revision, |revision| revision - 1)
+        })
+}

@@ -1,0 +1,81 @@
+//! Whether a ledger's records of release 0.1.0 are those that its opening receipt has taken over.
+//!
+//! The gateways return the receipt after a lost disk, but nothing returns those records.
+
+use crate::database::LedgerReader;
+use crate::error::LedgerError;
+use crate::receipts::OpenedEntry;
+use nexbridge_settlement::{Amount, Interval, MaskedCharge, Registers};
+use serde::{Deserialize, Serialize};
+use std::ops::RangeInclusive;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MigrationState {
+    /// The ledger has no such records, and the receipt has taken none over.
+    Empty,
+    Complete,
+    /// The receipt was filed without the records. The amount is what it would have taken over.
+    Omitted(Amount),
+    /// The ledger lacks records that the receipt has taken over, or the difference is unknown.
+    Incomplete,
+}
+
+impl MigrationState {
+    pub(crate) fn read(reader: &LedgerReader, opening: &OpenedEntry) -> Result<Self, LedgerError> {
+        let (sample, balance) = (opening.statement.last_sample, opening.sum_records());
+        // Release 0.1.0 stored no charge level.
+        let has_taken_over = balance != Amount::ZERO
+            || (sample.charge == MaskedCharge::default()
+                && sample.registers != Registers::default());
+        let first_entries = reader.read_entries(&(opening.interval..=opening.interval))?;
+        let first_header =
+            (first_entries.iter()).find_map(|opened| Some(opened.entry.headers.first()?.value));
+        let tariff = first_header.unwrap_or_default().energy_price;
+        let view = reader.read_v1_view(&(Interval::MAX..=Interval::MAX))?;
+        let Some(migration) = view.and_then(|view| view.get_summary().build_migration(tariff))
+        else {
+            return Ok(if has_taken_over {
+                Self::Incomplete
+            } else {
+                Self::Empty
+            });
+        };
+        let metered = sample.registers - migration.last_sample.registers;
+        if sample.time == migration.last_sample.time
+            && balance.energy_mwh == migration.balance.energy_mwh
+        {
+            return Ok(Self::Complete);
+        }
+        let is_metered_known = metered.discharged_wh >= 0 && metered.charged_wh >= 0;
+        Ok(match first_header {
+            Some(header) if !has_taken_over && is_metered_known => {
+                Self::Omitted(migration.balance + header.compute_position(0, metered).amount)
+            }
+            _ => Self::Incomplete,
+        })
+    }
+}
+
+/// Returns why the ledger's records of `intervals` do not sum to the site's position, if that is so.
+pub fn find_migration_problem(
+    reader: &LedgerReader,
+    intervals: &RangeInclusive<Interval>,
+) -> Result<Option<&'static str>, LedgerError> {
+    let opening = reader.read_opening_entry()?;
+    let Some(opening) = opening.filter(|opening| *intervals.start() <= opening.interval) else {
+        return Ok(None);
+    };
+    let view = reader.read_v1_view(&(Interval::MAX..=Interval::MAX))?;
+    if view.and_then(|view| view.get_summary().get_saved_interval()) >= Some(*intervals.end()) {
+        return Ok(None);
+    }
+    Ok(match MigrationState::read(reader, &opening)? {
+        MigrationState::Empty | MigrationState::Complete => None,
+        MigrationState::Omitted(_) => Some(
+            "the opening receipt omits the balance of release 0.1.0, which only `ledger sign` states",
+        ),
+        MigrationState::Incomplete => Some(
+            "the records of release 0.1.0 do not end where the opening receipt starts; restore a later backup",
+        ),
+    })
+}

@@ -1,0 +1,299 @@
+//! The close of months with records of release 0.1.0, on the ledgers of `tests/fixtures/README.md`.
+
+use crate::books::{Books, Clearing};
+use crate::close::{build_options, close_evidence, close_log, list_cents, write_statement};
+use nexbridge_fleet::authority::Authority;
+use nexbridge_fleet::change::Change;
+use nexbridge_fleet::generate::GeneratedFleet;
+use nexbridge_fleet::{FleetDirectory, read_secret_key};
+use nexbridge_ledger::close::{CloseOptions, Closing, Evidence, Status};
+use nexbridge_ledger::member_statement::sign_month;
+use nexbridge_ledger::migration::find_migration_problem;
+use nexbridge_ledger::supplement::UnfiledDetail;
+use nexbridge_ledger::{
+    Cents, FleetKeys, LEDGER_FILE_NAME, LedgerReader, LedgerWriter, Owner, Selection,
+    back_up_ledger,
+};
+use nexbridge_settlement::{MaskedCharge, Price, Statement};
+use nexbridge_types::manifest::FormerMember;
+use nexbridge_types::{Energy, NodeId};
+use std::fs;
+use std::path::PathBuf;
+use std::process::Command;
+use tempfile::TempDir;
+
+/// So high that the ratings allow the fixture's amounts within one interval.
+const PRICE: Price = Price(100_000_000);
+const BACKUP_PATH: &str = "backup-1/ledger-backup.sqlite";
+
+struct Upgrade {
+    root: TempDir,
+    authority: Authority,
+    books: Books,
+}
+
+fn get_month() -> Selection {
+    Selection::parse_month("2027-01").unwrap()
+}
+
+impl Upgrade {
+    /// Period 0 is one idle interval. `change_opening` edits the opening receipt of site 1.
+    fn new(change_opening: impl FnOnce(&mut Statement)) -> Self {
+        let root = tempfile::tempdir().unwrap();
+        let archive = concat!(
+            env!("CARGO_MANIFEST_DIR"),
+            "/../../tests/fixtures/release-0.1.0.tar.gz"
+        );
+        let status = Command::new("tar")
+            .args(["-xzf", archive, "-C"])
+            .arg(root.path())
+            .status();
+        assert!(status.unwrap().success());
+        let directory = FleetDirectory::new(root.path().join("fleet"));
+        let mut authority = Authority::open(&directory).unwrap();
+        authority
+            .commit_change(&Change::Upgrade {
+                throughput_price_micros_per_kwh: 0,
+            })
+            .unwrap();
+        let manifest = authority.get_manifest().clone();
+        let fleet = GeneratedFleet {
+            secrets: (manifest.members.iter())
+                .map(|member| read_secret_key(&directory.get_key_path(member.id)).unwrap())
+                .collect(),
+            authority: read_secret_key(&directory.get_authority_key_path()).unwrap(),
+            operator: read_secret_key(&directory.get_operator_key_path()).unwrap(),
+            manifest,
+        };
+        let build_opening = |site: u32| {
+            let path = directory.get_data_path(NodeId(site));
+            let owner = Owner {
+                identity: LedgerReader::open(&path).unwrap().get_identity(),
+                signing_key: fleet.manifest.members[site as usize].keys.signing,
+            };
+            let migration = LedgerWriter::open(&path, owner, PRICE)
+                .unwrap()
+                .1
+                .migration
+                .unwrap();
+            let mut statement = Statement {
+                last_sample: migration.last_sample,
+                ..Statement::default()
+            };
+            statement.residual.amount = migration.balance;
+            statement
+        };
+        let mut openings = Vec::from_iter((0..5).map(build_opening));
+        change_opening(&mut openings[1]);
+        let mut books = Books::open_fleet(fleet, openings);
+        books.add_clearing(&Clearing {
+            price: PRICE,
+            metered_kwh: (0..5).map(|site| (site, 0)).collect(),
+            is_period_end: true,
+            ..Clearing::default()
+        });
+        Self {
+            root,
+            authority,
+            books,
+        }
+    }
+
+    /// Adds the site's receipts to a copy of the old ledger `source`, and signs it.
+    fn sign_ledger(&self, site: u32, source: &str) -> PathBuf {
+        let path = self.books.get_data_path(site);
+        fs::create_dir(&path).unwrap();
+        back_up_ledger(&self.root.path().join(source), &path.join(LEDGER_FILE_NAME)).unwrap();
+        self.sign_again(site)
+    }
+
+    fn sign_again(&self, site: u32) -> PathBuf {
+        let (reader, secret) = (
+            self.books.write_ledger(site, Vec::new()),
+            self.books.get_secret(site),
+        );
+        let signed = sign_month(&reader, get_month(), secret, UnfiledDetail::Total).unwrap();
+        write_statement(&self.books, &signed.v2.unwrap())
+    }
+
+    fn sign_ledgers(&self, sites: &[u32]) -> Vec<PathBuf> {
+        sites
+            .iter()
+            .map(|site| self.sign_ledger(*site, &format!("fleet/data/{site}")))
+            .collect()
+    }
+
+    fn close_files(&self, paths: &[PathBuf], options: &CloseOptions) -> Closing {
+        let keys = FleetKeys::from_manifest(&self.books.fleet.manifest);
+        let mut evidence = Evidence::new(&keys);
+        assert_eq!(evidence.add_files(paths, get_month()), [""; 0]);
+        close_evidence(&self.books, &evidence, options)
+    }
+
+    #[track_caller]
+    fn list_final_cents(&self, paths: &[PathBuf], options: &CloseOptions) -> Vec<i128> {
+        let closing = self.close_files(paths, options);
+        assert_eq!(closing.problems, [""; 0]);
+        assert_eq!(list_statuses(&closing), [Status::Final; 5]);
+        list_cents(&closing, |line| line.amount)
+    }
+
+    fn get_old_statement_path(&self, site: u32) -> PathBuf {
+        self.root
+            .path()
+            .join(format!("statements/{site}.statement"))
+    }
+}
+
+fn list_statuses(closing: &Closing) -> Vec<Status> {
+    closing.lines.iter().map(|line| line.status).collect()
+}
+
+fn compute_expected_cents() -> Vec<i128> {
+    let upgrade = Upgrade::new(|_| {});
+    upgrade.list_final_cents(&upgrade.sign_ledgers(&[0, 1, 2, 3, 4]), &build_options())
+}
+
+/// The last line is the pool's.
+#[track_caller]
+fn assert_site_1_has_status(closing: &Closing, status: Status) {
+    let mut expected = [Status::Provisional; 6];
+    expected[1] = status;
+    assert_eq!(list_statuses(closing), expected);
+}
+
+#[test]
+fn backup_from_before_the_last_old_record_is_not_paid_as_complete() {
+    let upgrade = Upgrade::new(|_| {});
+    let mut paths = upgrade.sign_ledgers(&[0, 2, 3, 4]);
+    paths.push(upgrade.sign_ledger(1, BACKUP_PATH));
+    for (site, is_complete) in [(0, true), (1, false)] {
+        let reader = LedgerReader::open(&upgrade.books.get_data_path(site)).unwrap();
+        assert_eq!(
+            find_migration_problem(&reader, &(0..=99))
+                .unwrap()
+                .is_none(),
+            is_complete
+        );
+    }
+    let mut options = build_options();
+    assert_site_1_has_status(&upgrade.close_files(&paths, &options), Status::Missing);
+    options.accepted_sites.insert(NodeId(1));
+    assert_eq!(
+        upgrade.list_final_cents(&paths, &options),
+        compute_expected_cents()
+    );
+
+    let backup = LedgerReader::open(&upgrade.root.path().join(BACKUP_PATH)).unwrap();
+    let signed = sign_month(
+        &backup,
+        get_month(),
+        upgrade.books.get_secret(1),
+        UnfiledDetail::Total,
+    );
+    let path = upgrade.get_old_statement_path(1);
+    fs::write(&path, serde_json::to_string(&signed.unwrap().v1).unwrap()).unwrap();
+    paths.push(path);
+    assert_site_1_has_status(&upgrade.close_files(&paths, &options), Status::Disputed);
+}
+
+#[test]
+fn balance_that_a_start_without_the_old_ledger_has_omitted_is_paid() {
+    let upgrade = Upgrade::new(|opening| {
+        opening.residual = Default::default();
+        opening.last_sample.time.0 += 60_000;
+        opening.last_sample.charge = MaskedCharge(1);
+    });
+    let paths = upgrade.sign_ledgers(&[0, 1, 2, 3, 4]);
+    assert_eq!(
+        upgrade.list_final_cents(&paths, &build_options()),
+        compute_expected_cents()
+    );
+}
+
+#[test]
+fn upgrade_month_needs_the_statements_of_the_old_records() {
+    let closing = close_log(&Upgrade::new(|_| {}).books, &build_options());
+    assert_eq!(list_statuses(&closing)[..5], [Status::Missing; 5]);
+}
+
+#[test]
+fn member_that_left_before_the_upgrade_is_missing_without_its_file() {
+    let mut upgrade = Upgrade::new(|_| {});
+    let manifest = &mut upgrade.books.fleet.manifest;
+    let member = manifest.members.remove(1);
+    manifest.former_members.push(FormerMember {
+        member,
+        last_revision: 0,
+    });
+    let mut paths = upgrade.sign_ledgers(&[0, 2, 3, 4]);
+    assert_site_1_has_status(
+        &upgrade.close_files(&paths, &build_options()),
+        Status::Missing,
+    );
+    paths.push(upgrade.get_old_statement_path(1));
+    assert_eq!(
+        list_statuses(&upgrade.close_files(&paths, &build_options())),
+        [Status::Final; 5]
+    );
+    let old_paths = [0, 2, 3, 4].map(|site| upgrade.get_old_statement_path(site));
+    assert_site_1_has_status(
+        &upgrade.close_files(&old_paths, &build_options()),
+        Status::Missing,
+    );
+}
+
+#[test]
+fn site_without_an_old_record_in_the_upgrade_month_states_that() {
+    let mut upgrade = Upgrade::new(|_| {});
+    upgrade.books.entries[1].truncate(1);
+    let february = Selection::parse_month("2027-02").unwrap();
+    let intervals = february
+        .get_intervals(upgrade.books.get_owner(1).identity.schedule)
+        .unwrap();
+    let acknowledgement = upgrade.books.entries[1][0]
+        .acknowledgement
+        .as_mut()
+        .unwrap();
+    acknowledgement.value.next_interval = *intervals.start();
+    upgrade.sign_ledgers(&[1]);
+    let reader = LedgerReader::open(&upgrade.books.get_data_path(1)).unwrap();
+    let signed = sign_month(
+        &reader,
+        february,
+        upgrade.books.get_secret(1),
+        UnfiledDetail::Total,
+    );
+    let supplement = signed.unwrap().v2.unwrap().value.supplement.unwrap();
+    assert_eq!(
+        supplement.migration.unwrap().records.unwrap().links,
+        [].into()
+    );
+}
+
+#[test]
+fn old_month_keeps_its_members_and_weights() {
+    let mut upgrade = Upgrade::new(|_| {});
+    let mut nameplate = upgrade.books.fleet.manifest.members[0].nameplate;
+    nameplate.capacity = Energy(9_000_000);
+    for change in [
+        Change::SetRatings(NodeId(0), nameplate),
+        Change::Retire(NodeId(1)),
+    ] {
+        upgrade.authority.commit_change(&change).unwrap();
+    }
+    upgrade.books.fleet.manifest = upgrade.authority.get_manifest().clone();
+    let paths = [0, 1, 2, 3, 4].map(|site| upgrade.get_old_statement_path(site));
+    let options = CloseOptions {
+        operator_payment: Cents(8500),
+        ..build_options()
+    };
+    // The second close has no revision records, like a manifest of release 0.2.0.
+    for _ in 0..2 {
+        let shares = list_cents(&upgrade.close_files(&paths, &options), |line| {
+            line.operator_share
+        });
+        assert_eq!(shares, [2000, 1000, 3000, 2000, 500]);
+        upgrade.books.fleet.manifest.revisions.clear();
+    }
+}
