@@ -247,7 +247,8 @@ fn parse_rows<T: DeserializeOwned>(text: &str, format: Format) -> io::Result<Vec
 
 pub fn read_records(path: &Path, format: Format) -> Result<ExportedRecords, LedgerError> {
     let bytes = fs::read(path).map_err(|error| ErrorKind::from(error).with_path(path))?;
-    let text = String::from_utf8_lossy(&bytes);
+    // A shell's redirection may write UTF-16 or a byte order mark.
+    let (text, ..) = encoding_rs::UTF_8.decode(&bytes);
     let records = if text.contains("previous_hash") {
         parse_rows(&text, format).map(ExportedRecords::V1)
     } else {

@@ -4,20 +4,27 @@ use nexbridge_settlement::{Certified, FleetId, GatewayKeys, Header, Schedule};
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::signed::Signable;
 use nexbridge_types::{FleetParameters, Manifest, Member, NodeId, NodeManifest, Signed};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 pub struct FleetKeys {
     pub fleet_id: FleetId,
     pub schedule: Schedule,
     /// Every key that each site and gateway has had.
     pub keys: BTreeMap<NodeId, Vec<SignerKey>>,
+    /// They were removed without a final receipt.
+    pub(crate) forcibly_removed_sites: BTreeSet<NodeId>,
     gateway_history: Vec<GatewayKeys>,
 }
 
 impl FleetKeys {
     pub fn from_manifest(manifest: &Manifest) -> Self {
         let former = manifest.former_members.iter().map(|former| &former.member);
+        let last_entries = BTreeMap::from_iter(former.clone().map(|member| (member.id, member)));
+        let removed = last_entries
+            .into_values()
+            .filter(|member| !member.is_retiring && manifest.find_member(member.id).is_none());
         Self {
+            forcibly_removed_sites: removed.map(|member| member.id).collect(),
             gateway_history: GatewayKeys::list_history(manifest),
             ..Self::new(&manifest.parameters, manifest.members.iter().chain(former))
         }
@@ -38,6 +45,7 @@ impl FleetKeys {
             fleet_id: parameters.fleet_id,
             schedule: Schedule::new(parameters),
             keys,
+            forcibly_removed_sites: BTreeSet::new(),
             gateway_history: vec![GatewayKeys::new(parameters)],
         }
     }

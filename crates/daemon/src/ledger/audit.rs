@@ -5,8 +5,11 @@ use anyhow::{Result, ensure};
 use clap::Args;
 use nexbridge_fleet::files::{read_manifest, read_node_manifest};
 use nexbridge_ledger::export::{ExportedRecords, Format, read_records};
+use nexbridge_ledger::migration::find_migration_problem;
 use nexbridge_ledger::verify::Audit;
 use nexbridge_ledger::{ErrorKind, Findings, FleetKeys, LedgerError, LedgerReader, Selection, v1};
+use nexbridge_node::read_wall_clock;
+use nexbridge_settlement::MAX_RECEIPT_INTERVAL_COUNT;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
@@ -55,8 +58,9 @@ pub fn verify_ledgers(arguments: &VerifyArguments, mut output: impl Write) -> Re
         .unwrap_or(Selection::All);
     let intervals = selection.get_intervals(keys.schedule)?;
     let mut audit = Audit::new(&keys, intervals.clone());
+    audit.has_ended = keys.schedule.get_interval(read_wall_clock(None)) > *intervals.end();
     let mut v1_audit = v1::verify::Audit::new(intervals.clone());
-    let mut add_path = |path: &Path| -> Result<(), LedgerError> {
+    let mut add_path = |path: &Path| -> Result<Option<&str>, LedgerError> {
         let extension = path.extension().unwrap_or_default().to_ascii_lowercase();
         let format = match extension.to_str() {
             Some("csv") => Some(Format::Csv),
@@ -68,29 +72,50 @@ pub fn verify_ledgers(arguments: &VerifyArguments, mut output: impl Write) -> Re
             .transpose()?
         {
             Some(ExportedRecords::V1(rows)) => v1_audit.add_rows(rows),
+            Some(ExportedRecords::V2(rows)) if rows.is_empty() => {
+                return Ok(Some("it has no records"));
+            }
             Some(ExportedRecords::V2(rows)) => audit.add_rows(rows),
             None => {
                 let reader = LedgerReader::open(path)?;
                 reader.check_integrity()?;
-                if let Some(view) = reader.read_v1_view(&intervals)? {
-                    v1_audit.add_ledger(&view);
+                let v1_view = reader.read_v1_view(&intervals)?;
+                if let Some(view) = &v1_view {
+                    v1_audit.add_ledger(view);
                 }
-                audit.add_ledger(
-                    reader.get_identity().site,
-                    &reader.read_entries(&intervals)?,
-                );
+                // The preceding receipt's acknowledgement has the weight of the first selected one.
+                let start = intervals.start().saturating_sub(MAX_RECEIPT_INTERVAL_COUNT);
+                let entries = reader.read_entries(&(start..=*intervals.end()))?;
+                audit.add_ledger(reader.get_identity().site, &entries);
+                if entries.is_empty()
+                    && v1_view.is_none_or(|view| view.is_empty())
+                    && reader.has_gap(&intervals)?
+                {
+                    return Ok(Some(
+                        "the site has not fetched its receipts of this time from the gateways",
+                    ));
+                }
+                return find_migration_problem(&reader, &intervals);
             }
         }
-        Ok(())
+        Ok(None)
     };
     let mut findings = Findings::default();
     for path in &arguments.ledgers {
-        let Err(error) = add_path(path) else { continue };
-        match error.kind {
-            ErrorKind::Corrupt(_) | ErrorKind::CorruptBeforeMigration(_) => {
+        match add_path(path) {
+            Ok(None) => {}
+            Ok(Some(problem)) => findings
+                .problems
+                .push(format!("{}: {problem}", path.display())),
+            Err(
+                error @ LedgerError {
+                    kind: ErrorKind::Corrupt(_) | ErrorKind::CorruptBeforeMigration(_),
+                    ..
+                },
+            ) => {
                 findings.problems.push(error.to_string());
             }
-            _ => return Err(error.into()),
+            Err(error) => return Err(error.into()),
         }
     }
     findings.merge(v1_audit.check_records(&keys));

@@ -10,7 +10,7 @@ use nexbridge_types::NodeId;
 use serde::{Deserialize, Serialize};
 
 /// One site's copy of a record with both signatures.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecordRow {
     pub holder: u32,
     #[serde(with = "hex")]

@@ -92,6 +92,7 @@ impl Audit {
     }
 
     pub fn add_rows(&mut self, rows: Vec<RecordRow>) {
+        let mut added_keys = BTreeSet::new();
         for row in rows
             .into_iter()
             .filter(|row| self.intervals.contains(&row.interval))
@@ -103,7 +104,9 @@ impl Audit {
                 record.get_counterparty(row.holder),
                 row.interval,
             );
-            if self.copies.insert(key, row).is_some() {
+            // A site's ledger and its export may both be supplied.
+            let known = self.copies.entry(key).or_insert_with(|| row.clone());
+            if !added_keys.insert(key) || *known != row {
                 self.problems
                     .push(format!("{name}: the record occurs twice"));
             }

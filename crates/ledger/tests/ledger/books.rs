@@ -38,6 +38,8 @@ pub struct Clearing {
     pub is_period_end: bool,
     /// It makes each of its links pay it 100 GWh, and files no residual that would cancel them.
     pub mask_thief: Option<u32>,
+    /// It computes its position with a weight of 1 kWh.
+    pub misweighted_site: Option<u32>,
     /// Zero keeps the weights.
     pub next_weight_revision: u64,
     pub final_sites: BTreeSet<u32>,
@@ -156,7 +158,11 @@ impl Books {
                 discharged_wh: metered_kwh.max(0) * 1000,
                 charged_wh: (-metered_kwh).max(0) * 1000,
             };
-            let weight_kwh = self.get_weight_kwh(site);
+            let weight_kwh = if clearing.misweighted_site == Some(site) {
+                1
+            } else {
+                self.get_weight_kwh(site)
+            };
             let mut statement = Statement {
                 weight_kwh,
                 metered: vec![metered],

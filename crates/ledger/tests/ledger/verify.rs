@@ -1,6 +1,6 @@
 //! Each check of `ledger verify` fails on the damage that it is for.
 
-use crate::books::{Books, build_example};
+use crate::books::{Books, Clearing, build_example};
 use nexbridge_ledger::export::{
     ExportedRecords, Format, RecordRow, build_record_rows, read_records, write_rows,
 };
@@ -8,7 +8,8 @@ use nexbridge_ledger::verify::Audit;
 use nexbridge_ledger::{Findings, FleetKeys};
 use nexbridge_settlement::Counterparty;
 use nexbridge_types::NodeId;
-use std::fs::File;
+use std::fs::{self, File};
+use std::ops::RangeInclusive;
 
 fn verify_ledgers(books: &Books) -> Findings {
     let keys = FleetKeys::from_manifest(&books.fleet.manifest);
@@ -139,4 +140,109 @@ fn receipt_from_another_history_is_named() {
         &verify_ledgers(&books),
         "site 1, receipt 2, interval 1: the gateways' sum",
     );
+}
+
+#[test]
+fn weight_that_the_gateways_have_not_signed_is_named() {
+    let books =
+        build_example(|index, clearing| clearing.misweighted_site = (index == 1).then_some(2));
+    assert_problem(
+        &verify_ledgers(&books),
+        "site 2, receipt 2, interval 1: its weight is 1 kWh, but the gateways have signed 2000 kWh",
+    );
+}
+
+/// Verifies the past `intervals` in the ledger of site 0, and in its export after `change`.
+fn verify_past_intervals(
+    intervals: RangeInclusive<u32>,
+    change: fn(&mut Vec<RecordRow>),
+) -> Findings {
+    let books = build_example(|_, _| {});
+    let keys = FleetKeys::from_manifest(&books.fleet.manifest);
+    let entries = books
+        .write_ledger(0, Vec::new())
+        .read_entries(&(0..=9))
+        .unwrap();
+    let mut rows = build_record_rows(&entries, &intervals);
+    change(&mut rows);
+    let mut audit = Audit::new(&keys, intervals);
+    audit.has_ended = true;
+    audit.add_ledger(NodeId(0), &entries);
+    audit.add_rows(rows);
+    audit.check_receipts()
+}
+
+#[test]
+fn ledger_and_its_own_export_count_once() {
+    for (intervals, record_count) in [(0..=0, 4), (1..=1, 3), (0..=1, 7)] {
+        let findings = verify_past_intervals(intervals, |_| {});
+        assert_eq!(
+            (findings.record_count, findings.problems),
+            (record_count, Vec::new())
+        );
+    }
+}
+
+#[test]
+fn export_must_have_exactly_the_saved_receipts_of_past_intervals() {
+    assert_problem(
+        &verify_past_intervals(0..=1, |rows| rows.truncate(4)),
+        "site 0: the receipts from interval 1 on are missing",
+    );
+    let findings = verify_past_intervals(0..=1, |rows| {
+        rows[1..4].iter_mut().for_each(|row| row.is_saved = false);
+        rows[3].acknowledgement.clear();
+    });
+    assert_problem(&findings, "its predecessor is marked as unsaved");
+    let findings = verify_past_intervals(0..=1, |rows| {
+        (rows[0].sequence, rows[0].interval) = (99, 99);
+    });
+    assert_problem(&findings, "receipt 99, interval 99: altered");
+}
+
+#[test]
+fn export_without_the_first_receipt_of_a_later_selection_is_named() {
+    let mut books = build_example(|_, _| {});
+    books.add_clearing(&Clearing {
+        metered_kwh: [(0, 0)].into(),
+        ..Clearing::default()
+    });
+    let keys = FleetKeys::from_manifest(&books.fleet.manifest);
+    let entries = books
+        .write_ledger(0, Vec::new())
+        .read_entries(&(0..=9))
+        .unwrap();
+    let mut audit = Audit::new(&keys, 1..=2);
+    audit.add_rows(build_record_rows(&entries, &(2..=2)));
+    assert_problem(
+        &audit.check_receipts(),
+        "receipt 3, interval 2: the receipts before it are missing",
+    );
+}
+
+#[test]
+fn export_in_utf_16_or_with_a_byte_order_mark_has_the_same_rows() {
+    let books = build_example(|_, _| {});
+    let entries = books
+        .write_ledger(0, Vec::new())
+        .read_entries(&(0..=9))
+        .unwrap();
+    let path = books.directory.path().join("export");
+    for format in [Format::Csv, Format::Json] {
+        let format_rows = |rows: &[RecordRow]| {
+            let mut bytes = Vec::new();
+            write_rows(rows, format, &mut bytes).unwrap();
+            String::from_utf8(bytes).unwrap()
+        };
+        let expected = format_rows(&build_record_rows(&entries, &(0..=9)));
+        let marked = format!("\u{feff}{expected}");
+        let utf_16 = marked.encode_utf16().flat_map(u16::to_le_bytes).collect();
+        for bytes in [utf_16, marked.into_bytes()] {
+            fs::write(&path, bytes).unwrap();
+            let ExportedRecords::V2(rows) = read_records(&path, format).unwrap() else {
+                panic!("the export has version 2");
+            };
+            assert_eq!(format_rows(&rows), expected);
+        }
+    }
 }
