@@ -4,7 +4,7 @@ use crate::database::{LedgerReader, Tail};
 use crate::error::LedgerError;
 use crate::migration::MigrationState;
 use crate::receipts::OpenedEntry;
-use crate::v1::MonthlyStatement;
+use crate::v1::{LinkEnd, MonthlyStatement};
 use nexbridge_settlement::{
     Acknowledgement, Certified, Header, Interval, LinkRecord, Opening, Registers,
 };
@@ -42,6 +42,8 @@ pub struct MigrationStatement {
     pub state: MigrationState,
     /// Present if `state` is `Complete` or `Omitted`.
     pub records: Option<MonthlyStatement>,
+    /// By counterparty.
+    pub link_ends: BTreeMap<u32, LinkEnd>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -90,7 +92,13 @@ impl Supplement {
             let has_records =
                 matches!(state, MigrationState::Complete | MigrationState::Omitted(_));
             let records = v1_statement.filter(|_| has_records).cloned();
-            migration = Some(MigrationStatement { state, records });
+            let view = reader.read_v1_view(&(Interval::MAX..=Interval::MAX))?;
+            let link_ends = view.map_or(BTreeMap::new(), |view| view.list_link_ends());
+            migration = Some(MigrationStatement {
+                state,
+                records,
+                link_ends,
+            });
         }
         let tail = reader.read_tail()?;
         let end = build_ledger_end(&tail, *intervals.end(), detail);

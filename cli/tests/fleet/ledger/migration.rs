@@ -115,3 +115,21 @@ fn migrated_fleet_bills_every_metered_watt_hour_once() {
     }
     assert_contains(&fleet.run(VERIFY_ALL), &["their sum: 0 Wh, problems: 0"]);
 }
+
+/// Only the neighbors have those records, and no message returns them.
+#[test]
+#[should_panic(expected = "the restored site lacks records of release 0.1.0")]
+fn restored_site_regains_its_records_of_release_0_1_0() {
+    let fleet = TestFleet::extract_release_0_1_0();
+    fleet.run("fleet upgrade");
+    adapt_to_this_host(&fleet);
+    fleet.run("site restore --data fleet/data/1 backup-1");
+    fleet.run("fleet up");
+    fleet.wait_for_new_interval(&[1]);
+    let records = fleet.read_output("ledger export --data fleet/data/1 --content v1-records");
+    let expected = fs::read_to_string(fleet.get_path("expected/1-records.csv")).unwrap();
+    assert!(
+        records == expected,
+        "the restored site lacks records of release 0.1.0"
+    );
+}

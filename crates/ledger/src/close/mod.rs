@@ -22,6 +22,7 @@ pub use lines::{CloseOptions, Closing, Line, Status};
 pub use previous::read_previous_amounts;
 
 use crate::migration::MigrationState;
+use crate::money::Cents;
 use account::{Account, MigratedPart, PeriodTerms, count_intervals};
 use coverage::check_coverage;
 use defect::Defect;
@@ -87,13 +88,20 @@ pub fn close_month(
         )
     };
     let mut parts = Vec::from_iter(headers.iter().map(build_part));
+    let mut coverage = check_coverage(&manifest.parameters, evidence, &headers, options);
     if parts.is_empty() {
-        let weights_kwh = sites
-            .iter()
-            .map(|site| manifest.get_weight_kwh(*site, upgrade_revision));
+        let weights_kwh =
+            (sites.iter()).map(|site| v1_records.get_weight_kwh(manifest, *site, upgrade_revision));
         parts.push(build_v1_part(&v1_records, &sites, weights_kwh.collect()));
+        let needs_weights = options.operator_payment != Cents::ZERO && !options.is_forced;
+        for &site in sites.iter().filter(|_| needs_weights) {
+            if v1_records.is_weight_unknown(manifest, site, upgrade_revision) {
+                coverage.gaps.push(format!(
+                    "site {site} may have had another capacity in this month, because release 0.1.0 dated no change; --final uses its last one"
+                ));
+            }
+        }
     }
-    let coverage = check_coverage(&manifest.parameters, evidence, &headers, options);
     Ok(build_closing(&sites, &parts, coverage, options))
 }
 

@@ -6,6 +6,7 @@ use super::defect::Defect;
 use crate::migration::MigrationState;
 use crate::money::PICOS_PER_NANO;
 use crate::v1::MonthlyStatement;
+use nexbridge_fleet::build::FIRST_REVISION;
 use nexbridge_settlement::Amount;
 use nexbridge_types::manifest::RevisionKind;
 use nexbridge_types::{Manifest, NodeId};
@@ -17,6 +18,8 @@ pub(super) struct V1Records<'a> {
     pub mirrored_picos: BTreeMap<NodeId, i128>,
     /// Both ends of each link whose statements differ.
     pub mismatched_sites: BTreeSet<NodeId>,
+    /// Their ledgers lack a record that the neighbor has saved, even as a pending one.
+    outdated_sites: BTreeSet<NodeId>,
 }
 
 impl<'a> V1Records<'a> {
@@ -43,7 +46,20 @@ impl<'a> V1Records<'a> {
                 }
             }
         }
+        let mut outdated_sites = BTreeSet::new();
+        for (site, migration) in &evidence.migrations {
+            for (&peer, end) in &migration.link_ends {
+                let other = (evidence.migrations.get(&NodeId(peer)))
+                    .and_then(|other| other.link_ends.get(&site.0));
+                if end.saved_interval
+                    > other.and_then(|other| other.saved_interval.max(other.pending_interval))
+                {
+                    outdated_sites.insert(NodeId(peer));
+                }
+            }
+        }
         Self {
+            outdated_sites,
             statements,
             mirrored_picos,
             mismatched_sites,
@@ -52,6 +68,35 @@ impl<'a> V1Records<'a> {
 
     pub fn has_site(&self, site: NodeId) -> bool {
         self.statements.contains_key(&site) || self.mirrored_picos.contains_key(&site)
+    }
+
+    /// Returns the site's weight in a month before the upgrade: its last capacity under release 0.1.0.
+    pub fn get_weight_kwh(&self, manifest: &Manifest, site: NodeId, upgrade_revision: u64) -> u64 {
+        // A member with records may have left after this month.
+        let revision = if self.has_site(site) {
+            FIRST_REVISION
+        } else {
+            upgrade_revision
+        };
+        manifest.get_weight_kwh(site, revision)
+    }
+
+    /// Whether an undated revision before the upgrade has resized the site, or may have added it after this month.
+    pub fn is_weight_unknown(
+        &self,
+        manifest: &Manifest,
+        site: NodeId,
+        upgrade_revision: u64,
+    ) -> bool {
+        let weight_kwh = self.get_weight_kwh(manifest, site, upgrade_revision);
+        let mut entries = manifest
+            .former_members
+            .iter()
+            .filter(|former| former.member.id == site);
+        entries.any(|former| former.member.get_weight_kwh(FIRST_REVISION) != weight_kwh)
+            || (weight_kwh > 0
+                && upgrade_revision > FIRST_REVISION + 1
+                && !self.mirrored_picos.contains_key(&site))
     }
 
     /// Returns what is due to `site` in the month of the upgrade besides its receipts: its saved total,
@@ -86,10 +131,11 @@ impl<'a> V1Records<'a> {
             return is_known.then_some(amounts).ok_or(Defect::MissingV1Records);
         };
         let is_mismatched = self.mismatched_sites.contains(&site);
+        let is_current = is_accepted || !self.outdated_sites.contains(&site);
         let omitted = match state {
-            // A record that only the neighbor had saved is in this site's opening balance.
-            Some(MigrationState::Complete) => Amount::ZERO,
-            Some(MigrationState::Omitted(amount)) if !is_mismatched || is_accepted => amount,
+            // A record that is pending here and saved at the neighbor is in this site's opening balance.
+            Some(MigrationState::Complete) if is_current => Amount::ZERO,
+            Some(MigrationState::Omitted(amount)) if is_current => amount,
             // A member that left before the upgrade has no receipt that could confirm its records.
             _ if !is_mismatched || (is_accepted && manifest.find_member(site).is_none()) => {
                 Amount::ZERO

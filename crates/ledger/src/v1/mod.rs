@@ -10,7 +10,7 @@ pub mod report;
 pub mod verify;
 mod view;
 
-pub use monthly_statement::{LinkNet, MonthlyStatement};
+pub use monthly_statement::{LinkEnd, LinkNet, MonthlyStatement};
 pub use view::LedgerView;
 
 pub(crate) use format::Summary;

@@ -1,6 +1,7 @@
 //! A member's signed month of version 1 records.
 
 use super::LedgerView;
+use super::format::Chain;
 use crate::money::{Cents, PICOS_PER_NANO};
 use crate::selection::Selection;
 use nexbridge_settlement::Interval;
@@ -31,6 +32,13 @@ pub struct MonthlyStatement {
     pub is_final: bool,
     /// By counterparty.
     pub links: BTreeMap<u32, LinkNet>,
+}
+
+/// The intervals of one end's newest records of a link.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkEnd {
+    pub saved_interval: Option<Interval>,
+    pub pending_interval: Option<Interval>,
 }
 
 impl Signable for MonthlyStatement {
@@ -88,6 +96,18 @@ impl MonthlyStatement {
 }
 
 impl LedgerView {
+    pub(crate) fn list_link_ends(&self) -> BTreeMap<u32, LinkEnd> {
+        let build_end = |chain: &Chain| LinkEnd {
+            saved_interval: chain.get_saved_interval(),
+            pending_interval: chain.get_pending_record().map(|record| record.interval),
+        };
+        self.summary
+            .chains
+            .iter()
+            .map(|(peer, chain)| (*peer, build_end(chain)))
+            .collect()
+    }
+
     /// Whether `key` made the site's own signature on its newest record, or there is no record.
     pub(crate) fn has_signed_with(&self, key: &SignerKey) -> bool {
         let newest = (self.intervals.values().rev()).find(|view| !view.saved.is_empty());

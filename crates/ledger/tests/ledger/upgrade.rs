@@ -37,8 +37,9 @@ fn get_month() -> Selection {
 }
 
 impl Upgrade {
-    /// Period 0 is one idle interval. `change_opening` edits the opening receipt of site 1.
-    fn new(change_opening: impl FnOnce(&mut Statement)) -> Self {
+    /// Period 0 is one idle interval. `change_opening` edits the opening receipt of site 1, and also gets
+    /// the one that its backup would give.
+    fn new(change_opening: impl FnOnce(&mut Statement, Statement)) -> Self {
         let root = tempfile::tempdir().unwrap();
         let archive = concat!(
             env!("CARGO_MANIFEST_DIR"),
@@ -65,8 +66,7 @@ impl Upgrade {
             operator: read_secret_key(&directory.get_operator_key_path()).unwrap(),
             manifest,
         };
-        let build_opening = |site: u32| {
-            let path = directory.get_data_path(NodeId(site));
+        let build_opening = |site: u32, path: PathBuf| {
             let owner = Owner {
                 identity: LedgerReader::open(&path).unwrap().get_identity(),
                 signing_key: fleet.manifest.members[site as usize].keys.signing,
@@ -83,8 +83,15 @@ impl Upgrade {
             statement.residual.amount = migration.balance;
             statement
         };
-        let mut openings = Vec::from_iter((0..5).map(build_opening));
-        change_opening(&mut openings[1]);
+        let mut openings = Vec::from_iter(
+            (0..5).map(|site| build_opening(site, directory.get_data_path(NodeId(site)))),
+        );
+        back_up_ledger(
+            &root.path().join(BACKUP_PATH),
+            &root.path().join(LEDGER_FILE_NAME),
+        )
+        .unwrap();
+        change_opening(&mut openings[1], build_opening(1, root.path().into()));
         let mut books = Books::open_fleet(fleet, openings);
         books.add_clearing(&Clearing {
             price: PRICE,
@@ -150,7 +157,7 @@ fn list_statuses(closing: &Closing) -> Vec<Status> {
 }
 
 fn compute_expected_cents() -> Vec<i128> {
-    let upgrade = Upgrade::new(|_| {});
+    let upgrade = Upgrade::new(|_, _| {});
     upgrade.list_final_cents(&upgrade.sign_ledgers(&[0, 1, 2, 3, 4]), &build_options())
 }
 
@@ -164,7 +171,7 @@ fn assert_site_1_has_status(closing: &Closing, status: Status) {
 
 #[test]
 fn backup_from_before_the_last_old_record_is_not_paid_as_complete() {
-    let upgrade = Upgrade::new(|_| {});
+    let upgrade = Upgrade::new(|_, _| {});
     let mut paths = upgrade.sign_ledgers(&[0, 2, 3, 4]);
     paths.push(upgrade.sign_ledger(1, BACKUP_PATH));
     for (site, is_complete) in [(0, true), (1, false)] {
@@ -199,7 +206,7 @@ fn backup_from_before_the_last_old_record_is_not_paid_as_complete() {
 
 #[test]
 fn balance_that_a_start_without_the_old_ledger_has_omitted_is_paid() {
-    let upgrade = Upgrade::new(|opening| {
+    let upgrade = Upgrade::new(|opening, _| {
         opening.residual = Default::default();
         opening.last_sample.time.0 += 60_000;
         opening.last_sample.charge = MaskedCharge(1);
@@ -213,13 +220,13 @@ fn balance_that_a_start_without_the_old_ledger_has_omitted_is_paid() {
 
 #[test]
 fn upgrade_month_needs_the_statements_of_the_old_records() {
-    let closing = close_log(&Upgrade::new(|_| {}).books, &build_options());
+    let closing = close_log(&Upgrade::new(|_, _| {}).books, &build_options());
     assert_eq!(list_statuses(&closing)[..5], [Status::Missing; 5]);
 }
 
 #[test]
 fn member_that_left_before_the_upgrade_is_missing_without_its_file() {
-    let mut upgrade = Upgrade::new(|_| {});
+    let mut upgrade = Upgrade::new(|_, _| {});
     let manifest = &mut upgrade.books.fleet.manifest;
     let member = manifest.members.remove(1);
     manifest.former_members.push(FormerMember {
@@ -245,7 +252,7 @@ fn member_that_left_before_the_upgrade_is_missing_without_its_file() {
 
 #[test]
 fn site_without_an_old_record_in_the_upgrade_month_states_that() {
-    let mut upgrade = Upgrade::new(|_| {});
+    let mut upgrade = Upgrade::new(|_, _| {});
     upgrade.books.entries[1].truncate(1);
     let february = Selection::parse_month("2027-02").unwrap();
     let intervals = february
@@ -273,7 +280,7 @@ fn site_without_an_old_record_in_the_upgrade_month_states_that() {
 
 #[test]
 fn old_month_keeps_its_members_and_weights() {
-    let mut upgrade = Upgrade::new(|_| {});
+    let mut upgrade = Upgrade::new(|_, _| {});
     let mut nameplate = upgrade.books.fleet.manifest.members[0].nameplate;
     nameplate.capacity = Energy(9_000_000);
     for change in [
@@ -296,4 +303,33 @@ fn old_month_keeps_its_members_and_weights() {
         assert_eq!(shares, [2000, 1000, 3000, 2000, 500]);
         upgrade.books.fleet.manifest.revisions.clear();
     }
+}
+
+#[test]
+fn undated_change_of_capacity_is_named() {
+    let mut upgrade = Upgrade::new(|_, _| {});
+    let former = &mut upgrade.books.fleet.manifest.former_members[0].member;
+    former.nameplate.capacity = Energy(9_000_000);
+    let paths = [0, 1, 2, 3, 4].map(|site| upgrade.get_old_statement_path(site));
+    let mut options = CloseOptions {
+        operator_payment: Cents(8500),
+        ..build_options()
+    };
+    assert!(
+        upgrade.close_files(&paths, &options).problems[0]
+            .starts_with("site 3 may have had another capacity")
+    );
+    options.is_forced = true;
+    assert_eq!(upgrade.close_files(&paths, &options).problems, [""; 0]);
+}
+
+#[test]
+fn site_that_has_migrated_from_an_old_backup_is_disputed() {
+    let upgrade = Upgrade::new(|opening, backup_opening| *opening = backup_opening);
+    let mut paths = upgrade.sign_ledgers(&[0, 2, 3, 4]);
+    paths.push(upgrade.sign_ledger(1, BACKUP_PATH));
+    assert_site_1_has_status(
+        &upgrade.close_files(&paths, &build_options()),
+        Status::Disputed,
+    );
 }

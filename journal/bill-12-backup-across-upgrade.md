@@ -1,0 +1,31 @@
+# A backup of 0.1.0 gave wrong final amounts after the upgrade
+
+Found by a model tester of the fleet's tools.
+
+## How it showed
+
+A restored ledger had 4 of its 20 old records and did not say so. The close paid 27.81 for 89.54. After one start on an
+empty directory, it paid 52.21 for 70.95.
+
+## Cause
+
+Nothing tied the old tables to the opening receipt, which the gateways return.
+
+## Fix
+
+`migration.rs` derives the opening balance from the old tables again, and compares it with the receipt. If records are
+lost, the statement says `INCOMPLETE`, `verify` names it, and the member is missing; `--accept` pays it from its
+neighbors' copies. If the receipt was filed without the tables, the file states the omitted balance and the close pays
+it. A site that has migrated from an old backup is exposed by its neighbors' newest saved intervals.
+
+Comparing the links' totals alone would dispute honest members, because a record may be saved at one end and pending at
+the other.
+
+Tests: `backup_from_before_the_last_old_record_is_not_paid_as_complete`,
+`balance_that_a_start_without_the_old_ledger_has_omitted_is_paid`,
+`site_that_has_migrated_from_an_old_backup_is_disputed`.
+
+## Cost
+
+Still open: the site does not fetch the lost records from its neighbors, which would take the replication protocol of
+0.1.0. I did not build that. `restored_site_regains_its_records_of_release_0_1_0` is expected to fail.
