@@ -237,6 +237,10 @@ def test_master_switches_over_and_back_with_time_tagged_commands(fleet: Fleet) -
         assert not main.points[SETPOINT].transmit(cause=c104.Cot.ACTIVATION)
         assert fleet.fetch_status()["commanded_w"] == 3_000_000
         main.wait_for_values({OUTCOME: OUTCOME_REFUSED})
+        wait_until(
+            "the metrics show the refusal",
+            lambda: "nexbridge_iec104_newest_command_refused 1" in fetch_metrics(fleet),
+        )
         metrics = fetch_metrics(fleet)
         assert "nexbridge_iec104_connections 2" in metrics
         assert "nexbridge_iec104_failed_connections_total 0" in metrics

@@ -48,4 +48,5 @@ def test_metrics_are_valid_and_cover_the_alert_rules(tmp_path: Path) -> None:
         "nexbridge_tls_certificate_expiry_timestamp_seconds",
         "nexbridge_iec104_commands_total",
         "nexbridge_iec104_gateway_reachable",
+        "nexbridge_iec104_newest_command_refused",
     }
