@@ -4,7 +4,7 @@
 use nexbridge_battery::{Battery, BatteryEvent};
 use nexbridge_protocol::{ClockReading, MAX_DATAGRAM_LENGTH, Node, SavedClock, Transmit};
 use nexbridge_types::battery::LearnedLimits;
-use nexbridge_types::{Instant, Service};
+use nexbridge_types::{Instant, Service, Setpoint, Signed};
 use std::ops::DerefMut;
 use std::time::Duration;
 
@@ -23,6 +23,9 @@ pub trait Machine {
 
     /// Follows every battery reading, whether or not `limits` have changed.
     fn save_limits(&mut self, limits: LearnedLimits);
+
+    /// Follows every new setpoint at a gateway. The next process passes it to [`Node::restore_setpoint`].
+    fn save_setpoint(&mut self, setpoint: Signed<Setpoint>);
 }
 
 /// Everything that a pass acts on, apart from the node.
@@ -40,6 +43,7 @@ pub struct EventLoop {
     /// The earliest timeout of the services when they last ran.
     service_deadline: Option<Instant>,
     next_clock_reading_at: Instant,
+    saved_setpoint_sequence: Option<u64>,
 }
 
 impl EventLoop {
@@ -49,6 +53,7 @@ impl EventLoop {
             node,
             service_deadline: Some(now),
             next_clock_reading_at: now,
+            saved_setpoint_sequence: None,
         };
         event_loop.update_clock(now, machine);
         event_loop
@@ -91,6 +96,7 @@ impl EventLoop {
             }
         }
         self.send_datagrams(now, socket);
+        self.save_setpoint(now, machine);
         if self.node.has_service_events() || self.service_deadline.is_some_and(|time| now >= time) {
             self.node.drive_services(now, services);
             self.service_deadline = services
@@ -113,6 +119,16 @@ impl EventLoop {
         self.next_clock_reading_at = now + CLOCK_READING_PERIOD;
         if let Some(saved) = self.node.handle_clock_reading(now, machine.read_clocks()) {
             machine.save_clock(saved);
+        }
+    }
+
+    fn save_setpoint(&mut self, now: Instant, machine: &mut impl Machine) {
+        if self.node.get_manifest().member.id.is_gateway()
+            && let Some(status) = self.node.get_setpoint(now)
+            && let sequence = status.setpoint.value.sequence
+            && self.saved_setpoint_sequence.replace(sequence) != Some(sequence)
+        {
+            machine.save_setpoint(status.setpoint);
         }
     }
 

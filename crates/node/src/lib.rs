@@ -3,6 +3,7 @@
 mod background;
 mod clock;
 mod data_directory;
+mod durable_file;
 mod event_loop;
 mod handle;
 mod machine;

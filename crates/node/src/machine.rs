@@ -5,11 +5,13 @@ use crate::clock::{read_uptime, read_wall_clock};
 use crate::state_file::StateFile;
 use nexbridge_protocol::{ClockReading, Node, SavedClock};
 use nexbridge_types::battery::LearnedLimits;
+use nexbridge_types::{Setpoint, Signed};
 use std::path::{Path, PathBuf};
 
 const CLOCK_FILE_NAME: &str = "clock.json";
 /// Release 0.1.0 took gain errors for limits, so its `battery-limits.json` is not read.
 const LIMITS_FILE_NAME: &str = "learned-limits.json";
+const SETPOINT_FILE_NAME: &str = "setpoint.json";
 const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
 /// A wall clock that is further from fleet time is reported in the log.
 const MAX_SILENT_ERROR_MS: u64 = 5_000;
@@ -18,8 +20,11 @@ pub(crate) struct LocalMachine {
     clock_file: StateFile<SavedClock>,
     limits_file: StateFile<LearnedLimits>,
     limits: LearnedLimits,
+    setpoint_file: StateFile<Signed<Setpoint>>,
     offset_path: Option<PathBuf>,
     boot_id: u64,
+    /// Whether an earlier process has had the fleet time with this data directory.
+    pub has_run_before: bool,
 }
 
 impl LocalMachine {
@@ -30,17 +35,24 @@ impl LocalMachine {
         offset_path: Option<PathBuf>,
     ) -> std::io::Result<Self> {
         let clock_file = StateFile::new(data_directory.join(CLOCK_FILE_NAME));
-        if let Some(saved) = clock_file.read_value() {
+        let saved_clock = clock_file.read_value();
+        if let Some(saved) = saved_clock {
             node.restore_clock(saved);
         }
         let limits_file = StateFile::new(data_directory.join(LIMITS_FILE_NAME));
         let limits = limits_file.read_value().unwrap_or_default();
         node.restore_limits(limits);
+        let setpoint_file = StateFile::new(data_directory.join(SETPOINT_FILE_NAME));
+        if let Some(setpoint) = setpoint_file.read_value() {
+            node.restore_setpoint(setpoint);
+        }
         Ok(Self {
             clock_file,
             limits_file,
             limits,
+            setpoint_file,
             offset_path,
+            has_run_before: saved_clock.is_some(),
             // With a random id, every start counts as a boot.
             boot_id: read_boot_id().map_or_else(getrandom::u64, Ok)?,
         })
@@ -49,8 +61,6 @@ impl LocalMachine {
 
 impl Machine for LocalMachine {
     fn read_clocks(&mut self) -> ClockReading {
-        self.clock_file.flush_value();
-        self.limits_file.flush_value();
         ClockReading {
             wall_time: read_wall_clock(self.offset_path.as_deref()),
             boot_id: self.boot_id,
@@ -63,12 +73,16 @@ impl Machine for LocalMachine {
         if error_ms.unsigned_abs() > MAX_SILENT_ERROR_MS {
             log::warn!("the wall clock differs from fleet time by {error_ms:+} ms");
         }
-        self.clock_file.write_value(clock);
+        self.clock_file.write_value(&clock);
+    }
+
+    fn save_setpoint(&mut self, setpoint: Signed<Setpoint>) {
+        self.setpoint_file.write_value(&setpoint);
     }
 
     fn save_limits(&mut self, limits: LearnedLimits) {
         if std::mem::replace(&mut self.limits, limits) != limits {
-            self.limits_file.write_value(limits);
+            self.limits_file.write_value(&limits);
         }
     }
 }

@@ -34,6 +34,10 @@ pub struct Command {
     pub controller: Option<Controller>,
     /// Keeps the site out of service.
     pub is_power_held: bool,
+    /// Likewise, while the site catches up after its start.
+    pub has_outdated_manifest: bool,
+    /// As the newest announcement states it.
+    pub is_fleet_active: bool,
     newest_lease: Option<HeldLease>,
     /// With `diffuse`, the input to the newest instance. The epochs' leases then grant only the authority.
     diffused_offer: Option<Offer>,
@@ -50,6 +54,8 @@ impl Command {
             flood: Flood::default(),
             controller,
             is_power_held: false,
+            has_outdated_manifest: false,
+            is_fleet_active: false,
             newest_lease: None,
             diffused_offer: None,
             reported_result: None,
@@ -122,6 +128,7 @@ impl Command {
                 age: report.age,
                 initiator: report.initiator,
                 parent: report.parent,
+                is_manifest_current: report.is_manifest_current,
                 usual_age: report.usual_age,
                 gateways: lease.gateways,
                 holds_command: lease.holds_command,
@@ -150,6 +157,13 @@ impl Command {
         self.request_write(now);
     }
 
+    /// An idle site delivers nothing, so an active fleet must not count on its power.
+    fn may_offer_power(&self) -> bool {
+        !self.is_power_held
+            && !self.has_outdated_manifest
+            && (self.flood.has_setpoint() || !self.is_fleet_active)
+    }
+
     pub fn build_offer(
         &mut self,
         now: Instant,
@@ -157,10 +171,10 @@ impl Command {
         mut request: OfferRequest,
         parameters: &FleetParameters,
     ) -> Offer {
+        request.is_permitted &= self.may_offer_power();
         let Some(controller) = &mut self.controller else {
             return Offer::EMPTY;
         };
-        request.is_permitted &= !self.is_power_held;
         let command = self.flood.get_commanded_power(now).unwrap_or_default();
         self.diffused_offer = (parameters.finish == Finish::Diffuse)
             .then(|| self.diffused_offer.unwrap_or(Offer::EMPTY));
@@ -174,10 +188,10 @@ impl Command {
     }
 
     pub fn build_diffused_offer(&mut self, now: Instant, mut request: OfferRequest) -> Offer {
+        request.is_permitted &= self.may_offer_power();
         let Some(controller) = &mut self.controller else {
             return Offer::EMPTY;
         };
-        request.is_permitted &= !self.is_power_held;
         let command = self.flood.get_commanded_power(now).unwrap_or_default();
         *self
             .diffused_offer
@@ -191,7 +205,7 @@ impl Command {
         self.request_write(now);
     }
 
-    /// Must follow every setpoint that `flood` accepts.
+    /// Must follow every setpoint that `flood` accepts or drops.
     pub fn handle_setpoint(&mut self, now: Instant) {
         match &mut self.controller {
             Some(controller) if self.flood.has_setpoint() => controller.handle_setpoint(now),

@@ -2,7 +2,9 @@
 
 use crate::wire::frame::{Frame, SetpointId};
 use nexbridge_types::setpoint::{MAX_SETPOINT_LIFETIME_MS, MAX_SETPOINT_POWER};
-use nexbridge_types::{FleetParameters, GatewaySet, Instant, Power, Setpoint, Signed, StopState};
+use nexbridge_types::{
+    FleetParameters, FleetTime, GatewaySet, Instant, Power, Setpoint, Signed, StopState,
+};
 use std::cmp::Ordering;
 use std::time::Duration;
 
@@ -42,9 +44,9 @@ pub struct PeerFloodState {
 }
 
 impl PeerFloodState {
-    pub fn handle_acknowledgement(&mut self, id: SetpointId, is_request: bool) {
-        self.held = self.held.max(Some(id));
-        if is_request {
+    /// Takes the peer's statement that it holds no setpoint.
+    pub fn handle_request(&mut self) {
+        if self.held.take().is_some() {
             self.repeat_frame();
         }
     }
@@ -63,6 +65,7 @@ struct HeldSetpoint {
     signed: Signed<Setpoint>,
     id: SetpointId,
     accepted_at: Instant,
+    /// By the lifetime that the neighbors state. It omits the time that a copy has spent in queues.
     expires_at: Instant,
 }
 
@@ -73,14 +76,35 @@ pub struct Flood {
     /// The gateway sets of superseded setpoints, with the time until which a node that has missed
     /// the newer ones may still apply them.
     earlier_quorums: Vec<(GatewaySet, Instant)>,
+    /// A reading of the fleet clock, and when it was taken.
+    pub clock: Option<(FleetTime, Instant)>,
+    /// The newest setpoint of this gateway's previous process, until the node holds any.
+    stored: Option<Signed<Setpoint>>,
+    /// Whether the node has dropped a setpoint, which its neighbors may take it to hold.
+    has_dropped_setpoint: bool,
 }
 
 impl Flood {
     pub fn get_status(&self, now: Instant) -> Option<SetpointStatus> {
         self.newest.as_ref().map(|held| SetpointStatus {
             setpoint: held.signed.clone(),
-            remaining_lifetime: held.expires_at - now,
+            remaining_lifetime: self.compute_expiry(held) - now,
         })
+    }
+
+    /// The signed times cover any delay. The stated lifetime covers a fleet time that is unknown or set back.
+    fn compute_expiry(&self, held: &HeldSetpoint) -> Instant {
+        let setpoint = &held.signed.value;
+        let end_ms = (setpoint.issued_at.0).saturating_add(setpoint.lifetime_ms.into());
+        self.clock.map_or(held.expires_at, |(time, read_at)| {
+            let remaining = Duration::from_millis(end_ms.saturating_sub(time.0));
+            (read_at + remaining.min(held.expires_at - read_at)).min(held.expires_at)
+        })
+    }
+
+    /// Takes the newest setpoint of an earlier process. It commands nothing unless an older one appears.
+    pub fn restore_setpoint(&mut self, signed: Signed<Setpoint>) {
+        self.stored = Some(signed);
     }
 
     /// Whether the fleet has been given a setpoint that no stop order voids.
@@ -91,7 +115,7 @@ impl Flood {
     pub fn get_commanded_power(&self, now: Instant) -> Option<Power> {
         self.newest
             .as_ref()
-            .filter(|held| now < held.expires_at && self.has_setpoint())
+            .filter(|held| now < self.compute_expiry(held) && self.has_setpoint())
             .map(|held| held.signed.value.power)
     }
 
@@ -99,7 +123,7 @@ impl Flood {
     pub fn get_next_expiry(&self, now: Instant) -> Option<Instant> {
         let expiries = self.earlier_quorums.iter().map(|(_, until)| *until);
         expiries
-            .chain(self.newest.as_ref().map(|held| held.expires_at))
+            .chain(self.newest.as_ref().map(|held| self.compute_expiry(held)))
             .filter(|expiry| *expiry > now)
             .min()
     }
@@ -112,7 +136,10 @@ impl Flood {
         present: GatewaySet,
         parameters: &FleetParameters,
     ) -> bool {
-        let newest = self.newest.as_ref().filter(|held| now < held.expires_at);
+        let newest = self
+            .newest
+            .as_ref()
+            .filter(|held| now < self.compute_expiry(held));
         present
             .is_majority_of(newest.map_or(parameters.gateways, |held| held.signed.value.gateways))
             && self
@@ -132,17 +159,20 @@ impl Flood {
         signed: Signed<Setpoint>,
         parameters: &FleetParameters,
     ) -> Result<(), SetpointError> {
-        match &self.newest {
-            Some(held) if held.signed == signed => Ok(()),
-            Some(held) if held.id.sequence >= signed.value.sequence => Err(SetpointError::Stale {
-                sequence: signed.value.sequence,
+        let sequence = signed.value.sequence;
+        if (self.newest.as_ref()).is_none_or(|held| held.id.sequence < sequence) {
+            self.accept(now, signed.clone(), MAX_SETPOINT_LIFETIME_MS, parameters)?;
+        }
+        match self.newest.as_ref().filter(|held| held.signed != signed) {
+            Some(held) => Err(SetpointError::Stale {
+                sequence,
                 newest_sequence: held.id.sequence,
             }),
-            _ => self.accept(now, signed, MAX_SETPOINT_LIFETIME_MS, parameters),
+            None => Ok(()),
         }
     }
 
-    /// Verifies a setpoint for which `is_new` holds, and makes it the newest.
+    /// Verifies a setpoint for which `is_new` holds, and makes it the newest, unless the stored one is newer.
     pub fn accept(
         &mut self,
         now: Instant,
@@ -191,6 +221,21 @@ impl Flood {
                     .push((old.signed.value.gateways, old.expires_at)),
             }
         }
+        if let Some(stored) = self
+            .stored
+            .take()
+            .filter(|stored| self.is_new(stored.into()))
+        {
+            let is_dated = (self.clock).is_some_and(|(time, _)| stored.value.issued_at <= time);
+            let lifetime_ms = if is_dated {
+                stored.value.lifetime_ms
+            } else {
+                0
+            };
+            if let Err(error) = self.accept(now, stored, lifetime_ms, parameters) {
+                log::debug!("ignoring the stored setpoint: {error}");
+            }
+        }
         Ok(())
     }
 
@@ -224,13 +269,29 @@ impl Flood {
     /// Drops the newest setpoint if its key has been revoked, so that a stolen key cannot block the
     /// fleet with a huge sequence. Returns whether it did.
     pub fn drop_revoked_setpoint(&mut self, parameters: &FleetParameters) -> bool {
-        self.newest
+        let is_dropped = self
+            .newest
             .take_if(|held| {
                 !parameters
                     .operator_keys
                     .contains(&held.signed.value.operator_key)
             })
-            .is_some()
+            .is_some();
+        self.has_dropped_setpoint |= is_dropped;
+        is_dropped
+    }
+
+    /// Whether every datagram must tell the neighbor that this node holds no setpoint.
+    pub fn needs_setpoint(&self) -> bool {
+        self.has_dropped_setpoint && self.newest.is_none()
+    }
+
+    /// Takes a peer's statement that it holds the setpoint `id`. One that this node has not verified may
+    /// be of a revoked key, and then says nothing about the later setpoints with lower sequences.
+    pub fn handle_acknowledgement(&self, peer: &mut PeerFloodState, id: SetpointId) {
+        if !self.is_new(id) {
+            peer.held = peer.held.max(Some(id));
+        }
     }
 
     pub fn is_awaiting_reply(&self, peer: &PeerFloodState) -> bool {

@@ -1,5 +1,6 @@
 //! The contract between a node and the protocols that share its links, such as settlement.
 
+use crate::keys::SignerKey;
 use crate::{
     BatteryReading, Energy, FleetTime, GatewaySet, Instant, NodeId, NodeManifest, Power, StopState,
 };
@@ -78,6 +79,8 @@ pub struct RoundReport {
     pub gateways: GatewaySet,
     /// Whether the component has the gateway majority that delivering a command requires.
     pub holds_command: bool,
+    /// Whether a gateway started the epoch, and this node has that gateway's revision of the manifest.
+    pub is_manifest_current: bool,
     /// Whether this site is counted with a working battery and is not drained. False at a gateway.
     pub is_in_service: bool,
     /// The unexpired setpoint, if any, regardless of `holds_command`.
@@ -139,6 +142,8 @@ pub enum ServiceEvent {
     /// About once a second at a site. `None` if the battery does not answer.
     Battery(Option<BatteryReading>),
     ManifestChanged(Box<NodeManifest>),
+    /// The operator keys of every revision that the node has seen, removed ones included.
+    OperatorKeyHistory(Vec<SignerKey>),
 }
 
 #[derive(Clone, Debug)]
@@ -150,6 +155,8 @@ pub enum ServiceOutput {
     SendReliable { peer: NodeId, payload: Vec<u8> },
     /// Makes the node use a new manifest, which the service has verified and stored.
     ApplyManifest(Box<NodeManifest>),
+    /// Gives all services a [`ServiceEvent::OperatorKeyHistory`].
+    PublishOperatorKeyHistory(Vec<SignerKey>),
     /// Makes the node follow a stop order, which the service has verified.
     ApplyStop(StopState),
     /// While true, the site relays and is counted, but stays out of service.

@@ -16,7 +16,7 @@ pub struct Setpoint {
     pub sequence: u64,
     pub power: Power,
     pub issued_at: FleetTime,
-    /// Validity from the submission to a gateway. Forwarding never renews it.
+    /// Validity from `issued_at`, or from the submission to a gateway if that is earlier. Forwarding never renews it.
     pub lifetime_ms: u32,
     /// A component delivers the command only if it contains a majority of these gateways.
     pub gateways: GatewaySet,

@@ -5,8 +5,8 @@ use crate::keys::SignerKey;
 use crate::signed::Signable;
 use serde::{Deserialize, Serialize};
 
-/// The effect of the newest [`StopOrder`]. The default is that of a fleet that has never been stopped.
-/// Of two states the greater one holds, so a stop outranks a release with the same sequence.
+/// The effect of a [`StopOrder`]. The default is that of a fleet that has never been stopped.
+/// A stop outranks a release with the same sequence.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct StopState {
     /// Orders and setpoints share one sequence space.
@@ -30,6 +30,15 @@ pub struct StopOrder {
     pub issued_at: FleetTime,
     /// One of the manifest's `operator_keys`.
     pub operator_key: SignerKey,
+}
+
+impl StopOrder {
+    /// Whether this order follows `other` both in sequence and in fleet time. Clients choose the sequence,
+    /// and gateways check the time. If neither of two orders supersedes the other, a stop prevails.
+    pub fn supersedes(&self, other: &Self) -> bool {
+        self.state > other.state && self.issued_at >= other.issued_at
+            || self.state == other.state && self.issued_at > other.issued_at
+    }
 }
 
 impl Signable for StopOrder {

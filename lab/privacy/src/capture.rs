@@ -73,6 +73,7 @@ fn describe_frame(frame: &Frame) -> Value {
         Frame::SetpointAcknowledgement(id) => {
             json!({ "type": "setpoint_acknowledgement", "sequence": id.sequence })
         }
+        Frame::SetpointRequest => json!({ "type": "setpoint_request" }),
         Frame::Segment(segment) => json!({
             "type": "segment",
             "channel": format!("{:?}", segment.channel).to_lowercase(),

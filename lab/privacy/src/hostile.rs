@@ -107,6 +107,8 @@ impl HostileNeighbor {
             totals: FleetTotals { lanes, unit },
         };
         let statement = Statement {
+            manifest_revision: 1,
+            is_fleet_active: false,
             initiator: NodeId(0),
             unit_exponent: unit.exponent,
             time: None,

@@ -48,6 +48,7 @@ fn classify_frame(frame: &Frame) -> String {
         Frame::TimeHint(_) => "time hint".into(),
         Frame::Mean(_) => "mean".into(),
         Frame::Diffusion(_) => "diffusion".into(),
+        Frame::SetpointRequest => "setpoint request".into(),
     }
 }
 

@@ -7,6 +7,7 @@ use nexbridge_scenario::DiskState;
 use nexbridge_settlement::gateway::MemoryStore;
 use nexbridge_settlement::rows::LedgerRows;
 use nexbridge_types::battery::LearnedLimits;
+use nexbridge_types::{Setpoint, Signed};
 use std::collections::VecDeque;
 
 #[derive(Clone, Default)]
@@ -14,6 +15,8 @@ pub struct DataDirectory {
     pub ledger: Ledger,
     /// A gateway's protection against replayed setpoints.
     pub watermark: Option<Watermark>,
+    /// A gateway's newest setpoint.
+    pub setpoint: Option<Box<Signed<Setpoint>>>,
     /// A gateway's log. A running process holds it.
     pub pool: MemoryStore,
     pub clock: Option<SavedClock>,

@@ -13,7 +13,7 @@ use nexbridge_battery_simulator::BatteryBank;
 use nexbridge_node::{Machine, Socket};
 use nexbridge_protocol::{ClockReading, Direction, SavedClock, Transmit};
 use nexbridge_types::battery::LearnedLimits;
-use nexbridge_types::{Instant, NodeId, Power};
+use nexbridge_types::{Instant, NodeId, Power, Setpoint, Signed};
 use rand::rngs::SmallRng;
 use std::time::Duration;
 
@@ -132,6 +132,10 @@ impl Machine for SimulatedMachine<'_> {
 
     fn save_clock(&mut self, clock: SavedClock) {
         self.directory.clock = Some(clock);
+    }
+
+    fn save_setpoint(&mut self, setpoint: Signed<Setpoint>) {
+        self.directory.setpoint = Some(Box::new(setpoint));
     }
 
     fn save_limits(&mut self, limits: LearnedLimits) {

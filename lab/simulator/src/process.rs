@@ -57,6 +57,9 @@ impl Process {
         if let Some(saved) = directory.clock {
             node.restore_clock(saved);
         }
+        if let Some(setpoint) = directory.setpoint.clone() {
+            node.restore_setpoint(*setpoint);
+        }
         if let Some(controller) = node.get_controller_mut()
             && let Some(profile) = world.find_profile(manifest.member.id)
         {

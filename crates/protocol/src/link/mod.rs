@@ -34,6 +34,8 @@ const REKEY_INTERVAL: Duration = Duration::from_secs(3600);
 const MIN_BURST_LENGTH: u64 = 4;
 /// For this long after a burst of loss, a link is expected to have more.
 const LOSS_BURST_MEMORY: Duration = Duration::from_secs(60);
+/// After this many processes of the peer, the link starts again instead of remembering another.
+const MAX_FORMER_INCARNATION_COUNT: usize = 64;
 
 /// A session that this node has accepted and that the initiator has yet to use.
 struct PendingSession {
@@ -65,6 +67,8 @@ pub struct Link {
     loss_bursts_expected_until: Instant,
     is_reply_due: bool,
     has_peer_restarted: bool,
+    /// The peer's incarnations whose streams this node has discarded.
+    former_incarnations: Vec<u64>,
 }
 
 impl Link {
@@ -88,6 +92,7 @@ impl Link {
             loss_bursts_expected_until: now,
             is_reply_due: false,
             has_peer_restarted: false,
+            former_incarnations: Vec::new(),
             peer,
         }
     }
@@ -95,6 +100,16 @@ impl Link {
     /// Returns true once after each first session with a new process of the peer.
     pub fn take_peer_restart(&mut self) -> bool {
         std::mem::take(&mut self.has_peer_restarted)
+    }
+
+    /// Whether the peer may continue streams that this node has discarded, as after another process has
+    /// used its key. Only a new link, which has a new incarnation, makes the peer discard them too.
+    pub fn needs_replacement(&self) -> bool {
+        let is_former =
+            |session: &Session| self.former_incarnations.contains(&session.peer_incarnation);
+        self.has_peer_restarted
+            && (self.current.as_ref().is_some_and(is_former)
+                || self.former_incarnations.len() > MAX_FORMER_INCARNATION_COUNT)
     }
 
     pub fn has_loss_bursts(&self, now: Instant) -> bool {
@@ -242,10 +257,11 @@ impl Link {
 
     fn promote_session(&mut self, now: Instant, session: Session, rng: &mut impl Rng) {
         let incarnation = session.peer_incarnation;
-        self.previous = self
-            .current
-            .replace(session)
-            .filter(|old| old.peer_incarnation == incarnation);
+        self.previous = self.current.replace(session);
+        let former = self
+            .previous
+            .take_if(|old| old.peer_incarnation != incarnation);
+        (self.former_incarnations).extend(former.map(|old| old.peer_incarnation));
         if self.previous.is_none() {
             self.pending
                 .take_if(|pending| pending.session.peer_incarnation != incarnation);

@@ -13,7 +13,7 @@ impl Node {
             .flood
             .drop_revoked_setpoint(&manifest.parameters)
         {
-            self.command.request_write(now);
+            self.command.handle_setpoint(now);
             self.neighbors
                 .iter_mut()
                 .for_each(|neighbor| neighbor.flood = PeerFloodState::default());

@@ -15,7 +15,7 @@ pub use transmit::Transmit;
 
 use crate::command::Command;
 use crate::context::Context;
-use crate::link::{Identity, Liveness};
+use crate::link::{Identity, Link, Liveness};
 use crate::rounds::Rounds;
 use crate::{ClockReading, Counters, EpochTap, SavedClock, SetpointError, SetpointStatus};
 use neighbor::{Neighbor, build_link_sets, has_slow_links};
@@ -197,6 +197,11 @@ impl Node {
         outcome
     }
 
+    /// Takes the newest setpoint of an earlier process, so that no setpoint that it has superseded returns.
+    pub fn restore_setpoint(&mut self, setpoint: Signed<Setpoint>) {
+        self.command.flood.restore_setpoint(setpoint);
+    }
+
     /// Takes what an earlier process stored for [`Self::handle_clock_reading`], before the first call of it.
     /// A node saves its clock once it has a fleet time, so the saved clock also shows that it has run before.
     pub fn restore_clock(&mut self, saved: SavedClock) {
@@ -211,6 +216,7 @@ impl Node {
         reading: ClockReading,
     ) -> Option<SavedClock> {
         let saved = self.rounds.handle_clock_reading(now, reading);
+        self.update_flood_clock(now);
         if !self.command.is_in_round()
             && let Some(time) = self.rounds.clock.report_time(now)
         {
@@ -349,6 +355,14 @@ impl Node {
         }
     }
 
+    /// Starts a new session at both ends.
+    fn replace_link(&mut self, now: Instant, link_index: usize) {
+        let member = self.neighbors[link_index].link.peer.clone();
+        let link = Link::new(now, &self.identity, member, &mut self.entropy);
+        self.neighbors[link_index] = Neighbor::new(link);
+        self.update_link_state(now, link_index);
+    }
+
     fn report_link_failure(&mut self, now: Instant, link_index: usize) {
         self.run_rounds(now, |rounds, context| {
             rounds.handle_link_failure(context, link_index)
@@ -358,6 +372,11 @@ impl Node {
     fn handle_new_setpoint(&mut self, now: Instant) {
         self.command.handle_setpoint(now);
         self.mark_all_links_pending();
+    }
+
+    /// Must follow every change of the fleet clock.
+    fn update_flood_clock(&mut self, now: Instant) {
+        self.command.flood.clock = self.get_fleet_time(now).map(|time| (time, now));
     }
 
     fn mark_all_links_pending(&mut self) {
@@ -400,6 +419,7 @@ impl Node {
             rng: &mut self.rng,
         };
         step(&mut self.rounds, &mut context);
+        self.update_flood_clock(now);
         // Replacing the generator's key after each use erases the seeds of earlier masks.
         if self.rng.get_word_pos() > 0 {
             self.rng = ChaCha12Rng::from_rng(&mut self.rng);

@@ -4,9 +4,9 @@ use super::{Direction, Node};
 use crate::flood::PeerFloodState;
 use crate::wire::datagram::{Header, LinkHeader};
 use crate::wire::frame::Frame;
+use crate::wire::setpoint::CompactSetpoint;
 use crate::wire::{DatagramError, MAX_DATAGRAM_LENGTH};
 use nexbridge_types::{Instant, ServiceEvent};
-use std::cmp::Ordering;
 use std::net::SocketAddr;
 
 impl Node {
@@ -57,6 +57,14 @@ impl Node {
             &mut buffer,
             &mut self.entropy,
         );
+        if link.needs_replacement() {
+            log::warn!(
+                "restarting the session with node {}: several processes have used its key",
+                header.sender
+            );
+            self.replace_link(now, link_index);
+            return Ok(());
+        }
         self.update_link_state(now, link_index);
         let Some(mut plaintext) = outcome? else {
             return Ok(());
@@ -93,6 +101,42 @@ impl Node {
         Ok(())
     }
 
+    fn receive_setpoint(
+        &mut self,
+        now: Instant,
+        link_index: usize,
+        setpoint: CompactSetpoint,
+        remaining_lifetime_ms: u32,
+        is_request: bool,
+    ) {
+        let (flood, parameters) = (&mut self.command.flood, &self.manifest.parameters);
+        let id = setpoint.get_id();
+        let is_new = flood.is_new(id);
+        let accept =
+            |signed| (flood.accept(now, signed, remaining_lifetime_ms, parameters)).is_ok();
+        if is_new && !setpoint.iterate_candidates(parameters).any(accept) {
+            self.counters.rejected_setpoints += 1;
+            return;
+        }
+        let expiry_order = flood.merge_expiry(now, id, remaining_lifetime_ms);
+        if expiry_order.is_gt() {
+            for neighbor in &mut self.neighbors {
+                neighbor.flood = PeerFloodState::default();
+            }
+        }
+        let peer_state = &mut self.neighbors[link_index].flood;
+        // A peer that repeats a setpoint holds no newer one, whatever it has acknowledged before.
+        if is_request || expiry_order.is_lt() {
+            *peer_state = PeerFloodState::default();
+        }
+        if expiry_order.is_ge() {
+            flood.handle_acknowledgement(peer_state, id);
+        }
+        if is_new || expiry_order.is_gt() {
+            self.handle_new_setpoint(now);
+        }
+    }
+
     fn handle_frame(
         &mut self,
         now: Instant,
@@ -112,42 +156,11 @@ impl Node {
                 setpoint,
                 remaining_lifetime_ms,
             } => {
-                let id = setpoint.get_id();
-                if self.command.flood.is_new(id) {
-                    let (flood, parameters) = (&mut self.command.flood, &self.manifest.parameters);
-                    let is_accepted = setpoint.iterate_candidates(parameters).any(|signed| {
-                        flood
-                            .accept(now, signed, remaining_lifetime_ms, parameters)
-                            .is_ok()
-                    });
-                    if !is_accepted {
-                        self.counters.rejected_setpoints += 1;
-                        return Ok(());
-                    }
-                    self.handle_new_setpoint(now);
-                }
-                let peer_state = &mut self.neighbors[link_index].flood;
-                match self
-                    .command
-                    .flood
-                    .merge_expiry(now, id, remaining_lifetime_ms)
-                {
-                    Ordering::Equal => peer_state.handle_acknowledgement(id, is_request),
-                    Ordering::Less => *peer_state = PeerFloodState::default(),
-                    Ordering::Greater => {
-                        for neighbor in &mut self.neighbors {
-                            neighbor.flood = PeerFloodState::default();
-                        }
-                        self.neighbors[link_index]
-                            .flood
-                            .handle_acknowledgement(id, is_request);
-                        self.handle_new_setpoint(now);
-                    }
-                }
+                self.receive_setpoint(now, link_index, setpoint, remaining_lifetime_ms, is_request)
             }
-            Frame::SetpointAcknowledgement(id) => self.neighbors[link_index]
-                .flood
-                .handle_acknowledgement(id, false),
+            Frame::SetpointAcknowledgement(id) => (self.command.flood)
+                .handle_acknowledgement(&mut self.neighbors[link_index].flood, id),
+            Frame::SetpointRequest => self.neighbors[link_index].flood.handle_request(),
             Frame::Mean(frame) => self.rounds.mean.handle_frame(link_index, frame),
             Frame::Diffusion(frame) => {
                 self.run_rounds(now, |rounds, context| {

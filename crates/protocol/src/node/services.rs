@@ -1,9 +1,9 @@
 //! Connects a node to the services that share its links.
 
-use super::{Neighbor, Node};
-use crate::link::{BacklogOverflow, Link};
+use super::Node;
+use crate::link::BacklogOverflow;
 use nexbridge_types::service::MAX_MESSAGE_LENGTH;
-use nexbridge_types::{Channel, Instant, NodeId, Service, ServiceOutput};
+use nexbridge_types::{Channel, Instant, NodeId, Service, ServiceEvent, ServiceOutput};
 use std::ops::DerefMut;
 
 const MAX_OUTBOX_LENGTH: usize = 64;
@@ -43,6 +43,9 @@ impl Node {
                         ServiceOutput::ApplyManifest(manifest) => {
                             self.apply_manifest(now, manifest)
                         }
+                        ServiceOutput::PublishOperatorKeyHistory(keys) => {
+                            (self.events).push_back((None, ServiceEvent::OperatorKeyHistory(keys)))
+                        }
                         ServiceOutput::BlockPeers(peers) => self.blocked_peers = peers,
                         ServiceOutput::HoldPower(is_held) => self.command.is_power_held = is_held,
                         ServiceOutput::ApplyStop(state) => self.command.handle_stop(now, state),
@@ -78,9 +81,7 @@ impl Node {
         if let Err(BacklogOverflow) = neighbor.get_stream_mut(channel).push_message(payload) {
             log::warn!("restarting the session with node {peer}: its {channel:?} backlog is full");
             self.counters.dropped_messages += 1;
-            let member = neighbor.link.peer.clone();
-            *neighbor = Neighbor::new(Link::new(now, &self.identity, member, &mut self.entropy));
-            self.update_link_state(now, link_index);
+            self.replace_link(now, link_index);
         }
     }
 

@@ -77,6 +77,9 @@ impl Node {
         {
             Frame::TimeHint(hint).encode(&mut output);
         }
+        if !output.is_empty() && self.command.flood.needs_setpoint() {
+            Frame::SetpointRequest.encode(&mut output);
+        }
         if output.len() >= MeanFrame::MAX_LENGTH
             && let Some(frame) = self.rounds.mean.poll_frame(link_index)
         {

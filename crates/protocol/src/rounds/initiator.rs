@@ -37,6 +37,8 @@ impl Rounds {
             initiator: self.id,
             unit_exponent: LaneUnit::from_parameters(parameters).exponent,
             time,
+            manifest_revision: parameters.revision,
+            is_fleet_active: context.command.flood.has_setpoint(),
             duration_ms: duration.as_millis().try_into().unwrap_or(u16::MAX),
             latency_ms: latency.as_millis().try_into().unwrap_or(u16::MAX),
             basis: Basis::None,

@@ -176,6 +176,8 @@ impl Rounds {
             age: context.now - epoch.started_at,
             usual_age: epoch.announcement.statement.get_duration() + lease.timing.period,
             initiator: Some(initiator),
+            is_manifest_current: initiator.is_gateway()
+                && epoch.announcement.statement.manifest_revision <= context.parameters.revision,
             parent: parent_index.map(|index| context.peers[index]),
             ..RoundReport::default()
         };

@@ -85,6 +85,9 @@ pub struct Rounds {
     /// The distinct digests of results that are known to count this node, newest first.
     counted_digests: VecDeque<i32>,
     unsent_total: Option<Box<RoundReport>>,
+    /// The revision in the first announcement of a gateway since the start. Until the node has it, it may
+    /// trust operator keys that were removed long ago.
+    initial_revision: Option<u64>,
 }
 
 impl Rounds {
@@ -106,6 +109,7 @@ impl Rounds {
             membership_tag: None,
             counted_digests: VecDeque::new(),
             unsent_total: None,
+            initial_revision: None,
         }
     }
 
@@ -316,6 +320,11 @@ impl Rounds {
             self.receive_lease(context, id, &announcement, started_at);
         }
         let timing = statement.get_timing(parameters);
+        if id.rank.is_gateway_term() {
+            (self.initial_revision).get_or_insert(statement.manifest_revision);
+        }
+        context.command.has_outdated_manifest = Some(parameters.revision) < self.initial_revision;
+        context.command.is_fleet_active = statement.is_fleet_active;
         let request = OfferRequest {
             unit: statement.get_unit(),
             timing,

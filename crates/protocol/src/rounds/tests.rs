@@ -82,6 +82,8 @@ impl Site {
             is_interrupted: false,
         };
         let statement = Statement {
+            manifest_revision: 1,
+            is_fleet_active: false,
             initiator,
             unit_exponent: unit.exponent,
             time: initiator.is_gateway().then(|| self.get_true_time()),

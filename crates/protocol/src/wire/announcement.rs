@@ -10,7 +10,7 @@ use std::fmt;
 use std::time::Duration;
 
 /// Upper bound of the encoded length.
-pub const MAX_ANNOUNCEMENT_LENGTH: usize = 132 + 4 * LANE_COUNT;
+pub const MAX_ANNOUNCEMENT_LENGTH: usize = 144 + 4 * LANE_COUNT;
 
 /// Identifies one node's term as initiator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -84,6 +84,10 @@ pub struct Statement {
     pub unit_exponent: u8,
     /// The fleet time at the start of the epoch. Only a gateway states one.
     pub time: Option<FleetTime>,
+    /// That of the initiator's manifest.
+    pub manifest_revision: u64,
+    /// Whether the initiator holds a setpoint that no stop order voids, so that the sites move power.
+    pub is_fleet_active: bool,
     /// The measured duration of an epoch.
     pub duration_ms: u16,
     /// That duration, as far as it shows how long an announcement travels.

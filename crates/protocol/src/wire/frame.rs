@@ -21,6 +21,7 @@ const SETPOINT_ACKNOWLEDGEMENT_TAG: u8 = 0x05;
 const MESSAGE_TAG: u8 = 0x06;
 const SEGMENT_TAG: u8 = 0x07;
 const STREAM_ACKNOWLEDGEMENT_TAG: u8 = 0x08;
+const SETPOINT_REQUEST_TAG: u8 = 0x09;
 const TIME_HINT_TAG: u8 = 0x10;
 const MEAN_TAG: u8 = 0x20;
 const DIFFUSION_TAG: u8 = 0x21;
@@ -69,6 +70,8 @@ pub enum Frame<'a> {
     },
     /// Names the newest setpoint that the sender holds.
     SetpointAcknowledgement(SetpointId),
+    /// The sender has dropped its setpoint, and holds none.
+    SetpointRequest,
     Message {
         channel: Channel,
         payload: &'a [u8],
@@ -108,6 +111,7 @@ impl<'a> Frame<'a> {
                 output.put_u64_le(id.sequence);
                 output.put_u32_le(id.signature_prefix);
             }
+            Self::SetpointRequest => output.put_u8(SETPOINT_REQUEST_TAG),
             Self::Message { channel, payload } => {
                 output.put_u8(MESSAGE_TAG);
                 output.put_u8(*channel as u8);
@@ -154,6 +158,7 @@ impl<'a> Frame<'a> {
                 sequence: input.try_get_u64_le()?,
                 signature_prefix: input.try_get_u32_le()?,
             })),
+            SETPOINT_REQUEST_TAG => Ok(Self::SetpointRequest),
             MESSAGE_TAG => {
                 let channel = decode_value(input)?;
                 let length = usize::from(input.try_get_u16_le()?);

@@ -2,6 +2,8 @@
 
 use crate::network::{Network, build_ring_manifest};
 use nexbridge_protocol::wire::DatagramError;
+use nexbridge_protocol::wire::WIRE_VERSION;
+use nexbridge_protocol::wire::datagram::Kind;
 use nexbridge_types::{NodeId, ServiceOutput};
 use std::net::SocketAddr;
 
@@ -139,7 +141,7 @@ fn sessions_are_rekeyed_without_a_link_failure() {
         .capture
         .iter()
         .flatten()
-        .filter(|(.., datagram)| datagram[0] == 0x22)
+        .filter(|(.., datagram)| datagram[0] == WIRE_VERSION << 4 | Kind::Response as u8)
         .count();
     assert!(
         (1..=2).contains(&response_count),

@@ -210,7 +210,7 @@ impl Network {
             fleet_id,
             sequence,
             power: Power(power_w),
-            issued_at: FleetTime(0),
+            issued_at: FleetTime(WALL_ORIGIN_MS as u64 + self.now.0 / 1000),
             lifetime_ms,
             gateways,
             operator_key,

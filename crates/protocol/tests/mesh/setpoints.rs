@@ -178,3 +178,140 @@ fn setpoint_floods_although_another_operator_key_has_the_same_prefix() {
     network.run_for(1.0);
     network.assert_power(0..2, 100_000);
 }
+
+#[test]
+fn site_that_is_stopped_alone_offers_no_power() {
+    let mut network = Network::start(build_ring_manifest(6, 1));
+    network.hosts[3].observer.output = Some(ServiceOutput::ApplyStop(StopState {
+        sequence: 1,
+        is_stopped: true,
+    }));
+    network.submit_setpoint(6, network.build_setpoint(3, 600_000, 30_000));
+    network.run_for(10.0);
+    network.assert_power([3], 0);
+    network.assert_power(0..6, 600_000);
+}
+
+#[test]
+fn emptied_site_offers_no_power_until_it_has_the_gateways_revision() {
+    let mut manifest = build_ring_manifest(6, 1);
+    manifest.parameters.revision = 2;
+    let mut network = Network::start(manifest);
+    network.manifest.parameters.revision = 1;
+    network.hosts[3] = network.start_host(3);
+    network.submit_setpoint(6, network.build_setpoint(1, 600_000, 30_000));
+    network.run_for(10.0);
+    network.assert_power([3], 0);
+    network.manifest.parameters.revision = 2;
+    apply_manifest(&mut network, [3]);
+    network.run_for(10.0);
+    assert!(network.hosts[3].power > Power::ZERO);
+}
+
+#[test]
+fn delay_at_a_gateway_or_a_site_does_not_extend_a_setpoint() {
+    for is_gateway_late in [false, true] {
+        let mut network = Network::start(build_ring_manifest(6, 1));
+        let setpoint = network.build_setpoint(1, 600_000, 5_000);
+        if !is_gateway_late {
+            network.hosts[3].is_paused = true;
+            network.submit_setpoint(6, setpoint.clone());
+        }
+        network.run_for(0.9);
+        network.hosts[3].is_paused = false;
+        network.submit_setpoint(6, setpoint);
+        network.run_for(4.0);
+        network.assert_power(0..6, 600_000);
+        network.run_for(0.2);
+        let now = network.now;
+        assert!(
+            network
+                .hosts
+                .iter()
+                .all(|host| host.node.get_commanded_power(now).is_none())
+        );
+    }
+}
+
+#[test]
+fn superseded_setpoint_does_not_return_when_a_cut_off_gateway_restarts() {
+    let mut network = Network::start(build_ring_manifest(6, 1));
+    network.submit_setpoint(6, network.build_setpoint(1, 600_000, 30_000));
+    network.run_for(1.0);
+    network.partition(&[6]);
+    network.run_for(4.0);
+    let newer = network.build_setpoint(2, -60_000, 30_000);
+    network.hosts[6] = network.start_host(6);
+    (network.hosts[6].node).restore_setpoint(Signed::new(newer, &OPERATOR));
+    network.blocked.clear();
+    for _ in 0..200 {
+        network.run_for(0.05);
+        assert!(network.hosts.iter().all(|host| host.power <= Power(1_000)));
+    }
+    network.assert_power(0..6, -60_000);
+}
+
+const REVOKED: SecretKey = SecretKey::from_bytes([201; 32]);
+
+fn start_with_two_operator_keys() -> Network {
+    let mut manifest = build_ring_manifest(6, 1);
+    (manifest.parameters.operator_keys).push(REVOKED.derive_public_keys().signing);
+    Network::start(manifest)
+}
+
+/// Submits a setpoint of the key `REVOKED`, and removes that key from the manifest of later starts.
+fn submit_and_revoke(network: &mut Network, index: usize) {
+    let setpoint = Setpoint {
+        operator_key: network.manifest.parameters.operator_keys.pop().unwrap(),
+        ..network.build_setpoint(1_000, 100_000, 1_000)
+    };
+    let signed = Signed::new(setpoint, &REVOKED);
+    (network.hosts[index]
+        .node
+        .submit_setpoint(network.now, signed))
+    .unwrap();
+}
+
+fn apply_manifest(network: &mut Network, indexes: impl IntoIterator<Item = usize>) {
+    let manifests = network.manifest.build_node_manifests();
+    for index in indexes {
+        let manifest = Box::new(manifests[index].clone());
+        network.hosts[index].observer.output = Some(ServiceOutput::ApplyManifest(manifest));
+    }
+}
+
+#[test]
+fn removal_of_the_last_setpoints_key_idles_running_and_restarted_sites_alike() {
+    let mut network = start_with_two_operator_keys();
+    submit_and_revoke(&mut network, 6);
+    network.run_for(2.0);
+    apply_manifest(&mut network, 0..7);
+    network.machines[3].charge_excess = -10.0;
+    network.hosts[3] = network.start_host(3);
+    network.run_for(20.0);
+    network.assert_power(0..6, 0);
+}
+
+#[test]
+fn acknowledgement_of_a_revoked_setpoint_blocks_no_later_one() {
+    let mut network = start_with_two_operator_keys();
+    submit_and_revoke(&mut network, 6);
+    network.run_for(0.03);
+    apply_manifest(&mut network, 0..7);
+    network.run_for(1.0);
+    network.submit_setpoint(6, network.build_setpoint(1, 600_000, 30_000));
+    network.run_for(5.0);
+    network.assert_power(0..6, 600_000);
+}
+
+#[test]
+fn site_that_drops_a_revoked_setpoint_gets_the_valid_one_again() {
+    let mut network = start_with_two_operator_keys();
+    network.submit_setpoint(6, network.build_setpoint(1, 600_000, 30_000));
+    network.run_for(1.0);
+    submit_and_revoke(&mut network, 3);
+    apply_manifest(&mut network, 0..7);
+    network.run_for(2.0);
+    let power = network.hosts[3].node.get_commanded_power(network.now);
+    assert_eq!(power, Some(Power(600_000)));
+}

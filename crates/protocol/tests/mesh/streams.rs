@@ -58,3 +58,23 @@ fn overflow_of_the_backlog_starts_a_new_session_at_both_ends() {
     network.run_for(1.0);
     assert_eq!(network.hosts[1].observer.payloads, [[2]]);
 }
+
+#[test]
+fn messages_flow_again_after_a_second_process_has_used_the_key() {
+    for (index, process_count) in [(0, 1), (1, 1), (1, 70)] {
+        let mut network = Network::start(build_ring_manifest(4, 1));
+        send_reliable(&mut network, vec![1]);
+        network.run_for(1.0);
+        let second = network.start_host(index);
+        let original = std::mem::replace(&mut network.hosts[index], second);
+        for _ in 0..process_count {
+            network.hosts[index] = network.start_host(index);
+            network.run_for(0.5);
+        }
+        network.hosts[index] = original;
+        network.run_for(5.0);
+        send_reliable(&mut network, vec![2]);
+        network.run_for(1.0);
+        assert_eq!(network.hosts[1].observer.payloads, [[1], [2]]);
+    }
+}
