@@ -14,7 +14,7 @@ pub struct Arguments {
     operator: OperatorArguments,
 }
 
-/// Exits with 1 unless a gateway with the majority has acknowledged the order.
+/// Exits with 1 unless a gateway has stored the order, and the mesh has confirmed it.
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let (operator, _) = arguments.operator.create_operator()?;
     let operator = operator.with_source(&describe_source("stop"));
@@ -23,12 +23,12 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     } else {
         ("Stop", operator.submit_stop())
     };
-    let (receipt, client) = (submission.wait_for_replies(), operator.get_client());
-    if receipt.is_acknowledged() && !receipt.is_delivered() {
+    let (receipt, client) = (submission.wait_for_all_replies(), operator.get_client());
+    let reason = (receipt.iter_acknowledgements())
+        .find_map(|acknowledgement| acknowledgement.unconfirmed_reason.as_ref());
+    if let Some(reason) = reason.filter(|_| !receipt.is_delivered()) {
         // Unlike a setpoint, the order needs no majority.
-        print_line(&format!(
-            "{name}: accepted, but no gateway has a majority, so it may reach only part of the fleet"
-        ));
+        print_line(&format!("{name}: accepted, but {reason}"));
     } else {
         print_line(&format!("{name}: {}", receipt.describe_replies(client)));
     }

@@ -20,7 +20,7 @@ pub struct SetpointRequest {
     pub sequence: u64,
     pub power_w: i64,
     pub issued_at_ms: u64,
-    /// Validity from the submission, at most 30,000.
+    /// Validity from `issued_at_ms`, at most 30,000.
     pub lifetime_ms: u32,
     /// Bit `i` is gateway `g<i>`. The component with a majority of these delivers the command.
     /// Must equal the status's `gateway_mask`, unless `overrides_gateways` is true.
@@ -129,7 +129,11 @@ pub struct Acknowledgement {
     /// 0 for a stop or a release, which does not expire.
     pub expires_in_ms: u64,
     /// Whether the gateway's component has the gateway majority, without which no setpoint is delivered.
+    /// For a stop or a release, whether it is stored, and a gateway majority and a site have confirmed it.
     pub holds_command: bool,
+    /// Why `holds_command` is false for a stop or a release.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unconfirmed_reason: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]

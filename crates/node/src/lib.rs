@@ -20,4 +20,4 @@ pub use data_directory::lock_data_directory;
 pub use event_loop::{EventLoop, Machine, Peripherals, Socket};
 pub use handle::{QueueError, RuntimeHandle};
 pub use runtime::{Runtime, RuntimeOptions};
-pub use stop::StopHandle;
+pub use stop::{StopHandle, UnconfirmedOrder};

@@ -6,7 +6,7 @@ use crate::handle::Job;
 use crate::machine::LocalMachine;
 use crate::service_manager::ServiceManager;
 use crate::socket::MeshSocket;
-use crate::stop::{StopHandle, StopService};
+use crate::stop::{Countersigner, StopHandle, StopService};
 use crate::{EventLoop, Peripherals, RuntimeHandle, read_clock, read_wall_clock};
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token, Waker};
@@ -81,9 +81,9 @@ impl Runtime {
         }: RuntimeOptions,
     ) -> io::Result<Self> {
         let now = read_clock();
-        let stop_handle = StopHandle::open(&data_directory);
-        let stop_service = StopService::new(stop_handle.clone(), manifest.parameters.clone());
-        let mut services: Vec<Box<dyn Service>> = vec![Box::new(stop_service)];
+        let stop_handle = StopHandle::open(&data_directory, manifest.parameters.clone());
+        let is_gateway = manifest.member.id.is_gateway();
+        let mut services: Vec<Box<dyn Service>> = Vec::new();
         if EventLog::is_enabled() {
             services.push(Box::new(EventLog {
                 id: manifest.member.id,
@@ -96,6 +96,14 @@ impl Runtime {
             controller.get_device_mut().set_profile(profile);
         }
         let mut machine = LocalMachine::open(&mut node, &data_directory, clock_offset_path)?;
+        let countersigner = is_gateway.then(|| Countersigner {
+            secret: secret.clone(),
+            has_run_before: machine.has_run_before,
+        });
+        services.push(Box::new(StopService::new(
+            stop_handle.clone(),
+            countersigner,
+        )));
         let event_loop = EventLoop::start(now, node, &mut machine);
         let poll = Poll::new()?;
         let socket = MeshSocket::bind(listen, poll.registry(), SOCKET_TOKEN)?;
@@ -198,6 +206,7 @@ impl Runtime {
                 log::warn!("{error}; only its watchdog will stop it");
             }
         }
+        self.stop_handle.close_file();
         result
     }
 

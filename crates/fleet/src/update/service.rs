@@ -16,6 +16,8 @@ pub struct ManifestService {
     results: Receiver<JobResult>,
     /// When to write the updates again that the disk has refused.
     retry_deadline: Option<Instant>,
+    /// The revision up to which the other services know the operator keys.
+    key_history_revision: u64,
 }
 
 impl ManifestService {
@@ -31,6 +33,7 @@ impl ManifestService {
             result_sender,
             results,
             retry_deadline: None,
+            key_history_revision: 0,
         }
     }
 
@@ -117,6 +120,10 @@ impl Service for ManifestService {
         }
         self.retry_storage(now);
         let revision = self.store.get_log_revision();
+        if std::mem::replace(&mut self.key_history_revision, revision) != revision {
+            let keys = self.store.get_operator_key_history();
+            return Some(ServiceOutput::PublishOperatorKeyHistory(keys));
+        }
         if revision > self.replicator.get_revision() {
             self.replicator
                 .handle_stored_revision(now, revision, self.store.get_node_manifest());

@@ -134,6 +134,8 @@ struct Shared {
     /// Held during disk I/O, so the event loop never locks it.
     log: Mutex<UpdateLog>,
     current: Mutex<Current>,
+    /// The operator keys of the installed manifest and of every update.
+    operator_key_history: Mutex<Vec<SignerKey>>,
     log_revision: AtomicU64,
     has_unstored_updates: AtomicBool,
     wake: OnceLock<Box<dyn Fn() + Send + Sync>>,
@@ -147,6 +149,14 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex
         .lock()
         .expect("no thread panics while it holds the manifest store")
+}
+
+fn record_operator_keys(history: &mut Vec<SignerKey>, update: &ManifestUpdate) {
+    for key in &update.parameters.operator_keys {
+        if !history.contains(key) {
+            history.push(*key);
+        }
+    }
 }
 
 impl ManifestStore {
@@ -178,17 +188,20 @@ impl ManifestStore {
     fn open(mut current: Current, data_directory: &Path) -> Self {
         let authority_key = current.excerpt.parameters.authority_key;
         let mut log = UpdateLog::new(data_directory.join("manifest-updates"), authority_key);
+        let mut key_history = current.excerpt.parameters.operator_keys.clone();
         while let Some(update) = log.replay_next().unwrap_or_else(|error| {
             log::warn!("{error:#}; fetching it again from a neighbor");
             None
         }) {
             current.apply_update(&update);
+            record_operator_keys(&mut key_history, &update);
         }
         Self(Arc::new(Shared {
             log_revision: AtomicU64::new(log.revision),
             has_unstored_updates: AtomicBool::new(false),
             log: Mutex::new(log),
             current: Mutex::new(current),
+            operator_key_history: Mutex::new(key_history),
             wake: OnceLock::new(),
         }))
     }
@@ -200,6 +213,10 @@ impl ManifestStore {
     /// Returns the current full manifest without copying it. `None` at a site.
     pub fn get_manifest(&self) -> Option<Arc<Manifest>> {
         lock(&self.0.current).manifest.clone()
+    }
+
+    pub(super) fn get_operator_key_history(&self) -> Vec<SignerKey> {
+        lock(&self.0.operator_key_history).clone()
     }
 
     /// The newest revision whose update this node has.
@@ -232,6 +249,7 @@ impl ManifestStore {
             candidate.apply_update(&update);
             validate_node_manifest(&candidate.excerpt)?;
             log.append_update(content);
+            record_operator_keys(&mut lock(&self.0.operator_key_history), &update);
             // Copy and change the full manifest outside the lock that the event loop takes.
             candidate = Current {
                 excerpt: self.get_node_manifest(),

@@ -29,6 +29,7 @@ fn build_acknowledgement(sequence: u64, holds_command: bool) -> Acknowledgement 
         sequence,
         fleet_time_ms: read_fleet_time_ms(),
         expires_in_ms: 0,
+        unconfirmed_reason: None,
         holds_command,
     }
 }

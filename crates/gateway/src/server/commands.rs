@@ -7,9 +7,10 @@ use crate::api::{Acknowledgement, Refusal, RefusalCode, SetpointRequest, StopReq
 use axum::Json;
 use axum::extract::{ConnectInfo, Request, State};
 use axum::http::header;
+use nexbridge_node::UnconfirmedOrder;
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::signed::Signable;
-use nexbridge_types::{Setpoint, Signed, StopOrder};
+use nexbridge_types::{Setpoint, Signed, StopOrder, StopState};
 use serde::de::DeserializeOwned;
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -17,6 +18,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 const MAX_BODY_LENGTH: usize = 4096;
+/// Leaves 0.5 s of the client's timeout to the network.
+const ORDER_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
+const ORDER_POLL_PERIOD: Duration = Duration::from_millis(5);
 const BODY_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_USER_AGENT_LENGTH: usize = 100;
 const RECENT_COMMAND_COUNT: usize = 64;
@@ -136,7 +140,7 @@ async fn wait_for_delivery(state: &Arc<GatewayState>, sequence: u64) -> bool {
 ///
 /// A stop idles every battery and makes the gateways refuse setpoints. It does not expire.
 #[utoipa::path(post, path = "/v1/stop", request_body = StopRequest, responses(
-    (status = 200, description = "Forwarded to the mesh and stored", body = Acknowledgement),
+    (status = 200, description = "Accepted. With holds_command, also stored and confirmed by the mesh", body = Acknowledgement),
     (status = 400, description = "Malformed, or larger than 4,096 bytes", body = Refusal),
     (status = 403, description = "Not signed by one of the fleet's operator keys", body = Refusal),
     (status = 408, description = "The body took more than 5 s", body = Refusal),
@@ -149,16 +153,33 @@ pub(super) async fn submit_stop_order(
 ) -> Result<Json<Acknowledgement>, Refusal> {
     let source = describe_source(&request);
     let signed = Signed::<StopOrder>::from(read_json::<StopRequest>(request).await?);
+    // A task of its own outlives the connection, so that every accepted order is logged.
+    (tokio::spawn(execute_stop_order(state, signed, source)).await)
+        .map_err(|error| Refusal::new(RefusalCode::Unavailable, error.to_string()))?
+        .map(Json)
+}
+
+async fn execute_stop_order(
+    state: Arc<GatewayState>,
+    signed: Signed<StopOrder>,
+    source: String,
+) -> Result<Acknowledgement, Refusal> {
     let order = signed.value.clone();
     verify_command(&state, &signed, order.fleet_id, order.operator_key)?;
     let submission = state.run_on_node(move |state, node, now| {
         let mut view = state.lock_view();
-        let acknowledgement =
-            view.admit_stop_order(now, node, state.read_wall_clock(), &signed.value)?;
+        let acknowledgement = view
+            .admit_stop_order(now, node, state.read_wall_clock(), &signed.value)
+            .map_err(|refusal| view.complete_refusal(now, refusal))?;
         state.stop.merge_order(signed);
         Ok(acknowledgement)
     });
-    let outcome = submission.await;
+    let mut outcome = submission.await;
+    if let Ok(acknowledgement) = &mut outcome {
+        let confirmation = wait_for_confirmation(&state, order.state).await;
+        acknowledgement.holds_command = confirmation.is_ok();
+        acknowledgement.unconfirmed_reason = confirmation.err().map(|reason| reason.to_string());
+    }
     let record = CommandRecord {
         time_ms: 0,
         sequence: order.state.sequence,
@@ -173,12 +194,24 @@ pub(super) async fn submit_stop_order(
         outcome: describe_outcome(&outcome),
     };
     log_command(&state, record);
-    if outcome.is_ok() {
-        // The order is already flooding, so only the answer waits for the disk.
-        let stop = state.stop.clone();
-        drop(tokio::task::spawn_blocking(move || stop.store_order()).await);
+    outcome
+}
+
+/// The order is already flooding, so only the answer waits for the mesh and the disk.
+async fn wait_for_confirmation(
+    state: &GatewayState,
+    order: StopState,
+) -> Result<(), UnconfirmedOrder> {
+    let deadline = Instant::now() + ORDER_CONFIRMATION_TIMEOUT;
+    loop {
+        let outcome = state.stop.check_delivery(order);
+        if matches!(outcome, Ok(()) | Err(UnconfirmedOrder::Superseded))
+            || Instant::now() >= deadline
+        {
+            return outcome;
+        }
+        tokio::time::sleep(ORDER_POLL_PERIOD).await;
     }
-    outcome.map(Json)
 }
 
 async fn read_json<T: DeserializeOwned>(request: Request) -> Result<T, Refusal> {

@@ -97,6 +97,12 @@ impl GatewayState {
                 message: format!("Settlement is delayed: {}", settlement.description),
             });
         }
+        status
+            .alarms
+            .extend(self.stop.get_storage_error().map(|error| Alarm {
+                severity: Severity::Warning,
+                message: format!("The newest stop or release is not stored: {error}"),
+            }));
         if self.is_history_failing.load(Ordering::Relaxed) {
             status.alarms.push(Alarm {
                 severity: Severity::Warning,

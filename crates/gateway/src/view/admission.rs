@@ -17,6 +17,8 @@ pub const MAX_LIFETIME: Duration = Duration::from_secs(30);
 /// has given up, however long the request has waited in a socket.
 pub const MAX_COMMAND_AGE: Duration = Duration::from_secs(2);
 const MAX_FUTURE_MS: u64 = 5_000;
+/// A release that is dated ahead would end a stop that a cut-off gateway accepts meanwhile.
+const MAX_RELEASE_LEAD_MS: u64 = 300;
 /// A smaller excess is a command for everything that the fleet has. A larger one is a wrong unit.
 const MAX_RATING_MULTIPLE: i64 = 10;
 /// Every accepted setpoint floods the mesh, so the rate is limited to 100 a second.
@@ -25,6 +27,8 @@ const BURST_COUNT: u32 = 100;
 /// The limit on `sequence` is twice the fleet time in nanoseconds. It grows, so that no accepted
 /// sequence can block the fleet for good.
 const MAX_SEQUENCE_PER_MS: u64 = 2_000_000;
+/// The least such limit, so that a fleet time near 1970 cannot keep out a stop from a correct clock.
+const MIN_SEQUENCE_LIMIT: u64 = 1 << 61;
 
 /// The highest sequence of a setpoint, and the key that signed it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +41,8 @@ pub struct Watermark {
 pub(super) struct Admission {
     pub watermark: Option<Watermark>,
     pub stop: StopState,
+    /// The `issued_at` of the stop in force.
+    pub stopped_at: Option<FleetTime>,
     started_at: Instant,
     /// The theoretical arrival time of the generic cell rate algorithm.
     next_arrival: Instant,
@@ -47,6 +53,7 @@ impl Admission {
         Self {
             watermark,
             stop: StopState::default(),
+            stopped_at: None,
             started_at: now,
             next_arrival: now,
         }
@@ -126,9 +133,28 @@ impl Admission {
         time: FleetTime,
     ) -> Result<(), Refusal> {
         let state = order.state;
-        let is_newer =
-            state > self.stop && (state.is_stopped || state.sequence > self.get_highest_sequence());
-        self.check_freshness(state.sequence, is_newer, order.issued_at, now, time)
+        let is_newer = state >= self.stop
+            && (state.is_stopped || state.sequence > self.get_setpoint_sequence());
+        if state.is_stopped {
+            return self.check_freshness(state.sequence, is_newer, order.issued_at, now, time);
+        }
+        // A release must not be dated before the stop that it ends, even if that stop's time was wrong.
+        let earliest = self.stopped_at.unwrap_or_default();
+        let time = time.max(earliest);
+        self.check_freshness(state.sequence, is_newer, order.issued_at, now, time)?;
+        let (issued_at_ms, latest_ms) = (order.issued_at.0, time.0 + MAX_RELEASE_LEAD_MS);
+        if (earliest.0..=latest_ms).contains(&issued_at_ms) {
+            return Ok(());
+        }
+        let message = format!(
+            "issued_at_ms of a release is {issued_at_ms}, expected the stop's {} to {latest_ms}",
+            earliest.0
+        );
+        Err(Refusal {
+            highest_sequence: Some(self.get_highest_sequence()),
+            fleet_time_ms: Some(time.0),
+            ..Refusal::new(RefusalCode::StaleTime, message)
+        })
     }
 
     /// Its refusals carry what the client needs to sign again.
@@ -143,7 +169,8 @@ impl Admission {
         let highest_sequence = self.get_highest_sequence();
         let max_age_ms = MAX_COMMAND_AGE.min(now - self.started_at).as_millis() as u64;
         let (earliest_ms, latest_ms) = (time.0.saturating_sub(max_age_ms), time.0 + MAX_FUTURE_MS);
-        let max_sequence = time.0.saturating_mul(MAX_SEQUENCE_PER_MS);
+        let max_sequence =
+            (time.0.saturating_mul(MAX_SEQUENCE_PER_MS)).max(MIN_SEQUENCE_LIMIT + time.0);
         let (code, message) = if !is_newer {
             (
                 RefusalCode::StaleSequence,
@@ -263,6 +290,32 @@ mod tests {
                 find_refusal(&mut admission, 0, 20, TIME.0),
                 setpoint_refusal
             );
+        }
+    }
+
+    #[test]
+    fn stop_passes_at_any_fleet_time_and_a_release_is_dated_between_the_stop_and_now() {
+        let mut admission = Admission::new(None, Instant(0));
+        for (stopped_at_ms, is_stopped, issued_at_ms, expected_correction) in [
+            (0, true, TIME.0, None),
+            (TIME.0 - 5, false, TIME.0 - 6, Some(TIME.0)),
+            (TIME.0 - 5, false, TIME.0 + 301, Some(TIME.0)),
+            (TIME.0 * 2, false, TIME.0, Some(TIME.0 * 2)),
+            (TIME.0 * 2, false, TIME.0 * 2, None),
+        ] {
+            admission.stopped_at = Some(FleetTime(stopped_at_ms));
+            let order = StopOrder {
+                fleet_id: [0; 16],
+                state: StopState {
+                    sequence: 1_800_000_000_000_000,
+                    is_stopped,
+                },
+                issued_at: FleetTime(issued_at_ms),
+                operator_key: SignerKey::default(),
+            };
+            let outcome = admission.admit_stop_order(&order, Instant(9_000_000), TIME);
+            let correction = outcome.err().map(|refusal| refusal.fleet_time_ms.unwrap());
+            assert_eq!(correction, expected_correction, "{order:?}");
         }
     }
 

@@ -223,6 +223,8 @@ impl FleetView {
     /// Takes the node's newest stop order. Call it before every submission and synchronization.
     pub fn set_stop_order(&mut self, now: Instant, order: Option<StopOrder>) {
         self.admission.stop = order.as_ref().map(|order| order.state).unwrap_or_default();
+        let stop = order.as_ref().filter(|order| order.state.is_stopped);
+        self.admission.stopped_at = stop.map(|order| order.issued_at);
         self.stop_order = order;
         let setpoint = self.setpoint.take();
         self.set_setpoint(now, setpoint);
@@ -269,7 +271,13 @@ impl FleetView {
         order: &StopOrder,
     ) -> Result<Acknowledgement, Refusal> {
         self.synchronize_node(now, node, wall_time);
-        if order.state != self.admission.stop {
+        // A client signs the same order again for a gateway whose clock differs.
+        let is_repetition = (self.stop_order.as_ref())
+            .is_some_and(|held| held.state == order.state && held.issued_at >= order.issued_at);
+        if !is_repetition {
+            if !order.state.is_stopped {
+                self.check_sequence_lead(now, order.state.sequence)?;
+            }
             (self.admission).admit_stop_order(order, now, self.get_fleet_time(now))?;
             self.set_stop_order(now, Some(order.clone()));
         }
@@ -287,6 +295,7 @@ impl FleetView {
             sequence,
             fleet_time_ms: self.get_fleet_time(now).0,
             expires_in_ms: 0,
+            unconfirmed_reason: None,
             holds_command: (self.get_fresh_report(now))
                 .is_some_and(|report| report.gateways.is_majority_of(voters)),
         }

@@ -1,0 +1,26 @@
+//! The format of `stop.bin`.
+
+use super::register::{Entry, Register};
+use anyhow::{Result, ensure};
+use nexbridge_types::FleetParameters;
+
+pub const FILE_NAME: &str = "stop.bin";
+/// A file without it is one signed order, as releases up to 0.2.0 stored it.
+const PREFIX: &[u8] = b"nexbridge stop orders v2\n";
+
+pub fn encode_register(register: &Register) -> Vec<u8> {
+    postcard::to_extend(&register.entries, PREFIX.to_vec())
+        .expect("encoding into a Vec is infallible")
+}
+
+pub fn decode_register(content: &[u8], parameters: &FleetParameters) -> Result<Register> {
+    let entries: Vec<Entry> = match content.strip_prefix(PREFIX) {
+        Some(content) => postcard::from_bytes(content)?,
+        None => vec![Entry::from_stored_order(postcard::from_bytes(content)?)],
+    };
+    ensure!(
+        entries.iter().all(|entry| entry.is_authentic(parameters)),
+        "an order is damaged or belongs to another fleet"
+    );
+    Ok(Register { entries })
+}

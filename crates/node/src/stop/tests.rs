@@ -1,0 +1,302 @@
+//! Three gateways and a site, all neighbors of each other.
+
+use super::*;
+use nexbridge_types::{FleetTime, Member, Nameplate, NodeManifest, RoundReport};
+use std::time::Duration;
+use tempfile::TempDir;
+
+const FIRST: SecretKey = SecretKey::from_bytes([10; 32]);
+const SECOND: SecretKey = SecretKey::from_bytes([11; 32]);
+const SITE: usize = 3;
+const ALL: [usize; 4] = [0, 1, 2, SITE];
+
+fn get_key(secret: &SecretKey) -> SignerKey {
+    secret.derive_public_keys().signing
+}
+
+fn get_id(index: usize) -> NodeId {
+    match index {
+        SITE => NodeId(0),
+        _ => NodeId::from_gateway_index(index as u8),
+    }
+}
+
+fn build_gateway_secret(index: usize) -> SecretKey {
+    SecretKey::from_bytes([index as u8; 32])
+}
+
+fn build_parameters(operators: &[SecretKey]) -> FleetParameters {
+    FleetParameters {
+        operator_keys: operators.iter().map(get_key).collect(),
+        gateway_keys: (0..SITE)
+            .map(|index| get_key(&build_gateway_secret(index)))
+            .collect(),
+        ..FleetParameters::default()
+    }
+}
+
+fn sign_order(
+    secret: &SecretKey,
+    is_stopped: bool,
+    sequence: u64,
+    time_ms: u64,
+) -> Signed<StopOrder> {
+    let order = StopOrder {
+        fleet_id: [0; 16],
+        state: StopState {
+            sequence,
+            is_stopped,
+        },
+        issued_at: FleetTime(time_ms),
+        operator_key: get_key(secret),
+    };
+    Signed::new(order, secret)
+}
+
+struct Host {
+    service: StopService,
+    is_stopped: bool,
+    directory: TempDir,
+}
+
+impl Host {
+    fn start(index: usize, operators: &[SecretKey], directory: Option<TempDir>) -> Self {
+        let countersigner = (index != SITE).then(|| Countersigner {
+            secret: build_gateway_secret(index),
+            has_run_before: directory.is_some(),
+        });
+        let directory = directory.unwrap_or_else(|| tempfile::tempdir().unwrap());
+        let handle = StopHandle::open(directory.path(), build_parameters(operators));
+        Self {
+            service: StopService::new(handle, countersigner),
+            is_stopped: false,
+            directory,
+        }
+    }
+
+    fn handle_event(&mut self, event: ServiceEvent) {
+        self.service.handle_event(Instant(0), &event);
+    }
+
+    /// Applies the fleet's newest revision, whose predecessors list both keys, and joins a round.
+    fn update_manifest(&mut self, operators: &[SecretKey]) {
+        let keys = FIRST.derive_public_keys();
+        let members = ALL.map(|index| Member::new(get_id(index), keys, None, Nameplate::default()));
+        let history = [FIRST, SECOND].iter().map(get_key).collect();
+        self.handle_event(ServiceEvent::OperatorKeyHistory(history));
+        self.handle_event(ServiceEvent::ManifestChanged(Box::new(NodeManifest {
+            parameters: build_parameters(operators),
+            member: members[0].clone(),
+            neighbors: members.into(),
+        })));
+        self.handle_event(ServiceEvent::Round(RoundReport {
+            is_manifest_current: true,
+            site_count: 1,
+            ..RoundReport::default()
+        }));
+    }
+
+    fn submit_order(&self, order: Signed<StopOrder>) {
+        self.service.handle.merge_order(order);
+    }
+}
+
+struct Mesh(Vec<Host>);
+
+impl Mesh {
+    fn start(operators: &[SecretKey]) -> Self {
+        let mut mesh = Self(ALL.map(|index| Host::start(index, operators, None)).into());
+        mesh.update_manifests(&ALL, operators);
+        mesh.connect_hosts(&ALL);
+        mesh
+    }
+
+    /// Starts new sessions among `indexes`.
+    fn connect_hosts(&mut self, indexes: &[usize]) {
+        for &index in indexes {
+            for &other in indexes.iter().filter(|other| **other != index) {
+                let (peer, is_new_session) = (get_id(other), true);
+                self.0[index].handle_event(ServiceEvent::LinkUp {
+                    peer,
+                    is_new_session,
+                });
+            }
+        }
+        self.exchange_messages(indexes);
+    }
+
+    /// Runs the hosts of `indexes`, and drops their messages to the others.
+    fn exchange_messages(&mut self, indexes: &[usize]) {
+        while let Some((index, output)) = (indexes.iter())
+            .find_map(|&index| Some((index, self.0[index].service.poll_output(Instant(0))?)))
+        {
+            match output {
+                ServiceOutput::ApplyStop(state) => self.0[index].is_stopped = state.is_stopped,
+                ServiceOutput::SendReliable { peer, payload } => {
+                    if let Some(&recipient) = indexes.iter().find(|other| get_id(**other) == peer) {
+                        let peer = get_id(index);
+                        self.0[recipient].handle_event(ServiceEvent::Message { peer, payload });
+                    }
+                }
+                _ => panic!("unexpected {output:?}"),
+            }
+        }
+    }
+
+    fn update_manifests(&mut self, indexes: &[usize], operators: &[SecretKey]) {
+        for &index in indexes {
+            self.0[index].update_manifest(operators);
+            self.exchange_messages(indexes);
+        }
+    }
+
+    /// Submits `order` to the first host of the component `indexes`.
+    fn submit_order(&mut self, indexes: &[usize], order: Signed<StopOrder>) {
+        self.0[indexes[0]].submit_order(order);
+        self.exchange_messages(indexes);
+    }
+
+    #[track_caller]
+    fn assert_stopped(&self, expected: bool) {
+        assert_eq!(ALL.map(|index| self.0[index].is_stopped), [expected; 4]);
+    }
+}
+
+#[test]
+fn order_that_arrives_before_its_key_applies_with_the_manifest() {
+    for final_operators in [&[FIRST, SECOND][..], &[FIRST]] {
+        let mut mesh = Mesh::start(&[FIRST, SECOND]);
+        mesh.submit_order(&ALL, sign_order(&SECOND, true, 1, 1));
+        mesh.update_manifests(&ALL, final_operators);
+        mesh.0[SITE] = Host::start(SITE, &[FIRST], None);
+        mesh.connect_hosts(&ALL);
+        mesh.update_manifests(&ALL, final_operators);
+        mesh.assert_stopped(true);
+    }
+}
+
+#[test]
+fn release_reaches_a_returning_node_whether_its_key_is_new_or_removed() {
+    for final_operators in [&[FIRST, SECOND][..], &[FIRST]] {
+        let mut mesh = Mesh::start(&[FIRST]);
+        mesh.0[0] = Host::start(0, &[FIRST], None);
+        mesh.connect_hosts(&ALL);
+        mesh.submit_order(&ALL, sign_order(&FIRST, true, 1, 1));
+        mesh.update_manifests(&ALL[1..], &[FIRST, SECOND]);
+        mesh.submit_order(&ALL[1..], sign_order(&SECOND, false, 2, 2));
+        mesh.update_manifests(&ALL[1..], final_operators);
+        mesh.connect_hosts(&ALL);
+        mesh.update_manifests(&ALL, final_operators);
+        mesh.assert_stopped(false);
+    }
+}
+
+#[test]
+fn removed_key_releases_nothing_through_a_gateway_that_has_missed_the_removal() {
+    let mut mesh = Mesh::start(&[FIRST, SECOND]);
+    mesh.submit_order(&ALL, sign_order(&FIRST, true, 1, 1));
+    mesh.update_manifests(&ALL[1..], &[FIRST]);
+    mesh.submit_order(&[0], sign_order(&SECOND, false, 2, 2));
+    mesh.connect_hosts(&ALL);
+    mesh.update_manifests(&ALL, &[FIRST]);
+    mesh.assert_stopped(true);
+}
+
+#[test]
+fn removed_key_stops_nothing_through_an_emptied_gateway() {
+    let mut mesh = Mesh::start(&[FIRST]);
+    mesh.0[0] = Host::start(0, &[FIRST, SECOND], None);
+    mesh.submit_order(&[0], sign_order(&SECOND, true, 1, 1));
+    mesh.connect_hosts(&ALL);
+    mesh.update_manifests(&ALL, &[FIRST]);
+    mesh.assert_stopped(false);
+}
+
+#[test]
+fn stop_at_an_isolated_gateway_outlasts_the_removal_of_its_key() {
+    let mut mesh = Mesh::start(&[FIRST, SECOND]);
+    mesh.submit_order(&[0], sign_order(&SECOND, true, 1, 1));
+    mesh.update_manifests(&ALL[1..], &[FIRST]);
+    mesh.connect_hosts(&ALL);
+    mesh.update_manifests(&ALL, &[FIRST]);
+    mesh.assert_stopped(true);
+}
+
+#[test]
+fn gateway_cannot_forge_an_order() {
+    let stranger = SecretKey::from_bytes([12; 32]);
+    for is_stopped in [false, true] {
+        let mut mesh = Mesh::start(&[FIRST]);
+        mesh.submit_order(&ALL, sign_order(&FIRST, is_stopped, 1, 1));
+        mesh.update_manifests(&[0], std::slice::from_ref(&stranger));
+        mesh.submit_order(&ALL, sign_order(&stranger, !is_stopped, 2, 2));
+        let forged = Signed::new(sign_order(&FIRST, !is_stopped, 3, 3).value, &stranger);
+        let payload = postcard::to_stdvec(&vec![Entry::from_stored_order(forged)]).unwrap();
+        mesh.0[SITE].handle_event(ServiceEvent::Message {
+            peer: get_id(0),
+            payload,
+        });
+        mesh.exchange_messages(&ALL);
+        assert!(mesh.0[1..].iter().all(|host| host.is_stopped == is_stopped));
+    }
+}
+
+#[test]
+fn release_ends_only_a_stop_with_a_lower_sequence_and_no_later_time() {
+    for (sequence, time_ms, is_stopped) in [(60, 4, true), (5, 6, true), (6, 5, false)] {
+        let mut mesh = Mesh::start(&[FIRST]);
+        mesh.submit_order(&ALL[1..], sign_order(&FIRST, false, sequence, time_ms));
+        mesh.submit_order(&[0], sign_order(&FIRST, true, 5, 5));
+        mesh.connect_hosts(&ALL);
+        mesh.assert_stopped(is_stopped);
+        let summary = mesh.0[0].service.handle.get_order().unwrap();
+        assert_eq!(summary.state.sequence, sequence);
+        mesh.submit_order(&ALL, sign_order(&FIRST, false, sequence + 1, 7));
+        mesh.assert_stopped(false);
+    }
+}
+
+fn wait_until(mut is_done: impl FnMut() -> bool) {
+    let start = std::time::Instant::now();
+    while !is_done() {
+        assert!(start.elapsed() < Duration::from_secs(60), "timed out");
+        std::thread::sleep(Duration::from_millis(5));
+    }
+}
+
+#[test]
+fn stop_is_delivered_only_with_a_majority_a_site_and_a_successful_write() {
+    let mut mesh = Mesh::start(&[FIRST]);
+    let (handle, stop) = (
+        mesh.0[0].service.handle.clone(),
+        sign_order(&FIRST, true, 1, 1),
+    );
+    let check_delivery = || handle.check_delivery(stop.value.state);
+    // No file can replace a directory.
+    let path = mesh.0[0].directory.path().join(file::FILE_NAME);
+    std::fs::create_dir(&path).unwrap();
+    mesh.submit_order(&[0], stop.clone());
+    assert_eq!(check_delivery(), Err(UnconfirmedOrder::NoMajority));
+    mesh.connect_hosts(&[0, 1]);
+    assert_eq!(check_delivery(), Err(UnconfirmedOrder::NoSite));
+    mesh.connect_hosts(&ALL);
+    wait_until(|| handle.get_storage_error().is_some());
+    assert_eq!(check_delivery(), Err(UnconfirmedOrder::NotStored));
+
+    std::fs::remove_dir(&path).unwrap();
+    wait_until(|| check_delivery().is_ok());
+    assert_eq!(handle.get_storage_error(), None);
+    let reopened = StopHandle::open(mesh.0[0].directory.path(), build_parameters(&[FIRST]));
+    assert_eq!(reopened.get_order(), Some(stop.value));
+}
+
+#[test]
+fn stop_of_an_earlier_release_spreads_although_its_key_is_removed() {
+    let directory = tempfile::tempdir().unwrap();
+    let content = postcard::to_stdvec(&sign_order(&SECOND, true, 1, 1)).unwrap();
+    std::fs::write(directory.path().join(file::FILE_NAME), content).unwrap();
+    let mut mesh = Mesh::start(&[FIRST]);
+    mesh.0[0] = Host::start(0, &[FIRST], Some(directory));
+    mesh.connect_hosts(&ALL);
+    mesh.assert_stopped(true);
+}
