@@ -5,7 +5,7 @@
   newer line of `setpoint -` was dropped as superseded. With right clocks, `setpoint -` printed `REFUSED` and then delivered.
 - **Cause.** The sequence was the client's wall clock, gateways accepted any lead, and the outcome ignored that a stream repeats its line.
 - **Fix.** A client reads the fleet time before it signs. The sequence is the fleet time at which the command was given, even if
-  it is first signed much later. Only during its first 2 s may a command take a higher one. Gateways refuse a setpoint whose
+  it is first signed much later. Only during its first 2 s may a command take a higher one, [against concurrent commands](retried-command-overrides-newer.md). Gateways refuse a setpoint whose
   sequence leads by over 5 s. A line that will be repeated is `OUTCOME UNKNOWN`.
 - **Rejected.** Trying the wall clock first saves a round trip, but the gateways accept a lead of 5 s, which is CMD-15.
 - **Tests.** In `client/tests.rs`: `first_request_has_the_fleet_time_as_its_sequence_and_date`,

@@ -26,6 +26,11 @@ impl ClockSample {
         (self.fleet_time_ms.saturating_mul(1000))
             .saturating_add_signed(time.0 as i64 - read_at.0 as i64)
     }
+
+    /// The fleet time at `time` is at least this many microseconds.
+    pub fn compute_min_time_us(self, time: Instant) -> u64 {
+        self.estimate_time_us(time - self.get_uncertainty())
+    }
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -30,26 +30,37 @@ pub struct Hold {
 impl OperatorClient {
     /// Issues `power`, which is to be held for `duration`. It does not block.
     pub fn start_hold(&self, power: Power, duration: Duration) -> Hold {
-        Hold {
-            ends_at: self.read_clock() + duration,
-            submission: self.submit_setpoint(power, duration.min(RENEWED_LIFETIME)),
-        }
+        self.start_delayed_hold(power, duration, self.read_clock())
     }
 
-    /// Like `start_hold`, for a setpoint that the caller renews even if no gateway accepts it. Its hold and
-    /// its order among all commands count from `given_at`.
+    /// Like `start_hold`, but the hold and its order among all commands count from `given_at`.
+    pub fn start_delayed_hold(&self, power: Power, duration: Duration, given_at: Instant) -> Hold {
+        self.submit_hold(power, duration, given_at, false)
+    }
+
+    /// Like `start_delayed_hold`, for a setpoint that the caller renews even if no gateway accepts it.
     pub fn start_persistent_hold(
         &self,
         power: Power,
         duration: Duration,
         given_at: Instant,
     ) -> Hold {
+        self.submit_hold(power, duration, given_at, true)
+    }
+
+    fn submit_hold(
+        &self,
+        power: Power,
+        duration: Duration,
+        given_at: Instant,
+        is_repeated: bool,
+    ) -> Hold {
         let ends_at = given_at + duration;
         let expires_at = ends_at.min(self.read_clock() + RENEWED_LIFETIME);
         let command = Command::Setpoint { power, expires_at };
         Hold {
             ends_at,
-            submission: self.start_command(command, given_at, true),
+            submission: self.start_command(command, given_at, is_repeated),
         }
     }
 }

@@ -21,6 +21,8 @@ const SEQUENCE_STRIDE: u64 = 1_000;
 const STRIDE_GROWTH: u64 = 8;
 /// Keeps a step near 1 s of fleet time, which the gateways accept.
 const MAX_STRIDE_EXPONENT: u32 = 3;
+/// Commands that are closer than this are concurrent, because clients know the fleet time no better.
+const CONCURRENCY_WINDOW_US: u64 = 200_000;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Command {
@@ -61,6 +63,8 @@ pub(super) struct Issuer {
     own_sequence: u64,
     /// The highest that gateways have reported.
     reported_sequence: u64,
+    /// The fleet time of its newest report.
+    reported_at_ms: u64,
     /// The number of commands that this client has issued. Renewals do not count.
     pub command_count: u64,
     /// The holds of the commands with a lower number have ended.
@@ -84,6 +88,7 @@ impl Issuer {
             named_gateways: None,
             own_sequence: 0,
             reported_sequence: 0,
+            reported_at_ms: 0,
             command_count: 0,
             oldest_held_command: 0,
         }
@@ -102,6 +107,28 @@ impl Issuer {
     /// Of this client's commands and those that gateways have reported.
     pub fn get_highest_sequence(&self) -> u64 {
         self.own_sequence.max(self.reported_sequence)
+    }
+
+    /// Whether the gateways have a command that is newer than `command`, which was given at `given_at_us`.
+    /// A sequence that is ahead of the fleet time does not tell when its command was given.
+    pub fn is_superseded(&self, command: Command, given_at_us: u64) -> bool {
+        // A setpoint is also concurrent with one that arrives with it, or a stream would starve it.
+        let min_age_us = match command {
+            Command::Setpoint { .. } => CONCURRENCY_WINDOW_US,
+            _ => 0,
+        };
+        let latest_us = self
+            .reported_at_ms
+            .saturating_mul(1000)
+            .saturating_sub(min_age_us);
+        (given_at_us.saturating_add(CONCURRENCY_WINDOW_US)..=latest_us)
+            .contains(&self.reported_sequence)
+    }
+
+    fn record_sequence(&mut self, highest_sequence: u64, fleet_time_ms: u64) {
+        if highest_sequence >= self.reported_sequence {
+            (self.reported_sequence, self.reported_at_ms) = (highest_sequence, fleet_time_ms);
+        }
     }
 
     pub fn sign_command(
@@ -186,7 +213,7 @@ impl Issuer {
         };
         self.reports.insert_report(gateway_index, report);
         if status.holds_command {
-            self.reported_sequence = self.reported_sequence.max(status.highest_sequence);
+            self.record_sequence(status.highest_sequence, status.fleet_time_ms);
         }
         Ok(status)
     }
@@ -234,7 +261,7 @@ impl Issuer {
         if !report.holds_command && self.reports.has_majority(exchange.end) {
             return None;
         }
-        self.reported_sequence = self.reported_sequence.max(highest_sequence);
+        self.record_sequence(highest_sequence, time_ms);
         match refusal.code {
             RefusalCode::StaleSequence => Some(Correction::RaiseSequence),
             RefusalCode::RateLimited => Some(Correction::WaitForRate),

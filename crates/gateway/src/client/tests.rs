@@ -338,3 +338,37 @@ fn status_of_another_fleet_is_not_used() {
         .unwrap_err();
     assert!(error.to_string().contains("another fleet"), "{error}");
 }
+
+#[test]
+fn command_does_not_overtake_one_that_was_given_while_it_was_in_transit() {
+    let runtime = Runtime::new().unwrap();
+    let sequences = Arc::new(Mutex::new(Vec::new()));
+    let received_sequences = sequences.clone();
+    let refuse_late = post(async move |Json(request): Json<serde_json::Value>| {
+        let newer_sequence = (read_fleet_time_ms() + 400) * 1000;
+        received_sequences
+            .lock()
+            .unwrap()
+            .push(request["sequence"].as_u64());
+        tokio::time::sleep(Duration::from_millis(800)).await;
+        build_refusal(RefusalCode::StaleSequence, newer_sequence)
+    });
+    let router = axum::Router::new()
+        .route("/v1/stop", refuse_late.clone())
+        .route("/v1/setpoints", refuse_late);
+    let operator = start_routers(&runtime, [router].into_iter());
+    let receipts = [
+        operator.submit_release().wait_for_replies(),
+        operator
+            .submit_setpoint(Power(3), LIFETIME)
+            .wait_for_replies(),
+    ];
+    assert_eq!(
+        receipts.each_ref().map(Receipt::get_outcome),
+        [Outcome::Refused; 2]
+    );
+    assert_eq!(
+        *sequences.lock().unwrap(),
+        receipts.map(|receipt| Some(receipt.sequence))
+    );
+}

@@ -169,6 +169,12 @@ impl Transmission {
         !self.is_renewal
             && now - self.origin.given_at < MAX_COMMAND_AGE
             && self.check_current(now, issuer).is_ok()
+            && issuer.reports.find_clock(now).is_some_and(|clock| {
+                !issuer.is_superseded(
+                    self.command,
+                    clock.compute_min_time_us(self.origin.given_at),
+                )
+            })
     }
 
     /// Fails with the reason if the command must not be signed any more. Only a release supersedes a stop.
@@ -189,7 +195,11 @@ impl Transmission {
         let now = self.transmitter.read_clock();
         self.check_current(now, &issuer)?;
         let clock = (issuer.reports.find_clock(now)).ok_or("the fleet time is unknown")?;
-        let given_at_us = clock.estimate_time_us(self.origin.given_at);
+        // Only a stop may outrank a command that was given after it.
+        let given_at_us = match self.command {
+            Command::Stop => clock.estimate_time_us(self.origin.given_at),
+            _ => clock.compute_min_time_us(self.origin.given_at),
+        };
         let previous_sequence = self.receipts.borrow().sequence;
         let overtake = |loss_count| advance_sequence(issuer.get_highest_sequence(), loss_count);
         let sequence = match (

@@ -2,7 +2,7 @@
 
 use super::asdu::{Asdu, cause};
 use super::link::Link;
-use super::order::Arrival;
+use super::order::{Arrival, MAX_FRAME_DELAY};
 use super::points::{Point, encode_points};
 use super::session::{Action, Command, Session};
 use super::{MAX_PAUSE, Station, TICK_PERIOD};
@@ -44,6 +44,8 @@ pub(super) async fn serve_connection(
     let mut sent_points: (u64, Vec<Point>) = (0, Vec::new());
     let mut buffer = [0; 2048];
     let (mut active_at, mut ages_updated_at) = (accepted_at, accepted_at);
+    // A command that is read right after a pause may have waited since its start.
+    let mut newest_pause = Instant(0)..Instant(0);
     loop {
         let mut received_length = 0;
         tokio::select! {
@@ -58,26 +60,39 @@ pub(super) async fn serve_connection(
         let now = read_clock();
         let pause = now - std::mem::replace(&mut active_at, now);
         ensure!(pause <= MAX_PAUSE, "the station was paused for {pause:.1?}");
+        if pause > MAX_FRAME_DELAY {
+            newest_pause = now - pause..now;
+        }
 
         let snapshot = snapshots.borrow_and_update().clone();
         for asdu in link.handle_bytes(now, &buffer[..received_length])? {
             let request =
                 Asdu::decode(&asdu.bytes).context("an ASDU is shorter than its header")?;
             let wall_time_ms = read_wall_clock(None).0 as i64;
+            session.stall = now - asdu.unacknowledged_since.unwrap_or(now);
+            let mut given_at = if now - newest_pause.end < TICK_PERIOD {
+                newest_pause.start
+            } else {
+                now
+            };
             let is_execution = session.is_execution(&request);
             let mut action =
                 session.handle_request(now, wall_time_ms, request, &snapshot.list_points(now));
-            if let Action::Execute(Command::Setpoint(_), request) = &action
-                && !station.admit_setpoint(Arrival {
+            if let Action::Execute(Command::Setpoint(_), request) = &action {
+                let arrival = Arrival {
                     peer,
                     received_at: now,
                     tag: session.find_time_tag(now, wall_time_ms, request),
                     unacknowledged_since: asdu.unacknowledged_since,
-                })
-            {
-                let reply = request.build_reply(cause::ACTIVATION_CONFIRMATION, true);
-                action =
-                    Action::Refuse(reply, "another connection has sent a newer setpoint".into());
+                };
+                given_at = given_at.min(arrival.estimate_given_at());
+                if !station.admit_setpoint(arrival) {
+                    let reply = request.build_reply(cause::ACTIVATION_CONFIRMATION, true);
+                    action = Action::Refuse(
+                        reply,
+                        "another connection has sent a newer setpoint".into(),
+                    );
+                }
             }
             match action {
                 Action::Reply(replies) => queue_asdus(&mut link, replies),
@@ -90,7 +105,9 @@ pub(super) async fn serve_connection(
                     link.queue_asdu(reply.encode());
                 }
                 Action::Execute(command, request) => {
-                    confirmations.push_back(execute_command(station, &operator, command, request));
+                    confirmations.push_back(execute_command(
+                        station, &operator, command, given_at, request,
+                    ));
                     ensure!(
                         confirmations.len() <= MAX_PENDING_COMMAND_COUNT,
                         "{MAX_PENDING_COMMAND_COUNT} commands are waiting for the gateways"
@@ -138,12 +155,13 @@ fn execute_command(
     station: &Station,
     operator: &OperatorClient,
     command: Command,
+    given_at: Instant,
     request: Asdu,
 ) -> impl Future<Output = Vec<Asdu>> + use<> {
     let (mut submission, hold, name) = match command {
         Command::Stop => (operator.submit_stop(), None, "stop".into()),
         Command::Setpoint(power) => {
-            let hold = operator.start_hold(power, station.options.hold);
+            let hold = operator.start_delayed_hold(power, station.options.hold, given_at);
             (
                 hold.submission.clone(),
                 Some(hold),

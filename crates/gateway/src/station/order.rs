@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 /// A master has processed a frame this long after it was sent, unless the connection has stalled.
-const MAX_FRAME_DELAY: Duration = Duration::from_secs(1);
+pub(super) const MAX_FRAME_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct TimeTag {
@@ -27,6 +27,15 @@ pub(super) struct Arrival {
 }
 
 impl Arrival {
+    /// Returns when the setpoint was given. It counts as delayed only if both its tag and its N(R) say so.
+    pub fn estimate_given_at(&self) -> Instant {
+        (self.tag.zip(self.unacknowledged_since)).map_or(self.received_at, |(tag, time)| {
+            tag.given_at
+                .max(time + MAX_FRAME_DELAY)
+                .min(self.received_at)
+        })
+    }
+
     /// Whether it was sent before `executed`, which arrived earlier.
     pub fn is_older_than(&self, executed: &Self) -> bool {
         if self.peer == executed.peer {
@@ -61,6 +70,19 @@ mod tests {
                 given_at: Instant(given_at_ms * 1000),
             }),
             unacknowledged_since: unacknowledged_ms.map(|time_ms| Instant(time_ms * 1000)),
+        }
+    }
+
+    #[test]
+    fn setpoint_is_backdated_only_if_its_tag_and_its_acknowledgement_agree() {
+        for (tag_ms, unacknowledged_ms, expected_ms) in [
+            (Some((0, 6_000)), Some(6_200), 7_200),
+            (Some((0, 6_000)), None, 10_000),
+            (Some((0, 10_000)), Some(6_200), 10_000),
+            (None, Some(6_200), 10_000),
+        ] {
+            let given_at = build_arrival(1, tag_ms, unacknowledged_ms).estimate_given_at();
+            assert_eq!(given_at, Instant(expected_ms * 1000));
         }
     }
 

@@ -1,11 +1,14 @@
 //! The application layer of one connection: it answers requests and validates commands. It has no I/O.
 
+mod clock;
+
 use super::StationOptions;
 use super::asdu::{Asdu, cause, decode_time, type_id};
 use super::order::TimeTag;
 use super::points::{Point, WATTS_PER_MEGAWATT, encode_points};
 use crate::quantity::convert_to_power;
 use anyhow::{Context, Result, bail, ensure};
+use clock::MasterClock;
 use nexbridge_types::{Instant, Power};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -47,8 +50,9 @@ pub(super) struct Session<'a> {
     options: &'a StationOptions,
     /// By object address. The next execution there consumes it.
     selections: BTreeMap<u32, Selection>,
-    /// The master's time in its newest clock synchronization, and its arrival. The wall clock may step since.
-    master_clock: Option<(i64, Instant)>,
+    master_clock: MasterClock,
+    /// For how long the next request may have been in transit: the age of the oldest frame that it does not acknowledge.
+    pub stall: Duration,
 }
 
 impl<'a> Session<'a> {
@@ -56,15 +60,9 @@ impl<'a> Session<'a> {
         Self {
             options,
             selections: BTreeMap::new(),
-            master_clock: None,
+            master_clock: MasterClock::default(),
+            stall: Duration::ZERO,
         }
-    }
-
-    fn estimate_master_time_ms(&self, now: Instant, wall_time_ms: i64) -> i64 {
-        self.master_clock
-            .map_or(wall_time_ms, |(time_ms, received_at)| {
-                time_ms + (now - received_at).as_millis() as i64
-            })
     }
 
     /// Returns the tag of a valid setpoint.
@@ -76,7 +74,7 @@ impl<'a> Session<'a> {
     ) -> Option<TimeTag> {
         let (address, elements) = request.get_single_object()?;
         let time_ms = decode_time(decode_command(address, elements).ok()?.1)?;
-        let age_ms = (self.estimate_master_time_ms(now, wall_time_ms) - time_ms).max(0);
+        let age_ms = (self.master_clock.estimate_time_ms(now, wall_time_ms) - time_ms).max(0);
         Some(TimeTag {
             time_ms,
             given_at: now - Duration::from_millis(age_ms as u64),
@@ -214,7 +212,12 @@ impl<'a> Session<'a> {
             ),
             C_CS_NA_1 => match decode_time(elements) {
                 Some(time_ms) => {
-                    self.master_clock = Some((time_ms, now));
+                    (self.master_clock).apply_synchronization(
+                        now,
+                        wall_time_ms,
+                        time_ms,
+                        self.stall,
+                    );
                     Action::Reply(vec![confirmation])
                 }
                 None => refuse(confirmation_cause, "the time is invalid".into()),
@@ -247,10 +250,16 @@ impl<'a> Session<'a> {
         let (command, time_tag) = decode_command(address, elements)?;
         if !time_tag.is_empty() {
             let time_ms = decode_time(time_tag).context("the time tag is invalid")?;
-            let age_ms = self.estimate_master_time_ms(now, wall_time_ms) - time_ms;
+            let age_ms = self.master_clock.estimate_time_ms(now, wall_time_ms) - time_ms;
             let max_age = self.options.max_command_age;
+            let max_age_ms = max_age.as_millis() as i64;
+            // No frame shows the delay of a synchronization on an idle connection, and that must not keep out a stop.
+            let is_current_stop = command == Command::Stop
+                && age_ms < 0
+                && (wall_time_ms - time_ms).abs() <= max_age_ms;
             ensure!(
-                u128::from(age_ms.unsigned_abs()) <= max_age.as_millis(),
+                is_current_stop
+                    || (-max_age_ms - self.master_clock.max_lead_ms..=max_age_ms).contains(&age_ms),
                 "the command is {age_ms} ms old, but --max-command-age is {max_age:?}"
             );
         }

@@ -134,6 +134,42 @@ fn step_of_the_wall_clock_does_not_move_the_synchronized_clock() {
 }
 
 #[test]
+fn delay_of_a_synchronization_is_not_taken_for_a_clock_offset() {
+    let encode_time = |hour, second: u16| {
+        let [low, high] = (second * 1000).to_le_bytes();
+        [low, high, 0, hour, 15, 1, 27]
+    };
+    let options = build_options(false);
+    // The synchronization is sent at second 0 and arrives at second 10. The station's hour is 8.
+    for (stall_ms, master_hour, is_stop, tag_second, is_executed) in [
+        (9_600, 8, false, 0, false),
+        (9_600, 8, false, 10, true),
+        (9_600, 9, false, 10, true),
+        (9_600, 9, false, 17, false),
+        (0, 8, true, 10, true),
+    ] {
+        let mut session = Session::new(&options);
+        session.stall = Duration::from_millis(stall_ms);
+        let mut send_request = |type_id, address, value: &[u8], second| {
+            let elements = [value, &encode_time(master_hour, second)].concat();
+            let request = build_request(type_id, cause::ACTIVATION, address, &elements);
+            session.handle_request(Instant(0), WALL_TIME_MS + 10_000, request, &[])
+        };
+        send_request(type_id::C_CS_NA_1, 0, &[], 0);
+        let action = if is_stop {
+            send_request(type_id::C_SC_TA_1, 11, &[1], tag_second)
+        } else {
+            send_request(type_id::C_SE_TC_1, 1, &[0; 5], tag_second)
+        };
+        assert_eq!(
+            matches!(action, Action::Execute(..)),
+            is_executed,
+            "{action:?}"
+        );
+    }
+}
+
+#[test]
 fn invalid_request_is_mirrored_with_the_cause_of_its_refusal() {
     let setpoint = build_setpoint(cause::ACTIVATION, 1.0, 0);
     for (request, expected_cause) in [

@@ -1,0 +1,10 @@
+# A delayed clock synchronization inverted the time tag check
+
+- **Found by** a model tester of the connectors.
+- **Symptom.** After the master's stream had stalled for 10 s with a synchronization in it, a 10 s old setpoint ran, and current stops were refused.
+- **Cause.** The station took the synchronization's transit time for a clock offset.
+- **Fix.** The frames that its N(R) does not acknowledge bound the transit time. The clock stays if that explains the difference. Otherwise
+  tags may be ahead by the bound. A stop whose tag is ahead of the synchronized clock passes if it matches the station's UTC.
+- **Test.** `delay_of_a_synchronization_is_not_taken_for_a_clock_offset`.
+- **Cost.** None.
+- **Remains.** If the stalled synchronization is the first of a master whose clock is off, a setpoint that stalled with it passes the age check.
