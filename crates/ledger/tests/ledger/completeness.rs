@@ -353,3 +353,11 @@ fn statements_of_release_0_2_0_close_their_period() {
         &EXACT_CENTS,
     );
 }
+
+/// The close sees one sum per member, in which a wrong weight equals a wrong reading. `ledger verify` finds it.
+#[test]
+#[should_panic(expected = "expected `site 2`")]
+fn close_names_a_member_that_has_used_a_wrong_weight() {
+    let books = build_example(|_, clearing| clearing.misweighted_site = Some(2));
+    assert_incomplete(&close_log(&books, &build_options()), "site 2");
+}

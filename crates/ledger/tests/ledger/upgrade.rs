@@ -333,3 +333,16 @@ fn site_that_has_migrated_from_an_old_backup_is_disputed() {
         Status::Disputed,
     );
 }
+
+/// Neither such a manifest nor the log shows that there was an upgrade.
+#[test]
+#[should_panic(expected = "the time before the upgrade is left out")]
+fn month_that_release_0_2_0_has_upgraded_needs_the_statements_too() {
+    let mut books = Upgrade::new(|_, _| {}).books;
+    books.fleet.manifest.revisions.clear();
+    let problems = close_log(&books, &build_options()).problems;
+    assert!(
+        !problems.is_empty(),
+        "the time before the upgrade is left out"
+    );
+}
