@@ -124,9 +124,15 @@ fn build_v1_statement(
 ) -> Result<Option<MonthlyStatement>, SignError> {
     let is_migrated = reader.get_signing_key().is_some();
     let opening_interval = reader.read_opening_entry()?.map(|opening| opening.interval);
-    let is_after_migration = is_migrated && opening_interval < Some(*intervals.start());
-    let view = reader.read_v1_view(intervals)?;
-    let Some(view) = view.filter(|view| !(is_after_migration && view.is_empty())) else {
+    // A site that migrates late may have saved records since. They belong with its opening balance.
+    let last_interval = match opening_interval {
+        Some(interval) if interval < *intervals.start() => return Ok(None),
+        Some(interval) if interval <= *intervals.end() => Interval::MAX,
+        _ => *intervals.end(),
+    };
+    let lacks_opening = is_migrated && opening_interval.is_none();
+    let view = reader.read_v1_view(&(*intervals.start()..=last_interval))?;
+    let Some(view) = view.filter(|view| !(lacks_opening && view.is_empty())) else {
         return Ok(None);
     };
     // Only a whole chain ends in the summary, which has a checksum.

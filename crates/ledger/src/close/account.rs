@@ -203,7 +203,16 @@ impl Account {
             }
             return;
         }
-        let claims = evidence.list_claims(enrollment.site, header.period);
+        let mut claims = evidence.list_claims(enrollment.site, header.period);
+        if claims.is_empty() && evidence.is_unmigrated(enrollment.site) {
+            // A site moves no power before its opening receipt.
+            claims.push(Claim {
+                disclosure: Disclosure::Opened,
+                is_final: enrollment.removal_revision.is_some()
+                    && enrollment.is_log_complete(terms.manifest, header, evidence),
+                ..Claim::default()
+            });
+        }
         let newest = claims.last().copied().unwrap_or_default();
         let stated = claims
             .iter()

@@ -35,6 +35,8 @@ pub(super) struct Claim {
     /// That of the last interval that `net` covers, if it covers any.
     pub header: Option<Header>,
     pub is_final: bool,
+    /// The weight that the gateways have signed for the interval after `header`.
+    pub next_weight_kwh: u32,
     /// The gateways' commitment to `net`, if there is a receipt.
     pub period_sum: Option<Commitment>,
     /// Only in a file of release 0.2.0.
@@ -64,6 +66,8 @@ pub struct Evidence<'a> {
     pub(super) has_supplement: bool,
     /// Whether the gateways were asked.
     pub(super) has_log: bool,
+    /// Whether their receipts of period 0 were added.
+    has_first_receipts: bool,
     /// The manifest revision of the gateways, or zero.
     pub gateway_revision: u64,
     /// The interval that is running now, if it is known.
@@ -100,6 +104,7 @@ impl<'a> Evidence<'a> {
             migrations: BTreeMap::new(),
             has_supplement: false,
             has_log: false,
+            has_first_receipts: false,
             gateway_revision: 0,
             current_interval: None,
         }
@@ -161,8 +166,8 @@ impl<'a> Evidence<'a> {
     }
 
     /// Adds the gateways' newest header of a period and each site's newest receipt in it. Returns why
-    /// any was ignored. Sites send no statement for an open period, so it counts only if a file that was
-    /// added earlier covers it.
+    /// any was ignored. Sites send no statement for an open period, so it counts only if each of those
+    /// sites has a file for it, which was added earlier.
     pub fn add_log_period(
         &mut self,
         header: &Certified<Header>,
@@ -174,7 +179,14 @@ impl<'a> Evidence<'a> {
             return vec![format!("period {period}: ignored, because {NOT_CERTIFIED}")];
         }
         self.has_log = true;
-        if !header.value.is_period_end && !self.headers.contains_key(&period) {
+        let has_file = |saved: &AcknowledgedReceipt| {
+            self.claims
+                .contains_key(&(saved.receipt.value.site, period))
+        };
+        let is_stated = (self.headers.get(&period))
+            .is_some_and(|stated| stated.is_period_end || receipts.iter().all(has_file));
+        if !header.value.is_period_end && !is_stated {
+            self.headers.remove(&period);
             self.omitted_headers.insert(period, header.value);
             let reason = if self.find_newest_period() > Some(period) {
                 "the gateways have not restored its end yet"
@@ -184,6 +196,7 @@ impl<'a> Evidence<'a> {
             return vec![format!("period {period}: ignored, because {reason}")];
         }
         self.add_header(header.value);
+        self.has_first_receipts |= period == 0;
         let check_receipt = |saved: &AcknowledgedReceipt| {
             let site = saved.acknowledgement.value.site;
             build_log_claim(self.keys, saved, treasurer_secret)
@@ -318,6 +331,13 @@ impl<'a> Evidence<'a> {
         claims
     }
 
+    /// Whether the site has stated records of release 0.1.0, and the gateways know no opening receipt.
+    pub(super) fn is_unmigrated(&self, site: NodeId) -> bool {
+        self.has_first_receipts
+            && self.v1_statements.contains_key(&site)
+            && !self.claims.contains_key(&(site, 0))
+    }
+
     /// Whether a neighbor has saved a record with `site` in `first_interval` or later.
     pub(super) fn has_link_record_from(&self, site: NodeId, first_interval: Interval) -> bool {
         self.link_records
@@ -362,6 +382,7 @@ pub(super) fn build_claim(
         disclosure,
         net,
         sequence: acknowledgement.sequence,
+        next_weight_kwh: acknowledgement.next_weight_kwh,
         period_sum: Some(acknowledgement.period_sum),
         header: header.map(|header| header.value),
         ..Claim::default()

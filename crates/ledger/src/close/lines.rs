@@ -84,7 +84,8 @@ pub struct Closing {
 pub(super) struct Part {
     /// By member, like `accounts`.
     pub weights_kwh: Vec<u64>,
-    pub interval_count: u32,
+    /// Weight times intervals, by which the operator's payment is divided.
+    pub payment_weights: Vec<u64>,
     pub accounts: Vec<Account>,
     pub has_ended: bool,
 }
@@ -149,10 +150,7 @@ pub(super) fn build_closing(
         .map(|[position, share]| position + share)
         .collect();
     let totals = round_keeping_sum(&totals);
-    let sum_weights = |index: usize| {
-        let weigh = |part: &Part| part.weights_kwh[index] * u64::from(part.interval_count);
-        parts.iter().map(weigh).sum()
-    };
+    let sum_weights = |index: usize| parts.iter().map(|part| part.payment_weights[index]).sum();
     let weights: Vec<u64> = (0..sites.len()).map(sum_weights).collect();
     let payment_picos = options.operator_payment.to_picos();
     let operator_shares = round_keeping_sum(&divide_by_weight(payment_picos, &weights));
@@ -166,7 +164,19 @@ pub(super) fn build_closing(
         let mut line = Line::new(Some(site), is_final);
         let is_held_back =
             defects[index].is_some_and(|defect| defect.is_amount_withheld(is_forced));
-        if !is_held_back {
+        let previous = options
+            .previous_amounts
+            .get(&site)
+            .copied()
+            .unwrap_or_default();
+        let mut unbilled_picos = 0;
+        if is_held_back {
+            line.position = previous;
+            let positions = parts
+                .iter()
+                .map(|part| part.accounts[index].position.money_picos);
+            unbilled_picos = (previous.to_picos() - positions.sum::<i128>()).max(0);
+        } else {
             line.position = Cents::from_picos(sums[index][0]);
             line.operator_share = operator_shares[index];
             if is_pool_shared {
@@ -176,25 +186,14 @@ pub(super) fn build_closing(
         let accounts = parts.iter().map(|part| &part.accounts[index]);
         let owed_picos =
             accounts.map(|account| account.compute_max_owed(is_forced && !is_held_back));
-        let unbilled = parts
-            .iter()
-            .filter(|_| is_held_back)
-            .map(|part| part.accounts[index].position.money_picos);
-        line.max_owed =
-            Cents::from_picos((owed_picos.sum::<i128>() - unbilled.sum::<i128>().min(0)).max(0));
+        line.max_owed = Cents::from_picos((owed_picos.sum::<i128>() + unbilled_picos).max(0));
         if let Some(defect) = defects[index] {
             if !matches!(defect, Defect::Behind(_)) {
                 line.status = defect.get_status();
             }
             closing.problems.push(format!("site {site} {defect}"));
         }
-        line.set_totals(
-            options
-                .previous_amounts
-                .get(&site)
-                .copied()
-                .unwrap_or_default(),
-        );
+        line.set_totals(previous);
         closing.lines.push(line);
     }
     let sum_lines = |get: fn(&Line) -> Cents| closing.lines.iter().map(get).sum::<Cents>();

@@ -41,6 +41,10 @@ pub enum CloseError {
     OldManifest(u64),
     #[error("site {0} has a receipt, but joined after the revision of this manifest")]
     UnknownSite(NodeId),
+    #[error(
+        "the gateways have signed other weights than this manifest has in revision {0}, so it is not the fleet's"
+    )]
+    DifferentWeights(u64),
 }
 
 pub fn close_month(
@@ -53,7 +57,7 @@ pub fn close_month(
         .collect();
     check_manifest(manifest, evidence, &headers)?;
     let v1_records = V1Records::new(evidence);
-    if headers.is_empty() && v1_records.statements.is_empty() {
+    if headers.is_empty() && (v1_records.statements.is_empty() || options.period.is_some()) {
         return Err(CloseError::NoEvidence);
     }
     // The opening balances are in the log's first period, and cancel the masks in the old statements.
@@ -89,9 +93,14 @@ pub fn close_month(
     };
     let mut parts = Vec::from_iter(headers.iter().map(build_part));
     let mut coverage = check_coverage(&manifest.parameters, evidence, &headers, options);
-    if parts.is_empty() {
-        let weights_kwh =
-            (sites.iter()).map(|site| v1_records.get_weight_kwh(manifest, *site, upgrade_revision));
+    let weights_kwh =
+        (sites.iter()).map(|site| v1_records.get_weight_kwh(manifest, *site, upgrade_revision));
+    if has_migration {
+        let interval_count = headers[0].totals.first_interval - options.intervals.start();
+        for (payment_weight, weight_kwh) in parts[0].payment_weights.iter_mut().zip(weights_kwh) {
+            *payment_weight += weight_kwh * u64::from(interval_count);
+        }
+    } else if parts.is_empty() {
         parts.push(build_v1_part(&v1_records, &sites, weights_kwh.collect()));
         let needs_weights = options.operator_payment != Cents::ZERO && !options.is_forced;
         for &site in sites.iter().filter(|_| needs_weights) {
@@ -101,11 +110,19 @@ pub fn close_month(
                 ));
             }
         }
+    } else if options.period.is_none()
+        && !options.is_forced
+        && !v1_records.mirrored_picos.is_empty()
+    {
+        coverage.gaps.push(
+            "records of release 0.1.0 are left out, because they belong to the month of the upgrade; their sites must migrate and sign both months again".into(),
+        );
     }
     Ok(build_closing(&sites, &parts, coverage, options))
 }
 
-/// An older manifest would omit the members that have joined since.
+/// An older manifest would omit the members that have joined since. One from a restored fleet
+/// directory may have other revisions with the same numbers.
 fn check_manifest(
     manifest: &Manifest,
     evidence: &Evidence,
@@ -119,6 +136,21 @@ fn check_manifest(
         .filter(|needed| *needed > manifest.parameters.revision)
     {
         return Err(CloseError::OldManifest(revision));
+    }
+    for header in headers {
+        if manifest.sum_weights_kwh(header.weight_revision) != header.total_weight_kwh {
+            return Err(CloseError::DifferentWeights(header.weight_revision));
+        }
+    }
+    for ((site, _), claims) in &evidence.claims {
+        for claim in claims {
+            if let Some(revision) = claim.header.map(|header| header.next_weight_revision)
+                && revision <= manifest.parameters.revision
+                && manifest.get_weight_kwh(*site, revision) != u64::from(claim.next_weight_kwh)
+            {
+                return Err(CloseError::DifferentWeights(revision));
+            }
+        }
     }
     let mut sites = evidence.claims.keys().map(|(site, _)| *site);
     match sites.find(|site| manifest.list_signing_keys(*site).next().is_none()) {
@@ -137,7 +169,7 @@ fn build_period_part(
 ) -> Part {
     let mut part = Part {
         weights_kwh: Vec::new(),
-        interval_count: count_intervals(header),
+        payment_weights: Vec::new(),
         accounts: Vec::new(),
         has_ended: header.is_period_end,
     };
@@ -153,6 +185,8 @@ fn build_period_part(
         let mut account = Account::default();
         account.add_period(&terms, evidence);
         part.weights_kwh.push(terms.weight_kwh);
+        part.payment_weights
+            .push(terms.weight_kwh * u64::from(count_intervals(header)));
         part.accounts.push(account);
     }
     part
@@ -174,8 +208,8 @@ fn build_v1_part(records: &V1Records, sites: &[NodeId], weights_kwh: Vec<u64>) -
         account
     };
     Part {
+        payment_weights: weights_kwh.clone(),
         weights_kwh,
-        interval_count: 1,
         accounts: sites.iter().map(build_account).collect(),
         has_ended: records
             .statements

@@ -115,7 +115,7 @@ impl Books {
         self.fleet.manifest.get_weight_kwh(NodeId(site), 1) as u32
     }
 
-    fn certify<T: Signable + Copy>(&self, value: T) -> Certified<T> {
+    pub fn certify<T: Signable + Copy>(&self, value: T) -> Certified<T> {
         let secrets = &self.fleet.secrets[self.entries.len()..];
         let signatures = secrets
             .iter()

@@ -26,7 +26,8 @@ fn close_with_gateways(
     let mut evidence = Evidence::new(&keys);
     assert_eq!(evidence.add_files(paths, get_month()), [""; 0]);
     let mut headers = books.headers.clone();
-    headers.retain(|header| header.value.is_period_end && header.value.period >= first_period);
+    headers.retain(|header| header.value.is_period_end || Some(header) == books.headers.last());
+    headers.retain(|header| header.value.period >= first_period);
     evidence.add_period_list(&headers);
     for header in &headers {
         let newest = books.entries.iter().filter_map(|entries| {
@@ -360,4 +361,42 @@ fn statements_of_release_0_2_0_close_their_period() {
 fn close_names_a_member_that_has_used_a_wrong_weight() {
     let books = build_example(|_, clearing| clearing.misweighted_site = Some(2));
     assert_incomplete(&close_log(&books, &build_options()), "site 2");
+}
+
+#[test]
+fn file_of_one_member_does_not_add_an_open_period() {
+    let books = build_example(|index, clearing| clearing.is_period_end = index == 0);
+    let closing = close_with_gateways(&books, &write_statements(&books, &[2]), 0, &build_options());
+    assert_final(&closing, &[2400, -1200, -1200, 0]);
+}
+
+#[test]
+fn withheld_member_keeps_what_an_earlier_close_has_settled() {
+    let books = build_example(|_, _| {});
+    for (previous_cents, owed_cents) in [(-1550, 0), (-1200, 230)] {
+        let options = CloseOptions {
+            withheld_sites: [NodeId(1)].into(),
+            previous_amounts: [(NodeId(1), Cents(previous_cents))].into(),
+            ..build_options()
+        };
+        let line = close_log(&books, &options).lines.remove(1);
+        assert_eq!((line.due, line.max_owed), (Cents::ZERO, Cents(owed_cents)));
+    }
+}
+
+#[test]
+fn manifest_with_other_weights_than_the_signed_ones_is_refused() {
+    for capacities_wh in [[3_000_000, 1_000_000], [500_000, 1_500_000]] {
+        let mut books = build_example(|_, _| {});
+        let keys = FleetKeys::from_manifest(&books.fleet.manifest);
+        let mut evidence = Evidence::new(&keys);
+        evidence.add_files(&write_statements(&books, &[1, 2, 3]), get_month());
+        for (member, capacity_wh) in books.fleet.manifest.members.iter_mut().zip(capacities_wh) {
+            member.nameplate.capacity.0 = capacity_wh;
+        }
+        let error = close_month(&books.fleet.manifest, &evidence, &build_options())
+            .err()
+            .unwrap();
+        assert!(error.to_string().contains("other weights"), "{error}");
+    }
 }

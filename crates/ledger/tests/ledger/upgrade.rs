@@ -6,7 +6,7 @@ use nexbridge_fleet::authority::Authority;
 use nexbridge_fleet::change::Change;
 use nexbridge_fleet::generate::GeneratedFleet;
 use nexbridge_fleet::{FleetDirectory, read_secret_key};
-use nexbridge_ledger::close::{CloseOptions, Closing, Evidence, Status};
+use nexbridge_ledger::close::{CloseError, CloseOptions, Closing, Evidence, Status, close_month};
 use nexbridge_ledger::member_statement::sign_month;
 use nexbridge_ledger::migration::find_migration_problem;
 use nexbridge_ledger::supplement::UnfiledDetail;
@@ -34,6 +34,15 @@ struct Upgrade {
 
 fn get_month() -> Selection {
     Selection::parse_month("2027-01").unwrap()
+}
+
+fn build_idle_period(sites: &[u32]) -> Clearing {
+    Clearing {
+        price: PRICE,
+        metered_kwh: sites.iter().map(|site| (*site, 0)).collect(),
+        is_period_end: true,
+        ..Clearing::default()
+    }
 }
 
 impl Upgrade {
@@ -93,12 +102,7 @@ impl Upgrade {
         .unwrap();
         change_opening(&mut openings[1], build_opening(1, root.path().into()));
         let mut books = Books::open_fleet(fleet, openings);
-        books.add_clearing(&Clearing {
-            price: PRICE,
-            metered_kwh: (0..5).map(|site| (site, 0)).collect(),
-            is_period_end: true,
-            ..Clearing::default()
-        });
+        books.add_clearing(&build_idle_period(&[0, 1, 2, 3, 4]));
         Self {
             root,
             authority,
@@ -143,6 +147,20 @@ impl Upgrade {
         assert_eq!(closing.problems, [""; 0]);
         assert_eq!(list_statuses(&closing), [Status::Final; 5]);
         list_cents(&closing, |line| line.amount)
+    }
+
+    /// Signs the backup of site 1 without migrating it.
+    fn sign_backup(&self) -> PathBuf {
+        let backup = LedgerReader::open(&self.root.path().join(BACKUP_PATH)).unwrap();
+        let signed = sign_month(
+            &backup,
+            get_month(),
+            self.books.get_secret(1),
+            UnfiledDetail::Total,
+        );
+        let path = self.get_old_statement_path(1);
+        fs::write(&path, serde_json::to_string(&signed.unwrap().v1).unwrap()).unwrap();
+        path
     }
 
     fn get_old_statement_path(&self, site: u32) -> PathBuf {
@@ -191,16 +209,7 @@ fn backup_from_before_the_last_old_record_is_not_paid_as_complete() {
         compute_expected_cents()
     );
 
-    let backup = LedgerReader::open(&upgrade.root.path().join(BACKUP_PATH)).unwrap();
-    let signed = sign_month(
-        &backup,
-        get_month(),
-        upgrade.books.get_secret(1),
-        UnfiledDetail::Total,
-    );
-    let path = upgrade.get_old_statement_path(1);
-    fs::write(&path, serde_json::to_string(&signed.unwrap().v1).unwrap()).unwrap();
-    paths.push(path);
+    paths.push(upgrade.sign_backup());
     assert_site_1_has_status(&upgrade.close_files(&paths, &options), Status::Disputed);
 }
 
@@ -227,12 +236,20 @@ fn upgrade_month_needs_the_statements_of_the_old_records() {
 #[test]
 fn member_that_left_before_the_upgrade_is_missing_without_its_file() {
     let mut upgrade = Upgrade::new(|_, _| {});
-    let manifest = &mut upgrade.books.fleet.manifest;
+    let books = &mut upgrade.books;
+    books.headers.clear();
+    books
+        .entries
+        .iter_mut()
+        .for_each(|entries| entries.truncate(1));
+    let manifest = &mut books.fleet.manifest;
     let member = manifest.members.remove(1);
+    manifest.parameters.total_capacity.0 -= member.nameplate.capacity.0;
     manifest.former_members.push(FormerMember {
         member,
         last_revision: 0,
     });
+    books.add_clearing(&build_idle_period(&[0, 2, 3, 4]));
     let mut paths = upgrade.sign_ledgers(&[0, 2, 3, 4]);
     assert_site_1_has_status(
         &upgrade.close_files(&paths, &build_options()),
@@ -271,6 +288,13 @@ fn site_without_an_old_record_in_the_upgrade_month_states_that() {
         upgrade.books.get_secret(1),
         UnfiledDetail::Total,
     );
+    let january = sign_month(
+        &reader,
+        get_month(),
+        upgrade.books.get_secret(1),
+        UnfiledDetail::Total,
+    );
+    assert!(january.unwrap().v1.unwrap().value.is_final);
     let supplement = signed.unwrap().v2.unwrap().value.supplement.unwrap();
     assert_eq!(
         supplement.migration.unwrap().records.unwrap().links,
@@ -344,5 +368,132 @@ fn month_that_release_0_2_0_has_upgraded_needs_the_statements_too() {
     assert!(
         !problems.is_empty(),
         "the time before the upgrade is left out"
+    );
+}
+
+#[test]
+fn later_period_does_not_pay_the_old_records_again() {
+    let upgrade = Upgrade::new(|_, _| {});
+    let manifest = &upgrade.books.fleet.manifest;
+    let keys = FleetKeys::from_manifest(manifest);
+    let mut evidence = Evidence::new(&keys);
+    evidence.add_files(&upgrade.sign_ledgers(&[0, 1, 2, 3, 4]), get_month());
+    let options = CloseOptions {
+        period: Some(1),
+        ..build_options()
+    };
+    assert!(matches!(
+        close_month(manifest, &evidence, &options),
+        Err(CloseError::NoEvidence)
+    ));
+}
+
+#[test]
+fn member_that_is_removed_before_it_migrates_is_paid_its_saved_total() {
+    let mut upgrade = Upgrade::new(|_, _| {});
+    upgrade
+        .authority
+        .commit_change(&Change::Retire(NodeId(1)))
+        .unwrap();
+    upgrade.books.fleet.manifest = upgrade.authority.get_manifest().clone();
+    let books = &upgrade.books;
+    let paths = [0, 1, 2, 3, 4].map(|site| upgrade.get_old_statement_path(site));
+    let keys = FleetKeys::from_manifest(&books.fleet.manifest);
+    let mut evidence = Evidence::new(&keys);
+    evidence.add_files(&paths, get_month());
+    let expected = close_evidence(books, &evidence, &build_options()).lines[1].position;
+    let receipts = [0, 2, 3, 4].map(|site| books.entries[site][1].to_acknowledged().unwrap());
+    evidence.add_log_period(&books.headers[0], &receipts, &books.fleet.authority);
+    let line = close_evidence(books, &evidence, &build_options())
+        .lines
+        .remove(1);
+    assert_eq!((line.status, line.position), (Status::Final, expected));
+}
+
+#[test]
+fn operator_payment_of_the_upgrade_month_counts_the_time_before_the_upgrade() {
+    let mut upgrade = Upgrade::new(|_, _| {});
+    let mut nameplate = upgrade.books.fleet.manifest.members[0].nameplate;
+    nameplate.capacity = Energy(9_000_000);
+    upgrade
+        .authority
+        .commit_change(&Change::SetRatings(NodeId(0), nameplate))
+        .unwrap();
+    upgrade.books.fleet.manifest = upgrade.authority.get_manifest().clone();
+    let (books, manifest) = (&upgrade.books, &upgrade.books.fleet.manifest);
+    let keys = FleetKeys::from_manifest(manifest);
+    let mut evidence = Evidence::new(&keys);
+    // Intervals 9 and 10 are the periods before and after the change.
+    for period in 0..2 {
+        let mut header = books.headers[0].value;
+        (header.period, header.interval, header.totals.first_interval) =
+            (period, 9 + period, 9 + period);
+        header.weight_revision = manifest.parameters.revision - 1 + u64::from(period);
+        header.total_weight_kwh = manifest.sum_weights_kwh(header.weight_revision);
+        evidence.add_log_period(&books.certify(header), &[], &books.fleet.authority);
+    }
+    let options = CloseOptions {
+        operator_payment: Cents(100_500),
+        is_forced: true,
+        ..build_options()
+    };
+    let shares = list_cents(&close_evidence(books, &evidence, &options), |line| {
+        line.operator_share
+    });
+    assert_eq!(shares, [29_000, 11_000, 33_000, 22_000, 5_500]);
+}
+
+/// Single intervals stand for the months, because the fixture's records are all in one.
+#[test]
+fn old_records_after_the_upgrade_belong_to_the_month_of_the_opening_receipt() {
+    let upgrade = Upgrade::new(|_, _| {});
+    upgrade.sign_ledgers(&[1]);
+    let reader = LedgerReader::open(&upgrade.books.get_data_path(1)).unwrap();
+    let sign_selection = |selection| {
+        sign_month(
+            &reader,
+            selection,
+            upgrade.books.get_secret(1),
+            UnfiledDetail::Total,
+        )
+        .unwrap()
+    };
+    let [first, all] = [Selection::Interval(0), get_month()].map(|selection| {
+        let supplement = sign_selection(selection)
+            .v2
+            .unwrap()
+            .value
+            .supplement
+            .unwrap();
+        supplement.migration.unwrap().records.unwrap().links
+    });
+    assert_eq!(first, all);
+    assert!(sign_selection(Selection::Interval(5)).v1.is_none());
+}
+
+#[test]
+fn confirmed_records_win_over_an_older_statement() {
+    let upgrade = Upgrade::new(|_, _| {});
+    let mut paths = upgrade.sign_ledgers(&[0, 1, 2, 3, 4]);
+    paths.push(upgrade.sign_backup());
+    assert_eq!(
+        upgrade.list_final_cents(&paths, &build_options()),
+        compute_expected_cents()
+    );
+}
+
+#[test]
+fn site_that_never_ran_release_0_1_0_needs_no_old_records() {
+    let upgrade = Upgrade::new(|opening, _| *opening = Statement::default());
+    let mut paths = vec![upgrade.sign_again(1)];
+    assert_eq!(
+        upgrade.close_files(&paths, &build_options()).lines[1].status,
+        Status::Provisional
+    );
+    // These neighbors have records with it.
+    paths.extend(upgrade.sign_ledgers(&[0, 2, 3, 4]));
+    assert_site_1_has_status(
+        &upgrade.close_files(&paths, &build_options()),
+        Status::Missing,
     );
 }
