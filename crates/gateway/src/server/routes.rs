@@ -46,6 +46,7 @@ pub(super) type SharedState = State<Arc<GatewayState>>;
         settlement::routes::submit_prices,
         settlement::routes::get_settlement_status,
         settlement::routes::get_headers,
+        settlement::routes::get_signed_headers,
         settlement::routes::get_periods,
         settlement::routes::get_period_receipts,
         settlement::routes::get_last_receipt,
