@@ -8,7 +8,10 @@ use nexbridge_fleet::enrollment::read_enrollment;
 use nexbridge_fleet::host::remove_retired_nodes;
 use nexbridge_fleet::price::parse_price;
 use nexbridge_fleet::version_1::is_version_1;
-use nexbridge_fleet::{FleetDirectory, generate_secret_key, read_manifest, write_secret_key};
+use nexbridge_fleet::{
+    FleetDirectory, FleetSettings, generate_secret_key, read_manifest, write_secret_key,
+};
+use nexbridge_gateway::api::Status;
 use nexbridge_gateway::client::GatewayClient;
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::{FleetTime, Member, NodeId};
@@ -57,9 +60,9 @@ pub enum Command {
     RebuildLog(ChangeOptions),
     /// Convert the manifest of release 0.1.0, and rewrite every site's manifest file
     Upgrade {
-        /// Price of each kWh charged or discharged, in currency units
-        #[arg(long, value_name = "PRICE", default_value = "0.03", value_parser = parse_price)]
-        throughput_price_per_kwh: i64,
+        /// Price of each kWh charged or discharged, in currency units [default: 0.03]
+        #[arg(long, value_name = "PRICE", value_parser = parse_price)]
+        throughput_price_per_kwh: Option<i64>,
         #[command(flatten)]
         directory: DirectoryArgument,
     },
@@ -147,7 +150,9 @@ pub fn run(command: Command) -> Result<()> {
         Command::Operator(command) => run_operator_command(command),
         Command::Publish(connection) => {
             let authority = Authority::open(&FleetDirectory::new(&connection.fleet))?;
-            publish_updates(&authority, &connection.create_client()?, &connection)
+            let client = connection.create_client()?;
+            check_gateway_revisions(&authority, &client)?;
+            publish_updates(&authority, &client, &connection)
         }
         Command::Export { directory, id } => {
             export_node_manifest(&Authority::open(&directory.open()?)?, id)
@@ -184,14 +189,25 @@ fn run_operator_command(command: OperatorCommand) -> Result<()> {
 /// Can be repeated after an interruption.
 fn upgrade_manifest(
     directory: &FleetDirectory,
-    throughput_price_micros_per_kwh: i64,
+    throughput_price_micros_per_kwh: Option<i64>,
 ) -> Result<()> {
     let mut authority = Authority::open(directory)?;
     if is_version_1(&authority.get_manifest().parameters) {
+        let defaults = FleetSettings::new(FleetTime(0));
         authority.commit_change(&Change::Upgrade {
-            throughput_price_micros_per_kwh,
+            throughput_price_micros_per_kwh: throughput_price_micros_per_kwh
+                .unwrap_or(defaults.throughput_price_micros_per_kwh),
         })?;
     }
+    let signed_price = authority
+        .get_manifest()
+        .parameters
+        .throughput_price_micros_per_kwh;
+    ensure!(
+        throughput_price_micros_per_kwh.is_none_or(|price| price == signed_price),
+        "the manifest already has a throughput price of {} per kWh; change it with `nexbridge prices set`",
+        signed_price as f64 / 1e6
+    );
     authority.export_site_manifests()?;
     println!(
         "Revision {} has the current format. Once the gateways run, `nexbridge fleet publish` sends it \
@@ -208,11 +224,13 @@ pub fn commit_change(change: Change, options: &ChangeOptions) -> Result<()> {
     let client = (!options.no_publish)
         .then(|| options.connection.create_client())
         .transpose()?;
-    let update = match client.as_ref().map(GatewayClient::fetch_best_status) {
-        Some(Ok((_, status))) => {
-            authority.commit_change_at(&change, FleetTime(status.fleet_time_ms))?
-        }
-        _ => authority.commit_change(&change)?,
+    let fleet_time = match &client {
+        Some(client) => check_gateway_revisions(&authority, client)?,
+        None => None,
+    };
+    let update = match fleet_time {
+        Some(time) => authority.commit_change_at(&change, time)?,
+        None => authority.commit_change(&change)?,
     };
     println!(
         "Signed revision {}: {} sites, {} links added, {} links removed.",
@@ -231,6 +249,29 @@ pub fn commit_change(change: Change, options: &ChangeOptions) -> Result<()> {
         Some(client) => publish_updates(&authority, &client, &options.connection),
         None => Ok(()),
     }
+}
+
+/// Fails if a gateway has a revision that `authority` lacks, whose number must not be signed again.
+/// Returns the fleet time, if a gateway of the fleet answers.
+fn check_gateway_revisions(
+    authority: &Authority,
+    client: &GatewayClient,
+) -> Result<Option<FleetTime>> {
+    let parameters = &authority.get_manifest().parameters;
+    let statuses: Vec<_> = (client.fetch_all_statuses().into_iter().flatten())
+        .filter(|status| status.fleet_id == hex::encode(parameters.fleet_id))
+        .collect();
+    for status in &statuses {
+        ensure!(
+            status.manifest_revision <= parameters.revision,
+            "gateway {} has revision {}, but this directory only has revision {}; copy the files from \
+             `manifest-updates` in its data directory to `updates`",
+            status.gateway,
+            status.manifest_revision,
+            parameters.revision
+        );
+    }
+    Ok(Status::select_best(&statuses).map(|(_, status)| FleetTime(status.fleet_time_ms)))
 }
 
 fn export_node_manifest(authority: &Authority, id: NodeId) -> Result<()> {

@@ -1,5 +1,6 @@
 //! The commands of the control room and of site owners, on real processes.
 
+mod authority;
 mod changes;
 mod commands;
 mod gateway_api;

@@ -39,9 +39,17 @@ impl Authority {
         let log_path = directory.root.join("updates");
         let mut log = UpdateLog::new(log_path.clone(), authority_key);
         while let Some(update) = log.replay_next()? {
-            if update.parameters.revision > file_revision {
+            let revision = update.parameters.revision;
+            if revision > file_revision {
                 update.apply_to_manifest(&mut manifest);
             }
+            ensure!(
+                revision > file_revision || is_in_history(&update, &manifest),
+                "{} does not result from revision {revision} in {}; replace it with an older copy, such \
+                 as that of the backup or of `fleet init`, and the updates will bring it up to date",
+                directory.get_manifest_path().display(),
+                log_path.display()
+            );
         }
         ensure!(
             log.revision >= file_revision,
@@ -146,4 +154,18 @@ impl Authority {
         );
         Ok(())
     }
+}
+
+/// Whether `manifest` can result from `update`. A restored directory may have signed a revision again.
+fn is_in_history(update: &ManifestUpdate, manifest: &Manifest) -> bool {
+    let revision = update.parameters.revision;
+    if manifest.find_revision_time(revision) != update.record.map(|record| record.time) {
+        return false;
+    }
+    if revision < manifest.parameters.revision {
+        return true;
+    }
+    update.parameters == manifest.parameters
+        && (update.members.iter()).all(|member| manifest.find_member(member.id) == Some(member))
+        && (update.removed_members.iter()).all(|id| manifest.find_member(*id).is_none())
 }

@@ -59,6 +59,7 @@ pub struct GatewayOptions {
 pub fn run_gateway(options: GatewayOptions) -> Result<()> {
     let gateway_index = find_gateway_index(&options.manifest, &options.secret)?;
     let id = NodeId::from_gateway_index(gateway_index);
+    let keys = options.secret.derive_public_keys();
     let http_runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(1)
         .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
@@ -119,6 +120,7 @@ pub fn run_gateway(options: GatewayOptions) -> Result<()> {
         stop: runtime.get_stop_handle(),
         certificate: listener.certificate.clone(),
         manifests: manifests.clone(),
+        keys,
         pool,
         storage,
         history: history::HistoryReader::new(&options.data_directory),

@@ -206,7 +206,7 @@ async fn submit_manifest_update(
     let update = read_body(request, MAX_UPDATE_LENGTH, MANIFEST_BODY_TIMEOUT).await?;
     run_blocking(state, RefusalCode::InvalidRequest, move |state| {
         Ok(ManifestReceipt {
-            revision: state.manifests.submit_update(&update)?,
+            revision: state.submit_manifest_update(&update)?,
         })
     })
     .await

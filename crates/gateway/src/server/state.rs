@@ -13,7 +13,9 @@ use nexbridge_fleet::update::ManifestStore;
 use nexbridge_membership::CensusResult;
 use nexbridge_node::{RuntimeHandle, StopHandle, read_clock};
 use nexbridge_protocol::{Counters, Node};
-use nexbridge_types::{Channel, FleetTime, Instant, Service, ServiceEvent, ServiceOutput};
+use nexbridge_types::{
+    Channel, FleetTime, Instant, PublicKeys, Service, ServiceEvent, ServiceOutput,
+};
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::SyncSender;
@@ -45,6 +47,8 @@ pub(super) struct GatewayState {
     pub stop: StopHandle,
     pub certificate: Option<Arc<Certificate>>,
     pub manifests: ManifestStore,
+    /// Those of this process, which a revision may have retired or replaced.
+    pub keys: PublicKeys,
     pub pool: PoolHandle,
     pub storage: Storage,
     pub history: HistoryReader,
@@ -85,6 +89,21 @@ impl GatewayState {
         });
         let message = "the node is overloaded or stopping";
         (receiver.await).map_err(|_| Refusal::new(RefusalCode::Unavailable, message))?
+    }
+
+    /// Returns the newest stored revision. A process that has left the mesh hands over the revision
+    /// that removed it, so it must confirm no later one.
+    pub fn submit_manifest_update(&self, update: &[u8]) -> anyhow::Result<u64> {
+        let revision = self.manifests.submit_update(update)?;
+        let manifest = (self.manifests.get_manifest()).expect("a gateway has the full manifest");
+        let is_member = (manifest.members.iter()).any(|member| member.keys == self.keys);
+        let is_handing_over = (manifest.former_members.iter())
+            .any(|former| former.member.keys == self.keys && revision <= former.last_revision + 1);
+        anyhow::ensure!(
+            is_member || is_handing_over,
+            "this gateway is retired or its key is replaced, so it has no links to forward revision {revision}"
+        );
+        Ok(revision)
     }
 
     pub fn build_status(&self) -> Status {
