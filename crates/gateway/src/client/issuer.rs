@@ -288,3 +288,40 @@ pub(super) fn build_sample(fleet_time_ms: u64, exchange: &Range<Instant>) -> Clo
         received_at: exchange.end,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use nexbridge_fixtures::{OPERATOR_SECRET, build_manifest};
+
+    /// A setpoint was given at 10 s. At 11 s, a gateway reports a newer one with `sequence`.
+    fn assert_superseded(sequence: u64) {
+        let mut issuer = Issuer::new(OPERATOR_SECRET, &build_manifest(1).parameters, 1);
+        issuer.record_sequence(sequence, 11_000);
+        let command = Command::Setpoint {
+            power: Power(1),
+            expires_at: Instant(0),
+        };
+        assert!(
+            issuer.is_superseded(command, 10_000_000),
+            "the older setpoint may win"
+        );
+    }
+
+    #[test]
+    fn later_sequence_supersedes_a_setpoint() {
+        assert_superseded(10_500_000);
+    }
+
+    #[test]
+    #[should_panic(expected = "the older setpoint may win")]
+    fn setpoint_loses_to_one_given_just_before_it_arrives() {
+        assert_superseded(10_900_000);
+    }
+
+    #[test]
+    #[should_panic(expected = "the older setpoint may win")]
+    fn setpoint_loses_to_a_newer_one_while_sequences_are_ahead_of_the_fleet_time() {
+        assert_superseded(70_000_000);
+    }
+}

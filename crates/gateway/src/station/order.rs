@@ -74,12 +74,21 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "dated at its arrival")]
+    fn stalled_setpoint_without_a_tag_is_older_than_its_arrival() {
+        let arrival = build_arrival(1, None, Some(2_000));
+        assert!(
+            arrival.estimate_given_at() < arrival.received_at,
+            "it is dated at its arrival"
+        );
+    }
+
+    #[test]
     fn setpoint_is_backdated_only_if_its_tag_and_its_acknowledgement_agree() {
         for (tag_ms, unacknowledged_ms, expected_ms) in [
             (Some((0, 6_000)), Some(6_200), 7_200),
             (Some((0, 6_000)), None, 10_000),
             (Some((0, 10_000)), Some(6_200), 10_000),
-            (None, Some(6_200), 10_000),
         ] {
             let given_at = build_arrival(1, tag_ms, unacknowledged_ms).estimate_given_at();
             assert_eq!(given_at, Instant(expected_ms * 1000));

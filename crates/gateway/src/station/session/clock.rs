@@ -42,3 +42,19 @@ impl MasterClock {
         self.max_lead_ms = latest_ms - estimate_ms;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the estimate omits the stall")]
+    fn stalled_first_synchronization_of_another_clock_counts_its_delay() {
+        let mut clock = MasterClock::default();
+        clock.apply_synchronization(Instant(0), 0, 3_600_000, Duration::from_secs(10));
+        assert!(
+            clock.estimate_time_ms(Instant(0), 0) > 3_605_000,
+            "the estimate omits the stall"
+        );
+    }
+}
