@@ -23,6 +23,10 @@ pub struct HeldLease {
 }
 
 impl HeldLease {
+    pub fn counts_most_sites(&self, parameters: &FleetParameters) -> bool {
+        self.site_count > parameters.site_count / 2
+    }
+
     pub fn get_end(&self) -> Instant {
         self.announced_at + self.timing.get_length()
     }

@@ -12,6 +12,8 @@ use std::time::Duration;
 const MAX_EXPIRY_ERROR: Duration = Duration::from_secs(1);
 /// The other neighbors' copies of a setpoint arrive within this time after the first. Its expiry is then final.
 const EXPIRY_CORRECTION_TIMEOUT: Duration = Duration::from_secs(3);
+/// Exceeds the lifetime of every setpoint that a gateway admits.
+const SUPERSESSION_DURATION_MS: u64 = 60_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SetpointError {
@@ -80,8 +82,10 @@ pub struct Flood {
     pub clock: Option<(FleetTime, Instant)>,
     /// The newest setpoint of this gateway's previous process, until the node holds any.
     stored: Option<Signed<Setpoint>>,
-    /// Whether the node has dropped a setpoint, which its neighbors may take it to hold.
-    has_dropped_setpoint: bool,
+    /// When the latest setpoint that the node has dropped with its key was issued.
+    dropped_time: Option<FleetTime>,
+    /// As the gateway that starts the epochs states it. Setpoints that were issued earlier have expired.
+    pub superseded_before: Option<FleetTime>,
 }
 
 impl Flood {
@@ -95,6 +99,9 @@ impl Flood {
     /// The signed times cover any delay. The stated lifetime covers a fleet time that is unknown or set back.
     fn compute_expiry(&self, held: &HeldSetpoint) -> Instant {
         let setpoint = &held.signed.value;
+        if Some(setpoint.issued_at) < self.superseded_before {
+            return held.accepted_at;
+        }
         let end_ms = (setpoint.issued_at.0).saturating_add(setpoint.lifetime_ms.into());
         self.clock.map_or(held.expires_at, |(time, read_at)| {
             let remaining = Duration::from_millis(end_ms.saturating_sub(time.0));
@@ -232,8 +239,11 @@ impl Flood {
             } else {
                 0
             };
-            if let Err(error) = self.accept(now, stored, lifetime_ms, parameters) {
-                log::debug!("ignoring the stored setpoint: {error}");
+            let issued_at = stored.value.issued_at;
+            if self.accept(now, stored, lifetime_ms, parameters)
+                == Err(SetpointError::UnknownOperator)
+            {
+                self.record_dropped_time(issued_at);
             }
         }
         Ok(())
@@ -269,21 +279,34 @@ impl Flood {
     /// Drops the newest setpoint if its key has been revoked, so that a stolen key cannot block the
     /// fleet with a huge sequence. Returns whether it did.
     pub fn drop_revoked_setpoint(&mut self, parameters: &FleetParameters) -> bool {
-        let is_dropped = self
-            .newest
-            .take_if(|held| {
-                !parameters
-                    .operator_keys
-                    .contains(&held.signed.value.operator_key)
-            })
-            .is_some();
-        self.has_dropped_setpoint |= is_dropped;
-        is_dropped
+        let is_revoked = |held: &mut HeldSetpoint| {
+            !(parameters.operator_keys).contains(&held.signed.value.operator_key)
+        };
+        let Some(held) = self.newest.take_if(is_revoked) else {
+            return false;
+        };
+        self.record_dropped_time(held.signed.value.issued_at);
+        true
+    }
+
+    fn record_dropped_time(&mut self, issued_at: FleetTime) {
+        let time = self
+            .clock
+            .map_or(issued_at, |(time, _)| time.min(issued_at));
+        self.dropped_time = Some(time);
+    }
+
+    /// Returns the `superseded_before` for a gateway to announce. The signature of a revoked key can no longer
+    /// show that its setpoint has replaced the earlier ones.
+    pub fn find_supersession_time(&self, time: FleetTime) -> Option<FleetTime> {
+        let recent = FleetTime(time.0.saturating_sub(SUPERSESSION_DURATION_MS))..=time;
+        let times = self.dropped_time.into_iter().chain(self.superseded_before);
+        times.filter(|time| recent.contains(time)).max()
     }
 
     /// Whether every datagram must tell the neighbor that this node holds no setpoint.
     pub fn needs_setpoint(&self) -> bool {
-        self.has_dropped_setpoint && self.newest.is_none()
+        self.dropped_time.is_some() && self.newest.is_none()
     }
 
     /// Takes a peer's statement that it holds the setpoint `id`. One that this node has not verified may

@@ -109,6 +109,8 @@ impl HostileNeighbor {
         let statement = Statement {
             manifest_revision: 1,
             is_fleet_active: false,
+            superseded_before: None,
+            is_time_provisional: false,
             initiator: NodeId(0),
             unit_exponent: unit.exponent,
             time: None,

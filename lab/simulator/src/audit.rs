@@ -159,14 +159,11 @@ impl HostAudit {
                 setpoint.sequence
             ));
         }
-        // A gateway without a watermark can tell a replay from a new setpoint only by its wall clock.
-        let clock_lag_ms = world.replay_clock_lags_ms.get(&setpoint.sequence);
-        let max_excess_ms = MAX_LIFETIME_ERROR_MS + clock_lag_ms.unwrap_or(&0);
         let wall_time = world.time_base.read_wall_clock(now, 0.0);
         let local_expiry_ms = wall_time.0 + status.remaining_lifetime.as_millis() as u64;
         let excess_ms = local_expiry_ms
             .saturating_sub(get_submission_time(setpoint).0 + u64::from(setpoint.lifetime_ms));
-        if !status.remaining_lifetime.is_zero() && excess_ms > max_excess_ms {
+        if !status.remaining_lifetime.is_zero() && excess_ms > MAX_LIFETIME_ERROR_MS {
             audit.record_violation(format!(
                 "setpoint_expiry: at {time_s} s, site {id} holds sequence {} for {excess_ms} ms beyond its lifetime",
                 setpoint.sequence

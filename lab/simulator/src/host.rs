@@ -399,6 +399,7 @@ impl Host {
         let mut deadline =
             (process.event_loop).run_pass(local_now, peripherals, &mut services[..service_count]);
         if battery.is_some_and(|battery| battery.was_written)
+            && process.event_loop.node.get_fleet_time(local_now).is_some()
             && let Some(status) = process.event_loop.node.get_setpoint(local_now)
         {
             self.audit

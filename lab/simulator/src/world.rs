@@ -5,7 +5,6 @@ use crate::mailbox::{Entry, Mailbox};
 use nexbridge_scenario::NetworkModel;
 use nexbridge_types::inverter::InverterProfile;
 use nexbridge_types::{Instant, Manifest, NodeId, Power};
-use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -52,8 +51,6 @@ pub struct World {
     pub lookahead: Duration,
     /// Links that drop everything until the given time, with the lower id first.
     pub cut_links: Vec<((NodeId, NodeId), Instant)>,
-    /// By sequence, how far the wall clock of a gateway was behind when it accepted a replayed setpoint.
-    pub replay_clock_lags_ms: BTreeMap<u64, u64>,
     /// What commissioning measured, by host index. It outlasts every fault of a disk.
     pub profiles: Vec<Option<InverterProfile>>,
     /// What the meter at the grid connection showed at the last whole second.
@@ -82,7 +79,6 @@ impl World {
             lookahead,
             profiles: Vec::new(),
             cut_links: Vec::new(),
-            replay_clock_lags_ms: BTreeMap::new(),
             grid_power: Power::ZERO,
             shard_bits,
             mailboxes: (0..shard_count).map(|_| Default::default()).collect(),

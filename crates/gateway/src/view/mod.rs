@@ -275,6 +275,13 @@ impl FleetView {
         let is_repetition = (self.stop_order.as_ref())
             .is_some_and(|held| held.state == order.state && held.issued_at >= order.issued_at);
         if !is_repetition {
+            // A release that is dated by a wrong clock would also end later stops.
+            let holds_command =
+                (self.get_fresh_report(now)).is_some_and(|report| report.holds_command);
+            if !(order.state.is_stopped || node.has_established_time() || holds_command) {
+                let message = "a release needs the fleet time, and this gateway reaches neither a gateway majority nor most sites since its machine started";
+                return Err(Refusal::new(RefusalCode::Unavailable, message));
+            }
             if !order.state.is_stopped {
                 self.check_sequence_lead(now, order.state.sequence)?;
             }

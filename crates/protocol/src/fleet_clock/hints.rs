@@ -3,6 +3,7 @@
 //! A node without the time passes on the median of its neighbors' hints and its own clock, so a few wrong
 //! clocks next to a gateway are outvoted from further away.
 
+use super::MIN_STEP_MS;
 use nexbridge_types::{FleetTime, Instant, NodeId};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -10,18 +11,32 @@ use std::time::Duration;
 /// Unless a majority of its neighbors agrees with its own clock, a gateway lets the medians settle for
 /// this long after the first hint.
 const VOTE_DURATION: Duration = Duration::from_secs(3);
+/// A gateway whose clock is disputed waits this long for most of its neighbors to start.
+const DISPUTED_VOTE_DURATION: Duration = Duration::from_secs(30);
 /// Clocks this close agree. It covers the delay of a slow link.
 const AGREEMENT_MS: u64 = 250;
 /// A neighbor repeats its hint with every datagram, so at least once per epoch.
 const HINT_LIFETIME: Duration = Duration::from_secs(5);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum TimeSource {
-    /// The wall clock precedes the saved fleet time, which is therefore only a lower bound.
+    /// The wall clock has been reset or never set, so the time is only a lower bound.
     Saved,
     WallClock,
-    /// A gateway's signature, since the machine booted.
+    /// A gateway's signature, since the machine booted. Only a part of the fleet has used that time.
+    Provisional,
+    /// The same, for a time that most sites have used.
     Fleet,
+}
+
+impl TimeSource {
+    pub(crate) fn from_signed_time(is_provisional: bool) -> Self {
+        if is_provisional {
+            Self::Provisional
+        } else {
+            Self::Fleet
+        }
+    }
 }
 
 /// A node's best estimate of the fleet time.
@@ -61,11 +76,14 @@ impl Hints {
             hints.retain(|hint| hint.source != source);
             source = TimeSource::WallClock;
         }
-        let mut time = find_median(hints.iter().map(|hint| hint.time).collect());
+        let mut time = find_median(hints.iter().map(|hint| hint.time).collect(), own.time);
         // Two carried times outweigh any wall clocks, and one alone decides nothing.
-        hints.retain(|hint| hint.source == TimeSource::Fleet);
+        hints.retain(|hint| hint.source >= TimeSource::Provisional);
         if hints.len() >= 2 {
-            time = find_median(hints.iter().map(|hint| hint.time).chain([time]).collect());
+            time = find_median(
+                hints.iter().map(|hint| hint.time).chain([time]).collect(),
+                time,
+            );
         }
         TimeHint { time, source }
     }
@@ -81,23 +99,53 @@ impl Hints {
         let median = self.combine_hints(now, own).time;
         let is_unanimous = self.iterate_current(now).all(|hint| agrees(hint.time));
         let hint_count = self.iterate_current(now).count();
-        let has_ended = now - self.first_received_at? >= VOTE_DURATION && hint_count > 0
+        let count_hints = |is_counted: &dyn Fn(&TimeHint) -> bool| {
+            self.iterate_current(now).filter(is_counted).count()
+        };
+        let dissent_count = count_hints(&|hint| {
+            hint.source >= own.source && hint.time.0.abs_diff(own.time.0) > MIN_STEP_MS
+        });
+        let is_disputed = dissent_count * 2 > hint_count
+            && hint_count * 2 <= neighbor_count
+            && count_hints(&|hint| hint.source >= TimeSource::Provisional) < 2;
+        let duration = if is_disputed {
+            DISPUTED_VOTE_DURATION
+        } else {
+            VOTE_DURATION
+        };
+        let has_ended = now - self.first_received_at? >= duration && hint_count > 0
             || is_unanimous && hint_count * 2 > neighbor_count;
         // No link delay has affected the gateway's own clock.
         has_ended.then(|| if agrees(median) { own.time } else { median })
     }
 
-    /// Returns the latest fleet time that a majority of the neighbors has reached.
-    pub fn find_majority_time(&self, now: Instant, neighbor_count: usize) -> Option<FleetTime> {
+    /// Returns the established time that at least two neighbors carry, and most of those that carry one.
+    pub fn find_established_time(&self, now: Instant, own: FleetTime) -> Option<FleetTime> {
         let carried = (self.iterate_current(now)).filter(|hint| hint.source == TimeSource::Fleet);
+        let times = Vec::from_iter(carried.map(|hint| hint.time));
+        let median = (times.len() >= 2).then(|| find_median(times.clone(), own))?;
+        let agreeing = times
+            .iter()
+            .filter(|time| time.0.abs_diff(median.0) <= MIN_STEP_MS);
+        (agreeing.count() * 2 > times.len()).then_some(median)
+    }
+
+    /// Returns the latest time that a majority of the neighbors has reached, from at least `min_source`.
+    pub fn find_majority_time(
+        &self,
+        now: Instant,
+        neighbor_count: usize,
+        min_source: TimeSource,
+    ) -> Option<FleetTime> {
+        let carried = (self.iterate_current(now)).filter(|hint| hint.source >= min_source);
         let mut times = Vec::from_iter(carried.map(|hint| hint.time));
         times.sort_unstable();
         times.into_iter().nth_back(neighbor_count / 2)
     }
 }
 
-/// Of two middle values the earlier is safer: a closed interval can never be opened again.
-fn find_median(mut times: Vec<FleetTime>) -> FleetTime {
+/// Of the values between two middle ones it returns the nearest to `own`, so one clock never overrules another.
+fn find_median(mut times: Vec<FleetTime>, own: FleetTime) -> FleetTime {
     times.sort_unstable();
-    times[(times.len() - 1) / 2]
+    own.clamp(times[(times.len() - 1) / 2], times[times.len() / 2])
 }

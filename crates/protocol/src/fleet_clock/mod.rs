@@ -2,14 +2,17 @@
 //!
 //! A step of fleet time books energy to other intervals, so a starting gateway prefers, in this order,
 //! the time that it saved during the same boot, another gateway's, and the median of its neighbors'
-//! clocks. See `journal/fleet-time.md`.
+//! clocks. That median is *provisional* until a lease under it has counted most sites, and is then
+//! *established*. A provisional time yields to an established one. See `journal/fleet-time.md`.
 
+mod dispute;
 mod hints;
 mod saved;
 
 pub use hints::{TimeHint, TimeSource};
 pub use saved::{ClockReading, SavedClock};
 
+use dispute::Dispute;
 use hints::Hints;
 use nexbridge_dispatch::LeaseTiming;
 use nexbridge_types::{FleetTime, Instant, NodeId};
@@ -25,14 +28,21 @@ const MIN_STEP_MS: u64 = 1_000;
 /// A follower corrects 1 part in this of such a difference per announcement.
 const SMOOTHING_DIVISOR: i64 = 4;
 
+/// A provisional time is usually established within this time, which saves a write.
+const PROVISIONAL_SAVE_DELAY: Duration = Duration::from_secs(5);
+/// 2025-01-01. A wall clock before it has never been set.
+const MIN_WALL_TIME: FleetTime = FleetTime(1_735_689_600_000);
+
 /// How the time of a gateway's announcement relates to what a node knows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Recency {
     /// A gateway has signed a much later time, so the announcement is a replay.
     Outdated,
     Current,
-    /// The node's clock is behind. The later of two fleet times prevails.
+    /// The time differs and prevails: an established one over a provisional one, or else the later one.
     Ahead,
+    /// The time is provisional, and differs from the node's established one.
+    Disputed,
 }
 
 #[derive(Default)]
@@ -42,6 +52,10 @@ pub struct FleetClock {
     /// The latest time that a gateway has signed, or that the clock was restored to.
     latest_signed: FleetTime,
     latest_reported: FleetTime,
+    is_provisional: bool,
+    /// The first clock reading under a provisional time.
+    provisional_since: Option<Instant>,
+    dispute: Dispute,
     reading: Option<(Instant, ClockReading)>,
     saved: Option<SavedClock>,
     hints: Hints,
@@ -51,6 +65,35 @@ impl FleetClock {
     pub fn get_time(&self, instant: Instant) -> Option<FleetTime> {
         self.offset_us
             .map(|offset_us| apply_offset(instant, offset_us))
+    }
+
+    pub fn is_established(&self) -> bool {
+        self.offset_us.is_some() && !self.is_provisional
+    }
+
+    /// For the initiator, once its lease counts most sites.
+    pub fn establish_time(&mut self) {
+        self.is_provisional = false;
+    }
+
+    /// Takes a valid announcement from `peer` whose time is outdated or disputed. Returns whether the node
+    /// gives up its own time. An outdated one may be a replay, so most of the links that are up must offer it.
+    pub fn resolve_dispute(
+        &mut self,
+        now: Instant,
+        recency: Recency,
+        peer: NodeId,
+        up_link_count: usize,
+    ) -> bool {
+        let min_peer_count = match recency {
+            Recency::Outdated => (up_link_count / 2 + 1).max(2),
+            _ => 1,
+        };
+        let is_lost = self.dispute.record_offer(now, peer, min_peer_count);
+        if is_lost {
+            self.latest_signed = FleetTime::default();
+        }
+        is_lost
     }
 
     /// Like `get_time`, but successive values do not decrease, short of a step.
@@ -78,6 +121,7 @@ impl FleetClock {
         let Some(offset_us) = &mut self.offset_us else {
             self.latest_signed = self.saved?.continue_time(&reading)?;
             self.offset_us = Some(compute_offset_us(now, self.latest_signed));
+            self.is_provisional = self.saved?.is_provisional;
             return None;
         };
         let error_us = compute_offset_us(now, reading.wall_time) - *offset_us;
@@ -88,48 +132,71 @@ impl FleetClock {
             let limit_us = (now - read_at).as_micros().min(10_000_000) as i64 / SLEW_DIVISOR;
             *offset_us += error_us.clamp(-limit_us, limit_us);
         }
+        if self.is_provisional
+            && now - *self.provisional_since.get_or_insert(now) < PROVISIONAL_SAVE_DELAY
+        {
+            return None;
+        }
         let current = SavedClock {
             fleet_time: self.get_time(now)?,
             reading,
+            is_provisional: self.is_provisional,
         };
         let is_due = self.saved.is_none_or(|saved| saved.is_outdated(&current));
         is_due.then(|| *self.saved.insert(current))
     }
 
-    /// Judges the `time` that an announcement states. Announcements overtake each other by less than a lease.
-    pub fn classify_time(&self, now: Instant, time: FleetTime, timing: LeaseTiming) -> Recency {
-        let window_ms = timing.get_length().as_millis() as u64;
-        if time.0.saturating_add(window_ms) < self.latest_signed.0 {
+    /// Judges the time that an announcement states. Announcements overtake each other by less than a lease.
+    pub fn classify_time(&self, now: Instant, stated: TimeHint, timing: LeaseTiming) -> Recency {
+        let (time, window_ms) = (stated.time, timing.get_length().as_millis() as u64);
+        let own = self.get_time(now).unwrap_or(time);
+        let (lead_ms, lag_ms) = (time.0.saturating_sub(own.0), own.0.saturating_sub(time.0));
+        let is_established = stated.source == TimeSource::Fleet;
+        // The provisional side yields at a smaller difference than the one at which the other refuses.
+        if is_established && self.is_provisional && lead_ms.max(lag_ms) > MIN_STEP_MS / 2 {
+            Recency::Ahead
+        } else if time.0.saturating_add(window_ms) < self.latest_signed.0 {
             Recency::Outdated
-        } else if (self.get_time(now)).is_some_and(|own| own.0 + window_ms < time.0) {
+        } else if !is_established
+            && self.is_established()
+            && (lead_ms > MIN_STEP_MS || lag_ms > window_ms)
+        {
+            Recency::Disputed
+        } else if lead_ms > window_ms {
             Recency::Ahead
         } else {
             Recency::Current
         }
     }
 
-    /// Takes the signed `time` of an epoch that the node joins, and returns the start of that epoch. Peers
+    /// Takes the signed time of an epoch that the node joins, and returns the start of that epoch. Peers
     /// state `age` without a signature, so it counts only as far as this clock or the signed `duration` of
     /// an epoch explains it. That duration includes the path to every site and back.
     pub fn handle_signed_time(
         &mut self,
         now: Instant,
-        time: FleetTime,
+        stated: TimeHint,
         age: Duration,
         duration: Duration,
         timing: LeaseTiming,
     ) -> Instant {
+        let (time, is_provisional) = (stated.time, stated.source != TimeSource::Fleet);
         let explained_age = match self.get_time(now) {
             Some(own) => Duration::from_millis(own.0.saturating_sub(time.0)).max(duration / 2),
             None => timing.latency.max(timing.period),
         };
         let started_at = now - age.min(explained_age);
         let sample_us = compute_offset_us(started_at, time);
+        let is_step = (self.offset_us)
+            .is_none_or(|offset_us| offset_us.abs_diff(sample_us) > MIN_STEP_MS * 1_000);
+        if self.is_provisional && !is_provisional {
+            self.latest_signed = time;
+        }
+        self.is_provisional = is_provisional && (self.is_provisional || is_step);
+        self.dispute = Dispute::default();
         self.offset_us = match self.offset_us {
             None => (age <= explained_age).then_some(sample_us),
-            Some(offset_us) if offset_us.abs_diff(sample_us) > MIN_STEP_MS * 1_000 => {
-                Some(sample_us)
-            }
+            Some(_) if is_step => Some(sample_us),
             Some(offset_us) => Some(offset_us + (sample_us - offset_us) / SMOOTHING_DIVISOR),
         };
         self.latest_signed = self.latest_signed.max(time);
@@ -139,16 +206,21 @@ impl FleetClock {
     /// Returns what this node tells its neighbors while no gateway starts epochs.
     pub fn build_hint(&self, now: Instant) -> Option<TimeHint> {
         if let Some(time) = self.get_time(now) {
-            let source = TimeSource::Fleet;
+            let source = self.get_source();
             return Some(TimeHint { time, source });
         }
         Some(self.hints.combine_hints(now, self.estimate_time(now)?))
+    }
+
+    fn get_source(&self) -> TimeSource {
+        TimeSource::from_signed_time(self.is_provisional)
     }
 
     /// Returns the fleet time that this node's wall clock suggests.
     fn estimate_time(&self, now: Instant) -> Option<TimeHint> {
         let (read_at, reading) = self.reading?;
         let (time, source) = match self.saved {
+            None if reading.wall_time < MIN_WALL_TIME => (reading.wall_time, TimeSource::Saved),
             None => (reading.wall_time, TimeSource::WallClock),
             Some(saved) => match saved.estimate_time(&reading) {
                 Some(time) => (time, TimeSource::WallClock),
@@ -167,13 +239,28 @@ impl FleetClock {
     /// theirs, so it catches up with a majority of its neighbors.
     pub fn decide_time(&mut self, now: Instant, neighbor_count: usize) -> Option<FleetTime> {
         let new_time = match self.get_time(now) {
-            None => (self.hints).decide_time(now, self.estimate_time(now)?, neighbor_count),
-            Some(own) => (self.hints.find_majority_time(now, neighbor_count))
-                .filter(|time| time.0 > own.0 + MIN_STEP_MS),
+            None => {
+                self.is_provisional = true;
+                (self.hints).decide_time(now, self.estimate_time(now)?, neighbor_count)
+            }
+            Some(own) => (self
+                .hints
+                .find_majority_time(now, neighbor_count, self.get_source()))
+            .filter(|time| time.0 > own.0 + MIN_STEP_MS),
         };
         if let Some(time) = new_time {
             self.offset_us = Some(compute_offset_us(now, time));
         }
+        let own = self.get_time(now)?;
+        if self.is_provisional
+            && let Some(time) = self.hints.find_established_time(now, own)
+        {
+            self.establish_time();
+            if time.0.abs_diff(own.0) > MIN_STEP_MS / 2 {
+                self.offset_us = Some(compute_offset_us(now, time));
+            }
+        }
+        self.dispute = Dispute::default();
         self.latest_signed = self.get_time(now)?;
         Some(self.latest_signed)
     }

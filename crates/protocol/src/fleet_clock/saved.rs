@@ -26,6 +26,9 @@ pub struct ClockReading {
 pub struct SavedClock {
     pub fleet_time: FleetTime,
     pub reading: ClockReading,
+    /// Whether no lease under this time had counted most sites.
+    #[serde(default)]
+    pub is_provisional: bool,
 }
 
 impl SavedClock {
@@ -50,6 +53,7 @@ impl SavedClock {
             time.is_some_and(|time| time.0.abs_diff(current.fleet_time.0) <= max_error_ms)
         };
         current.fleet_time >= self.add_elapsed_time(SAVE_PERIOD_MS)
+            || self.is_provisional != current.is_provisional
             || !is_accurate(self.continue_time(&current.reading), MAX_BOOT_ERROR_MS)
             || !is_accurate(self.estimate_time(&current.reading), MAX_WALL_ERROR_MS)
     }

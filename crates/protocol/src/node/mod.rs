@@ -166,6 +166,11 @@ impl Node {
         self.rounds.clock.get_time(now)
     }
 
+    /// Whether the node has a fleet time that most sites have used.
+    pub fn has_established_time(&self) -> bool {
+        self.rounds.clock.is_established()
+    }
+
     /// The owner's controls. `None` at a gateway.
     pub fn get_controller_mut(&mut self) -> Option<&mut Controller> {
         self.command.controller.as_mut()
@@ -215,7 +220,11 @@ impl Node {
         now: Instant,
         reading: ClockReading,
     ) -> Option<SavedClock> {
-        let saved = self.rounds.handle_clock_reading(now, reading);
+        let has_most_sites = (self.command.get_newest_lease())
+            .is_some_and(|lease| lease.counts_most_sites(&self.manifest.parameters));
+        let saved = self
+            .rounds
+            .handle_clock_reading(now, reading, has_most_sites);
         self.update_flood_clock(now);
         if !self.command.is_in_round()
             && let Some(time) = self.rounds.clock.report_time(now)

@@ -37,8 +37,11 @@ impl Rounds {
             initiator: self.id,
             unit_exponent: LaneUnit::from_parameters(parameters).exponent,
             time,
+            is_time_provisional: !self.clock.is_established(),
             manifest_revision: parameters.revision,
             is_fleet_active: context.command.flood.has_setpoint(),
+            superseded_before: time
+                .and_then(|time| context.command.flood.find_supersession_time(time)),
             duration_ms: duration.as_millis().try_into().unwrap_or(u16::MAX),
             latency_ms: latency.as_millis().try_into().unwrap_or(u16::MAX),
             basis: Basis::None,
@@ -67,6 +70,9 @@ impl Rounds {
             (context.command.get_newest_lease()).filter(|lease| lease.announced_at == now)
         {
             self.issuer.record_lease(lease);
+            if time.is_some() && lease.counts_most_sites(parameters) {
+                self.clock.establish_time();
+            }
         }
         self.hasten_urgent_result(context);
         self.collect_results(context);

@@ -139,12 +139,15 @@ impl Rounds {
         self.election.poll_probe(now)
     }
 
+    /// A smaller component that slewed its time would move the whole fleet's when it returns.
     pub fn handle_clock_reading(
         &mut self,
         now: Instant,
         reading: ClockReading,
+        has_most_sites: bool,
     ) -> Option<SavedClock> {
-        let is_reference = self.id.is_gateway() && self.election.get_own_rank().is_some();
+        let is_reference =
+            has_most_sites && self.id.is_gateway() && self.election.get_own_rank().is_some();
         self.clock.handle_reading(now, reading, is_reference)
     }
 
@@ -226,7 +229,7 @@ impl Rounds {
             (context.now, context.parameters, &announcement.statement);
         let timing = statement.get_timing(parameters);
         let priority = Priority::new(id.rank, statement, parameters);
-        let recency = (statement.time).map_or(Recency::Current, |time| {
+        let recency = (statement.get_stated_time()).map_or(Recency::Current, |time| {
             self.clock.classify_time(now, time, timing)
         });
         let is_accepted =
@@ -236,10 +239,19 @@ impl Rounds {
         let terms = self.get_terms_mut(id.rank);
         let participation = terms.get_participation(id);
         let is_covered = terms.covers_start(announcement.compute_earliest_start(now));
-        if participation == Participation::Joined
-            || recency == Recency::Outdated
-            || !(is_accepted || is_lease_term)
-        {
+        if participation == Participation::Joined {
+            return;
+        }
+        // The link is up, so the peer would wait for this node until the epoch ends.
+        if matches!(recency, Recency::Outdated | Recency::Disputed) {
+            let up_link_count = context.up_links.iter().filter(|is_up| **is_up).count();
+            let peer = context.peers[link_index];
+            if !(announcement.is_valid(id, parameters)
+                && (self.clock).resolve_dispute(now, recency, peer, up_link_count))
+            {
+                return self.epochs.decline(link_index, id);
+            }
+        } else if !(is_accepted || is_lease_term) {
             return;
         }
         if !is_covered {
@@ -298,7 +310,7 @@ impl Rounds {
     /// Sets the clock by a valid `announcement`, and returns the start of its epoch.
     fn handle_announced_time(&mut self, context: &Context, announcement: &Announcement) -> Instant {
         let Announcement { statement, age, .. } = announcement;
-        let Some(time) = statement.time else {
+        let Some(time) = statement.get_stated_time() else {
             return context.now - *age;
         };
         let timing = statement.get_timing(context.parameters);
@@ -322,6 +334,7 @@ impl Rounds {
         let timing = statement.get_timing(parameters);
         if id.rank.is_gateway_term() {
             (self.initial_revision).get_or_insert(statement.manifest_revision);
+            context.command.flood.superseded_before = statement.superseded_before;
         }
         context.command.has_outdated_manifest = Some(parameters.revision) < self.initial_revision;
         context.command.is_fleet_active = statement.is_fleet_active;

@@ -84,6 +84,8 @@ impl Site {
         let statement = Statement {
             manifest_revision: 1,
             is_fleet_active: false,
+            superseded_before: None,
+            is_time_provisional: false,
             initiator,
             unit_exponent: unit.exponent,
             time: initiator.is_gateway().then(|| self.get_true_time()),

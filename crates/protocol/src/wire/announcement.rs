@@ -1,6 +1,7 @@
 //! The announcement of an epoch, and the lease that it carries.
 
 use super::DatagramError;
+use crate::fleet_clock::{TimeHint, TimeSource};
 use bytes::BufMut;
 use nexbridge_dispatch::{FleetTotals, LANE_COUNT, LaneUnit, LeaseTiming};
 use nexbridge_types::signed::{Signable, Signature};
@@ -10,7 +11,7 @@ use std::fmt;
 use std::time::Duration;
 
 /// Upper bound of the encoded length.
-pub const MAX_ANNOUNCEMENT_LENGTH: usize = 144 + 4 * LANE_COUNT;
+pub const MAX_ANNOUNCEMENT_LENGTH: usize = 156 + 4 * LANE_COUNT;
 
 /// Identifies one node's term as initiator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -84,10 +85,14 @@ pub struct Statement {
     pub unit_exponent: u8,
     /// The fleet time at the start of the epoch. Only a gateway states one.
     pub time: Option<FleetTime>,
+    /// Whether no lease under that time has counted most sites yet.
+    pub is_time_provisional: bool,
     /// That of the initiator's manifest.
     pub manifest_revision: u64,
     /// Whether the initiator holds a setpoint that no stop order voids, so that the sites move power.
     pub is_fleet_active: bool,
+    /// A setpoint whose key has been removed has replaced those issued before this. Only a gateway's counts.
+    pub superseded_before: Option<FleetTime>,
     /// The measured duration of an epoch.
     pub duration_ms: u16,
     /// That duration, as far as it shows how long an announcement travels.
@@ -132,6 +137,11 @@ impl Statement {
             Basis::Lease(lease) => Some(lease),
             Basis::None | Basis::Inherited(_) => None,
         }
+    }
+
+    pub(crate) fn get_stated_time(&self) -> Option<TimeHint> {
+        let source = TimeSource::from_signed_time(self.is_time_provisional);
+        self.time.map(|time| TimeHint { time, source })
     }
 
     pub(crate) fn get_duration(&self) -> Duration {

@@ -174,3 +174,75 @@ fn gateway_slews_only_toward_a_plausible_wall_clock_and_sites_rarely_save() {
         assert_eq!(network.machines[0].save_count, 1);
     }
 }
+
+#[test]
+fn one_wrong_clock_of_two_that_start_early_does_not_set_the_time() {
+    for wrong_index in [0, 6] {
+        for offset_ms in [DAY_MS, -DAY_MS, -WALL_ORIGIN_MS] {
+            let mut network = start_ring(6, 1);
+            network.machines.fill(Default::default());
+            network.machines[wrong_index].wall_offset_ms = offset_ms;
+            network.partition(&[0, 6]);
+            reboot_hosts(&mut network, 0..7);
+            network.run_for(8.0);
+            network.blocked.clear();
+            assert_error(&mut network, 8, 0..7, 0);
+        }
+    }
+}
+
+#[test]
+fn site_clock_does_not_overrule_the_gateway_however_long_the_two_are_alone() {
+    let mut network = start_ring(6, 1);
+    network.machines.fill(Default::default());
+    network.machines[0].wall_offset_ms = -DAY_MS;
+    network.partition(&[0, 6]);
+    reboot_hosts(&mut network, 0..7);
+    assert_error(&mut network, 40, 0..1, 0);
+}
+
+#[test]
+fn small_component_that_reboots_with_wrong_clocks_takes_the_time_of_the_fleet() {
+    for gateway_count in [1, 3] {
+        for offset_ms in [1_500, 4_000, 40_000, -4_000] {
+            let mut network = start_ring(8, gateway_count);
+            for index in [0, 8] {
+                network.machines[index].wall_offset_ms = offset_ms;
+            }
+            network.partition(&[0, 8]);
+            reboot_hosts(&mut network, [0, 8]);
+            network.run_for(10.0);
+            network.blocked.clear();
+            assert_error(&mut network, 15, 1..8, 0);
+            assert_error(&mut network, 1, 0..8 + usize::from(gateway_count), 0);
+            assert_eq!(network.get_site_count(8), Some(8));
+        }
+    }
+}
+
+#[test]
+fn site_whose_time_is_ahead_does_not_stall_the_epochs_and_rejoins() {
+    let mut network = start_ring(6, 1);
+    network.partition(&[4]);
+    network.machines.fill(Default::default());
+    set_wall_offsets(&mut network, 0..7, -DAY_MS);
+    reboot_hosts(&mut network, [0, 1, 2, 3, 5, 6]);
+    network.run_for(8.0);
+    network.blocked.clear();
+    for _ in 0..20 {
+        network.run_for(1.0);
+        assert!(network.get_site_count(6) >= Some(3));
+    }
+    assert_eq!(network.get_site_count(6), Some(6));
+    assert_error(&mut network, 1, 0..7, -DAY_MS);
+}
+
+#[test]
+fn gateway_of_a_small_component_does_not_slew() {
+    let mut network = start_ring(6, 1);
+    network.partition(&[0, 1, 6]);
+    network.run_for(5.0);
+    set_wall_offsets(&mut network, 6..7, 10_000);
+    network.run_for(60.0);
+    assert_eq!(get_error_ms(&network, 6), Some(0));
+}

@@ -315,3 +315,22 @@ fn site_that_drops_a_revoked_setpoint_gets_the_valid_one_again() {
     let power = network.hosts[3].node.get_commanded_power(network.now);
     assert_eq!(power, Some(Power(600_000)));
 }
+
+#[test]
+fn removal_of_a_key_revives_no_setpoint_that_it_has_superseded() {
+    let mut network = start_with_two_operator_keys();
+    network.submit_setpoint(6, network.build_setpoint(1, 600_000, 30_000));
+    network.run_for(1.0);
+    network.partition(&[3]);
+    submit_and_revoke(&mut network, 6);
+    network.run_for(4.0);
+    apply_manifest(&mut network, 0..7);
+    network.blocked.clear();
+    for _ in 0..100 {
+        network.run_for(0.1);
+        network.assert_power(0..6, 0);
+    }
+    network.submit_setpoint(6, network.build_setpoint(2, 60_000, 30_000));
+    network.run_for(1.0);
+    network.assert_power(0..6, 60_000);
+}

@@ -409,18 +409,8 @@ impl<'a> Simulation<'a> {
 
     fn replay_setpoint(&mut self, id: NodeId, setpoint: &Signed<Setpoint>) {
         let (now, time_base) = (self.now, self.world.time_base);
-        let clock_offset_s = self.update_host(id, |host, _| {
-            // A gateway also acknowledges the setpoint that it holds, which must extend no lifetime.
-            let is_unknown = !host.holds_setpoint(now, setpoint)
-                && (host.fetch_status(now))
-                    .is_some_and(|status| status.highest_sequence < setpoint.value.sequence);
-            let is_accepted = host.submit_setpoint((now, time_base), setpoint).is_some();
-            (is_unknown && is_accepted).then_some(host.clock.wall_offset_s)
+        self.update_host(id, |host, _| {
+            host.submit_setpoint((now, time_base), setpoint)
         });
-        if let Some(offset_s) = clock_offset_s.filter(|offset_s| *offset_s < 0.0) {
-            let lags_ms = &mut self.world.replay_clock_lags_ms;
-            let lag_ms = lags_ms.entry(setpoint.value.sequence).or_default();
-            *lag_ms = (*lag_ms).max((-offset_s * 1e3) as u64);
-        }
     }
 }
