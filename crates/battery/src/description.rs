@@ -1,6 +1,8 @@
 //! The device file, which says where a device's values are and how it takes a setpoint.
 
+use crate::measurement::list_points;
 use crate::modbus::MAX_READ_COUNT;
+use crate::point::PointType;
 use crate::{Point, REVERT_TIMEOUT};
 use serde::Deserialize;
 use std::path::Path;
@@ -123,6 +125,10 @@ pub struct DeviceDescription {
     watchdog_s: Option<u16>,
     min_write_interval_ms: u16,
     max_read_count: Option<u16>,
+    /// The device fits the scale factor of `power` to the power. The driver finds that out by itself only if the
+    /// range at 0 W is small enough to be exceeded safely. See journal/driver-10-automatic-power-scale.md.
+    #[serde(rename = "automatic_power_scale")]
+    pub(crate) has_automatic_power_scale: bool,
     /// Saves the read of the scale factor before each write, which is one round trip. It is off
     /// because a changed scale factor would multiply the power. Turn it on if the vendor guarantees
     /// a constant one. See journal/battery-driver.md.
@@ -145,7 +151,7 @@ impl DeviceDescription {
             })
     }
 
-    fn parse(text: &str) -> Result<Self, String> {
+    pub(crate) fn parse(text: &str) -> Result<Self, String> {
         // Parsing the text by itself first gives errors with line numbers.
         let mut description: Self = toml::from_str(text).map_err(|error| error.to_string())?;
         if description.extends.is_some() {
@@ -191,6 +197,19 @@ impl DeviceDescription {
         require(
             (1..=MAX_READ_COUNT).contains(&self.get_max_read_count()),
             "`max_read_count` must be from 1 to 125",
+        )?;
+        require(
+            list_points(self).iter().all(|(point, _)| {
+                let is_text = matches!(point.point_type, PointType::Text(_));
+                // A string is read in parts, but the header of its model has two registers.
+                self.get_max_read_count()
+                    >= if is_text {
+                        2
+                    } else {
+                        point.get_register_count()
+                    }
+            }),
+            "`max_read_count` must hold the longest number and a SunSpec model's header, which need one read each",
         )
     }
 
@@ -284,6 +303,7 @@ mod tests {
             ("watchdog = 5", "unknown field `watchdog`"),
             ("start = []", "needs a watchdog"),
             ("min_write_interval_ms = 1500", "half of `watchdog_s`"),
+            ("max_read_count = 3", "must hold the longest number"),
             ("max_read_count = 0", "from 1 to 125"),
             ("power = ['701.Watts']", "unknown point `701.Watts`"),
             ("power = [{ address = 1 }]", "missing field `type`"),

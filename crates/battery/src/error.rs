@@ -20,6 +20,8 @@ pub enum DeviceError {
     MissingMarker,
     #[error("SunSpec model {0} is missing; check the device file")]
     MissingModel(u16),
+    #[error("the device has changed its SunSpec models")]
+    ChangedModels,
     #[error("{0} is not implemented or out of range")]
     InvalidPoint(Point),
     #[error("the scale factor of {0} is not implemented or out of range; check the device file")]

@@ -6,6 +6,8 @@ use nexbridge_types::{BatteryReading, Energy, Power};
 
 /// Bound on decoded watts and watt-hours, which keeps later integer arithmetic from overflowing.
 const MAX_MAGNITUDE: f64 = 1e15;
+/// A battery management system may report a full or empty battery this far beyond 0 to 100%.
+const MAX_CHARGE_EXCESS_PERCENT: f64 = 5.0;
 const IDENTITY_POINT_NAMES: [&str; 4] = ["1.Mn", "1.Md", "1.Vr", "1.SN"];
 
 /// One poll of a battery, before the charge offset is applied.
@@ -107,6 +109,16 @@ pub(crate) fn list_points(description: &DeviceDescription) -> Vec<(Point, Schedu
     points
 }
 
+/// Returns the points that limit or stop the battery.
+pub(crate) fn list_constraint_points(
+    description: &DeviceDescription,
+) -> impl Iterator<Item = &Point> {
+    (description.faults.iter().map(|fault| &fault.point))
+        .chain(&description.max_charge)
+        .chain(&description.max_discharge)
+        .chain(&description.percent_of)
+}
+
 fn get_identity_points() -> [Point; 4] {
     IDENTITY_POINT_NAMES.map(|name| Point::from_name(name).expect("model 1 is in the table"))
 }
@@ -127,9 +139,18 @@ impl Identity {
 impl Ratings {
     pub(crate) fn decode(map: &RegisterMap, description: &DeviceDescription) -> Self {
         let decode_rating =
-            |point| Some(map.get_value(point).ok()?.clamp(0.0, MAX_MAGNITUDE) as i64);
+            |point| Some(map.get_latest_value(point)?.clamp(0.0, MAX_MAGNITUDE) as i64);
+        // A setpoint in percent ends at 100 in both directions.
+        let reference = description.percent_of.iter().find_map(decode_rating);
         let [max_charge, max_discharge] = [&description.max_charge, &description.max_discharge]
-            .map(|points| points.iter().filter_map(decode_rating).min().map(Power));
+            .map(|points| {
+                points
+                    .iter()
+                    .filter_map(decode_rating)
+                    .chain(reference)
+                    .min()
+                    .map(Power)
+            });
         Self {
             capacity: description
                 .capacity
@@ -201,16 +222,17 @@ pub(crate) fn decode_charge(
     description: &DeviceDescription,
 ) -> Result<TrueCharge, DeviceError> {
     let (point, percent) = map.find_implemented_point(&description.charge_percent)?;
-    if !(0.0..=100.0).contains(&percent) {
+    let level_percent = percent.clamp(0.0, 100.0);
+    if (percent - level_percent).abs() > MAX_CHARGE_EXCESS_PERCENT {
         return Err(DeviceError::InvalidPoint(*point));
     }
-    Ok(TrueCharge::from_percent(percent))
+    Ok(TrueCharge::from_percent(level_percent))
 }
 
 /// A status point that is not implemented does not stop the battery.
 pub(crate) fn find_fault(map: &RegisterMap, description: &DeviceDescription) -> Option<String> {
     let mut faults = description.faults.iter();
-    let fault = faults.find(|fault| map.get_value(&fault.point) == Ok(fault.value))?;
+    let fault = faults.find(|fault| map.get_latest_value(&fault.point) == Some(fault.value))?;
     Some(format!(
         "{} ({} is {})",
         fault.cause, fault.point, fault.value

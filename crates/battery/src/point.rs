@@ -83,6 +83,20 @@ impl Point {
         })
     }
 
+    /// The holding registers from `address`, without a numeric value.
+    pub(crate) fn from_range(address: u16, register_count: u16) -> Self {
+        Self {
+            name: None,
+            model: None,
+            address,
+            point_type: PointType::Text(register_count),
+            scale_address: None,
+            factor: 1.0,
+            is_input: false,
+            is_low_word_first: false,
+        }
+    }
+
     pub(crate) fn get_scale_point(&self) -> Option<Self> {
         Some(Self {
             address: self.scale_address?,

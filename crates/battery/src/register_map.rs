@@ -5,6 +5,7 @@ use crate::sunspec::ScaleFactor;
 use crate::sunspec::discovery::Model;
 use crate::{DeviceError, Point};
 use nexbridge_types::Instant;
+use std::mem;
 use std::time::Duration;
 
 /// A block without measurements is read again once it is this old, one block per poll.
@@ -35,6 +36,8 @@ struct Block {
     /// Empty if the device refused the read.
     registers: Vec<u16>,
     read_at: Option<Instant>,
+    /// The exception to the latest read.
+    exception: Option<Exception>,
 }
 
 impl Block {
@@ -43,6 +46,7 @@ impl Block {
             spans,
             registers: Vec::new(),
             read_at: None,
+            exception: None,
         }
     }
 
@@ -75,9 +79,17 @@ impl Block {
     }
 }
 
+/// The latest values of the points that limit or stop the battery.
+pub(crate) type RetainedValues = Vec<(Point, f64)>;
+
 pub(crate) struct RegisterMap {
     models: Vec<Model>,
     blocks: Vec<Block>,
+    max_read_count: u16,
+    has_split: bool,
+    /// Whether the device has both accepted and refused a range, so that the splits may have had a temporary cause.
+    has_changed_ranges: bool,
+    pub retained: RetainedValues,
 }
 
 impl RegisterMap {
@@ -86,31 +98,55 @@ impl RegisterMap {
         let mut map = Self {
             models,
             blocks: Vec::new(),
+            max_read_count,
+            has_split: false,
+            has_changed_ranges: false,
+            retained: Vec::new(),
         };
-        let mut spans = Vec::from_iter(points.iter().filter_map(|(point, schedule)| {
-            let start = map.find_address(point).ok()?;
-            Some(Span {
-                model: point.model,
-                is_input: point.is_input,
-                start,
-                end: start.checked_add(point.get_register_count())?,
-                schedule: *schedule,
-            })
-        }));
+        let mut spans = Vec::new();
+        for (point, schedule) in points {
+            if let Ok(address) = map.find_address(point)
+                && let Some(end) = address.checked_add(point.get_register_count())
+            {
+                // Only a string can be longer than a read.
+                let starts = (address..end).step_by(max_read_count.into());
+                spans.extend(starts.map(|start| Span {
+                    model: point.model,
+                    is_input: point.is_input,
+                    start,
+                    end: end.min(start.saturating_add(max_read_count)),
+                    schedule: *schedule,
+                }));
+            }
+        }
+        map.add_blocks(spans);
+        map
+    }
+
+    fn add_blocks(&mut self, mut spans: Vec<Span>) {
         spans.sort_unstable();
         spans.dedup();
         for span in spans {
             let has_room = |block: &&mut Block| {
                 let first = block.spans[0];
                 (first.model, first.is_input) == (span.model, span.is_input)
-                    && span.end - first.start <= max_read_count
+                    && span.end - first.start <= self.max_read_count
             };
-            match map.blocks.last_mut().filter(has_room) {
+            match self.blocks.last_mut().filter(has_room) {
                 Some(block) => block.spans.push(span),
-                None => map.blocks.push(Block::new(vec![span])),
+                None => self.blocks.push(Block::new(vec![span])),
             }
         }
-        map
+    }
+
+    /// Undoes the splits if their cause may have ended. If it returns true, all blocks are unread.
+    pub fn merge_blocks(&mut self) -> bool {
+        let is_due = mem::take(&mut self.has_changed_ranges) && mem::take(&mut self.has_split);
+        if is_due {
+            let blocks = mem::take(&mut self.blocks);
+            self.add_blocks(blocks.into_iter().flat_map(|block| block.spans).collect());
+        }
+        is_due
     }
 
     /// The first instance of a repeated model is used.
@@ -161,18 +197,56 @@ impl RegisterMap {
         self.blocks[block_index].build_request()
     }
 
-    /// Returns false if the device refused the range, whose two parts must then be read instead.
+    /// Returns false if the read must be repeated: in two parts if the device refused the range, and otherwise once.
     pub fn store_response(&mut self, now: Instant, block_index: usize, response: Response) -> bool {
         let block = &mut self.blocks[block_index];
-        if let Err(Exception::ILLEGAL_ADDRESS | Exception::ILLEGAL_VALUE) = response
-            && let Some(second_part) = block.split_spans()
-        {
-            self.blocks.push(second_part);
+        let is_range_refusal = |exception| {
+            matches!(
+                exception,
+                Some(Exception::ILLEGAL_ADDRESS | Exception::ILLEGAL_VALUE)
+            )
+        };
+        let exception = response.as_ref().err().copied();
+        let previous_exception = mem::replace(&mut block.exception, exception);
+        if is_range_refusal(exception) {
+            self.has_changed_ranges |= !block.registers.is_empty();
+            if let Some(second_part) = block.split_spans() {
+                self.blocks.push(second_part);
+                self.has_split = true;
+                return false;
+            }
+        } else if exception.is_none() {
+            self.has_changed_ranges |= is_range_refusal(previous_exception);
+        } else if previous_exception.is_none() {
+            block.read_at = None;
             return false;
         }
         block.registers = response.unwrap_or_default();
         block.read_at = Some(now);
         true
+    }
+
+    /// Stores the values of `points` for [`Self::get_latest_value`].
+    pub fn retain_values<'a>(&mut self, points: impl Iterator<Item = &'a Point>) {
+        self.retained = points
+            .filter_map(|point| Some((*point, self.get_latest_value(point)?)))
+            .collect();
+    }
+
+    /// Returns the retained value while `point` or its scale factor cannot be read. `None` if the device reports
+    /// `point` as not implemented.
+    pub fn get_latest_value(&self, point: &Point) -> Option<f64> {
+        if let Some(registers) = self.get_registers(point) {
+            point.decode_registers(registers)?;
+        }
+        self.get_value(point).ok().or_else(|| {
+            let (_, value) = self.retained.iter().find(|(other, _)| other == point)?;
+            Some(*value)
+        })
+    }
+
+    pub fn get_registers(&self, point: &Point) -> Option<&[u16]> {
+        Some(self.find_registers(point)?.1)
     }
 
     /// Returns the index of the block with `point`, and the point's registers.
@@ -236,8 +310,11 @@ impl RegisterMap {
 
     /// The text up to the first NUL, without control characters.
     pub fn get_text(&self, point: &Point) -> String {
-        let (_, registers) = self.find_registers(point).unwrap_or_default();
-        let bytes = registers.iter().flat_map(|value| value.to_be_bytes());
+        let registers = (0..point.get_register_count()).map_while(|index| {
+            let address = self.find_address(point).ok()? + index;
+            Some(self.get_registers(&Point::from_range(address, 1))?[0])
+        });
+        let bytes = registers.flat_map(u16::to_be_bytes);
         String::from_utf8_lossy(&Vec::from_iter(bytes.take_while(|&byte| byte != 0)))
             .trim()
             .replace(char::is_control, "\u{fffd}")

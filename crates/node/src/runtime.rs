@@ -5,6 +5,7 @@ use crate::clock::DeadlineTimer;
 use crate::handle::Job;
 use crate::machine::LocalMachine;
 use crate::service_manager::ServiceManager;
+use crate::signals::list_termination_signals;
 use crate::socket::MeshSocket;
 use crate::stop::{Countersigner, StopHandle, StopService};
 use crate::{EventLoop, Peripherals, RuntimeHandle, read_clock, read_wall_clock};
@@ -16,7 +17,7 @@ use nexbridge_types::inverter::InverterProfile;
 use nexbridge_types::{Instant, NodeManifest, SecretKey, Service};
 use rand::TryRngCore;
 use rand::rngs::OsRng;
-use signal_hook::consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM};
+use signal_hook::consts::SIGTERM;
 use signal_hook_mio::v1_0::Signals;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
@@ -111,10 +112,7 @@ impl Runtime {
         let battery = battery
             .map(|options| BatteryDriver::new(options, offset, poll.registry(), BATTERY_TOKEN))
             .transpose()?;
-        let mut signals = Signals::new([SIGINT, SIGTERM, SIGQUIT])?;
-        if !is_hangup_ignored() {
-            signals.add_signal(SIGHUP)?;
-        }
+        let mut signals = Signals::new(list_termination_signals())?;
         poll.registry()
             .register(&mut signals, SIGNAL_TOKEN, Interest::READABLE)?;
         let (handle, jobs) = RuntimeHandle::new(Waker::new(poll.registry(), WAKER_TOKEN)?);
@@ -291,6 +289,9 @@ impl Runtime {
             self.jobs.try_iter().for_each(|job| job(node, now));
             self.event_loop.wake_services(now);
         }
+        if let Some(battery) = &mut self.battery {
+            battery.set_nameplate(self.event_loop.node.get_manifest().member.nameplate);
+        }
         let peripherals = Peripherals {
             socket: &mut self.socket,
             battery: self.battery.as_mut(),
@@ -302,12 +303,4 @@ impl Runtime {
         }
         deadline
     }
-}
-
-/// Whether the process runs under `nohup`, whose effect a handler for SIGHUP would undo.
-fn is_hangup_ignored() -> bool {
-    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-    (status.lines().find_map(|line| line.strip_prefix("SigIgn:")))
-        .and_then(|mask| u64::from_str_radix(mask.trim(), 16).ok())
-        .is_none_or(|mask| mask & 1 << (SIGHUP - 1) != 0)
 }

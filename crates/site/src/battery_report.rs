@@ -131,7 +131,8 @@ pub fn describe_power_range(status: &DeviceStatus) -> Option<String> {
     let range_kw = status.exceeded_power_range?.0 as f64 / 1e3;
     Some(format!(
         "the power register would wrap at {range_kw:.1} kW, so the site stays below that; correct the \
-         device's scale factor, or add a meter with --meter"
+         device's scale factor, or add a meter with --meter. If the device fits that factor to the power, set \
+         `automatic_power_scale` in its device file"
     ))
 }
 

@@ -3,7 +3,7 @@
 use super::{BatteryDriver, DeviceStatus, DriverOptions};
 use crate::{Battery, BatteryEvent, ChargeOffset, Identity};
 use mio::{Events, Poll, Token};
-use nexbridge_types::{BatteryReading, Instant, Power};
+use nexbridge_types::{BatteryReading, Instant, Nameplate, Power};
 use std::io::{self, ErrorKind};
 use std::time::Duration;
 
@@ -20,7 +20,10 @@ pub struct BlockingDriver {
 impl BlockingDriver {
     pub fn open(options: DriverOptions, read_clock: fn() -> Instant) -> io::Result<Self> {
         let poll = Poll::new()?;
-        let driver = BatteryDriver::new(options, ChargeOffset::ZERO, poll.registry(), Token(0))?;
+        let mut driver =
+            BatteryDriver::new(options, ChargeOffset::ZERO, poll.registry(), Token(0))?;
+        // Commissioning would take a wrapped reading for a reversed sign.
+        driver.range_limit.disable_trials();
         Ok(Self::from_driver(driver, poll, read_clock))
     }
 
@@ -32,6 +35,10 @@ impl BlockingDriver {
             poll,
             read_clock,
         }
+    }
+
+    pub fn set_nameplate(&mut self, nameplate: Nameplate) {
+        self.driver.set_nameplate(nameplate);
     }
 
     pub fn get_status(&self) -> &DeviceStatus {

@@ -1,6 +1,8 @@
 //! The writes on one connection: the start sequence, the watchdog, setpoints and the heartbeat.
 
-use crate::description::{Assignment, MAX_WATCHDOG_S, Value};
+use super::refusal::SetpointRefusal;
+use super::watchdog::Watchdog;
+use crate::description::{Assignment, Value};
 use crate::modbus::{Exception, Request, Response};
 use crate::register_map::RegisterMap;
 use crate::{DeviceDescription, DeviceError, Point, Ratings};
@@ -9,42 +11,38 @@ use std::time::Duration;
 
 /// A step of the start sequence that had no effect is repeated after this time.
 const STEP_RETRY_INTERVAL: Duration = Duration::from_secs(5);
-/// A write and a poll take five responses, and the watchdog must also outlast a lost one.
-const WATCHDOG_LATENCY_COUNT: u32 = 9;
 /// The count restarts here, which every integer type can hold.
 const HEARTBEAT_MODULUS: u16 = 0x7fff;
 
 #[derive(Clone, Default)]
 struct StepState {
-    written_at: Option<Instant>,
+    /// The time and the value of the latest write.
+    written: Option<(Instant, f64)>,
     refusal: Option<DeviceError>,
 }
 
 pub(super) struct Control {
     steps: Vec<StepState>,
-    watchdog_s: u16,
-    /// When the start sequence first set the timer.
-    timer_written_at: Option<Instant>,
+    pub watchdog: Watchdog,
+    /// The timeout that the start sequence last set, and when it first did.
+    written_timer: Option<(u16, Instant)>,
     heartbeat_count: u16,
-    /// Why the device refused the latest setpoint.
-    pub setpoint_refusal: Option<DeviceError>,
+    pub setpoint_refusal: SetpointRefusal,
 }
 
 impl Control {
-    /// `latency` is the device's response time.
-    pub fn new(description: &DeviceDescription, latency: Duration) -> Self {
-        let min_watchdog_s = (WATCHDOG_LATENCY_COUNT * latency).as_secs_f64().ceil() as u16;
+    pub fn new(description: &DeviceDescription) -> Self {
         Self {
             steps: vec![StepState::default(); description.start.len()],
-            watchdog_s: (description.get_watchdog_s()).max(min_watchdog_s.min(MAX_WATCHDOG_S)),
-            timer_written_at: None,
+            watchdog: Watchdog::new(description.get_watchdog_s()),
+            written_timer: None,
             heartbeat_count: 0,
-            setpoint_refusal: None,
+            setpoint_refusal: SetpointRefusal::default(),
         }
     }
 
     pub fn get_refusal(&self) -> Option<&DeviceError> {
-        (self.get_start_refusal()).or(self.setpoint_refusal.as_ref())
+        (self.get_start_refusal()).or(self.setpoint_refusal.get_error())
     }
 
     fn get_start_refusal(&self) -> Option<&DeviceError> {
@@ -59,14 +57,17 @@ impl Control {
         description: &DeviceDescription,
     ) -> Option<(usize, Request)> {
         for (index, step) in description.start.iter().enumerate() {
+            let value = self.compute_value(step, 0.0);
+            let written = self.steps[index].written;
+            let has_new_value = written.is_some_and(|(_, written_value)| written_value != value);
             let is_due = match step.when {
                 Some(condition) => map.get_value(&condition.point) == Ok(condition.value),
-                None => map.get_value(&step.point) != Ok(self.compute_value(step, 0.0)),
+                None => has_new_value || map.get_value(&step.point) != Ok(value),
             };
-            let written_at = self.steps[index].written_at;
             if !is_due {
                 self.steps[index] = StepState::default();
-            } else if written_at.is_none_or(|time| now - time >= STEP_RETRY_INTERVAL)
+            } else if (has_new_value
+                || written.is_none_or(|(time, _)| now - time >= STEP_RETRY_INTERVAL))
                 && let Ok((address, values)) = self.encode_assignment(map, step, 0.0)
             {
                 return Some((index, Request::Write { address, values }));
@@ -83,18 +84,21 @@ impl Control {
         response: Response,
     ) {
         let is_timer = step.value == Value::WatchdogSeconds;
-        if is_timer && response == Err(Exception::ILLEGAL_VALUE) && self.watchdog_s < MAX_WATCHDOG_S
+        if is_timer
+            && response == Err(Exception::ILLEGAL_VALUE)
+            && self.watchdog.handle_refusal(now)
         {
-            // The device has a minimum, which no register states.
-            self.watchdog_s = (2 * self.watchdog_s).min(MAX_WATCHDOG_S);
             return;
         }
         if is_timer {
-            self.timer_written_at.get_or_insert(now);
+            let timeout_s = self.watchdog.get_timeout_s();
+            self.written_timer
+                .take_if(|(written_s, _)| *written_s != timeout_s);
+            self.written_timer.get_or_insert((timeout_s, now));
         }
         let is_optional = step.when.is_none() && map.get_unscaled_value(&step.point).is_none();
         self.steps[index] = StepState {
-            written_at: Some(now),
+            written: Some((now, self.compute_value(step, 0.0))),
             refusal: (response.err().filter(|_| !is_optional))
                 .map(|exception| DeviceError::RefusedWrite(step.point, exception)),
         };
@@ -164,21 +168,21 @@ impl Control {
             Some(timer) if self.is_timer_read_back(map.get_read_time(timer)) => {
                 map.get_value(timer).ok()?
             }
-            Some(_) => self.watchdog_s.into(),
+            Some(_) => self.watchdog.get_timeout_s().into(),
             None => description.get_watchdog_s().into(),
         };
         (Duration::try_from_secs_f64(seconds).ok()).filter(|timeout| !timeout.is_zero())
     }
 
     fn is_timer_read_back(&self, read_at: Option<Instant>) -> bool {
-        self.timer_written_at.is_some() && read_at > self.timer_written_at
+        (self.written_timer).is_some_and(|(_, written_at)| read_at > Some(written_at))
     }
 
     fn compute_value(&self, assignment: &Assignment, setpoint: f64) -> f64 {
         match assignment.value {
             Value::Constant(value) => value,
             Value::Power(sign) => sign * setpoint,
-            Value::WatchdogSeconds => self.watchdog_s.into(),
+            Value::WatchdogSeconds => self.watchdog.get_timeout_s().into(),
         }
     }
 

@@ -12,7 +12,6 @@ use proptest::prelude::*;
 use proptest::sample::select;
 use proptest::test_runner::RngSeed;
 use std::sync::LazyLock;
-use std::time::Duration;
 
 const MARKER: [u16; 2] = [0x5375, 0x6e53];
 const MODEL_IDS: [u16; 11] = [1, 103, 121, 124, 201, 701, 702, 704, 713, 715, 802];
@@ -59,13 +58,17 @@ fn generate_headers() -> impl Strategy<Value = Vec<Response>> {
 /// Answers with `headers` cyclically, so that a chain without an end model never ends by itself.
 fn discover_models(base_address: u16, headers: &[Response]) -> Vec<Model> {
     let (mut discovery, mut headers) = (Discovery::default(), headers.iter().cycle());
-    let mut has_marker = false;
+    let (mut has_marker, mut responses) = (false, std::collections::BTreeMap::new());
     for _ in 0..MAX_DISCOVERY_REQUEST_COUNT {
         let Request::Read { address, count: 2 } = discovery.build_request() else {
             panic!("discovery reads two holding registers at a time");
         };
         let response = if has_marker {
-            headers.next().unwrap().clone()
+            // A repeated read gets the same response.
+            (responses
+                .entry(address)
+                .or_insert_with(|| headers.next().unwrap().clone()))
+            .clone()
         } else if address == base_address {
             has_marker = true;
             Ok(MARKER.to_vec())
@@ -174,7 +177,7 @@ proptest! {
         device.0 = 0;
         let (description, map) = poll_device(&device);
         let point = description.find_power_points().next().unwrap();
-        let control = Control::new(description, Duration::ZERO);
+        let control = Control::new(description);
         let writes = control.build_setpoint_requests(&map, description, Power(power_w));
         prop_assert!(!writes.is_empty() || compute_setpoint_step(&map, description).is_err());
         if let Some((_, Request::Write { values, .. })) = writes.last() {

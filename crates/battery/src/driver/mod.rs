@@ -9,7 +9,11 @@ mod link;
 mod meter_reader;
 mod overflow;
 mod range_limit;
+mod refusal;
 mod session;
+#[cfg(test)]
+mod tests;
+mod watchdog;
 
 pub use blocking::BlockingDriver;
 pub use meter_reader::MeterReader;
@@ -22,7 +26,7 @@ use crate::{
 use control::compute_setpoint_step;
 use integrator::EnergyIntegrator;
 use mio::{Registry, Token};
-use nexbridge_types::{BatteryReading, Instant, Power};
+use nexbridge_types::{BatteryReading, Instant, Nameplate, Power};
 use overflow::OverflowCorrector;
 use range_limit::RangeLimit;
 use session::Session;
@@ -87,6 +91,8 @@ pub struct BatteryDriver {
     report_deadline: Option<Instant>,
     /// The latest time at which the event loop is due to run again.
     wake_deadline: Option<Instant>,
+    /// Whether the poll in progress has read the battery a second time.
+    is_battery_poll_repeated: bool,
     integrator: EnergyIntegrator,
     range_limit: RangeLimit,
     overflow_corrector: OverflowCorrector,
@@ -103,7 +109,13 @@ impl BatteryDriver {
         registry: &Registry,
         token: Token,
     ) -> io::Result<Self> {
+        let meter_description = &options
+            .meter
+            .as_ref()
+            .unwrap_or(&options.battery)
+            .description;
         Ok(Self {
+            range_limit: RangeLimit::new(meter_description.has_automatic_power_scale),
             battery: Session::new(options.battery),
             meter: options.meter.map(Session::new),
             offset,
@@ -113,13 +125,18 @@ impl BatteryDriver {
             requested_poll_time: None,
             report_deadline: None,
             wake_deadline: None,
+            is_battery_poll_repeated: false,
             integrator: EnergyIntegrator::default(),
-            range_limit: RangeLimit::default(),
             overflow_corrector: OverflowCorrector::default(),
             write_latency: None,
             status: DeviceStatus::default(),
             is_status_new: false,
         })
+    }
+
+    /// Takes the enrolled ratings, which the power register must hold if the device reports none.
+    pub fn set_nameplate(&mut self, nameplate: Nameplate) {
+        self.range_limit.enrolled = Some(nameplate);
     }
 
     pub fn handle_ready(&mut self) {
@@ -160,6 +177,20 @@ impl BatteryDriver {
         }
     }
 
+    /// Polls a device again if its registers have become old while the other one did not answer. The battery is
+    /// repeated only once, so that two slow devices do not alternate without end.
+    fn repeat_stale_poll(&mut self, now: Instant) {
+        let Some(meter) = &mut self.meter else {
+            return;
+        };
+        if self.battery.is_polling || meter.is_polling {
+            return;
+        }
+        meter.is_polling = now - meter.polled_at > POLL_TIMEOUT;
+        self.battery.is_polling = now - self.battery.polled_at > POLL_TIMEOUT
+            && !mem::replace(&mut self.is_battery_poll_repeated, true);
+    }
+
     /// Why a connection has failed, with the device's address.
     fn describe_failure(&self) -> Option<String> {
         let describe = |role, session: &Session| {
@@ -196,8 +227,8 @@ impl BatteryDriver {
         let energy =
             (sample.energy).unwrap_or_else(|| self.integrator.add_reading(now, sample.power));
         let mut ratings = Ratings::decode(map, description);
-        let exceeded_power_range =
-            (self.range_limit).limit_ratings(sample.power_range, &mut ratings);
+        (self.range_limit).handle_sample(now, sample.power, sample.power_range);
+        let exceeded_power_range = self.range_limit.limit_ratings(now, &mut ratings);
         self.status = DeviceStatus {
             problem: find_fault(map, description)
                 .or_else(|| device.control.get_refusal().map(ToString::to_string)),
@@ -239,8 +270,9 @@ impl Battery for BatteryDriver {
         }
         self.exclude_pause(now);
         let report_deadline = self.report_deadline?;
+        self.repeat_stale_poll(now);
         let result = if self.iterate_sessions().all(|session| !session.is_polling) {
-            self.report_deadline = None;
+            (self.report_deadline, self.is_battery_poll_repeated) = (None, false);
             self.decode_reading(now)
         } else if now >= report_deadline {
             self.report_deadline = Some(now + MAX_POLL_INTERVAL);
@@ -265,6 +297,7 @@ impl Battery for BatteryDriver {
         if let Some(power) = power {
             self.battery.set_power(now, power);
             self.overflow_corrector.handle_setpoint(power);
+            self.range_limit.handle_setpoint(power);
             poll_interval = MIN_POLL_INTERVAL;
         }
         if self.report_deadline.is_none() && now >= self.get_poll_time(poll_interval) {

@@ -3,11 +3,11 @@
 use super::DeviceAddress;
 use super::control::Control;
 use super::link::{BatchResult, Link, Pipelining};
-use crate::measurement::list_points;
+use crate::measurement::{list_constraint_points, list_points};
 use crate::modbus::{Request, Response};
-use crate::register_map::RegisterMap;
+use crate::register_map::{RegisterMap, RetainedValues, Schedule};
 use crate::sunspec::ScaleFactor;
-use crate::sunspec::discovery::{Discovery, Model};
+use crate::sunspec::discovery::{ChainEnd, Discovery, Model};
 use crate::{DeviceDescription, DeviceError, Point};
 use mio::{Registry, Token};
 use nexbridge_types::{Instant, Power};
@@ -51,17 +51,21 @@ pub(super) struct Device {
     is_ready: bool,
     /// The scale factors that the latest poll read apart from their values.
     separate_scales: Vec<Option<ScaleFactor>>,
+    /// Present if the chain of models may have been incomplete, as during the device's boot.
+    chain_end: Option<ChainEnd>,
 }
 
 enum Stage {
     Discovering(Discovery),
-    Running(Device),
+    Running(Box<Device>),
 }
 
 pub(super) struct Session {
     pub address: DeviceAddress,
     connection: Option<(Link, Stage)>,
     pipelining: Pipelining,
+    /// The limits and faults of earlier connections.
+    retained: RetainedValues,
     reconnect_at: Instant,
     reconnect_delay: Duration,
     /// Why the latest connection ended, until a poll succeeds.
@@ -69,6 +73,8 @@ pub(super) struct Session {
     batch: Batch,
     /// True from a request for a poll until its last response.
     pub is_polling: bool,
+    /// The end of the latest complete poll.
+    pub polled_at: Instant,
     /// The newest setpoint that the device has not acknowledged and that is not in flight.
     pending_setpoint: Option<Setpoint>,
     /// True between the response with the setpoint's scale factor and the next batch.
@@ -90,11 +96,13 @@ impl Session {
             address,
             connection: None,
             pipelining: Pipelining::Untested,
+            retained: RetainedValues::default(),
             reconnect_at: Instant(0),
             reconnect_delay: MIN_RECONNECT_DELAY,
             failure: None,
             batch: Batch::default(),
             is_polling: false,
+            polled_at: Instant(0),
             pending_setpoint: None,
             is_scale_fresh: false,
             next_write_at: Instant(0),
@@ -179,7 +187,7 @@ impl Session {
             let stage = if points.iter().any(|(point, _)| point.model.is_some()) {
                 Stage::Discovering(Discovery::default())
             } else {
-                build_running_stage(&self.address.description, Vec::new(), &link)
+                build_running_stage(&self.address.description, Vec::new(), None, &self.retained)
             };
             self.connection = Some((link, stage));
         }
@@ -264,7 +272,8 @@ impl Session {
             Stage::Running(device) => device,
             Stage::Discovering(discovery) => {
                 if let Some(models) = discovery.handle_response(&responses[0].0)? {
-                    *stage = build_running_stage(description, models, link);
+                    let chain_end = discovery.get_chain_end();
+                    *stage = build_running_stage(description, models, chain_end, &self.retained);
                     if let Stage::Running(device) = stage {
                         device.map.require_any_point(&description.power)?;
                     }
@@ -290,17 +299,28 @@ impl Session {
                 Purpose::Discovery | Purpose::Heartbeat => {}
             }
         }
+        device.control.watchdog.set_latency(link.get_min_latency());
         if let Some(setpoint) = batch.setpoint {
             let latency = written_at - setpoint.requested_at;
             self.max_write_latency = self.max_write_latency.max(Some(latency));
             self.write_result = Some(refusal.clone().map_or(Ok(()), Err));
             self.may_be_active &= refusal.is_some() || setpoint.power != Power::ZERO;
-            device.control.setpoint_refusal = refusal;
+            (device.control.watchdog).handle_write(written_at, latency, refusal.is_some());
+            (device.control.setpoint_refusal).handle_response(now, setpoint.power, refusal);
+        }
+        if (device.chain_end.as_ref()).is_some_and(|end| end.has_changed(&device.map)) {
+            return Err(DeviceError::ChangedModels);
+        }
+        if batch.is_poll {
+            (device.map).retain_values(list_constraint_points(description));
+            if is_complete && device.map.merge_blocks() {
+                (is_complete, device.is_ready) = (false, false);
+            }
         }
         self.is_scale_fresh = batch.is_scale_check && is_complete;
         if batch.is_poll && is_complete && device.confirm_scales(description) {
             device.is_ready = true;
-            self.is_polling = false;
+            (self.is_polling, self.polled_at) = (false, now);
             self.failure = None;
             self.reconnect_delay = MIN_RECONNECT_DELAY;
         }
@@ -315,8 +335,11 @@ impl Session {
 
     fn close_connection(&mut self, now: Instant, error: DeviceError) {
         self.abort_batch();
-        if let Some((link, _)) = self.connection.take() {
+        if let Some((link, stage)) = self.connection.take() {
             self.pipelining = link.get_pipelining();
+            if let Stage::Running(device) = stage {
+                self.retained = device.map.retained;
+            }
         }
         self.failure = Some(error);
         self.reconnect_at = now + self.reconnect_delay;
@@ -339,12 +362,40 @@ impl Device {
     }
 }
 
-fn build_running_stage(description: &DeviceDescription, models: Vec<Model>, link: &Link) -> Stage {
-    let points = list_points(description);
-    Stage::Running(Device {
-        map: RegisterMap::new(models, &points, description.get_max_read_count()),
-        control: Control::new(description, link.get_min_latency()),
+fn build_running_stage(
+    description: &DeviceDescription,
+    models: Vec<Model>,
+    chain_end: Option<ChainEnd>,
+    retained: &RetainedValues,
+) -> Stage {
+    let is_missing =
+        |point: &Point| (point.model).is_some_and(|id| models.iter().all(|model| model.id != id));
+    let alternatives = [
+        &description.charge_percent,
+        &description.charged_energy,
+        &description.discharged_energy,
+        &description.percent_of,
+        &description.max_charge,
+        &description.max_discharge,
+    ];
+    let lacks_model = (alternatives.iter())
+        .any(|points| !points.is_empty() && points.iter().all(is_missing))
+        || (description.setpoint.iter()).any(|assignment| is_missing(&assignment.point))
+        || retained.iter().any(|(point, _)| is_missing(point));
+    let chain_end = chain_end.filter(|end| lacks_model || !end.has_end_model());
+    let mut points = list_points(description);
+    points.extend(
+        chain_end
+            .as_ref()
+            .map(|end| (end.point, Schedule::Periodic)),
+    );
+    let mut map = RegisterMap::new(models, &points, description.get_max_read_count());
+    map.retained.clone_from(retained);
+    Stage::Running(Box::new(Device {
+        map,
+        control: Control::new(description),
         is_ready: false,
         separate_scales: Vec::new(),
-    })
+        chain_end,
+    }))
 }

@@ -1,11 +1,10 @@
 //! `nexbridge site commission`.
 
 use super::device::{DeviceArguments, SiteArguments};
-use super::signals::list_termination_signals;
 use anyhow::{Context, Result, ensure};
 use nexbridge_battery::{BatteryEvent, BlockingDriver, REVERT_TIMEOUT, Ratings};
 use nexbridge_dispatch::commission::{CommissionOptions, Commissioning};
-use nexbridge_node::{lock_data_directory, read_clock};
+use nexbridge_node::{list_termination_signals, lock_data_directory, read_clock};
 use nexbridge_site::battery_report::{compare_capacity, describe_power_range};
 use nexbridge_site::profile::{get_profile_path, store_profile};
 use nexbridge_site::{idle_battery_on_panic, read_owner_limits};
@@ -64,6 +63,9 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let owner_limits = read_owner_limits(site.key.as_deref(), data_directory)?;
     idle_battery_on_panic(arguments.device.build_options()?);
     let mut driver = arguments.device.open_driver()?;
+    if let Some(nameplate) = enrolled {
+        driver.set_nameplate(nameplate);
+    }
     driver.wait_for_reading()?;
     // The first write runs the start sequence, which settles the watchdog's timeout.
     driver.idle_battery()?;
@@ -143,6 +145,9 @@ fn run_procedure(
         let reading = reading.with_context(|| problem.clone().unwrap_or_default())?;
         if let Some(problem) = problem {
             writeln!(output, "{problem}")?;
+        }
+        if let Some(watchdog) = driver.get_status().watchdog {
+            commissioning.set_revert_time(watchdog);
         }
         let now = read_clock();
         commissioning.handle_reading(now, reading);

@@ -7,7 +7,6 @@ mod init;
 mod owner;
 mod probe;
 mod serve;
-mod signals;
 mod status;
 
 pub(crate) use device::resolve_address;

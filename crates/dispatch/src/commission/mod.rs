@@ -113,6 +113,11 @@ impl Commissioning {
         Some(self.setpoint)
     }
 
+    /// Takes the device's current timeout, which the driver raises if the writes are slow.
+    pub fn set_revert_time(&mut self, revert_time: Duration) {
+        self.options.revert_time = revert_time;
+    }
+
     /// Returns the checks in the order of their completion, including a failed one.
     pub fn poll_check(&mut self) -> Option<Check> {
         self.checks.pop_front()

@@ -1,0 +1,201 @@
+//! What the driver does during and after a device's temporary faults.
+
+mod bench;
+
+use crate::modbus::{Exception, Request};
+use crate::{DEFAULT_BATTERY_DEVICE, DeviceDescription};
+use bench::{Bench, get_address, get_model_address, is_read_of};
+use nexbridge_types::{Energy, Power};
+use std::time::Duration;
+
+const DEVICE_FAILURE: Exception = Exception(4);
+
+fn build_bench(name: &str, has_meter: bool) -> Bench {
+    Bench::new(DeviceDescription::load(name).unwrap(), has_meter)
+}
+
+fn start_bench() -> Bench {
+    let mut bench = build_bench(DEFAULT_BATTERY_DEVICE, false);
+    assert!(bench.collect_readings(5).pop().unwrap().is_operating);
+    bench
+}
+
+#[test]
+fn first_reading_after_an_outage_has_current_registers_of_both_devices() {
+    for is_battery_silent in [true, false] {
+        let mut bench = build_bench(DEFAULT_BATTERY_DEVICE, true);
+        bench.collect_readings(3);
+        (bench.battery.is_silent, bench.meter.is_silent) = (is_battery_silent, !is_battery_silent);
+        bench.collect_readings(20);
+        bench.meter.set_point("203.TotWhExp", 13_000);
+        bench.battery.set_point("713.SoC", 40);
+        (bench.battery.is_silent, bench.meter.is_silent) = (false, false);
+        let reading = bench.collect_readings(4)[0];
+        assert_eq!(reading.discharged_energy, Energy(13_000));
+        assert_eq!(reading.charge.get_percent(), 40.0);
+    }
+}
+
+#[test]
+fn revert_timeout_follows_the_response_time() {
+    let mut bench = start_bench();
+    for (response_time_ms, expected_s) in [(0, 1..=1), (300, 3..=4), (0, 1..=1)] {
+        bench.battery.response_time = Duration::from_millis(response_time_ms);
+        bench.collect_readings(15);
+        let timeout_s = bench.battery.get_point("704.WSetRvrtTms").into();
+        assert!(expected_s.contains(&timeout_s), "{timeout_s} s");
+        assert!(expected_s.contains(&bench.driver.status.watchdog.unwrap().as_secs()));
+    }
+}
+
+#[test]
+fn revert_timeout_recovers_from_refused_writes() {
+    for (default_timeout_s, duration_s) in [(0, 2), (60, 2), (0, 40), (60, 40)] {
+        let mut bench = start_bench();
+        bench
+            .battery
+            .set_point("704.WSetRvrtTms", default_timeout_s);
+        bench.battery.connection = None;
+        bench.battery.filter_request = Box::new(|request| {
+            matches!(request, Request::Write { .. }).then_some(Exception::ILLEGAL_VALUE)
+        });
+        bench.collect_readings(duration_s);
+        bench.battery.filter_request = Box::new(|_| None);
+        assert!(bench.collect_readings(8).pop().unwrap().is_operating);
+        assert_eq!(bench.battery.get_point("704.WSetRvrtTms"), 1);
+    }
+}
+
+#[test]
+fn failed_reads_lift_neither_a_limit_nor_a_fault() {
+    for exception in [DEVICE_FAILURE, Exception::ILLEGAL_ADDRESS] {
+        let mut bench = start_bench();
+        bench.battery.set_point("702.WMax", 200);
+        bench.battery.set_point("715.LocRemCtl", 1);
+        bench.collect_readings(6);
+        bench.battery.filter_request = Box::new(move |request| {
+            (["702.WMax", "715.LocRemCtl"].iter())
+                .any(|name| is_read_of(request, get_address(name)))
+                .then_some(exception)
+        });
+        for _ in 0..2 {
+            let readings = bench.collect_readings(6);
+            assert!(!readings.is_empty());
+            for reading in readings {
+                assert_eq!(
+                    (reading.max_discharge, reading.is_operating),
+                    (Some(Power(200_000)), false)
+                );
+            }
+            bench.battery.connection = None;
+        }
+    }
+}
+
+#[test]
+fn limits_are_read_as_often_after_refused_reads() {
+    let mut bench = start_bench();
+    bench.battery.filter_request = Box::new(|_| Some(Exception::ILLEGAL_ADDRESS));
+    bench.collect_readings(12);
+    bench.battery.filter_request = Box::new(|_| None);
+    for limit_kw in [200, 300, 400] {
+        bench.battery.set_point("702.WMax", limit_kw);
+        let reading = bench.collect_readings(6).pop().unwrap();
+        assert_eq!(
+            reading.max_discharge,
+            Some(Power(1_000 * i64::from(limit_kw)))
+        );
+    }
+}
+
+#[test]
+fn models_after_a_failed_header_read_are_found() {
+    for (model_id, exception, mut failure_count) in [
+        (713, DEVICE_FAILURE, 1),
+        (713, DEVICE_FAILURE, 4),
+        (715, Exception::ILLEGAL_ADDRESS, 1),
+    ] {
+        let mut bench = build_bench(DEFAULT_BATTERY_DEVICE, false);
+        bench.battery.set_point("715.LocRemCtl", 1);
+        bench.battery.filter_request = Box::new(move |request| {
+            (failure_count > 0 && is_read_of(request, get_model_address(model_id))).then(|| {
+                failure_count -= 1;
+                exception
+            })
+        });
+        assert!(!bench.collect_readings(10).pop().unwrap().is_operating);
+    }
+}
+
+#[test]
+fn models_that_appear_after_a_boot_are_found() {
+    let mut bench = build_bench(DEFAULT_BATTERY_DEVICE, false);
+    for (id, has_readings) in [(0xffff, false), (713, true)] {
+        bench.battery.set_registers(get_model_address(713), &[id]);
+        assert_eq!(!bench.collect_readings(8).is_empty(), has_readings);
+    }
+}
+
+#[test]
+fn percentage_stays_within_100_in_both_directions() {
+    let mut bench = build_bench("sunspec-704-percent", false);
+    bench.battery.set_point("702.WMax", 300);
+    bench.power = Power(-500_000);
+    assert_eq!(
+        bench.collect_readings(3)[0].max_charge,
+        Some(Power(300_000))
+    );
+    assert_eq!(bench.battery.get_point("704.WSetPct") as i16, -100);
+}
+
+#[test]
+fn device_that_accepts_only_zero_returns_to_service_ever_less_often() {
+    let mut bench = start_bench();
+    bench.battery.filter_request = Box::new(|request| {
+        matches!(request, Request::Write { values, .. } if values.ends_with(&[10_000]))
+            .then_some(Exception::ILLEGAL_VALUE)
+    });
+    bench.collect_readings(40);
+    let readings = bench.collect_readings(40);
+    assert!(
+        readings
+            .iter()
+            .filter(|reading| reading.is_operating)
+            .count()
+            <= 2
+    );
+    bench.battery.filter_request = Box::new(|_| None);
+    assert!(bench.collect_readings(70).pop().unwrap().is_operating);
+}
+
+#[test]
+fn strings_are_read_in_parts_of_max_read_count() {
+    let description = DeviceDescription::parse("extends = 'sunspec-704'\nmax_read_count = 10");
+    let mut bench = Bench::new(description.unwrap(), false);
+    bench
+        .battery
+        .set_registers(get_model_address(1) + 2, &[0x4142; 16]);
+    bench.battery.filter_request = Box::new(|request| {
+        assert!(!matches!(request, Request::Read { count: 11.., .. }));
+        None
+    });
+    bench.collect_readings(2);
+    assert_eq!(
+        bench.driver.get_identity().unwrap().manufacturer,
+        "AB".repeat(16)
+    );
+}
+
+#[test]
+fn charge_slightly_above_100_percent_counts_as_full() {
+    let mut bench = start_bench();
+    for (percent, expected) in [(101, Some(100.0)), (200, None)] {
+        bench.battery.set_point("713.SoC", percent);
+        bench.collect_readings(1);
+        let reading = bench.collect_readings(2).pop();
+        assert_eq!(
+            reading.map(|reading| reading.charge.get_percent()),
+            expected
+        );
+    }
+}

@@ -1,0 +1,96 @@
+//! Selects the timeout that the driver writes to a device's revert timer.
+
+use crate::description::MAX_WATCHDOG_S;
+use nexbridge_types::Instant;
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// A write and a poll take five responses, and the watchdog must also outlast a lost one.
+const LATENCY_COUNT: u32 = 9;
+/// The timeout is this multiple of the time between two writes, of which the driver keeps this many.
+const WRITE_PERIOD_FACTOR: f64 = 1.5;
+const WRITE_PERIOD_COUNT: usize = 16;
+/// A site renews its setpoint within this time. A longer pause is not caused by the device.
+const MAX_RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
+/// A refused timeout is tried again after a delay that doubles between these bounds.
+const MIN_RETRY_DELAY: Duration = Duration::from_secs(5);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(600);
+
+pub(super) struct Watchdog {
+    configured_s: u16,
+    /// The least timeouts for the device's response time and for the time between its writes.
+    latency_bound_s: u16,
+    period_bound_s: u16,
+    /// Twice the longest refused timeout, and when that bound expires. No register states a device's minimum.
+    refusal_bound: Option<(u16, Instant)>,
+    retry_delay: Duration,
+    written_at: Option<Instant>,
+    write_periods: VecDeque<Duration>,
+}
+
+impl Watchdog {
+    pub fn new(configured_s: u16) -> Self {
+        Self {
+            configured_s,
+            latency_bound_s: 0,
+            period_bound_s: 0,
+            refusal_bound: None,
+            retry_delay: MIN_RETRY_DELAY,
+            written_at: None,
+            write_periods: VecDeque::new(),
+        }
+    }
+
+    pub fn get_timeout_s(&self) -> u16 {
+        (self.refusal_bound.map_or(0, |(bound_s, _)| bound_s))
+            .max(self.latency_bound_s)
+            .max(self.period_bound_s)
+            .clamp(self.configured_s, MAX_WATCHDOG_S)
+    }
+
+    /// Takes the device's shortest response time.
+    pub fn set_latency(&mut self, latency: Duration) {
+        self.latency_bound_s = (LATENCY_COUNT * latency).as_secs_f64().ceil() as u16;
+    }
+
+    /// Takes a refusal of the current timeout. Returns whether a longer one remains to be tried.
+    pub fn handle_refusal(&mut self, now: Instant) -> bool {
+        let timeout_s = self.get_timeout_s();
+        if timeout_s == MAX_WATCHDOG_S {
+            self.retry_delay = MIN_RETRY_DELAY;
+        }
+        self.refusal_bound = Some((2 * timeout_s, now + self.retry_delay));
+        timeout_s < MAX_WATCHDOG_S
+    }
+
+    /// Takes the response to a setpoint that has waited for `latency`.
+    pub fn handle_write(&mut self, now: Instant, latency: Duration, is_refused: bool) {
+        if let Some(previous) = self.written_at.replace(now) {
+            (self.write_periods).push_front((now - previous).min(latency + MAX_RENEWAL_INTERVAL));
+            self.write_periods.truncate(WRITE_PERIOD_COUNT);
+        }
+        let mut bounds_s = Vec::from_iter(
+            (self.write_periods.iter())
+                .map(|period| (WRITE_PERIOD_FACTOR * period.as_secs_f64()).ceil() as u16),
+        );
+        bounds_s.sort_unstable();
+        // One long period does not raise the timeout, but keeps it from falling.
+        if let [.., second_largest, largest] = bounds_s[..] {
+            self.period_bound_s = self.period_bound_s.clamp(second_largest, largest);
+        }
+        if (self
+            .refusal_bound
+            .take_if(|(_, expires_at)| now >= *expires_at))
+        .is_some()
+        {
+            self.retry_delay = (2 * self.retry_delay).min(MAX_RETRY_DELAY);
+        }
+        // A device that refuses setpoints too shows nothing about its minimum.
+        if is_refused {
+            self.retry_delay = MIN_RETRY_DELAY;
+            if let Some((_, expires_at)) = &mut self.refusal_bound {
+                *expires_at = (*expires_at).min(now + MIN_RETRY_DELAY);
+            }
+        }
+    }
+}
