@@ -126,3 +126,38 @@ fn commissioning_ends_in_order_when_its_terminal_or_pipe_closes() {
         assert_eq!(child.wait().unwrap().code(), Some(2));
     }
 }
+
+/// Exit code 0 shows that the process has taken the path that writes 0 W.
+#[test]
+fn site_ends_in_order_when_its_terminal_closes() {
+    let fleet = start_site();
+    fleet.stop_process("0");
+    let arguments = build_commission_arguments(&fleet).replace(
+        "commission",
+        "--manifest fleet/manifests/0.manifest --data fleet/data/0 --listen 127.0.0.1:0",
+    );
+    let mut child = std::process::Command::new("env")
+        .args(["--default-signal=HUP", env!("CARGO_BIN_EXE_nexbridge")])
+        .args(arguments.split(' '))
+        .current_dir(fleet.get_path(""))
+        .spawn()
+        .unwrap();
+    wait_until("site 0 runs", || fetch_site_status(&fleet).is_some());
+    send_signal("HUP", child.id());
+    assert_eq!(child.wait().unwrap().code(), Some(0));
+}
+
+#[test]
+fn drain_fails_while_the_battery_does_not_answer() {
+    let fleet = TestFleet::create(5, "--gateways 1");
+    fleet.run("fleet up");
+    fleet.stop_process("battery");
+    wait_until("a poll of site 0 has failed", || {
+        fetch_site_status(&fleet)
+            .is_some_and(|status| status["battery"]["device_problem"].is_string())
+    });
+    fleet.assert_refused(
+        "site drain --data fleet/data/0",
+        "no reading shows that the battery is idle",
+    );
+}

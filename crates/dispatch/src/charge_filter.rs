@@ -1,11 +1,15 @@
 //! A smooth charge estimate from quantized, glitching readings and the energy meter.
 
+use crate::device::MAX_STANDBY_SHARE;
+use crate::limits::{OwnerLimits, get_rating};
 use nexbridge_types::battery::MAX_CHARGE_OFFSET_PERCENT;
 use nexbridge_types::{BatteryReading, Energy, Instant, Nameplate};
 use std::time::Duration;
 
 /// Assumed efficiency of one direction. The readings correct the error that it leaves.
 const ONE_WAY_EFFICIENCY: f64 = 0.95;
+/// A reading is stuck only if no round-trip efficiency from this one to 1 explains it.
+const MIN_ROUND_TRIP_EFFICIENCY: f64 = 0.6;
 /// The coarsest resolution of a charge reading, assumed until the readings show a finer one.
 pub(crate) const MAX_STEP_PERCENT: f64 = 1.0;
 /// A reading further than this from the estimate is a glitch or a recalibration.
@@ -22,10 +26,44 @@ const MAX_UNCONFIRMED_TRAVEL_PERCENT: f64 = 20.0;
 const MAX_UNCONFIRMED_CHANGE_PERCENT: f64 = 1.5;
 /// An energy register whose step is more than this share of the capacity would make the estimate jump.
 const MAX_ENERGY_STEP_SHARE: f64 = 5e-5;
+/// Energy registers that keep their values for longer, and for more than two steps of energy, have stalled.
+const MAX_REFRESH_PERIOD: Duration = Duration::from_secs(4);
 const MIN_ERROR_PERCENT: f64 = 0.015;
 const ERROR_PER_STEP: f64 = 0.1;
 /// After a longer gap between readings, the estimate restarts from the reading.
 const MAX_READING_GAP: Duration = Duration::from_secs(10);
+
+/// The movement of the level since the accepted reading last changed.
+#[derive(Default)]
+struct UnconfirmedChange {
+    /// The least rise from an earlier level and the least fall from one, at any efficiency.
+    rise_percent: f64,
+    fall_percent: f64,
+    /// The level by the meter alone, at the assumed efficiency, minus the estimate.
+    drift_percent: f64,
+}
+
+impl UnconfirmedChange {
+    /// Energy in the opposite direction counts at the efficiency at which it cancels the most. The error of the
+    /// assumed efficiency would otherwise accumulate in a battery that cycles within one step of its reading.
+    fn add_change(&mut self, change_percent: f64) {
+        let (rise, fall) = (change_percent.max(0.0), (-change_percent).max(0.0));
+        let assumed_efficiency = ONE_WAY_EFFICIENCY.powi(2);
+        let max_fall = fall * assumed_efficiency / MIN_ROUND_TRIP_EFFICIENCY;
+        self.rise_percent = (self.rise_percent + rise - max_fall).max(0.0);
+        self.fall_percent = (self.fall_percent + fall - rise / assumed_efficiency).max(0.0);
+    }
+}
+
+/// The time for which both energy registers have kept their values.
+#[derive(Default)]
+struct RegisterStall {
+    duration: Duration,
+    /// The integral of the power's magnitude.
+    throughput_wh: f64,
+    /// The part of the power's integral that the estimate does not include yet.
+    pending_wh: f64,
+}
 
 pub(crate) struct ChargeFilter {
     level_percent: f64,
@@ -36,8 +74,8 @@ pub(crate) struct ChargeFilter {
     started_at: Instant,
     /// Distance moved since the last accepted reading.
     unconfirmed_travel_percent: f64,
-    /// Net change since the accepted reading last changed.
-    unconfirmed_change_percent: f64,
+    unconfirmed_change: UnconfirmedChange,
+    stall: RegisterStall,
     has_seen_step: bool,
     is_zero_trusted: bool,
     previous: BatteryReading,
@@ -53,7 +91,8 @@ impl ChargeFilter {
             accepted_at: now,
             started_at: now,
             unconfirmed_travel_percent: 0.0,
-            unconfirmed_change_percent: 0.0,
+            unconfirmed_change: UnconfirmedChange::default(),
+            stall: RegisterStall::default(),
             has_seen_step: false,
             is_zero_trusted: false,
             previous: reading,
@@ -65,15 +104,24 @@ impl ChargeFilter {
         self.level_percent
     }
 
-    /// Returns a bound of the error within one step of the reading, from its rounding, the time between
-    /// polls and the assumed efficiency.
-    pub(crate) fn get_error_percent(&self) -> f64 {
-        MIN_ERROR_PERCENT + f64::from(self.has_seen_step) * ERROR_PER_STEP * self.step_percent
+    /// Narrows the charge range of `limits` by the error that the estimate may have toward each end.
+    pub(crate) fn narrow_limits(&self, limits: &mut OwnerLimits) {
+        let step = f64::from(self.has_seen_step) * self.step_percent;
+        // Within one step, the error is from the time between polls and the assumed efficiency.
+        let error = MIN_ERROR_PERCENT + ERROR_PER_STEP * step;
+        let drift = self.unconfirmed_change.drift_percent;
+        // A device may round down or up instead of to the nearest step. It enforces 0% and 100% itself.
+        let compute_rounding = |is_owner_limit: bool| f64::from(is_owner_limit) * step / 2.0;
+        limits.min_charge_percent +=
+            error.max(-drift) + compute_rounding(limits.min_charge_percent > 0.0);
+        limits.max_charge_percent -=
+            error.max(drift) + compute_rounding(limits.max_charge_percent < 100.0);
     }
 
     pub(crate) fn is_reliable(&self) -> bool {
+        let change = &self.unconfirmed_change;
         self.unconfirmed_travel_percent < MAX_UNCONFIRMED_TRAVEL_PERCENT
-            && self.unconfirmed_change_percent.abs() < MAX_UNCONFIRMED_CHANGE_PERCENT
+            && change.rise_percent.max(change.fall_percent) < MAX_UNCONFIRMED_CHANGE_PERCENT
     }
 
     /// False until the reading has changed once. Until then the estimate may be off by half a point.
@@ -104,6 +152,7 @@ impl ChargeFilter {
         let elapsed = now - self.previous_at;
         let change_percent = self.measure_change_percent(elapsed, &reading, nameplate);
         self.level_percent += change_percent;
+        let previous_power = self.previous.power;
         (self.previous, self.previous_at) = (reading, now);
 
         let percent = reading.charge.get_percent();
@@ -123,6 +172,12 @@ impl ChargeFilter {
             self.unconfirmed_travel_percent += change_percent.abs();
         } else {
             self.unconfirmed_travel_percent = 0.0;
+            // Standby consumption passes the meter, but not the cells.
+            if (reading.power.0 as f64).abs() > MAX_STANDBY_SHARE * get_rating(nameplate)
+                || (previous_power.0 as f64).abs() > MAX_STANDBY_SHARE * get_rating(nameplate)
+            {
+                self.unconfirmed_change.add_change(change_percent);
+            }
             self.correct_level(percent, change_percent);
             self.accepted_at = now;
         }
@@ -132,9 +187,9 @@ impl ChargeFilter {
     fn correct_level(&mut self, percent: f64, change_percent: f64) {
         let difference = percent - self.accepted_percent;
         self.accepted_percent = percent;
-        self.unconfirmed_change_percent += change_percent;
-        if difference.abs() > 1e-6 {
-            (self.unconfirmed_change_percent, self.has_seen_step) = (0.0, true);
+        let has_changed = difference.abs() > 1e-6;
+        if has_changed {
+            (self.unconfirmed_change, self.has_seen_step) = (UnconfirmedChange::default(), true);
             // A difference that the movement since the previous poll does not explain is one step.
             let is_single_step = difference.abs() > 1.5 * change_percent.abs();
             self.step_percent = difference.abs().min(if is_single_step {
@@ -151,16 +206,17 @@ impl ChargeFilter {
                 .min(edge.max(far_end));
         }
         let half_step = self.step_percent / 2.0;
-        self.level_percent = self
-            .level_percent
-            .max(percent - half_step)
-            .min(percent + half_step);
+        let level_percent = (self.level_percent.max(percent - half_step)).min(percent + half_step);
+        if !has_changed {
+            self.unconfirmed_change.drift_percent += self.level_percent - level_percent;
+        }
+        self.level_percent = level_percent;
     }
 
     /// Returns the change of the level since the previous reading. It comes from the meter registers,
-    /// or from the metered power if a register is coarse, or has reset, rolled over or glitched.
+    /// or from the metered power if a register is coarse, or has stalled, reset, rolled over or glitched.
     fn measure_change_percent(
-        &self,
+        &mut self,
         elapsed: Duration,
         reading: &BatteryReading,
         nameplate: &Nameplate,
@@ -170,15 +226,32 @@ impl ChargeFilter {
         let step = reading.energy_step.0 as f64;
         let is_fine = step <= (MAX_ENERGY_STEP_SHARE * nameplate.capacity.0 as f64).max(1.0);
         let max_energy = rating * (hours + 1.0 / 3600.0) + step;
+        let mut power = (reading.power.0 as f64).clamp(-rating, rating);
+        let has_stalled =
+            self.stall.duration > MAX_REFRESH_PERIOD && self.stall.throughput_wh > 2.0 * step;
+        if !is_fine
+            || reading.discharged_energy != self.previous.discharged_energy
+            || reading.charged_energy != self.previous.charged_energy
+        {
+            self.stall = RegisterStall::default();
+        } else if !has_stalled && power != 0.0 {
+            self.stall.duration += elapsed;
+            self.stall.throughput_wh += power.abs() * hours;
+            self.stall.pending_wh += power * hours;
+        } else if hours > 0.0 {
+            // The energy from the start of the stall is added gradually, so that it causes no jump.
+            let extra_power = (self.stall.pending_wh / hours).clamp(-power.abs(), power.abs());
+            self.stall.pending_wh -= extra_power * hours;
+            power += extra_power;
+        }
         let measure_energy = |register: Energy, previous: Energy, power: f64| {
             let energy = register.0 as f64 - previous.0 as f64;
-            if is_fine && (0.0..=max_energy).contains(&energy) {
+            if is_fine && !has_stalled && (0.0..=max_energy).contains(&energy) {
                 energy
             } else {
-                power.max(0.0).min(rating) * hours
+                power.max(0.0) * hours
             }
         };
-        let power = reading.power.0 as f64;
         let discharged = measure_energy(
             reading.discharged_energy,
             self.previous.discharged_energy,
@@ -189,3 +262,6 @@ impl ChargeFilter {
             / nameplate.capacity.0.max(1) as f64
     }
 }
+
+#[cfg(test)]
+mod tests;

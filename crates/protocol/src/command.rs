@@ -223,6 +223,10 @@ impl Command {
     /// there until a setpoint follows the release.
     pub fn handle_stop(&mut self, now: Instant, state: StopState) {
         self.flood.stop = state;
+        // A stopped fleet may have had a setpoint.
+        if state.is_stopped {
+            (self.controller.iter_mut()).for_each(Controller::handle_restart);
+        }
         self.handle_setpoint(now);
     }
 

@@ -46,6 +46,8 @@ pub struct SiteStatus {
     pub manifest_revision: u64,
     pub settings: OwnerSettings,
     /// Whether the site has handed its share to the others and can stop.
+    pub is_handover_complete: bool,
+    /// Whether, after that, a current reading shows the battery idle.
     pub is_drain_complete: bool,
     pub is_in_service: bool,
     /// Whether the site's part of the mesh has the gateway majority that delivers the command.
@@ -179,10 +181,11 @@ fn build_status(
         round_trip_ms: link.round_trip.as_millis() as u64,
     });
     let links = links.collect();
+    let is_handover_complete =
+        (node.get_controller_mut()).is_some_and(|controller| controller.is_drained());
     SiteStatus {
-        is_drain_complete: node
-            .get_controller_mut()
-            .is_some_and(|controller| controller.is_drained()),
+        is_handover_complete,
+        is_drain_complete: is_handover_complete && get_device(node).is_idle(now),
         site_id: node.get_manifest().member.id.to_string(),
         manifest_revision: node.get_manifest().parameters.revision,
         settings,

@@ -77,6 +77,7 @@ pub enum Cause {
     HiddenLimit,
     OwnerLimit,
     ChargeLimit,
+    FrozenMeter,
 }
 
 impl fmt::Display for Cause {
@@ -97,6 +98,9 @@ impl fmt::Display for Cause {
             }
             Self::OwnerLimit => "the owner's power limit",
             Self::ChargeLimit => "the charge level is near its limit",
+            Self::FrozenMeter => {
+                "the power reading is constant, and the energy registers or the charge level contradict it"
+            }
         })
     }
 }

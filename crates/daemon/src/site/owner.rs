@@ -12,6 +12,8 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(300);
+/// After the handover, this covers the longest settling time that commissioning accepts, and a ramp.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const DRAIN_PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -132,11 +134,25 @@ pub fn run(command: Command) -> Result<ExitCode> {
 
 fn wait_until_drained(site: &Site) -> Result<()> {
     let (started_at, mut progress_time) = (Instant::now(), Duration::ZERO);
+    let mut handed_over_at = started_at;
     loop {
         let status = fetch_status(site)?;
         if status.is_drain_complete {
             return Ok(());
         }
+        if !status.is_handover_complete {
+            handed_over_at = Instant::now();
+        }
+        ensure!(
+            handed_over_at.elapsed() < IDLE_TIMEOUT,
+            "the site has handed over its share, but no reading shows that the battery is idle; battery: {}",
+            [
+                vec![describe_battery(&status)],
+                status.battery.describe_causes()
+            ]
+            .concat()
+            .join("; ")
+        );
         ensure!(
             started_at.elapsed() < DRAIN_TIMEOUT,
             "the drain has not finished after {DRAIN_TIMEOUT:?}; it continues"

@@ -46,7 +46,10 @@ fn describe_settlement(site_id: &str, data_directory: &Path) -> String {
 pub fn describe_battery(status: &SiteStatus) -> String {
     match (status.battery_power_w, status.is_battery_operating) {
         (Some(power), true) => format_power(power),
-        (Some(_), false) => "the inverter is not operating".into(),
+        (Some(power), false) => format!(
+            "the inverter is not operating, and reads {}",
+            format_power(power)
+        ),
         (None, _) => "not answering".into(),
     }
 }

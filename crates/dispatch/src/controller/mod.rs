@@ -151,16 +151,24 @@ impl Controller {
         self.drain_started_at.is_some() && self.offered_at - self.active_at >= DRAIN_SETTLING_TIME
     }
 
+    /// Takes an offer or an assignment with power. That of a stuck or drained battery is not the site's to hand over.
+    fn record_activity(&mut self, now: Instant) {
+        let is_uncontrolled = self.device.is_stuck()
+            || (self.device.get_uncontrolled_power(now)).is_some_and(|power| power != 0.0);
+        if !self.has_left() && !is_uncontrolled {
+            self.active_at = now;
+        }
+    }
+
     /// Takes the arrival of a setpoint. The first one ends the fleet's idle state.
     pub fn handle_setpoint(&mut self, now: Instant) {
         self.is_fleet_active = true;
         self.device.handle_setpoint(now);
     }
 
-    /// Returns the fleet to its idle state.
+    /// Returns the fleet to its idle state. A node also calls it at its start.
     pub fn handle_stop(&mut self) {
-        self.is_fleet_active = false;
-        self.has_restarted = true;
+        self.has_restarted |= std::mem::take(&mut self.is_fleet_active);
         self.device.handle_stop();
     }
 
@@ -248,7 +256,11 @@ impl Controller {
             lanes[RATIO_MEAN_COUNT_LANE] = i32::from(self.mean.get_ratio_percent(totals).is_some());
         }
         let budget = totals.map(|totals| SlewBudget::new(totals, target, timing));
-        if let Some(level) = (self.device.get_level_percent(now)).filter(|_| request.is_permitted) {
+        self.device.set_drained(self.has_left());
+        let uncontrolled_power = (self.device.get_uncontrolled_power(now))
+            .filter(|power| request.is_permitted && (*power != 0.0 || self.device.is_stuck()));
+        let has_curve = request.is_permitted && uncontrolled_power.is_none();
+        if let Some(level) = self.device.get_level_percent(now).filter(|_| has_curve) {
             self.device.set_offer_unit(unit.decode(1) as f64);
             if let Some(budget) = &budget {
                 self.write_deadband = budget.compute_write_deadband();
@@ -284,11 +296,13 @@ impl Controller {
         } else {
             (self.curve, self.tracker) = ([0.0; KNOT_COUNT], CurveTracker::default());
         }
-        for (lane, power) in lanes.iter_mut().zip(self.curve) {
+        // The others cover for an uncontrolled power. It is not in `self.curve`, from which the next ramp starts.
+        let curve = uncontrolled_power.map_or(self.curve, |power| [power; KNOT_COUNT]);
+        for (lane, power) in lanes.iter_mut().zip(curve) {
             *lane = unit.encode(power);
         }
         if self.curve != [0.0; KNOT_COUNT] {
-            self.active_at = now;
+            self.record_activity(now);
         }
         self.offered_at = now;
         let offer = Offer { lanes };

@@ -75,15 +75,18 @@ mod tests {
         controller.handle_lease(now, lease);
     }
 
-    fn build_report(controller: &mut Controller, now: Instant) -> i32 {
-        let request = OfferRequest {
+    fn build_request(now: Instant) -> OfferRequest {
+        OfferRequest {
             unit: UNIT,
             timing: TIMING,
             started_at: now,
             continuity_until: now,
             is_permitted: true,
-        };
-        controller.build_offer(now, request, TARGET).lanes[METERED_POWER_LANE]
+        }
+    }
+
+    fn build_report(controller: &mut Controller, now: Instant) -> i32 {
+        (controller.build_offer(now, build_request(now), TARGET)).lanes[METERED_POWER_LANE]
     }
 
     fn read_and_write(controller: &mut Controller, now: Instant, metered_w: i64) {
@@ -91,7 +94,7 @@ mod tests {
             charge: OffsetCharge::from_percent(50.0),
             power: Power(metered_w),
             power_step: Power(1),
-            discharged_energy: Energy::ZERO,
+            discharged_energy: Energy(metered_w * now.0 as i64 / 3_600_000_000),
             charged_energy: Energy::ZERO,
             ..BatteryReading::default()
         };
@@ -120,6 +123,80 @@ mod tests {
             grant_lease(&mut controller, silent_at, assigned_w, true);
             build_report(&mut controller, silent_at);
             assert_eq!(controller.is_delivering(), expected, "{assigned_w} W");
+        }
+    }
+
+    /// Runs the half seconds `steps` with `reading`, each with a lease for the center of the site's offer.
+    /// Returns the last offer and the largest write.
+    fn run_epochs(
+        controller: &mut Controller,
+        steps: std::ops::Range<u64>,
+        mut reading: BatteryReading,
+    ) -> (Offer, i64) {
+        let (mut offer, mut max_write_w) = (Offer::EMPTY, 0);
+        for step in steps {
+            let now = Instant(step * 500_000);
+            reading.discharged_energy.0 += reading.power.0 / 7_200;
+            controller.handle_reading(now, Some(reading));
+            offer = controller.build_offer(now, build_request(now), TARGET);
+            grant_lease(controller, now, offer.lanes[CENTER_KNOT], true);
+            let write = controller.poll_write(now, TARGET).unwrap_or_default();
+            max_write_w = max_write_w.max(write.0.abs());
+        }
+        (offer, max_write_w)
+    }
+
+    #[test]
+    fn inverter_under_local_control_offers_its_power_and_is_not_idle_after_a_drain() {
+        let mut controller = start_site(100_000);
+        let reading = BatteryReading {
+            power: Power(700_000),
+            is_operating: false,
+            ..BatteryReading::default()
+        };
+        for steps in [41..50, 50..70] {
+            let (offer, max_write_w) = run_epochs(&mut controller, steps, reading);
+            assert_eq!(offer.lanes[..KNOT_COUNT], [700_000; KNOT_COUNT]);
+            assert_eq!((offer.is_in_service(), max_write_w), (false, 0));
+            controller.set_drained(true);
+        }
+        assert!(controller.is_drained() && !controller.device.is_idle(Instant(35_000_000)));
+        run_epochs(&mut controller, 70..72, BatteryReading::default());
+        assert!(controller.device.is_idle(Instant(36_000_000)));
+        controller.handle_reading(Instant(36_000_000), None);
+        assert!(!controller.device.is_idle(Instant(36_000_000)));
+    }
+
+    #[test]
+    fn drained_site_writes_zero_during_and_after_a_local_test() {
+        let mut controller = Controller::new(NAMEPLATE);
+        controller.handle_setpoint(Instant(0));
+        controller.set_drained(true);
+        for (steps, power_w) in [(0..20, 0), (20..70, 800_000), (70..120, 0)] {
+            let reading = BatteryReading {
+                power: Power(power_w.into()),
+                ..BatteryReading::default()
+            };
+            let (offer, max_write_w) = run_epochs(&mut controller, steps, reading);
+            assert_eq!((offer.lanes[CENTER_KNOT], max_write_w), (power_w, 0));
+            assert!(controller.is_drained());
+        }
+    }
+
+    #[test]
+    fn empty_battery_is_trusted_until_the_first_setpoint() {
+        for has_had_setpoint in [false, true] {
+            let mut controller = Controller::new(NAMEPLATE);
+            if has_had_setpoint {
+                controller.handle_setpoint(Instant(0));
+            }
+            controller.handle_stop();
+            let reading = BatteryReading {
+                charge: OffsetCharge::from_percent(0.0),
+                ..BatteryReading::default()
+            };
+            run_epochs(&mut controller, 0..2, reading);
+            assert_eq!(controller.device.is_level_suspect(), has_had_setpoint);
         }
     }
 

@@ -23,7 +23,7 @@ impl Controller {
             self.assigned = assigned;
         }
         if self.assigned != Power::ZERO {
-            self.active_at = now;
+            self.record_activity(now);
         }
         let write = self.device.poll_write(now, self.assigned, is_renewal_due);
         if write.is_some() {

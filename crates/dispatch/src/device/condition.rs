@@ -16,12 +16,13 @@ impl Device {
             return BatteryCondition::Latched { cause };
         }
         let cause = match (self.get_fresh_reading(now), self.get_level_percent(now)) {
+            (None, _) if self.freeze_detector.is_frozen() => Cause::FrozenMeter,
             (None, _) => Cause::NoReading,
             (_, None) => Cause::NotOperating,
             _ if self.is_stuck() => Cause::IgnoresSetpoint,
             _ if !self.is_level_reliable() => Cause::UnreliableCharge,
             (Some(reading), Some(level)) => {
-                let (nameplate, owner) = (self.nameplate, self.owner_limits);
+                let (nameplate, owner) = (self.nameplate, self.narrow_owner_limits());
                 let sustainable = owner.compute_power_range(&nameplate, level, MIN_SUSTAIN_TIME_S);
                 return BatteryCondition::InService {
                     charge_derate: find_derate(

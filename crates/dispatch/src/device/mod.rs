@@ -4,17 +4,22 @@ mod condition;
 mod counter_pulse;
 mod envelope;
 mod estimator;
+mod freeze;
 mod overdrive;
 mod ramp;
 mod shaper;
 #[cfg(test)]
 mod tests;
+mod uncontrolled;
+
+pub(crate) use uncontrolled::MAX_STANDBY_SHARE;
 
 use crate::charge_filter::ChargeFilter;
 use crate::limits::{OwnerLimits, OwnerLimitsError, PowerRange, get_rating};
 use crate::meter::MeterAligner;
 use crate::timing::MAX_WRITE_INTERVAL;
 use estimator::Estimator;
+use freeze::FreezeDetector;
 use nexbridge_types::battery::{LearnedLimits, REVERT_TIMEOUT};
 use nexbridge_types::inverter::InverterProfile;
 use nexbridge_types::{BatteryReading, Instant, Nameplate, Power};
@@ -23,6 +28,7 @@ use ramp::RampModel;
 use shaper::StepShaper;
 use std::collections::VecDeque;
 use std::time::Duration;
+use uncontrolled::UncontrolledPower;
 
 /// A site whose newest reading is older than this leaves service. One poll may fail.
 pub const READING_TIMEOUT: Duration = Duration::from_millis(2400);
@@ -77,6 +83,9 @@ pub struct Device {
     /// Whether a reading has changed the estimates by so much that the write cannot wait for a renewal.
     is_correction_due: bool,
     is_stopped: bool,
+    is_drained: bool,
+    uncontrolled: Option<UncontrolledPower>,
+    freeze_detector: FreezeDetector,
 }
 
 impl Device {
@@ -100,6 +109,9 @@ impl Device {
             is_step_due: false,
             is_correction_due: false,
             is_stopped: false,
+            is_drained: false,
+            uncontrolled: None,
+            freeze_detector: FreezeDetector::default(),
         }
     }
 
@@ -180,6 +192,7 @@ impl Device {
     /// Takes one poll of the battery. `None` means that it does not answer.
     pub(crate) fn handle_reading(&mut self, now: Instant, reading: Option<BatteryReading>) {
         let reading = reading.filter(|reading| reading.charge.get_percent().is_finite());
+        let reading = reading.filter(|reading| !self.detect_freeze(now, *reading));
         let metered = reading.map(|reading| reading.power.0 as f64);
         if let Some(reading) = reading {
             self.write_intervals.push_front(reading.write_interval);
@@ -199,7 +212,9 @@ impl Device {
         let is_continuous = self.get_level_percent(now).is_some()
             && now - self.written.time <= MAX_WRITE_GAP
             && MAX_WRITE_INTERVAL + lateness <= MAX_WRITE_GAP;
-        match reading.filter(|reading| reading.is_operating && is_continuous) {
+        // The power of a drained battery says nothing about its response to a setpoint.
+        let is_observed = is_continuous && (!self.is_drained || self.is_stuck());
+        match reading.filter(|reading| reading.is_operating && is_observed) {
             Some(reading) => {
                 let limits = self.compute_write_limits(now);
                 self.is_correction_due |= self.estimator.handle_reading(now, &reading, limits);
@@ -221,6 +236,7 @@ impl Device {
             None => self.charge_filter = Some(ChargeFilter::new(now, reading)),
         }
         self.reading = Some((now, reading));
+        self.update_uncontrolled_power(now, &reading);
         if let Some(ramp) = &mut self.ramp {
             ramp.handle_reading(now, metered);
         }
@@ -230,6 +246,16 @@ impl Device {
             self.estimator.get_range(),
             self.estimator.get_noise(),
         );
+    }
+
+    /// Returns whether the power of `reading` is an old value.
+    fn detect_freeze(&mut self, now: Instant, reading: BatteryReading) -> bool {
+        let power = reading.power.0 as f64;
+        let is_explained = self.is_idle_reading(&reading)
+            || power.abs() <= InverterProfile::MAX_OFFSET_SHARE * get_rating(&self.nameplate)
+            || self.written.setpoint.0 as f64 / power > 0.5;
+        (self.freeze_detector).handle_reading(now, reading, is_explained, self.nameplate.capacity);
+        self.freeze_detector.is_frozen()
     }
 
     fn interrupt_estimator(&mut self, now: Instant, metered: f64) {
@@ -263,11 +289,11 @@ impl Device {
                     .map_or(0.0, |(_, reading)| reading.power.0 as f64),
             );
         }
-        let steady = limits.clamp((self.estimator).compute_setpoint(
-            now,
-            assigned.0 as f64,
-            self.offer_unit,
-        ));
+        let steady = limits.clamp(if self.is_drained {
+            self.estimator.invert_power(0.0)
+        } else {
+            (self.estimator).compute_setpoint(now, assigned.0 as f64, self.offer_unit)
+        });
         if is_step {
             self.start_step(now, steady, limits);
         }
@@ -351,7 +377,10 @@ impl Device {
 
     /// Returns the power that the battery is known to deliver for the assignment `assigned`.
     pub(crate) fn predict_power(&self, now: Instant, assigned: f64) -> f64 {
-        // A battery that does not operate or answer delivers 0 W, even if it was stuck at another power.
+        if let Some(power) = self.get_uncontrolled_power(now) {
+            return power;
+        }
+        // A battery that does not answer counts as 0 W, even if it was stuck at another power.
         if self.get_level_percent(now).is_none() {
             return 0.0;
         }
@@ -386,12 +415,16 @@ impl Device {
             nameplate.max_discharge = lower_rating(nameplate.max_discharge, reading.max_discharge);
         }
         let duration_s = duration_s.max(WRITE_SUSTAIN_TIME_S + stop_time_s);
-        // The largest offset alone would let the true level reach its limit.
-        let error = (self.charge_filter.as_ref()).map_or(0.0, ChargeFilter::get_error_percent);
+        (self.narrow_owner_limits()).compute_power_range(&nameplate, level, duration_s)
+    }
+
+    /// Reserves the error of the charge estimate. The largest offset alone would let the true level pass a limit.
+    fn narrow_owner_limits(&self) -> OwnerLimits {
         let mut limits = self.owner_limits;
-        limits.min_charge_percent += error;
-        limits.max_charge_percent -= error;
-        limits.compute_power_range(&nameplate, level, duration_s)
+        if let Some(filter) = &self.charge_filter {
+            filter.narrow_limits(&mut limits);
+        }
+        limits
     }
 
     pub(crate) fn get_fresh_reading(&self, now: Instant) -> Option<BatteryReading> {

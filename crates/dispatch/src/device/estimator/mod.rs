@@ -22,6 +22,7 @@ use nexbridge_types::inverter::{Cause, InverterProfile};
 use nexbridge_types::{BatteryReading, Instant, Nameplate};
 use outlier::{CONFIRMATION_TIME, Observation, Outlier, OutlierDetector};
 use range::{Direction, LimitEstimator};
+use std::time::Duration;
 use timing::{FAST_POLL_INTERVAL, Timing};
 
 /// A step of more than this share of the rating and this many margins shows the inverter's timing.
@@ -35,8 +36,12 @@ const MAX_OVERSHOOT_SHARE: f64 = 0.15;
 const MARGIN_NOISE_COUNT: f64 = 6.0;
 const MARGIN_STEP_COUNT: f64 = 1.25;
 const MIN_MARGIN_SHARE: f64 = 0.0002;
-/// A larger register step, as a share of the rating, is taken for a glitch. It would cause a large probe.
+/// A change to a larger register step, as a share of the rating, is taken for a glitch until it has lasted
+/// for the timeout. It would cause a large probe.
 const MAX_REGISTER_STEP_SHARE: f64 = 0.01;
+const REGISTER_STEP_TIMEOUT: Duration = Duration::from_secs(10);
+/// No usable register has a larger step.
+const MAX_LASTING_STEP_SHARE: f64 = 0.1;
 
 /// A setpoint whose outlier was taken for a change of the gain.
 #[derive(Clone, Copy)]
@@ -64,6 +69,8 @@ pub(super) struct Estimator {
     limits: LimitEstimator,
     outliers: OutlierDetector,
     register_step: f64,
+    /// The step of the newest reading, and the time from which it is no glitch.
+    reported_step: Option<(f64, Instant)>,
     /// The newest reading that was a sample of its own, with its setpoint if that had settled.
     sample: Option<(Observation, Option<f64>)>,
     /// The time and the power of the newest reading.
@@ -75,6 +82,8 @@ pub(super) struct Estimator {
     verdict: Option<Verdict>,
     /// The magnitude up to which a setpoint may have no effect.
     deadband: f64,
+    /// Since when the probe of a limit has been so small that a deadband may hide it.
+    small_probe_since: Option<Instant>,
     /// The newest reading that moved against its setpoint.
     reversal: Option<Observation>,
     latch: Option<Cause>,
@@ -98,6 +107,7 @@ impl Estimator {
             limits: LimitEstimator::new(nameplate, limits),
             outliers: OutlierDetector::default(),
             register_step: 1.0,
+            reported_step: None,
             sample: None,
             read_at: Instant::default(),
             read_power: 0.0,
@@ -105,6 +115,7 @@ impl Estimator {
             trial: None,
             verdict: None,
             deadband: 0.0,
+            small_probe_since: None,
             reversal: None,
             latch: None,
         }
@@ -222,9 +233,7 @@ impl Estimator {
         reading: &BatteryReading,
         write_limits: PowerRange,
     ) -> bool {
-        if (1.0..=self.rating * MAX_REGISTER_STEP_SHARE).contains(&(reading.power_step.0 as f64)) {
-            self.register_step = reading.power_step.0 as f64;
-        }
+        self.update_register_step(now, reading.power_step.0 as f64);
         let (power, margin) = (reading.power.0 as f64, self.get_margin());
         (self.timing).handle_reading(now, power, (self.read_at, self.read_power));
         self.envelope.set_window(self.timing.settling_time);
@@ -307,6 +316,23 @@ impl Estimator {
         };
         self.handle_outlier(observation, outlier, setpoints, write_limits);
         true
+    }
+
+    fn update_register_step(&mut self, now: Instant, step: f64) {
+        let confirmed_at = match self.reported_step {
+            None => now,
+            Some((previous, confirmed_at)) if previous == step => confirmed_at,
+            Some(_) => now + REGISTER_STEP_TIMEOUT,
+        };
+        self.reported_step = Some((step, confirmed_at));
+        let max_share = if now >= confirmed_at {
+            MAX_LASTING_STEP_SHARE
+        } else {
+            MAX_REGISTER_STEP_SHARE
+        };
+        if (1.0..=self.rating * max_share).contains(&step) {
+            self.register_step = step;
+        }
     }
 
     /// Whether `power` is at a limit that one of `setpoints` may reach. A test of `power` alone would select the

@@ -12,12 +12,14 @@ const PROBE_MARGIN_COUNT: f64 = 2.0;
 const PULSE_SHARE: f64 = 0.03;
 const PULSE_TURN_COUNT: u128 = 32;
 pub(super) const MAX_DEADBAND_SHARE: f64 = 0.02;
+/// A limit within that deadband gets the same pulse in one of this many turns. It has no effect while the limit lasts.
+const LIMIT_PULSE_TURN_COUNT: u128 = 4;
 /// Covers a poll and its confirmation.
 const PROBE_TURN_MARGIN: Duration = Duration::from_millis(1_500);
 
 impl Estimator {
     /// Returns the setpoint for `assigned`, which is a probe if `assigned` is within `offer_unit` of a limit.
-    pub fn compute_setpoint(&self, now: Instant, assigned: f64, offer_unit: f64) -> f64 {
+    pub fn compute_setpoint(&mut self, now: Instant, assigned: f64, offer_unit: f64) -> f64 {
         if self.latch.is_some() {
             return 0.0;
         }
@@ -38,15 +40,25 @@ impl Estimator {
             (sign * assigned >= limit - offer_unit - self.get_noise())
                 .then(|| sign * probe.max(held))
         });
-        self.invert_power(probe.unwrap_or(assigned))
+        let is_small = probe.is_some_and(|probe| probe.abs() < MAX_DEADBAND_SHARE * self.rating);
+        self.small_probe_since = is_small.then(|| self.small_probe_since.unwrap_or(now));
+        let mut power = probe.unwrap_or(assigned);
+        if let Some(since) = self.small_probe_since
+            && (self.count_turns(now - since) + 1).is_multiple_of(LIMIT_PULSE_TURN_COUNT)
+        {
+            power = (PULSE_SHARE * self.rating).copysign(power);
+        }
+        self.invert_power(power)
     }
 
     /// Returns how many times a stuck battery has had the time to follow a probe.
     pub(super) fn count_probe_turns(&self, now: Instant) -> u128 {
+        (self.verdict).map_or(0, |verdict| self.count_turns(now - verdict.time))
+    }
+
+    fn count_turns(&self, duration: Duration) -> u128 {
         let turn = self.timing.settling_time + self.timing.refresh + PROBE_TURN_MARGIN;
-        (self.verdict).map_or(0, |verdict| {
-            (now - verdict.time).as_micros() / turn.as_micros()
-        })
+        duration.as_micros() / turn.as_micros()
     }
 
     /// Probes around 0 W, wherever the battery is stuck: first in the direction of the ignored setpoint,

@@ -2,6 +2,7 @@
 
 mod estimator;
 mod overdrive;
+mod readings;
 
 use super::Device;
 use nexbridge_battery::{ChargeOffset, TrueCharge};

@@ -1,0 +1,118 @@
+use crate::device::Device;
+use crate::limits::OwnerLimits;
+use nexbridge_types::{BatteryReading, Energy, Instant, Nameplate, OffsetCharge, Power};
+use std::time::Duration;
+
+/// One second at the rating moves 100 Wh, or 0.1 points.
+const RATING_W: f64 = 360_000.0;
+const CAPACITY_WH: f64 = 100_000.0;
+
+/// A battery that is polled once a second.
+struct Bench {
+    device: Device,
+    now: Instant,
+    level_percent: f64,
+    efficiency: f64,
+    reading: BatteryReading,
+    read_charge: fn(f64) -> f64,
+    has_frozen_energy: bool,
+}
+
+impl Bench {
+    fn new(round_trip_efficiency: f64, read_charge: fn(f64) -> f64) -> Self {
+        let mut bench = Self {
+            device: Device::new(Nameplate {
+                capacity: Energy(CAPACITY_WH as i64),
+                max_charge: Power(RATING_W as i64),
+                max_discharge: Power(RATING_W as i64),
+            }),
+            now: Instant(0),
+            level_percent: 50.0,
+            efficiency: round_trip_efficiency.sqrt(),
+            reading: BatteryReading::default(),
+            read_charge,
+            has_frozen_energy: false,
+        };
+        bench.run_second(0.0);
+        bench
+    }
+
+    fn run_second(&mut self, power_w: f64) {
+        let [discharged_wh, charged_wh] =
+            [power_w, -power_w].map(|power| (power.max(0.0) / 3_600.0).floor());
+        let stored_wh = charged_wh * self.efficiency - discharged_wh / self.efficiency;
+        self.level_percent += 100.0 * stored_wh / CAPACITY_WH;
+        if !self.has_frozen_energy {
+            self.reading.discharged_energy.0 += discharged_wh as i64;
+            self.reading.charged_energy.0 += charged_wh as i64;
+        }
+        self.reading.power = Power(power_w as i64);
+        self.reading.charge = OffsetCharge::from_percent((self.read_charge)(self.level_percent));
+        self.device.poll_write(self.now, self.reading.power, true);
+        self.now += Duration::from_secs(1);
+        self.device.handle_reading(self.now, Some(self.reading));
+    }
+
+    /// Runs as much of `power_w` as the charge range from 47 to 53% allows.
+    fn run_limited_second(&mut self, power_w: f64) {
+        let limits = OwnerLimits {
+            min_charge_percent: 47.0,
+            max_charge_percent: 53.0,
+            ..OwnerLimits::default()
+        };
+        self.device.set_owner_limits(limits).unwrap();
+        self.run_second(self.device.predict_power(self.now, power_w));
+    }
+}
+
+#[test]
+fn cycling_within_one_step_is_reliable_at_any_efficiency() {
+    for efficiency in [0.7, 0.85, 0.97, 1.0] {
+        let mut bench = Bench::new(efficiency, f64::round);
+        for _ in 0..2_000 {
+            bench.run_second(RATING_W.copysign(bench.level_percent - 50.0));
+            assert!(bench.device.is_level_reliable(), "efficiency {efficiency}");
+        }
+    }
+}
+
+#[test]
+fn standby_consumption_does_not_make_the_level_unreliable() {
+    let mut bench = Bench::new(0.9, |_| 50.0);
+    (0..3_000).for_each(|_| bench.run_second(-3_600.0));
+    assert!(bench.device.is_level_reliable());
+}
+
+#[test]
+fn stuck_level_is_unreliable_after_one_and_a_half_points() {
+    for (power_w, has_frozen_energy) in [(RATING_W, false), (RATING_W, true), (-RATING_W, true)] {
+        let mut bench = Bench::new(0.9, |_| 50.0);
+        bench.has_frozen_energy = has_frozen_energy;
+        while (bench.level_percent - 50.0).abs() < 1.5 {
+            assert!(bench.device.is_level_reliable());
+            bench.run_second(power_w);
+        }
+        assert!(!bench.device.is_level_reliable(), "{power_w} W");
+    }
+}
+
+#[test]
+fn losses_behind_a_stuck_level_do_not_pass_the_owner_limit() {
+    let mut bench = Bench::new(0.9025, |_| 50.0);
+    for power_w in [RATING_W, -RATING_W].repeat(1_000) {
+        bench.run_limited_second(power_w);
+    }
+    assert!(bench.level_percent >= 47.0, "{}%", bench.level_percent);
+}
+
+#[test]
+fn level_that_is_rounded_down_or_up_stays_within_the_owner_limits() {
+    for (mut bench, power_w) in [
+        (Bench::new(0.9, |level| level.floor() - 0.75), -RATING_W),
+        (Bench::new(0.9, |level| level.ceil() + 0.75), RATING_W),
+    ] {
+        (0..300).for_each(|_| bench.run_limited_second(power_w / 4.0));
+        let distance = (bench.level_percent - 50.0).abs();
+        assert!((2.5..=3.0).contains(&distance), "{distance} points");
+    }
+}

@@ -1,0 +1,58 @@
+//! Registers that freeze or are coarse, and setpoints that have no effect.
+
+use super::*;
+use nexbridge_types::inverter::Cause;
+
+fn build_ideal_bench() -> Bench {
+    Bench::new(build_parameters(Inverter::IDEAL, 1), None)
+}
+
+#[test]
+fn frozen_meter_counts_as_no_reading_until_it_recovers() {
+    let mut bench = build_ideal_bench();
+    bench.set_share(0.8);
+    bench.run(10.0);
+    bench.alter_reading = |reading| {
+        reading.power = Power(800_000);
+        (reading.discharged_energy, reading.charged_energy) = (Energy(2_000), Energy::ZERO);
+    };
+    bench.set_share(0.5);
+    assert!(bench.measure_response(60.0, 0.0, 0.001) < 10.0);
+    let cause = Cause::FrozenMeter;
+    assert_eq!(
+        bench.get_condition(),
+        BatteryCondition::OutOfService { cause }
+    );
+    assert!(!bench.device.is_idle(bench.now));
+    bench.alter_reading = |_| {};
+    assert!(bench.measure_response(30.0, 0.5, 0.005) < 10.0);
+}
+
+#[test]
+fn rounding_to_a_coarse_setpoint_step_is_no_fault() {
+    let mut bench = build_ideal_bench();
+    bench.alter_write = |power| Power(power.0 / 20_000 * 20_000);
+    bench.alter_reading = |reading| reading.power_step = Power(20_000);
+    bench.run(12.0);
+    for share in [0.015, 0.43, -0.43, 0.0, 0.91] {
+        bench.set_share(share);
+        let time_s = bench.measure_time_until(12.0, |bench| bench.get_condition() == IN_SERVICE);
+        assert_eq!(time_s, 0.0, "share {share}");
+    }
+}
+
+#[test]
+fn limit_within_a_deadband_is_lifted() {
+    let mut bench = build_ideal_bench();
+    bench.alter_write = |power| Power(power.0 * i64::from(power.0.abs() >= 15_000));
+    for share in [0.9, -0.9] {
+        bench.set_share(share);
+        bench.run(10.0);
+    }
+    let mut limits = bench.device.get_learned_limits();
+    limits.max_discharge_w = Some(Power::ZERO);
+    bench.device.restore_limits(limits);
+    bench.set_share(0.9);
+    let time_s = bench.measure_response(60.0, 0.9, 0.005);
+    assert!(time_s < 30.0, "{time_s} s");
+}

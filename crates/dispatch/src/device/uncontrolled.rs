@@ -1,0 +1,68 @@
+//! The power of a battery that the site does not dispatch: a drained one, or one that reports a fault or
+//! local control.
+
+use super::Device;
+use crate::limits::get_rating;
+use nexbridge_types::{BatteryReading, Instant};
+
+/// A reading within this share of the rating is standby consumption or an error of the meter.
+pub(crate) const MAX_STANDBY_SHARE: f64 = 0.01;
+/// The weight of a reading that is within the noise of the previous ones.
+const READING_WEIGHT: f64 = 0.125;
+
+#[derive(Clone, Copy)]
+pub(super) struct UncontrolledPower {
+    started_at: Instant,
+    power: f64,
+}
+
+impl Device {
+    /// While `is_drained`, every write is the setpoint for 0 W, whatever the assignment and the readings are.
+    pub(crate) fn set_drained(&mut self, is_drained: bool) {
+        self.is_drained = is_drained;
+    }
+
+    /// Whether the latest poll shows the battery at 0 W. A battery that does not answer is not idle.
+    pub fn is_idle(&self, now: Instant) -> bool {
+        self.failed_at.is_none()
+            && (self.get_fresh_reading(now)).is_some_and(|reading| self.is_idle_reading(&reading))
+    }
+
+    pub(super) fn is_idle_reading(&self, reading: &BatteryReading) -> bool {
+        let max_power = (MAX_STANDBY_SHARE * get_rating(&self.nameplate))
+            .max(self.estimator.get_margin() + self.estimator.invert_power(0.0).abs());
+        (reading.power.0 as f64).abs() <= max_power
+    }
+
+    /// Returns the power in W for which the other sites must cover, or `None` if the site dispatches the
+    /// battery or has no reading.
+    pub(crate) fn get_uncontrolled_power(&self, now: Instant) -> Option<f64> {
+        (!self.get_fresh_reading(now)?.is_operating || self.is_drained)
+            .then(|| self.uncontrolled.map_or(0.0, |state| state.power))
+    }
+
+    pub(super) fn update_uncontrolled_power(&mut self, now: Instant, reading: &BatteryReading) {
+        if reading.is_operating && !self.is_drained {
+            self.uncontrolled = None;
+            return;
+        }
+        let mut state = self.uncontrolled.unwrap_or(UncontrolledPower {
+            started_at: now,
+            power: 0.0,
+        });
+        // Until then, a slow register may still show the power of the site's own setpoint.
+        let settling_time_s = self.profile.map_or(0.0, |profile| profile.settling_time_s);
+        let has_settled = (now - state.started_at).as_secs_f64() > settling_time_s;
+        let power = (reading.power.min(self.nameplate.max_discharge))
+            .max(-self.nameplate.max_charge)
+            .0 as f64;
+        if self.is_idle_reading(reading) || !(has_settled || self.is_stuck()) {
+            state.power = 0.0;
+        } else if (power - state.power).abs() > self.estimator.get_margin() {
+            state.power = power;
+        } else {
+            state.power += READING_WEIGHT * (power - state.power);
+        }
+        self.uncontrolled = Some(state);
+    }
+}
