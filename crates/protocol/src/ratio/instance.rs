@@ -33,8 +33,6 @@ pub struct Instance<const N: usize> {
     /// Bit `i` is set if link `i` has a frame to send.
     pub unsent_links: u64,
     link_count: usize,
-    /// False on a node's last live link, where the gather reveals its input too.
-    needs_two_peers: bool,
 }
 
 /// Nodes mix only with those that agree on the term, the instance's index and the manifest, which
@@ -71,6 +69,10 @@ impl<const N: usize> Instance<N> {
         let link_count = usable_links.len();
         let lanes = (input.values).map(|value| i128::from((value * MASK_DEVIATION).round() as i64));
         let mut mixer = Mixer::new(lanes, link_count, settings);
+        // On a node's last live link, the gather reveals its input too.
+        if input.up_link_count <= 1 {
+            mixer.allow_single_peer();
+        }
         for (link_index, _) in usable_links.enumerate().filter(|(_, is_usable)| !is_usable) {
             mixer.reset_link(link_index);
         }
@@ -79,18 +81,11 @@ impl<const N: usize> Instance<N> {
             mixer,
             unsent_links: 0,
             link_count,
-            needs_two_peers: input.up_link_count > 1,
         }
     }
 
     pub fn run_exchange(&mut self, rng: &mut impl Rng) {
         self.mixer.run_exchange(rng);
-        // On a single link the masks decay until the peer can read the input, so the node withdraws
-        // before it sends this exchange. A hostile peer can start an instance that no other one joins.
-        let open_links = self.find_open_links();
-        if open_links.count_ones() == 1 && self.needs_two_peers {
-            self.mixer.reset_link(open_links.trailing_zeros() as usize);
-        }
         self.mark_all_links_unsent();
     }
 

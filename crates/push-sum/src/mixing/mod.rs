@@ -66,6 +66,7 @@ pub struct Mixer<const N: usize> {
     input: Lanes<N>,
     links: Vec<MixLink<N>>,
     exchange_count: u8,
+    needs_two_peers: bool,
 }
 
 impl<const N: usize> Mixer<N> {
@@ -94,7 +95,13 @@ impl<const N: usize> Mixer<N> {
             input,
             links: vec![link; link_count],
             exchange_count: 0,
+            needs_two_peers: link_count > 1,
         }
+    }
+
+    /// Keeps the node mixing on its last open link, whose peer can then compute its input.
+    pub fn allow_single_peer(&mut self) {
+        self.needs_two_peers = false;
     }
 
     pub fn get_exchange_count(&self) -> u8 {
@@ -175,6 +182,9 @@ impl<const N: usize> Mixer<N> {
 
     /// Adds a masked share to the running sum of every live link.
     ///
+    /// On a single open link the masks would decay until the peer could compute the input. A node with several
+    /// links therefore resets its last open one.
+    ///
     /// # Panics
     /// On the 256th exchange.
     pub fn run_exchange(&mut self, rng: &mut impl Rng) {
@@ -210,6 +220,12 @@ impl<const N: usize> Mixer<N> {
         }
         for link in &mut self.links {
             link.arrived = [0; N];
+        }
+        let mut open_links = (0..self.links.len()).filter(|index| !self.is_link_reset(*index));
+        if let (Some(link_index), None) = (open_links.next(), open_links.next())
+            && self.needs_two_peers
+        {
+            self.reset_link(link_index);
         }
     }
 }

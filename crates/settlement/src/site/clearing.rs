@@ -254,3 +254,43 @@ impl Clearing {
         });
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use nexbridge_types::{Member, SecretKey};
+    use rand::SeedableRng;
+
+    /// Returns the number of exchanges in which a site sends a share to its first neighbor, if only
+    /// `active_peer_count` of its three neighbors take part.
+    fn count_shares(active_peer_count: usize) -> usize {
+        let keys = SecretKey::from_bytes([1; 32]).derive_public_keys();
+        let build_member = |id| Member::new(NodeId(id), keys, None, Default::default());
+        let manifest = NodeManifest {
+            parameters: Default::default(),
+            member: build_member(0),
+            neighbors: [1, 2, 3].map(build_member).into(),
+        };
+        let (now, mut rng) = (Instant(0), rand_chacha::ChaCha12Rng::seed_from_u64(1));
+        let headers = [Header::default()];
+        let mut clearing = Clearing::new(now, &manifest, &headers, Amount::default(), &mut rng);
+        let exchanges = (1..=EXCHANGE_COUNT).filter(|&exchange_count| {
+            for peer in &manifest.neighbors[..active_peer_count] {
+                let step = ClearingStep::RunningSum {
+                    exchange_count,
+                    sum: Amount::default(),
+                };
+                clearing.handle_message(now, peer.id, ClearingMessage { interval: 0, step });
+            }
+            clearing.run_exchange(now, &mut rng);
+            clearing.mixer.get_message(0) != MixMessage::Reset
+        });
+        exchanges.count()
+    }
+
+    #[test]
+    fn site_sends_no_share_once_all_other_links_are_reset() {
+        assert_eq!(count_shares(1), 5);
+        assert_eq!(count_shares(2), usize::from(EXCHANGE_COUNT));
+    }
+}
