@@ -1,10 +1,10 @@
-//! Runs occasional heavy jobs at a low priority. No thread exists while there is no job.
+//! Runs occasional heavy jobs outside the event loop. No thread exists while there is no job.
+//!
+//! The jobs have deadlines, such as that of an audit's answer, so they have the event loop's priority.
 
 use crate::RuntimeHandle;
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard};
-
-const NICE_INCREMENT: i32 = 19;
 
 type Job = Box<dyn FnOnce() + Send>;
 
@@ -36,12 +36,6 @@ pub fn build_background_executor(runtime: RuntimeHandle) -> Box<dyn FnMut(Job) +
 }
 
 fn run_jobs(shared_queue: &Mutex<Queue>, runtime: &RuntimeHandle) {
-    // On Linux this affects the calling thread only, so that dispatch wins a contended core.
-    if cfg!(target_os = "linux")
-        && let Err(error) = rustix::process::nice(NICE_INCREMENT)
-    {
-        log::debug!("cannot lower a thread's priority: {error}");
-    }
     let pop_job = || {
         let mut queue = lock_queue(shared_queue);
         let job = queue.jobs.pop_front();
@@ -52,5 +46,22 @@ fn run_jobs(shared_queue: &Mutex<Queue>, runtime: &RuntimeHandle) {
         runtime.wait_for_dispatch();
         job();
         runtime.wake();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use mio::{Poll, Token, Waker};
+    use rustix::process::getpriority_process;
+
+    #[test]
+    fn job_has_the_priority_of_the_event_loop() {
+        let poll = Poll::new().unwrap();
+        let (runtime, _jobs) = RuntimeHandle::new(Waker::new(poll.registry(), Token(0)).unwrap());
+        let (sender, receiver) = std::sync::mpsc::channel();
+        let job = move || sender.send(getpriority_process(None)).unwrap();
+        build_background_executor(runtime)(Box::new(job));
+        assert_eq!(receiver.recv().unwrap(), getpriority_process(None));
     }
 }
