@@ -1,5 +1,7 @@
 //! Noise KK handshakes. Each message ends in a MAC under the static-static secret, so that junk
 //! costs one hash instead of a Diffie-Hellman operation.
+//!
+//! Before the MAC, each message echoes the id of the one that it answers, which shows that it is no replay.
 
 use crate::wire::DatagramError;
 use crate::wire::datagram::{HEADER_LENGTH, Header, Kind, TAG_LENGTH};
@@ -13,9 +15,16 @@ use snow::{Builder, HandshakeState, StatelessTransportState};
 
 const NOISE_PATTERN: &str = "Noise_KK_25519_ChaChaPoly_SHA256";
 const NOISE_MESSAGE_LENGTH: usize = 32 + 8 + TAG_LENGTH;
-const MAC_OFFSET: usize = HEADER_LENGTH + NOISE_MESSAGE_LENGTH;
+const MESSAGE_ID_LENGTH: usize = 8;
+const ECHO_OFFSET: usize = HEADER_LENGTH + NOISE_MESSAGE_LENGTH;
+const MAC_OFFSET: usize = ECHO_OFFSET + MESSAGE_ID_LENGTH;
 
 pub type HandshakeDatagram = [u8; MAC_OFFSET + TAG_LENGTH];
+
+/// Returns the start of the ephemeral key, or the nonce of a challenge.
+pub fn get_message_id(datagram: &HandshakeDatagram) -> &[u8] {
+    &datagram[HEADER_LENGTH..][..MESSAGE_ID_LENGTH]
+}
 
 /// This node's side of every link.
 pub struct Identity {
@@ -32,6 +41,12 @@ pub struct Session {
 pub struct Initiation {
     state: Box<HandshakeState>,
     pub datagram: HandshakeDatagram,
+}
+
+impl Initiation {
+    pub fn is_answered_by(&self, reply: &HandshakeDatagram) -> bool {
+        &reply[ECHO_OFFSET..MAC_OFFSET] == get_message_id(&self.datagram)
+    }
 }
 
 /// Gives `snow` the caller's entropy for exactly one ephemeral key.
@@ -71,15 +86,19 @@ pub struct Handshaker {
     mac_key: [u8; 32],
     /// Random per link state, so that the peer notices its loss, even after a wipe or rollback.
     incarnation: u64,
+    /// Increases with every response, so that each challenge admits at most one initiation.
+    nonce: u64,
 }
 
 impl Handshaker {
     pub fn new(identity: &Identity, peer_key: [u8; 32], incarnation: u64) -> Self {
         let shared_secret = MontgomeryPoint(peer_key).mul_clamped(identity.link_secret);
+        let key_material = [&shared_secret.as_bytes()[..], &identity.fleet_id].concat();
         Self {
             peer_key,
             incarnation,
-            mac_key: blake3::derive_key("nexbridge v1 handshake mac", shared_secret.as_bytes()),
+            nonce: incarnation,
+            mac_key: blake3::derive_key("nexbridge v1 handshake mac", &key_material),
         }
     }
 
@@ -96,24 +115,63 @@ impl Handshaker {
             .ok_or(DatagramError::Forged)
     }
 
+    /// Whether the peer has sent `initiation` after this node's last response.
+    pub fn is_fresh(&self, initiation: &HandshakeDatagram) -> bool {
+        initiation[ECHO_OFFSET..MAC_OFFSET] == self.nonce.to_le_bytes()
+    }
+
+    /// Asks the peer to show that `initiation` is fresh.
+    pub fn build_challenge(
+        &self,
+        identity: &Identity,
+        initiation: &HandshakeDatagram,
+    ) -> HandshakeDatagram {
+        let mut datagram = build_empty_datagram(Kind::Challenge, identity.id);
+        datagram[HEADER_LENGTH..][..MESSAGE_ID_LENGTH].copy_from_slice(&self.nonce.to_le_bytes());
+        self.write_trailer(&mut datagram, get_message_id(initiation));
+        datagram
+    }
+
+    /// Returns whether `challenge` has changed the datagram of `initiation`.
+    pub fn answer_challenge(
+        &self,
+        initiation: &mut Initiation,
+        challenge: &HandshakeDatagram,
+    ) -> bool {
+        let previous = initiation.datagram;
+        self.write_trailer(&mut initiation.datagram, get_message_id(challenge));
+        initiation.datagram != previous
+    }
+
     /// Returns `None` if the peer's public key is unusable.
     pub fn initiate(&self, identity: &Identity, rng: &mut impl Rng) -> Option<Initiation> {
         let mut state = Box::new(self.build_state(identity, true, rng).ok()?);
         let datagram = self
-            .write_message(identity, Kind::Initiation, &mut state)
+            .write_message(
+                identity,
+                Kind::Initiation,
+                &mut state,
+                &[0; MESSAGE_ID_LENGTH],
+            )
             .ok()?;
         Some(Initiation { state, datagram })
     }
 
     pub fn respond(
-        &self,
+        &mut self,
         identity: &Identity,
         initiation: &HandshakeDatagram,
         rng: &mut impl Rng,
     ) -> Result<(Session, HandshakeDatagram), snow::Error> {
+        self.nonce = self.nonce.wrapping_add(1);
         let mut state = self.build_state(identity, false, rng)?;
         let peer_incarnation = read_message(&mut state, initiation)?;
-        let response = self.write_message(identity, Kind::Response, &mut state)?;
+        let response = self.write_message(
+            identity,
+            Kind::Response,
+            &mut state,
+            get_message_id(initiation),
+        )?;
         Ok((
             Session {
                 cipher: state.into_stateless_transport_mode()?,
@@ -166,20 +224,21 @@ impl Handshaker {
         identity: &Identity,
         kind: Kind,
         state: &mut HandshakeState,
+        echoed_id: &[u8],
     ) -> Result<HandshakeDatagram, snow::Error> {
-        let mut datagram = [0; _];
-        Header {
-            kind,
-            sender: identity.id,
-        }
-        .encode(&mut &mut datagram[..]);
+        let mut datagram = build_empty_datagram(kind, identity.id);
         state.write_message(
             &self.incarnation.to_le_bytes(),
             &mut datagram[HEADER_LENGTH..],
         )?;
-        let mac = self.compute_mac(&datagram);
-        datagram[MAC_OFFSET..].copy_from_slice(&mac);
+        self.write_trailer(&mut datagram, echoed_id);
         Ok(datagram)
+    }
+
+    fn write_trailer(&self, datagram: &mut HandshakeDatagram, echoed_id: &[u8]) {
+        datagram[ECHO_OFFSET..MAC_OFFSET].copy_from_slice(echoed_id);
+        let mac = self.compute_mac(datagram);
+        datagram[MAC_OFFSET..].copy_from_slice(&mac);
     }
 
     fn compute_mac(&self, datagram: &HandshakeDatagram) -> [u8; TAG_LENGTH] {
@@ -190,11 +249,17 @@ impl Handshaker {
     }
 }
 
+fn build_empty_datagram(kind: Kind, sender: NodeId) -> HandshakeDatagram {
+    let mut datagram = [0; _];
+    Header { kind, sender }.encode(&mut &mut datagram[..]);
+    datagram
+}
+
 fn read_message(
     state: &mut HandshakeState,
     datagram: &HandshakeDatagram,
 ) -> Result<u64, snow::Error> {
     let mut incarnation = [0; 8];
-    state.read_message(&datagram[HEADER_LENGTH..MAC_OFFSET], &mut incarnation)?;
+    state.read_message(&datagram[HEADER_LENGTH..ECHO_OFFSET], &mut incarnation)?;
     Ok(u64::from_le_bytes(incarnation))
 }

@@ -15,18 +15,20 @@ use crate::wire::datagram::{
     Acknowledgement, COUNTER_LENGTH, HEADER_LENGTH, Header, Kind, LinkHeader, Timestamp,
 };
 use bytes::{Buf, BufMut};
-use handshake::{HandshakeDatagram, Handshaker, Initiation, Session};
+use handshake::{HandshakeDatagram, Handshaker, Initiation, Session, get_message_id};
 use nexbridge_types::{Instant, Member};
 use peer_clock::PeerClock;
 use rand::Rng;
 use replay::ReplayWindow;
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
 const FIRST_HANDSHAKE_RETRY: Duration = Duration::from_millis(200);
 const MAX_HANDSHAKE_RETRY: Duration = Duration::from_secs(1);
-/// Bounds the CPU time that replayed handshake messages can consume.
+/// Bounds the CPU time that a peer's handshakes can consume.
 const MIN_HANDSHAKE_SPACING: Duration = Duration::from_millis(50);
+const MAX_UNSENT_REPLY_COUNT: usize = 64;
 /// Sessions are replaced after one to two times this, so that a fleet does not rekey all at once.
 const REKEY_INTERVAL: Duration = Duration::from_secs(3600);
 
@@ -55,7 +57,10 @@ pub struct Link {
     handshake_at: Instant,
     handshake_retry: Duration,
     next_handshake_read_at: Instant,
+    next_response_read_at: Instant,
     unsent_handshake: Option<(SocketAddr, HandshakeDatagram)>,
+    /// Challenges and repetitions. A replay can cause them, so they never displace `unsent_handshake`.
+    unsent_replies: VecDeque<(SocketAddr, HandshakeDatagram)>,
     pending: Option<PendingSession>,
     current: Option<Session>,
     /// Decrypts datagrams that were in flight during a rekey.
@@ -82,7 +87,9 @@ impl Link {
             handshake_at: now,
             handshake_retry: FIRST_HANDSHAKE_RETRY,
             next_handshake_read_at: now,
+            next_response_read_at: now,
             unsent_handshake: None,
+            unsent_replies: VecDeque::new(),
             pending: None,
             current: None,
             previous: None,
@@ -141,16 +148,27 @@ impl Link {
                 .map(Some);
         }
         let datagram = self.handshaker.verify_mac(datagram)?;
-        if now < self.next_handshake_read_at {
-            return Ok(None);
-        }
         if kind == Kind::Initiation {
             self.handle_initiation(now, identity, source, datagram, rng)?;
-        } else if let Some(session) = Handshaker::complete(&mut self.initiation, &datagram) {
-            self.address = Some(source);
-            self.promote_session(now, session, rng);
-        } else if self.initiation.is_some() {
-            self.next_handshake_read_at = now + MIN_HANDSHAKE_SPACING;
+            return Ok(None);
+        }
+        let Some(initiation) =
+            (self.initiation.as_mut()).filter(|own| own.is_answered_by(&datagram))
+        else {
+            return Ok(None);
+        };
+        if kind == Kind::Challenge {
+            if self.handshaker.answer_challenge(initiation, &datagram) {
+                self.unsent_handshake = Some((source, initiation.datagram));
+            }
+        } else if now >= self.next_response_read_at {
+            match Handshaker::complete(&mut self.initiation, &datagram) {
+                Some(session) => {
+                    self.address = Some(source);
+                    self.promote_session(now, session, rng);
+                }
+                None => self.next_response_read_at = now + MIN_HANDSHAKE_SPACING,
+            }
         }
         Ok(None)
     }
@@ -166,7 +184,16 @@ impl Link {
         let reply = match (&self.initiation, &self.pending) {
             // When both ends initiate, the lower id's handshake is the one that completes.
             (Some(own), _) if identity.id < self.peer.id => own.datagram,
-            (_, Some(pending)) if pending.initiation == datagram => pending.response,
+            (_, Some(pending))
+                if get_message_id(&pending.initiation) == get_message_id(&datagram) =>
+            {
+                pending.response
+            }
+            // Either initiation may be a replay.
+            (_, Some(_)) if !self.handshaker.is_fresh(&datagram) => {
+                self.handshaker.build_challenge(identity, &datagram)
+            }
+            _ if now < self.next_handshake_read_at => return Ok(()),
             _ => {
                 self.next_handshake_read_at = now + MIN_HANDSHAKE_SPACING;
                 let (session, response) = self
@@ -178,10 +205,17 @@ impl Link {
                     initiation: datagram,
                     response,
                 });
-                response
+                self.unsent_handshake = Some((source, response));
+                return Ok(());
             }
         };
-        self.unsent_handshake = Some((source, reply));
+        let reply = (source, reply);
+        if self.unsent_replies.len() < MAX_UNSENT_REPLY_COUNT
+            && self.unsent_handshake != Some(reply)
+            && !self.unsent_replies.contains(&reply)
+        {
+            self.unsent_replies.push_back(reply);
+        }
         Ok(())
     }
 
@@ -315,7 +349,8 @@ impl Link {
     }
 
     pub fn poll_handshake(&mut self, datagram: &mut [u8]) -> Option<(SocketAddr, usize)> {
-        let (address, handshake) = self.unsent_handshake.take()?;
+        let (address, handshake) =
+            (self.unsent_handshake.take()).or_else(|| self.unsent_replies.pop_front())?;
         datagram[..handshake.len()].copy_from_slice(&handshake);
         Some((address, handshake.len()))
     }

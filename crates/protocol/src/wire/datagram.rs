@@ -17,6 +17,7 @@ pub enum Kind {
     Initiation = 1,
     Response = 2,
     Data = 3,
+    Challenge = 4,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,6 +41,7 @@ impl Header {
             (WIRE_VERSION, 1) => Kind::Initiation,
             (WIRE_VERSION, 2) => Kind::Response,
             (WIRE_VERSION, 3) => Kind::Data,
+            (WIRE_VERSION, 4) => Kind::Challenge,
             (WIRE_VERSION, _) => return Err(DatagramError::Malformed),
             (version, _) => return Err(DatagramError::Incompatible { sender, version }),
         };

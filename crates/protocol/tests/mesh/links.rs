@@ -133,6 +133,29 @@ fn replaying_an_earlier_process_does_not_disturb_the_link() {
 }
 
 #[test]
+fn replayed_handshakes_do_not_delay_the_links_of_a_restarted_site() {
+    let mut network = Network::start(build_ring_manifest(3, 1));
+    network.capture = Some(Vec::new());
+    for index in [1, 0, 1, 2].repeat(4) {
+        network.hosts[index] = network.start_host(index);
+        network.run_for(1.0);
+    }
+    let mut handshakes = network.capture.take().unwrap();
+    handshakes.retain(|(.., datagram)| datagram[0] & 15 != Kind::Data as u8);
+    network.hosts[1] = network.start_host(1);
+    for _ in 0..200 {
+        for (sender, recipient, datagram) in &handshakes {
+            let source = network.hosts[*sender].address;
+            let node = &mut network.hosts[*recipient].node;
+            node.handle_datagram(network.now, source, datagram).ok();
+        }
+        network.run_for(0.005);
+    }
+    let links = network.hosts[1].node.get_link_statuses();
+    assert!(links.iter().all(|link| link.is_up));
+}
+
+#[test]
 fn sessions_are_rekeyed_without_a_link_failure() {
     let mut network = Network::start(build_ring_manifest(1, 1));
     network.capture = Some(Vec::new());
