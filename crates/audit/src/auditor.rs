@@ -89,6 +89,9 @@ impl Auditor {
 
     pub fn reload_manifest(&mut self) {
         self.manifest = (self.get_manifest)();
+        if let Some(audit) = &mut self.audit {
+            audit.handle_manifest(&self.manifest);
+        }
         let ratings = (self.manifest.members.iter()).map(|member| member.nameplate.get_rating());
         self.max_site_rating = ratings.max().unwrap_or_default();
     }

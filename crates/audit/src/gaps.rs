@@ -16,7 +16,7 @@ use std::time::Duration;
 pub enum Gap {
     /// The ends of the link disagree without a signed contradiction.
     Link(Reference),
-    /// The node is silent, has no record of the epoch, or has another revision of its nameplate.
+    /// The node is silent, has no record of the epoch, or claims a larger nameplate.
     Node(Reference),
 }
 

@@ -14,7 +14,7 @@ enum ProofState {
     Invalid,
     /// The site admits that its input is out of bounds.
     Absent,
-    /// The site has another revision of its nameplate.
+    /// The site's nameplate exceeds that in the gateway's revision.
     Inconclusive,
 }
 
@@ -36,17 +36,23 @@ impl VerifiedReport {
             return None;
         }
         let mut report = signed.value;
+        let peak = member.compute_peak_nameplate();
+        // A site that lacks the newest revision proves narrower bounds.
+        let nameplate = (report.evidence.as_ref()).map_or(peak, |evidence| evidence.nameplate);
+        let is_within_peak = (0..=peak.capacity.0).contains(&nameplate.capacity.0)
+            && (0..=peak.max_charge.0).contains(&nameplate.max_charge.0)
+            && (0..=peak.max_discharge.0).contains(&nameplate.max_discharge.0);
         let claim = Claim {
             request,
             node: member.id,
-            nameplate: member.compute_peak_nameplate(),
+            nameplate,
             unit,
         };
         let proof_state = match &report.evidence {
             None => ProofState::Valid,
             Some(evidence) if !is_well_formed(member.id, evidence) => ProofState::Invalid,
             Some(_) if !request.requires_proof(member.id) => ProofState::Valid,
-            Some(evidence) if evidence.nameplate != claim.nameplate => ProofState::Inconclusive,
+            Some(_) if !is_within_peak => ProofState::Inconclusive,
             Some(evidence) if matches!(evidence.proof, Proof::None) => ProofState::Absent,
             Some(evidence) if claim.verify_proof(evidence, secret) => ProofState::Valid,
             Some(_) => ProofState::Invalid,

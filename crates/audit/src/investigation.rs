@@ -62,6 +62,7 @@ pub struct Investigation {
     /// Where an answer has ended the evidence.
     gap: Option<Gap>,
     is_record_evicted: bool,
+    has_outdated_members: bool,
 }
 
 impl Investigation {
@@ -95,7 +96,13 @@ impl Investigation {
             query_count: 0,
             gap: None,
             is_record_evicted: false,
+            has_outdated_members: false,
         }
+    }
+
+    /// A site with a new key or nameplate leaves a gap in an audit that has the old one.
+    pub fn handle_manifest(&mut self, manifest: &Manifest) {
+        self.has_outdated_members |= manifest.members != self.manifest.members;
     }
 
     pub fn get_root_sum_id(&self) -> Option<SumId> {
@@ -163,7 +170,9 @@ impl Investigation {
                 confirmation,
             } if confirmation.is_decided() || now >= *deadline => {
                 // A new sum shows that the reports describe an epoch that had not settled.
-                if epoch.map(compute_newest_sum_id) == Some(self.initial_sum_id) {
+                if epoch.map(compute_newest_sum_id) == Some(self.initial_sum_id)
+                    && !self.has_outdated_members
+                {
                     findings.confirmed_gap = confirmation.get_confirmed_gap();
                 }
                 Some(Step::Conclude(std::mem::take(findings)))

@@ -10,6 +10,7 @@ use nexbridge_protocol::{EpochSums, SumHistory, SumRecord};
 use nexbridge_push_sum::gather::Progress;
 use nexbridge_types::{Instant, NodeId, NodeManifest, SecretKey, Signed};
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 /// Per neighbor, so that one that replays requests evicts only its own.
 const MAX_INQUIRY_COUNT: usize = 4;
@@ -23,6 +24,8 @@ struct Inquiry {
     children: Vec<(NodeId, u32)>,
     /// The sum that is yet to be reported, and when.
     pending: Option<(Instant, SumRecord)>,
+    /// By link index of that sum.
+    peers: Arc<[NodeId]>,
 }
 
 pub struct Responder {
@@ -48,9 +51,10 @@ impl Responder {
         }
     }
 
-    /// Drops the sums that are yet to be reported, because their link indexes are void.
-    pub fn handle_link_change(&mut self) {
-        self.inquiries.clear();
+    /// Drops the requests of former neighbors.
+    pub fn handle_link_change(&mut self, manifest: &NodeManifest) {
+        let members = || manifest.neighbors.iter().chain([&manifest.member]);
+        (self.inquiries).retain(|inquiry| members().any(|member| member.id == inquiry.parent));
     }
 
     /// A node that has no record of the epoch, as after a restart, stays silent.
@@ -80,13 +84,12 @@ impl Responder {
         let claim = build_claim(request, manifest, epoch);
         let mut children = Vec::new();
         for term in record.iter().flat_map(|record| &record.terms) {
-            if let Some(child_sum) = &term.child_sum
-                && let Some(child) = manifest.neighbors.get(term.link_index)
-            {
+            if let Some(child_sum) = &term.child_sum {
+                let child = epoch.peers[term.link_index];
                 let (request, sum_id) = (signed.clone(), compute_sum_id(child_sum));
-                (self.outbox).push_back((child.id, Message::Request { request, sum_id }));
+                (self.outbox).push_back((child, Message::Request { request, sum_id }));
                 children.push((
-                    child.id,
+                    child,
                     parameters.site_count + parameters.gateways.0.count_ones(),
                 ));
             }
@@ -112,6 +115,7 @@ impl Responder {
             parent,
             sum_id,
             children,
+            peers: epoch.peers.clone(),
             pending: record.map(|record| (due_at, record.clone())),
         });
     }
@@ -133,18 +137,17 @@ impl Responder {
 
     pub fn sign_testimony(
         &self,
-        manifest: &NodeManifest,
         (query, link_uptime): DueTestimony,
         may_have_answered: bool,
     ) -> Signed<Answer> {
         let epochs = self.history.lock_epochs();
         let epoch = epochs.iter().find(|epoch| epoch.id == query.request.epoch);
-        let link_index = (manifest.neighbors.iter()).position(|member| member.id == query.referrer);
         let testimony = epoch.map(|epoch| Testimony {
             link_uptime,
             may_have_answered,
-            is_link_active: link_index.is_some_and(|index| epoch.active_links >> index & 1 != 0),
-            progress: convert_progress(epoch, manifest),
+            is_link_active: (epoch.peers.iter().position(|peer| *peer == query.referrer))
+                .is_some_and(|index| epoch.active_links >> index & 1 != 0),
+            progress: convert_progress(epoch),
             newest_sum_id: compute_newest_sum_id(epoch),
         });
         let answer = Answer {
@@ -181,21 +184,13 @@ impl Responder {
         }
     }
 
-    pub fn submit_due_reports(
-        &mut self,
-        now: Instant,
-        manifest: &NodeManifest,
-        executor: &mut Executor,
-    ) {
+    pub fn submit_due_reports(&mut self, now: Instant, executor: &mut Executor) {
         for inquiry in &mut self.inquiries {
             let Some((_, record)) = inquiry.pending.take_if(|(due_at, _)| *due_at <= now) else {
                 continue;
             };
-            let Some(peers) = list_peers(manifest, &record) else {
-                continue;
-            };
             let (claim, parent, sum_id) = (inquiry.claim, inquiry.parent, inquiry.sum_id);
-            let secret = self.secret.clone();
+            let (peers, secret) = (inquiry.peers.clone(), self.secret.clone());
             self.reports.submit_job(executor, move || {
                 let evidence = claim.build_evidence(&record, &peers, &secret);
                 sign_report(&claim, (parent, sum_id), Some(evidence), &secret)
@@ -229,13 +224,6 @@ fn build_claim(request: Request, manifest: &NodeManifest, epoch: &EpochSums) -> 
     }
 }
 
-/// Returns the neighbors by link index, unless `record` has an index beyond them.
-fn list_peers(manifest: &NodeManifest, record: &SumRecord) -> Option<Vec<NodeId>> {
-    let peers = Vec::from_iter(manifest.neighbors.iter().map(|member| member.id));
-    let is_covered = (record.terms.iter()).all(|term| term.link_index < peers.len());
-    is_covered.then_some(peers)
-}
-
 fn sign_report(
     claim: &Claim,
     (parent, sum_id): (NodeId, SumId),
@@ -252,8 +240,8 @@ fn sign_report(
     Signed::new(report, secret)
 }
 
-fn convert_progress(epoch: &EpochSums, manifest: &NodeManifest) -> Progress<NodeId> {
-    let get_peer = |link_index: usize| Some(manifest.neighbors.get(link_index)?.id);
+fn convert_progress(epoch: &EpochSums) -> Progress<NodeId> {
+    let get_peer = |link_index: usize| epoch.peers.get(link_index).copied();
     epoch.progress.map_links(get_peer)
 }
 
@@ -264,11 +252,11 @@ fn build_answer(
     secret: &SecretKey,
 ) -> Option<AnswerContent> {
     let Question::Report(sum_id) = query.question else {
-        return Some(AnswerContent::Progress(convert_progress(epoch, manifest)));
+        return Some(AnswerContent::Progress(convert_progress(epoch)));
     };
     let claim = build_claim(query.request, manifest, epoch);
     let evidence = match find_record(epoch, sum_id) {
-        Some(record) => Some(claim.build_evidence(record, &list_peers(manifest, record)?, secret)),
+        Some(record) => Some(claim.build_evidence(record, &epoch.peers, secret)),
         None if epoch.is_complete => None,
         None => return Some(AnswerContent::EvictedRecord),
     };

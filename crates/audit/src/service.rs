@@ -116,8 +116,7 @@ impl AuditService {
         {
             let may_have_answered =
                 unanswered_query_id.is_some_and(|id| !self.queries.is_overdue(now, id));
-            let answer =
-                (self.responder).sign_testimony(&self.manifest, testimony, may_have_answered);
+            let answer = (self.responder).sign_testimony(testimony, may_have_answered);
             self.handle_message(now, query.node, Message::Answer(answer));
         }
     }
@@ -192,9 +191,7 @@ impl Service for AuditService {
             }
             &ServiceEvent::TimeEstimate(time) => self.handle_time(now, time),
             ServiceEvent::ManifestChanged(manifest) => {
-                if manifest.neighbors != self.manifest.neighbors {
-                    self.responder.handle_link_change();
-                }
+                self.responder.handle_link_change(manifest);
                 self.manifest = (**manifest).clone();
                 if let Some(auditor) = &mut self.auditor {
                     auditor.reload_manifest();
@@ -214,7 +211,7 @@ impl Service for AuditService {
         for message in messages.into_iter().flatten() {
             self.handle_message(now, id, message);
         }
-        (self.responder).submit_due_reports(now, &self.manifest, &mut self.executor);
+        (self.responder).submit_due_reports(now, &mut self.executor);
         while let Some(answer) = self.responder.poll_answer() {
             self.handle_message(now, id, Message::Answer(answer));
         }

@@ -179,15 +179,15 @@ fn inputs_within_bounds_pass_and_others_are_admitted() {
     }
 }
 
-#[test]
-fn retiring_site_is_judged_by_its_earlier_ratings() {
+/// The sites have `NAMEPLATE`, and the gateway has a revision that sets `max_discharge`.
+fn assert_revision_changes_no_finding(max_discharge: Power) {
     let request = build_request(KNOT);
     let reports = build_reports(request, build_input(2_000_000));
     let mut inspection = Inspection::new(request, UNIT, reports[&request.gateway].sum_id);
     for (node, report) in reports.clone() {
         let mut member = build_member(node);
         member.earlier_nameplate = Some(NAMEPLATE);
-        member.nameplate.max_discharge = Power::ZERO;
+        member.nameplate.max_discharge = max_discharge;
         let signed = Signed::new(report, &get_secret(node));
         let secret = get_secret(request.gateway);
         inspection
@@ -197,6 +197,16 @@ fn retiring_site_is_judged_by_its_earlier_ratings() {
         inspection.compute_findings(),
         inspect_reports(request, reports)
     );
+}
+
+#[test]
+fn retiring_site_is_judged_by_its_earlier_ratings() {
+    assert_revision_changes_no_finding(Power::ZERO);
+}
+
+#[test]
+fn site_that_lacks_its_raised_ratings_leaves_no_gap() {
+    assert_revision_changes_no_finding(Power(3_000_000));
 }
 
 #[test]
@@ -439,6 +449,7 @@ fn witnesses_are_asked_about_a_missing_epoch_but_not_about_an_evicted_sum() {
         unit: UNIT,
         started_at: Instant(0),
         period: Duration::from_secs(1),
+        peers: [].into(),
         progress: Progress::default(),
         active_links: 0,
         records: vec![SumRecord {

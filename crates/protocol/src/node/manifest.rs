@@ -69,7 +69,7 @@ impl Node {
         self.link_timeouts = vec![now; self.neighbors.len()];
         self.pending_links = 0;
         self.mark_all_links_pending();
-        self.rounds.epochs.detach_all();
+        self.rounds.epochs.detach_all(&self.peers);
         self.rounds.discard_ratio_instances();
     }
 }

@@ -7,8 +7,9 @@ use crate::wire::announcement::{Announcement, EpochId};
 use crate::wire::frame::EpochFrame;
 use crate::wire::lanes::EpochSum;
 use nexbridge_push_sum::gather::{Expectation, GatherMessage, LinkSets, Reset};
-use nexbridge_types::Instant;
+use nexbridge_types::{Instant, NodeId};
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// At the default period this lets an epoch take 24 s, several times what a mesh of diameter 80 needs.
@@ -26,6 +27,8 @@ pub struct OpenEpochs {
     pub tap: Option<EpochTap>,
     pub history: SumHistory,
     pub(super) early_offers: EarlyOffers,
+    /// By link index.
+    peers: Arc<[NodeId]>,
     /// Oldest first.
     epochs: VecDeque<OpenEpoch>,
     /// Newest first. They outlive their epochs, since later epochs may announce the same result.
@@ -46,7 +49,8 @@ impl OpenEpochs {
                 offer: epoch.offer,
             });
         }
-        self.history.record_epoch(&epoch, period);
+        self.history
+            .record_epoch(&epoch, period, self.peers.clone());
         let successor_index = (self.epochs.iter()).position(|other| {
             other.id.rank == epoch.id.rank && other.id.sequence > epoch.id.sequence
         });
@@ -77,8 +81,9 @@ impl OpenEpochs {
         self.epochs.drain(..self.find_index(id).unwrap_or(0));
     }
 
-    /// Ends this node's part in every gather, because its link indexes have changed.
-    pub fn detach_all(&mut self) {
+    /// Ends this node's part in every gather, because its link indexes are now those of `peers`.
+    pub fn detach_all(&mut self, peers: &[NodeId]) {
+        self.peers = peers.into();
         self.iterate_attached()
             .for_each(|epoch| epoch.is_detached = true);
         for confirmation in &mut self.confirmations {
@@ -86,7 +91,7 @@ impl OpenEpochs {
         }
         self.unsent_declines.clear();
         self.early_offers = EarlyOffers::default();
-        self.history.lock_epochs().clear();
+        self.history.abandon_epochs();
     }
 
     /// Whether the total of epoch `id` is known to count this node. The proof normally arrives with the

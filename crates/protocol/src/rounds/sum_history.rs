@@ -30,6 +30,8 @@ pub struct EpochSums {
     pub started_at: Instant,
     /// The longest time until the next epoch of the term.
     pub period: Duration,
+    /// The node's neighbors at the time, by link index.
+    pub peers: Arc<[NodeId]>,
     pub progress: Progress<usize>,
     /// The links that the node counts, as bits. Zero if it has abandoned the epoch, as it does without a
     /// parent, or to keep its input from its only counted neighbor.
@@ -40,7 +42,7 @@ pub struct EpochSums {
     pub is_complete: bool,
 }
 
-/// Clones share it. Link indexes refer to the neighbors of the node's current manifest.
+/// Clones share it.
 #[derive(Clone, Default)]
 pub struct SumHistory(Arc<Mutex<VecDeque<EpochSums>>>);
 
@@ -51,7 +53,7 @@ impl SumHistory {
     }
 
     /// Ignores a site's epoch, so that no site can evict the evidence against it.
-    pub(super) fn record_epoch(&self, epoch: &OpenEpoch, period: Duration) {
+    pub(super) fn record_epoch(&self, epoch: &OpenEpoch, period: Duration, peers: Arc<[NodeId]>) {
         let (id, statement) = (epoch.id, &epoch.announcement.statement);
         if !id.rank.is_gateway_term() {
             return;
@@ -66,11 +68,16 @@ impl SumHistory {
             unit: statement.get_unit(),
             started_at: epoch.started_at,
             period,
+            peers,
             progress: Progress::default(),
             active_links: 0,
             records: Vec::new(),
             is_complete: true,
         });
+    }
+
+    pub(super) fn abandon_epochs(&self) {
+        (self.lock_epochs().iter_mut()).for_each(|epoch| epoch.active_links = 0);
     }
 
     /// `new_sum` is the sum of `engine`, if its last step has changed that.

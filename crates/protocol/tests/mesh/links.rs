@@ -216,3 +216,18 @@ fn timeouts_follow_a_sudden_rise_of_the_round_trip() {
         assert_eq!(network.get_site_count(3), Some(6));
     }
 }
+
+#[test]
+fn change_of_a_link_keeps_the_sums_for_an_audit() {
+    let mut network = Network::start(build_ring_manifest(4, 1));
+    let history = network.hosts[2].node.get_sum_history();
+    let audited_id = history.lock_epochs().back().unwrap().id;
+    let mut manifest = network.hosts[2].node.get_manifest().clone();
+    manifest.neighbors.remove(0);
+    network.hosts[2].observer.output = Some(ServiceOutput::ApplyManifest(Box::new(manifest)));
+    network.run_for(3.0);
+    let epochs = history.lock_epochs();
+    let audited = epochs.iter().find(|epoch| epoch.id == audited_id).unwrap();
+    assert_eq!(*audited.peers, [NodeId(1), NodeId(3)]);
+    assert_eq!(*epochs.back().unwrap().peers, [NodeId(3)]);
+}
