@@ -1,6 +1,7 @@
 //! A gateway's part: when to audit what, and the verdicts. Only an epoch's initiator can audit it.
 
-use crate::detector::{Detector, find_total};
+use crate::backoff::Backoff;
+use crate::detector::{Detector, Signs, find_total};
 use crate::gaps::Gap;
 use crate::incident::Incident;
 use crate::inspection::Findings;
@@ -24,8 +25,6 @@ const ROUTINE_INTERVAL: Duration = Duration::from_secs(300);
 const CANDIDATE_EPOCH_COUNT: usize = 16;
 /// By this age, honest nodes have done all that they can in an unfinished epoch.
 const SETTLED_AGE: Duration = Duration::from_secs(4);
-/// Lets a verdict take effect before the next audit. It doubles after each audit without a verdict.
-const MIN_AUDIT_GAP: Duration = Duration::from_secs(4);
 
 pub type ManifestSource = Box<dyn Fn() -> Arc<Manifest> + Send>;
 
@@ -52,7 +51,8 @@ pub struct Auditor {
     concluded_at: Instant,
     review_at: Instant,
     routine_at: Instant,
-    earliest_audit_at: Instant,
+    signs: Signs,
+    backoff: Backoff,
 }
 
 impl Auditor {
@@ -81,7 +81,8 @@ impl Auditor {
             concluded_at: now,
             review_at: now,
             routine_at: now + ROUTINE_INTERVAL,
-            earliest_audit_at: now,
+            signs: Signs::default(),
+            backoff: Backoff::default(),
         };
         auditor.reload_manifest();
         auditor
@@ -179,7 +180,10 @@ impl Auditor {
     }
 
     fn update_suspicion(&mut self, now: Instant, epochs: &[&EpochSums]) {
-        let suspicion = (self.detector).find_suspicion(now, epochs, &self.manifest.parameters);
+        let suspicions = (self.detector).list_suspicions(now, epochs, &self.manifest.parameters);
+        self.signs = self.detector.measure_signs(&suspicions);
+        self.backoff.handle_signs(self.signs);
+        let suspicion = suspicions.first().copied();
         self.incident = match suspicion {
             Some(suspicion) => Some(Incident::new(now, suspicion, self.incident)),
             None => (self.incident).filter(|incident| incident.is_continuing(now, &self.detector)),
@@ -189,9 +193,14 @@ impl Auditor {
         if let Some(alarm) = alarm.filter(|_| previous != alarm) {
             log::warn!("gateway {} suspects a lie: {alarm}", self.id);
         }
-        if suspicion.is_none() && self.audit.is_none() && now >= self.earliest_audit_at {
+        if suspicion.is_none() && self.audit.is_none() && self.has_backoff_ended(now) {
             self.inconclusive_count = 0;
+            self.backoff = Backoff::default();
         }
+    }
+
+    fn has_backoff_ended(&self, now: Instant) -> bool {
+        now >= self.concluded_at + self.backoff.compute_gap().min(ROUTINE_INTERVAL)
     }
 
     /// `epochs` are this gateway's, newest first.
@@ -204,7 +213,7 @@ impl Auditor {
         let is_due = match &self.audit {
             Some(audit) => audit.request.is_routine && !is_routine,
             None if is_routine => now >= self.routine_at,
-            None => now >= self.earliest_audit_at,
+            None => self.has_backoff_ended(now),
         };
         if !is_due
             || self
@@ -237,6 +246,7 @@ impl Auditor {
             self.secret.clone(),
         );
         self.escalation = None;
+        self.backoff.handle_audit_start(self.signs);
         self.routine_at = now + ROUTINE_INTERVAL;
         let sum_id = self.audit.insert(audit).get_root_sum_id()?;
         let request = Signed::new(request, &self.secret);
@@ -316,9 +326,8 @@ impl Auditor {
             self.inconclusive_count += 1;
         }
         self.gap_history.record_findings(&findings);
-        let gap = MIN_AUDIT_GAP
-            .saturating_mul(2u32.saturating_pow(self.inconclusive_count.saturating_sub(1)));
-        self.earliest_audit_at = now + gap.min(ROUTINE_INTERVAL);
+        (self.backoff)
+            .handle_audit_end(self.inconclusive_count > 0 && findings.confirmed_gap.is_none());
         let verdicts = sanctions.into_iter().filter_map(|(site, sanction)| {
             let verdict = Verdict {
                 fleet_id: request.fleet_id,

@@ -8,6 +8,7 @@ use nexbridge_types::{FleetParameters, GatewaySet, Instant, Nameplate, Power, Ro
 use std::collections::VecDeque;
 use std::fmt;
 use std::time::Duration;
+use strum::VariantArray;
 
 /// A sign must appear in this many successive results or epochs.
 const CONFIRMATION_COUNT: usize = 4;
@@ -32,6 +33,9 @@ pub enum Suspicion {
     UndeliveredOffers,
 }
 
+/// The size of each [`Suspicion`]: a mismatch in W, or else 1. It is 0 for an absent one.
+pub type Signs = [u64; Suspicion::VARIANTS.len()];
+
 impl fmt::Display for Suspicion {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         formatter.write_str(match self {
@@ -51,9 +55,14 @@ struct Comparison {
     mismatch_count: usize,
     /// The largest confirmed mismatch, until the powers agree while the range is too narrow to contain it.
     unrefuted_error_w: Option<u64>,
+    newest_confirmed_error_w: u64,
 }
 
 impl Comparison {
+    fn get_lasting_error_w(&self) -> u64 {
+        (self.unrefuted_error_w).map_or(0, |_| self.newest_confirmed_error_w)
+    }
+
     fn add_sample(
         &mut self,
         now: Instant,
@@ -78,6 +87,7 @@ impl Comparison {
             self.mismatch_count += 1;
             if self.mismatch_count >= CONFIRMATION_COUNT {
                 self.unrefuted_error_w = self.unrefuted_error_w.max(Some(error_w));
+                self.newest_confirmed_error_w = error_w;
             }
         } else {
             self.mismatch_count = 0;
@@ -121,13 +131,13 @@ impl Detector {
         (self.expected_power).add_sample(now, Some(report.expected_power), report, floor_w);
     }
 
-    /// `epochs` are the gateway's own ones, newest first.
-    pub fn find_suspicion(
+    /// `epochs` are the gateway's own ones, newest first. The most urgent suspicion is first.
+    pub fn list_suspicions(
         &self,
         now: Instant,
         epochs: &[&EpochSums],
         parameters: &FleetParameters,
-    ) -> Option<Suspicion> {
+    ) -> Vec<Suspicion> {
         let totals = epochs.iter().map(|epoch| find_total(epoch));
         let implausible =
             (totals.clone().flatten()).take_while(|(totals, _)| !totals.is_plausible(parameters));
@@ -135,19 +145,32 @@ impl Detector {
             !GatewaySet(record.sum.lanes[GATEWAY_LANE] as u16).is_majority_of(parameters.gateways)
         });
         let mut unfinished = (epochs.iter()).take_while(|epoch| find_total(epoch).is_none());
-        if unfinished.any(|epoch| now - epoch.started_at >= RECOVERY_TIMEOUT) {
-            Some(Suspicion::UnfinishedEpochs)
-        } else if implausible.count() >= CONFIRMATION_COUNT {
-            Some(Suspicion::ImplausibleTotals)
-        } else if self.grid_meter.mismatch_count >= CONFIRMATION_COUNT {
-            Some(Suspicion::GridMeterMismatch)
-        } else if self.expected_power.mismatch_count >= CONFIRMATION_COUNT {
-            Some(Suspicion::UndeliveredOffers)
-        } else if without_majority.count() >= CONFIRMATION_COUNT {
-            Some(Suspicion::MissingGateways)
-        } else {
-            None
-        }
+        let is_stalled = unfinished.any(|epoch| now - epoch.started_at >= RECOVERY_TIMEOUT);
+        let counts = [
+            (Suspicion::ImplausibleTotals, implausible.count()),
+            (Suspicion::GridMeterMismatch, self.grid_meter.mismatch_count),
+            (
+                Suspicion::UndeliveredOffers,
+                self.expected_power.mismatch_count,
+            ),
+            (Suspicion::MissingGateways, without_majority.count()),
+        ];
+        let confirmed = (counts.into_iter())
+            .filter_map(|(suspicion, count)| (count >= CONFIRMATION_COUNT).then_some(suspicion));
+        (is_stalled
+            .then_some(Suspicion::UnfinishedEpochs)
+            .into_iter())
+        .chain(confirmed)
+        .collect()
+    }
+
+    /// Includes a mismatch that a change of the fleet's power conceals.
+    pub fn measure_signs(&self, suspicions: &[Suspicion]) -> Signs {
+        std::array::from_fn(|index| match Suspicion::VARIANTS[index] {
+            Suspicion::GridMeterMismatch => self.grid_meter.get_lasting_error_w(),
+            Suspicion::UndeliveredOffers => self.expected_power.get_lasting_error_w(),
+            suspicion => suspicions.contains(&suspicion).into(),
+        })
     }
 
     /// Whether a change of the fleet's power may be all that has ended `suspicion`.

@@ -7,6 +7,7 @@
 //! from node to node. `docs/integrity.md` has the threat model.
 
 mod auditor;
+mod backoff;
 mod detector;
 mod gaps;
 mod incident;

@@ -210,6 +210,26 @@ fn grid_meter_offset_below_the_setpoint_steps_raises_an_alarm_and_accuses_nobody
 }
 
 #[test]
+fn inconclusive_audits_of_a_false_grid_meter_delay_no_verdict() {
+    // The seventh audit has then found nobody.
+    const START_S: f64 = 290.0;
+    for (action, value) in [
+        (FaultAction::LieCheck, None),
+        (FaultAction::LieStall, None),
+        (FaultAction::LieOffer, Some(8.0)),
+        (FaultAction::LieCurve, Some(8.0)),
+    ] {
+        let lie = build_fault(START_S, action, &[LIAR], value);
+        let mut scenario = build_scenario(START_S + 60.0, vec![lie]);
+        scenario.settings.grid_meter_offset_mw = 1.0;
+        scenario.setpoints.truncate(1);
+        let run = simulate_scenario(&scenario);
+        let status = run.statuses.last().unwrap();
+        assert_eq!(status.unreachable_site_count, Some(1), "{action:?}");
+    }
+}
+
+#[test]
 fn loss_of_the_gateway_majority_is_audited_without_an_alarm_of_a_lie() {
     let gateways = [0, 1].map(NodeId::from_gateway_index);
     let kill = build_fault(5.0, FaultAction::Kill, &gateways, None);
