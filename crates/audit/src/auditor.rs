@@ -27,8 +27,11 @@ const CANDIDATE_EPOCH_COUNT: usize = 16;
 const SETTLED_AGE: Duration = Duration::from_secs(4);
 
 pub type ManifestSource = Box<dyn Fn() -> Arc<Manifest> + Send>;
+/// Takes every new list of the verdicts in force. It must not block.
+pub type VerdictStore = Box<dyn FnMut(&[Verdict]) + Send>;
 
 pub struct Auditor {
+    pub store_verdicts: VerdictStore,
     id: NodeId,
     secret: SecretKey,
     history: SumHistory,
@@ -64,6 +67,7 @@ impl Auditor {
         handle: AuditHandle,
     ) -> Self {
         let mut auditor = Self {
+            store_verdicts: Box::new(|_| {}),
             id,
             secret,
             history,
@@ -97,14 +101,32 @@ impl Auditor {
         self.max_site_rating = ratings.max().unwrap_or_default();
     }
 
-    /// Shows those of `verdicts` whose sites still have the same key.
-    pub fn publish_verdicts(&self, verdicts: &[Signed<Verdict>]) {
-        let is_in_force = |verdict: &Verdict| {
-            (self.manifest.find_member(verdict.site))
-                .is_some_and(|member| verdict.applies_to(member))
+    /// Shows and stores those of `verdicts` whose sites still have the same key.
+    pub fn publish_verdicts(&mut self, verdicts: &[Signed<Verdict>]) {
+        let mut in_force: Vec<Verdict> = Vec::new();
+        for Signed { value: verdict, .. } in verdicts {
+            if self.is_in_force(verdict) && !in_force.iter().any(|known| known.is_copy_of(verdict))
+            {
+                in_force.push(*verdict);
+            }
+        }
+        if self.handle.lock_status().verdicts != in_force {
+            (self.store_verdicts)(&in_force);
+            self.handle.lock_status().verdicts = in_force;
+        }
+    }
+
+    fn is_in_force(&self, verdict: &Verdict) -> bool {
+        (self.manifest.find_member(verdict.site)).is_some_and(|member| verdict.applies_to(member))
+    }
+
+    /// Signs a copy of `verdict`, unless its site has another key.
+    pub fn sign_verdict(&self, verdict: Verdict) -> Option<Message> {
+        let copy = Verdict {
+            gateway: self.id,
+            ..verdict
         };
-        let verdicts = verdicts.iter().map(|signed| signed.value);
-        self.handle.lock_status().verdicts = verdicts.filter(is_in_force).collect();
+        (self.is_in_force(&copy)).then(|| Message::Verdict(Signed::new(copy, &self.secret)))
     }
 
     pub fn handle_time(&mut self, now: Instant, time: FleetTime) {
@@ -338,7 +360,7 @@ impl Auditor {
                 sanction,
             };
             log::warn!("{verdict}");
-            Some(Message::Verdict(Signed::new(verdict, &self.secret)))
+            self.sign_verdict(verdict)
         });
         verdicts.collect()
     }

@@ -173,4 +173,6 @@ pub enum Message {
     Verdict(Signed<Verdict>),
     Query(Signed<Query>),
     Answer(Signed<Answer>),
+    /// The sender has new gateway keys, and asks for the verdicts that it may have refused.
+    VerdictRequest,
 }

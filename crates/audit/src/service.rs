@@ -1,12 +1,12 @@
 //! Connects the parts of an audit to a node's links.
 
-use crate::auditor::{Auditor, ManifestSource};
+use crate::auditor::{Auditor, ManifestSource, VerdictStore};
 use crate::message::{MAX_MESSAGE_LENGTH, Message, encode_value};
 use crate::query::{Query, QuerySet, Question};
 use crate::responder::Responder;
 use crate::verdict::VerdictSet;
 use crate::witness::{DueTestimony, Witness};
-use crate::{AuditHandle, Executor};
+use crate::{AuditHandle, Executor, Verdict};
 use nexbridge_protocol::SumHistory;
 use nexbridge_types::{
     Channel, FleetTime, Instant, NodeId, NodeManifest, SecretKey, Service, ServiceEvent,
@@ -62,6 +62,31 @@ impl AuditService {
         }
     }
 
+    /// Gives a gateway the verdicts that its previous process has passed to `store`.
+    pub fn restore_verdicts(&mut self, now: Instant, verdicts: Vec<Verdict>, store: VerdictStore) {
+        self.reissue_verdicts(now, verdicts);
+        if let Some(auditor) = &mut self.auditor {
+            auditor.store_verdicts = store;
+        }
+    }
+
+    fn reissue_verdicts(&mut self, now: Instant, verdicts: Vec<Verdict>) {
+        for verdict in verdicts {
+            if let Some(auditor) = &self.auditor
+                && let Some(message) = auditor.sign_verdict(verdict)
+            {
+                self.handle_message(now, self.manifest.member.id, message);
+            }
+        }
+    }
+
+    fn send_verdicts(&mut self, peer: NodeId) {
+        for verdict in self.verdicts.get_verdicts() {
+            let payload = encode_value(&Message::Verdict(verdict.clone()));
+            (self.outputs).push_back(ServiceOutput::SendReliable { peer, payload });
+        }
+    }
+
     /// `peer` may be this node.
     fn handle_message(&mut self, now: Instant, peer: NodeId, message: Message) {
         match (message, &mut self.auditor) {
@@ -78,6 +103,7 @@ impl AuditService {
                     self.enforce_verdicts();
                 }
             }
+            (Message::VerdictRequest, _) => self.send_verdicts(peer),
             (Message::Query(query), _) => self.handle_query(now, peer, query),
             (Message::Answer(answer), auditor) => {
                 if self.queries.insert_answer(&answer) {
@@ -143,7 +169,7 @@ impl AuditService {
     fn enforce_verdicts(&mut self) {
         let peers = self.verdicts.list_blocked_peers(&self.manifest);
         self.outputs.push_back(ServiceOutput::BlockPeers(peers));
-        if let Some(auditor) = &self.auditor {
+        if let Some(auditor) = &mut self.auditor {
             auditor.publish_verdicts(self.verdicts.get_verdicts());
         }
     }
@@ -162,10 +188,7 @@ impl Service for AuditService {
             } => {
                 self.witness.handle_link_up(now, peer);
                 if is_new_session {
-                    for verdict in self.verdicts.get_verdicts() {
-                        let payload = encode_value(&Message::Verdict(verdict.clone()));
-                        (self.outputs).push_back(ServiceOutput::SendReliable { peer, payload });
-                    }
+                    self.send_verdicts(peer);
                 }
             }
             &ServiceEvent::LinkDown { peer } => {
@@ -192,9 +215,19 @@ impl Service for AuditService {
             &ServiceEvent::TimeEstimate(time) => self.handle_time(now, time),
             ServiceEvent::ManifestChanged(manifest) => {
                 self.responder.handle_link_change(manifest);
+                let has_new_keys =
+                    manifest.parameters.gateway_keys != self.manifest.parameters.gateway_keys;
                 self.manifest = (**manifest).clone();
                 if let Some(auditor) = &mut self.auditor {
                     auditor.reload_manifest();
+                }
+                if has_new_keys {
+                    self.reissue_verdicts(
+                        now,
+                        self.verdicts
+                            .list_unverifiable_verdicts(&manifest.parameters),
+                    );
+                    self.flood_message(manifest.member.id, &Message::VerdictRequest);
                 }
                 self.enforce_verdicts();
             }
@@ -233,3 +266,6 @@ impl Service for AuditService {
             .min()
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -53,6 +53,12 @@ impl Verdict {
         Some(FleetTime(self.issued_at.0.saturating_add(duration_ms)))
     }
 
+    /// Whether the two differ at most in their signer.
+    pub(crate) fn is_copy_of(&self, other: &Self) -> bool {
+        let gateway = self.gateway;
+        *self == Self { gateway, ..*other }
+    }
+
     fn is_expired(&self, time: FleetTime) -> bool {
         self.get_expiry().is_some_and(|expiry| expiry <= time)
     }
@@ -96,7 +102,7 @@ impl fmt::Display for Verdict {
     }
 }
 
-/// A node has no file for it, because its neighbors send theirs in every new session.
+/// A site has no file for it, because its neighbors send theirs in every new session.
 #[derive(Default)]
 pub struct VerdictSet {
     verdicts: Vec<Signed<Verdict>>,
@@ -116,17 +122,30 @@ impl VerdictSet {
         parameters: &FleetParameters,
     ) -> bool {
         let verdict = signed.value;
-        if self.verdicts.iter().any(|known| known.value == verdict)
+        if self
+            .verdicts
+            .iter()
+            .any(|known| (known.value, known.signature) == (verdict, signed.signature))
             || verdict.is_expired(self.time)
             || verdict.fleet_id != parameters.fleet_id
             || !is_signed_by_gateway(signed, verdict.gateway, parameters)
         {
             return false;
         }
+        self.verdicts.retain(|known| known.value != verdict);
         self.verdicts.push(signed.clone());
         self.verdicts
             .sort_by_key(|known| (known.value.issued_at, known.value.site));
         self.verdicts.len() <= MAX_VERDICT_COUNT || self.verdicts.remove(0).value != verdict
+    }
+
+    /// Returns the verdicts that a starting node would refuse, because no current gateway key has signed them.
+    pub fn list_unverifiable_verdicts(&self, parameters: &FleetParameters) -> Vec<Verdict> {
+        let (valid, invalid): (Vec<_>, Vec<_>) = (self.verdicts.iter())
+            .partition(|signed| is_signed_by_gateway(signed, signed.value.gateway, parameters));
+        let verdicts = invalid.iter().map(|signed| signed.value);
+        (verdicts.filter(|verdict| !valid.iter().any(|signed| signed.value.is_copy_of(verdict))))
+            .collect()
     }
 
     /// Returns whether a verdict has expired.
