@@ -6,7 +6,7 @@ use crate::gaps::Gap;
 use crate::incident::Incident;
 use crate::inspection::Findings;
 use crate::investigation::{Investigation, Step};
-use crate::judge::{GapHistory, decide_sanctions};
+use crate::judge::{ExcessHistory, GapHistory, decide_sanctions};
 use crate::message::*;
 use crate::query::Answer;
 use crate::{AuditHandle, Executor, Suspicion, Verdict};
@@ -15,7 +15,7 @@ use nexbridge_protocol::{EpochSums, SumHistory};
 use nexbridge_types::{
     FleetTime, Instant, Manifest, NodeId, Power, RoundReport, SecretKey, Signed,
 };
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -50,6 +50,7 @@ pub struct Auditor {
     incident: Option<Incident>,
     /// Kept until the next routine audit, so a liar gains nothing by pausing.
     gap_history: GapHistory,
+    excess_history: ExcessHistory,
     /// The end of the last audit. Earlier epochs may count links that have been cut since.
     concluded_at: Instant,
     review_at: Instant,
@@ -82,6 +83,7 @@ impl Auditor {
             inconclusive_count: 0,
             incident: None,
             gap_history: GapHistory::default(),
+            excess_history: ExcessHistory::default(),
             concluded_at: now,
             review_at: now,
             routine_at: now + ROUTINE_INTERVAL,
@@ -99,6 +101,13 @@ impl Auditor {
         }
         let ratings = (self.manifest.members.iter()).map(|member| member.nameplate.get_rating());
         self.max_site_rating = ratings.max().unwrap_or_default();
+        let peaks = (self.manifest.members.iter())
+            .map(|member| member.compute_peak_nameplate().get_rating().0);
+        self.detector.peak_rating = Power(peaks.fold(0, i64::saturating_add));
+    }
+
+    pub fn get_peak_rating(&self) -> Power {
+        self.detector.peak_rating
     }
 
     /// Shows and stores those of `verdicts` whose sites still have the same key.
@@ -338,18 +347,37 @@ impl Auditor {
             // An unfinished epoch stops in any state once a later one has finished.
             (findings.confirmed_gap).take_if(|gap| matches!(gap, Gap::Link(_)));
         }
-        let sanctions = decide_sanctions(&findings, &self.gap_history, &status.verdicts);
+        let excess_sites = match request.subject {
+            Subject::Offer(quantity) if quantity.is_power() => {
+                std::mem::take(&mut findings.out_of_bounds_sites)
+            }
+            _ => BTreeSet::new(),
+        };
+        let mut sanctions = decide_sanctions(&findings, &self.gap_history, &status.verdicts);
+        let has_lasting_sign = self
+            .incident
+            .as_ref()
+            .is_some_and(Incident::has_lasting_sign);
+        for &site in &excess_sites {
+            let sanction =
+                (self.excess_history).decide_sanction(site, has_lasting_sign, &status.verdicts);
+            sanctions.extend(sanction.map(|sanction| (site, sanction)));
+        }
         if let Some(incident) = &mut self.incident {
             incident.has_culprit |= findings.has_culprit();
         }
-        if findings.has_culprit() || !sanctions.is_empty() {
+        // After an excess of power, the next audit has the same subject.
+        if findings.has_culprit() || !sanctions.is_empty() && excess_sites.is_empty() {
             self.inconclusive_count = 0;
-        } else if !request.is_routine {
+        } else if !request.is_routine && excess_sites.is_empty() {
             self.inconclusive_count += 1;
         }
         self.gap_history.record_findings(&findings);
-        (self.backoff)
-            .handle_audit_end(self.inconclusive_count > 0 && findings.confirmed_gap.is_none());
+        (self.backoff).handle_audit_end(
+            self.inconclusive_count > 0
+                && findings.confirmed_gap.is_none()
+                && excess_sites.is_empty(),
+        );
         let verdicts = sanctions.into_iter().filter_map(|(site, sanction)| {
             let verdict = Verdict {
                 fleet_id: request.fleet_id,

@@ -99,6 +99,8 @@ impl Comparison {
 
 #[derive(Default)]
 pub struct Detector {
+    /// The sum of the sites' highest ratings.
+    pub peak_rating: Power,
     grid_meter: Comparison,
     expected_power: Comparison,
 }
@@ -139,8 +141,8 @@ impl Detector {
         parameters: &FleetParameters,
     ) -> Vec<Suspicion> {
         let totals = epochs.iter().map(|epoch| find_total(epoch));
-        let implausible =
-            (totals.clone().flatten()).take_while(|(totals, _)| !totals.is_plausible(parameters));
+        let implausible = (totals.clone().flatten())
+            .take_while(|(totals, _)| !totals.is_plausible_for_peak(parameters, self.peak_rating));
         let without_majority = totals.flatten().take_while(|(_, record)| {
             !GatewaySet(record.sum.lanes[GATEWAY_LANE] as u16).is_majority_of(parameters.gateways)
         });
@@ -194,8 +196,8 @@ impl Detector {
         let knots = OfferQuantity::find_clearing_knots(totals, target);
         let fleet = Nameplate {
             capacity: parameters.total_capacity,
-            max_charge: parameters.total_rating,
-            max_discharge: parameters.total_rating,
+            max_charge: self.peak_rating,
+            max_discharge: self.peak_rating,
         };
         let is_out_of_bounds = |quantity: &OfferQuantity| {
             // The site count's bounds do not add up over the fleet, so it is the last candidate of all.

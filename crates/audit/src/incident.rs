@@ -43,6 +43,11 @@ impl Incident {
         self.is_persistent || self.suspicion != Suspicion::MissingGateways
     }
 
+    /// Whether it is more than the transient of a battery's step.
+    pub fn has_lasting_sign(&self) -> bool {
+        self.is_persistent || self.suspicion == Suspicion::ImplausibleTotals
+    }
+
     pub fn is_alarm(&self) -> bool {
         match self.suspicion {
             Suspicion::UnfinishedEpochs | Suspicion::ImplausibleTotals => true,

@@ -5,7 +5,7 @@
 
 use crate::gaps::Gap;
 use crate::inspection::Findings;
-use crate::{Sanction, Verdict};
+use crate::{POWER_CAP, Sanction, Verdict};
 use nexbridge_types::NodeId;
 use std::collections::BTreeSet;
 
@@ -26,6 +26,36 @@ impl GapHistory {
     }
 }
 
+/// The sites that have admitted an excess of power in spite of a cap.
+#[derive(Default)]
+pub struct ExcessHistory(BTreeSet<NodeId>);
+
+impl ExcessHistory {
+    /// Judges a `site` that admits more power than it is enrolled with. `verdicts` are in force.
+    pub fn decide_sanction(
+        &mut self,
+        site: NodeId,
+        has_lasting_sign: bool,
+        verdicts: &[Verdict],
+    ) -> Option<Sanction> {
+        let is_in_force = |sanction| {
+            (verdicts.iter()).any(|verdict| (verdict.site, verdict.sanction) == (site, sanction))
+        };
+        let sanction = if !is_in_force(POWER_CAP) {
+            self.0.remove(&site);
+            Sanction::ExcessPower {
+                is_capped: has_lasting_sign,
+            }
+        } else if self.0.insert(site) {
+            // After a restart, the site may join an epoch before the cap arrives.
+            return None;
+        } else {
+            Sanction::Suspended
+        };
+        (!is_in_force(sanction)).then_some(sanction)
+    }
+}
+
 /// `verdicts` are in force.
 pub fn decide_sanctions(
     findings: &Findings,
@@ -38,7 +68,10 @@ pub fn decide_sanctions(
         match verdict.sanction {
             Sanction::Named => drop(named.insert(verdict.site)),
             Sanction::LinkCut { peer } => drop(links.insert((verdict.site, peer))),
-            Sanction::Suspended | Sanction::LinkSuspended { .. } | Sanction::Unaudited { .. } => {}
+            Sanction::Suspended
+            | Sanction::LinkSuspended { .. }
+            | Sanction::Unaudited { .. }
+            | Sanction::ExcessPower { .. } => {}
         }
     }
     // A named site explains the disputes that it is part of.
@@ -96,7 +129,7 @@ fn decide_gap_sanctions(
             Sanction::LinkCut { peer } | Sanction::LinkSuspended { peer } => {
                 earlier_gaps.insert((verdict.site, peer));
             }
-            Sanction::Unaudited { .. } => {}
+            Sanction::Unaudited { .. } | Sanction::ExcessPower { .. } => {}
         }
     }
     // An isolated site explains the gaps that it is part of.

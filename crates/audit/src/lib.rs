@@ -28,7 +28,7 @@ mod worker;
 pub use detector::Suspicion;
 pub use service::AuditService;
 pub use status::{AuditHandle, AuditStatus};
-pub use verdict::{Sanction, Verdict};
+pub use verdict::{POWER_CAP, Sanction, Verdict};
 pub use worker::{Executor, Job};
 
 #[cfg(test)]

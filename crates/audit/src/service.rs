@@ -57,6 +57,7 @@ impl AuditService {
         let identity = (manifest.member.id, secret.clone());
         let auditor = Auditor::new(now, identity, history.clone(), get_manifest, handle);
         Self {
+            outputs: [ServiceOutput::SetPeakRating(auditor.get_peak_rating())].into(),
             auditor: Some(Box::new(auditor)),
             ..Self::for_site((manifest, secret), history, executor)
         }
@@ -169,6 +170,8 @@ impl AuditService {
     fn enforce_verdicts(&mut self) {
         let peers = self.verdicts.list_blocked_peers(&self.manifest);
         self.outputs.push_back(ServiceOutput::BlockPeers(peers));
+        let is_capped = self.verdicts.is_power_capped(&self.manifest.member);
+        (self.outputs).push_back(ServiceOutput::CapReportedPower(is_capped));
         if let Some(auditor) = &mut self.auditor {
             auditor.publish_verdicts(self.verdicts.get_verdicts());
         }
@@ -220,6 +223,8 @@ impl Service for AuditService {
                 self.manifest = (**manifest).clone();
                 if let Some(auditor) = &mut self.auditor {
                     auditor.reload_manifest();
+                    (self.outputs)
+                        .push_back(ServiceOutput::SetPeakRating(auditor.get_peak_rating()));
                 }
                 if has_new_keys {
                     self.reissue_verdicts(

@@ -3,14 +3,14 @@
 use crate::gaps::{Confirmation, Gap};
 use crate::inspection::{Findings, Inspection, Reference, VerifiedReport};
 use crate::investigation::{Investigation, Step};
-use crate::judge::{GapHistory, decide_sanctions};
+use crate::judge::{ExcessHistory, GapHistory, decide_sanctions};
 use crate::message::*;
 use crate::proof::Claim;
 use crate::query::{ANSWER_TIMEOUT, Answer, AnswerContent, Query, QuerySet, Question, Testimony};
 use crate::trace::Trace;
 use crate::verdict::VerdictSet;
 use crate::witness::Witness;
-use crate::{Executor, Sanction, Verdict};
+use crate::{Executor, POWER_CAP, Sanction, Verdict};
 use nexbridge_dispatch::{LaneUnit, OfferQuantity, SITE_COUNT_LANE};
 use nexbridge_protocol::lanes::{EPOCH_LANE_COUNT, EpochSum};
 use nexbridge_protocol::wire::announcement::{EpochId, Rank};
@@ -156,10 +156,10 @@ fn inputs_within_bounds_pass_and_others_are_admitted() {
         ..build_input(0)
     };
     for (subject, input, is_valid) in [
-        (KNOT, build_input(-1_100_001), true),
-        (KNOT, build_input(-1_100_002), false),
-        (KNOT, build_input(2_200_001), true),
-        (KNOT, build_input(2_200_002), false),
+        (KNOT, build_input(-2_500_001), true),
+        (KNOT, build_input(-2_500_002), false),
+        (KNOT, build_input(2_500_001), true),
+        (KNOT, build_input(2_500_002), false),
         (KNOT, build_input(i32::MIN), false),
         (site_count, build_input(0), true),
         (site_count, build_input(0) + build_input(0), false),
@@ -302,6 +302,45 @@ fn missing_report_accuses_nobody() {
     assert_eq!(findings.missing_report, Some(expected));
     assert_eq!(decide_sanctions(&findings, &GapHistory::default(), &[]), []);
     assert_eq!(findings.gap, None);
+}
+
+#[test]
+fn excess_power_suspends_only_a_site_that_ignores_its_cap() {
+    let (mut history, mut verdicts) = (ExcessHistory::default(), Vec::new());
+    for (has_lasting_sign, expected) in [
+        (false, Some(Sanction::ExcessPower { is_capped: false })),
+        (false, None),
+        (true, Some(POWER_CAP)),
+        (true, None),
+        (true, Some(Sanction::Suspended)),
+    ] {
+        let sanction = history.decide_sanction(SUSPECT, has_lasting_sign, &verdicts);
+        assert_eq!(sanction, expected);
+        verdicts.extend(sanction.map(|sanction| build_verdict(SUSPECT, sanction)));
+    }
+}
+
+#[test]
+fn site_without_power_ratings_can_prove_its_standby_power() {
+    let nameplate = Nameplate {
+        capacity: NAMEPLATE.capacity,
+        ..Nameplate::default()
+    };
+    assert!((OfferQuantity::MeteredPower.compute_bounds(&nameplate, UNIT)).contains(&-300));
+}
+
+#[test]
+#[should_panic(expected = "an honest site is named")]
+fn two_colluding_neighbors_get_no_honest_site_named() {
+    let findings = Findings {
+        disputed_links: [(NodeId(0), SUSPECT), (NodeId(1), SUSPECT)].into(),
+        ..Findings::default()
+    };
+    let sanctions = decide_sanctions(&findings, &GapHistory::default(), &[]);
+    assert!(
+        !sanctions.contains(&(SUSPECT, Sanction::Named)),
+        "an honest site is named"
+    );
 }
 
 fn build_link_gap(referrer: u32, node: u32) -> Gap {

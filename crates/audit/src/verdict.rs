@@ -11,11 +11,13 @@ const MAX_VERDICT_COUNT: usize = 256;
 const SUSPENSION_MS: u64 = 10 * 60_000;
 const LINK_CUT_MS: u64 = 60 * 60_000;
 
+pub const POWER_CAP: Sanction = Sanction::ExcessPower { is_capped: true };
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Sanction {
     /// The site has lied. All of its links are cut until the authority replaces its key.
     Named,
-    /// The site admits an input that is out of bounds, or withholds messages on working links. All of its links are cut.
+    /// The site admits an input that no battery explains, or withholds messages on working links. All of its links are cut.
     Suspended,
     /// The site and `peer` have signed contradicting reports, so one of them has lied. Their link is cut.
     LinkCut { peer: NodeId },
@@ -24,6 +26,9 @@ pub enum Sanction {
     /// The evidence has repeatedly ended at the site, last on its link to `peer`. Crashes or losses can explain
     /// that, so it only warns the operator.
     Unaudited { peer: NodeId },
+    /// The site admits more power than it is enrolled with, as a battery under local control can move. If
+    /// `is_capped`, a lasting sign of a lie may come from that power, and the site must leave the excess out.
+    ExcessPower { is_capped: bool },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,9 +50,10 @@ impl Verdict {
     pub fn get_expiry(&self) -> Option<FleetTime> {
         let duration_ms = match self.sanction {
             Sanction::Named => return None,
-            Sanction::Suspended | Sanction::LinkSuspended { .. } | Sanction::Unaudited { .. } => {
-                SUSPENSION_MS
-            }
+            Sanction::Suspended
+            | Sanction::LinkSuspended { .. }
+            | Sanction::Unaudited { .. }
+            | Sanction::ExcessPower { .. } => SUSPENSION_MS,
             Sanction::LinkCut { .. } => LINK_CUT_MS,
         };
         Some(FleetTime(self.issued_at.0.saturating_add(duration_ms)))
@@ -72,7 +78,7 @@ impl Verdict {
             && match self.sanction {
                 Sanction::Named | Sanction::Suspended => true,
                 Sanction::LinkCut { peer } | Sanction::LinkSuspended { peer } => peer == other_end,
-                Sanction::Unaudited { .. } => false,
+                Sanction::Unaudited { .. } | Sanction::ExcessPower { .. } => false,
             }
     }
 }
@@ -97,6 +103,14 @@ impl fmt::Display for Verdict {
             Sanction::Unaudited { peer } => write!(
                 formatter,
                 "Audits repeatedly end at site {site}, last at an outage of its link to {peer}"
+            ),
+            Sanction::ExcessPower { is_capped: false } => write!(
+                formatter,
+                "Site {site} reports more power than it is enrolled with"
+            ),
+            Sanction::ExcessPower { is_capped: true } => write!(
+                formatter,
+                "The fleet's power omits what site {site} moves beyond its enrolled ratings"
             ),
         }
     }
@@ -154,6 +168,12 @@ impl VerdictSet {
         self.time = time;
         self.verdicts.retain(|known| !known.value.is_expired(time));
         self.verdicts.len() < previous_count
+    }
+
+    pub fn is_power_capped(&self, member: &Member) -> bool {
+        self.verdicts
+            .iter()
+            .any(|Signed { value, .. }| value.applies_to(member) && value.sanction == POWER_CAP)
     }
 
     pub fn list_blocked_peers(&self, manifest: &NodeManifest) -> Vec<NodeId> {

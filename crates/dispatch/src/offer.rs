@@ -139,10 +139,16 @@ pub struct FleetTotals {
 impl FleetTotals {
     /// Whether honest sites with the ratings of `parameters` can have made offers that sum to these totals.
     pub fn is_plausible(&self, parameters: &FleetParameters) -> bool {
+        self.is_plausible_for_peak(parameters, parameters.total_rating)
+    }
+
+    /// A battery under local control keeps its power when its ratings are lowered, so a node that has the full
+    /// manifest passes the sum of the sites' highest ratings as `peak_rating`.
+    pub fn is_plausible_for_peak(&self, parameters: &FleetParameters, peak_rating: Power) -> bool {
         let decode_lane = |lane: usize| self.unit.decode(self.lanes[lane]) as f64;
         // Each site rounds its capacity by up to one unit.
         let rounding = self.unit.decode(self.lanes[SITE_COUNT_LANE]) as f64;
-        let max_power = REVISION_MARGIN * parameters.total_rating.0 as f64;
+        let max_power = REVISION_MARGIN * parameters.total_rating.max(peak_rating).0 as f64;
         let max_capacity = REVISION_MARGIN * parameters.total_capacity.0 as f64 + rounding;
         let max_site_count = (REVISION_MARGIN * f64::from(parameters.site_count)).ceil();
         let curve = self.get_curve();

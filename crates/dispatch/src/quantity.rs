@@ -8,6 +8,8 @@ use std::ops::RangeInclusive;
 const KNOT_MARGIN: f64 = 1.1;
 /// An inverter can overshoot, and a meter or a charge sensor can be miscalibrated.
 const MEASUREMENT_MARGIN: f64 = 1.25;
+/// Bounds the standby power of a site without power ratings, by the hours in which it would empty the battery.
+const MIN_STANDBY_HOURS: i64 = 100;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum OfferQuantity {
@@ -54,21 +56,38 @@ impl OfferQuantity {
         }
     }
 
-    /// Returns the values that an honest site with `nameplate` can have.
+    /// Whether an honest site exceeds the bounds if its battery moves more power than it is enrolled with.
+    pub fn is_power(self) -> bool {
+        matches!(self, Self::Knot(_) | Self::MeteredPower)
+    }
+
+    /// Returns the values that `nameplate` allows.
     pub fn compute_bounds(self, nameplate: &Nameplate, unit: LaneUnit) -> RangeInclusive<i32> {
         let encode_limit =
             |limit: i64, margin: f64| unit.encode(limit as f64 * margin).saturating_add(1);
         let charge = encode_limit(nameplate.max_charge.0, KNOT_MARGIN);
         let discharge = encode_limit(nameplate.max_discharge.0, KNOT_MARGIN);
-        let rating = encode_limit(nameplate.get_rating().0, MEASUREMENT_MARGIN);
+        let rating_w = (nameplate.get_rating().0).max(nameplate.capacity.0 / MIN_STANDBY_HOURS);
+        let rating = encode_limit(rating_w, MEASUREMENT_MARGIN);
         let capacity = encode_limit(nameplate.capacity.0, MEASUREMENT_MARGIN);
         match self {
-            Self::Knot(_) => -charge..=discharge,
+            // The knots of a battery under local control are its metered power.
+            Self::Knot(_) | Self::MeteredPower => -rating..=rating,
             Self::KnotStep(_) => 0..=charge.saturating_add(discharge),
-            Self::MeteredPower => -rating..=rating,
             Self::InServiceCapacity => 0..=capacity,
             Self::StoredEnergy => -capacity / 4..=capacity,
             Self::SiteCount => 1..=1,
         }
+    }
+}
+
+impl Offer {
+    /// Limits the powers to those that a site with `nameplate` can prove.
+    pub fn cap_powers(mut self, nameplate: &Nameplate, unit: LaneUnit) -> Self {
+        let bounds = OfferQuantity::MeteredPower.compute_bounds(nameplate, unit);
+        for lane in (0..KNOT_COUNT).chain([METERED_POWER_LANE, GROSS_POWER_LANE]) {
+            self.lanes[lane] = self.lanes[lane].clamp(*bounds.start(), *bounds.end());
+        }
+        self
     }
 }

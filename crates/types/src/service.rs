@@ -163,6 +163,10 @@ pub enum ServiceOutput {
     HoldPower(bool),
     /// Drops all datagrams from these neighbors, so that their links go down. It replaces the earlier list.
     BlockPeers(Vec<NodeId>),
+    /// While true, the site adds no power to the fleet's sums that its nameplate rules out.
+    CapReportedPower(bool),
+    /// Gives a gateway the sum of the highest ratings that the sites have been enrolled with.
+    SetPeakRating(Power),
 }
 
 /// A protocol that runs on a node's links. No method may block.

@@ -1,7 +1,7 @@
 //! The audit's part of the status.
 
 use crate::api::{Alarm, Exclusion, ExclusionKind, Severity, Status};
-use nexbridge_audit::{AuditStatus, Sanction, Verdict};
+use nexbridge_audit::{AuditStatus, POWER_CAP, Sanction, Verdict};
 
 pub(super) fn add_audit_status(status: &mut Status, audit: &AuditStatus) {
     status.grid_meter_w = audit.grid_power.map(|power| power.0);
@@ -15,7 +15,12 @@ pub(super) fn add_audit_status(status: &mut Status, audit: &AuditStatus) {
         add_alarm(Severity::Warning, "The grid meter does not answer".into());
     }
     for verdict in &audit.verdicts {
-        add_alarm(Severity::Warning, verdict.to_string());
+        if verdict.sanction == POWER_CAP {
+            status.uncontrolled_w = None;
+            add_alarm(Severity::Critical, verdict.to_string());
+        } else {
+            add_alarm(Severity::Warning, verdict.to_string());
+        }
     }
     status.alarms.sort_by_key(|alarm| alarm.severity);
 }
@@ -27,7 +32,7 @@ fn convert_verdict(verdict: &Verdict) -> Option<Exclusion> {
         Sanction::LinkCut { peer } | Sanction::LinkSuspended { peer } => {
             (ExclusionKind::LinkCut, Some(peer.0))
         }
-        Sanction::Unaudited { .. } => return None,
+        Sanction::Unaudited { .. } | Sanction::ExcessPower { .. } => return None,
     };
     Some(Exclusion {
         kind,

@@ -47,6 +47,11 @@ impl Node {
                             (self.events).push_back((None, ServiceEvent::OperatorKeyHistory(keys)))
                         }
                         ServiceOutput::BlockPeers(peers) => self.blocked_peers = peers,
+                        ServiceOutput::CapReportedPower(is_capped) => {
+                            self.rounds.power_cap =
+                                is_capped.then(|| self.manifest.member.compute_peak_nameplate());
+                        }
+                        ServiceOutput::SetPeakRating(rating) => self.rounds.peak_rating = rating,
                         ServiceOutput::HoldPower(is_held) => self.command.is_power_held = is_held,
                         ServiceOutput::ApplyStop(state) => self.command.handle_stop(now, state),
                     }

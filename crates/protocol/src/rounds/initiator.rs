@@ -165,7 +165,13 @@ impl Rounds {
                 sustained_period: SustainedPeriod::from_epoch_sequence(result.sequence),
                 ..result.totals.build_report(target.unwrap_or_default())
             };
-            if !(self.issuer).handle_total(now, finished, reply_timeout, parameters) {
+            if !(self.issuer).handle_total(
+                now,
+                finished,
+                reply_timeout,
+                parameters,
+                self.peak_rating,
+            ) {
                 context.counters.implausible_results += 1;
             } else if report.holds_command && !self.issuer.awaits_confirmation() {
                 self.unsent_total = Some(Box::new(report));

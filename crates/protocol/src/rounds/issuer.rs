@@ -10,7 +10,7 @@ use crate::wire::announcement::{AnnouncedLease, EpochResult, build_timing};
 use crate::wire::lanes::Gathered;
 use nexbridge_dispatch::LeaseTiming;
 use nexbridge_types::battery::REVERT_TIMEOUT;
-use nexbridge_types::{FleetParameters, Instant};
+use nexbridge_types::{FleetParameters, Instant, Power};
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -134,6 +134,7 @@ impl Issuer {
         epoch: FinishedEpoch,
         reply_timeout: Duration,
         parameters: &FleetParameters,
+        peak_rating: Power,
     ) -> bool {
         // The epochs of a much smaller component say nothing about this one.
         if self.is_merge(&epoch) {
@@ -150,7 +151,7 @@ impl Issuer {
         let EpochResult {
             sequence, totals, ..
         } = epoch.gathered.result;
-        if !totals.is_plausible(parameters) {
+        if !totals.is_plausible_for_peak(parameters, peak_rating) {
             return false;
         }
         let newest =

@@ -31,7 +31,7 @@ use leases::{HeardLease, PendingLease};
 use nexbridge_dispatch::{Offer, OfferRequest};
 use nexbridge_push_sum::gather::GatherMessage;
 use nexbridge_types::manifest::Finish;
-use nexbridge_types::{FleetParameters, Instant, NodeId, RoundReport, SecretKey};
+use nexbridge_types::{FleetParameters, Instant, Nameplate, NodeId, Power, RoundReport, SecretKey};
 use open_epoch::OpenEpoch;
 use rand::Rng;
 use std::collections::VecDeque;
@@ -67,6 +67,10 @@ pub struct Rounds {
     pub clock: FleetClock,
     pub mean: MeanConsensus,
     pub diffusion: Diffusion,
+    /// Bounds the powers that a site adds to the sums, while a verdict demands that.
+    pub power_cap: Option<Nameplate>,
+    /// At a gateway, the sum of the sites' highest ratings.
+    pub peak_rating: Power,
     id: NodeId,
     /// Signs a gateway's announcements. `None` at a site.
     secret: Option<SecretKey>,
@@ -99,6 +103,8 @@ impl Rounds {
             clock: FleetClock::default(),
             mean: MeanConsensus::default(),
             diffusion: Diffusion::default(),
+            power_cap: None,
+            peak_rating: Power::ZERO,
             secret: id.is_gateway().then(|| secret.clone()),
             gateway_terms: TermHistory::new(now),
             site_terms: TermHistory::new(now),
@@ -363,7 +369,7 @@ impl Rounds {
             basis_id.filter(|id| held.is_some_and(|held| held.result_id.rank == id.rank));
         let input = Input {
             id: self.id,
-            offer,
+            offer: (self.power_cap).map_or(offer, |cap| offer.cap_powers(&cap, request.unit)),
             // A pause closes the epochs, and the site then lacks its offer for a result that counts it.
             follows_basis: followed_id
                 .is_some_and(|id| self.epochs.is_counted(id) && self.epochs.find_mut(id).is_some()),

@@ -3,6 +3,7 @@
 mod fleet_time;
 mod leases;
 mod links;
+mod local_use;
 mod masks;
 mod network;
 mod pruning;

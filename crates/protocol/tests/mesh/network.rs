@@ -73,6 +73,8 @@ pub struct Machine {
     pub save_count: usize,
     /// The battery's charge level above 50%, in points.
     pub charge_excess: f64,
+    /// Overrides the site's setpoints.
+    pub local_power: Option<Power>,
 }
 
 /// Hosts are indexed with the sites first and the gateways after them.
@@ -274,7 +276,7 @@ impl Network {
         if now.0 % 1_000_000 == 0 {
             let reading = BatteryReading {
                 charge: OffsetCharge::from_percent(50.0 + self.machines[index].charge_excess),
-                power: host.power,
+                power: self.machines[index].local_power.unwrap_or(host.power),
                 power_step: Power(1),
                 discharged_energy: Energy::ZERO,
                 charged_energy: Energy::ZERO,
