@@ -7,9 +7,12 @@ use nexbridge_protocol::wire::datagram::{COUNTER_LENGTH, HEADER_LENGTH};
 use nexbridge_types::SecretKey;
 use snow::resolvers::{DefaultResolver, FallbackResolver, RingResolver};
 use snow::{Builder, HandshakeState, StatelessTransportState};
+use std::ops::Range;
 
 const DATA_HEADER_LENGTH: usize = HEADER_LENGTH + COUNTER_LENGTH;
 const MAC_LENGTH: usize = 16;
+const MESSAGE_ID_RANGE: Range<usize> = HEADER_LENGTH..HEADER_LENGTH + 8;
+const ECHO_RANGE: Range<usize> = HEADER_LENGTH + 56..HEADER_LENGTH + 64;
 
 /// The initiating end's datagram, the one that was forwarded, and the two states.
 type Handshake = (Vec<u8>, Vec<u8>, [HandshakeState; 2]);
@@ -40,24 +43,41 @@ impl Proxy {
         datagram: &[u8],
         rewrite: impl FnOnce(&mut Vec<u8>),
     ) -> Option<Vec<u8>> {
-        match datagram[0] & 15 {
-            1 => self.forward_initiation(sender, datagram),
+        let mut output = match datagram[0] & 15 {
+            1 => self.forward_initiation(sender, datagram)?,
             2 => {
+                let response = self.translate_echo(sender, datagram)?;
                 let (_, _, mut states) = self.handshakes[1 - sender].take()?;
-                let output = self.forward_handshake(sender, datagram, &mut states)?;
+                let output = self.forward_handshake(sender, &response, &mut states)?;
                 let session = states.map(|state| state.into_stateless_transport_mode().unwrap());
                 self.sessions.push(session);
-                Some(output)
+                output
             }
-            _ => self.forward_data(sender, datagram, rewrite),
-        }
+            4 => self.translate_echo(sender, datagram)?,
+            _ => return self.forward_data(sender, datagram, rewrite),
+        };
+        let shared_secret = MontgomeryPoint(self.secrets[0].derive_public_keys().link)
+            .mul_clamped(self.secrets[1].derive_link_secret());
+        let key_material = [&shared_secret.as_bytes()[..], &self.fleet_id].concat();
+        let key = blake3::derive_key("nexbridge v1 handshake mac", &key_material);
+        let mac = blake3::keyed_hash(&key, &output[..ECHO_RANGE.end]);
+        output[ECHO_RANGE.end..].copy_from_slice(&mac.as_bytes()[..MAC_LENGTH]);
+        Some(output)
+    }
+
+    /// Turns a `reply` to the forwarded initiation into one to the original.
+    fn translate_echo(&self, sender: usize, reply: &[u8]) -> Option<Vec<u8>> {
+        let (original, forwarded, _) = self.handshakes[1 - sender].as_ref()?;
+        let mut output = reply.to_vec();
+        output[ECHO_RANGE].copy_from_slice(&original[MESSAGE_ID_RANGE]);
+        (reply[ECHO_RANGE] == forwarded[MESSAGE_ID_RANGE]).then_some(output)
     }
 
     fn forward_initiation(&mut self, sender: usize, datagram: &[u8]) -> Option<Vec<u8>> {
         if let Some((input, output, _)) = &self.handshakes[sender]
-            && input == datagram
+            && input[MESSAGE_ID_RANGE] == datagram[MESSAGE_ID_RANGE]
         {
-            return Some(output.clone());
+            return Some([&output[..ECHO_RANGE.start], &datagram[ECHO_RANGE.start..]].concat());
         }
         let mut states = [0, 1].map(|end| self.build_state(end, end != sender));
         let output = self.forward_handshake(sender, datagram, &mut states)?;
@@ -88,15 +108,9 @@ impl Proxy {
         states: &mut [HandshakeState; 2],
     ) -> Option<Vec<u8>> {
         let (mut incarnation, mut output) = ([0; 8], datagram.to_vec());
-        let mac_offset = datagram.len() - MAC_LENGTH;
-        let message = &datagram[HEADER_LENGTH..mac_offset];
+        let message = &datagram[HEADER_LENGTH..ECHO_RANGE.start];
         (states[sender].read_message(message, &mut incarnation)).ok()?;
         (states[1 - sender].write_message(&incarnation, &mut output[HEADER_LENGTH..])).unwrap();
-        let shared_secret = MontgomeryPoint(self.secrets[0].derive_public_keys().link)
-            .mul_clamped(self.secrets[1].derive_link_secret());
-        let key = blake3::derive_key("nexbridge v1 handshake mac", shared_secret.as_bytes());
-        let mac = blake3::keyed_hash(&key, &output[..mac_offset]);
-        output[mac_offset..].copy_from_slice(&mac.as_bytes()[..MAC_LENGTH]);
         Some(output)
     }
 
