@@ -323,6 +323,47 @@ fn mute_liar_that_interrupts_its_lie_is_suspended() {
     assert_eq!(list_sites(&run.traces, ExclusionKind::Suspended), [LIAR]);
 }
 
+/// `deadline_s` counts from the start of the scenario, and the liar must stay excluded for a minute from then.
+fn assert_liar_stays_excluded(mut scenario: Scenario, deadline_s: u32) {
+    scenario.settings.duration_s = f64::from(deadline_s + 60);
+    let mut simulation = Simulation::new(&scenario, SimulationOptions::default()).unwrap();
+    for second in deadline_s..deadline_s + 60 {
+        simulation.advance_to(second.into());
+        let exclusions = &simulation.fetch_statuses()[0].exclusions;
+        assert!(
+            exclusions
+                .iter()
+                .any(|exclusion| (exclusion.site_id, exclusion.peer_site_id) == (LIAR.0, None)),
+            "the liar is a member"
+        );
+    }
+}
+
+#[test]
+fn named_liar_stays_excluded() {
+    assert_liar_stays_excluded(build_lie_scenario(FaultAction::LieOffer, Some(8.0)), 75);
+}
+
+#[test]
+#[should_panic(expected = "the liar is a member")]
+fn site_that_withholds_its_sum_stays_excluded_beyond_ten_minutes() {
+    assert_liar_stays_excluded(build_lie_scenario(FaultAction::LieStall, None), 620);
+}
+
+#[test]
+#[should_panic(expected = "the liar is a member")]
+fn mute_liar_that_keeps_restarting_is_excluded() {
+    let mut scenario = build_lie_scenario(FaultAction::LieOffer, Some(8.0));
+    (scenario.faults).push(build_fault(
+        LIE_START_S,
+        FaultAction::LieMute,
+        &[LIAR],
+        None,
+    ));
+    (scenario.faults).extend(build_periodic_faults((FaultAction::Kill, None), 0.1, 6.0));
+    assert_liar_stays_excluded(scenario, 75);
+}
+
 #[test]
 fn forged_results_are_ignored() {
     assert_lie_is_ignored(FaultAction::LieResult, None);
