@@ -1,22 +1,39 @@
 //! Consistent copies of a ledger, and their installation in a data directory.
 
-use crate::database::{LEDGER_FILE_NAME, LedgerReader};
+use crate::database::{LEDGER_FILE_NAME, LedgerReader, mark_restored};
 use crate::error::{ErrorKind, LedgerError};
 use nexbridge_fleet::files::get_parent_directory;
 use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::{Path, PathBuf};
 
 /// Writes a consistent copy of the ledger at `source`, whose site may be running, to a new file.
 pub fn back_up_ledger(source: &Path, destination_file: &Path) -> Result<(), LedgerError> {
     let reader = LedgerReader::open(source)?;
     reader.check_integrity()?;
+    copy_ledger(reader, destination_file, false)
+}
+
+fn copy_ledger(
+    reader: LedgerReader,
+    destination_file: &Path,
+    is_restore: bool,
+) -> Result<(), LedgerError> {
     let write_copy = || {
         if destination_file.try_exists()? {
             return Err(ErrorKind::AlreadyExists);
         }
         let temporary = tempfile::NamedTempFile::new_in(get_parent_directory(destination_file))?;
         reader.copy_into(temporary.path())?;
+        if is_restore {
+            mark_restored(&rusqlite::Connection::open(temporary.path())?)?;
+            // Root may restore the ledger of a site that runs as another user.
+            let directory = get_parent_directory(destination_file).metadata()?;
+            if rustix::process::geteuid().is_root() {
+                fchown(&temporary, Some(directory.uid()), Some(directory.gid()))?;
+            }
+        }
         temporary.as_file().sync_all()?;
         (temporary.persist_noclobber(destination_file)).map_err(io::Error::from)?;
         Ok(File::open(get_parent_directory(destination_file))?.sync_all()?)
@@ -36,7 +53,7 @@ pub fn restore_ledger(source_file: &Path, data_directory: &Path) -> Result<(), L
     }
     rename_ledger(data_directory, "replaced")
         .map_err(|error| ErrorKind::from(error).with_path(data_directory))?;
-    back_up_ledger(source_file, &data_directory.join(LEDGER_FILE_NAME))
+    copy_ledger(source, &data_directory.join(LEDGER_FILE_NAME), true)
 }
 
 /// Renames the ledger and its log to `<label>-<index>.sqlite`, with the first unused index.

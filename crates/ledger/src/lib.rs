@@ -30,7 +30,9 @@ pub mod v1;
 pub mod verify;
 
 pub use backup::{back_up_ledger, restore_ledger};
-pub use database::{Identity, LEDGER_FILE_NAME, LedgerReader, LedgerWriter, Owner, Tail};
+pub use database::{
+    Identity, LEDGER_FILE_NAME, LedgerReader, LedgerWriter, Owner, Tail, repair_ledger,
+};
 pub use error::{ErrorKind, LedgerError};
 pub use findings::Findings;
 pub use keys::FleetKeys;

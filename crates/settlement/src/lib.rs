@@ -31,6 +31,7 @@ pub use reading::{MaskedCharge, Reading, RegisterOutage, Registers, Sample};
 pub use receipt::{LinkCommitment, LinkRecord, MAX_RECEIPT_INTERVAL_COUNT, Receipt, ReceiptHash};
 pub use schedule::Schedule;
 pub use site::SiteSettlement;
+use statement::StatementRoot;
 pub use statement::{RecordSecret, SealedStatement, Statement, StatementKey};
 
 /// The index of a settlement interval, from 0.

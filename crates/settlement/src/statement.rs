@@ -63,6 +63,19 @@ impl fmt::Debug for StatementKey {
     }
 }
 
+/// Yields the keys of all statements that one secret of a site has sealed.
+pub(crate) struct StatementRoot(pub [u8; 32]);
+
+impl StatementRoot {
+    pub fn from_secret(secret: &SecretKey) -> Self {
+        Self(secret.derive_secret("nexbridge v2 statement key"))
+    }
+
+    pub fn derive_key(&self, statement: &SealedStatement) -> StatementKey {
+        StatementKey(blake3::keyed_hash(&self.0, &statement.salt).into())
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SealedStatement {
     /// Random, because a counter would repeat after a rollback.
@@ -90,8 +103,7 @@ impl SealedStatement {
 
     /// Returns the key if the site's secret was `secret` when it sealed this.
     pub fn derive_key(&self, secret: &SecretKey) -> StatementKey {
-        let root = secret.derive_secret("nexbridge v2 statement key");
-        StatementKey(blake3::keyed_hash(&root, &self.salt).into())
+        StatementRoot::from_secret(secret).derive_key(self)
     }
 
     pub fn open(&self, key: &StatementKey) -> Option<Statement> {

@@ -1,8 +1,13 @@
 //! The contract between a site's state machine and its store. One request is outstanding at a time.
 
 use crate::{Amount, Entry, Interval, Reading, Sample, Sequence, StatementKey};
+use nexbridge_types::NodeId;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::ops::Range;
+
+/// A store reports at most this many gaps, from the newest on.
+pub const MAX_GAP_COUNT: usize = 64;
 
 /// What a first-version ledger hands to the opening receipt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -13,13 +18,41 @@ pub struct Migration {
     pub balance: Amount,
 }
 
-/// The newest sequence number that is absent from the store although a later one is saved.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// Sequence numbers that are absent from the store although a later one is saved.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Gap {
-    pub sequence: Sequence,
-    /// `Statement::previous_key` of the entry after it.
+    pub sequences: Range<Sequence>,
+    /// `Statement::previous_key` of the entry after them.
     pub statement_key: StatementKey,
 }
+
+impl Gap {
+    /// `predecessor` is the saved sequence number before `successor`. Returns `None` if they are
+    /// consecutive, or if the history before `successor` cannot be decrypted.
+    pub fn find_between(predecessor: Option<Sequence>, successor: &Entry) -> Option<Self> {
+        let sequences = predecessor.map_or(0, |sequence| sequence + 1)..successor.get_sequence();
+        if sequences.is_empty() {
+            return None;
+        }
+        Some(Self {
+            sequences,
+            statement_key: successor.open_statement()?.previous_key,
+        })
+    }
+}
+
+/// What a neighbor's replica contains.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum ReplicaSlot {
+    Reading(Interval),
+    StatementKeys,
+    KeyShares,
+}
+
+/// The neighbor that owns a replica, and its slot.
+pub type ReplicaKey = (NodeId, ReplicaSlot);
+/// `None` deletes a replica.
+pub type ReplicaChanges = BTreeMap<ReplicaKey, Option<Vec<u8>>>;
 
 /// What the store holds at a start. The default is an empty disk.
 #[derive(Clone, Debug, Default)]
@@ -31,9 +64,12 @@ pub struct StoredState {
     /// Those from `last_saved`'s `next_interval` on, sorted by interval.
     pub readings: Vec<Reading>,
     pub undated_sample: Option<Sample>,
-    pub gap: Option<Gap>,
+    pub gaps: Vec<Gap>,
+    pub replicas: BTreeMap<ReplicaKey, Vec<u8>>,
     /// Used only for an opening receipt.
     pub migration: Option<Migration>,
+    /// Whether the store is a restored backup, which may lack the newest receipts.
+    pub is_restored: bool,
 }
 
 /// Changes that must become durable atomically, with one fsync.
@@ -47,19 +83,22 @@ pub struct StoreRequest {
     pub entries: Vec<Entry>,
     /// Replaces the sample that was read without the fleet time. Its `time` is the wall clock's.
     pub undated_sample: Option<Sample>,
+    pub replicas: ReplicaChanges,
+    /// Clears `StoredState::is_restored`.
+    pub has_newest_receipt: bool,
     /// Asks for this acknowledged entry, after the changes.
     pub read_sequence: Option<Sequence>,
 }
 
 #[derive(Clone, Debug)]
 pub enum StoreResponse {
-    /// The store has opened: at the start, or empty after it found its contents corrupt. This cancels
+    /// The store has opened: at the start, or with the intact part of corrupt contents. This cancels
     /// an outstanding request.
     Opened(Box<StoredState>),
     /// The outstanding request is durable. A store that fails retries without a response.
     Stored {
-        gap: Option<Gap>,
-        /// The answer to `read_sequence`.
+        gaps: Vec<Gap>,
+        /// The answer to `read_sequence`, if the store has that entry.
         entry: Option<Box<Entry>>,
     },
 }
@@ -70,6 +109,8 @@ pub struct MemoryStore {
     pub entries: BTreeMap<Sequence, Entry>,
     pub readings: BTreeMap<Interval, Reading>,
     pub undated_sample: Option<Sample>,
+    pub replicas: BTreeMap<ReplicaKey, Vec<u8>>,
+    pub is_restored: bool,
     pub migration: Option<Migration>,
 }
 
@@ -81,8 +122,10 @@ impl MemoryStore {
             pending: (newest.filter(|entry| entry.acknowledgement.is_none())).cloned(),
             readings: self.readings.values().copied().collect(),
             undated_sample: self.undated_sample,
-            gap: self.find_gap(),
+            gaps: self.list_gaps(),
+            replicas: self.replicas.clone(),
             migration: self.migration,
+            is_restored: self.is_restored,
         }
     }
 
@@ -105,9 +148,16 @@ impl MemoryStore {
             self.entries.insert(sequence, entry);
         }
         self.undated_sample = request.undated_sample.or(self.undated_sample);
+        for (key, bytes) in request.replicas {
+            match bytes {
+                Some(bytes) => self.replicas.insert(key, bytes),
+                None => self.replicas.remove(&key),
+            };
+        }
+        self.is_restored &= !request.has_newest_receipt;
         let entry = (request.read_sequence).and_then(|sequence| self.find_saved_entry(sequence));
         StoreResponse::Stored {
-            gap: self.find_gap(),
+            gaps: self.list_gaps(),
             entry: entry.cloned().map(Box::new),
         }
     }
@@ -120,16 +170,11 @@ impl MemoryStore {
         (self.entries.get(&sequence)).filter(|entry| entry.acknowledgement.is_some())
     }
 
-    fn find_gap(&self) -> Option<Gap> {
-        self.list_saved_entries().rev().find_map(|entry| {
-            let sequence = entry.get_sequence().checked_sub(1)?;
-            if self.entries.contains_key(&sequence) {
-                return None;
-            }
-            Some(Gap {
-                sequence,
-                statement_key: entry.open_statement()?.previous_key,
-            })
-        })
+    fn list_gaps(&self) -> Vec<Gap> {
+        let gaps = self.list_saved_entries().rev().filter_map(|entry| {
+            let predecessor = self.entries.range(..entry.get_sequence()).next_back();
+            Gap::find_between(predecessor.map(|(sequence, _)| *sequence), entry)
+        });
+        gaps.take(MAX_GAP_COUNT).collect()
     }
 }

@@ -34,7 +34,7 @@ impl Ledger {
     pub fn is_complete(&self, interval_count: Interval) -> bool {
         let state = self.store.read_state();
         let acknowledgement = state.last_saved.and_then(|entry| entry.acknowledgement);
-        state.gap.is_none()
+        state.gaps.is_empty()
             && acknowledgement.map_or(0, |last| last.value.next_interval) >= interval_count
     }
 

@@ -1,10 +1,13 @@
 //! The ledger file: its schema, its identity and the encoding of its values.
 
 mod reader;
+mod repair;
 mod writer;
 
 pub use reader::LedgerReader;
+pub use repair::repair_ledger;
 pub use writer::LedgerWriter;
+pub(crate) use writer::mark_restored;
 
 use crate::error::ErrorKind;
 use crate::v1;
@@ -16,8 +19,11 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub const LEDGER_FILE_NAME: &str = "ledger.sqlite";
-/// Version 1 has the tables that [`v1`] reads. Version 2 adds [`SCHEMA`] and never changes those.
-const SCHEMA_VERSION: i32 = 2;
+/// Version 1 has the tables that [`v1`] reads. Later ones add [`SCHEMA`] and never change those.
+/// Version 2 lacks `replicas`.
+const SCHEMA_VERSION: i32 = 3;
+/// This table exists, in a file of any version, while the ledger may lack the newest receipts.
+const RESTORED_TABLE: &str = "restored";
 const CHECKSUM_LENGTH: usize = 8;
 
 /// `saved.interval` is the one in which the entry's records are billed. `gaps` lists the saved entries
@@ -32,6 +38,7 @@ const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS gaps (sequence INTEGER PRIMARY KEY) STRICT;
     CREATE TABLE IF NOT EXISTS pending (sequence INTEGER PRIMARY KEY, bytes BLOB NOT NULL) STRICT;
     CREATE TABLE IF NOT EXISTS readings (interval INTEGER PRIMARY KEY, bytes BLOB NOT NULL) STRICT;
+    CREATE TABLE IF NOT EXISTS replicas (key BLOB PRIMARY KEY, bytes BLOB NOT NULL) STRICT;
     CREATE TABLE IF NOT EXISTS undated_sample (
         id INTEGER PRIMARY KEY CHECK (id = 0), bytes BLOB NOT NULL
     ) STRICT;";
@@ -62,11 +69,13 @@ pub struct Owner {
     pub signing_key: SignerKey,
 }
 
-/// What a file holds of either version. Both are `None` if nothing was committed yet.
+/// What a file holds of either version. The options are `None` if nothing was committed yet.
 #[derive(Default)]
 struct Contents {
     owner: Option<Owner>,
     v1_summary: Option<v1::Summary>,
+    version: i32,
+    is_restored: bool,
 }
 
 impl Contents {
@@ -74,7 +83,7 @@ impl Contents {
         let version = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
         let owner = match version {
             0 | 1 => None,
-            SCHEMA_VERSION => {
+            2..=SCHEMA_VERSION => {
                 let owner = query_values(connection, "SELECT bytes FROM owner", [])?.pop();
                 Some(owner.ok_or_else(|| ErrorKind::Corrupt("it has no owner".into()))?)
             }
@@ -86,7 +95,12 @@ impl Contents {
             }
             error => error,
         })?;
-        Ok(Self { owner, v1_summary })
+        Ok(Self {
+            owner,
+            v1_summary,
+            version,
+            is_restored: connection.table_exists(None, RESTORED_TABLE)?,
+        })
     }
 
     fn get_identity(&self) -> Option<Identity> {

@@ -1,6 +1,6 @@
 //! A read-only snapshot of a ledger. Its site may be running.
 
-use super::{Contents, Identity, LEDGER_FILE_NAME, Tail, query_values};
+use super::{Contents, Identity, LEDGER_FILE_NAME, Tail, decode_value, query_values};
 use crate::error::{ErrorKind, LedgerError};
 use crate::receipts::{OpenedEntry, get_billed_interval};
 use crate::v1;
@@ -131,9 +131,12 @@ impl LedgerReader {
         Ok(entries.pop().and_then(OpenedEntry::new))
     }
 
-    /// Whether receipts that the gateways hold are absent before the end of `intervals`, because the
-    /// site has not finished fetching its history.
+    /// Whether receipts of `intervals` that the gateways hold may be absent, because the site has not
+    /// finished fetching its history, or has not reached them since a restore.
     pub fn has_gap(&self, intervals: &RangeInclusive<Interval>) -> Result<bool, LedgerError> {
+        if self.contents.is_restored && self.find_saved_interval()? < Some(*intervals.end()) {
+            return Ok(true);
+        }
         let query = "
             SELECT 1 FROM gaps CROSS JOIN saved USING (sequence) WHERE interval > ?1
             AND ?2 > ifnull((SELECT older.interval FROM saved AS older
@@ -189,6 +192,37 @@ impl LedgerReader {
             Ok(())
         };
         check_pages().map_err(|kind| kind.with_path(&self.path))
+    }
+
+    /// Checks every page, and each saved entry against its checksum, its columns and the table `gaps`.
+    pub fn check_entries(&self) -> Result<(), LedgerError> {
+        self.check_integrity()?;
+        self.query(|connection| {
+            let query =
+                "SELECT sequence, interval, sequence IN gaps, bytes FROM saved ORDER BY sequence";
+            let mut statement = connection.prepare(query)?;
+            let (mut rows, mut next_sequence) = (statement.query([])?, 0);
+            while let Some(row) = rows.next()? {
+                let columns: (i64, Option<i64>, bool) = (row.get(0)?, row.get(1)?, row.get(2)?);
+                let entry = decode_value::<Entry>(row.get_ref(3)?.as_blob().unwrap_or_default());
+                let expected = entry.map(|entry| {
+                    let sequence = i64::from(entry.get_sequence());
+                    (
+                        sequence,
+                        get_billed_interval(&entry).map(i64::from),
+                        sequence != next_sequence,
+                    )
+                });
+                if expected != Some(columns) {
+                    return Err(ErrorKind::Corrupt(format!(
+                        "receipt {} is damaged",
+                        columns.0
+                    )));
+                }
+                next_sequence = columns.0 + 1;
+            }
+            Ok(())
+        })
     }
 
     /// Writes a consistent copy into an empty file.

@@ -1,12 +1,14 @@
 //! The site's own connection, which executes the requests of its settlement.
 
+use super::repair::install_repaired_ledger;
 use super::{
-    Contents, LEDGER_FILE_NAME, Owner, SCHEMA, SCHEMA_VERSION, Tail, encode_value, query_values,
+    Contents, LEDGER_FILE_NAME, Owner, RESTORED_TABLE, SCHEMA, SCHEMA_VERSION, Tail, encode_value,
+    query_values,
 };
 use crate::error::ErrorKind;
 use crate::receipts::get_billed_interval;
-use nexbridge_settlement::store::{Gap, StoreRequest, StoreResponse, StoredState};
-use nexbridge_settlement::{Entry, Price};
+use nexbridge_settlement::store::{Gap, MAX_GAP_COUNT, StoreRequest, StoreResponse, StoredState};
+use nexbridge_settlement::{Entry, Price, encode};
 use rusqlite::{Connection, params};
 use std::fs::File;
 use std::os::unix::fs::OpenOptionsExt;
@@ -24,23 +26,29 @@ pub struct LedgerWriter {
     owner: Owner,
     /// `None` until there is a file, so that a site without one opens even on a full disk.
     connection: Option<Connection>,
-    /// `None` until the file has the version 2 tables.
+    /// `None` until the file has the current version's tables.
     stored_owner: Option<Owner>,
 }
 
 impl LedgerWriter {
+    /// `directory` has no ledger.
+    pub(super) fn new(directory: &Path, owner: Owner) -> Self {
+        Self {
+            directory: directory.to_owned(),
+            owner,
+            connection: None,
+            stored_owner: None,
+        }
+    }
+
     /// Changes no table. `tariff` is the manifest's, for the migration of a version 1 ledger.
     pub fn open(
         directory: &Path,
         owner: Owner,
         tariff: Price,
     ) -> Result<(Self, StoredState), ErrorKind> {
-        let mut writer = Self {
-            directory: directory.to_owned(),
-            owner,
-            connection: None,
-            stored_owner: None,
-        };
+        install_repaired_ledger(directory)?;
+        let mut writer = Self::new(directory, owner);
         let mut state = StoredState::default();
         let path = directory.join(LEDGER_FILE_NAME);
         if !path.try_exists()? {
@@ -60,10 +68,15 @@ impl LedgerWriter {
             state.readings = tail.readings;
             let query = "SELECT bytes FROM undated_sample";
             state.undated_sample = query_values(&connection, query, [])?.pop();
-            state.gap = find_gap(&connection)?;
+            state.gaps = list_gaps(&connection)?;
         }
+        if contents.version == SCHEMA_VERSION {
+            let replicas = query_values(&connection, "SELECT bytes FROM replicas", [])?;
+            state.replicas = replicas.into_iter().collect();
+            writer.stored_owner = contents.owner;
+        }
+        state.is_restored = contents.is_restored;
         writer.connection = Some(connection);
-        writer.stored_owner = contents.owner;
         Ok((writer, state))
     }
 
@@ -95,6 +108,18 @@ impl LedgerWriter {
             let bytes = encode_value(sample);
             transaction.execute("REPLACE INTO undated_sample VALUES (0, ?)", [bytes])?;
         }
+        for (key, bytes) in &request.replicas {
+            match bytes {
+                Some(bytes) => {
+                    let values = [encode(key), encode_value(&(key, bytes))];
+                    transaction.execute("REPLACE INTO replicas VALUES (?, ?)", values)?
+                }
+                None => transaction.execute("DELETE FROM replicas WHERE key = ?", [encode(key)])?,
+            };
+        }
+        if request.has_newest_receipt {
+            transaction.execute_batch(&format!("DROP TABLE IF EXISTS {RESTORED_TABLE}"))?;
+        }
         transaction.commit()?;
         self.stored_owner = Some(self.owner);
         let query = "SELECT bytes FROM saved WHERE sequence = ?";
@@ -103,7 +128,7 @@ impl LedgerWriter {
             None => None,
         };
         Ok(StoreResponse::Stored {
-            gap: find_gap(connection)?,
+            gaps: list_gaps(connection)?,
             entry,
         })
     }
@@ -146,14 +171,23 @@ fn insert_entry(connection: &Connection, entry: &Entry) -> Result<(), ErrorKind>
     Ok(())
 }
 
-fn find_gap(connection: &Connection) -> Result<Option<Gap>, ErrorKind> {
+/// Records that the ledger may lack the newest receipts, until the gateways have answered its site.
+pub(crate) fn mark_restored(connection: &Connection) -> Result<(), ErrorKind> {
+    let change = format!("CREATE TABLE IF NOT EXISTS {RESTORED_TABLE} (id INTEGER) STRICT");
+    Ok(connection.execute_batch(&change)?)
+}
+
+fn list_gaps(connection: &Connection) -> Result<Vec<Gap>, ErrorKind> {
     let query =
         "SELECT bytes FROM gaps CROSS JOIN saved USING (sequence) ORDER BY gaps.sequence DESC";
     let successors: Vec<Entry> = query_values(connection, query, [])?;
-    Ok(successors.iter().find_map(|successor| {
-        Some(Gap {
-            sequence: successor.get_sequence() - 1,
-            statement_key: successor.open_statement()?.previous_key,
-        })
-    }))
+    let mut gaps = Vec::new();
+    for successor in successors {
+        let query = "SELECT max(sequence) FROM saved WHERE sequence < ?";
+        let predecessor =
+            connection.query_row(query, [successor.get_sequence()], |row| row.get(0))?;
+        gaps.extend(Gap::find_between(predecessor, &successor));
+    }
+    gaps.truncate(MAX_GAP_COUNT);
+    Ok(gaps)
 }

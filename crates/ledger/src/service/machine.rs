@@ -8,6 +8,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::mpsc::{Receiver, Sender, TryRecvError};
 use std::thread;
+use std::time::Duration;
+
+/// A disk that hangs returns no error, so a store that takes longer than this is reported here.
+const STORE_WARNING_DELAY: Duration = Duration::from_secs(10);
 
 /// A reading of the node's clock, from which this thread extrapolates.
 #[derive(Clone, Copy)]
@@ -56,6 +60,8 @@ struct Progress {
     /// The time of the newest call of the state machine. It never decreases.
     now: Instant,
     is_store_busy: bool,
+    /// When the busy store is reported, unless it has been.
+    store_warning_time: Option<Instant>,
     is_stopping: bool,
     saved_interval: Option<Interval>,
 }
@@ -87,6 +93,7 @@ impl MachineThread {
             clock,
             now: clock.node_time,
             is_store_busy: true,
+            store_warning_time: Some(clock.node_time + STORE_WARNING_DELAY),
             is_stopping: false,
             saved_interval: None,
         };
@@ -129,7 +136,7 @@ impl MachineThread {
                 self.settlement.handle_event(progress.now, &timed.event);
             }
             Input::Stored(response) => {
-                progress.is_store_busy = false;
+                (progress.is_store_busy, progress.store_warning_time) = (false, None);
                 (self.settlement).handle_store_response(progress.now, *response);
             }
             Input::Stop => {
@@ -151,7 +158,13 @@ impl MachineThread {
         }
         if let Some(request) = self.settlement.poll_store_request() {
             progress.is_store_busy = true;
+            progress.store_warning_time = Some(now + STORE_WARNING_DELAY);
             self.requests.send(request).expect("the ledger thread runs");
+        }
+        if (progress.store_warning_time.take_if(|time| now >= *time)).is_some() {
+            log::error!(
+                "settlement is suspended: the ledger's disk has completed no request for {STORE_WARNING_DELAY:?}"
+            );
         }
         if let Some(interval) = self.settlement.get_saved_interval()
             && progress.saved_interval.replace(interval) != Some(interval)

@@ -2,6 +2,7 @@
 //! signs and verifies on a second thread, and SQLite waits for the disk on a third.
 
 mod machine;
+mod scrubber;
 mod store;
 
 use crate::database::{Identity, Owner};

@@ -1,8 +1,8 @@
 //! The thread that executes store requests, and repeats them while the disk fails.
 
 use super::WaitForDispatch;
-use crate::backup::rename_ledger;
-use crate::database::{LEDGER_FILE_NAME, LedgerWriter, Owner};
+use super::scrubber::Scrubber;
+use crate::database::{LEDGER_FILE_NAME, LedgerWriter, Owner, repair_ledger};
 use crate::error::ErrorKind;
 use crate::saved_trace::append_saved_entries;
 use nexbridge_settlement::Price;
@@ -46,7 +46,7 @@ impl StoreThread {
 
     fn retry_request(
         &self,
-        writer: &mut Option<LedgerWriter>,
+        writer: &mut Option<(LedgerWriter, Scrubber)>,
         request: Option<&StoreRequest>,
     ) -> Option<StoreResponse> {
         let path = self.directory.join(LEDGER_FILE_NAME);
@@ -78,28 +78,30 @@ impl StoreThread {
     /// Opens the ledger instead if there is no `writer`, which cancels `request`.
     fn execute_request(
         &self,
-        writer: &mut Option<LedgerWriter>,
+        writer: &mut Option<(LedgerWriter, Scrubber)>,
         request: Option<&StoreRequest>,
     ) -> Result<StoreResponse, ErrorKind> {
-        if let Some((writer, request)) = writer.as_mut().zip(request) {
+        if let Some(((writer, scrubber), request)) = writer.as_mut().zip(request) {
+            scrubber.poll_corruption(&self.directory)?;
             return writer.execute_request(request);
         }
         let (opened, state) = LedgerWriter::open(&self.directory, self.owner, self.tariff)?;
-        *writer = Some(opened);
+        let (_, scrubber) = writer.insert((opened, Scrubber::default()));
+        scrubber.poll_corruption(&self.directory)?;
         Ok(StoreResponse::Opened(Box::new(state)))
     }
 
     fn replace_ledger(
         &self,
-        writer: &mut Option<LedgerWriter>,
+        writer: &mut Option<(LedgerWriter, Scrubber)>,
         cause: ErrorKind,
     ) -> Result<StoreResponse, ErrorKind> {
         *writer = None;
-        let new_path = rename_ledger(&self.directory, "corrupt")?;
+        let new_path = repair_ledger(&self.directory, self.owner)?;
         let cause = cause.with_path(&self.directory.join(LEDGER_FILE_NAME));
         let new_path = new_path.display();
         log::error!(
-            "{cause}; renamed it to {new_path}, and fetching the receipts from the gateways"
+            "{cause}; renamed it to {new_path}, kept its intact rows, and fetching the other receipts from the gateways"
         );
         self.execute_request(writer, None)
     }

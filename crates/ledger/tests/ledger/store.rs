@@ -4,8 +4,9 @@ use crate::books::{Books, Clearing, build_example};
 use nexbridge_ledger::{
     ErrorKind, LEDGER_FILE_NAME, LedgerReader, LedgerWriter, back_up_ledger, restore_ledger,
 };
-use nexbridge_settlement::store::{MemoryStore, StoreRequest};
+use nexbridge_settlement::store::{MemoryStore, ReplicaSlot, StoreRequest};
 use nexbridge_settlement::{Price, Reading, Registers, Sample};
+use nexbridge_types::NodeId;
 use rand::{Rng, SeedableRng};
 use std::os::unix::fs::PermissionsExt;
 
@@ -53,6 +54,12 @@ fn sqlite_store_answers_like_the_reference_store() {
                     charge_step: rng.random(),
                     ..Sample::default()
                 }),
+                replicas: [(
+                    (NodeId(1), ReplicaSlot::Reading(rng.random_range(0..4))),
+                    rng.random_bool(0.7).then(|| vec![rng.random()]),
+                )]
+                .into(),
+                has_newest_receipt: rng.random(),
                 read_sequence: Some(rng.random_range(0..=INTERVAL_COUNT)),
             };
             let response = writer.execute_request(&request).unwrap();
@@ -64,7 +71,7 @@ fn sqlite_store_answers_like_the_reference_store() {
             );
             let (_, state) = LedgerWriter::open(&directory, books.get_owner(0), Price(0)).unwrap();
             let expected = reference.read_state();
-            assert_eq!(state.gap, expected.gap, "seed {seed}");
+            assert_eq!(state.gaps, expected.gaps, "seed {seed}");
             assert_eq!(format!("{state:?}"), format!("{expected:?}"), "seed {seed}");
         }
     }
@@ -120,4 +127,29 @@ fn gap_is_reported_only_for_the_intervals_that_it_covers() {
     let reader = books.write_ledger(0, Vec::new());
     let has_gaps = [0, 1, 2].map(|interval| reader.has_gap(&(interval..=interval)).unwrap());
     assert_eq!(has_gaps, [false, true, false]);
+}
+
+#[test]
+fn restored_ledger_is_incomplete_until_it_has_the_newest_receipt() {
+    let books = build_example(|_, _| {});
+    let (data, backup) = (
+        books.get_data_path(0),
+        books.directory.path().join("backup"),
+    );
+    books.write_ledger(0, Vec::new());
+    let list_gaps = || {
+        let reader = LedgerReader::open(&data).unwrap();
+        [0..=1, 0..=2].map(|intervals| reader.has_gap(&intervals).unwrap())
+    };
+    back_up_ledger(&data, &backup).unwrap();
+    assert_eq!(list_gaps(), [false, false]);
+    restore_ledger(&backup, &data).unwrap();
+    assert_eq!(list_gaps(), [false, true]);
+    let (mut writer, state) = LedgerWriter::open(&data, books.get_owner(0), Price(0)).unwrap();
+    let request = StoreRequest {
+        has_newest_receipt: state.is_restored,
+        ..StoreRequest::default()
+    };
+    writer.execute_request(&request).unwrap();
+    assert_eq!(list_gaps(), [false, false]);
 }

@@ -3,9 +3,10 @@
 use super::certificates::Subject;
 use super::command::Item;
 use super::prices::PriceList;
+use super::replies::Query;
 use super::tables::StoredSignature;
-use crate::transport::message::{Message, encode_tagged};
-use crate::{Certified, Header};
+use crate::transport::message::{Message, Reply, RequestId, encode_tagged};
+use crate::{Certified, Header, encode};
 use nexbridge_log::Transmit;
 use nexbridge_types::{NodeId, ServiceOutput, Signed};
 use serde::{Deserialize, Serialize};
@@ -26,6 +27,10 @@ pub(super) enum PeerMessage {
     SignatureRequest(Vec<Subject>),
     /// A site has a header that the sender lacks.
     UnknownHeader(Certified<Header>),
+    /// A request for saved receipts from the sender's neighbor, which the sender's log cannot answer.
+    SiteQuery(NodeId, RequestId, Query),
+    /// The answer, for that neighbor.
+    SiteReply(NodeId, RequestId, Reply),
 }
 
 #[derive(Default)]
@@ -49,6 +54,15 @@ impl Links {
 
     pub fn send_to_site(&mut self, peer: NodeId, message: &Message) {
         self.outputs.push(message.build_output(peer));
+    }
+
+    pub fn has_gateway_link(&self) -> bool {
+        self.up_peers.iter().any(|peer| peer.is_gateway())
+    }
+
+    pub fn send_reply(&mut self, peer: NodeId, id: RequestId, reply: &Reply) {
+        let body = encode(reply);
+        self.send_to_site(peer, &Message::Reply { id, body });
     }
 
     pub fn send_to_sites(&mut self, message: &Message) {

@@ -4,13 +4,20 @@ use super::certificates::Certifier;
 use super::command::ReceiptReader;
 use super::store::Store;
 use super::tables::{CHAINS, HEADERS, RECEIPTS, ReceiptRow, read_last_receipt};
-use crate::transport::message::{MAX_HEADER_BATCH_COUNT, Reply};
-use crate::{AcknowledgedReceipt, Certified, Header, Interval, ReceiptHash, Sequence};
+use crate::transport::message::{MAX_BODY_LENGTH, MAX_HEADER_BATCH_COUNT, Reply};
+use crate::{AcknowledgedReceipt, Certified, Header, Interval, ReceiptHash, Sequence, encode};
 use nexbridge_types::NodeId;
+use serde::{Deserialize, Serialize};
 use std::io;
+use std::ops::Range;
+
+/// Bounds the work for one `Request::History`.
+const MAX_HISTORY_LOOKUP_COUNT: usize = 1_024;
+/// The tag of a reply and the length of its list.
+const MAX_REPLY_PREFIX_LENGTH: usize = 3;
 
 /// A request without the content that goes into the log.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum Query {
     Headers {
         first_interval: Interval,
@@ -22,7 +29,11 @@ pub(super) enum Query {
     },
     Acknowledgement {
         site: NodeId,
-        sequence: Option<Sequence>,
+    },
+    History {
+        site: NodeId,
+        gaps: Vec<Range<Sequence>>,
+        max_count: u8,
     },
     /// The site holds receipts up to `last_sequence`, and has just returned `restored_sequence`.
     NextRestore {
@@ -39,6 +50,7 @@ impl Query {
             Self::Headers { .. } => None,
             Self::Receipt { site, .. }
             | Self::Acknowledgement { site, .. }
+            | Self::History { site, .. }
             | Self::NextRestore { site, .. } => Some(site),
         }
     }
@@ -57,10 +69,10 @@ pub(super) struct Situation<'a> {
 pub(super) fn build_reply(
     certifier: &mut Certifier<impl Store>,
     situation: &Situation,
-    query: Query,
+    query: &Query,
 ) -> io::Result<Option<Reply>> {
     let store = certifier.store;
-    match query {
+    match *query {
         Query::Headers { first_interval } => {
             let mut headers = Vec::from_iter(situation.newest_header.cloned());
             let batch = HEADERS.scan(
@@ -86,18 +98,34 @@ pub(super) fn build_reply(
                 Some(Reply::Accepted(certifier.certify(row.acknowledgement)?)),
             ),
             Some(row) if row.acknowledgement.sequence >= sequence => {
-                build_receipt_reply(certifier, &row, row.acknowledgement.sequence)
+                build_receipt_reply(certifier, &row, situation.is_current)
             }
             _ => Ok((!situation.is_pending).then_some(Reply::Missing)),
         },
-        Query::Acknowledgement { site, sequence } => {
-            let Some(chain) = CHAINS.get(store, [site.0, 0])? else {
-                return Ok(situation.is_current.then_some(Reply::Missing));
-            };
-            match RECEIPTS.get(store, [sequence.unwrap_or(chain.last_sequence), site.0])? {
-                Some(row) => build_receipt_reply(certifier, &row, chain.last_sequence),
-                None => Ok(None),
+        Query::Acknowledgement { site } => match read_last_receipt(store, site)? {
+            Some(row) if row.is_decided => {
+                build_receipt_reply(certifier, &row, situation.is_current)
             }
+            // Its decision needs a log that commits, for which the site's power must not wait.
+            Some(row) => {
+                let earlier = 0..row.acknowledgement.sequence;
+                let receipt = read_history(certifier, site, &[earlier], 1)?.pop();
+                Ok(receipt
+                    .filter(|_| !situation.is_current)
+                    .map(|receipt| Reply::Acknowledged {
+                        receipt: Box::new(receipt),
+                        is_newest: false,
+                    }))
+            }
+            None => Ok(situation.is_current.then_some(Reply::Missing)),
+        },
+        Query::History {
+            site,
+            ref gaps,
+            max_count,
+        } => {
+            let receipts = read_history(certifier, site, gaps, max_count)?;
+            Ok((situation.is_current || !receipts.is_empty()).then_some(Reply::History(receipts)))
         }
         Query::NextRestore {
             site,
@@ -128,13 +156,43 @@ pub(super) fn build_reply(
 fn build_receipt_reply(
     certifier: &mut Certifier<impl Store>,
     row: &ReceiptRow,
-    last_sequence: Sequence,
+    is_newest: bool,
 ) -> io::Result<Option<Reply>> {
     let receipt = read_acknowledged_receipt(certifier, &mut ReceiptReader::default(), row)?;
     Ok(receipt.map(|receipt| Reply::Acknowledged {
         receipt: Box::new(receipt),
-        last_sequence,
+        is_newest,
     }))
+}
+
+/// Returns the newest receipts of `site` in `gaps` that the log has: at most `max_count`, and no more
+/// than a reply holds.
+fn read_history(
+    certifier: &mut Certifier<impl Store>,
+    site: NodeId,
+    gaps: &[Range<Sequence>],
+    max_count: u8,
+) -> io::Result<Vec<AcknowledgedReceipt>> {
+    let (mut reader, mut receipts) = (ReceiptReader::default(), Vec::new());
+    let mut length = MAX_REPLY_PREFIX_LENGTH;
+    let sequences = gaps.iter().flat_map(|gap| gap.clone().rev());
+    for sequence in sequences.take(MAX_HISTORY_LOOKUP_COUNT) {
+        let Some(row) = RECEIPTS.get(certifier.store, [sequence, site.0])? else {
+            continue;
+        };
+        let Some(receipt) = read_acknowledged_receipt(certifier, &mut reader, &row)? else {
+            continue;
+        };
+        length += encode(&receipt).len();
+        if length > MAX_BODY_LENGTH {
+            break;
+        }
+        receipts.push(receipt);
+        if receipts.len() >= max_count.into() {
+            break;
+        }
+    }
+    Ok(receipts)
 }
 
 /// Returns `None` while the receipt is undecided, or one of its headers has yet to be restored.

@@ -2,12 +2,12 @@
 
 use super::certificates::Certifier;
 use super::inbox::Inbox;
-use super::links::Links;
+use super::links::{Links, PeerMessage};
 use super::replies::{Query, Situation, build_reply};
 use super::store::Store;
 use super::tables::HEADERS;
-use crate::transport::message::{MAX_HEADER_BATCH_COUNT, Message, Reply, Request, RequestId};
-use crate::{Certified, Header, encode};
+use crate::transport::message::{MAX_HEADER_BATCH_COUNT, Reply, Request, RequestId};
+use crate::{Certified, Header};
 use nexbridge_types::{Instant, Manifest, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -22,7 +22,6 @@ pub(super) struct Context<'a, S> {
     pub links: &'a mut Links,
 }
 
-#[derive(Clone, Copy)]
 struct Waiter {
     peer: NodeId,
     id: RequestId,
@@ -57,9 +56,16 @@ impl Requests {
                 sequence,
                 receipt_hash,
             },
-            Request::Acknowledgement { site, sequence } => {
-                Query::Acknowledgement { site, sequence }
-            }
+            Request::Acknowledgement { site } => Query::Acknowledgement { site },
+            Request::History {
+                site,
+                gaps,
+                max_count,
+            } => Query::History {
+                site,
+                gaps,
+                max_count,
+            },
             Request::Submit(receipt) => {
                 let receipt = &submitted.insert(receipt).value;
                 Query::Receipt {
@@ -98,14 +104,17 @@ impl Requests {
                 }
             }
         };
-        let waiter = Waiter { peer, id, query };
-        let mut reply = find_reply(context, query, true)?;
+        let mut reply = find_reply(context, &query, true)?;
+        let is_for_receipts = !matches!(query, Query::Headers { .. } | Query::NextRestore { .. });
+        if is_for_receipts && !context.is_current && matches!(reply, None | Some(Reply::Missing)) {
+            (context.links).send_to_gateways(&PeerMessage::SiteQuery(peer, id, query.clone()));
+        }
         if let Some(receipt) = submitted.filter(|_| reply == Some(Reply::Missing)) {
             context.inbox.push_receipt(context.now, receipt);
             reply = None;
         }
         if let Some(reply) = reply {
-            send_reply(context, &waiter, &reply);
+            context.links.send_reply(peer, id, &reply);
         } else if let Some(site) = query
             .get_site()
             .filter(|site| context.manifest.find_member(*site).is_some())
@@ -114,7 +123,7 @@ impl Requests {
             waiters.retain(|other| {
                 std::mem::discriminant(&other.query) != std::mem::discriminant(&query)
             });
-            waiters.push(waiter);
+            waiters.push(Waiter { peer, id, query });
         }
         Ok(())
     }
@@ -123,8 +132,8 @@ impl Requests {
         for site in std::mem::take(&mut self.changed_sites) {
             for waiter in self.waiters.remove(&site).unwrap_or_default() {
                 // The other gateways' signatures are normally on their way.
-                match find_reply(context, waiter.query, false)? {
-                    Some(reply) => send_reply(context, &waiter, &reply),
+                match find_reply(context, &waiter.query, false)? {
+                    Some(reply) => context.links.send_reply(waiter.peer, waiter.id, &reply),
                     None => self.waiters.entry(site).or_default().push(waiter),
                 }
             }
@@ -148,15 +157,15 @@ fn restore_headers(
     Ok(())
 }
 
-fn find_reply(
+pub(super) fn find_reply(
     context: &mut Context<impl Store>,
-    query: Query,
+    query: &Query,
     requests_signatures: bool,
 ) -> io::Result<Option<Reply>> {
     let situation = Situation {
         newest_header: context.newest_header,
         is_current: context.is_current,
-        is_pending: matches!(query, Query::Receipt { site, receipt_hash, .. } if context.inbox.is_pending(context.now, site, &receipt_hash)),
+        is_pending: matches!(*query, Query::Receipt { site, receipt_hash, .. } if context.inbox.is_pending(context.now, site, &receipt_hash)),
     };
     let mut certifier = Certifier::new(context.store, &context.manifest.parameters);
     let reply = build_reply(&mut certifier, &situation, query)?
@@ -168,14 +177,4 @@ fn find_reply(
             .extend(certifier.incomplete_subjects);
     }
     Ok(reply)
-}
-
-fn send_reply(context: &mut Context<impl Store>, waiter: &Waiter, reply: &Reply) {
-    context.links.send_to_site(
-        waiter.peer,
-        &Message::Reply {
-            id: waiter.id,
-            body: encode(reply),
-        },
-    );
 }

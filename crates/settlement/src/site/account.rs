@@ -6,14 +6,14 @@ use super::recorder::Recorder;
 use crate::store::{Gap, Migration, StoreRequest, StoredState};
 use crate::{
     AcknowledgedReceipt, Acknowledgement, Amount, Certified, Entry, Header, Interval, Opening,
-    Reading, Receipt, Sample, Schedule, Sequence, Statement, StatementKey,
+    Reading, Receipt, Sample, Schedule, SealedStatement, Sequence, Statement, StatementKey,
 };
-use nexbridge_types::{BatteryReading, FleetTime, SecretKey, Signed};
+use nexbridge_types::{BatteryReading, FleetTime, Signed};
 
 struct SavedReceipt {
     acknowledgement: Acknowledgement,
-    statement_key: StatementKey,
-    /// `None` if the site has lost both its disk and the secret that sealed it.
+    entry: Entry,
+    /// `None` if neither the site nor its neighbors have its key.
     statement: Option<Statement>,
 }
 
@@ -29,7 +29,7 @@ impl SavedReceipt {
         let acknowledgement = entry.acknowledgement.as_ref();
         Self {
             acknowledgement: acknowledgement.expect("the entry is saved").value,
-            statement_key: entry.statement_key,
+            entry: entry.clone(),
             statement,
         }
     }
@@ -48,6 +48,7 @@ pub(super) struct Account {
     /// The unacknowledged readings of earlier processes that the neighbors have returned.
     pub restored_readings: Vec<Reading>,
     migration: Option<Migration>,
+    pub is_restored: bool,
     /// Changes for the next store request.
     unstored: StoreRequest,
 }
@@ -82,8 +83,34 @@ impl Account {
             is_meter_current: false,
             restored_readings: Vec::new(),
             migration: state.migration,
+            is_restored: state.is_restored,
             unstored: StoreRequest::default(),
         }
+    }
+
+    /// Takes over what `previous` has learned while the store was not open.
+    pub fn merge_previous(&mut self, previous: Self) {
+        let mut readings = previous.restored_readings;
+        readings.extend(previous.recorder.iter().flat_map(Recorder::get_readings));
+        self.restore_readings(readings);
+        if let Some(saved) = previous
+            .saved
+            .filter(|saved| self.is_newer(saved.acknowledgement.sequence))
+        {
+            self.adopt_entry(saved.entry);
+        }
+        self.unstored.read_sequence = previous.unstored.read_sequence;
+    }
+
+    /// Whether `sequence` follows the newest acknowledged receipt.
+    pub fn is_newer(&self, sequence: Sequence) -> bool {
+        Some(sequence) > self.get_acknowledgement().map(|last| last.sequence)
+    }
+
+    /// Returns the keys of the statements that may be the newest at the gateways.
+    pub fn list_statement_keys(&self) -> Vec<StatementKey> {
+        let saved = self.saved.iter().map(|saved| &saved.entry);
+        Vec::from_iter(saved.chain(&self.pending).map(|entry| entry.statement_key))
     }
 
     pub fn get_acknowledgement(&self) -> Option<&Acknowledgement> {
@@ -169,7 +196,7 @@ impl Account {
                 last_sample,
                 position: previous.map_or(Amount::ZERO, |statement| statement.position),
                 period_total,
-                previous_key: saved.statement_key,
+                previous_key: saved.entry.statement_key,
                 ..Statement::default()
             },
             is_final: false,
@@ -185,12 +212,10 @@ impl Account {
         self.pending = Some(entry);
     }
 
-    /// Adopts `saved` even over the site's own pending receipt. Returns false if it is not newer than
-    /// the last one adopted.
-    pub fn adopt_receipt(&mut self, saved: &AcknowledgedReceipt, secret: &SecretKey) -> bool {
-        let acknowledgement = saved.acknowledgement.value;
-        let last_sequence = self.get_acknowledgement().map(|last| last.sequence);
-        if Some(acknowledgement.sequence) <= last_sequence {
+    /// Adopts `saved` even over the site's own pending receipt. `key` is that of its statement. Returns
+    /// false if it is not newer than the last one adopted.
+    pub fn adopt_receipt(&mut self, saved: &AcknowledgedReceipt, key: StatementKey) -> bool {
+        if !self.is_newer(saved.acknowledgement.value.sequence) {
             return false;
         }
         let own = (self.pending).take_if(|own| own.receipt.value == saved.receipt.value);
@@ -198,20 +223,21 @@ impl Account {
         if own.is_none() && saved.headers.len() != saved.receipt.value.intervals.len() {
             return false;
         }
-        self.pending = None;
-        let entry = match own {
+        self.adopt_entry(match own {
             Some(own) => Entry {
                 receipt: saved.receipt.clone(),
                 acknowledgement: Some(saved.acknowledgement.clone()),
                 ..own
             },
-            None => {
-                let key = saved.receipt.value.statement.derive_key(secret);
-                Entry::from_acknowledged(saved.clone(), key)
-            }
-        };
+            None => Entry::from_acknowledged(saved.clone(), key),
+        });
+        true
+    }
+
+    fn adopt_entry(&mut self, entry: Entry) {
+        self.pending = None;
         let saved = SavedReceipt::new(&entry);
-        let next_interval = acknowledgement.next_interval;
+        let next_interval = saved.acknowledgement.next_interval;
         let billed = match &saved.statement {
             Some(statement) => Some(statement.last_sample),
             None => {
@@ -230,17 +256,38 @@ impl Account {
         }
         self.saved = Some(saved);
         self.unstored.entries.push(entry);
-        true
     }
 
-    /// Stores the receipt that `gap` names.
-    pub fn restore_receipt(&mut self, saved: AcknowledgedReceipt, gap: Gap, secret: &SecretKey) {
-        let statement = &saved.receipt.value.statement;
-        let own_key = statement.derive_key(secret);
-        let key = statement
-            .open(&own_key)
-            .map_or(gap.statement_key, |_| own_key);
-        (self.unstored.entries).push(Entry::from_acknowledged(saved, key));
+    /// The gateways have no receipt after `sequence`.
+    pub fn confirm_newest_receipt(&mut self, sequence: Sequence) {
+        if self.get_acknowledgement().map(|last| last.sequence) == Some(sequence) {
+            self.unstored.has_newest_receipt |= std::mem::take(&mut self.is_restored);
+        }
+    }
+
+    /// Stores those of `receipts` that lie in `gap`. They are sorted from the newest to the oldest.
+    pub fn restore_receipts(
+        &mut self,
+        receipts: &[AcknowledgedReceipt],
+        gap: &Gap,
+        find_key: impl Fn(&SealedStatement) -> Option<StatementKey>,
+    ) {
+        let mut chained_key = gap.statement_key;
+        for saved in receipts {
+            let receipt = &saved.receipt.value;
+            let is_queued = |entry: &Entry| entry.get_sequence() == receipt.sequence;
+            if !gap.sequences.contains(&receipt.sequence) {
+                continue;
+            }
+            let key = find_key(&receipt.statement).unwrap_or(chained_key);
+            if !self.unstored.entries.iter().any(is_queued) {
+                (self.unstored.entries).push(Entry::from_acknowledged(saved.clone(), key));
+            }
+            match receipt.statement.open(&key) {
+                Some(statement) => chained_key = statement.previous_key,
+                None => break,
+            }
+        }
     }
 
     pub fn store_undated_sample(&mut self, sample: Sample) {
@@ -251,14 +298,16 @@ impl Account {
         self.unstored.read_sequence = Some(sequence);
     }
 
-    pub fn take_store_request(&mut self) -> Option<StoreRequest> {
+    /// Returns `None` if there is nothing to do, unless `is_required`.
+    pub fn take_store_request(&mut self, is_required: bool) -> Option<StoreRequest> {
         let mut request = std::mem::take(&mut self.unstored);
         if let Some(recorder) = &mut self.recorder {
             request.readings = recorder.take_unstored_readings();
         }
         let has_changes = !request.readings.is_empty()
             || !request.entries.is_empty()
-            || request.undated_sample.is_some();
-        (has_changes || request.read_sequence.is_some()).then_some(request)
+            || request.undated_sample.is_some()
+            || request.has_newest_receipt;
+        (is_required || has_changes || request.read_sequence.is_some()).then_some(request)
     }
 }

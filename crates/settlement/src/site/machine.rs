@@ -12,7 +12,7 @@ use super::undated::UndatedReadings;
 use super::wire::ClearingMessage;
 use crate::store::{Gap, StoreRequest, StoreResponse, StoredState};
 use crate::transport::{Event, Uplink};
-use crate::{AcknowledgedReceipt, Entry, Interval, Schedule};
+use crate::{AcknowledgedReceipt, Entry, Interval, Receipt, Schedule, Sequence, StatementKey};
 use ed25519_dalek::SigningKey;
 use nexbridge_types::{
     BatteryReading, Channel, FleetTime, Instant, NodeManifest, SecretKey, Service, ServiceEvent,
@@ -28,12 +28,14 @@ use std::time::Duration;
 const FIRST_READING_TIMEOUT: Duration = Duration::from_secs(5);
 /// Battery events come every second, so a longer gap than this is a pause of the process.
 const MAX_BATTERY_EVENT_GAP: Duration = Duration::from_secs(3);
-/// How long a site that has the time waits for absent neighbors to return its readings.
+/// How long a site that has the time waits for its store and for absent neighbors to return its readings.
 const RESTORE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A site that needs the newest receipt asks again this long after a stale gateway's answer.
+const STALE_ANSWER_DELAY: Duration = Duration::from_secs(2);
 
 /// The meter follows the battery only after the readings of earlier processes, which precede its own.
 enum Restoration {
-    /// The site lacks the time or its store.
+    /// The site lacks the time.
     NotStarted,
     Waiting {
         deadline: Instant,
@@ -61,8 +63,12 @@ pub struct SiteSettlement {
     rng: ChaCha20Rng,
     uplink: Uplink,
     clock: Option<Clock>,
-    /// `None` until the store has opened.
-    account: Option<Account>,
+    /// Until the store opens, it works like that of an empty disk, but builds no receipt.
+    account: Account,
+    is_store_open: bool,
+    /// The gateways' newest receipt, while the neighbors may still return the key of its statement,
+    /// and `is_newest` of its event.
+    unopened_receipt: Option<(AcknowledgedReceipt, bool)>,
     headers: HeaderBuffer,
     clearing: Option<(Draft, Clearing)>,
     retirement: Retirement,
@@ -76,16 +82,27 @@ pub struct SiteSettlement {
     replicas: Replicas,
     restoration: Restoration,
     timer: Timer,
-    /// The entries of the outstanding store request.
-    unstored_entries: Option<Vec<Entry>>,
-    /// The part of the history that is being fetched.
-    gap: Option<Gap>,
+    outstanding_request: Option<StoreRequest>,
+    /// Whether the neighbors' replicas need a store request.
+    are_replicas_due: bool,
+    /// The parts of the history that are being fetched.
+    gaps: Vec<Gap>,
+    /// Whether the gateways lack those parts too.
+    are_gaps_permanent: bool,
+    /// The sequence and the last interval of the newest receipt that the store holds as saved.
+    stored_sequence: Option<Sequence>,
     saved_interval: Option<Interval>,
     /// Whether the gateways are known to hold the site's opening registers.
     is_enrolled: bool,
     /// `None` before the first output.
     is_power_held: Option<bool>,
     outputs: VecDeque<ServiceOutput>,
+}
+
+fn build_account(state: StoredState, secret: &SecretKey, manifest: &NodeManifest) -> Account {
+    let schedule = Schedule::new(&manifest.parameters);
+    let limits = Limits::new(&manifest.member.compute_peak_nameplate());
+    Account::new(state, schedule, limits, ChargeMask::from_secret(secret))
 }
 
 impl SiteSettlement {
@@ -100,7 +117,7 @@ impl SiteSettlement {
         let schedule = Schedule::new(&manifest.parameters);
         let mut uplink = Uplink::new(manifest, rng.random());
         // The store may be old or empty, or may never open.
-        uplink.request_acknowledgement(Instant::default(), None);
+        uplink.request_acknowledgement(Instant::default());
         Self {
             secret: secret.clone(),
             signing_key: secret.derive_signing_key(),
@@ -109,7 +126,9 @@ impl SiteSettlement {
             rng,
             uplink,
             clock: None,
-            account: None,
+            account: build_account(StoredState::default(), secret, manifest),
+            is_store_open: false,
+            unopened_receipt: None,
             headers: HeaderBuffer::default(),
             clearing: None,
             retirement: Retirement::default(),
@@ -120,8 +139,11 @@ impl SiteSettlement {
             replicas: Replicas::new(secret, manifest),
             restoration: Restoration::NotStarted,
             timer: Timer::new(schedule, manifest.member.id),
-            unstored_entries: None,
-            gap: None,
+            outstanding_request: None,
+            are_replicas_due: false,
+            gaps: Vec::new(),
+            are_gaps_permanent: false,
+            stored_sequence: None,
             saved_interval: None,
             is_enrolled: false,
             is_power_held: None,
@@ -136,8 +158,8 @@ impl SiteSettlement {
 
     /// Returns the time from which periodic events have an effect again. See [`super::WakeFilter`].
     pub fn get_deferral_deadline(&self) -> Option<Instant> {
-        let account = (self.account.as_ref()).filter(|account| account.is_meter_current)?;
-        account.recorder.as_ref().and(self.get_timer_deadline())
+        let is_recording = self.account.is_meter_current && self.account.recorder.is_some();
+        self.get_timer_deadline().filter(|_| is_recording)
     }
 
     fn get_timer_deadline(&self) -> Option<Instant> {
@@ -157,56 +179,47 @@ impl SiteSettlement {
         if task.is_some() {
             self.store_open_reading();
         }
-        let Some(readings) = (self.account.as_ref()).and_then(Account::get_unacknowledged_readings)
-        else {
+        if task == Some(Task::StoreIntervalEnd) {
+            self.replicas.schedule_new_readings();
+        }
+        let Some(readings) = self.account.get_unacknowledged_readings() else {
             return;
         };
-        self.replicas.send_to_new_sessions(readings, &mut self.rng);
-        match task {
-            Some(Task::StorePeriodically) => {
-                self.replicas.send_to_next_peer(readings, &mut self.rng)
-            }
-            Some(Task::StoreIntervalEnd) => {
-                self.replicas.send_to_all_peers(readings, &mut self.rng)
-            }
-            None => {}
+        let list_keys = || self.account.list_statement_keys();
+        (self.replicas).send_due_readings(readings, list_keys, &mut self.rng);
+        if task == Some(Task::StorePeriodically) {
+            (self.replicas).send_to_next_peer(&readings[readings.len() - 1], &mut self.rng);
         }
     }
 
     /// Makes the next store request include the newest registers. Call it before an exit.
     pub fn store_open_reading(&mut self) {
-        if let Some(recorder) = self
-            .account
-            .as_mut()
-            .and_then(|account| account.recorder.as_mut())
-        {
+        if let Some(recorder) = &mut self.account.recorder {
             recorder.store_open_reading();
         }
     }
 
     /// Call it after [`Service::poll_output`] has returned `None`.
     pub fn poll_store_request(&mut self) -> Option<StoreRequest> {
-        let account = self
-            .account
-            .as_mut()
-            .filter(|_| self.unstored_entries.is_none())?;
-        let request = account.take_store_request()?;
-        self.unstored_entries = Some(request.entries.clone());
+        if !self.is_store_open || self.outstanding_request.is_some() {
+            return None;
+        }
+        let are_replicas_due = std::mem::take(&mut self.are_replicas_due);
+        let mut request = self.account.take_store_request(are_replicas_due)?;
+        self.outstanding_request = Some(request.clone());
+        request.replicas = self.replicas.take_changes();
         Some(request)
     }
 
     pub fn handle_store_response(&mut self, now: Instant, response: StoreResponse) {
         match response {
             StoreResponse::Opened(state) => self.open_account(now, *state),
-            StoreResponse::Stored { gap, entry } => {
-                let entries = self
-                    .unstored_entries
-                    .take()
-                    .expect("a request is outstanding");
-                for entry in &entries {
+            StoreResponse::Stored { gaps, entry } => {
+                let request = (self.outstanding_request.take()).expect("a request is outstanding");
+                for entry in &request.entries {
                     self.handle_stored_entry(now, entry);
                 }
-                self.fetch_gap(now, gap);
+                self.fetch_gaps(now, gaps);
                 if let Some(saved) = entry.and_then(|entry| entry.to_acknowledged()) {
                     self.uplink.restore_acknowledgement(now, saved);
                 }
@@ -214,27 +227,26 @@ impl SiteSettlement {
         }
     }
 
-    fn open_account(&mut self, now: Instant, state: StoredState) {
+    fn open_account(&mut self, now: Instant, mut state: StoredState) {
         if self.is_enrolled {
-            self.uplink.request_acknowledgement(now, None);
+            self.uplink.request_acknowledgement(now);
         }
         self.is_enrolled |= state.last_saved.is_some();
+        self.is_store_open = true;
         self.clearing = None;
-        self.unstored_entries = None;
-        self.saved_interval = None;
-        self.gap = None;
-        self.fetch_gap(now, state.gap);
+        (self.stored_sequence, self.saved_interval) = (None, None);
+        self.gaps.clear();
+        self.fetch_gaps(now, std::mem::take(&mut state.gaps));
+        (self.replicas).handle_opened_store(std::mem::take(&mut state.replicas));
+        self.replicas.schedule_all_readings();
         self.undated_readings.earlier_sample = state.undated_sample;
-        let limits = Limits::new(&self.manifest.member.nameplate);
-        let charge_mask = ChargeMask::from_secret(&self.secret);
-        let mut account = Account::new(state.clone(), self.schedule, limits, charge_mask);
-        // A store that reopens is empty, and the readings in memory are still valid.
-        if let Some(readings) =
-            (self.account.as_ref()).and_then(Account::get_unacknowledged_readings)
-        {
-            account.restore_readings(readings.to_vec());
+        let canceled_request = self.outstanding_request.take();
+        if let Some(sequence) = canceled_request.and_then(|request| request.read_sequence) {
+            self.account.request_entry(sequence);
         }
-        self.account = Some(account);
+        let account = build_account(state.clone(), &self.secret, &self.manifest);
+        let previous = std::mem::replace(&mut self.account, account);
+        self.account.merge_previous(previous);
         let newest = state.pending.as_ref().or(state.last_saved.as_ref());
         self.report_history(now, newest);
         for entry in state.last_saved.iter().chain(&state.pending) {
@@ -243,7 +255,7 @@ impl SiteSettlement {
     }
 
     fn report_history(&mut self, now: Instant, newest: Option<&Entry>) {
-        let acknowledgement = self.account.as_ref().and_then(Account::get_acknowledgement);
+        let acknowledgement = self.account.get_acknowledgement();
         let headers = newest.map_or(&[][..], |entry| &entry.headers);
         (self.uplink).set_history(now, acknowledgement.map(|last| last.sequence), headers);
     }
@@ -251,7 +263,7 @@ impl SiteSettlement {
     /// A receipt leaves the site only once it is durable, because a neighbor's record may match it.
     fn handle_stored_entry(&mut self, now: Instant, entry: &Entry) {
         let receipt = &entry.receipt.value;
-        let pending = self.account.as_ref().and_then(Account::get_pending_receipt);
+        let pending = self.account.get_pending_receipt();
         if entry.acknowledgement.is_none() && pending == Some(&entry.receipt) {
             // The site's key may have changed since it signed.
             (self.uplink).submit_receipt(now, Signed::new(receipt.clone(), &self.secret));
@@ -259,20 +271,30 @@ impl SiteSettlement {
         } else if entry.acknowledgement.is_some()
             && receipt.get_last_interval() >= self.saved_interval
         {
+            self.stored_sequence = Some(receipt.sequence);
             self.saved_interval = receipt.get_last_interval();
             self.report_history(now, Some(entry));
         }
     }
 
-    fn fetch_gap(&mut self, now: Instant, gap: Option<Gap>) {
-        if let Some(gap) = gap.filter(|gap| self.gap != Some(*gap)) {
-            self.uplink.request_acknowledgement(now, Some(gap.sequence));
+    fn fetch_gaps(&mut self, now: Instant, gaps: Vec<Gap>) {
+        if gaps != self.gaps {
+            let ranges = gaps.iter().map(|gap| gap.sequences.clone()).collect();
+            self.uplink.request_history(now, ranges);
+            (self.gaps, self.are_gaps_permanent) = (gaps, false);
         }
-        self.gap = gap;
+    }
+
+    /// Whether the store holds every receipt that the gateways can return. It reports the gaps before
+    /// a receipt only when it has stored that receipt.
+    fn is_history_stored(&self) -> bool {
+        let next_sequence = self.stored_sequence.map_or(0, |sequence| sequence + 1);
+        (self.gaps.is_empty() || self.are_gaps_permanent)
+            && self.account.is_newer(next_sequence + 1)
     }
 
     fn handle_battery(&mut self, now: Instant, reading: Option<&BatteryReading>) {
-        if let Some(reading) = reading.filter(|_| self.clock.is_none() || self.account.is_none()) {
+        if let Some(reading) = reading.filter(|_| self.clock.is_none()) {
             self.undated_readings.handle_reading(now, reading);
         }
         let Some(time) = self.clock.map(|clock| clock.read(now)) else {
@@ -280,9 +302,6 @@ impl SiteSettlement {
         };
         self.close_intervals(now);
         self.pause_deadline = Some(now + MAX_BATTERY_EVENT_GAP);
-        let Some(account) = &mut self.account else {
-            return;
-        };
         match (reading, &mut self.restoration) {
             (
                 Some(reading),
@@ -291,42 +310,80 @@ impl SiteSettlement {
                 },
             ) => battery_readings.push((now, *reading)),
             (Some(reading), _) => {
-                account.handle_reading(time, reading);
+                self.account.handle_reading(time, reading);
                 self.last_reading = Some((time, *reading));
             }
             (None, _) => {}
         }
-        let power = reading.map(|reading| reading.power).unwrap_or_default();
+        let power = reading.map(|reading| reading.power);
         self.retirement.update(time, &self.manifest.member, power);
     }
 
     fn handle_uplink_event(&mut self, now: Instant, event: Event) {
         match event {
             Event::Header(header) => self.headers.insert_header(now, header),
-            Event::Acknowledged { receipt, .. } => self.handle_acknowledged(now, *receipt),
-            Event::LoadAcknowledgement(sequence) => {
-                if let Some(account) = &mut self.account {
-                    account.request_entry(sequence);
+            Event::Acknowledged { receipt, is_newest } => {
+                self.is_enrolled = true;
+                self.unopened_receipt = Some((*receipt, is_newest));
+                self.open_newest_receipt(now);
+                let is_unopened = self.unopened_receipt.is_some();
+                if !is_newest && (is_unopened || self.account.is_restored) {
+                    self.uplink
+                        .request_acknowledgement(now + STALE_ANSWER_DELAY);
+                } else if is_unopened {
+                    let peers = self.replicas.list_awaited_peers();
+                    let ids = Vec::from_iter(peers.iter().map(ToString::to_string)).join(", ");
+                    log::warn!(
+                        "the newest receipt was sealed with another key; settlement waits for the key shares of sites {ids}"
+                    );
                 }
             }
+            Event::History(receipts) => {
+                self.are_gaps_permanent = receipts.is_empty();
+                for gap in &self.gaps {
+                    let find_key = |statement: &_| self.replicas.find_statement_key(statement);
+                    self.account.restore_receipts(&receipts, gap, find_key);
+                }
+            }
+            Event::LoadAcknowledgement(sequence) => self.account.request_entry(sequence),
             Event::NoReceipt => {}
         }
     }
 
-    fn handle_acknowledged(&mut self, now: Instant, saved: AcknowledgedReceipt) {
-        self.is_enrolled = true;
-        let Some(account) = &mut self.account else {
+    /// Adopts `unopened_receipt`, unless it needs a key that an absent neighbor may hold.
+    fn open_newest_receipt(&mut self, now: Instant) {
+        let Some((saved, is_newest)) = self.unopened_receipt.take() else {
             return;
         };
-        let sequence = saved.receipt.value.sequence;
-        if let Some(gap) = self.gap.filter(|gap| gap.sequence == sequence) {
-            account.restore_receipt(saved, gap, &self.secret);
+        let Receipt {
+            sequence,
+            statement,
+            ..
+        } = &saved.receipt.value;
+        let key = (self.account.list_statement_keys().into_iter())
+            .find(|key| statement.open(key).is_some())
+            .or_else(|| self.replicas.find_statement_key(statement));
+        // A later receipt, which a stale gateway lacks, contains the key too.
+        let may_get_key =
+            !is_newest || !self.is_store_open || !self.replicas.list_awaited_peers().is_empty();
+        if key.is_none() && may_get_key && self.account.is_newer(*sequence) {
+            self.unopened_receipt = Some((saved, is_newest));
             return;
         }
-        account
-            .restored_readings
-            .extend(self.replicas.take_restored_readings());
-        if account.adopt_receipt(&saved, &self.secret) {
+        self.handle_acknowledged(now, &saved, key.unwrap_or_default());
+        if is_newest {
+            self.account.confirm_newest_receipt(*sequence);
+        }
+    }
+
+    fn handle_acknowledged(
+        &mut self,
+        now: Instant,
+        saved: &AcknowledgedReceipt,
+        key: StatementKey,
+    ) {
+        let account = &mut self.account;
+        if account.adopt_receipt(saved, key) {
             // Its draft would continue an older receipt.
             self.clearing = None;
             // A receipt that waited for the next reading would reveal the time of that reading.
@@ -342,7 +399,7 @@ impl SiteSettlement {
 
     /// Returns whether the restoration is complete.
     fn advance_restoration(&mut self, now: Instant) -> bool {
-        let (Some(account), Some(clock)) = (&mut self.account, self.clock) else {
+        let (account, Some(clock)) = (&mut self.account, self.clock) else {
             return false;
         };
         if matches!(self.restoration, Restoration::NotStarted) {
@@ -356,9 +413,15 @@ impl SiteSettlement {
             battery_readings,
         } = &self.restoration
         else {
+            let late_readings = self.replicas.take_restored_readings();
+            if !late_readings.is_empty() {
+                account.restore_readings(late_readings);
+                self.replicas.schedule_all_readings();
+            }
             return true;
         };
-        if now < *deadline && !self.replicas.have_all_peers_restored() {
+        if now < *deadline && !(self.is_store_open && self.replicas.list_awaited_peers().is_empty())
+        {
             return false;
         }
         let mut readings = self.replicas.take_restored_readings();
@@ -383,7 +446,7 @@ impl SiteSettlement {
 
     /// Returns whether the ended intervals are closed, which takes the time and a reading.
     fn close_intervals(&mut self, now: Instant) -> bool {
-        let (true, Some(account), Some(clock)) =
+        let (true, account, Some(clock)) =
             (self.advance_restoration(now), &mut self.account, self.clock)
         else {
             return false;
@@ -412,13 +475,14 @@ impl SiteSettlement {
     }
 
     fn start_receipt(&mut self, now: Instant) {
-        let Some(account) = self
-            .account
-            .as_mut()
-            .filter(|account| account.get_pending_receipt().is_none())
-        else {
+        let is_history_stored = self.is_history_stored();
+        let account = &mut self.account;
+        if !self.is_store_open
+            || self.unopened_receipt.is_some()
+            || account.get_pending_receipt().is_some()
+        {
             return;
-        };
+        }
         let Some(next_interval) = account.get_acknowledgement().map(|last| last.next_interval)
         else {
             if let Some(draft) = account.build_opening_draft() {
@@ -435,8 +499,9 @@ impl SiteSettlement {
         let Some(mut draft) = account.build_draft(headers) else {
             return;
         };
-        draft.is_final =
-            (self.retirement).is_complete_at(self.schedule.get_end_time(last_interval));
+        // A final receipt leads to the site's removal, after which it can fetch nothing.
+        draft.is_final = is_history_stored
+            && (self.retirement).is_complete_at(self.schedule.get_end_time(last_interval));
         // A final receipt has no links, because the site may be removed before it learns which of them matched.
         if !draft.is_final && self.headers.is_clearing_open(now, last_interval) {
             let headers = draft.list_headers();
@@ -461,27 +526,23 @@ impl SiteSettlement {
 
     fn finish_receipt(&mut self, draft: Draft, links: &[SignedLink]) {
         let entry = draft.into_entry(links, &self.manifest, &self.secret, &mut self.rng);
-        (self
-            .account
-            .as_mut()
-            .expect("a draft comes from the account"))
-        .set_pending_entry(entry);
+        self.account.set_pending_entry(entry);
     }
 
     fn advance(&mut self, now: Instant) {
         while let Some(event) = self.uplink.poll_event() {
             self.handle_uplink_event(now, event);
         }
+        self.open_newest_receipt(now);
         if self.close_intervals(now) && self.clearing.is_none() {
             self.start_receipt(now);
         }
         self.advance_clearing(now);
         self.store_and_replicate_readings(now);
-        if let Some(sample) = (self.undated_readings).take_due_sample(now, self.clock.is_some())
-            && let Some(account) = &mut self.account
-        {
-            account.store_undated_sample(sample);
+        if let Some(sample) = (self.undated_readings).take_due_sample(now, self.clock.is_some()) {
+            self.account.store_undated_sample(sample);
         }
+        self.are_replicas_due |= self.replicas.take_expired_deadline(now);
         (self.outputs).extend(std::iter::from_fn(|| self.replicas.poll_output()));
         // Energy that moved earlier would be in no receipt if the disk were lost.
         let is_power_held = self.clock.is_none() || !self.is_enrolled;
@@ -499,7 +560,7 @@ impl Service for SiteSettlement {
 
     fn handle_event(&mut self, now: Instant, event: &ServiceEvent) {
         self.uplink.handle_event(now, event);
-        self.replicas.handle_event(event);
+        self.replicas.handle_event(now, event);
         match event {
             ServiceEvent::Round(report) => {
                 self.clock = (report.fleet_time.map(|time| Clock(now, time))).or(self.clock);
@@ -515,11 +576,8 @@ impl Service for SiteSettlement {
             }
             ServiceEvent::ManifestChanged(manifest) => {
                 self.manifest = (**manifest).clone();
-                if let Some(account) = &mut self.account {
-                    account.limits = account
-                        .limits
-                        .widen(Limits::new(&manifest.member.nameplate));
-                }
+                self.account.limits =
+                    (self.account.limits).widen(Limits::new(&manifest.member.nameplate));
             }
             _ => {}
         }
@@ -544,6 +602,7 @@ impl Service for SiteSettlement {
         [
             clearing_deadline,
             restore_deadline,
+            self.replicas.get_store_deadline(),
             self.undated_readings.get_store_deadline(),
             self.get_timer_deadline(),
             self.uplink.poll_timeout(),

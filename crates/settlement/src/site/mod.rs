@@ -6,7 +6,8 @@
 //! | `account`, `draft` | Hold the newest receipts, and build the next |
 //! | `headers` | Buffers the headers of unsettled intervals |
 //! | `clearing`, `masks`, `wire` | Mix the balance with the neighbors, and sign the links |
-//! | `replicas` | Keeps unacknowledged readings at the neighbors |
+//! | `replicas`, `key_shares` | Keep unacknowledged readings and statement keys at the neighbors |
+//! | `held_replicas` | Holds the same for the neighbors |
 //! | `timer` | Schedules the writes and the replication of readings |
 //! | `retirement` | Decides whether a receipt is final |
 //! | `wake_filter` | Selects the events that cannot wait in a queue |
@@ -16,6 +17,8 @@ mod account;
 mod clearing;
 mod draft;
 mod headers;
+mod held_replicas;
+mod key_shares;
 mod machine;
 mod masks;
 mod meter;

@@ -83,8 +83,30 @@ fn build_chain(
     chain
 }
 
+/// A process that starts without its predecessor's readings records their energy as one reading in
+/// the earliest interval. This reduces such a reading to its end, if those of later intervals overlap it.
+fn replace_undivided_readings(readings: &mut [Reading]) {
+    let mut spans = Vec::from_iter(
+        (readings
+            .iter()
+            .filter(|reading| reading.start.time < reading.end.time))
+        .map(|reading| (reading.start.time, reading.interval)),
+    );
+    spans.sort_unstable();
+    for reading in readings {
+        let [first_index, end_index] = [reading.start.time, reading.end.time]
+            .map(|time| spans.partition_point(|(start_time, _)| *start_time < time));
+        if let Some(&(_, interval)) = spans.get(first_index..end_index).and_then(<[_]>::last)
+            && interval > reading.interval
+        {
+            *reading = build_empty_reading(interval, reading.end);
+        }
+    }
+}
+
 /// Sorts `readings` for `build_chain`, and omits each one that another of its interval covers.
 fn merge_readings(mut readings: Vec<Reading>) -> Vec<Reading> {
+    replace_undivided_readings(&mut readings);
     readings.sort_by_key(|reading| {
         (
             reading.interval,

@@ -1,70 +1,100 @@
-//! Replicates a site's unacknowledged readings to its neighbors' memory, encrypted to itself.
+//! Replicates a site's unacknowledged readings to its neighbors' stores, encrypted to itself.
 //!
 //! The registers preserve the total energy across a lost disk, but not its division into intervals, nor
 //! a meter reset. A neighbor returns its replicas at the start of every session, because a site cannot
 //! tell an old disk from a current one. All times and lengths are independent of the energy.
+//!
+//! The neighbors also hold what opens the site's newest statement after a change of its secret.
 
+use super::held_replicas::{HeldReplicas, MAX_READING_COUNT, MAX_REPLICA_LENGTH, MAX_SHARE_COUNT};
+use super::key_shares::{KeyShare, combine_shares, split_root};
+use crate::store::{ReplicaChanges, ReplicaKey, ReplicaSlot};
 use crate::transport::message::{decode_tagged, encode_tagged};
-use crate::{Interval, Reading, decode, encode};
+use crate::{Interval, Reading, SealedStatement, StatementKey, decode, encode};
 use chacha20poly1305::aead::Aead;
 use chacha20poly1305::{KeyInit, XChaCha20Poly1305};
-use nexbridge_types::{NodeId, NodeManifest, SecretKey, ServiceEvent, ServiceOutput};
+use nexbridge_types::{Instant, NodeId, NodeManifest, SecretKey, ServiceEvent, ServiceOutput};
 use rand::Rng;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 /// The first byte of a payload. The clearing and the transport share the channel.
 const REPLICA_TAG: u8 = 2;
-/// Per neighbor: two days of 5-minute intervals. The oldest replica is evicted first.
-const MAX_REPLICA_COUNT: usize = 576;
-const MAX_CIPHERTEXT_LENGTH: usize = 160;
-
-#[derive(Clone, Serialize, Deserialize)]
-struct Replica {
-    interval: Interval,
-    nonce: [u8; 24],
-    /// An encrypted [`Reading`].
-    #[serde(with = "serde_bytes")]
-    ciphertext: Vec<u8>,
-}
+/// All neighbors replicate at an interval's end, and one write after this delay stores their readings.
+const STORE_DELAY: Duration = Duration::from_millis(500);
 
 #[derive(Serialize, Deserialize)]
 enum Message {
-    /// Replaces the sender's replicas of these intervals, and deletes those before `first_interval`.
+    /// Replaces these replicas of the sender, and deletes its readings before `first_interval`.
     Store {
         first_interval: Interval,
-        replicas: Vec<Replica>,
+        replicas: Vec<(ReplicaSlot, Vec<u8>)>,
+        share: Option<KeyShare>,
     },
+    /// The sender's open reading. It may be lost or late, and waits for the recipient's next write.
+    Refresh { interval: Interval, bytes: Vec<u8> },
     /// The recipient's own replicas.
-    Restore(Vec<Replica>),
+    Restore {
+        /// False until the sender's store has opened.
+        is_complete: bool,
+        replicas: Vec<(ReplicaSlot, Vec<u8>)>,
+    },
 }
 
-/// Whether `payload` has no effect before the next session starts.
-pub(super) fn is_store_message(payload: &[u8]) -> bool {
+/// Whether `payload` has no effect before the next write or session.
+pub(super) fn is_refresh_message(payload: &[u8]) -> bool {
     matches!(
         decode_tagged(REPLICA_TAG, payload),
-        Some(Message::Store { .. })
+        Some(Message::Refresh { .. })
     )
+}
+
+/// What a neighbor has returned to this process.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Returned {
+    #[default]
+    Nothing,
+    Memory,
+    Everything,
 }
 
 #[derive(Default)]
 struct Peer {
     is_up: bool,
-    /// Whether the peer has sent `Message::Restore` to this process.
-    has_restored: bool,
-    /// Whether the peer's process may lack older readings of this site.
-    needs_all_readings: bool,
-    /// The peer's own readings.
-    replicas: BTreeMap<Interval, Replica>,
+    /// Whether the peer lacks a complete `Message::Restore` in this session.
+    needs_restore: bool,
+    returned: Returned,
+    returned_shares: Vec<KeyShare>,
+    returned_keys: Vec<StatementKey>,
+    /// In this session, the peer has been sent the closed readings before this interval.
+    unsent_interval: Interval,
+    /// Whether a `Message::Store` is due.
+    is_store_due: bool,
+    /// Whether the next one must include `share` and the statement keys.
+    needs_keys: bool,
+    share: Option<KeyShare>,
+}
+
+impl Peer {
+    /// A replica must not replace one that the peer has yet to return.
+    fn accepts_replicas(&self) -> bool {
+        self.is_up && self.returned != Returned::Nothing
+    }
 }
 
 pub(super) struct Replicas {
+    secret: SecretKey,
     cipher: XChaCha20Poly1305,
     /// The neighbors that are sites.
     peers: BTreeMap<NodeId, Peer>,
+    held: HeldReplicas,
+    is_store_open: bool,
+    store_deadline: Option<Instant>,
     /// The number of calls of `send_to_next_peer`.
     rotation_count: usize,
-    restored_readings: Vec<Reading>,
+    restored_readings: BTreeMap<NodeId, Vec<Reading>>,
     outputs: VecDeque<ServiceOutput>,
 }
 
@@ -72,10 +102,14 @@ impl Replicas {
     pub fn new(secret: &SecretKey, manifest: &NodeManifest) -> Self {
         let key = secret.derive_secret("nexbridge v2 reading replica key");
         let mut replicas = Self {
+            secret: secret.clone(),
             cipher: XChaCha20Poly1305::new(&key.into()),
             peers: BTreeMap::new(),
+            held: HeldReplicas::default(),
+            is_store_open: false,
+            store_deadline: None,
             rotation_count: 0,
-            restored_readings: Vec::new(),
+            restored_readings: BTreeMap::new(),
             outputs: VecDeque::new(),
         };
         replicas.set_peers(manifest);
@@ -83,28 +117,50 @@ impl Replicas {
     }
 
     fn set_peers(&mut self, manifest: &NodeManifest) {
-        let mut previous = std::mem::take(&mut self.peers);
-        self.peers = (manifest.neighbors.iter())
-            .filter(|neighbor| !neighbor.id.is_gateway())
-            .map(|neighbor| {
-                (
-                    neighbor.id,
-                    previous.remove(&neighbor.id).unwrap_or_default(),
-                )
-            })
-            .collect();
+        let neighbor_ids = manifest.neighbors.iter().map(|neighbor| neighbor.id);
+        let ids = Vec::from_iter(neighbor_ids.filter(|id| !id.is_gateway()));
+        self.peers.retain(|id, _| ids.contains(id));
+        self.held.retain_owners(|id| ids.contains(&id));
+        let mut shares = split_root(&self.secret, &ids).into_iter();
+        for id in ids {
+            let (peer, share) = (self.peers.entry(id).or_default(), shares.next());
+            if std::mem::replace(&mut peer.share, share) != share {
+                (peer.needs_keys, peer.is_store_due) = (true, true);
+            }
+        }
     }
 
-    pub fn have_all_peers_restored(&self) -> bool {
-        self.peers.values().all(|peer| peer.has_restored)
+    pub fn handle_opened_store(&mut self, stored: BTreeMap<ReplicaKey, Vec<u8>>) {
+        self.held.merge_stored(stored);
+        if !std::mem::replace(&mut self.is_store_open, true) {
+            for id in self.list_peers(|peer| peer.is_up) {
+                self.return_replicas(id);
+            }
+        }
+    }
+
+    /// Returns the neighbors that may hold replicas which this process has not seen.
+    pub fn list_awaited_peers(&self) -> Vec<NodeId> {
+        self.list_peers(|peer| peer.returned != Returned::Everything)
     }
 
     /// Returns the readings that the neighbors have restored since the last call, in no order.
     pub fn take_restored_readings(&mut self) -> Vec<Reading> {
-        std::mem::take(&mut self.restored_readings)
+        let readings = std::mem::take(&mut self.restored_readings);
+        readings.into_values().flatten().collect()
     }
 
-    pub fn handle_event(&mut self, event: &ServiceEvent) {
+    /// Returns the key of `statement`, from the site's secret or from what the neighbors have returned.
+    pub fn find_statement_key(&self, statement: &SealedStatement) -> Option<StatementKey> {
+        let peers = self.peers.values();
+        let roots = combine_shares(peers.clone().flat_map(|peer| &peer.returned_shares));
+        std::iter::once(statement.derive_key(&self.secret))
+            .chain(peers.flat_map(|peer| peer.returned_keys.iter().copied()))
+            .chain(roots.iter().map(|root| root.derive_key(statement)))
+            .find(|key| statement.open(key).is_some())
+    }
+
+    pub fn handle_event(&mut self, now: Instant, event: &ServiceEvent) {
         match event {
             &ServiceEvent::LinkUp {
                 peer,
@@ -117,7 +173,7 @@ impl Replicas {
             }
             ServiceEvent::Message { peer, payload } => {
                 if let Some(message) = decode_tagged(REPLICA_TAG, payload) {
-                    self.handle_message(*peer, message);
+                    self.handle_message(now, *peer, message);
                 }
             }
             ServiceEvent::ManifestChanged(manifest) => self.set_peers(manifest),
@@ -131,16 +187,26 @@ impl Replicas {
         };
         peer.is_up = true;
         if is_new_session {
-            peer.needs_all_readings = true;
-            let message = Message::Restore(peer.replicas.values().cloned().collect());
-            self.outputs.push_back(ServiceOutput::SendReliable {
-                peer: id,
-                payload: encode_tagged(REPLICA_TAG, &message),
-            });
+            (peer.unsent_interval, peer.needs_keys) = (0, true);
+            (peer.is_store_due, peer.needs_restore) = (true, true);
         }
+        self.return_replicas(id);
     }
 
-    fn handle_message(&mut self, id: NodeId, message: Message) {
+    fn return_replicas(&mut self, id: NodeId) {
+        let Some(peer) = self.peers.get_mut(&id).filter(|peer| peer.needs_restore) else {
+            return;
+        };
+        peer.needs_restore = !self.is_store_open;
+        let message = Message::Restore {
+            is_complete: self.is_store_open,
+            replicas: self.held.list_replicas(id),
+        };
+        let payload = encode_tagged(REPLICA_TAG, &message);
+        (self.outputs).push_back(ServiceOutput::SendReliable { peer: id, payload });
+    }
+
+    fn handle_message(&mut self, now: Instant, id: NodeId, message: Message) {
         let Some(peer) = self.peers.get_mut(&id) else {
             return;
         };
@@ -148,64 +214,136 @@ impl Replicas {
             Message::Store {
                 first_interval,
                 replicas,
+                share,
             } => {
-                for replica in replicas {
-                    if replica.ciphertext.len() <= MAX_CIPHERTEXT_LENGTH {
-                        peer.replicas.insert(replica.interval, replica);
-                    }
-                    if peer.replicas.len() > MAX_REPLICA_COUNT {
-                        peer.replicas.pop_first();
-                    }
+                for (slot, bytes) in replicas {
+                    self.held.insert_replica((id, slot), bytes);
                 }
-                peer.replicas = peer.replicas.split_off(&first_interval);
+                if let Some(share) = share {
+                    self.held.insert_share(id, share);
+                }
+                self.held.evict_readings(id, first_interval);
+                self.store_deadline.get_or_insert(now + STORE_DELAY);
+            }
+            Message::Refresh { interval, .. } if self.held.has_reading_after(id, interval) => {}
+            Message::Refresh { interval, bytes } => {
+                (self.held).insert_replica((id, ReplicaSlot::Reading(interval)), bytes);
+                self.held.evict_readings(id, 0);
             }
             // Later sessions return only what this process has sent.
-            Message::Restore(_) if peer.has_restored => {}
-            Message::Restore(replicas) => {
-                peer.has_restored = true;
-                let readings = (replicas.iter().take(MAX_REPLICA_COUNT)).filter_map(|replica| {
-                    let nonce = replica.nonce.into();
-                    decode::<Reading>(&self.cipher.decrypt(&nonce, &*replica.ciphertext).ok()?)
-                });
-                self.restored_readings.extend(readings);
+            Message::Restore { .. } if peer.returned == Returned::Everything => {}
+            Message::Restore {
+                is_complete,
+                replicas,
+            } => {
+                peer.returned = if is_complete {
+                    Returned::Everything
+                } else {
+                    Returned::Memory
+                };
+                peer.is_store_due = true;
+                let mut readings = Vec::new();
+                for (slot, bytes) in replicas {
+                    match slot {
+                        ReplicaSlot::Reading(_) => {
+                            readings.extend(decrypt_value::<Reading>(&self.cipher, &bytes));
+                        }
+                        ReplicaSlot::StatementKeys => {
+                            peer.returned_keys =
+                                decrypt_value(&self.cipher, &bytes).unwrap_or_default();
+                        }
+                        ReplicaSlot::KeyShares => {
+                            peer.returned_shares = decode(&bytes).unwrap_or_default();
+                            peer.returned_shares.truncate(MAX_SHARE_COUNT);
+                        }
+                    }
+                }
+                self.restored_readings.insert(id, readings);
             }
         }
     }
 
-    /// Sends `readings`, which are all unacknowledged ones, to each neighbor that has a new session.
-    pub fn send_to_new_sessions(&mut self, readings: &[Reading], rng: &mut impl Rng) {
+    /// Makes every neighbor receive the readings that it lacks, as soon as its link is up. Call it after
+    /// an interval's end.
+    pub fn schedule_new_readings(&mut self) {
+        (self.peers.values_mut()).for_each(|peer| peer.is_store_due = true);
+    }
+
+    /// The same for all readings. Call it if closed ones may have changed.
+    pub fn schedule_all_readings(&mut self) {
+        (self.peers.values_mut()).for_each(|peer| peer.unsent_interval = 0);
+        self.schedule_new_readings();
+    }
+
+    /// `readings` are all unacknowledged ones, and never empty. `list_keys` returns the keys of the
+    /// newest statements.
+    pub fn send_due_readings(
+        &mut self,
+        readings: &[Reading],
+        list_keys: impl Fn() -> Vec<StatementKey>,
+        rng: &mut impl Rng,
+    ) {
+        let newest = &readings[readings.len().saturating_sub(MAX_READING_COUNT)..];
         for (&id, peer) in &mut self.peers {
-            if std::mem::take(&mut peer.needs_all_readings) {
-                let payload = build_store_payload(&self.cipher, readings, MAX_REPLICA_COUNT, rng);
-                (self.outputs).push_back(ServiceOutput::SendReliable { peer: id, payload });
+            if !peer.accepts_replicas() || !std::mem::take(&mut peer.is_store_due) {
+                continue;
             }
+            let unsent = (newest.iter()).filter(|reading| reading.interval >= peer.unsent_interval);
+            let mut replicas = Vec::from_iter(unsent.map(|reading| {
+                let bytes = encrypt_value(&self.cipher, reading, rng);
+                (ReplicaSlot::Reading(reading.interval), bytes)
+            }));
+            peer.unsent_interval = readings[readings.len() - 1].interval;
+            let has_keys =
+                peer.returned == Returned::Everything && std::mem::take(&mut peer.needs_keys);
+            if has_keys {
+                let bytes = encrypt_value(&self.cipher, &list_keys(), rng);
+                replicas.push((ReplicaSlot::StatementKeys, bytes));
+            }
+            let message = Message::Store {
+                first_interval: readings[0].interval,
+                replicas,
+                share: peer.share.filter(|_| has_keys),
+            };
+            let payload = encode_tagged(REPLICA_TAG, &message);
+            (self.outputs).push_back(ServiceOutput::SendReliable { peer: id, payload });
         }
     }
 
-    /// Sends the open reading and its predecessor to every neighbor. Call it after an interval's end.
-    pub fn send_to_all_peers(&mut self, readings: &[Reading], rng: &mut impl Rng) {
-        let payload = build_store_payload(&self.cipher, readings, 2, rng);
-        for peer in self.list_up_peers() {
-            let payload = payload.clone();
-            (self.outputs).push_back(ServiceOutput::Send { peer, payload });
-        }
-    }
-
-    /// Sends the same to one neighbor, in rotation.
-    pub fn send_to_next_peer(&mut self, readings: &[Reading], rng: &mut impl Rng) {
-        let peers = self.list_up_peers();
+    /// Sends the open reading to one neighbor, in rotation.
+    pub fn send_to_next_peer(&mut self, reading: &Reading, rng: &mut impl Rng) {
+        let peers = self.list_peers(Peer::accepts_replicas);
         self.rotation_count += 1;
         if let Some(index) = self.rotation_count.checked_rem(peers.len()) {
+            let message = Message::Refresh {
+                interval: reading.interval,
+                bytes: encrypt_value(&self.cipher, reading, rng),
+            };
             self.outputs.push_back(ServiceOutput::Send {
                 peer: peers[index],
-                payload: build_store_payload(&self.cipher, readings, 2, rng),
+                payload: encode_tagged(REPLICA_TAG, &message),
             });
         }
     }
 
-    fn list_up_peers(&self) -> Vec<NodeId> {
-        let up_peers = self.peers.iter().filter(|(_, peer)| peer.is_up);
-        up_peers.map(|(id, _)| *id).collect()
+    fn list_peers(&self, is_selected: impl Fn(&Peer) -> bool) -> Vec<NodeId> {
+        let peers = self.peers.iter().filter(|(_, peer)| is_selected(peer));
+        peers.map(|(id, _)| *id).collect()
+    }
+
+    /// The time at which the neighbors' replicas need a write of their own.
+    pub fn get_store_deadline(&self) -> Option<Instant> {
+        self.store_deadline
+    }
+
+    /// Returns whether that time has come since the last call.
+    pub fn take_expired_deadline(&mut self, now: Instant) -> bool {
+        (self.store_deadline.take_if(|deadline| now >= *deadline)).is_some()
+    }
+
+    /// Returns the changes for a store request.
+    pub fn take_changes(&mut self) -> ReplicaChanges {
+        self.held.take_changes()
     }
 
     pub fn poll_output(&mut self) -> Option<ServiceOutput> {
@@ -213,28 +351,21 @@ impl Replicas {
     }
 }
 
-/// Encrypts the last `max_count` of `readings`, which are all unacknowledged ones and never empty.
-fn build_store_payload(
+/// Returns a nonce, followed by the ciphertext.
+fn encrypt_value(
     cipher: &XChaCha20Poly1305,
-    readings: &[Reading],
-    max_count: usize,
+    value: &impl Serialize,
     rng: &mut impl Rng,
 ) -> Vec<u8> {
-    let encrypt_reading = |reading: &Reading| {
-        let nonce: [u8; 24] = rng.random();
-        let ciphertext = (cipher.encrypt(&nonce.into(), &*encode(reading)))
-            .expect("encrypting into a Vec is infallible");
-        assert!(ciphertext.len() <= MAX_CIPHERTEXT_LENGTH);
-        Replica {
-            interval: reading.interval,
-            nonce,
-            ciphertext,
-        }
-    };
-    let newest = &readings[readings.len().saturating_sub(max_count)..];
-    let message = Message::Store {
-        first_interval: readings[0].interval,
-        replicas: newest.iter().map(encrypt_reading).collect(),
-    };
-    encode_tagged(REPLICA_TAG, &message)
+    let nonce: [u8; 24] = rng.random();
+    let ciphertext = (cipher.encrypt(&nonce.into(), &*encode(value)))
+        .expect("encrypting into a Vec is infallible");
+    let bytes = [&nonce[..], &ciphertext].concat();
+    assert!(bytes.len() <= MAX_REPLICA_LENGTH);
+    bytes
+}
+
+fn decrypt_value<T: DeserializeOwned>(cipher: &XChaCha20Poly1305, bytes: &[u8]) -> Option<T> {
+    let (nonce, ciphertext) = bytes.split_first_chunk::<24>()?;
+    decode(&cipher.decrypt(&(*nonce).into(), ciphertext).ok()?)
 }

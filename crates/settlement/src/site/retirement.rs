@@ -16,10 +16,12 @@ pub(super) struct Retirement {
 }
 
 impl Retirement {
-    /// `power` is zero for a battery that does not answer, which has reverted.
-    pub fn update(&mut self, time: FleetTime, member: &Member, power: Power) {
+    /// `power` is `None` for a battery that does not answer, whose registers may hold unread energy.
+    pub fn update(&mut self, time: FleetTime, member: &Member, power: Option<Power>) {
         let rating_w = member.compute_peak_nameplate().get_rating().0 as f64;
-        if member.is_retiring && (power.0 as f64).abs() <= MAX_IDLE_SHARE * rating_w {
+        if member.is_retiring
+            && power.is_some_and(|power| (power.0 as f64).abs() <= MAX_IDLE_SHARE * rating_w)
+        {
             self.idle_since.get_or_insert(time);
         } else {
             self.idle_since = None;
@@ -52,7 +54,7 @@ mod tests {
                 retirement.update(
                     FleetTime(time_s * 1_000),
                     &member,
-                    Power(offset_w + noise_w),
+                    Some(Power(offset_w + noise_w)),
                 );
             }
             assert_eq!(

@@ -1,7 +1,7 @@
 //! Selects the events for which a thread that runs [`super::SiteSettlement`] must be woken.
 
 use super::meter::has_decreased;
-use super::replicas::is_store_message;
+use super::replicas::is_refresh_message;
 use super::wire::{ClearingMessage, ClearingStep};
 use nexbridge_types::{BatteryReading, Instant, ServiceEvent};
 
@@ -22,7 +22,7 @@ impl WakeFilter {
             ServiceEvent::Battery(None)
             | ServiceEvent::Round(_)
             | ServiceEvent::TimeEstimate(_) => now >= deadline,
-            ServiceEvent::Message { payload, .. } if is_store_message(payload) => false,
+            ServiceEvent::Message { payload, .. } if is_refresh_message(payload) => false,
             // A running sum has no effect before the timeout of the next exchange.
             ServiceEvent::Message { payload, .. } => !ClearingMessage::from_payload(payload)
                 .is_some_and(|message| matches!(message.step, ClearingStep::RunningSum { .. })),

@@ -71,6 +71,12 @@ impl Call {
                 sequence: receipt.value.sequence,
                 receipt_hash: receipt.value.compute_hash(),
             },
+            // The path may be congested by the first reply.
+            Request::History { site, gaps, .. } if attempt_index > 0 => Request::History {
+                site: *site,
+                gaps: gaps.clone(),
+                max_count: 1,
+            },
             request => request.clone(),
         };
         (request, route)

@@ -7,6 +7,7 @@ use crate::{
 use nexbridge_types::{NodeId, ServiceOutput, Signed};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
 
 /// The first byte of a payload. A clearing's payloads, on the same channel, start with 0.
 pub(crate) const TRANSPORT_TAG: u8 = 1;
@@ -71,10 +72,15 @@ pub(crate) enum Request {
         sequence: Sequence,
         receipt_hash: ReceiptHash,
     },
-    /// `None` asks for the newest.
+    /// Asks for the newest acknowledged receipt.
     Acknowledgement {
         site: NodeId,
-        sequence: Option<Sequence>,
+    },
+    /// Asks for the newest `max_count` receipts in `gaps`, which are sorted from the newest to the oldest.
+    History {
+        site: NodeId,
+        gaps: Vec<Range<Sequence>>,
+        max_count: u8,
     },
     /// Tells a new generation of the log what the site holds.
     Report {
@@ -93,8 +99,11 @@ pub(crate) enum Reply {
     Accepted(Certified<Acknowledgement>),
     Acknowledged {
         receipt: Box<AcknowledgedReceipt>,
-        last_sequence: Sequence,
+        /// Whether the gateway's log is current, so that there is no later receipt.
+        is_newest: bool,
     },
+    /// From the newest to the oldest. It is empty only if the current log has none of the receipts.
+    History(Vec<AcknowledgedReceipt>),
     /// The gateway does not have the polled receipt, or has none of the site.
     Missing,
     /// The next receipt that the log lacks, if any.

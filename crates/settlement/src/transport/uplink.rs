@@ -15,17 +15,26 @@ use nexbridge_types::{Instant, NodeId, NodeManifest, ServiceEvent, ServiceOutput
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
+use std::time::Duration;
+
+/// A batch of the history that takes less than this doubles the next one, and a slower one halves it.
+const HISTORY_BATCH_DURATION: Duration = Duration::from_secs(1);
+const MAX_HISTORY_BATCH_COUNT: u8 = 64;
 
 /// Every certificate and hash in an event has been verified.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
     /// A new newest header, or a requested one.
     Header(Certified<Header>),
-    /// `receipt.headers` is empty if it is the submitted receipt. `last_sequence` is an unsigned hint.
+    /// `receipt.headers` is empty if it is the submitted receipt. `is_newest` is an unsigned hint.
     Acknowledged {
         receipt: Box<AcknowledgedReceipt>,
-        last_sequence: Sequence,
+        is_newest: bool,
     },
+    /// Requested receipts, from the newest to the oldest. None is an unsigned hint that the gateways
+    /// lack them all.
+    History(Vec<AcknowledgedReceipt>),
     /// An unsigned hint that the gateways have no receipt of this site.
     NoReceipt,
     /// A new generation of the log lacks this receipt. Answer with [`Uplink::restore_acknowledgement`],
@@ -58,6 +67,8 @@ pub struct Uplink {
     informed_peers: BTreeSet<NodeId>,
     /// The arguments of `set_history`.
     history: Option<(Option<Sequence>, Vec<Certified<Header>>)>,
+    /// The start and the `max_count` of the latest `Request::History`.
+    history_batch: Option<(Instant, u8)>,
     price_replica: Option<PriceReplica>,
     rng: ChaCha12Rng,
     events: VecDeque<Event>,
@@ -79,6 +90,7 @@ impl Uplink {
             newest_header: None,
             informed_peers: BTreeSet::new(),
             history: None,
+            history_batch: None,
             price_replica: None,
             rng: ChaCha12Rng::from_seed(seed),
             events: VecDeque::new(),
@@ -103,19 +115,34 @@ impl Uplink {
         self.start_call(now, CallKind::Submit, Request::Submit(receipt));
     }
 
-    /// `None` asks for the newest, and may end with [`Event::NoReceipt`].
-    pub fn request_acknowledgement(&mut self, now: Instant, sequence: Option<Sequence>) {
-        let kind = if sequence.is_some() {
-            CallKind::History
-        } else {
-            CallKind::Newest
+    /// Asks for the newest receipt, and may end with [`Event::NoReceipt`].
+    pub fn request_acknowledgement(&mut self, now: Instant) {
+        let request = Request::Acknowledgement { site: self.id };
+        self.start_call(now, CallKind::Newest, request);
+    }
+
+    /// Fetches the newest receipts in `gaps`, which are sorted from the newest to the oldest.
+    pub fn request_history(&mut self, now: Instant, gaps: Vec<Range<Sequence>>) {
+        if gaps.is_empty() {
+            self.calls.remove(&CallKind::History);
+            return;
+        }
+        let max_count = match self.history_batch {
+            Some((start, count)) if now - start < HISTORY_BATCH_DURATION => {
+                MAX_HISTORY_BATCH_COUNT.min(2 * count)
+            }
+            Some((_, count)) => count.div_ceil(2),
+            None => 1,
         };
+        self.history_batch = Some((now, max_count));
+        let site = self.id;
         self.start_call(
             now,
-            kind,
-            Request::Acknowledgement {
-                site: self.id,
-                sequence,
+            CallKind::History,
+            Request::History {
+                site,
+                gaps,
+                max_count,
             },
         );
     }
@@ -297,46 +324,35 @@ impl Uplink {
                 self.handle_headers(first_interval, &headers)
             }
             (Request::Submit(receipt), Reply::Accepted(acknowledgement)) => {
-                let last_sequence = receipt.value.sequence;
                 let receipt = AcknowledgedReceipt {
                     receipt,
                     headers: Vec::new(),
                     acknowledgement,
                 };
-                self.handle_acknowledged(Box::new(receipt), last_sequence)
+                self.handle_acknowledged(Box::new(receipt), true)
             }
             (request @ Request::Submit(_), Reply::Missing) if transmission.is_poll => {
                 // The receipt follows on the path that has just worked.
                 self.transmit(kind, &request, transmission.route);
                 false
             }
-            (Request::Acknowledgement { sequence: None, .. }, Reply::Missing) => {
+            (Request::History { gaps, .. }, Reply::History(receipts)) => {
+                self.handle_history(&gaps, receipts)
+            }
+            (Request::Acknowledgement { .. }, Reply::Missing) => {
                 self.events.push_back(Event::NoReceipt);
                 true
             }
-            (
-                request,
-                Reply::Acknowledged {
-                    receipt,
-                    last_sequence,
-                },
-            ) => {
+            (request, Reply::Acknowledged { receipt, is_newest }) => {
                 let value = &receipt.receipt.value;
                 let is_requested = match request {
                     Request::Submit(submitted) => value.sequence >= submitted.value.sequence,
-                    Request::Acknowledgement { sequence, .. } => {
-                        sequence.is_none_or(|sequence| sequence == value.sequence)
-                    }
+                    Request::Acknowledgement { .. } => true,
                     _ => false,
                 };
-                let intervals = receipt.headers.iter().map(|header| header.value.interval);
                 is_requested
-                    && intervals.eq(value.intervals.clone())
-                    && receipt
-                        .headers
-                        .iter()
-                        .all(|header| self.is_valid_header(header))
-                    && self.handle_acknowledged(receipt, last_sequence)
+                    && self.has_valid_headers(&receipt)
+                    && self.handle_acknowledged(receipt, is_newest)
             }
             (Request::Report { .. } | Request::Restore(_), Reply::NextRestore(sequence)) => {
                 self.events.extend(sequence.map(Event::LoadAcknowledgement));
@@ -369,23 +385,46 @@ impl Uplink {
         header_count > 0 || Some(first_interval) > self.get_newest_interval()
     }
 
-    /// Returns whether the acknowledgement is valid.
-    fn handle_acknowledged(
-        &mut self,
-        receipt: Box<AcknowledgedReceipt>,
-        last_sequence: Sequence,
-    ) -> bool {
+    fn has_valid_headers(&self, receipt: &AcknowledgedReceipt) -> bool {
+        let intervals = receipt.headers.iter().map(|header| header.value.interval);
+        intervals.eq(receipt.receipt.value.intervals.clone())
+            && (receipt.headers.iter()).all(|header| self.is_valid_header(header))
+    }
+
+    fn has_valid_acknowledgement(&self, receipt: &AcknowledgedReceipt) -> bool {
         let acknowledgement = &receipt.acknowledgement.value;
-        let is_valid = (acknowledgement.fleet_id, acknowledgement.site) == (self.fleet_id, self.id)
+        (acknowledgement.fleet_id, acknowledgement.site) == (self.fleet_id, self.id)
             && acknowledgement.receipt_hash == receipt.receipt.value.compute_hash()
-            && receipt.acknowledgement.is_certified_by(&self.gateway_keys);
+            && receipt.acknowledgement.is_certified_by(&self.gateway_keys)
+    }
+
+    /// Returns whether the acknowledgement is valid.
+    fn handle_acknowledged(&mut self, receipt: Box<AcknowledgedReceipt>, is_newest: bool) -> bool {
+        let is_valid = self.has_valid_acknowledgement(&receipt);
         if is_valid {
-            self.events.push_back(Event::Acknowledged {
-                receipt,
-                last_sequence,
-            });
+            (self.events).push_back(Event::Acknowledged { receipt, is_newest });
         }
         is_valid
+    }
+
+    /// Returns whether the request is answered. One without a result is repeated, because no signature
+    /// proves that.
+    fn handle_history(
+        &mut self,
+        gaps: &[Range<Sequence>],
+        receipts: Vec<AcknowledgedReceipt>,
+    ) -> bool {
+        let get_sequence = |receipt: &AcknowledgedReceipt| receipt.receipt.value.sequence;
+        let is_valid = receipts.is_sorted_by(|a, b| get_sequence(a) > get_sequence(b))
+            && receipts.iter().all(|receipt| {
+                gaps.iter().any(|gap| gap.contains(&get_sequence(receipt)))
+                    && self.has_valid_headers(receipt)
+                    && self.has_valid_acknowledgement(receipt)
+            });
+        let is_answered = is_valid && !receipts.is_empty();
+        self.events
+            .extend(is_valid.then_some(Event::History(receipts)));
+        is_answered
     }
 
     fn transmit(&mut self, kind: CallKind, request: &Request, route: Route) {

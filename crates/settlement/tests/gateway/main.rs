@@ -92,6 +92,21 @@ fn empty_sites_get_their_receipts_from_the_only_gateway_with_a_disk() {
 }
 
 #[test]
+fn empty_gateway_forwards_requests_to_one_without_entry_sites() {
+    let mut fleet = start_fleet(12);
+    for id in [NodeId(0), NodeId(6), get_gateway_id(2)] {
+        fleet.set_isolated(id, true);
+    }
+    fleet.restart_gateway(1, MemoryStore::default());
+    fleet.run_for(5);
+    fleet.sites.clear();
+    (0..SITE_COUNT).for_each(|id| fleet.wipe_site(NodeId(id)));
+    fleet.run_for(5);
+    let sequences = fleet.sites[&NodeId(3)].saved.keys().copied();
+    assert_eq!(Vec::from_iter(sequences), [0, 1, 2]);
+}
+
+#[test]
 fn site_that_drops_requests_blocks_nobody() {
     let mut fleet = start_fleet(3);
     fleet.black_hole = Some(NodeId(4));

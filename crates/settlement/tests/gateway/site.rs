@@ -60,6 +60,13 @@ impl Site {
             .set_history(now, self.saved.keys().last().copied(), &headers);
     }
 
+    fn request_history(&mut self, now: Instant) {
+        let sequences = 0..self.get_last().map_or(0, |last| last.sequence);
+        let missing = sequences.filter(|sequence| !self.saved.contains_key(sequence));
+        let gaps = missing.rev().map(|sequence| sequence..sequence + 1);
+        self.uplink.request_history(now, gaps.collect());
+    }
+
     pub fn get_last(&self) -> Option<&Acknowledgement> {
         self.saved
             .values()
@@ -95,12 +102,15 @@ impl Site {
                         .take_if(|pending| pending.value.sequence <= sequence);
                     self.saved.insert(sequence, *receipt.clone());
                     self.report_history(now);
-                    if let Some(missing) =
-                        (0..sequence).rfind(|sequence| !self.saved.contains_key(sequence))
-                    {
-                        self.uplink.request_acknowledgement(now, Some(missing));
-                    }
+                    self.request_history(now);
                     acknowledged.push(*receipt);
+                }
+                Event::History(receipts) => {
+                    for receipt in receipts {
+                        (self.saved).insert(receipt.receipt.value.sequence, receipt.clone());
+                        self.request_history(now);
+                        acknowledged.push(receipt);
+                    }
                 }
                 Event::LoadAcknowledgement(sequence) => self
                     .uplink

@@ -33,6 +33,7 @@ pub struct Site {
     /// The value of `discharged_wh` at the register's last reset.
     pub reset_wh: i64,
     pub has_zero_registers: bool,
+    pub is_battery_silent: bool,
     pub has_fleet_time: bool,
 }
 
@@ -49,11 +50,16 @@ impl Site {
     }
 
     pub fn sum_billed_wh(&self) -> i64 {
+        self.list_billed_wh().iter().sum()
+    }
+
+    /// Returns the discharge of each interval.
+    pub fn list_billed_wh(&self) -> Vec<i64> {
         let metered = self
             .list_statements()
             .into_iter()
             .flat_map(|statement| statement.metered);
-        metered.map(|registers| registers.discharged_wh).sum()
+        metered.map(|registers| registers.discharged_wh).collect()
     }
 }
 
@@ -68,6 +74,8 @@ pub struct Fleet {
     messages: Vec<(NodeId, NodeId, Vec<u8>)>,
     /// Changes or drops what site 0 sends.
     pub rewrite_payload: Rewrite,
+    /// The ends of the links that are down, in both orders. Their messages wait.
+    cut_links: Vec<(NodeId, NodeId)>,
 }
 
 impl Fleet {
@@ -84,6 +92,7 @@ impl Fleet {
             discharged_wh: INITIAL_WH,
             reset_wh: 0,
             has_zero_registers: false,
+            is_battery_silent: false,
             has_fleet_time: true,
         }));
         let nameplate = Nameplate {
@@ -138,6 +147,7 @@ impl Fleet {
             sites,
             messages: Vec::new(),
             rewrite_payload: Some,
+            cut_links: Vec::new(),
         }
     }
 
@@ -149,6 +159,10 @@ impl Fleet {
     }
 
     pub fn start_empty_gateway(&mut self) {
+        self.start_gateway(Default::default());
+    }
+
+    pub fn start_gateway(&mut self, store: gateway::MemoryStore) {
         let (manifest, seed) = (Arc::new(self.manifest.clone()), self.rng.random());
         let pool = Pool::new(
             self.now,
@@ -156,7 +170,7 @@ impl Fleet {
             GATEWAY,
             &self.gateway_secret,
             seed,
-            Default::default(),
+            store,
         );
         self.pool = Some(pool.unwrap());
         self.start_sessions(GATEWAY);
@@ -179,6 +193,31 @@ impl Fleet {
         }
         site.machine = Some(machine);
         self.start_sessions(id);
+    }
+
+    /// Interrupts or resumes the session of two sites.
+    pub fn set_link_state(&mut self, ends: [u32; 2], is_up: bool) {
+        let [first, second] = ends.map(NodeId);
+        for (node, peer) in [(first, second), (second, first)] {
+            self.cut_links.retain(|link| *link != (node, peer));
+            let mut event = ServiceEvent::LinkUp {
+                peer,
+                is_new_session: false,
+            };
+            if !is_up {
+                self.cut_links.push((node, peer));
+                event = ServiceEvent::LinkDown { peer };
+            }
+            self.deliver_event(node, &event);
+        }
+    }
+
+    /// Opens the store of a process that has started with `is_store_stuck`.
+    pub fn open_store(&mut self, index: usize) {
+        let site = &mut self.sites[index];
+        site.is_store_stuck = false;
+        let response = StoreResponse::Opened(Box::new(site.store.read_state()));
+        (site.machine.as_mut().unwrap()).handle_store_response(self.now, response);
     }
 
     pub fn wipe_site(&mut self, index: usize) {
@@ -211,6 +250,10 @@ impl Fleet {
         while (self.now.0 as f64) < time_s * 1e6 {
             self.now += TICK;
             for (peer, receiver, payload) in std::mem::take(&mut self.messages) {
+                if self.cut_links.contains(&(peer, receiver)) {
+                    self.messages.push((peer, receiver, payload));
+                    continue;
+                }
                 self.deliver_event(receiver, &ServiceEvent::Message { peer, payload });
                 self.deliver_event(peer, &ServiceEvent::Drained { peer: receiver });
             }
@@ -282,7 +325,8 @@ impl Fleet {
                 charged_energy: read_register(INITIAL_WH),
                 ..BatteryReading::default()
             };
-            self.deliver_event(id, &ServiceEvent::Battery(Some(reading)));
+            let reading = Some(reading).filter(|_| !site.is_battery_silent);
+            self.deliver_event(id, &ServiceEvent::Battery(reading));
         }
     }
 

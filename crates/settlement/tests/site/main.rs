@@ -1,6 +1,7 @@
 //! The events in a site's life that the simulator's scenarios cannot express.
 
 mod fleet;
+mod recovery;
 
 use fleet::{Fleet, INITIAL_WH, Rewrite, SITE_COUNT, TREASURER};
 use nexbridge_settlement::site::{ClearingMessage, ClearingStep};
@@ -163,9 +164,7 @@ fn list_billed_wh(
     fleet.resume_gateway(pool);
     fleet.settle_all_energy();
     fleet.assert_billed_once(1);
-    let statements = fleet.sites[1].list_statements();
-    let metered = statements.iter().flat_map(|statement| &statement.metered);
-    metered.map(|registers| registers.discharged_wh).collect()
+    fleet.sites[1].list_billed_wh()
 }
 
 #[test]
@@ -254,11 +253,12 @@ fn history_survives_key_changes_and_a_later_wipe() {
 }
 
 #[test]
-fn site_that_loses_key_and_disk_bills_nothing_twice_and_opens_the_next_period() {
+fn site_that_loses_key_disk_and_a_key_share_bills_nothing_twice_and_opens_the_next_period() {
     let mut fleet = Fleet::start();
     fleet.run_until(27.0);
     change_key(&mut fleet, 1);
     let unbilled_start_wh = fleet.sites[1].discharged_wh;
+    fleet.wipe_site(2);
     fleet.wipe_site(1);
     fleet.run_until(60.0);
     fleet.settle_all_energy();

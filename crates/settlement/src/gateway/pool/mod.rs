@@ -313,6 +313,9 @@ impl<S: Store> Pool<S> {
             0
         } else if self.book.progress.cursor.is_some() {
             standby_distance
+        } else if self.links.has_gateway_link() {
+            // It can only forward requests, so any path to a gateway with a log is shorter.
+            standby_distance + self.manifest.parameters.site_diameter + 1
         } else {
             // A site with an empty ledger stays idle until it reaches a gateway that has its receipt.
             UNREACHABLE

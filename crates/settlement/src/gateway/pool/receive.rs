@@ -3,9 +3,10 @@
 use super::Pool;
 use crate::gateway::inbox::is_genuine_header;
 use crate::gateway::links::{PEER_TAG, PeerMessage};
+use crate::gateway::requests::find_reply;
 use crate::gateway::store::Store;
 use crate::gateway::tables::HEADERS;
-use crate::transport::message::{Message, TRANSPORT_TAG, decode_tagged};
+use crate::transport::message::{Message, Reply, TRANSPORT_TAG, decode_tagged};
 use crate::{Certified, Header, decode};
 use nexbridge_types::{Instant, NodeId, ServiceEvent};
 use std::io;
@@ -139,6 +140,14 @@ impl<S: Store> Pool<S> {
                 self.links
                     .send_to_gateway(index, &PeerMessage::Signatures(signatures));
             }
+            PeerMessage::SiteQuery(peer, id, query) => {
+                if let Some(reply) = find_reply(&mut self.split_requests(now).1, &query, true)?
+                    && reply != Reply::Missing
+                {
+                    (self.links).send_to_gateway(index, &PeerMessage::SiteReply(peer, id, reply));
+                }
+            }
+            PeerMessage::SiteReply(peer, id, reply) => self.links.send_reply(peer, id, &reply),
             PeerMessage::UnknownHeader(header) => {
                 self.note_header(&header)?;
             }

@@ -1,0 +1,184 @@
+//! Replaces a corrupt ledger with a copy of everything in it that is intact.
+
+use super::writer::mark_restored;
+use super::{LEDGER_FILE_NAME, LedgerWriter, Owner, decode_value};
+use crate::backup::rename_ledger;
+use crate::error::ErrorKind;
+use crate::v1;
+use nexbridge_settlement::Entry;
+use nexbridge_settlement::store::{ReplicaKey, StoreRequest};
+use rusqlite::types::Value;
+use rusqlite::{Connection, params_from_iter};
+use serde::de::DeserializeOwned;
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+
+/// Holds the copy, inside the data directory, until it is complete.
+const COPY_DIRECTORY_NAME: &str = "repair";
+const ENTRIES_PER_COMMIT: usize = 256;
+/// No row is shorter, which bounds the number of rows that the damaged pages of a file can hold.
+const MIN_ROW_LENGTH: u64 = 64;
+/// The search for a flipped bit takes quadratic time: about a second at this length.
+const MAX_CORRECTED_LENGTH: usize = 16 << 10;
+
+/// Returns the new path of the corrupt ledger. No connection to it may be open.
+pub fn repair_ledger(directory: &Path, owner: Owner) -> Result<PathBuf, ErrorKind> {
+    let copy_directory = directory.join(COPY_DIRECTORY_NAME);
+    if copy_directory.try_exists()? {
+        fs::remove_dir_all(&copy_directory)?;
+    }
+    fs::create_dir(&copy_directory)?;
+    let source = Source::open(&directory.join(LEDGER_FILE_NAME))?;
+    source.copy_rows(LedgerWriter::new(&copy_directory, owner), owner)?;
+    let mut copy = Connection::open(copy_directory.join(LEDGER_FILE_NAME))?;
+    mark_restored(&copy)?;
+    ignore_corruption(source.copy_v1_tables(&mut copy))?;
+    // Unlike closing, this reports a failure to move the write-ahead log into the file.
+    copy.pragma_update(None, "journal_mode", "DELETE")?;
+    drop((source, copy));
+    let corrupt_path = rename_ledger(directory, "corrupt")?;
+    install_repaired_ledger(directory)?;
+    Ok(corrupt_path)
+}
+
+/// Completes a repair that has renamed the corrupt ledger, also after a crash.
+pub(super) fn install_repaired_ledger(directory: &Path) -> std::io::Result<()> {
+    let copy_directory = directory.join(COPY_DIRECTORY_NAME);
+    let [copy_path, path] = [&copy_directory, directory].map(|d| d.join(LEDGER_FILE_NAME));
+    if copy_path.try_exists()? && !path.try_exists()? {
+        fs::rename(copy_path, path)?;
+        File::open(directory)?.sync_all()?;
+        fs::remove_dir_all(copy_directory)?;
+    }
+    Ok(())
+}
+
+/// Any other error may be temporary, so it must not cost a row.
+fn ignore_corruption<T>(result: Result<T, ErrorKind>) -> Result<Option<T>, ErrorKind> {
+    match result {
+        Err(ErrorKind::Corrupt(_)) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// Also finds a single flipped bit by the checksum, because the row may be the only copy.
+fn decode_damaged_value<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    decode_value(bytes).or_else(|| {
+        let mut bytes = (bytes.len() <= MAX_CORRECTED_LENGTH).then(|| bytes.to_vec())?;
+        (0..8 * bytes.len()).find_map(|index| {
+            bytes[index / 8] ^= 1 << (index % 8);
+            let value = decode_value(&bytes);
+            bytes[index / 8] ^= 1 << (index % 8);
+            value
+        })
+    })
+}
+
+/// The corrupt ledger.
+struct Source {
+    connection: Connection,
+    max_row_count: u64,
+}
+
+impl Source {
+    fn open(path: &Path) -> Result<Self, ErrorKind> {
+        let connection = Connection::open(path)?;
+        // SQLite otherwise refuses every page of a truncated file.
+        let result = connection.pragma_update(None, "writable_schema", true);
+        ignore_corruption(result.map_err(ErrorKind::from))?;
+        Ok(Self {
+            connection,
+            max_row_count: path.metadata()?.len() / MIN_ROW_LENGTH,
+        })
+    }
+
+    /// Passes each intact value of `table` to `consume`, and continues after a damaged page.
+    fn scan_table<T: DeserializeOwned>(
+        &self,
+        table: &str,
+        mut consume: impl FnMut(T) -> Result<(), ErrorKind>,
+    ) -> Result<(), ErrorKind> {
+        let exists = self.connection.table_exists(None, table);
+        if ignore_corruption(exists.map_err(ErrorKind::from))? != Some(true) {
+            return Ok(());
+        }
+        let query = format!("SELECT rowid, * FROM {table} WHERE rowid >= ? ORDER BY rowid");
+        let mut statement = self.connection.prepare(&query)?;
+        let value_index = statement.column_count() - 1;
+        let mut next_row_id = 0_i64;
+        for _ in 0..=self.max_row_count {
+            let mut scan_rows = || {
+                let mut rows = statement.query([next_row_id])?;
+                while let Some(row) = rows.next()? {
+                    next_row_id = next_row_id.max(row.get(0)?);
+                    let bytes = row.get_ref(value_index)?.as_bytes().unwrap_or_default();
+                    decode_damaged_value(bytes).map_or(Ok(()), &mut consume)?;
+                }
+                Ok(())
+            };
+            if ignore_corruption(scan_rows())?.is_some() {
+                break;
+            }
+            next_row_id = next_row_id.saturating_add(1);
+        }
+        Ok(())
+    }
+
+    fn list_values<T: DeserializeOwned>(&self, table: &str) -> Result<Vec<T>, ErrorKind> {
+        let mut values = Vec::new();
+        self.scan_table(table, |value| {
+            values.push(value);
+            Ok(())
+        })?;
+        Ok(values)
+    }
+
+    /// The row that names the ledger's owner may be the damaged one, so each entry must name `owner`.
+    fn copy_rows(&self, mut writer: LedgerWriter, owner: Owner) -> Result<(), ErrorKind> {
+        let (mut request, mut is_foreign) = (StoreRequest::default(), false);
+        for table in ["saved", "pending"] {
+            self.scan_table(table, |entry: Entry| {
+                let (receipt, identity) = (&entry.receipt.value, owner.identity);
+                is_foreign |=
+                    (receipt.fleet_id, receipt.site) != (identity.fleet_id, identity.site);
+                request.entries.extend((!is_foreign).then_some(entry));
+                if request.entries.len() == ENTRIES_PER_COMMIT {
+                    writer.execute_request(&std::mem::take(&mut request))?;
+                }
+                Ok(())
+            })?;
+        }
+        if !is_foreign {
+            request.readings = self.list_values("readings")?;
+            request.undated_sample = self.list_values("undated_sample")?.pop();
+            let replicas = self.list_values::<(ReplicaKey, Vec<u8>)>("replicas")?;
+            (request.replicas).extend(replicas.into_iter().map(|(key, bytes)| (key, Some(bytes))));
+        }
+        writer.execute_request(&request).map(drop)
+    }
+
+    /// Copies the tables of release 0.1.0 completely or not at all, because nothing would show that
+    /// rows are missing from a month. The corrupt ledger keeps them in either case.
+    fn copy_v1_tables(&self, copy: &mut Connection) -> Result<(), ErrorKind> {
+        if v1::read_summary(&self.connection)?.is_none() {
+            return Ok(());
+        }
+        let transaction = copy.transaction()?;
+        for table in ["summary", "entries", "backups"] {
+            let query = "SELECT sql FROM sqlite_schema WHERE name = ?";
+            let schema: String = (self.connection).query_row(query, [table], |row| row.get(0))?;
+            transaction.execute_batch(&schema)?;
+            let mut select = self.connection.prepare(&format!("SELECT * FROM {table}"))?;
+            let column_count = select.column_count();
+            let placeholders = vec!["?"; column_count].join(", ");
+            let mut insert =
+                transaction.prepare(&format!("REPLACE INTO {table} VALUES ({placeholders})"))?;
+            let mut rows = select.query([])?;
+            while let Some(row) = rows.next()? {
+                let values = (0..column_count).map(|index| row.get::<_, Value>(index));
+                insert.execute(params_from_iter(values.collect::<Result<Vec<_>, _>>()?))?;
+            }
+        }
+        Ok(transaction.commit()?)
+    }
+}

@@ -1,0 +1,24 @@
+# Emptied sites could not reach the gateway that had their receipts
+
+Found by a model tester (cluster).
+
+## How it showed
+
+With one gateway paused, one emptied and the third without running entry sites, emptied sites delivered 0 of 2 MW.
+
+## Cause
+
+A site needs its receipt to move power. The emptied gateway announced itself as unreachable, although it had a link to the intact one.
+
+## Fix
+
+A gateway whose log is not current forwards the requests for receipts that it cannot answer. An empty one announces a distance beyond that of any other.
+The site verifies the certificate as before. If the newest receipt is undecided, such a gateway returns the one before it.
+
+## Tests
+
+`empty_gateway_forwards_requests_to_one_without_entry_sites` in `crates/settlement/tests/gateway/main.rs`.
+
+## Cost
+
+One message per other gateway and unanswered request, while the log is not current.
