@@ -74,6 +74,8 @@ struct HeldSetpoint {
 #[derive(Default)]
 pub struct Flood {
     pub stop: StopState,
+    /// As the gateway that starts the epochs states it. It also stops a site that cannot verify the order yet.
+    pub announced_stop_sequence: Option<u64>,
     newest: Option<HeldSetpoint>,
     /// The gateway sets of superseded setpoints, with the time until which a node that has missed
     /// the newer ones may still apply them.
@@ -117,6 +119,7 @@ impl Flood {
     /// Whether the fleet has been given a setpoint that no stop order voids.
     pub fn has_setpoint(&self) -> bool {
         (self.newest.as_ref()).is_some_and(|held| self.stop.permits_setpoint(held.id.sequence))
+            && self.announced_stop_sequence <= Some(self.stop.sequence)
     }
 
     pub fn get_commanded_power(&self, now: Instant) -> Option<Power> {

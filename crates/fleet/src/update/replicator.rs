@@ -19,7 +19,7 @@ pub const HANDOVER_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Storage work. At most one job is in progress.
 pub(super) enum Job {
-    /// Verify and store `content`.
+    /// Verify `content` and add it to the log, without waiting for the disk.
     Store {
         content: Vec<u8>,
     },

@@ -4,9 +4,10 @@ use super::ManifestStore;
 use super::replicator::{Job, JobResult, Replicator};
 use nexbridge_types::{Channel, Instant, Service, ServiceEvent, ServiceOutput};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::thread::JoinHandle;
 use std::time::Duration;
 
-const STORAGE_RETRY_PERIOD: Duration = Duration::from_secs(10);
+const STORAGE_RETRY_PERIOD: Duration = Duration::from_secs(1);
 
 /// Runs each storage job on a thread of its own, so an idle node has no extra thread.
 pub struct ManifestService {
@@ -14,7 +15,9 @@ pub struct ManifestService {
     store: ManifestStore,
     result_sender: SyncSender<JobResult>,
     results: Receiver<JobResult>,
-    /// When to write the updates again that the disk has refused.
+    /// Writes the updates that have been applied.
+    writer: Option<JoinHandle<()>>,
+    /// When to start that again, while an update is not stored.
     retry_deadline: Option<Instant>,
     /// The revision up to which the other services know the operator keys.
     key_history_revision: u64,
@@ -32,23 +35,26 @@ impl ManifestService {
             store,
             result_sender,
             results,
+            writer: None,
             retry_deadline: None,
             key_history_revision: 0,
         }
     }
 
-    fn retry_storage(&mut self, now: Instant) {
+    fn start_writer(&mut self, now: Instant) {
         if !self.store.has_unstored_updates() {
-            self.retry_deadline = None;
-        } else if now
-            >= *self
-                .retry_deadline
-                .get_or_insert(now + STORAGE_RETRY_PERIOD)
-        {
-            self.retry_deadline = Some(now + STORAGE_RETRY_PERIOD);
+            (self.writer, self.retry_deadline) = (None, None);
+        } else if self.retry_deadline <= Some(now) {
+            let is_retry = (self.retry_deadline.replace(now + STORAGE_RETRY_PERIOD)).is_some();
             let store = self.store.clone();
-            // The first failure has been logged, and any failure here leads to the next attempt.
-            drop(std::thread::Builder::new().spawn(move || store.store_updates()));
+            let store_updates = move || match store.store_updates() {
+                Ok(_) => store.wake_service(),
+                Err(_) if is_retry => {}
+                Err(error) => log::warn!("manifest update: {error:#}"),
+            };
+            if self.writer.as_ref().is_none_or(JoinHandle::is_finished) {
+                self.writer = std::thread::Builder::new().spawn(store_updates).ok();
+            }
         }
     }
 
@@ -78,7 +84,7 @@ pub(super) fn run_job(store: &ManifestStore, job: Job) -> JobResult {
     match job {
         Job::Store { content } => {
             let previous_revision = store.get_log_revision();
-            drop(store.submit_update(&content).inspect_err(log_error));
+            drop(store.apply_update(&content).inspect_err(log_error));
             JobResult::Stored {
                 is_accepted: store.get_log_revision() > previous_revision,
             }
@@ -118,7 +124,7 @@ impl Service for ManifestService {
         if let Ok(result) = self.results.try_recv() {
             self.replicator.handle_job_result(now, result);
         }
-        self.retry_storage(now);
+        self.start_writer(now);
         let revision = self.store.get_log_revision();
         if std::mem::replace(&mut self.key_history_revision, revision) != revision {
             let keys = self.store.get_operator_key_history();

@@ -21,7 +21,7 @@ pub(crate) struct UpdateLog {
     pub revision: u64,
     /// Hash of the update of `revision`.
     pub digest: [u8; 32],
-    /// The newest updates, which the disk has refused so far.
+    /// The newest updates, which are not on the disk yet.
     unstored: VecDeque<Vec<u8>>,
 }
 
@@ -93,23 +93,33 @@ impl UpdateLog {
     }
 
     pub fn store_updates(&mut self) -> Result<()> {
-        while let Some(content) = self.unstored.front() {
-            let revision = self.get_stored_revision() + 1;
-            if revision == FIRST_REVISION + 1 {
-                fs::create_dir_all(&self.directory)
-                    .and_then(|()| File::open(get_parent_directory(&self.directory))?.sync_all())
-                    .with_context(|| format!("cannot create {}", self.directory.display()))?;
-            }
-            replace_file(&self.get_path(revision), content)?;
+        while let Some((path, content)) = self.find_unstored_update() {
+            write_update_file(&path, &content)?;
             self.unstored.pop_front();
         }
         Ok(())
+    }
+
+    /// Returns the path and the content of the oldest update that is not on the disk.
+    fn find_unstored_update(&self) -> Option<(PathBuf, Vec<u8>)> {
+        let content = self.unstored.front()?.clone();
+        Some((self.get_path(self.get_stored_revision() + 1), content))
     }
 
     fn advance(&mut self, content: &[u8]) {
         self.revision += 1;
         self.digest = blake3::hash(content).into();
     }
+}
+
+fn write_update_file(path: &Path, content: &[u8]) -> Result<()> {
+    let directory = get_parent_directory(path);
+    if !directory.is_dir() {
+        fs::create_dir_all(directory)
+            .and_then(|()| File::open(get_parent_directory(directory))?.sync_all())
+            .with_context(|| format!("cannot create {}", directory.display()))?;
+    }
+    replace_file(path, content)
 }
 
 /// The newer of the installed manifest and the result of the log.
@@ -131,8 +141,10 @@ impl Current {
 }
 
 struct Shared {
-    /// Held during disk I/O, so the event loop never locks it.
+    /// Held during reads from the disk, so the event loop never locks it.
     log: Mutex<UpdateLog>,
+    /// Held during writes instead of `log`, so that a disk that hangs delays no revision.
+    writer: Mutex<()>,
     current: Mutex<Current>,
     /// The operator keys of the installed manifest and of every update.
     operator_key_history: Mutex<Vec<SignerKey>>,
@@ -200,6 +212,7 @@ impl ManifestStore {
             log_revision: AtomicU64::new(log.revision),
             has_unstored_updates: AtomicBool::new(false),
             log: Mutex::new(log),
+            writer: Mutex::default(),
             current: Mutex::new(current),
             operator_key_history: Mutex::new(key_history),
             wake: OnceLock::new(),
@@ -230,6 +243,12 @@ impl ManifestStore {
     /// Returns the newest stored revision. If that is lower than the update's, the caller must
     /// submit the revisions in between first. Repeating a stored update has no effect.
     pub fn submit_update(&self, content: &[u8]) -> Result<u64> {
+        self.apply_update(content)?;
+        self.store_updates()
+    }
+
+    /// Like [`Self::submit_update`], but writes nothing.
+    pub(super) fn apply_update(&self, content: &[u8]) -> Result<()> {
         let mut log = lock(&self.0.log);
         let update = log.verify_update(content)?;
         let revision = update.parameters.revision;
@@ -257,32 +276,42 @@ impl ManifestStore {
             };
             candidate.apply_update(&update);
             let _previous = std::mem::replace(&mut *lock(&self.0.current), candidate);
+            self.0.has_unstored_updates.store(true, Ordering::Release);
             self.0.log_revision.store(revision, Ordering::Release);
             self.wake_service();
         }
-        drop(log);
-        self.store_updates()
+        Ok(())
     }
 
-    /// Whether [`Self::store_updates`] has failed last time.
     pub(super) fn has_unstored_updates(&self) -> bool {
         self.0.has_unstored_updates.load(Ordering::Acquire)
     }
 
     /// Returns the newest revision once it is durable.
     pub(super) fn store_updates(&self) -> Result<u64> {
-        let mut log = lock(&self.0.log);
-        let outcome = log.store_updates();
-        self.0
-            .has_unstored_updates
-            .store(outcome.is_err(), Ordering::Release);
-        outcome.with_context(|| {
-            format!(
-                "revision {} is in force, but a restart would have to fetch it again",
-                log.revision
-            )
-        })?;
-        Ok(log.revision)
+        self.store_updates_with(write_update_file)
+    }
+
+    pub(super) fn store_updates_with(
+        &self,
+        write_file: impl Fn(&Path, &[u8]) -> Result<()>,
+    ) -> Result<u64> {
+        let _writer = lock(&self.0.writer);
+        loop {
+            let log = lock(&self.0.log);
+            let revision = log.revision;
+            let Some((path, content)) = log.find_unstored_update() else {
+                self.0.has_unstored_updates.store(false, Ordering::Release);
+                return Ok(revision);
+            };
+            drop(log);
+            write_file(&path, &content).with_context(|| {
+                format!(
+                    "revision {revision} is in force, but a restart would have to fetch it again"
+                )
+            })?;
+            lock(&self.0.log).unstored.pop_front();
+        }
     }
 
     pub(super) fn read_update(&self, revision: u64) -> Result<Vec<u8>> {

@@ -2,13 +2,13 @@
 
 use super::ManifestStore;
 use super::message::Message;
-use super::replicator::{HANDOVER_TIMEOUT, Replicator};
+use super::replicator::{HANDOVER_TIMEOUT, Job, Replicator};
 use super::service::run_job;
 use crate::authority::Authority;
 use crate::change::Change;
 use crate::test_fleet::{assert_error, build_specification, create_authority, generate_member};
 use crate::{FleetDirectory, read_manifest, read_node_manifest};
-use nexbridge_types::{Instant, NodeId, NodeManifest, ServiceOutput};
+use nexbridge_types::{Instant, NodeId, NodeManifest, SecretKey, ServiceOutput};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::collections::{BTreeMap, BTreeSet};
@@ -207,6 +207,7 @@ impl TestNode {
             };
             self.replicator
                 .handle_job_result(now, run_job(&self.store, job));
+            drop(self.store.store_updates());
         }
     }
 }
@@ -412,5 +413,31 @@ fn links_change_at_the_newest_revision_or_at_the_timeout() {
             is_applied, expected,
             "revision = {revision}, delay = {delay:?}"
         );
+    }
+}
+
+#[test]
+fn revisions_apply_while_a_write_hangs_and_removed_keys_stay_in_the_history() {
+    let (_temporary, directory, mut authority) = create_authority(&build_specification(6, None));
+    let key = SecretKey::from_bytes([9; 32]).derive_public_keys().signing;
+    for change in [Change::AddOperator(key), Change::RemoveOperator(key)] {
+        authority.commit_change(&change).unwrap();
+    }
+    let [source, store] = [GATEWAY, NodeId(0)].map(|id| open_store(&directory, id));
+    (authority.publish_updates(|content| source.submit_update(content))).unwrap();
+    let receive_update = |revision| {
+        let content = source.read_update(revision).unwrap();
+        run_job(&store, Job::Store { content });
+    };
+    receive_update(2);
+    let outcome = store.store_updates_with(|_, _| {
+        receive_update(3);
+        anyhow::bail!("the write has timed out")
+    });
+    assert!(outcome.is_err());
+    assert_eq!(store.get_node_manifest().parameters.revision, 3);
+    assert_eq!(store.store_updates().unwrap(), 3);
+    for store in [store, open_store(&directory, NodeId(0))] {
+        assert!(store.get_operator_key_history().contains(&key));
     }
 }

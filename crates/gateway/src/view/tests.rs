@@ -253,3 +253,27 @@ fn fleet_is_not_balanced_until_every_site_knows_the_mean_level() {
         );
     }
 }
+
+#[test]
+fn gateway_without_the_fleet_time_accepts_a_stop_but_no_release() {
+    let manifest = (build_manifest(1).build_node_manifest(NodeId::from_gateway_index(0))).unwrap();
+    let (now, time) = (Instant(0), FleetTime(100_000));
+    let entropy = <rand::rngs::StdRng as rand::SeedableRng>::seed_from_u64(0);
+    let node = Node::new(now, manifest.clone(), &OPERATOR_SECRET, entropy).unwrap();
+    let mut view = FleetView::new(now, time, &manifest, None, Vec::new());
+    for (sequence, is_stopped, expected_code) in
+        [(1, true, None), (2, false, Some(RefusalCode::Unavailable))]
+    {
+        let order = StopOrder {
+            fleet_id: manifest.parameters.fleet_id,
+            state: nexbridge_types::StopState {
+                sequence,
+                is_stopped,
+            },
+            issued_at: time,
+            operator_key: manifest.parameters.operator_keys[0],
+        };
+        let outcome = view.admit_stop_order(now, &node, time, &order);
+        assert_eq!(outcome.err().map(|refusal| refusal.code), expected_code);
+    }
+}

@@ -300,3 +300,15 @@ fn stop_of_an_earlier_release_spreads_although_its_key_is_removed() {
     mesh.connect_hosts(&ALL);
     mesh.assert_stopped(true);
 }
+
+/// A known issue: the gateway cannot tell this from a stop before the removal, which must last.
+#[test]
+#[should_panic(expected = "[true, true, true, true]")]
+fn removed_key_stops_nothing_through_a_running_gateway_that_has_missed_the_removal() {
+    let mut mesh = Mesh::start(&[FIRST, SECOND]);
+    mesh.update_manifests(&ALL[1..], &[FIRST]);
+    mesh.submit_order(&[0], sign_order(&SECOND, true, 1, 1));
+    mesh.connect_hosts(&ALL);
+    mesh.update_manifests(&ALL, &[FIRST]);
+    mesh.assert_stopped(false);
+}

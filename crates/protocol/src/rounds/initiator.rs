@@ -33,6 +33,7 @@ impl Rounds {
         let duration =
             (self.issuer.latency.get_duration()).max(self.measure_unfinished_time(now, id.rank));
         let latency = self.issuer.latency.limit_latency(duration);
+        let stop = context.command.flood.stop;
         let mut statement = Statement {
             initiator: self.id,
             unit_exponent: LaneUnit::from_parameters(parameters).exponent,
@@ -40,6 +41,7 @@ impl Rounds {
             is_time_provisional: !self.clock.is_established(),
             manifest_revision: parameters.revision,
             is_fleet_active: context.command.flood.has_setpoint(),
+            stop_sequence: stop.is_stopped.then_some(stop.sequence),
             superseded_before: time
                 .and_then(|time| context.command.flood.find_supersession_time(time)),
             duration_ms: duration.as_millis().try_into().unwrap_or(u16::MAX),

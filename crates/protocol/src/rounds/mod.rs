@@ -341,6 +341,10 @@ impl Rounds {
         if id.rank.is_gateway_term() {
             (self.initial_revision).get_or_insert(statement.manifest_revision);
             context.command.flood.superseded_before = statement.superseded_before;
+            if context.command.flood.announced_stop_sequence != statement.stop_sequence {
+                context.command.flood.announced_stop_sequence = statement.stop_sequence;
+                context.command.handle_setpoint(now);
+            }
         }
         context.command.has_outdated_manifest = Some(parameters.revision) < self.initial_revision;
         context.command.is_fleet_active = statement.is_fleet_active;

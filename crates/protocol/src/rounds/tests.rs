@@ -84,6 +84,7 @@ impl Site {
         let statement = Statement {
             manifest_revision: 1,
             is_fleet_active: false,
+            stop_sequence: None,
             superseded_before: None,
             is_time_provisional: false,
             initiator,

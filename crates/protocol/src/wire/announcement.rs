@@ -11,7 +11,7 @@ use std::fmt;
 use std::time::Duration;
 
 /// Upper bound of the encoded length.
-pub const MAX_ANNOUNCEMENT_LENGTH: usize = 156 + 4 * LANE_COUNT;
+pub const MAX_ANNOUNCEMENT_LENGTH: usize = 168 + 4 * LANE_COUNT;
 
 /// Identifies one node's term as initiator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -91,6 +91,8 @@ pub struct Statement {
     pub manifest_revision: u64,
     /// Whether the initiator holds a setpoint that no stop order voids, so that the sites move power.
     pub is_fleet_active: bool,
+    /// The sequence of the initiator's stop, while one is in force. Only a gateway's counts.
+    pub stop_sequence: Option<u64>,
     /// A setpoint whose key has been removed has replaced those issued before this. Only a gateway's counts.
     pub superseded_before: Option<FleetTime>,
     /// The measured duration of an epoch.

@@ -246,3 +246,13 @@ fn gateway_of_a_small_component_does_not_slew() {
     network.run_for(60.0);
     assert_eq!(get_error_ms(&network, 6), Some(0));
 }
+
+/// A known issue: the rebooted sites are a majority, so their time becomes established.
+#[test]
+#[should_panic(expected = "has an error of Some(")]
+fn most_machines_that_reboot_with_equally_wrong_clocks_do_not_move_a_running_site() {
+    let mut network = start_ring(8, 1);
+    set_wall_offsets(&mut network, 0..9, 40_000);
+    reboot_hosts(&mut network, (0..9).filter(|index| *index != 5));
+    assert_error(&mut network, 30, 5..6, 0);
+}

@@ -334,3 +334,16 @@ fn removal_of_a_key_revives_no_setpoint_that_it_has_superseded() {
     network.run_for(1.0);
     network.assert_power(0..6, 60_000);
 }
+
+#[test]
+fn sites_that_lack_the_order_idle_while_the_gateway_announces_a_stop() {
+    let mut network = Network::start(build_ring_manifest(6, 1));
+    network.submit_setpoint(6, network.build_setpoint(1, 600_000, 30_000));
+    network.run_for(1.0);
+    network.hosts[6].observer.output = Some(ServiceOutput::ApplyStop(StopState {
+        sequence: 2,
+        is_stopped: true,
+    }));
+    network.run_for(1.0);
+    assert!(network.hosts.iter().all(|host| host.power == Power::ZERO));
+}
