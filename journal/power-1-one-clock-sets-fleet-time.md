@@ -40,3 +40,6 @@ set back by a replayed announcement, as a node without a time always could.
 Sites of a component with a wrong provisional time book their own balancing by that time until it ends. Of two
 established times the later still wins, so a gateway that misses a manual repair of the time undoes it. After a reboot
 of the whole fleet, a majority of equally wrong clocks still decides.
+
+Of the three recorded campaign seeds, 922116 and 927903 now pass. In 920516 every site's clock is 3 s ahead while the
+gateway and 8 of 10 sites restart, and it still misplaces energy. Seeds 700000 to 700499 fail in the same six as before.

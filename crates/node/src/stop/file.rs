@@ -24,3 +24,18 @@ pub fn decode_register(content: &[u8], parameters: &FleetParameters) -> Result<R
     );
     Ok(Register { entries })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stop_of_release_0_2_0_opens_in_its_own_fleet_only() {
+        let content = include_bytes!("../../../../tests/fixtures/release-0.2.0-stop.bin");
+        let mut parameters = FleetParameters::default();
+        assert!(decode_register(content, &parameters).is_err());
+        parameters.fleet_id = *content.first_chunk().unwrap();
+        let register = decode_register(content, &parameters).unwrap();
+        assert!(register.summarize_orders().unwrap().state.is_stopped);
+    }
+}
