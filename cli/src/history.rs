@@ -7,6 +7,9 @@ use nexbridged::gateway::ConnectionArguments;
 use nexbridged::output::StandardOutput;
 use std::process::ExitCode;
 
+/// A longer wait for the disk means that the gateway cannot store its history.
+const MAX_HISTORY_LAG_S: f64 = 3.0;
+
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum Table {
     /// Command, delivery and shortfall, once a second
@@ -52,7 +55,14 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         .find(|(_, status)| status.fleet_id == best.fleet_id)
         .unwrap_or((best_index, best));
     log::info!("exporting the history of gateway {}", status.gateway);
-    (client.export_history(index, table, range_ms, &mut StandardOutput))
+    (client.export_history(index, table, range_ms.clone(), &mut StandardOutput))
         .context("the export is incomplete")?;
+    let stored_until_ms = status.fleet_time_ms as i64 - (1e3 * status.history_lag_s) as i64;
+    ensure!(
+        status.history_lag_s <= MAX_HISTORY_LAG_S || range_ms.end <= stored_until_ms,
+        "the export is incomplete: gateway {} has not stored the rows of the last {:.0} s; see its log",
+        status.gateway,
+        status.history_lag_s
+    );
     Ok(ExitCode::SUCCESS)
 }

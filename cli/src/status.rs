@@ -209,7 +209,11 @@ fn format_outages(list: &OutageList) -> Vec<String> {
     }
     lines.extend(list.outages.iter().map(|outage| {
         let has_no_watchdog = outage.uncontrolled_until_ms == Some(NEVER_MS);
-        let note = if has_no_watchdog { ", no watchdog" } else { "" };
+        let note = if has_no_watchdog {
+            ", no watchdog known"
+        } else {
+            ""
+        };
         format_row([
             &outage.site_id.to_string(),
             if outage.is_reachable {

@@ -339,8 +339,13 @@ pub struct Status {
     pub delivered_w: Option<i64>,
     /// The unclamped command that was in force when `delivered_w` was measured, minus `delivered_w`.
     pub shortfall_w: Option<i64>,
-    /// Whether the shortfall has exceeded 1% of the command, and the meters' noise, for 10 s.
+    /// Whether the shortfall has exceeded 1% of the command, and the meters' noise, for 10 s. Those of
+    /// commands that were never met add up over 30 s.
     pub is_shortfall_persistent: bool,
+    /// Whether the meters were read during a step between two commands that the fleet can deliver, so that
+    /// `shortfall_w` may only show that their readings are not simultaneous.
+    #[serde(default)]
+    pub is_settling: bool,
     /// The power that flows from some sites into others, as while they balance.
     pub circulating_w: Option<i64>,
     /// What the fleet can deliver now, for at least 10 s, with three significant digits.
@@ -354,7 +359,7 @@ pub struct Status {
     pub reachable_site_count: Option<u32>,
     pub unreachable_site_count: Option<u32>,
     pub unreachable_capacity_wh: Option<i64>,
-    /// The ratings of the unreachable sites whose batteries may still deliver power: they have no watchdog,
+    /// The ratings of the unreachable sites and batteries that may still deliver power: they have no watchdog,
     /// it has not expired, or they are ramping to 0 W. Null until the sites are identified.
     pub uncontrolled_w: Option<i64>,
     /// Capacity that is reachable but drained or without a working battery.
@@ -368,6 +373,9 @@ pub struct Status {
     pub settlement: SettlementProgress,
     /// The software of the reachable sites when they were last listed, oldest first.
     pub versions: Vec<VersionCount>,
+    /// The age of the oldest record that the history has yet to store.
+    #[serde(default)]
+    pub history_lag_s: f64,
     /// The export at the grid connection. Null without a grid meter, or while it does not answer.
     pub grid_meter_w: Option<i64>,
     /// The audits that this gateway has finished since its start.
@@ -417,17 +425,17 @@ pub struct Outage {
     pub capacity_wh: i64,
     pub is_reachable: bool,
     pub cause: OutageCause,
-    /// When this gateway first observed the site in this state.
+    /// When the site entered this state, as this gateway, the site or its neighbors have observed it.
     pub since_ms: u64,
-    /// Until then the unreachable site's battery may deliver power. The year 9999 means
-    /// that it has no watchdog.
+    /// Until then the site's battery may deliver unmetered power. The year 9999 means
+    /// that it has no known watchdog.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub uncontrolled_until_ms: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct OutageList {
-    /// Whether the list agrees with the site count of a fresh round. It lags a fault by seconds.
+    /// Whether the list agrees with every round since its census, and the newest is fresh. It lags a fault by seconds.
     pub is_current: bool,
     /// The number of outages, including those beyond the request's `limit`.
     pub outage_count: usize,
@@ -477,6 +485,9 @@ pub struct PowerSample {
     pub commanded_w: i64,
     /// Null if the gateway had no fresh figures or did not hold the command.
     pub delivered_w: Option<i64>,
+    /// The seconds of the step without figures. They count as 0 W in `delivered_w`.
+    #[serde(default)]
+    pub unmeasured_s: u32,
 }
 
 /// How well the fleet followed its commands during one hour.
@@ -490,7 +501,7 @@ pub struct HourlyScore {
     pub commanded_wh: i64,
     /// The integral of the shortfall's magnitude. Without figures, the whole command counts.
     pub deviation_wh: i64,
-    /// The seconds for which the gateway ran.
+    /// The seconds for which the gateway ran, or was down during a command.
     pub recorded_s: u32,
     /// Those of them without figures.
     pub unmeasured_s: u32,

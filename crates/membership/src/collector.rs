@@ -13,7 +13,7 @@ const STABLE_DURATION: Duration = Duration::from_secs(2);
 const MAX_DELAY: Duration = Duration::from_secs(10);
 /// By itself, a change of the capacity in service counts only at a multiple of this fleet time. The time
 /// at which a faulty battery is found depends on its charge level, and a wiretap sees a census start.
-const SERVICE_SAMPLE_PERIOD_MS: u64 = 10_000;
+pub(super) const SERVICE_SAMPLE_PERIOD_MS: u64 = 10_000;
 /// Sites have this long after the end of an interval to save it before a census counts them.
 const SETTLEMENT_DELAY_MS: u64 = 10_000;
 /// The forwarding period grows with the fleet, so that a census adds about the same datagram rate at any size.
@@ -27,7 +27,7 @@ pub struct CensusResult {
     /// The interval that `summary.saved_site_count` refers to.
     pub interval: Option<u64>,
     pub summary: Summary,
-    /// Every reachable site, and the offline sites that were drained. `None` means unchanged.
+    /// Every reachable site, and their offline neighbors. `None` means unchanged.
     pub sites: Option<BTreeMap<NodeId, SiteReport>>,
     /// When the totals first differed from the previous list. `None` for the first list.
     pub changed_at: Option<FleetTime>,
@@ -45,6 +45,8 @@ pub(super) struct Collector {
     handler: CensusHandler,
     totals: Totals,
     totals_changed_at: Instant,
+    /// Whether a round since the newest sample has had other totals. Two sites may have swapped their states.
+    has_unsampled_change: bool,
     /// Since when the list may be outdated, not counting changes before the running census.
     outdated_since: Option<(Instant, FleetTime)>,
     /// The `outdated_since` that the running listing addresses.
@@ -71,6 +73,7 @@ impl Collector {
             handler,
             totals: (u32::MAX, Energy::ZERO, Energy::ZERO),
             totals_changed_at: Instant(0),
+            has_unsampled_change: false,
             outdated_since: None,
             listing_cause: None,
             listed_digest: None,
@@ -116,7 +119,8 @@ impl Collector {
             || self.outdated_since.is_some()
             || previous_time.0 / SERVICE_SAMPLE_PERIOD_MS
                 != self.fleet_time.0 / SERVICE_SAMPLE_PERIOD_MS;
-        if is_sampled && totals != self.totals {
+        self.has_unsampled_change |= totals != self.totals;
+        if is_sampled && std::mem::take(&mut self.has_unsampled_change) {
             (self.totals, self.totals_changed_at) = (totals, now);
             self.mark_outdated(now);
         }
@@ -183,13 +187,12 @@ impl Collector {
         if census.query.is_listing {
             let mut sites = BTreeMap::new();
             for (id, report) in std::mem::take(&mut census.entries) {
-                let known_report = sites.entry(id).or_insert(report);
-                *known_report = report.max(*known_report);
+                sites.entry(id).or_insert(report).merge(report);
             }
             // A crash during the census loses the subtree's entries, and those sites are not down.
             let listed_count = sites
                 .values()
-                .filter(|report| report.state != SiteState::OfflineDrained)
+                .filter(|report| report.state.is_reachable())
                 .count();
             if listed_count < self.lowest_site_count as usize {
                 return;
@@ -198,7 +201,11 @@ impl Collector {
             let previous_sites = std::mem::replace(&mut self.collected_sites, sites.clone());
             if self.has_lost_site {
                 for (id, report) in previous_sites {
-                    sites.entry(id).or_insert(report);
+                    let known_report = sites.entry(id).or_insert(report);
+                    // One link that is down does not show that the site is.
+                    if known_report.state == SiteState::Offline {
+                        known_report.merge(report);
+                    }
                 }
             }
             let cause = self.listing_cause.take();

@@ -12,6 +12,7 @@ mod census;
 mod collector;
 mod message;
 mod service;
+mod site_state;
 #[cfg(test)]
 mod tests;
 

@@ -3,18 +3,44 @@
 use nexbridge_types::{FleetTime, NodeId};
 use serde::{Deserialize, Serialize};
 
-/// An entry takes at most 15 bytes, so a page and its header fit `MAX_RELIABLE_MESSAGE_LENGTH`.
-pub(super) const PAGE_ENTRY_COUNT: usize = 1 << 16;
+/// An entry takes at most 19 bytes, so a page and its header fit `MAX_RELIABLE_MESSAGE_LENGTH`.
+pub(super) const PAGE_ENTRY_COUNT: usize = 1 << 15;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum SiteState {
-    /// A neighbor's report that the site was drained when their link went down. It orders first, so
-    /// that the site's own report takes precedence as the maximum.
+    /// A neighbor's report that their link went down.
+    Offline,
+    /// The same during a drain, before the battery was idle.
+    OfflineDraining,
+    /// The same after a drain.
     OfflineDrained,
     InService,
+    /// Still in service, while it hands over its power.
+    Draining,
     /// Reachable, but without a working battery.
     OutOfService,
+    /// The same without a reading, so the battery may hold its last setpoint.
+    Unmetered,
     Drained,
+    /// Drained, but no reading has shown the battery idle.
+    UnmeteredDrained,
+}
+
+impl SiteState {
+    /// Whether the site itself reports the state.
+    pub fn is_reachable(self) -> bool {
+        !matches!(
+            self,
+            Self::Offline | Self::OfflineDraining | Self::OfflineDrained
+        )
+    }
+
+    pub fn may_deliver_unmetered_power(self) -> bool {
+        matches!(
+            self,
+            Self::Offline | Self::OfflineDraining | Self::Unmetered | Self::UnmeteredDrained
+        )
+    }
 }
 
 /// Major, minor and patch number.
@@ -54,6 +80,22 @@ pub struct SiteReport {
     pub state: SiteState,
     /// `None` in a neighbor's report.
     pub details: Option<SiteDetails>,
+    /// The fleet time in seconds at which `state` began, or 0 if that is unknown.
+    #[serde(with = "postcard::fixint::le")]
+    pub since_s: u32,
+}
+
+impl SiteReport {
+    pub fn get_start_time(&self) -> Option<FleetTime> {
+        (self.since_s > 0).then(|| FleetTime(u64::from(self.since_s) * 1000))
+    }
+
+    /// Keeps the site's own report, or else that of the neighbor that heard from it last.
+    pub(super) fn merge(&mut self, other: Self) {
+        *self = std::cmp::max_by_key(*self, other, |report| {
+            (report.state.is_reachable(), report.since_s, *report)
+        });
+    }
 }
 
 pub(super) type Entry = (NodeId, SiteReport);
@@ -114,8 +156,9 @@ impl Summary {
     }
 }
 
-fn hash_entry(entry: Entry) -> u64 {
-    let bytes = postcard::to_stdvec(&entry).expect("encoding into a Vec is infallible");
+fn hash_entry((id, report): Entry) -> u64 {
+    let bytes = postcard::to_stdvec(&(id, report.state, report.details))
+        .expect("encoding into a Vec is infallible");
     let hash = blake3::hash(&bytes);
     u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
 }
@@ -142,7 +185,7 @@ pub(super) struct Page {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum Body {
-    /// Carries only `Message::is_drained`.
+    /// Carries only `Message::offline_state`.
     Notice,
     Request {
         query: Query,
@@ -156,7 +199,7 @@ pub(super) enum Body {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Message {
-    /// The sender's own state, which its neighbors report once it is offline.
-    pub is_drained: bool,
+    /// What the sender's neighbors report once it is offline.
+    pub offline_state: SiteState,
     pub body: Body,
 }

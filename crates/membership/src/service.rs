@@ -5,6 +5,7 @@ use crate::collector::{CensusHandler, Collector};
 use crate::message::{
     Body, Message, Query, SiteDetails, SiteReport, SiteState, SoftwareVersion, Summary,
 };
+use crate::site_state::SiteStateTracker;
 use nexbridge_types::node_id::MAX_GATEWAY_COUNT;
 use nexbridge_types::{
     Channel, FleetParameters, Instant, NodeId, RoundReport, Service, ServiceEvent, ServiceOutput,
@@ -19,6 +20,7 @@ const LINK_DOWN_TIMEOUT: Duration = Duration::from_secs(2);
 #[derive(Clone, Copy, Default)]
 struct SharedSiteState {
     is_drained: bool,
+    is_active: bool,
     saved_interval: Option<u64>,
     watchdog_timeout_s: Option<u16>,
     refresh_period_ds: u8,
@@ -36,6 +38,11 @@ impl SiteStateHandle {
     /// Marks the site as drained for maintenance. Its neighbors remember that while it is offline.
     pub fn set_drained(&self, is_drained: bool) {
         self.lock_state().is_drained = is_drained;
+    }
+
+    /// Sets whether the battery may deliver power, which it does unless a current reading shows it idle.
+    pub fn set_active(&self, is_active: bool) {
+        self.lock_state().is_active = is_active;
     }
 
     /// Sets the newest interval that the site has saved on all of its links.
@@ -60,7 +67,8 @@ impl SiteStateHandle {
 #[derive(Default)]
 struct Neighbor {
     down_since: Option<Instant>,
-    is_drained: bool,
+    /// From its newest message of this session.
+    offline_state: Option<SiteState>,
 }
 
 impl Neighbor {
@@ -77,8 +85,7 @@ impl Neighbor {
 pub struct MembershipService {
     id: NodeId,
     shared_state: SiteStateHandle,
-    is_drained: bool,
-    is_in_service: bool,
+    state: SiteStateTracker,
     /// The neighbors whose link has been up at least once.
     neighbors: BTreeMap<NodeId, Neighbor>,
     /// By gateway index.
@@ -94,8 +101,7 @@ impl MembershipService {
         Self {
             id,
             shared_state: SiteStateHandle::default(),
-            is_drained: false,
-            is_in_service: false,
+            state: SiteStateTracker::default(),
             neighbors: BTreeMap::new(),
             censuses: BTreeMap::new(),
             collector: None,
@@ -120,7 +126,9 @@ impl MembershipService {
     }
 
     fn handle_round(&mut self, now: Instant, report: &RoundReport) {
-        self.is_in_service = report.is_in_service;
+        if self.state.handle_round(now, report) {
+            self.queue_notices();
+        }
         let Some(collector) = &mut self.collector else {
             return;
         };
@@ -139,29 +147,40 @@ impl MembershipService {
     ) {
         let (mut summary, mut entries) = (Summary::default(), Vec::new());
         if !self.id.is_gateway() {
-            let state = match (self.is_drained, self.is_in_service) {
-                (true, _) => SiteState::Drained,
-                (false, true) => SiteState::InService,
-                (false, false) => SiteState::OutOfService,
-            };
+            let (state, since_s) = self.state.get_state();
             let shared_state = *self.shared_state.lock_state();
             let details = Some(SiteDetails {
                 version: SoftwareVersion::get_current(),
                 watchdog_timeout_s: shared_state.watchdog_timeout_s,
                 refresh_period_ds: shared_state.refresh_period_ds,
             });
-            let entry = (self.id, SiteReport { state, details });
+            let entry = (
+                self.id,
+                SiteReport {
+                    state,
+                    details,
+                    since_s,
+                },
+            );
             summary = Summary::from_site(entry, shared_state.saved_interval, &query);
             entries.extend(query.is_listing.then_some(entry));
         }
-        let offline_drained_peers = (self.neighbors.iter()).filter(|(_, neighbor)| {
-            query.is_listing && neighbor.is_drained && neighbor.down_since.is_some()
-        });
-        let offline_report = SiteReport {
-            state: SiteState::OfflineDrained,
-            details: None,
-        };
-        entries.extend(offline_drained_peers.map(|(peer, _)| (*peer, offline_report)));
+        let peers =
+            (self.neighbors.iter()).filter(|(peer, _)| query.is_listing && !peer.is_gateway());
+        entries.extend(peers.filter_map(|(peer, neighbor)| {
+            let report = SiteReport {
+                state: neighbor.offline_state.unwrap_or(SiteState::Offline),
+                details: None,
+                since_s: self.state.convert_time(neighbor.down_since?, 1_000),
+            };
+            // A gateway that was paused or cut off does not know when its neighbor failed.
+            let since_s = if self.id.is_gateway() {
+                0
+            } else {
+                report.since_s
+            };
+            Some((*peer, SiteReport { since_s, ..report }))
+        }));
         let mut census = Census::new(query, now + time_to_live, parent, summary, entries);
         let peers = (self.neighbors.iter())
             .filter_map(|(peer, neighbor)| (!neighbor.is_lost(now)).then_some(*peer));
@@ -170,7 +189,8 @@ impl MembershipService {
     }
 
     fn handle_message(&mut self, now: Instant, peer: NodeId, message: Message) {
-        self.neighbors.entry(peer).or_default().is_drained = message.is_drained;
+        self.neighbors.entry(peer).or_default().offline_state =
+            Some(message.offline_state).filter(|state| !state.is_reachable());
         match message.body {
             Body::Notice => {}
             Body::Request {
@@ -204,21 +224,18 @@ impl MembershipService {
         let neighbor = self.neighbors.entry(peer).or_default();
         neighbor.down_since = None;
         if is_new_session {
-            neighbor.is_drained = false;
+            neighbor.offline_state = None;
             for census in self.censuses.values_mut() {
                 census.handle_peer_restart(peer, &mut self.outbox);
             }
-            if self.is_drained {
+            if self.state.get_offline_state() != SiteState::Offline {
                 self.outbox.push_back((peer, Body::Notice));
             }
         }
     }
 
     fn queue_notices(&mut self) {
-        let is_drained = self.shared_state.lock_state().is_drained;
-        if std::mem::replace(&mut self.is_drained, is_drained) != is_drained {
-            (self.outbox).extend(self.neighbors.keys().map(|peer| (*peer, Body::Notice)));
-        }
+        (self.outbox).extend(self.neighbors.keys().map(|peer| (*peer, Body::Notice)));
     }
 
     fn advance_censuses(&mut self, now: Instant) {
@@ -265,6 +282,7 @@ impl Service for MembershipService {
                 }
             }
             ServiceEvent::Round(report) => self.handle_round(now, report),
+            ServiceEvent::Battery(reading) => self.state.handle_poll(reading.is_some()),
             ServiceEvent::ManifestChanged(manifest) => {
                 self.neighbors
                     .retain(|peer, _| manifest.neighbors.iter().any(|member| member.id == *peer));
@@ -278,12 +296,15 @@ impl Service for MembershipService {
 
     fn poll_output(&mut self, now: Instant) -> Option<ServiceOutput> {
         if self.outbox.is_empty() {
-            self.queue_notices();
+            let shared = *self.shared_state.lock_state();
+            if (self.state).update_drain(now, shared.is_drained, !shared.is_active) {
+                self.queue_notices();
+            }
             self.advance_censuses(now);
         }
         let (peer, body) = self.outbox.pop_front()?;
         let message = Message {
-            is_drained: self.is_drained,
+            offline_state: self.state.get_offline_state(),
             body,
         };
         let payload = postcard::to_stdvec(&message).expect("encoding into a Vec is infallible");

@@ -216,7 +216,7 @@ impl Mesh {
     fn are_lists_correct(&self) -> bool {
         (0..GATEWAY_COUNT).all(|index| {
             self.get_lists(index).pop().is_some_and(|mut list| {
-                list.retain(|_, state| *state != SiteState::OfflineDrained);
+                list.retain(|_, state| state.is_reachable());
                 list.into_keys().eq(self.find_component_sites(index))
             })
         })
@@ -291,7 +291,11 @@ fn the_interior_of_an_island_is_missing_from_the_list_of_a_ring() {
     mesh.wait_for_correct_lists(15_000);
     (60..120).for_each(|id| mesh.set_side(NodeId(id), Some(1)));
     mesh.wait_for_correct_lists(15_000);
-    assert_eq!(mesh.get_lists(1).pop().unwrap().len(), 110);
+    let mut list = mesh.get_lists(1).pop().unwrap();
+    for border_id in [60, 119] {
+        assert_eq!(list.remove(&NodeId(border_id)), Some(SiteState::Offline));
+    }
+    assert_eq!(list.len(), 110);
 }
 
 #[test]
@@ -305,7 +309,7 @@ fn a_crash_during_a_census_never_removes_a_running_site() {
     mesh.wait_for_correct_lists(15_000);
     let running_sites = mesh.find_component_sites(0);
     for list in (0..GATEWAY_COUNT).flat_map(|index| mesh.get_lists(index)) {
-        assert!(running_sites.iter().all(|id| list.contains_key(id)));
+        assert!(running_sites.iter().all(|id| list[id].is_reachable()));
     }
 }
 
@@ -334,7 +338,39 @@ fn a_restarted_gateway_learns_from_neighbors_that_an_offline_site_was_drained() 
     mesh.wait_for_correct_lists(10_000);
     let list = mesh.get_lists(1).pop().unwrap();
     assert_eq!(list.get(&NodeId(50)), Some(&SiteState::OfflineDrained));
-    assert_eq!(list.get(&NodeId(51)), None);
+    assert_eq!(list.get(&NodeId(51)), Some(&SiteState::Offline));
+}
+
+#[test]
+fn neighbors_report_when_a_site_went_offline_and_whether_its_drain_had_finished() {
+    let mut mesh = Mesh::new(100, 2);
+    let ids = [50, 60, 70].map(NodeId);
+    let handles = ids.map(|id| mesh.nodes[&id].service.get_state_handle());
+    for handle in &handles {
+        handle.set_active(true);
+        handle.set_drained(true);
+    }
+    mesh.advance_time(1_000);
+    handles[1].set_active(false);
+    handles[2].set_drained(false);
+    mesh.advance_time(1_000);
+    ids.iter().for_each(|id| mesh.set_side(*id, None));
+    mesh.wait_for_correct_lists(10_000);
+    let sites = mesh.results[0]
+        .lock()
+        .unwrap()
+        .pop()
+        .unwrap()
+        .sites
+        .unwrap();
+    assert_eq!(
+        ids.map(|id| (sites[&id].state, sites[&id].since_s)),
+        [
+            (SiteState::OfflineDraining, 2),
+            (SiteState::OfflineDrained, 2),
+            (SiteState::Offline, 2)
+        ]
+    );
 }
 
 #[test]

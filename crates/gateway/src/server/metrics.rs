@@ -174,7 +174,7 @@ fn list_gauges(status: &Status) -> Vec<(&'static str, &'static str, Option<f64>)
         ),
         (
             "uncontrolled_power_watts",
-            "Power that may still flow at unreachable sites",
+            "Power that may still flow at unreachable sites or batteries",
             from_power(status.uncontrolled_w),
         ),
         (

@@ -71,13 +71,14 @@ pub fn run_gateway(options: GatewayOptions) -> Result<()> {
     let manifest = manifests.get_node_manifest();
     let parameters = manifest.parameters.clone();
     let wall_time = read_wall_clock(options.clock_offset_path.as_deref());
-    let view = FleetView::new(
+    let mut view = FleetView::new(
         read_clock(),
         wall_time,
         &manifest,
         storage.read_watermark(),
         storage.read_outages(),
     );
+    view.restore_watchdog_timeouts(storage.read_watchdog_timeouts());
     let mut runtime = Runtime::new(RuntimeOptions {
         secret: options.secret.clone(),
         manifest: manifest.clone(),
@@ -125,6 +126,7 @@ pub fn run_gateway(options: GatewayOptions) -> Result<()> {
         storage,
         history: history::HistoryReader::new(&options.data_directory),
         is_history_failing: false.into(),
+        unstored_since_us: u64::MAX.into(),
         storage_requests,
         notifications: tokio::sync::broadcast::Sender::new(NOTIFICATION_QUEUE_LENGTH),
         metrics: metrics::RequestMetrics::new()?,
@@ -148,9 +150,10 @@ pub fn run_gateway(options: GatewayOptions) -> Result<()> {
         listener.url
     );
     let writer = writer::Writer::new(&state);
-    state
-        .lock_view()
-        .set_stop_order(read_clock(), state.stop.get_order());
+    if let Some(order) = state.stop.get_order() {
+        let is_recorded = state.history.has_unreleased_stop().unwrap_or(false);
+        (state.lock_view()).restore_stop_order(read_clock(), order, is_recorded);
+    }
     if let Some(certificate) = listener.certificate.clone() {
         http_runtime.spawn(monitor::monitor_certificate(state.clone(), certificate));
     }

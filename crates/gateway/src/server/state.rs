@@ -17,7 +17,7 @@ use nexbridge_types::{
     Channel, FleetTime, Instant, PublicKeys, Service, ServiceEvent, ServiceOutput,
 };
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::mpsc::SyncSender;
 use std::sync::{Arc, Mutex, MutexGuard};
 use tokio::sync::{broadcast, oneshot};
@@ -53,6 +53,8 @@ pub(super) struct GatewayState {
     pub storage: Storage,
     pub history: HistoryReader,
     pub is_history_failing: AtomicBool,
+    /// When the oldest record that is not stored was appended, on the node's clock. `u64::MAX` without one.
+    pub unstored_since_us: AtomicU64,
     pub storage_requests: SyncSender<StorageRequest>,
     pub notifications: broadcast::Sender<Notification>,
     pub metrics: RequestMetrics,
@@ -108,6 +110,8 @@ impl GatewayState {
 
     pub fn build_status(&self) -> Status {
         let mut status = self.lock_view().build_status(read_clock());
+        let unstored_since = Instant(self.unstored_since_us.load(Ordering::Relaxed));
+        status.history_lag_s = (read_clock() - unstored_since).as_secs_f64();
         status.alarms.extend(self.find_certificate_alarm());
         let settlement = self.pool.get_status();
         if settlement.is_stalled {
@@ -158,6 +162,7 @@ impl GatewayState {
     }
 
     pub fn append_record(&self, record: Record) {
+        (self.unstored_since_us).fetch_min(read_clock().0, Ordering::Relaxed);
         if (self.storage_requests)
             .try_send(StorageRequest::Append(record))
             .is_err()

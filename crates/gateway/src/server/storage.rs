@@ -1,7 +1,7 @@
 //! The small files in a gateway's data directory. One thread writes them, so no request waits for the disk.
 
 use crate::api::Outage;
-use crate::view::Watermark;
+use crate::view::{WatchdogTimeouts, Watermark};
 use anyhow::{Context, Result};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -12,6 +12,7 @@ use std::{fs, io};
 pub const URL_FILE_NAME: &str = "url";
 const WATERMARK_FILE_NAME: &str = "sequence.json";
 const OUTAGE_FILE_NAME: &str = "outages.json";
+const WATCHDOG_FILE_NAME: &str = "watchdogs.json";
 
 pub(super) struct Storage {
     pub directory: PathBuf,
@@ -50,6 +51,14 @@ impl Storage {
 
     pub fn write_outages(&self, outages: &[Outage]) -> Result<()> {
         self.write_json(OUTAGE_FILE_NAME, &outages)
+    }
+
+    pub fn read_watchdog_timeouts(&self) -> WatchdogTimeouts {
+        self.read_json(WATCHDOG_FILE_NAME)
+    }
+
+    pub fn write_watchdog_timeouts(&self, timeouts: &WatchdogTimeouts) -> Result<()> {
+        self.write_json(WATCHDOG_FILE_NAME, timeouts)
     }
 
     fn read_file(&self, name: &str) -> Result<Option<Vec<u8>>> {

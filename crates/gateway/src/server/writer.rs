@@ -58,13 +58,15 @@ impl<'a> Writer<'a> {
     fn store_state(&mut self) -> Result<()> {
         let (view, storage) = (self.state.lock_view(), &self.state.storage);
         let (watermark, (outages, version)) = (view.get_watermark(), view.get_outages());
-        let outages = (version != self.outage_version).then(|| outages.to_vec());
+        let outages = (version != self.outage_version)
+            .then(|| (outages.to_vec(), view.get_watchdog_timeouts().clone()));
         drop(view);
         if watermark != self.watermark {
             storage.write_watermark(watermark)?;
             self.watermark = watermark;
         }
-        if let Some(outages) = outages {
+        if let Some((outages, timeouts)) = outages {
+            storage.write_watchdog_timeouts(&timeouts)?;
             storage.write_outages(&outages)?;
             self.outage_version = version;
         }
@@ -83,6 +85,7 @@ impl<'a> Writer<'a> {
         };
         history.append_records(&self.pending_records)?;
         self.pending_records.clear();
+        (self.state.unstored_since_us).store(u64::MAX, Ordering::Relaxed);
         Ok(())
     }
 }

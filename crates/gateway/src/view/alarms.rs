@@ -28,6 +28,16 @@ pub(super) fn list_alarms(status: &Status) -> Vec<Alarm> {
         );
         add_alarm(Severity::Warning, message);
     }
+    if let Some(capacity_wh) = (status.out_of_service_capacity_wh)
+        .filter(|capacity_wh| *capacity_wh > 0 && lost_capacity_wh < status.total_capacity_wh)
+    {
+        let [capacity, total] =
+            [capacity_wh, status.total_capacity_wh].map(|value| format_quantity(value, "Wh"));
+        add_alarm(
+            Severity::Warning,
+            format!("Capacity out of service: {capacity} of {total}"),
+        );
+    }
     if !status.holds_command {
         let message = "No gateway majority: the command is not delivered here";
         add_alarm(Severity::Critical, message.into());
@@ -48,7 +58,7 @@ pub(super) fn list_alarms(status: &Status) -> Vec<Alarm> {
         let power = format_quantity(power_w, "W");
         add_alarm(
             Severity::Warning,
-            format!("Up to {power} may still flow at unreachable sites"),
+            format!("Up to {power} may still flow at unreachable sites or batteries"),
         );
     }
     alarms.sort_by_key(|alarm| alarm.severity);

@@ -7,6 +7,9 @@ use std::time::Duration;
 
 /// Longer than any result is used.
 const RETENTION: Duration = Duration::from_secs(60);
+/// Sites poll their meters this long after a new command, and report its power from then on. A slow inverter or
+/// mesh moves that time within `READING_AGE`.
+const USUAL_REPORT_DELAY: Duration = Duration::from_millis(530);
 
 struct Span {
     sequence: u64,
@@ -63,10 +66,16 @@ impl CommandTimeline {
         Some(span.power)
     }
 
-    /// Returns the command that was in force when the round that started at `started_at` measured
-    /// `metered`. The readings have no time tags, so if the command changed while they were taken, it
-    /// is the one that explains them best.
-    pub fn find_measured_command(&self, started_at: Instant, metered: Power) -> Power {
+    /// Returns the command whose power the sites usually report in a round that starts at `started_at`.
+    pub fn find_due_command(&self, started_at: Instant) -> Power {
+        let time = started_at - USUAL_REPORT_DELAY;
+        (self.0.iter())
+            .find(|span| (span.start..span.end).contains(&time))
+            .map_or(Power::ZERO, |span| span.power)
+    }
+
+    /// Returns every command that was in force while the readings of that round were taken, oldest first.
+    pub fn list_commands(&self, started_at: Instant) -> Vec<Power> {
         let mut covered_until = started_at - READING_AGE;
         let mut commands = Vec::new();
         for span in &self.0 {
@@ -77,48 +86,6 @@ impl CommandTimeline {
             }
         }
         commands.extend((covered_until <= started_at).then_some(Power::ZERO));
-        (commands.into_iter())
-            .min_by_key(|command| command.0.abs_diff(metered.0))
-            .expect("a span or a gap covers the start of the round")
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn measurement_is_compared_with_the_command_of_its_time() {
-        let from_ms = |time_ms: u64| Instant(time_ms * 1000);
-        let mut timeline = CommandTimeline::default();
-        timeline.record_setpoint(
-            from_ms(10_000),
-            1,
-            Power(180),
-            from_ms(10_000),
-            from_ms(40_000),
-        );
-        timeline.record_setpoint(
-            from_ms(20_000),
-            2,
-            Power(-40),
-            from_ms(20_000),
-            from_ms(30_000),
-        );
-        for (started_at_ms, metered_w, expected_w) in [
-            (9_900, 0, 0),
-            (10_100, 0, 0),
-            (10_100, 170, 180),
-            (11_250, 0, 180),
-            (19_900, -40, 180),
-            (21_200, 180, 180),
-            (21_200, 0, -40),
-            (21_250, 180, -40),
-            (30_000, 0, 0),
-            (31_250, -40, 0),
-        ] {
-            let command = timeline.find_measured_command(from_ms(started_at_ms), Power(metered_w));
-            assert_eq!(command.0, expected_w, "{metered_w} W at {started_at_ms} ms");
-        }
+        commands
     }
 }

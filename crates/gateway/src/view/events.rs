@@ -1,18 +1,17 @@
 //! Turns changes of the status into events.
 
+use super::MAX_COMMAND_AGE;
+use super::shortfall::{MeasuredCommand, SHORTFALL_DELAY, ShortfallTimer, meets_command};
 use crate::api::{Event, EventKind, Status};
 use crate::quantity::format_quantity;
-use nexbridge_types::{FleetParameters, Instant, NodeId};
+use nexbridge_types::{FleetParameters, FleetTime, Instant, NodeId, Power, StopOrder};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-/// The time that the fleet has to reach a setpoint. A shorter shortfall is a normal transient.
-const SHORTFALL_DELAY: Duration = Duration::from_secs(10);
 /// Gateways that start together do not report each other as lost.
 const GATEWAY_LOSS_DELAY: Duration = Duration::from_secs(3);
-/// Over the root of the site count, the share of the fleet's rating that the meters' noise explains.
-const METER_NOISE_SHARE: f64 = 0.003;
-const MIN_TOLERANCE_SHARE: f64 = 0.0001;
+/// Over 10 s of commands at the highest admitted rate.
+const MAX_PENDING_EVENT_COUNT: usize = 1_024;
 
 struct Absence {
     since: Instant,
@@ -21,19 +20,20 @@ struct Absence {
 
 #[derive(Default)]
 pub(super) struct EventDetector {
-    /// `None` without an unexpired setpoint.
-    commanded_w: Option<i64>,
+    /// The power of the unexpired setpoint, and its expiry.
+    setpoint: Option<(Power, FleetTime)>,
     /// The command when the shortfall became persistent.
     unmet_command_w: i64,
     revision: Option<u64>,
-    is_stopped: bool,
+    pub is_stopped: bool,
     is_stale: bool,
     /// `None` before the first fresh figures.
     holds_command: Option<bool>,
     absent_gateways: BTreeMap<String, Absence>,
-    shortfall_since: Option<Instant>,
-    pub is_shortfall_persistent: bool,
-    changes: Vec<(EventKind, String)>,
+    pub shortfall: ShortfallTimer,
+    /// The time of the newest status.
+    time: FleetTime,
+    pending_events: Vec<Event>,
 }
 
 impl EventDetector {
@@ -43,25 +43,32 @@ impl EventDetector {
         status: &Status,
         parameters: &FleetParameters,
     ) -> Vec<Event> {
+        self.time = FleetTime(status.fleet_time_ms);
         self.detect_revision(status);
-        self.detect_command(status);
-        self.detect_staleness(status);
         if status.is_fresh {
+            if replace_value(&mut self.is_stale, false) {
+                self.add_event(EventKind::FiguresFresh, "Figures are fresh again");
+            }
             self.detect_gateways(now, status, parameters);
             self.detect_majority(status);
             self.detect_shortfall(now, status, parameters);
         }
-        let events = self.changes.drain(..).map(|(kind, message)| Event {
-            time_ms: status.fleet_time_ms,
-            kind,
-            message,
-            site_ids: Vec::new(),
-        });
-        events.collect()
+        std::mem::take(&mut self.pending_events)
     }
 
     fn add_event(&mut self, kind: EventKind, message: impl Into<String>) {
-        self.changes.push((kind, message.into()));
+        self.add_event_at(self.time, kind, message);
+    }
+
+    fn add_event_at(&mut self, time: FleetTime, kind: EventKind, message: impl Into<String>) {
+        if self.pending_events.len() < MAX_PENDING_EVENT_COUNT {
+            self.pending_events.push(Event {
+                time_ms: time.0,
+                kind,
+                message: message.into(),
+                site_ids: Vec::new(),
+            });
+        }
     }
 
     fn detect_revision(&mut self, status: &Status) {
@@ -79,39 +86,53 @@ impl EventDetector {
         }
     }
 
-    fn detect_command(&mut self, status: &Status) {
-        if replace_value(&mut self.is_stopped, status.stop.is_some()) {
-            match &status.stop {
-                Some(stop) => self.add_event(
-                    EventKind::Stopped,
-                    format!("Stopped with the key {:.8}", stop.operator_key),
-                ),
-                None => self.add_event(EventKind::Released, "The stop was released"),
-            }
+    /// Takes the newest order at `time`. One that arrives late, as at a returning gateway, keeps its own time.
+    pub fn handle_stop_order(&mut self, time: FleetTime, order: Option<&StopOrder>) {
+        let stop = order.filter(|order| order.state.is_stopped);
+        if !replace_value(&mut self.is_stopped, stop.is_some()) {
+            return;
         }
-        let commanded_w = status.setpoint.as_ref().map(|_| status.commanded_w);
-        if replace_value(&mut self.commanded_w, commanded_w) {
-            match commanded_w {
-                Some(power_w) => self.add_event(
-                    EventKind::SetpointChanged,
-                    format!("Setpoint {}", format_quantity(power_w, "W")),
-                ),
-                None if self.is_stopped => {}
-                None => self.add_event(EventKind::SetpointExpired, "The setpoint expired"),
-            }
+        let time = (order.map(|order| order.issued_at))
+            .filter(|issued_at| {
+                time.0.saturating_sub(issued_at.0) > MAX_COMMAND_AGE.as_millis() as u64
+            })
+            .unwrap_or(time);
+        if let Some(stop) = stop {
+            self.setpoint.take_if(|(_, expires_at)| time < *expires_at);
+            let message = format!(
+                "Stopped with the key {:.8}",
+                hex::encode(stop.operator_key.0)
+            );
+            self.add_event_at(time, EventKind::Stopped, message);
+        } else {
+            self.add_event_at(time, EventKind::Released, "The stop was released");
         }
     }
 
-    fn detect_staleness(&mut self, status: &Status) {
-        if replace_value(
-            &mut self.is_stale,
-            status.age_s.is_some() && !status.is_fresh,
-        ) {
-            if self.is_stale {
-                self.add_event(EventKind::FiguresStale, "No fresh figures from the mesh");
-            } else {
-                self.add_event(EventKind::FiguresFresh, "Figures are fresh again");
+    /// Takes the power and the expiry of the setpoint that is in force at `time`.
+    pub fn handle_setpoint(&mut self, time: FleetTime, setpoint: Option<(Power, FleetTime)>) {
+        match (std::mem::replace(&mut self.setpoint, setpoint), setpoint) {
+            (Some((_, expires_at)), None) => {
+                let kind = EventKind::SetpointExpired;
+                self.add_event_at(time.min(expires_at), kind, "The setpoint expired");
             }
+            (previous, Some((power, _)))
+                if previous.is_none_or(|(previous, end)| previous != power || end < time) =>
+            {
+                let message = format!("Setpoint {}", format_quantity(power.0, "W"));
+                self.add_event_at(time, EventKind::SetpointChanged, message);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn handle_stale_figures(&mut self, since: FleetTime) {
+        if replace_value(&mut self.is_stale, true) {
+            self.add_event_at(
+                since,
+                EventKind::FiguresStale,
+                "No fresh figures from the mesh",
+            );
         }
     }
 
@@ -161,16 +182,15 @@ impl EventDetector {
             return;
         };
         let command_w = shortfall_w + delivered_w;
-        let noise_share = METER_NOISE_SHARE / f64::from(parameters.site_count.max(1)).sqrt();
-        let floor_w = parameters.total_rating.0 as f64 * noise_share.max(MIN_TOLERANCE_SHARE);
-        if shortfall_w.abs() > (command_w.abs() / 100).max(floor_w as i64) {
-            self.shortfall_since.get_or_insert(now);
-        } else {
-            self.shortfall_since = None;
-        }
-        let is_persistent =
-            (self.shortfall_since).is_some_and(|since| now - since >= SHORTFALL_DELAY);
-        if !replace_value(&mut self.is_shortfall_persistent, is_persistent) {
+        let command = MeasuredCommand {
+            power: Power(command_w),
+            is_settling: status.is_settling,
+        };
+        let is_met = meets_command(Power(delivered_w), command.power, parameters);
+        let was_persistent = self.shortfall.is_persistent;
+        self.shortfall.add_sample(now, command, is_met);
+        let is_persistent = self.shortfall.is_persistent;
+        if is_persistent == was_persistent {
             return;
         }
         if is_persistent {
@@ -203,7 +223,7 @@ fn replace_value<T: Copy + PartialEq>(target: &mut T, value: T) -> bool {
 mod tests {
     use super::*;
     use EventKind::*;
-    use nexbridge_types::{GatewaySet, Power};
+    use nexbridge_types::GatewaySet;
 
     fn detect_events(
         detector: &mut EventDetector,
@@ -229,6 +249,9 @@ mod tests {
             total_rating: Power(1_000_000),
             ..FleetParameters::default()
         };
+        if !status.is_fresh {
+            detector.handle_stale_figures(FleetTime(0));
+        }
         detector.detect_events(Instant(time_s * 1_000_000), &status, &parameters)
     }
 

@@ -6,11 +6,12 @@ mod commands;
 mod events;
 mod integrity;
 mod roster;
+mod shortfall;
 mod status;
 mod submission;
 
 pub use admission::{MAX_COMMAND_AGE, MAX_LIFETIME, Watermark};
-pub use roster::NEVER_MS;
+pub use roster::{NEVER_MS, WatchdogTimeouts};
 pub use submission::compute_max_sequence;
 
 use crate::api::{Acknowledgement, Event, Outage, Refusal, RefusalCode, SettlementProgress};
@@ -27,6 +28,7 @@ use nexbridge_types::{
     RoundReport, ServiceEvent, Setpoint, Signed, StopOrder,
 };
 use roster::Roster;
+use shortfall::{MeasuredCommand, meets_command};
 use std::time::Duration;
 
 /// Figures are stale at an age of this many epoch periods plus twice the usual age of a result.
@@ -41,9 +43,9 @@ struct Round {
     held_since: Option<Instant>,
     /// The command that was in force when the sites read their meters. `None` if the gateway did not
     /// hold the command throughout, and so may have missed one.
-    measured_command: Option<Power>,
-    /// Whether the node has stopped using the result.
-    is_expired: bool,
+    measured_command: Option<MeasuredCommand>,
+    /// When the node stopped using the result.
+    expired_at: Option<Instant>,
 }
 
 impl Round {
@@ -123,12 +125,30 @@ impl FleetView {
         (&self.roster.outages, self.roster.version)
     }
 
+    /// A change increases the version of the outages.
+    pub fn get_watchdog_timeouts(&self) -> &WatchdogTimeouts {
+        &self.roster.watchdog_timeouts
+    }
+
+    /// Takes the timeouts of the previous run.
+    pub fn restore_watchdog_timeouts(&mut self, timeouts: WatchdogTimeouts) {
+        self.roster.watchdog_timeouts = timeouts;
+    }
+
+    /// Takes the stored order of the previous run. `is_recorded` says whether the stored events end with a stop.
+    pub fn restore_stop_order(&mut self, now: Instant, order: StopOrder, is_recorded: bool) {
+        self.event_detector.is_stopped = is_recorded;
+        self.set_stop_order(now, Some(order));
+    }
+
     pub fn handle_event(&mut self, now: Instant, event: &ServiceEvent) {
         match (event, &mut self.round) {
             (&(ServiceEvent::Round(report) | ServiceEvent::Total(report)), _) => {
                 self.handle_round(now, report)
             }
-            (ServiceEvent::RoundExpired, Some(round)) => round.is_expired = true,
+            (ServiceEvent::RoundExpired, Some(round)) => {
+                round.expired_at.get_or_insert(now);
+            }
             (ServiceEvent::ManifestChanged(manifest), _) => {
                 self.parameters = manifest.parameters.clone()
             }
@@ -137,13 +157,14 @@ impl FleetView {
     }
 
     fn handle_round(&mut self, now: Instant, report: RoundReport) {
+        self.detect_stale_figures(now);
         // Epochs finish out of order, and a lease may be of an older one than the newest total.
         if let Some(round) = &mut self.round
             && round.report.initiator == Some(self.id)
             && report.initiator == Some(self.id)
             && round.get_age(now) <= report.age
         {
-            round.is_expired = false;
+            round.expired_at = None;
             return;
         }
         let previous = self.round.as_ref();
@@ -155,9 +176,21 @@ impl FleetView {
             .or(Some(now))
             .filter(|_| report.holds_command);
         let started_at = Instant(now.0.saturating_sub(report.age.as_micros() as u64));
+        let previous_power = previous.and_then(|previous| {
+            let (metered, command) = (previous.report.metered_power, previous.measured_command?);
+            (!meets_command(metered, command.power, &self.parameters)).then_some(metered)
+        });
         let measured_command = held_since
             .filter(|since| *since + READING_AGE <= started_at)
-            .map(|_| (self.timeline).find_measured_command(started_at, report.metered_power));
+            .map(|_| {
+                MeasuredCommand::new(
+                    &self.timeline,
+                    started_at,
+                    &report,
+                    previous_power,
+                    &self.parameters,
+                )
+            });
         self.sustainable_powers[report.sustained_period as usize] =
             Some((report.sustainable_power, now));
         self.round = Some(Round {
@@ -166,8 +199,9 @@ impl FleetView {
             grown_at,
             held_since,
             measured_command,
-            is_expired: false,
+            expired_at: None,
         });
+        self.compare_roster(now, &report);
     }
 
     /// Returns the changes of site states as events.
@@ -185,9 +219,11 @@ impl FleetView {
             ..self.settlement
         };
         let time = result.changed_at.unwrap_or(self.get_fleet_time(now));
-        result.sites.map_or(Vec::new(), |sites| {
+        let events = result.sites.map_or(Vec::new(), |sites| {
             self.roster.apply_list(manifest, &sites, time)
-        })
+        });
+        self.roster.confirm_list(self.get_fleet_time(now));
+        events
     }
 
     /// Copies the state that no service event reports. `wall_time` stands in until the node has the
@@ -204,6 +240,11 @@ impl FleetView {
     fn set_setpoint(&mut self, now: Instant, newest: Option<(Setpoint, Instant)>) {
         let stop = self.admission.stop;
         self.setpoint = newest.filter(|(setpoint, _)| stop.permits_setpoint(setpoint.sequence));
+        let unexpired = (self.setpoint.as_ref())
+            .filter(|(_, expires_at)| now < *expires_at)
+            .map(|(setpoint, expires_at)| (setpoint.power, self.get_fleet_time(*expires_at)));
+        let time = self.get_fleet_time(now);
+        self.event_detector.handle_setpoint(time, unexpired);
         match &self.setpoint {
             Some((setpoint, expires_at)) if now < *expires_at => {
                 let lifetime_us = u64::from(setpoint.lifetime_ms) * 1000;
@@ -225,6 +266,8 @@ impl FleetView {
         self.admission.stop = order.as_ref().map(|order| order.state).unwrap_or_default();
         let stop = order.as_ref().filter(|order| order.state.is_stopped);
         self.admission.stopped_at = stop.map(|order| order.issued_at);
+        let time = self.get_fleet_time(now);
+        self.event_detector.handle_stop_order(time, order.as_ref());
         self.stop_order = order;
         let setpoint = self.setpoint.take();
         self.set_setpoint(now, setpoint);
@@ -310,22 +353,35 @@ impl FleetView {
 
     /// Returns the changes of the status since the previous call.
     pub fn detect_events(&mut self, now: Instant) -> Vec<Event> {
+        self.detect_stale_figures(now);
         let status = self.build_status(now);
         (self.event_detector).detect_events(now, &status, &self.parameters)
     }
 
+    fn detect_stale_figures(&mut self, now: Instant) {
+        if let Some(stale_at) = self.get_stale_time().filter(|time| *time <= now) {
+            let since = self.get_fleet_time(stale_at);
+            self.event_detector.handle_stale_figures(since);
+        }
+    }
+
     pub fn get_fleet_time(&self, now: Instant) -> FleetTime {
         let (time, read_at) = self.clock;
-        FleetTime(time.0.saturating_add((now - read_at).as_millis() as u64))
+        FleetTime((time.0).saturating_add_signed((now.0 as i64 - read_at.0 as i64) / 1000))
+    }
+
+    /// Returns the time from which the newest figures are not fresh.
+    fn get_stale_time(&self) -> Option<Instant> {
+        let round = self.round.as_ref()?;
+        let max_age =
+            self.parameters.get_epoch_period() * FRESH_PERIOD_COUNT + round.report.usual_age * 2;
+        let time = round.received_at + max_age.saturating_sub(round.report.age);
+        Some(time.min(round.expired_at.unwrap_or(time)))
     }
 
     fn get_fresh_report(&self, now: Instant) -> Option<&RoundReport> {
-        let period = self.parameters.get_epoch_period();
         (self.round.as_ref())
-            .filter(|round| {
-                !round.is_expired
-                    && round.get_age(now) < period * FRESH_PERIOD_COUNT + round.report.usual_age * 2
-            })
+            .filter(|_| Some(now) < self.get_stale_time())
             .map(|round| &round.report)
     }
 }

@@ -1,8 +1,8 @@
 //! The sites that are not in service, since when, and why.
 
 use crate::api::{Event, EventKind, Outage, OutageCause, VersionCount};
-use nexbridge_membership::{SiteDetails, SiteReport, SiteState};
-use nexbridge_types::{FleetTime, Manifest, NodeId};
+use nexbridge_membership::{SiteReport, SiteState};
+use nexbridge_types::{FleetTime, Manifest, Nameplate, NodeId};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -10,12 +10,23 @@ use std::time::Duration;
 const MAX_MESSAGE_ID_COUNT: usize = 8;
 /// The end of the year 9999.
 pub const NEVER_MS: u64 = 253_402_300_799_000;
+/// A connected gateway sees a change of the totals within this time.
+const MAX_OBSERVATION_DELAY_MS: u64 = 5_000;
+
+/// By site id, the seconds without writes after which the battery idles. `None` if it keeps its last setpoint.
+pub type WatchdogTimeouts = BTreeMap<u32, Option<u16>>;
+
+struct UncontrolledSite {
+    rating_w: i64,
+    until_ms: u64,
+    is_reachable: bool,
+}
 
 #[derive(Default)]
 pub(super) struct Roster {
     /// Sorted by `site_id`.
     pub outages: Vec<Outage>,
-    /// Increases whenever `outages` changes.
+    /// Increases whenever `outages` or `watchdog_timeouts` changes.
     pub version: u64,
     /// The count and capacity of the unreachable sites, once a census has listed them.
     pub unreachable: Option<(u32, i64)>,
@@ -23,9 +34,15 @@ pub(super) struct Roster {
     /// The longest among the power registers of the listed sites, once a census has listed them.
     pub max_refresh_period: Option<Duration>,
     /// As of the newest list that had the site.
-    details: BTreeMap<NodeId, SiteDetails>,
-    /// The rating of each site with an `uncontrolled_until_ms`, and that time.
-    uncontrolled: Vec<(i64, u64)>,
+    pub watchdog_timeouts: WatchdogTimeouts,
+    /// The capacity of the listed sites that are reachable, but not counted as in service.
+    pub out_of_service_wh: i64,
+    in_service_sites: Vec<(u32, Nameplate)>,
+    uncontrolled: Vec<UncontrolledSite>,
+    /// The time of the newest census.
+    confirmed_at: FleetTime,
+    /// If a round has contradicted the list since then, its unlisted capacity in Wh, and when that last changed.
+    mismatch: Option<(i64, FleetTime)>,
 }
 
 impl Roster {
@@ -36,12 +53,51 @@ impl Roster {
         }
     }
 
-    /// Sums the ratings of the unreachable sites whose batteries may still deliver power at `time`.
-    pub fn compute_uncontrolled_power(&self, time: FleetTime) -> i64 {
-        let sites = self.uncontrolled.iter();
-        (sites.filter(|(_, until_ms)| time.0 < *until_ms))
-            .map(|(rating_w, _)| rating_w)
+    pub fn confirm_list(&mut self, time: FleetTime) {
+        (self.confirmed_at, self.mismatch) = (time, None);
+    }
+
+    pub fn mark_outdated(&mut self, time: FleetTime, unlisted_wh: i64) {
+        self.mismatch
+            .take_if(|(previous_wh, _)| *previous_wh != unlisted_wh);
+        self.mismatch.get_or_insert((unlisted_wh, time));
+    }
+
+    pub fn is_outdated(&self) -> bool {
+        self.mismatch.is_some()
+    }
+
+    /// Sums the ratings of the listed sites whose batteries may deliver unmetered power at `time`.
+    pub fn compute_uncontrolled_power(&self, time: FleetTime, includes_unreachable: bool) -> i64 {
+        (self.uncontrolled.iter())
+            .filter(|site| time.0 < site.until_ms && (site.is_reachable || includes_unreachable))
+            .map(|site| site.rating_w)
             .sum()
+    }
+
+    /// Returns an upper bound of the same for unknown sites that have left service with `capacity_wh` in total.
+    pub fn estimate_unlisted_power(&self, time: FleetTime, capacity_wh: i64) -> i64 {
+        if capacity_wh <= 0 {
+            return 0;
+        }
+        let since = self.mismatch.map_or(time, |(_, since)| since);
+        let (mut total_w, mut max_w_per_wh) = (0, 0.0_f64);
+        for (site_id, nameplate) in &self.in_service_sites {
+            if nameplate.capacity.0 <= capacity_wh
+                && time.0 < self.compute_idle_time_ms(*site_id, since)
+            {
+                let rating_w = nameplate.get_rating().0;
+                total_w += rating_w;
+                max_w_per_wh = max_w_per_wh.max(rating_w as f64 / nameplate.capacity.0 as f64);
+            }
+        }
+        total_w.min((max_w_per_wh * capacity_wh as f64).ceil() as i64)
+    }
+
+    /// Returns when a battery without writes since `time` is idle. An unknown battery may have no watchdog.
+    fn compute_idle_time_ms(&self, site_id: u32, time: FleetTime) -> u64 {
+        (self.watchdog_timeouts.get(&site_id).copied().flatten())
+            .map_or(NEVER_MS, |timeout_s| time.0 + u64::from(timeout_s) * 1000)
     }
 
     /// Replaces the outages with those that `sites` implies, and returns the changes.
@@ -53,47 +109,76 @@ impl Roster {
     ) -> Vec<Event> {
         self.update_details(sites);
         self.uncontrolled.clear();
+        self.in_service_sites.clear();
+        self.out_of_service_wh = 0;
         let mut outages = Vec::new();
-        let mut changes: BTreeMap<EventKind, Vec<u32>> = BTreeMap::new();
-        for member in manifest
-            .members
-            .iter()
-            .filter(|member| !member.id.is_gateway())
-        {
-            let site_id = member.id.0;
-            let previous = (self
-                .outages
-                .binary_search_by_key(&site_id, |outage| outage.site_id)
-                .ok())
-            .map(|index| &self.outages[index]);
-            let state = classify_site(sites.get(&member.id).map(|site| site.state), previous);
-            let unchanged =
-                previous.filter(|outage| state == Some((outage.is_reachable, outage.cause)));
+        let mut changes: BTreeMap<(FleetTime, EventKind), Vec<u32>> = BTreeMap::new();
+        for member in (manifest.members.iter()).filter(|member| !member.id.is_gateway()) {
+            let (site_id, capacity_wh) = (member.id.0, member.nameplate.capacity.0);
+            let report = sites.get(&member.id);
+            match report.map(|report| report.state) {
+                Some(SiteState::InService | SiteState::Draining) => {
+                    self.in_service_sites.push((site_id, member.nameplate));
+                }
+                Some(state) if state.is_reachable() => self.out_of_service_wh += capacity_wh,
+                _ => {}
+            }
+            let index = (self.outages).binary_search_by_key(&site_id, |outage| outage.site_id);
+            let previous = index.ok().map(|index| &self.outages[index]);
+            let state = classify_site(report.map(|report| report.state), previous);
+            let reported_at = report.and_then(SiteReport::get_start_time);
+            // A gateway that was cut off has listed the site as unreachable before its neighbors lost it.
+            let unchanged = previous.filter(|outage| {
+                state == Some((outage.is_reachable, outage.cause))
+                    && (outage.is_reachable
+                        || reported_at.is_none_or(|start| {
+                            start.min(time).0 <= outage.since_ms + MAX_OBSERVATION_DELAY_MS
+                        }))
+            });
+            let earliest_ms = previous.map_or(self.confirmed_at.0, |outage| outage.since_ms);
+            let since = reported_at
+                .filter(|start| {
+                    earliest_ms <= start.0 && start.0 + MAX_OBSERVATION_DELAY_MS < time.0
+                })
+                .unwrap_or(time);
             if unchanged.is_none() && (state.is_some() || previous.is_some()) {
-                changes
-                    .entry(get_event_kind(state))
-                    .or_default()
-                    .push(site_id);
+                // A site of an island is in service long before this gateway reaches it.
+                let is_return = state.is_none_or(|(is_reachable, _)| is_reachable);
+                let event_time = if is_return && since < self.confirmed_at {
+                    time
+                } else {
+                    since
+                };
+                (changes
+                    .entry((event_time, get_event_kind(state)))
+                    .or_default())
+                .push(site_id);
             }
             let Some((is_reachable, cause)) = state else {
                 continue;
             };
-            let uncontrolled_until_ms = match unchanged {
-                Some(outage) => outage.uncontrolled_until_ms,
-                None if is_reachable || cause == OutageCause::Maintenance => None,
-                None => self.details.get(&member.id).map(|details| {
-                    (details.watchdog_timeout_s)
-                        .map_or(NEVER_MS, |timeout_s| time.0 + u64::from(timeout_s) * 1000)
-                }),
+            let known_until_ms = unchanged.and_then(|outage| outage.uncontrolled_until_ms);
+            let may_deliver = match (report, previous) {
+                (Some(report), _) => report.state.may_deliver_unmetered_power(),
+                (None, Some(previous)) if !previous.is_reachable => known_until_ms.is_some(),
+                // A site that was added since the previous list has never had a setpoint.
+                (None, _) => {
+                    self.unreachable.is_none() || self.watchdog_timeouts.contains_key(&site_id)
+                }
             };
-            let rating_w = member.nameplate.get_rating().0;
-            (self.uncontrolled).extend(uncontrolled_until_ms.map(|until_ms| (rating_w, until_ms)));
+            let uncontrolled_until_ms = may_deliver
+                .then(|| known_until_ms.unwrap_or(self.compute_idle_time_ms(site_id, time)));
+            (self.uncontrolled).extend(uncontrolled_until_ms.map(|until_ms| UncontrolledSite {
+                rating_w: member.nameplate.get_rating().0,
+                until_ms,
+                is_reachable,
+            }));
             outages.push(Outage {
                 site_id,
-                capacity_wh: member.nameplate.capacity.0,
+                capacity_wh,
                 is_reachable,
                 cause,
-                since_ms: unchanged.map_or(time.0, |outage| outage.since_ms),
+                since_ms: unchanged.map_or(since.0, |outage| outage.since_ms),
                 uncontrolled_until_ms,
             });
         }
@@ -105,7 +190,7 @@ impl Roster {
         self.outages = outages;
         changes
             .into_iter()
-            .map(|(kind, site_ids)| build_event(kind, site_ids, time))
+            .map(|((time, kind), site_ids)| build_event(kind, site_ids, time))
             .collect()
     }
 
@@ -113,7 +198,9 @@ impl Roster {
         let mut counts = BTreeMap::new();
         let mut max_period_ds = 0;
         for (id, details) in (sites.iter()).filter_map(|(id, site)| Some((*id, site.details?))) {
-            self.details.insert(id, details);
+            let timeout_s = details.watchdog_timeout_s;
+            self.version +=
+                u64::from(self.watchdog_timeouts.insert(id.0, timeout_s) != Some(timeout_s));
             *counts.entry(details.version).or_default() += 1;
             max_period_ds = details.refresh_period_ds.max(max_period_ds);
         }
@@ -135,9 +222,14 @@ fn classify_site(
 ) -> Option<(bool, OutageCause)> {
     match state {
         Some(SiteState::InService) => None,
-        Some(SiteState::OutOfService) => Some((true, OutageCause::Fault)),
-        Some(SiteState::Drained) => Some((true, OutageCause::Maintenance)),
-        Some(SiteState::OfflineDrained) => Some((false, OutageCause::Maintenance)),
+        Some(SiteState::OutOfService | SiteState::Unmetered) => Some((true, OutageCause::Fault)),
+        Some(SiteState::Draining | SiteState::Drained | SiteState::UnmeteredDrained) => {
+            Some((true, OutageCause::Maintenance))
+        }
+        Some(SiteState::Offline) => Some((false, OutageCause::Fault)),
+        Some(SiteState::OfflineDraining | SiteState::OfflineDrained) => {
+            Some((false, OutageCause::Maintenance))
+        }
         None => Some((
             false,
             previous.map_or(OutageCause::Fault, |outage| outage.cause),
@@ -187,90 +279,4 @@ fn build_event(kind: EventKind, site_ids: Vec<u32>, time: FleetTime) -> Event {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-    use SiteState::*;
-    use nexbridge_fixtures::{SITE_CAPACITY_WH, build_manifest};
-
-    /// Site 0 has no watchdog, site 1 one of 60 s, and site 2 an older version.
-    fn build_report(id: NodeId, state: SiteState) -> SiteReport {
-        let details = Some(SiteDetails {
-            version: nexbridge_membership::SoftwareVersion([1, if id.0 == 2 { 9 } else { 10 }, 0]),
-            watchdog_timeout_s: [None, Some(60), Some(2)][id.0 as usize],
-            refresh_period_ds: [0, 30, 2][id.0 as usize],
-        });
-        SiteReport { state, details }
-    }
-
-    #[test]
-    fn power_may_flow_at_a_lost_site_until_its_watchdog_expires() {
-        let rating_w = build_manifest(3).members[0].nameplate.get_rating().0;
-        let mut roster = Roster::default();
-        apply_states(&mut roster, [Some(InService); 3], 0);
-        let versions = (roster.versions.iter()).map(|count| (&*count.version, count.site_count));
-        assert_eq!(Vec::from_iter(versions), [("1.9.0", 1), ("1.10.0", 2)]);
-        apply_states(&mut roster, [None; 3], 10_000);
-        let mut restarted = Roster::new(roster.outages.clone());
-        apply_states(&mut restarted, [None; 3], 11_000);
-        for (time_ms, site_count) in [(11_000, 3), (12_000, 2), (70_000, 1)] {
-            for roster in [&roster, &restarted] {
-                let power_w = roster.compute_uncontrolled_power(FleetTime(time_ms));
-                assert_eq!(power_w, site_count * rating_w, "at {time_ms} ms");
-            }
-        }
-    }
-
-    #[test]
-    fn refresh_period_is_the_longest_of_the_listed_sites() {
-        let mut roster = Roster::default();
-        assert_eq!(roster.max_refresh_period, None);
-        for (state, expected_ms) in [(Some(InService), 3_000), (None, 200)] {
-            apply_states(&mut roster, [Some(InService), state, Some(InService)], 0);
-            assert_eq!(
-                roster.max_refresh_period,
-                Some(Duration::from_millis(expected_ms))
-            );
-        }
-    }
-
-    fn apply_states(
-        roster: &mut Roster,
-        states: [Option<SiteState>; 3],
-        time_ms: u64,
-    ) -> Vec<String> {
-        let sites = (0..)
-            .map(NodeId)
-            .zip(states)
-            .filter_map(|(id, state)| Some((id, build_report(id, state?))))
-            .collect();
-        let events = roster.apply_list(&build_manifest(3), &sites, FleetTime(time_ms));
-        events.into_iter().map(|event| event.message).collect()
-    }
-
-    #[test]
-    fn an_outage_keeps_its_start_and_its_cause() {
-        let mut roster = Roster::default();
-        let messages = apply_states(&mut roster, [Some(InService), Some(Drained), None], 10);
-        assert_eq!(
-            messages,
-            ["Site 2 is unreachable", "Site 1 is drained for maintenance"]
-        );
-
-        let messages = apply_states(&mut roster, [Some(InService), None, None], 20);
-        assert_eq!(messages, ["Site 1 is offline for maintenance"]);
-        let outages: Vec<_> = roster
-            .outages
-            .iter()
-            .map(|outage| (outage.cause, outage.since_ms))
-            .collect();
-        assert_eq!(
-            outages,
-            [(OutageCause::Maintenance, 20), (OutageCause::Fault, 10)]
-        );
-        assert_eq!(roster.unreachable, Some((2, 2 * SITE_CAPACITY_WH)));
-
-        let messages = apply_states(&mut roster, [Some(InService); 3], 30);
-        assert_eq!(messages, ["2 sites are back in service: 1, 2"]);
-        assert_eq!(roster.outages, []);
-    }
-}
+mod tests;

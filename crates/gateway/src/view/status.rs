@@ -30,6 +30,10 @@ impl FleetView {
             .filter(|(_, expires_at)| now < *expires_at);
         let commanded_w = setpoint.map_or(0, |(setpoint, _)| setpoint.power.0);
         let stop = (self.stop_order.as_ref()).filter(|order| order.state.is_stopped);
+        let progress = &self.settlement;
+        let counted_site_count = progress.counted_site_count.min(self.parameters.site_count);
+        let unsaved_site_count =
+            (progress.counted_site_count).saturating_sub(progress.saved_site_count);
         let mut status = Status {
             gateway: self.id.to_string(),
             gateway_version: SoftwareVersion::get_current().to_string(),
@@ -59,12 +63,14 @@ impl FleetView {
             commanded_w,
             delivered_w: report.map(|report| report.metered_power.0),
             shortfall_w: (self.round.as_ref()).map(|round| {
-                (round.measured_command)
+                (round.measured_command.map(|command| command.power))
                     .or_else(|| self.find_superseded_command(round))
                     .map_or(commanded_w, |command| command.0)
                     - round.report.metered_power.0
             }),
-            is_shortfall_persistent: self.event_detector.is_shortfall_persistent,
+            is_shortfall_persistent: self.event_detector.shortfall.is_persistent,
+            is_settling: (self.round.as_ref().and_then(|round| round.measured_command))
+                .is_some_and(|command| command.is_settling),
             circulating_w: report
                 .map(|report| (report.gross_power.0 - report.metered_power.0.abs()).max(0) / 2),
             available_discharge_w: report.map(|report| round_power(report.available_discharge)),
@@ -102,9 +108,13 @@ impl FleetView {
             unbalanced_site_count: report.map(|report| report.unbalanced_site_count),
             settlement: SettlementProgress {
                 interval_s: self.parameters.settlement_interval_s,
+                // A site that has just been retired may be in the newest census.
+                saved_site_count: counted_site_count.saturating_sub(unsaved_site_count),
+                counted_site_count,
                 ..self.settlement.clone()
             },
             versions: self.roster.versions.clone(),
+            history_lag_s: 0.0,
             grid_meter_w: None,
             audit_count: 0,
             exclusions: Vec::new(),
@@ -148,22 +158,48 @@ impl FleetView {
     }
 
     fn compute_uncontrolled_power(&self, now: Instant, report: &RoundReport) -> Option<i64> {
-        if self.count_unreachable_sites(report) == 0 {
+        let has_unreachable_sites = self.count_unreachable_sites(report) > 0;
+        if has_unreachable_sites {
+            self.find_listed_capacity(report)?;
+        } else if self.is_rounding_error(
+            report,
+            (report.reachable_capacity - report.in_service_capacity).0,
+        ) {
             return Some(0);
         }
-        self.find_listed_capacity(report)?;
+        self.roster.unreachable?;
+        let time = self.get_fleet_time(now);
+        let unlisted_wh = self.compute_unlisted_capacity(report);
         Some(
-            self.roster
-                .compute_uncontrolled_power(self.get_fleet_time(now)),
+            (self.roster).compute_uncontrolled_power(time, has_unreachable_sites)
+                + self.roster.estimate_unlisted_power(time, unlisted_wh),
         )
+    }
+
+    /// Returns by how many Wh the capacity that is out of service in `report` exceeds the roster's.
+    fn compute_unlisted_capacity(&self, report: &RoundReport) -> i64 {
+        (report.reachable_capacity - report.in_service_capacity).0 - self.roster.out_of_service_wh
+    }
+
+    fn matches_roster(&self, report: &RoundReport) -> bool {
+        self.find_listed_capacity(report).is_some()
+            && self.is_rounding_error(report, self.compute_unlisted_capacity(report))
+    }
+
+    /// Totals that match again do not confirm the roster, because another site may have taken the first one's state.
+    pub(super) fn compare_roster(&mut self, now: Instant, report: &RoundReport) {
+        let time = self.get_fleet_time(now);
+        let unlisted_wh = self.compute_unlisted_capacity(report);
+        if self.roster.unreachable.is_some() && !self.matches_roster(report) {
+            self.roster.mark_outdated(time, unlisted_wh);
+        }
     }
 
     /// Lists at most `limit` outages.
     pub fn build_outage_list(&self, now: Instant, limit: usize) -> OutageList {
         OutageList {
-            is_current: self
-                .get_fresh_report(now)
-                .is_some_and(|report| self.find_listed_capacity(report).is_some()),
+            is_current: !self.roster.is_outdated()
+                && (self.get_fresh_report(now)).is_some_and(|report| self.matches_roster(report)),
             outage_count: self.roster.outages.len(),
             outages: self.roster.outages.iter().take(limit).cloned().collect(),
         }
@@ -189,16 +225,21 @@ impl FleetView {
     /// Returns the roster's unreachable capacity if the roster agrees with `report`.
     fn find_listed_capacity(&self, report: &RoundReport) -> Option<i64> {
         let (site_count, capacity_wh) = self.roster.unreachable?;
+        let difference_wh =
+            capacity_wh - (self.parameters.total_capacity - report.reachable_capacity).0;
+        (site_count == self.count_unreachable_sites(report)
+            && self.is_rounding_error(report, difference_wh))
+        .then_some(capacity_wh)
+    }
+
+    fn is_rounding_error(&self, report: &RoundReport, difference_wh: i64) -> bool {
         let max_error_wh = match self.parameters.finish {
             Finish::Gather => 0,
             Finish::Diffuse => {
                 u64::from(report.site_count) << LaneUnit::from_parameters(&self.parameters).exponent
             }
         };
-        let difference_wh =
-            capacity_wh.abs_diff((self.parameters.total_capacity - report.reachable_capacity).0);
-        (site_count == self.count_unreachable_sites(report) && difference_wh <= max_error_wh)
-            .then_some(capacity_wh)
+        difference_wh.unsigned_abs() <= max_error_wh
     }
 }
 

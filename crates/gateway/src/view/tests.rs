@@ -1,3 +1,7 @@
+mod events;
+mod outages;
+mod shortfall;
+
 use super::*;
 use crate::api::{BalancingState, Severity, Status};
 use nexbridge_fixtures::{OPERATOR_SECRET, SITE_CAPACITY_WH, build_manifest, build_setpoint};
@@ -38,6 +42,15 @@ fn handle_round(view: &mut FleetView, time_s: u64, metered_w: i64) -> Status {
     view.build_status(now)
 }
 
+fn set_power(view: &mut FleetView, now: Instant, power_w: i64) {
+    let setpoint = Setpoint {
+        power: Power(power_w),
+        lifetime_ms: 10_000,
+        ..build_setpoint(now.0 + 1, 0)
+    };
+    view.set_setpoint(now, Some((setpoint, now + Duration::from_secs(10))));
+}
+
 #[test]
 fn shortfall_is_the_unclamped_command_at_the_measurement_minus_metered_power() {
     let mut view = build_view(4_000, Instant(0));
@@ -48,7 +61,7 @@ fn shortfall_is_the_unclamped_command_at_the_measurement_minus_metered_power() {
     };
     view.set_setpoint(Instant(10_000_000), Some((setpoint, Instant(40_000_000))));
     for (time_s, metered_w, commanded_w, shortfall_w) in [
-        (11, 0, 9_000_000_000, 0),
+        (10, 0, 9_000_000_000, 0),
         (12, 4_000_000_000, 9_000_000_000, 5_000_000_000),
         (40, 4_000_000_000, 0, 5_000_000_000),
         (42, 0, 0, 0),

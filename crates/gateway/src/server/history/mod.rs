@@ -2,6 +2,7 @@
 //! See `journal/gateway-history.md`.
 
 pub(super) mod routes;
+mod scores;
 
 use crate::api::{
     Event, EventKind, HistoryTable, HourlyScore, PowerSample, Status, get_variant_name,
@@ -175,17 +176,10 @@ fn insert_status(connection: &Connection, status: &Status) -> Result<()> {
         .map_or(status.commanded_w, |(shortfall_w, delivered_w)| {
             shortfall_w + delivered_w
         });
-    let mut upsert = connection.prepare_cached(
-        "INSERT INTO scores VALUES (?1, ?2, ?3, 1, ?4) ON CONFLICT DO UPDATE SET
-            commanded_j = commanded_j + ?2, deviation_j = deviation_j + ?3,
-            recorded_s = recorded_s + 1, unmeasured_s = unmeasured_s + ?4",
-    )?;
-    upsert.execute(params![
-        (time_ms / HOUR_MS * HOUR_MS) as i64,
-        command_w.abs(),
-        shortfall_w.unwrap_or(command_w).abs(),
-        shortfall_w.is_none(),
-    ])?;
+    scores::add_second(connection, time_ms, command_w, shortfall_w)?;
+    if shortfall_w.is_some() {
+        scores::add_missed_commands(connection, time_ms)?;
+    }
     for table in ["power", "scores", "events", "commands"] {
         let mut delete = connection.prepare_cached(&format!(
             "DELETE FROM {table} WHERE rowid IN
@@ -270,12 +264,25 @@ impl HistoryReader {
         Ok(events)
     }
 
-    /// Returns one sample for each multiple of `step_ms` that has rows.
+    /// Whether the newest event of a stop or a release is a stop.
+    pub fn has_unreleased_stop(&self) -> Result<bool> {
+        let query = "SELECT 1 WHERE 'stopped' = (SELECT kind FROM events INDEXED BY events_without_setpoints
+            WHERE kind != 'setpoint_changed' AND kind IN ('stopped', 'released')
+            ORDER BY time_ms DESC, rowid DESC LIMIT 1)";
+        Ok(self.connect()?.prepare(query)?.exists([])?)
+    }
+
+    /// Returns one sample for each multiple of `step_ms` that has rows. A second between the first and the last
+    /// row of the history that has no measurement counts as 0 W.
     pub fn read_power(&self, range_ms: Range<u64>, step_ms: u64) -> Result<Vec<PowerSample>> {
         let connection = self.connect()?;
         let mut query = connection.prepare(
-            "SELECT time_ms / ?3 * ?3, avg(commanded_w), avg(delivered_w) FROM power
-                WHERE time_ms >= ?1 AND time_ms < ?2 GROUP BY 1 ORDER BY 1",
+            "SELECT start_ms, commanded_w, delivered_j / duration_s, duration_s - measured_s FROM (
+                SELECT *, (min(start_ms + ?3, (?2 + 999) / 1000 * 1000, (SELECT max(time_ms) FROM power) + 1000)
+                    - max(start_ms, (?1 + 999) / 1000 * 1000, (SELECT min(time_ms) FROM power))) / 1000 AS duration_s
+                FROM (SELECT time_ms / ?3 * ?3 AS start_ms, avg(commanded_w) AS commanded_w,
+                        sum(1.0 * delivered_w) AS delivered_j, count(delivered_w) AS measured_s
+                    FROM power WHERE time_ms >= ?1 AND time_ms < ?2 GROUP BY 1)) ORDER BY 1",
         )?;
         let values = [range_ms.start, range_ms.end, step_ms].map(|value| value as i64);
         let rows = query.query_map(values, |row| {
@@ -283,6 +290,7 @@ impl HistoryReader {
                 time_ms: row.get::<_, i64>(0)? as u64,
                 commanded_w: row.get::<_, f64>(1)? as i64,
                 delivered_w: row.get::<_, Option<f64>>(2)?.map(|power_w| power_w as i64),
+                unmeasured_s: row.get(3)?,
             })
         })?;
         Ok(rows.collect::<Result<_, _>>()?)

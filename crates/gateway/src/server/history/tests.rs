@@ -82,7 +82,7 @@ fn score_counts_each_second_once_and_unmeasured_commands_as_undelivered() {
         .map(|sample| (sample.commanded_w, sample.delivered_w));
     assert_eq!(
         Vec::from_iter(powers_w),
-        [(1_000, Some(1_000)), (-600, Some(-750))]
+        [(1_000, Some(1_000)), (-600, Some(-600))]
     );
 }
 
@@ -167,4 +167,54 @@ fn events_of_the_first_release_are_imported_once_and_a_damaged_file_is_set_aside
     let names = std::fs::read_dir(directory.path()).unwrap();
     let mut names = names.map(|entry| entry.unwrap().file_name().into_string().unwrap());
     assert!(names.any(|name| name.starts_with("history.damaged-")));
+}
+
+#[test]
+fn command_counts_as_undelivered_while_the_gateway_is_down_or_cut_off() {
+    let build_stop = || {
+        Record::Event(Event {
+            kind: EventKind::Stopped,
+            ..build_event(START_MS + 3_700_000)
+        })
+    };
+    let build_statuses = |range_s: Range<u64>, commanded_w, delivered_w| {
+        Vec::from_iter(
+            range_s.map(|time_s| build_status(START_MS + 1000 * time_s, commanded_w, delivered_w)),
+        )
+    };
+    for (gap_records, expected) in [
+        (vec![], [(Some(0.5), 100), (Some(0.25), 300)]),
+        (
+            build_statuses(3_500..3_900, 0, None),
+            [(Some(0.5), 100), (Some(0.25), 300)],
+        ),
+        (vec![build_stop()], [(Some(0.5), 100), (Some(0.5), 100)]),
+    ] {
+        let directory = tempfile::tempdir().unwrap();
+        let [before, after] =
+            [3_400..3_500, 3_900..4_000].map(|range_s| build_statuses(range_s, 800, Some(800)));
+        for records in [before, gap_records, after] {
+            HistoryWriter::open(directory.path())
+                .unwrap()
+                .append_records(&records)
+                .unwrap();
+        }
+        let reader = HistoryReader::new(directory.path());
+        let hours = reader.read_scores(2).unwrap();
+        assert_eq!(
+            Vec::from_iter(hours.iter().map(|hour| (hour.score, hour.unmeasured_s))),
+            expected
+        );
+        let samples = reader
+            .read_power(START_MS..START_MS + 2 * HOUR_MS, HOUR_MS)
+            .unwrap();
+        assert_eq!(
+            Vec::from_iter(
+                samples
+                    .iter()
+                    .map(|sample| (sample.delivered_w, sample.unmeasured_s))
+            ),
+            [(Some(400), 100), (Some(200), 300)]
+        );
+    }
 }
