@@ -32,6 +32,15 @@ groups:
         annotations:
           summary: "{{ $value | humanizePercentage }} of the capacity is unreachable."
 
+      - alert: NexbridgeCapacityOutOfService
+        expr: >-
+          max by (job) (nexbridge_out_of_service_capacity_joules / nexbridge_capacity_joules
+          and nexbridge_holds_command == 1) > 0.05
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the capacity is drained or has no working battery."
+
       - alert: NexbridgeSettlementDelayed
         expr: min by (job) (nexbridge_settlement_lag_intervals and nexbridge_holds_command == 1) >= 3
         for: 5m

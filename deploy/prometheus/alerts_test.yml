@@ -53,6 +53,8 @@ tests:
     input_series:
       - { series: 'nexbridge_holds_command{job="nexbridge",instance="g0"}', values: 1x10 }
       - { series: 'nexbridge_stopped{job="nexbridge",instance="g0"}', values: 1x10 }
+      - { series: 'nexbridge_capacity_joules{job="nexbridge",instance="g0"}', values: 12x10 }
+      - { series: 'nexbridge_out_of_service_capacity_joules{job="nexbridge",instance="g0"}', values: 9x10 }
       - { series: 'nexbridge_uncontrolled_power_watts{job="nexbridge",instance="g0"}', values: 1000x10 }
       - { series: 'nexbridge_tls_certificate_expiry_timestamp_seconds{job="nexbridge",instance="g0"}', values: 86400x10 }
       - { series: 'nexbridge_iec104_gateway_reachable{job="nexbridge-iec104"}', values: 0x10 }
@@ -61,6 +63,7 @@ tests:
         eval_time: 10m
         exp_samples:
           - { labels: '{alertname="NexbridgeStopped"}', value: 1 }
+          - { labels: '{alertname="NexbridgeCapacityOutOfService"}', value: 1 }
           - { labels: '{alertname="NexbridgeUncontrolledPower"}', value: 1 }
           - { labels: '{alertname="NexbridgeCertificateExpiring"}', value: 1 }
           - { labels: '{alertname="NexbridgeStationCommandsFailing"}', value: 1 }

@@ -3,9 +3,10 @@
 import re
 import shutil
 import signal
+import sqlite3
 import subprocess
 from collections.abc import Iterator
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from pathlib import Path
 
 import pytest
@@ -78,16 +79,19 @@ def test_seventh_tab_shows_power_outages_a_shortfall_and_a_stop(
             "delivered": re.compile(r"^(4|3\.99\d) MW$"),
             "shortfall": re.compile(r"^(6|6\.00\d) MW$"),
             "unreachable": "1 of 6",
+            "out-of-service": "2 MWh",
         }
         for tile, expected_value in expected_values.items():
             expect(page.locator(f"#{tile} .value")).to_have_text(expected_value)
         expect_state(page, "critical", "Shortfall of")
+        expect_state(page, "critical", "Capacity out of service: 2 MWh of 12 MWh")
         expect(page.locator("#events")).to_contain_text("Site 4 is unreachable")
         expect(page.locator("#scores tr").first).to_contain_text(
             re.compile(r":000\.\d")
         )
         assert "%" not in page.inner_text("body")
         assert_fits_phone(page)
+        expect(page.locator("#outages td").last).to_be_visible()
 
         commands.close()
         expect(page.locator("#events")).to_contain_text(
@@ -131,6 +135,64 @@ def test_lost_gateways_and_sites_are_shown_and_the_chart_outlasts_a_restart(
             re.compile("The fleet follows commands.*g0 started.*g0 started")
         )
         expect(page.locator("#chart")).to_contain_text("3 MW")
+
+
+def test_every_range_is_stale_while_the_history_is_locked_or_the_gateway_is_down(
+    page: Page, tmp_path: Path
+) -> None:
+    with run_fleet(tmp_path) as fleet:
+        page.goto(fleet.url)
+        (history_path,) = tmp_path.rglob("history.sqlite")
+        with closing(sqlite3.connect(history_path, timeout=TIMEOUT_S)) as connection:
+            connection.execute("BEGIN IMMEDIATE")
+            for selector in ["#power", "#event-list", "#score-list"]:
+                expect(page.locator(selector)).to_have_class("stale")
+            expect(page.locator("#figures")).not_to_have_class("stale")
+            with pytest.raises(subprocess.CalledProcessError):
+                fleet.run_command("history power")
+        expect(page.locator(".stale")).to_have_count(0)
+
+        with page.expect_response(re.compile("duration_s=86400")):
+            page.select_option("#range", "86400")
+        fleet.run_command("fleet down")
+        # The list is overdue after 5 s, and this range is only reloaded every 30 s.
+        expect(page.locator("#outage-list .stale-note")).to_have_text(
+            re.compile(r"updated ([7-9]|\d\d) s")
+        )
+        assert page.get_attribute("#power", "class") == "stale"
+        for duration_s in ["300", "86400"]:
+            page.select_option("#range", duration_s)
+            expect(page.locator("#chart path")).to_have_count(0)
+            assert page.get_attribute("#power", "class") == "stale"
+
+
+def test_chart_shows_short_outages_and_follows_a_resize_and_a_step_is_no_shortfall(
+    page: Page, tmp_path: Path
+) -> None:
+    samples = [
+        {
+            "time_ms": 144_000 * index,
+            "commanded_w": 5_000,
+            "delivered_w": 5_000 * (144 - unmeasured_s) // 144,
+            "unmeasured_s": unmeasured_s,
+        }
+        for index, unmeasured_s in [(0, 0), (1, 0), (2, 90), (3, 0), (5, 0), (6, 0)]
+    ]
+    with run_fleet(tmp_path) as fleet:
+        status = page.request.get(f"{fleet.url.rstrip('/')}/v1/status").json()
+        status |= {"is_fresh": True, "is_settling": True, "shortfall_w": 1_000_000}
+        page.route("**/v1/status", lambda route: route.fulfill(json=status))
+        day_url = re.compile("duration_s=86400")
+        page.route(day_url, lambda route: route.abort())
+        page.route(day_url, lambda route: route.fulfill(json=samples), times=1)
+        page.goto(fleet.url)
+        expect(page.locator("#shortfall")).to_contain_text("during a step")
+        assert "MW" not in page.inner_text("#shortfall")
+        page.select_option("#range", "86400")
+        line = page.locator("#chart .delivered")
+        expect(line).to_have_attribute("d", re.compile("[^ML]*".join("^MLMMML$")))
+        page.set_viewport_size({"width": 360, "height": 740})
+        expect(line).to_have_attribute("d", re.compile(r"^M[23]\d\d[.,]"))
 
 
 def test_report_names_faulted_nodes_marks_the_failure_and_fits_a_phone(

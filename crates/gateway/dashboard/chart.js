@@ -1,6 +1,6 @@
 import { formatQuantity, formatTime } from "./format.js";
 
-/** @typedef {{time_ms: number, commanded_w: number, delivered_w: number | null}} PowerSample */
+/** @typedef {{time_ms: number, commanded_w: number, delivered_w: number | null, unmeasured_s: number}} PowerSample */
 
 /** The gateway returns about this many samples, at least a second apart. */
 const MAX_SAMPLE_COUNT = 600;
@@ -45,8 +45,8 @@ export function drawChart(svg, samples, spanMs) {
   const right = svg.clientWidth - MARGIN.right;
   const bottom = svg.clientHeight - MARGIN.bottom;
   const endMs = samples[samples.length - 1].time_ms;
-  // A line is interrupted where the gateway recorded nothing.
-  const maxGapMs = 2.5 * Math.max(1000, spanMs / MAX_SAMPLE_COUNT);
+  // A line is interrupted where the gateway recorded nothing, or had no figures.
+  const maxGapMs = 1000 * Math.ceil(spanMs / MAX_SAMPLE_COUNT / 1000);
   const ticks = computePowerTicks(samples.flatMap((sample) => [sample.commanded_w, sample.delivered_w ?? 0]));
   const powerRange = ticks[ticks.length - 1] - ticks[0];
   const getX = (/** @type {number} */ timeMs) => right - ((endMs - timeMs) / spanMs) * (right - MARGIN.left);
@@ -68,8 +68,11 @@ export function drawChart(svg, samples, spanMs) {
     for (const sample of samples) {
       const powerW = sample[`${series}_w`];
       if (powerW === null) continue;
-      path += `${sample.time_ms - previousMs > maxGapMs ? "M" : "L"}${getX(sample.time_ms)},${getY(powerW)}`;
-      previousMs = sample.time_ms;
+      const isIncomplete = series === "delivered" && sample.unmeasured_s > 0;
+      const point = `${getX(sample.time_ms)},${getY(powerW)}`;
+      // A segment without length is drawn as a dot.
+      path += isIncomplete || sample.time_ms - previousMs > maxGapMs ? `M${point}h0` : `L${point}`;
+      previousMs = isIncomplete ? -Infinity : sample.time_ms;
     }
     shapes.push(createShape("path", { class: series, d: path }));
   }

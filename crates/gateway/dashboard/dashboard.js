@@ -6,7 +6,7 @@ import { showStatus } from "./status.js";
 /** @typedef {{site_id: number, capacity_wh: number, is_reachable: boolean, cause: string, since_ms: number}} Outage */
 /** @typedef {{is_current: boolean, outage_count: number, outages: Outage[]}} OutageList */
 /** @typedef {{time_ms: number, message: string}} LogEvent */
-/** @typedef {{time_ms: number, score: number | null, deviation_wh: number, recorded_s: number}} HourlyScore */
+/** @typedef {{time_ms: number, score: number | null, deviation_wh: number, recorded_s: number, unmeasured_s: number}} HourlyScore */
 
 const MAX_ROW_COUNT = 200;
 const SCORE_COUNT = 48;
@@ -57,28 +57,46 @@ function showScores(hours) {
     formatTime(hour.time_ms).slice(0, -3),
     hour.score?.toFixed(3) ?? "–",
     formatQuantity(hour.deviation_wh, "Wh"),
-    `${Math.round(hour.recorded_s / 60)} min`,
+    `${Math.round((hour.recorded_s - hour.unmeasured_s) / 60)} min`,
   ]);
   showRows("#scores", rows.reverse());
 }
 
 const rangeInput = /** @type {HTMLSelectElement} */ (getElement("#range"));
 const getDurationS = () => Number(rangeInput.value);
+/** @type {import("./chart.js").PowerSample[]} */
+let powerSamples = [];
+/** The time up to which the gateway is known to have stored its history. */
+let historyTimeMs = Date.now();
+const getHistoryTimeMs = () => historyTimeMs;
+
+function showChart(samples = powerSamples) {
+  powerSamples = samples;
+  drawChart(getElement("#chart"), samples, getDurationS() * 1000);
+}
 
 pollResource({
   selector: "#figures",
   getPath: () => "v1/status",
   getPeriodMs: () => 500,
-  handleBody: showStatus,
+  handleBody: (/** @type {import("./status.js").Status} */ status) => {
+    historyTimeMs = Date.now() - 1000 * status.history_lag_s;
+    showStatus(status);
+  },
   handleStale: () => showStatus(null),
 });
 const reloadChart = pollResource({
   selector: "#power",
   getPath: () => `v1/power/history?duration_s=${getDurationS()}`,
   getPeriodMs: () => Math.min(30_000, Math.max(1_000, getDurationS())),
-  handleBody: (samples) => drawChart(getElement("#chart"), samples, getDurationS() * 1000),
+  handleBody: showChart,
+  getSourceTimeMs: getHistoryTimeMs,
 });
-rangeInput.addEventListener("change", reloadChart);
+rangeInput.addEventListener("change", () => {
+  showChart([]);
+  reloadChart();
+});
+new ResizeObserver(() => showChart()).observe(getElement("#power"));
 pollResource({
   selector: "#outage-list",
   getPath: () => `v1/outages?limit=${MAX_ROW_COUNT}`,
@@ -91,10 +109,12 @@ pollResource({
   getPath: () => `v1/events/history?limit=${MAX_ROW_COUNT}`,
   getPeriodMs: () => 2_000,
   handleBody: showEvents,
+  getSourceTimeMs: getHistoryTimeMs,
 });
 pollResource({
   selector: "#score-list",
   getPath: () => `v1/scores?limit=${SCORE_COUNT}`,
   getPeriodMs: () => 2_000,
   handleBody: showScores,
+  getSourceTimeMs: getHistoryTimeMs,
 });

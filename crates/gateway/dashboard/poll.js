@@ -3,6 +3,7 @@ import { formatDuration } from "./format.js";
 const REQUEST_TIMEOUT_MS = 3_000;
 const RETRY_DELAY_MS = 1_000;
 const CHECK_PERIOD_MS = 250;
+const MAX_SOURCE_AGE_MS = 4_000;
 
 /** @param {string} selector */
 export function getElement(selector) {
@@ -22,19 +23,25 @@ export function getElement(selector) {
  * @param {() => number} resource.getPeriodMs
  * @param {(body: T) => void} resource.handleBody
  * @param {() => void} [resource.handleStale]
+ * @param {() => number} [resource.getSourceTimeMs] When the source of the data was last known to be up to date.
  * @returns {() => Promise<void>} A function that reloads at once.
  */
-export function pollResource({ selector, getPath, getPeriodMs, handleBody, handleStale }) {
+export function pollResource({ selector, getPath, getPeriodMs, handleBody, handleStale, getSourceTimeMs = Date.now }) {
   // The wall clock counts a suspend of the machine, whereas `performance.now` may not.
   const startedAtMs = Date.now();
   /** @type {number | null} */
   let loadedAtMs = null;
+  let loadedPath = getPath();
+  let hasFailed = false;
   let timer = 0;
 
   function checkAge() {
     const ageMs = Math.abs(Date.now() - (loadedAtMs ?? startedAtMs));
-    const isStale = ageMs > getPeriodMs() + REQUEST_TIMEOUT_MS;
-    const note = loadedAtMs === null ? "Not loaded" : `Stale: last updated ${formatDuration(ageMs)} ago`;
+    const sourceAgeMs = Math.abs(Date.now() - getSourceTimeMs());
+    const hasOtherPath = hasFailed && loadedPath !== getPath();
+    const isStale = ageMs > getPeriodMs() + REQUEST_TIMEOUT_MS || sourceAgeMs > MAX_SOURCE_AGE_MS || hasOtherPath;
+    const age = formatDuration(Math.max(ageMs, sourceAgeMs));
+    const note = loadedAtMs === null || hasOtherPath ? "Not loaded" : `Stale: last updated ${age} ago`;
     getElement(selector).classList.toggle("stale", isStale);
     getElement(`${selector} .stale-note`).textContent = isStale ? note : "";
     if (isStale) handleStale?.();
@@ -48,10 +55,14 @@ export function pollResource({ selector, getPath, getPeriodMs, handleBody, handl
     const body = await fetch(url, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) })
       .then((response) => (response.ok ? response.json() : null))
       .catch(() => null);
+    // The request for the new path schedules the next one.
+    if (path !== getPath()) return;
     clearTimeout(timer);
     timer = setTimeout(loadResource, body === null ? RETRY_DELAY_MS : getPeriodMs());
-    if (body !== null && path === getPath()) {
+    hasFailed = body === null;
+    if (body !== null) {
       handleBody(body);
+      loadedPath = path;
       loadedAtMs = requestedAtMs;
     }
     checkAge();

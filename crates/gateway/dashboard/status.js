@@ -16,6 +16,10 @@ import { getElement } from "./poll.js";
  * @property {number | null} delivered_w
  * @property {number | null} shortfall_w
  * @property {boolean} is_shortfall_persistent
+ * @property {boolean} is_settling
+ * @property {number} history_lag_s
+ * @property {number | null} out_of_service_capacity_wh
+ * @property {number | null} uncontrolled_w
  * @property {number | null} circulating_w
  * @property {number | null} available_discharge_w
  * @property {number | null} available_charge_w
@@ -104,6 +108,7 @@ function showPower(status) {
   showTile("delivered", formatPower(status.delivered_w), circulation);
   const shortfall = formatPower(status.shortfall_w);
   if (status.is_shortfall_persistent) showTile("shortfall", shortfall, "Beyond tolerance for over 10 s", "critical");
+  else if (status.is_settling) showTile("shortfall", "–", "Measured during a step of the setpoint");
   else showTile("shortfall", shortfall, "At the time of the measurement");
   for (const direction of /** @type {const} */ (["discharge", "charge"])) {
     const periods = [15, 60].map(
@@ -120,6 +125,12 @@ function showSites(status) {
     `${status.unreachable_site_count} of ${status.site_count}`,
     `${formatQuantity(status.unreachable_capacity_wh, "Wh")} of capacity`,
     status.unreachable_site_count ? "warning" : "",
+  );
+  showTile(
+    "out-of-service",
+    formatQuantity(status.out_of_service_capacity_wh, "Wh"),
+    `Uncontrolled power: ${status.uncontrolled_w === null ? "unknown" : formatPower(status.uncontrolled_w)}`,
+    status.out_of_service_capacity_wh ? "warning" : "",
   );
   if (status.balancing === "unknown") showTile("balancing", "–", "Unknown");
   else if (status.balancing === "idle") showTile("balancing", "Idle", "Starts with the next setpoint");
