@@ -108,10 +108,12 @@ impl EventLoop {
         self.service_deadline
             .into_iter()
             .chain(battery.map(|battery| battery.poll_timeout()))
+            .chain([self.next_clock_reading_at])
             .fold(self.node.poll_timeout(), Instant::min)
     }
 
-    /// Needs no timer, because a node wakes at least once per epoch.
+    /// It has its own timer. The other wakes depend on the charge level, and a service's timers follow
+    /// the time of the last reading to within a millisecond.
     fn update_clock(&mut self, now: Instant, machine: &mut impl Machine) {
         if now < self.next_clock_reading_at {
             return;
