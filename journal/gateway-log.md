@@ -151,3 +151,5 @@ Every running node is in the same state in both. This is atomic commitment witho
 
 Two refinements were not built. Sending every acknowledgement to the neighbors costs six messages per site and interval, and only makes the case
 rarer. A later pair of records that moves the amount from the pool to `s` changes no bill, and would bring corrections back.
+
+The log now waits for that site instead: see [the later decision](log-7-absent-site-in-rebuild.md).

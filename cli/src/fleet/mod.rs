@@ -5,6 +5,7 @@ mod check;
 mod host;
 mod init;
 mod retire;
+mod retire_gateway;
 
 use anyhow::Context;
 use nexbridge_fleet::FleetDirectory;

@@ -17,7 +17,7 @@ const SETTLING_MARGIN: Duration = Duration::from_secs(60);
 pub struct Arguments {
     /// A site id, or a gateway such as g0
     id: NodeId,
-    /// Remove a site that will not return, without waiting for its last receipt
+    /// Remove a site that will not return, without waiting for its last receipt, or a gateway that the settlement log still needs
     #[arg(long)]
     force: bool,
     #[command(flatten)]
@@ -26,6 +26,9 @@ pub struct Arguments {
 
 /// Can be interrupted and repeated at any point.
 pub fn run(Arguments { id, force, options }: Arguments) -> Result<()> {
+    if id.is_gateway() && !force {
+        super::retire_gateway::wait_for_remaining_quorum(id, &options)?;
+    }
     if !id.is_gateway() && !force {
         let authority = Authority::open(&FleetDirectory::new(&options.connection.fleet))?;
         let is_retiring = authority

@@ -3,7 +3,9 @@
 use crate::context::Context;
 use crate::message::{Body, Entry, Suffix};
 use crate::outline::{Marker, Position, build_config, to_raft_id};
+use crate::read_index::{ReadReplies, ReadReply};
 use crate::storage::Storage;
+use crate::voters::filter_gateways;
 use nexbridge_types::node_id::MAX_GATEWAY_COUNT;
 use nexbridge_types::{GatewaySet, Instant};
 use noraft::{Action, LogEntries, LogEntry, LogIndex, Message, Node, Term};
@@ -16,6 +18,10 @@ const HEARTBEAT_PERIOD: Duration = Duration::from_millis(200);
 const ELECTION_TIMEOUT_MS: Range<u64> = 1000..2000;
 /// After this long without the leader, or without a majority, a replica reports that it has none.
 const CONTACT_TIMEOUT: Duration = Duration::from_secs(2);
+/// An election takes a write at the candidate, one at each voter, and the new leader's first entry.
+const ELECTION_WRITE_COUNT: u32 = 3;
+/// Bounds the extension of the timeouts for slow disks.
+const MAX_EXTENSION: Duration = Duration::from_secs(15);
 
 #[derive(Clone)]
 pub(crate) struct Consensus {
@@ -28,6 +34,12 @@ pub(crate) struct Consensus {
     contact_times: [Option<Instant>; MAX_GATEWAY_COUNT as usize],
     /// The sender of the last accepted `Append`, with its term.
     leader: Option<(u8, Term)>,
+    /// The gateways that have voted for this replica in its last election.
+    votes: GatewaySet,
+    /// The votes that have arrived after their election's timeout, since this replica last had a leader.
+    late_vote_count: u32,
+    read_nonce: u64,
+    pub read_replies: ReadReplies,
 }
 
 impl Consensus {
@@ -50,8 +62,16 @@ impl Consensus {
             busy_followers: GatewaySet::default(),
             contact_times: Default::default(),
             leader: None,
+            votes: GatewaySet::default(),
+            late_vote_count: 0,
+            read_nonce: context.rng.random(),
+            read_replies: ReadReplies::default(),
         };
         consensus.perform_actions(now, None, context, storage)?;
+        // A sole voter has no leader to wait for.
+        if context.state.outline.get_voters().get_union().0 == 1 << context.own_index {
+            consensus.deadline = now;
+        }
         Ok(consensus)
     }
 
@@ -59,20 +79,73 @@ impl Consensus {
         self.node.role().is_leader()
     }
 
+    /// Whether this replica leads and has committed every entry of the earlier terms.
+    pub fn is_established_leader(&self, context: &Context) -> bool {
+        let committed = context
+            .state
+            .outline
+            .get_position(self.node.commit_index().get());
+        self.is_leader() && committed.term == context.state.term
+    }
+
+    /// Returns `None` unless this replica is a candidate.
+    pub fn get_granted_votes(&self) -> Option<GatewaySet> {
+        self.node.role().is_candidate().then_some(self.votes)
+    }
+
     pub fn get_leader(&self, now: Instant, context: &Context) -> Option<u8> {
         let is_in_contact = |index: u8| {
-            self.contact_times[usize::from(index)].is_some_and(|time| now - time < CONTACT_TIMEOUT)
+            self.contact_times[usize::from(index)].is_some_and(|time| {
+                now - time < CONTACT_TIMEOUT + self.get_timeout_extension(context)
+            })
         };
         if self.is_leader() {
-            let contact_bits = (0..MAX_GATEWAY_COUNT)
-                .filter(|index| is_in_contact(*index))
-                .fold(1 << context.own_index, |bits, index| bits | 1 << index);
-            let has_majority =
-                GatewaySet(contact_bits).is_majority_of(context.state.outline.get_voters());
+            let has_majority = context
+                .state
+                .outline
+                .get_voters()
+                .has_quorum(context.membership.retired, |index| {
+                    index == context.own_index || is_in_contact(index)
+                });
             return has_majority.then_some(context.own_index);
         }
         let (leader, term) = self.leader?;
         (term == self.node.current_term() && is_in_contact(leader)).then_some(leader)
+    }
+
+    /// A late vote shows that another gateway's disk is slow.
+    fn get_timeout_extension(&self, context: &Context) -> Duration {
+        (context.storage_latency * ELECTION_WRITE_COUNT + HEARTBEAT_PERIOD * self.late_vote_count)
+            .min(MAX_EXTENSION)
+    }
+
+    pub fn request_read_index(&mut self, now: Instant, context: &mut Context) {
+        for index in context.membership.gateways.iterate_indexes() {
+            if index == context.own_index {
+                let reply = self.build_read_reply(now.0, context);
+                self.read_replies.insert_reply(index, reply);
+            } else {
+                context.send(
+                    index,
+                    Body::Read {
+                        nonce: self.read_nonce,
+                        request_time: now.0,
+                    },
+                );
+            }
+        }
+    }
+
+    fn build_read_reply(&self, request_time: u64, context: &Context) -> ReadReply {
+        let leader_state = (
+            self.node.commit_index().get(),
+            context.state.outline.get_voters(),
+        );
+        ReadReply {
+            request_time,
+            term: context.state.term,
+            leader_state: self.is_established_leader(context).then_some(leader_state),
+        }
     }
 
     pub fn handle_timeout(
@@ -84,20 +157,62 @@ impl Consensus {
         // A replica that is no voter yet starts no election and sets no timer.
         self.deadline = now + HEARTBEAT_PERIOD;
         self.node.handle_election_timeout();
-        self.update_voters(context.membership.gateways);
+        if self.node.role().is_candidate() {
+            self.votes = GatewaySet(1 << context.own_index);
+        }
+        self.perform_actions(now, None, context, storage)?;
+        self.update_voters(context);
         self.perform_actions(now, None, context, storage)
     }
 
-    /// At the leader, starts a joint consensus if the manifest lists other gateways than the log.
-    fn update_voters(&mut self, gateways: GatewaySet) {
-        let config = LogEntry::ClusterConfig(self.node.config().clone());
-        let is_committed = self.node.commit_index() == self.node.log().last_position().index;
-        if let Some(Marker::Voters { current, .. }) = Marker::from_raft_entry(&config)
-            && current != gateways
-            && is_committed
+    /// At the leader, starts a joint consensus without the retired gateways, and with the new ones that
+    /// have caught up.
+    fn update_voters(&mut self, context: &Context) {
+        let (outline, membership) = (&context.state.outline, context.membership);
+        let commit_index = self.node.commit_index();
+        let voters = outline.get_voters();
+        if !self.is_established_leader(context)
+            || voters != outline.get_voters_at(commit_index.get())
         {
-            self.node.propose_config(build_config(current, gateways));
+            return;
         }
+        let caught_up = filter_gateways(membership.gateways, |index| {
+            self.node.follower_match_index(to_raft_id(index)) >= Some(commit_index)
+        });
+        let next = GatewaySet(voters.current.0 & !membership.retired.0 | caught_up.0);
+        if next != voters.current && next.0 != 0 {
+            self.node.propose_config(build_config(voters.current, next));
+        }
+    }
+
+    /// `noraft` knows only majorities. Once a quorum without the retired voters has granted a vote or
+    /// stored an entry, this returns their agreement.
+    fn build_retired_voters_reply(&self, context: &Context) -> Option<Body> {
+        let (outline, term) = (&context.state.outline, context.state.term);
+        let (voters, retired) = (outline.get_voters(), context.membership.retired);
+        if let Some(votes) = self.get_granted_votes() {
+            return voters
+                .has_quorum(retired, |index| votes.contains_index(index))
+                .then_some(Body::Vote {
+                    term,
+                    is_granted: true,
+                });
+        }
+        let stored_index = voters.find_quorum_value(retired, |index| {
+            if index == context.own_index {
+                self.is_leader()
+                    .then(|| self.node.log().last_position().index)
+            } else {
+                self.node.follower_match_index(to_raft_id(index))
+            }
+        })?;
+        let last_position = outline.get_position(stored_index.get());
+        (stored_index > self.node.commit_index() && last_position.term == term).then_some(
+            Body::AppendReply {
+                term,
+                last_position,
+            },
+        )
     }
 
     pub fn propose(
@@ -127,6 +242,31 @@ impl Consensus {
         context: &mut Context,
         storage: &mut impl Storage,
     ) -> io::Result<()> {
+        match *body {
+            Body::Read {
+                nonce,
+                request_time,
+            } => {
+                let reply = self.build_read_reply(request_time, context);
+                context.send(peer, Body::ReadReply { nonce, reply });
+            }
+            Body::ReadReply { nonce, reply }
+                if nonce == self.read_nonce && context.membership.contains_term(reply.term) =>
+            {
+                self.read_replies.insert_reply(peer, reply)
+            }
+            Body::Vote {
+                term,
+                is_granted: true,
+            } if self.node.role().is_candidate() => {
+                if term == context.state.term {
+                    self.votes.0 |= 1 << peer;
+                } else {
+                    self.late_vote_count = self.late_vote_count.saturating_add(1);
+                }
+            }
+            _ => {}
+        }
         let Some(message) = to_raft_message(peer, body)
             .filter(|message| context.membership.contains_term(message.term().get()))
         else {
@@ -139,6 +279,9 @@ impl Consensus {
         if message.term() == self.node.current_term() {
             if let Body::Append { .. } = body {
                 self.leader = Some((peer, message.term()));
+            }
+            if matches!(body, Body::Append { .. } | Body::AppendReply { .. }) {
+                self.late_vote_count = 0;
             }
             self.contact_times[usize::from(peer)] = Some(now);
         }
@@ -170,8 +313,9 @@ impl Consensus {
                     self.deadline = self.deadline.max(now).min(now + HEARTBEAT_PERIOD)
                 }
                 Action::SetElectionTimeout => {
-                    self.deadline =
-                        now + Duration::from_millis(context.rng.random_range(ELECTION_TIMEOUT_MS))
+                    self.deadline = now
+                        + Duration::from_millis(context.rng.random_range(ELECTION_TIMEOUT_MS))
+                        + self.get_timeout_extension(context)
                 }
                 Action::BroadcastMessage(message) => {
                     for peer in Vec::from_iter(self.node.peers()) {
@@ -185,6 +329,24 @@ impl Consensus {
                 }
                 Action::SaveCurrentTerm | Action::SaveVotedFor | Action::AppendLogEntries(_) => {}
                 Action::InstallSnapshot(_) => unreachable!("the log is never compacted"),
+            }
+        }
+        let voter_bits = context.state.outline.get_voters().get_union().0;
+        let retired_voters = GatewaySet(voter_bits & context.membership.retired.0);
+        if retired_voters.0 != 0
+            && let Some(reply) = self.build_retired_voters_reply(context)
+        {
+            let previous = (self.node.role(), self.node.commit_index());
+            for message in retired_voters
+                .iterate_indexes()
+                .filter_map(|index| to_raft_message(index, &reply))
+            {
+                self.node
+                    .handle_message(&message)
+                    .map_err(io::Error::other)?;
+            }
+            if previous != (self.node.role(), self.node.commit_index()) {
+                return self.perform_actions(now, None, context, storage);
             }
         }
         Ok(())
@@ -234,6 +396,9 @@ impl Consensus {
         storage: &mut impl Storage,
     ) -> io::Result<()> {
         let peer = peer.get() as u8;
+        if !context.membership.gateways.contains_index(peer) {
+            return Ok(());
+        }
         let term = message.term().get();
         let body = match message {
             Message::RequestVoteCall { last_position, .. } => Body::RequestVote {

@@ -6,11 +6,16 @@ use crate::storage::{DurableState, Incarnation, Storage};
 use rand_chacha::ChaCha8Rng;
 use std::collections::VecDeque;
 use std::io;
+use std::time::Duration;
 
 #[derive(Clone)]
 pub(crate) struct Context {
     pub own_index: u8,
     pub membership: Membership,
+    /// See [`crate::Replica::confirm_membership`].
+    pub is_membership_confirmed: bool,
+    /// See [`crate::Replica::set_storage_latency`].
+    pub storage_latency: Duration,
     /// Equal to the stored state between calls.
     pub state: DurableState,
     pub transmits: VecDeque<Transmit>,

@@ -13,17 +13,21 @@ mod message;
 #[cfg(test)]
 mod model_check;
 mod outline;
+mod read_index;
 mod recovery;
 mod replica;
 mod resumption;
 mod storage;
+mod voters;
 
 pub use message::{Message, Transmit};
 pub use outline::{Outline, Position};
+pub use read_index::ReadIndex;
 pub use replica::{Replica, State};
 pub use storage::{DurableState, MemoryStorage, Storage};
+pub use voters::is_quorum;
 
-use nexbridge_types::{FleetParameters, GatewaySet};
+use nexbridge_types::{GatewaySet, Manifest};
 
 /// Limit of one command in bytes.
 pub const MAX_COMMAND_LENGTH: usize = 128 << 10;
@@ -35,14 +39,22 @@ pub struct Membership {
     pub gateways: GatewaySet,
     /// A starting replica does not wait for these.
     pub waived: GatewaySet,
+    /// The gateways that this revision or an earlier one has removed.
+    pub retired: GatewaySet,
 }
 
 impl Membership {
-    pub fn new(parameters: &FleetParameters) -> Self {
+    pub fn new(manifest: &Manifest) -> Self {
+        let parameters = &manifest.parameters;
+        let former_ids = manifest
+            .former_members
+            .iter()
+            .map(|former| former.member.id);
         Self {
             generation: parameters.log_generation,
             gateways: parameters.gateways,
             waived: parameters.waived_gateways,
+            retired: GatewaySet(GatewaySet::from_iter(former_ids).0 & !parameters.gateways.0),
         }
     }
 

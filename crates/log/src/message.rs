@@ -2,6 +2,7 @@
 
 use crate::Membership;
 use crate::outline::{Marker, Outline, Position};
+use crate::read_index::ReadReply;
 use crate::storage::Incarnation;
 use nexbridge_types::GatewaySet;
 use serde::{Deserialize, Serialize};
@@ -29,6 +30,8 @@ impl Transmit {
             Body::Probe { .. }
             | Body::RequestVote { .. }
             | Body::Vote { .. }
+            | Body::Read { .. }
+            | Body::ReadReply { .. }
             | Body::AppendReply { .. } => false,
         };
         Self {
@@ -73,6 +76,15 @@ pub(crate) enum Body {
         term: u64,
         last_position: Position,
     },
+    /// Asks for a `ReadReply`. The nonce differs at every start.
+    Read {
+        nonce: u64,
+        request_time: u64,
+    },
+    ReadReply {
+        nonce: u64,
+        reply: ReadReply,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -83,6 +95,8 @@ pub(crate) struct Status {
     pub gateways: GatewaySet,
     pub term: u64,
     pub outline: Outline,
+    /// Whether the sender has finished a recovery, and has no reason to distrust its disk since.
+    pub is_recovered: bool,
     /// `None` while the sender's own is unconfirmed.
     pub sender_incarnation: Option<Incarnation>,
     pub receiver_incarnation: Option<Incarnation>,

@@ -1,4 +1,5 @@
-//! Explores every interleaving of three real replicas within a budget of faults.
+//! Explores every interleaving of up to three real replicas within a budget of faults, also while a
+//! revision of the manifest changes the voters.
 //!
 //! A message stays in the network, so it may be delivered at any later time, repeatedly or never, also
 //! after a restart of either end. Only `Status` and `AppendReceived` are delivered once, immediately.
@@ -11,14 +12,20 @@ use std::collections::{BTreeMap, HashMap};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::rc::Rc;
 
-const MEMBERSHIP: Membership = Membership {
-    generation: 0,
-    gateways: GatewaySet(0b111),
-    waived: GatewaySet(0),
-};
+/// The gateways of the first revision and of the second.
+type Revisions = [u16; 2];
+
+fn build_membership(revisions: Revisions, revision_index: usize) -> Membership {
+    Membership {
+        generation: 0,
+        gateways: GatewaySet(revisions[revision_index]),
+        waived: GatewaySet(0),
+        retired: GatewaySet(revisions[0] & !revisions[revision_index]),
+    }
+}
 
 /// How often each event may still happen.
-#[derive(Clone, Copy, Debug, Hash)]
+#[derive(Clone, Copy, Debug, Default, Hash)]
 struct Budget {
     proposal_count: u8,
     election_count: u8,
@@ -26,6 +33,9 @@ struct Budget {
     restart_count: u8,
     /// A restart with the disk from before the exploration, or with an empty one.
     disk_loss_count: u8,
+    /// A leader changes the voters at a heartbeat.
+    heartbeat_count: u8,
+    read_count: u8,
 }
 
 #[derive(Clone)]
@@ -40,6 +50,11 @@ struct World {
     /// The greatest committed position, with the term of the replica that first reported it.
     committed: (Position, u64),
     leaders: BTreeMap<u64, u8>,
+    revisions: Revisions,
+    /// The revision that each gateway has.
+    memberships: [Membership; 3],
+    /// The committed index at the time of the read request.
+    min_read_index: u64,
 }
 
 fn compute_hash(value: &impl Hash) -> u64 {
@@ -50,14 +65,16 @@ fn compute_hash(value: &impl Hash) -> u64 {
 
 impl World {
     /// g0 leads, and all have committed its first entry.
-    fn new(budget: Budget) -> Self {
+    fn new(budget: Budget, revisions: Revisions) -> Self {
+        let memberships = [0, 1, 2]
+            .map(|index| build_membership(revisions, usize::from(revisions[0] >> index & 1 == 0)));
         let mut disks = vec![MemoryStorage::default(); 3];
         let replicas = (0..3)
             .map(|index| {
                 Replica::new(
                     Instant(0),
                     index,
-                    MEMBERSHIP,
+                    memberships[usize::from(index)],
                     [index; 32],
                     &mut disks[usize::from(index)],
                 )
@@ -72,14 +89,25 @@ impl World {
             former_disks: Default::default(),
             committed: Default::default(),
             leaders: BTreeMap::new(),
+            revisions,
+            memberships,
+            min_read_index: 0,
         };
-        for index in [0, 1, 2, 0] {
+        world.replicas[0].confirm_membership();
+        for index in GatewaySet(revisions[0])
+            .iterate_indexes()
+            .chain([0])
+            .map(usize::from)
+        {
             world.expire_timer(index);
             while let Some((_, envelope)) = world.messages.pop_first() {
                 world.deliver_message(&envelope);
             }
         }
         assert!(world.replicas[0].get_leader_term().is_some());
+        for index in GatewaySet(revisions[1] & !revisions[0]).iterate_indexes() {
+            world.expire_timer(index.into());
+        }
         world
     }
 
@@ -119,7 +147,7 @@ impl World {
         self.replicas[index] = Replica::new(
             Instant(0),
             index as u8,
-            MEMBERSHIP,
+            self.memberships[index],
             seed,
             &mut self.disks[index],
         )
@@ -153,6 +181,12 @@ impl World {
             );
             self.committed = (position, term);
         }
+        assert!(
+            replica
+                .get_read_index()
+                .is_none_or(|read| read.index >= self.min_read_index),
+            "a read misses a committed entry"
+        );
         if is_leader {
             assert_eq!(
                 *self.leaders.entry(term).or_insert(index as u8),
@@ -165,7 +199,8 @@ impl World {
                 && !replica.get_outline().contains(self.committed.0)
         };
         assert!(
-            self.replicas.iter().filter(votes_without_entries).count() < 2,
+            self.revisions != [0b111; 2]
+                || self.replicas.iter().filter(votes_without_entries).count() < 2,
             "a majority lacks a committed entry"
         );
         for replica in &self.replicas {
@@ -194,6 +229,36 @@ impl World {
             add(&|world| world.deliver_message(envelope));
         }
         for (index, replica) in self.replicas.iter().enumerate() {
+            if (self.revisions[0] | self.revisions[1]) >> index & 1 == 0 {
+                continue;
+            }
+            let newest = build_membership(self.revisions, 1);
+            if self.memberships[index] != newest {
+                add(&|world| {
+                    world.memberships[index] = newest;
+                    let replica = &mut world.replicas[index];
+                    replica
+                        .set_membership(Instant(0), newest, &mut world.disks[index])
+                        .unwrap();
+                    if matches!(replica.get_state(Instant(0)), State::Probing { .. }) {
+                        world.expire_timer(index);
+                    }
+                });
+            }
+            if self.budget.heartbeat_count > 0 && replica.get_role().1 {
+                add(&|world| {
+                    world.budget.heartbeat_count -= 1;
+                    world.expire_timer(index);
+                });
+            }
+            if self.budget.read_count > 0 {
+                add(&|world| {
+                    world.budget.read_count -= 1;
+                    world.min_read_index = world.committed.0.index;
+                    world.replicas[index].request_read_index(Instant(0));
+                    world.finish_step(index);
+                });
+            }
             let is_follower = matches!(replica.get_state(Instant(0)), State::Running { .. })
                 && !replica.get_role().1;
             if self.budget.election_count > 0 && is_follower {
@@ -227,6 +292,10 @@ impl World {
                 add(&|world| {
                     world.budget.disk_loss_count -= 1;
                     world.disks[index] = disk.clone();
+                    // The manifest's updates are on the same disk.
+                    if self.revisions[0] >> index & 1 == 1 {
+                        world.memberships[index] = build_membership(self.revisions, 0);
+                    }
                     world.restart(index, false);
                 });
             }
@@ -254,6 +323,8 @@ impl World {
             &self.former_disks,
             self.committed,
             &self.leaders,
+            self.memberships,
+            self.min_read_index,
         )
             .hash(&mut hasher);
         hasher.finish()
@@ -261,13 +332,9 @@ impl World {
 }
 
 /// Returns the number of explored states.
-fn explore_states([proposal_count, election_count, restart_count]: [u8; 3]) -> usize {
-    let start = World::new(Budget {
-        proposal_count,
-        election_count,
-        restart_count,
-        disk_loss_count: 1,
-    });
+fn explore_states(budget: Budget, revisions: Revisions) -> usize {
+    let start = World::new(budget, revisions);
+    let mut has_final_voters = false;
     let backups = start.disks.clone();
     let is_subset = |a: &[u64], b: &[u64]| {
         a.len() <= b.len() && a.iter().all(|key| b.binary_search(key).is_ok())
@@ -287,6 +354,8 @@ fn explore_states([proposal_count, election_count, restart_count]: [u8; 3]) -> u
             continue;
         }
         state_count += 1;
+        has_final_voters |= (world.replicas.iter())
+            .any(|replica| replica.list_voter_sets() == [GatewaySet(revisions[1])]);
         for next in successors {
             let keys = Vec::from_iter(next.messages.keys().copied());
             let visited = message_sets.entry(next.compute_fingerprint()).or_default();
@@ -297,6 +366,11 @@ fn explore_states([proposal_count, election_count, restart_count]: [u8; 3]) -> u
             }
         }
     }
+    assert!(
+        has_final_voters,
+        "no execution commits the voters {:#b}",
+        revisions[1]
+    );
     state_count
 }
 
@@ -306,8 +380,68 @@ fn one_bad_disk_changes_no_committed_entry_and_gives_no_term_two_leaders() {
     let budgets = std::env::var("NEXBRIDGE_LOG_BUDGET").unwrap_or("1,0,0 0,1,0 0,0,1".into());
     for budget in budgets.split(' ') {
         let counts = Vec::from_iter(budget.split(',').map(|count| count.parse().unwrap()));
-        let state_count = explore_states(counts.try_into().unwrap());
+        let [proposal_count, election_count, restart_count] = counts.try_into().unwrap();
+        let faults = Budget {
+            proposal_count,
+            election_count,
+            restart_count,
+            disk_loss_count: 1,
+            ..Budget::default()
+        };
+        let state_count = explore_states(faults, [0b111; 2]);
         println!("{budget}: {state_count} states");
         assert!(state_count > 1_000);
     }
+}
+
+fn explore_voter_change(revisions: Revisions, faults: Budget) {
+    // The first heartbeat shows that a new gateway has caught up.
+    let budget = Budget {
+        heartbeat_count: 1 + u8::from(revisions[1] & !revisions[0] != 0),
+        ..faults
+    };
+    println!(
+        "{revisions:?}, {budget:?}: {} states",
+        explore_states(budget, revisions)
+    );
+}
+
+#[test]
+fn change_of_voters_during_an_election_changes_no_committed_entry() {
+    for revisions in [
+        [0b1, 0b11],
+        [0b11, 0b1],
+        [0b11, 0b10],
+        [0b11, 0b101],
+        [0b11, 0b110],
+    ] {
+        explore_voter_change(
+            revisions,
+            Budget {
+                election_count: 1,
+                ..Budget::default()
+            },
+        );
+    }
+}
+
+#[test]
+fn bad_disk_with_an_old_manifest_changes_no_committed_entry() {
+    explore_voter_change(
+        [0b11, 0b111],
+        Budget {
+            disk_loss_count: 1,
+            ..Budget::default()
+        },
+    );
+}
+
+#[test]
+fn read_index_covers_every_entry_committed_before_its_request() {
+    let budget = Budget {
+        election_count: 1,
+        read_count: 1,
+        ..Budget::default()
+    };
+    assert!(explore_states(budget, [0b111; 2]) > 1_000);
 }

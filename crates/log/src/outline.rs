@@ -1,5 +1,6 @@
 //! The structure of a log without its commands.
 
+use crate::voters::Voters;
 use nexbridge_types::GatewaySet;
 use noraft::{ClusterConfig, LogEntries, LogEntry, LogIndex, LogPosition, Term};
 use serde::{Deserialize, Serialize};
@@ -68,11 +69,15 @@ pub(crate) fn to_raft_id(index: u8) -> noraft::NodeId {
     noraft::NodeId::new(index.into())
 }
 
+/// Every other gateway receives the log without a vote, so a new one can catch up before it gets one.
 pub(crate) fn build_config(current: GatewaySet, next: GatewaySet) -> ClusterConfig {
     ClusterConfig {
         voters: current.iterate_indexes().map(to_raft_id).collect(),
         new_voters: next.iterate_indexes().map(to_raft_id).collect(),
-        ..ClusterConfig::new()
+        non_voters: GatewaySet(!(current.0 | next.0))
+            .iterate_indexes()
+            .map(to_raft_id)
+            .collect(),
     }
 }
 
@@ -118,12 +123,19 @@ impl Outline {
         self.markers.get(&index).copied()
     }
 
-    /// Includes the next voters during a change.
-    pub(crate) fn get_voters(&self) -> GatewaySet {
-        let voters = self.markers.values().rev().find_map(|marker| match marker {
-            Marker::Term(_) => None,
-            Marker::Voters { current, next } => Some(GatewaySet(current.0 | next.0)),
-        });
+    pub(crate) fn get_voters(&self) -> Voters {
+        self.get_voters_at(self.last_index)
+    }
+
+    pub(crate) fn get_voters_at(&self, index: u64) -> Voters {
+        let voters = self
+            .markers
+            .range(..=index)
+            .rev()
+            .find_map(|(_, marker)| match *marker {
+                Marker::Term(_) => None,
+                Marker::Voters { current, next } => Some(Voters { current, next }),
+            });
         voters.unwrap_or_default()
     }
 

@@ -18,7 +18,9 @@ pub(crate) const PROBE_PERIOD: Duration = Duration::from_millis(250);
 /// Another gateway with an empty disk may yet finish its copy.
 const BLOCKED_PROBE_PERIOD: Duration = Duration::from_secs(5);
 /// A source ignores a fetch if its log no longer contains the target. Probing then starts again.
-const FETCH_TIMEOUT: Duration = Duration::from_secs(15);
+/// An answer that arrives after all shows a slow link, and doubles the timeout.
+const MIN_FETCH_TIMEOUT: Duration = Duration::from_secs(15);
+const MAX_FETCH_TIMEOUT: Duration = Duration::from_secs(960);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Step {
@@ -33,6 +35,8 @@ pub(crate) enum Step {
     },
     /// A majority of the disks is empty, so even the newest log may lack committed entries.
     Blocked,
+    /// All gateways of the manifest have answered, but the manifest may be old.
+    Unconfirmed,
     Finished,
 }
 
@@ -52,6 +56,7 @@ pub(crate) struct Recovery {
     /// The newest log's end and the highest term in the first complete answers that did not block. Any
     /// log that is as new covers the lost promises, even if a second disk is lost during the copy.
     pub promise_bound: Option<(Position, u64)>,
+    fetch_timeout: Duration,
 }
 
 impl Recovery {
@@ -72,6 +77,7 @@ impl Recovery {
             step: Step::start_probing(context),
             deadline: now,
             promise_bound: None,
+            fetch_timeout: MIN_FETCH_TIMEOUT,
         })
     }
 
@@ -151,18 +157,29 @@ impl Recovery {
             return Ok(());
         }
         // The own disk comes last, so that it wins a tie.
-        let disks = (answers
-            .iter()
-            .map(|(&index, status)| (index, status.term, &status.outline)))
-        .chain([(
+        let own_disk = (
             context.own_index,
             context.state.term,
             &context.state.outline,
-        )]);
+        );
+        let disks = (answers
+            .iter()
+            .map(|(&index, status)| (index, status.term, &status.outline)))
+        .chain(std::iter::once(own_disk));
         let (source, _, target) = (disks
             .clone()
             .max_by_key(|(_, _, outline)| outline.get_last_position()))
         .expect("the own disk is among them");
+        // An old manifest omits gateways that may hold the newest log.
+        let known_bits = context.membership.gateways.0 | context.membership.retired.0;
+        let voters = target.get_voters();
+        let is_confirmed =
+            context.is_membership_confirmed || answers.values().any(|status| status.is_recovered);
+        if !is_confirmed || voters.get_union().0 & !known_bits != 0 {
+            self.step = Step::Unconfirmed;
+            self.deadline = now + PROBE_PERIOD;
+            return Ok(());
+        }
         let last_term = target.get_last_position().term;
         let mut term = disks
             .clone()
@@ -177,7 +194,7 @@ impl Recovery {
             }
         }
         let has_had_leader = last_term > context.membership.get_first_term();
-        if has_had_leader && GatewaySet(!intact_bits).is_majority_of(target.get_voters()) {
+        if has_had_leader && GatewaySet(!intact_bits).is_majority_of(voters.current) {
             self.step = Step::Blocked;
             self.deadline = now + BLOCKED_PROBE_PERIOD;
             return Ok(());
@@ -200,6 +217,9 @@ impl Recovery {
         storage: &mut impl Storage,
     ) -> io::Result<()> {
         let Step::Copying { source, target, .. } = &self.step else {
+            if matches!(self.step, Step::Probing { .. }) {
+                self.fetch_timeout = (2 * self.fetch_timeout).min(MAX_FETCH_TIMEOUT);
+            }
             return Ok(());
         };
         // A delayed answer to an earlier fetch may belong to another log.
@@ -240,7 +260,7 @@ impl Recovery {
                     previous_index,
                 },
             );
-            self.deadline = now + FETCH_TIMEOUT;
+            self.deadline = now + self.fetch_timeout;
             return Ok(());
         }
         // Every replica that begins a generation has copied the same log, and appends the same entries.

@@ -4,6 +4,7 @@ use crate::consensus::Consensus;
 use crate::context::Context;
 use crate::message::{Body, Message, Status, Transmit};
 use crate::outline::Outline;
+use crate::read_index::ReadIndex;
 use crate::recovery::{Recovery, Step};
 use crate::resumption::Resumption;
 use crate::storage::Storage;
@@ -13,14 +14,17 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use std::collections::VecDeque;
 use std::io;
+use std::time::Duration;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum State {
     /// Waits for the answers of these gateways. Only a manifest revision can waive one.
     Probing { awaited: GatewaySet },
+    /// Waits for [`Replica::confirm_membership`], or for a manifest that lists the voters of the log.
+    Unconfirmed,
     /// Fetches the newest log.
     Copying { remaining_entry_count: u64 },
-    /// A majority of the disks is empty. Only a new generation continues the log.
+    /// A majority of the voters is retired or has an empty disk. Only a new generation continues the log.
     Blocked,
     /// Takes part in Raft. `leader` is `None` without recent contact to a leader or a majority.
     Running { leader: Option<u8> },
@@ -53,6 +57,8 @@ impl Replica {
         let mut context = Context {
             own_index,
             membership,
+            is_membership_confirmed: false,
+            storage_latency: Duration::ZERO,
             state: storage.read_state()?,
             transmits: VecDeque::new(),
             rng: ChaCha8Rng::from_seed(seed),
@@ -70,14 +76,24 @@ impl Replica {
 
     pub fn get_state(&self, now: Instant) -> State {
         match &self.phase {
-            Phase::Running(consensus) => State::Running {
-                leader: consensus.get_leader(now, &self.context),
-            },
+            Phase::Running(consensus) => {
+                let leader = consensus.get_leader(now, &self.context);
+                let retired = self.context.membership.retired;
+                let voters = self.get_outline().get_voters();
+                if leader.is_some()
+                    || voters.has_quorum(retired, |index| !retired.contains_index(index))
+                {
+                    State::Running { leader }
+                } else {
+                    State::Blocked
+                }
+            }
             Phase::Resuming(resumption) => State::Probing {
                 awaited: resumption.get_awaited_gateways(&self.context),
             },
             Phase::Recovering(recovery) => match &recovery.step {
                 Step::Blocked => State::Blocked,
+                Step::Unconfirmed => State::Unconfirmed,
                 Step::Copying { target, .. } => State::Copying {
                     remaining_entry_count: target.get_last_position().index
                         - target.find_common_position(self.get_outline()).index,
@@ -103,15 +119,62 @@ impl Replica {
 
     /// Returns the term if this replica leads and has committed every entry of the earlier terms.
     pub fn get_leader_term(&self) -> Option<u64> {
-        let term = self.context.state.term;
-        let is_leader = matches!(&self.phase, Phase::Running(consensus) if consensus.is_leader());
-        (is_leader
-            && self
-                .get_outline()
-                .get_position(self.get_commit_index())
-                .term
-                == term)
-            .then_some(term)
+        matches!(&self.phase, Phase::Running(consensus) if consensus.is_established_leader(&self.context))
+.then_some(self.context.state.term)
+    }
+
+    /// Returns the sets of which the log may need a quorum. There are several during a change of the voters.
+    pub fn list_voter_sets(&self) -> Vec<GatewaySet> {
+        let newest = self.get_outline().get_voters();
+        let committed = self.get_outline().get_voters_at(self.get_commit_index());
+        let mut sets = Vec::new();
+        for set in [
+            committed.current,
+            committed.next,
+            newest.current,
+            newest.next,
+        ] {
+            if set.0 != 0 && !sets.contains(&set) {
+                sets.push(set);
+            }
+        }
+        sets
+    }
+
+    /// Returns the gateways that have answered a request for a read index from `time` or later.
+    pub fn get_responsive_gateways(&self, time: Instant) -> GatewaySet {
+        match &self.phase {
+            Phase::Running(consensus) => consensus.read_replies.get_senders_since(time),
+            _ => GatewaySet::default(),
+        }
+    }
+
+    /// Asks the gateways for a [`ReadIndex`] with the time `now`. The caller repeats a lost request.
+    pub fn request_read_index(&mut self, now: Instant) {
+        if let Phase::Running(consensus) = &mut self.phase {
+            consensus.request_read_index(now, &mut self.context);
+        }
+    }
+
+    /// Returns the answer to the newest request that has one.
+    pub fn get_read_index(&self) -> Option<ReadIndex> {
+        let Phase::Running(consensus) = &self.phase else {
+            return None;
+        };
+        consensus
+            .read_replies
+            .find_read_index(self.context.membership.retired)
+    }
+
+    /// Reports evidence from outside the gateways' disks that the manifest is not an old one. Without
+    /// it, a recovery needs the answer of a gateway that has recovered.
+    pub fn confirm_membership(&mut self) {
+        self.context.is_membership_confirmed = true;
+    }
+
+    /// Reports how long the storage takes to make writes durable, which extends the timeouts of Raft.
+    pub fn set_storage_latency(&mut self, latency: Duration) {
+        self.context.storage_latency = latency;
     }
 
     /// Appends `command`, which a change of the leader may still discard.
@@ -199,6 +262,7 @@ impl Replica {
                     gateways: context.membership.gateways,
                     term: context.state.term,
                     outline: context.state.outline.clone(),
+                    is_recovered: context.state.is_recovered,
                     sender_incarnation: own_incarnation.filter(|_| !is_resuming),
                     receiver_incarnation: context.get_incarnation(peer),
                 };
@@ -292,7 +356,7 @@ impl Replica {
         )
     }
 
-    /// Omits the timers. Among three voters, a candidate holds no vote but its own.
+    /// Omits the timers.
     pub(crate) fn hash_state(&self, hasher: &mut impl std::hash::Hasher) {
         use std::hash::Hash;
         self.context.state.hash(hasher);
@@ -314,6 +378,8 @@ impl Replica {
                     node.commit_index(),
                     match_indexes,
                     consensus.busy_followers,
+                    consensus.get_granted_votes(),
+                    &consensus.read_replies,
                 )
                     .hash(hasher);
             }

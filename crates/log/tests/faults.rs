@@ -18,6 +18,8 @@ struct Cluster {
     /// Each with its arrival time, sender and receiver.
     messages: Vec<(Instant, u8, u8, Message)>,
     fault_rate: f64,
+    /// Of every message, and in addition of each one that takes more than a datagram.
+    delays: [Duration; 2],
     /// Every entry that any replica has reported as committed. `None` is no command.
     committed: Vec<Option<Vec<u8>>>,
     checked_indexes: Vec<u64>,
@@ -33,11 +35,13 @@ impl Cluster {
                 generation: 0,
                 gateways: GatewaySet((1 << gateway_count) - 1),
                 waived: GatewaySet(0),
+                retired: GatewaySet(0),
             },
             replicas: vec![None; 6],
             disks: vec![MemoryStorage::default(); 6],
             messages: Vec::new(),
             fault_rate: 0.0,
+            delays: [Duration::ZERO; 2],
             committed: Vec::new(),
             checked_indexes: vec![0; 6],
         };
@@ -64,6 +68,7 @@ impl Cluster {
             .unwrap(),
         );
         self.checked_indexes[slot] = 0;
+        self.replicas[slot].as_mut().unwrap().confirm_membership();
         for replica in self.replicas.iter_mut().flatten() {
             replica.handle_new_session(self.now, index);
         }
@@ -75,7 +80,9 @@ impl Cluster {
     }
 
     fn change_membership(&mut self, change: impl FnOnce(&mut Membership)) {
+        let previous_bits = self.membership.gateways.0;
         change(&mut self.membership);
+        self.membership.retired.0 |= previous_bits & !self.membership.gateways.0;
         for (replica, disk) in self.replicas.iter_mut().zip(&mut self.disks) {
             let Some(replica) = replica else { continue };
             replica
@@ -112,7 +119,10 @@ impl Cluster {
                     .unwrap();
             }
             while let Some(transmit) = replica.poll_transmit() {
-                let mut arrival = now;
+                let mut arrival = now + self.delays[0];
+                if !self.delays[1].is_zero() && format!("{:?}", transmit.message).len() > 1500 {
+                    arrival += self.delays[1];
+                }
                 if self.rng.random_bool(self.fault_rate) {
                     arrival += Duration::from_millis(self.rng.random_range(0..6000));
                 }
@@ -319,5 +329,119 @@ fn voters_follow_the_manifest() {
         cluster.replicas[usize::from(index)] = None;
         cluster.change_membership(|membership| membership.gateways.0 &= !(1 << index));
         cluster.assert_progress();
+    }
+}
+
+impl Cluster {
+    /// Stops the gateways that the revision removes, and starts those of `started_bits`.
+    fn revise_gateways(&mut self, gateway_bits: u16, started_bits: u16) {
+        self.change_membership(|membership| membership.gateways = GatewaySet(gateway_bits));
+        for index in self.membership.retired.iterate_indexes() {
+            self.replicas[usize::from(index)] = None;
+        }
+        GatewaySet(started_bits)
+            .iterate_indexes()
+            .for_each(|index| self.restart(index));
+    }
+}
+
+#[test]
+fn added_gateways_get_no_vote_before_they_have_the_log() {
+    let mut cluster = Cluster::new(7, 1);
+    cluster.assert_progress();
+    cluster.revise_gateways(0b111, 0);
+    cluster.assert_progress();
+    cluster.revise_gateways(0b111, 0b110);
+    cluster.assert_progress();
+    cluster.replicas[0] = None;
+    cluster.assert_progress();
+}
+
+#[test]
+fn half_of_the_voters_can_retire_at_once_and_a_majority_blocks_the_log() {
+    for (gateway_count, remaining_bits) in [(2, 0b1), (2, 0b10), (6, 0b111), (6, 0b111_000)] {
+        let mut cluster = Cluster::new(8, gateway_count);
+        cluster.assert_progress();
+        cluster.revise_gateways(remaining_bits, 0);
+        cluster.assert_progress();
+    }
+    let mut cluster = Cluster::new(8, 3);
+    cluster.assert_progress();
+    cluster.revise_gateways(0b1, 0);
+    cluster.run_for(5);
+    assert_eq!(cluster.get_state(0), Some(State::Blocked));
+}
+
+#[test]
+fn emptied_founder_with_its_first_manifest_starts_no_log() {
+    let mut cluster = Cluster::new(9, 1);
+    let first_membership = cluster.membership;
+    cluster.assert_progress();
+    cluster.revise_gateways(0b111, 0b110);
+    cluster.assert_progress();
+    cluster.wipe(0);
+    cluster.replicas[0] = Replica::new(
+        cluster.now,
+        0,
+        first_membership,
+        [9; 32],
+        &mut cluster.disks[0],
+    )
+    .ok();
+    cluster.run_for(10);
+    assert_eq!(cluster.replicas[0].as_ref().unwrap().get_commit_index(), 0);
+    cluster.revise_gateways(0b111, 0);
+    cluster.assert_progress();
+}
+
+#[test]
+fn election_succeeds_if_every_message_waits_for_a_slow_disk() {
+    let mut cluster = Cluster::new(10, 3);
+    let latency = Duration::from_millis(1200);
+    cluster.delays[0] = latency;
+    for replica in cluster.replicas.iter_mut().flatten() {
+        replica.set_storage_latency(latency);
+    }
+    assert!(cluster.run_for(120) > 10);
+}
+
+#[test]
+fn recovery_finishes_if_a_batch_takes_longer_than_the_first_timeout() {
+    let mut cluster = Cluster::new(11, 3);
+    cluster.assert_progress();
+    cluster.delays = [Duration::from_secs(2), Duration::from_secs(13)];
+    cluster.wipe(0);
+    cluster.run_for(120);
+    assert!(matches!(cluster.get_state(0), Some(State::Running { .. })));
+}
+
+#[test]
+fn follower_of_a_leader_without_a_majority_gets_no_read_index() {
+    let mut cluster = Cluster::new(12, 5);
+    cluster.assert_progress();
+    let is_follower = |slot: &&mut Option<Replica>| {
+        slot.as_ref()
+            .is_some_and(|replica| replica.get_leader_term().is_none())
+    };
+    for (stopped_count, is_expected) in [(2, true), (1, false)] {
+        cluster
+            .replicas
+            .iter_mut()
+            .filter(is_follower)
+            .take(stopped_count)
+            .for_each(|slot| *slot = None);
+        let request_time = cluster.now;
+        cluster
+            .replicas
+            .iter_mut()
+            .flatten()
+            .for_each(|replica| replica.request_read_index(request_time));
+        cluster.run_for(1);
+        for replica in cluster.replicas.iter().flatten() {
+            assert_eq!(
+                replica.get_read_index().unwrap().time == request_time,
+                is_expected
+            );
+        }
     }
 }

@@ -1,5 +1,6 @@
 //! The contract between a site's state machine and its store. One request is outstanding at a time.
 
+use crate::transport::{LogReplica, LogReplicaKey};
 use crate::{Amount, Entry, Interval, Reading, Sample, Sequence, StatementKey};
 use nexbridge_types::NodeId;
 use serde::{Deserialize, Serialize};
@@ -70,6 +71,7 @@ pub struct StoredState {
     pub migration: Option<Migration>,
     /// Whether the store is a restored backup, which may lack the newest receipts.
     pub is_restored: bool,
+    pub log_replicas: Vec<LogReplica>,
 }
 
 /// Changes that must become durable atomically, with one fsync.
@@ -88,6 +90,8 @@ pub struct StoreRequest {
     pub has_newest_receipt: bool,
     /// Asks for this acknowledged entry, after the changes.
     pub read_sequence: Option<Sequence>,
+    /// Each replaces the replica with its key. They need not be atomic with the other changes.
+    pub log_replicas: Vec<LogReplica>,
 }
 
 #[derive(Clone, Debug)]
@@ -112,6 +116,7 @@ pub struct MemoryStore {
     pub replicas: BTreeMap<ReplicaKey, Vec<u8>>,
     pub is_restored: bool,
     pub migration: Option<Migration>,
+    pub log_replicas: BTreeMap<LogReplicaKey, LogReplica>,
 }
 
 impl MemoryStore {
@@ -126,10 +131,14 @@ impl MemoryStore {
             replicas: self.replicas.clone(),
             migration: self.migration,
             is_restored: self.is_restored,
+            log_replicas: self.log_replicas.values().cloned().collect(),
         }
     }
 
     pub fn execute_request(&mut self, request: StoreRequest) -> StoreResponse {
+        for replica in request.log_replicas {
+            self.log_replicas.insert(replica.key, replica);
+        }
         for reading in request.readings {
             self.readings.insert(reading.interval, reading);
         }

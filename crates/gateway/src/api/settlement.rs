@@ -35,6 +35,12 @@ pub struct SettlementStatus {
     pub period: Option<u32>,
     /// The number of log entries that this gateway has applied.
     pub applied_index: u64,
+    /// The gateways that vote in the log, such as `g0`. There are several sets while they change.
+    #[serde(default)]
+    pub voter_sets: Vec<Vec<String>>,
+    /// The gateways that have taken part in the log in the last 5 s, this one included.
+    #[serde(default)]
+    pub responsive_gateways: Vec<String>,
 }
 
 /// It holds until the next row. An absent price stays as it is.

@@ -1,6 +1,7 @@
 //! Settlement at a real site. The node's thread only forwards events and outputs: the state machine
 //! signs and verifies on a second thread, and SQLite waits for the disk on a third.
 
+mod log_replicas;
 mod machine;
 mod scrubber;
 mod store;

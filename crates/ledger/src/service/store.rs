@@ -1,6 +1,7 @@
 //! The thread that executes store requests, and repeats them while the disk fails.
 
 use super::WaitForDispatch;
+use super::log_replicas::{read_replicas, write_replicas};
 use super::scrubber::Scrubber;
 use crate::database::{LEDGER_FILE_NAME, LedgerWriter, Owner, repair_ledger};
 use crate::error::ErrorKind;
@@ -83,9 +84,11 @@ impl StoreThread {
     ) -> Result<StoreResponse, ErrorKind> {
         if let Some(((writer, scrubber), request)) = writer.as_mut().zip(request) {
             scrubber.poll_corruption(&self.directory)?;
+            write_replicas(&self.directory, &request.log_replicas)?;
             return writer.execute_request(request);
         }
-        let (opened, state) = LedgerWriter::open(&self.directory, self.owner, self.tariff)?;
+        let (opened, mut state) = LedgerWriter::open(&self.directory, self.owner, self.tariff)?;
+        state.log_replicas = read_replicas(&self.directory)?;
         let (_, scrubber) = writer.insert((opened, Scrubber::default()));
         scrubber.poll_corruption(&self.directory)?;
         Ok(StoreResponse::Opened(Box::new(state)))

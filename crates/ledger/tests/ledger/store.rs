@@ -45,6 +45,7 @@ fn sqlite_store_answers_like_the_reference_store() {
                 entry.acknowledgement.take_if(|_| rng.random());
             }
             let request = StoreRequest {
+                log_replicas: Vec::new(),
                 readings: vec![build_reading(
                     rng.random_range(0..=INTERVAL_COUNT),
                     rng.random(),

@@ -1,9 +1,9 @@
 //! The commands in the log. They are stored for good, so variants may only be appended.
 
 use super::prices::PriceList;
-use crate::{Acknowledgement, Commitment, Header, Interval, Receipt, decode};
+use crate::{Acknowledgement, Commitment, Header, Interval, Receipt, Sequence, decode};
 use nexbridge_log::Storage;
-use nexbridge_types::Signed;
+use nexbridge_types::{NodeId, Signed};
 use serde::{Deserialize, Serialize};
 use std::io;
 
@@ -30,6 +30,11 @@ pub(super) enum Command {
     },
     /// An operator's list.
     Publication(Signed<PriceList>),
+    /// Like `BeginRestoration`, which only release 0.2.0 has proposed. In addition, a record of the lost
+    /// intervals goes to the pool only after both of its sites have reported.
+    BeginReportedRestoration {
+        generation: u32,
+    },
 }
 
 /// What reaches the log from a site.
@@ -39,6 +44,8 @@ pub(super) enum Item {
     Receipt(Signed<Receipt>, Commitment),
     RestoredReceipt(Signed<Receipt>, Acknowledgement),
     RestoredHeader(Header),
+    /// The site has no receipt after this one to return.
+    Report(NodeId, Option<Sequence>),
 }
 
 /// Where a receipt is in the log.

@@ -4,7 +4,8 @@ use super::command::Item;
 use super::parallel::map_in_parallel;
 use crate::transport::call::compute_retry_period;
 use crate::{
-    AcknowledgedReceipt, Certified, Commitment, GatewayKeys, Header, Receipt, ReceiptHash, encode,
+    AcknowledgedReceipt, Certified, Commitment, GatewayKeys, Header, Receipt, ReceiptHash,
+    Sequence, encode,
 };
 use nexbridge_types::{Instant, Manifest, NodeId, Signed};
 use std::collections::{BTreeMap, VecDeque};
@@ -86,6 +87,17 @@ impl Inbox {
     pub fn push_forwarded(&mut self, manifest: &Manifest, items: Vec<Item>) {
         if self.has_room(manifest) {
             self.queue.extend(items);
+        }
+    }
+
+    pub fn push_report(
+        &mut self,
+        manifest: &Manifest,
+        site: NodeId,
+        last_sequence: Option<Sequence>,
+    ) {
+        if self.has_room(manifest) {
+            self.queue.push_back(Item::Report(site, last_sequence));
         }
     }
 

@@ -10,7 +10,7 @@ use crate::{Header, Interval, Price, Schedule, encode};
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
 use nexbridge_log::MAX_COMMAND_LENGTH;
-use nexbridge_types::{FleetParameters, Instant, Manifest, Signed};
+use nexbridge_types::{FleetParameters, Instant, Manifest, NodeId, Signed};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::time::Duration;
@@ -31,6 +31,9 @@ pub(super) struct View<'a, S> {
     pub manifest: &'a Manifest,
     /// When this gateway applied the header of each open interval, or started.
     pub header_times: &'a BTreeMap<Interval, Instant>,
+    pub is_log_confirmed: bool,
+    /// See [`Book::list_awaited_sites`].
+    pub awaited_sites: &'a [NodeId],
 }
 
 /// The state of one term.
@@ -86,7 +89,7 @@ impl Leader {
     ) -> io::Result<Option<Command>> {
         let progress = &view.book.progress;
         if progress.generation < view.manifest.parameters.log_generation
-            || (progress.cursor.is_none() && !progress.is_restoring)
+            || ((progress.cursor.is_none() || !view.is_log_confirmed) && !progress.is_restoring)
         {
             return Ok(None);
         }
@@ -128,7 +131,7 @@ impl Leader {
         let has_site_majority = 2 * delivery.reachable_site_count > parameters.site_count;
         if progress.generation < parameters.log_generation {
             self.restoration_deadline = now + RESTORATION_TIMEOUT;
-            return Ok(Some(Command::BeginRestoration {
+            return Ok(Some(Command::BeginReportedRestoration {
                 generation: parameters.log_generation,
             }));
         }
@@ -142,7 +145,7 @@ impl Leader {
             return Ok(Some(Command::Publication(list)));
         }
         if progress.is_restoring {
-            if !has_site_majority {
+            if !has_site_majority || !view.awaited_sites.is_empty() {
                 self.restoration_deadline = now + RESTORATION_TIMEOUT;
             }
             let weight_revision = (progress.restored_interval)
@@ -152,11 +155,13 @@ impl Leader {
             return Ok((now >= self.restoration_deadline)
                 .then_some(Command::EndRestoration { weight_revision }));
         }
+        if !view.is_log_confirmed {
+            return Ok(None);
+        }
         let current_interval = delivery
             .get_fleet_time(now)
             .map(|time| Schedule::new(parameters).get_interval(time));
         let Some(cursor) = progress.cursor else {
-            // Only a site can show that the fleet has had another log.
             let interval = current_interval.filter(|_| delivery.reachable_site_count > 0);
             return Ok(interval.map(|interval| Command::Start {
                 interval,

@@ -31,6 +31,8 @@ pub(super) enum PeerMessage {
     SiteQuery(NodeId, RequestId, Query),
     /// The answer, for that neighbor.
     SiteReply(NodeId, RequestId, Reply),
+    /// The sender knows that the log of this generation is the fleet's newest.
+    ConfirmedGeneration(u32),
 }
 
 #[derive(Default)]

@@ -9,6 +9,8 @@
 //! | `certificates` | Signatures on headers and acknowledgements |
 //! | `inbox`, `requests`, `replies` | Receipts on their way into the log, and the answers to sites |
 //! | `links` | The neighbors, and the messages between gateways |
+//! | `entry_sites` | What the neighboring sites know of the fleet's history |
+//! | `price_replicas`, `receipt_replicas` | What those sites store for a rebuild |
 //! | `parallel` | Verification and signing on several cores |
 //! | `queries` | What the treasurer and the operator read |
 //! | `pool` | [`Pool`], which connects them |
@@ -17,6 +19,7 @@ mod book;
 mod certificates;
 mod command;
 mod delivery;
+mod entry_sites;
 mod inbox;
 mod leader;
 mod links;
@@ -25,11 +28,13 @@ mod pool;
 mod price_replicas;
 mod prices;
 mod queries;
+mod receipt_replicas;
 mod replies;
 mod requests;
 mod store;
 mod tables;
 
+pub use nexbridge_log::{Membership, is_quorum};
 pub use pool::{Pool, PoolStatus, build_withdrawal};
 pub use prices::{MAX_PRICE_CHANGE_COUNT, PriceChange, PriceError, PriceList, PriceOutcome};
 pub use queries::Queries;

@@ -1,10 +1,11 @@
-//! Replicates the published prices to the memory of a gateway's neighbors, which return them after the
+//! Replicates the published prices to the disks of a gateway's neighbors, which return them after the
 //! loss of every gateway's disk. Headers hold only the prices of the past.
 
 use super::book::Book;
 use super::prices::{MAX_PRICE_CHANGE_COUNT, PriceList};
 use super::store::Store;
-use crate::transport::message::{Message, PriceReplica};
+use crate::transport::message::Message;
+use crate::transport::{LogReplica, LogReplicaKey};
 use crate::{FleetId, Interval, decode, encode};
 use ed25519_dalek::{Signer, SigningKey};
 use nexbridge_types::keys::SignerKey;
@@ -18,7 +19,7 @@ const RENEWAL_INTERVAL_COUNT: Interval = MAX_PRICE_CHANGE_COUNT as Interval / 2;
 #[derive(Default)]
 pub(super) struct PriceReplicas {
     /// With the first interval that it covers.
-    own: Option<(PriceReplica, Interval)>,
+    own: Option<(LogReplica, Interval)>,
     /// The newest replica that a site has returned, if it was ahead of the applied state.
     returned: Option<Signed<PriceList>>,
 }
@@ -26,7 +27,7 @@ pub(super) struct PriceReplicas {
 impl PriceReplicas {
     pub fn build_message(&self) -> Option<Message> {
         let (replica, _) = self.own.as_ref()?;
-        Some(Message::Prices(replica.clone()))
+        Some(Message::Replica(replica.clone()))
     }
 
     /// Returns the message for all neighboring sites if their replica is outdated.
@@ -55,7 +56,14 @@ impl PriceReplicas {
         };
         let signature = signing_key.sign(&value.to_signed_bytes());
         let body = encode(&Signed { value, signature });
-        self.own = Some((PriceReplica { sequence, body }, cursor.interval));
+        self.own = Some((
+            LogReplica {
+                key: LogReplicaKey::Prices,
+                sequence,
+                body,
+            },
+            cursor.interval,
+        ));
         Ok(self.build_message())
     }
 
@@ -63,7 +71,7 @@ impl PriceReplicas {
         &mut self,
         book: &Book,
         manifest: &Manifest,
-        replica: &PriceReplica,
+        replica: &LogReplica,
     ) {
         let returned_sequence = self.returned.as_ref().map_or(0, |list| list.value.sequence);
         if replica.sequence > returned_sequence.max(book.progress.price_sequence)
@@ -77,10 +85,11 @@ impl PriceReplicas {
         }
     }
 
-    /// Returns the prices that a rebuilt log lacks. Any other log only lags behind them.
+    /// Returns the prices that the applied state lacks. If it only lags, proposing them changes nothing.
     pub fn find_lost_prices(&self, book: &Book) -> Option<&Signed<PriceList>> {
         let progress = &book.progress;
-        (self.returned.as_ref())
-            .filter(|list| progress.is_restoring && list.value.sequence > progress.price_sequence)
+        (self.returned.as_ref()).filter(|list| {
+            progress.cursor.is_some() && list.value.sequence > progress.price_sequence
+        })
     }
 }

@@ -15,6 +15,8 @@ use std::io;
 pub struct Queries<'a, S> {
     pub(super) certifier: Certifier<'a, S>,
     pub(super) book: &'a Book,
+    /// The newest that a neighboring site has stored. `None` if no site is connected.
+    pub(super) replicated_price_sequence: Option<u64>,
 }
 
 impl<S: Store> Queries<'_, S> {
@@ -111,8 +113,13 @@ impl<S: Store> Queries<'_, S> {
         self.book.progress.price_sequence
     }
 
-    /// Returns `None` while the log may still accept `list`.
+    /// Returns `None` while the log may still accept `list`, or no connected site has stored it.
     pub fn find_price_outcome(&self, list: &PriceList) -> io::Result<Option<PriceOutcome>> {
-        self.book.read_price_outcome(self.certifier.store, list)
+        let outcome = self.book.read_price_outcome(self.certifier.store, list)?;
+        let is_replicated = self
+            .replicated_price_sequence
+            .is_none_or(|sequence| sequence >= list.sequence);
+        Ok(outcome
+            .filter(|outcome| is_replicated || !matches!(outcome, PriceOutcome::Accepted { .. })))
     }
 }

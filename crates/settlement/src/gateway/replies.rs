@@ -1,9 +1,13 @@
 //! Builds the reply to a site's request from the applied state.
 
+use super::book::Book;
 use super::certificates::Certifier;
 use super::command::ReceiptReader;
 use super::store::Store;
-use super::tables::{CHAINS, HEADERS, RECEIPTS, ReceiptRow, read_last_receipt};
+use super::tables::{
+    CHAINS, HEADERS, RECEIPTS, ReceiptRow, UNRETURNED_SEQUENCES, read_decided_receipt,
+    read_last_receipt,
+};
 use crate::transport::message::{MAX_BODY_LENGTH, MAX_HEADER_BATCH_COUNT, Reply};
 use crate::{AcknowledgedReceipt, Certified, Header, Interval, ReceiptHash, Sequence, encode};
 use nexbridge_types::NodeId;
@@ -35,11 +39,15 @@ pub(super) enum Query {
         gaps: Vec<Range<Sequence>>,
         max_count: u8,
     },
-    /// The site holds receipts up to `last_sequence`, and has just returned `restored_sequence`.
-    NextRestore {
+    /// The site has no receipt after `last_sequence` to return.
+    Report {
         site: NodeId,
         last_sequence: Option<Sequence>,
-        restored_sequence: Option<Sequence>,
+    },
+    /// The site has just returned this receipt.
+    Restore {
+        site: NodeId,
+        sequence: Sequence,
     },
 }
 
@@ -51,13 +59,15 @@ impl Query {
             Self::Receipt { site, .. }
             | Self::Acknowledgement { site, .. }
             | Self::History { site, .. }
-            | Self::NextRestore { site, .. } => Some(site),
+            | Self::Report { site, .. }
+            | Self::Restore { site, .. } => Some(site),
         }
     }
 }
 
 /// What a reply depends on besides the store.
 pub(super) struct Situation<'a> {
+    pub book: &'a Book,
     pub newest_header: Option<&'a Certified<Header>>,
     /// Whether the applied state is recent enough to report that something does not exist.
     pub is_current: bool,
@@ -100,6 +110,7 @@ pub(super) fn build_reply(
             Some(row) if row.acknowledgement.sequence >= sequence => {
                 build_receipt_reply(certifier, &row, situation.is_current)
             }
+            _ if situation.book.lacks_report(store, site)? => Ok(Some(Reply::ReportRequired)),
             _ => Ok((!situation.is_pending).then_some(Reply::Missing)),
         },
         Query::Acknowledgement { site } => match read_last_receipt(store, site)? {
@@ -127,30 +138,45 @@ pub(super) fn build_reply(
             let receipts = read_history(certifier, site, gaps, max_count)?;
             Ok((situation.is_current || !receipts.is_empty()).then_some(Reply::History(receipts)))
         }
-        Query::NextRestore {
+        Query::Report {
             site,
             last_sequence,
-            restored_sequence,
         } => {
-            let is_lacking = |sequence| {
-                Ok::<_, io::Error>(
-                    RECEIPTS
-                        .get(store, [sequence, site.0])?
-                        .is_none_or(|row| !row.is_decided),
-                )
-            };
-            if restored_sequence.map(is_lacking).transpose()? == Some(true) {
+            if situation.book.is_new_report(store, site, last_sequence)? {
                 return Ok(None);
             }
             let next = match last_sequence {
-                Some(sequence) if is_lacking(sequence)? => Some(sequence),
-                _ => CHAINS
-                    .get(store, [site.0, 0])?
-                    .and_then(|chain| chain.missing_sequence),
+                Some(sequence) if read_decided_receipt(store, site, sequence)?.is_none() => {
+                    Some(sequence)
+                }
+                _ => find_unreturned_sequence(store, site, last_sequence)?,
             };
             Ok(Some(Reply::NextRestore(next)))
         }
+        Query::Restore { site, sequence } => {
+            if read_decided_receipt(store, site, sequence)?.is_none() {
+                return Ok(None);
+            }
+            Ok(Some(Reply::NextRestore(find_unreturned_sequence(
+                store,
+                site,
+                Some(sequence),
+            )?)))
+        }
     }
+}
+
+/// A missing receipt after `max_sequence` is one that the site has skipped.
+fn find_unreturned_sequence(
+    store: &impl Store,
+    site: NodeId,
+    max_sequence: Option<Sequence>,
+) -> io::Result<Option<Sequence>> {
+    let unreturned = UNRETURNED_SEQUENCES.get(store, [site.0, 0])?.flatten();
+    let missing = CHAINS
+        .get(store, [site.0, 0])?
+        .and_then(|chain| chain.missing_sequence);
+    Ok(unreturned.or(missing.filter(|_| missing <= max_sequence)))
 }
 
 fn build_receipt_reply(

@@ -1,5 +1,6 @@
 //! Answers the sites' requests, and holds those whose answer has to wait for the log.
 
+use super::book::Book;
 use super::certificates::Certifier;
 use super::inbox::Inbox;
 use super::links::{Links, PeerMessage};
@@ -7,7 +8,7 @@ use super::replies::{Query, Situation, build_reply};
 use super::store::Store;
 use super::tables::HEADERS;
 use crate::transport::message::{MAX_HEADER_BATCH_COUNT, Reply, Request, RequestId};
-use crate::{Certified, Header};
+use crate::{AcknowledgedReceipt, Certified, Header, Sequence};
 use nexbridge_types::{Instant, Manifest, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -15,6 +16,7 @@ use std::io;
 pub(super) struct Context<'a, S> {
     pub now: Instant,
     pub store: &'a S,
+    pub book: &'a Book,
     pub manifest: &'a Manifest,
     pub newest_header: Option<&'a Certified<Header>>,
     pub is_current: bool,
@@ -74,38 +76,41 @@ impl Requests {
                     receipt_hash: receipt.compute_hash(),
                 }
             }
-            Request::Report { .. } | Request::Restore(_)
-                if context.manifest.parameters.log_generation == 0 =>
+            // The site repeats its request until the log has reached its generation.
+            Request::Report { generation, .. } if generation > context.book.progress.generation => {
+                return Ok(());
+            }
+            Request::Report { .. } | Request::Restore(_) | Request::Skip { .. }
+                if context.book.progress.generation == 0 =>
             {
                 return Ok(());
+            }
+            Request::Skip { site, sequence } => {
+                submit_report(context, site, sequence.checked_sub(1))?
             }
             Request::Report {
                 site,
                 last_sequence,
                 headers,
+                ..
             } => {
                 restore_headers(context, &headers)?;
-                Query::NextRestore {
-                    site,
-                    last_sequence,
-                    restored_sequence: None,
-                }
+                submit_report(context, site, last_sequence)?
             }
             Request::Restore(restored) => {
                 let acknowledgement = restored.acknowledgement.value;
-                restore_headers(context, &restored.headers)?;
-                context
-                    .inbox
-                    .push_restored_receipt(context.manifest, restored);
-                Query::NextRestore {
+                restore_receipt(context, restored)?;
+                Query::Restore {
                     site: acknowledgement.site,
-                    last_sequence: None,
-                    restored_sequence: Some(acknowledgement.sequence),
+                    sequence: acknowledgement.sequence,
                 }
             }
         };
         let mut reply = find_reply(context, &query, true)?;
-        let is_for_receipts = !matches!(query, Query::Headers { .. } | Query::NextRestore { .. });
+        let is_for_receipts = !matches!(
+            query,
+            Query::Headers { .. } | Query::Report { .. } | Query::Restore { .. }
+        );
         if is_for_receipts && !context.is_current && matches!(reply, None | Some(Reply::Missing)) {
             (context.links).send_to_gateways(&PeerMessage::SiteQuery(peer, id, query.clone()));
         }
@@ -142,6 +147,37 @@ impl Requests {
     }
 }
 
+fn submit_report(
+    context: &mut Context<impl Store>,
+    site: NodeId,
+    last_sequence: Option<Sequence>,
+) -> io::Result<Query> {
+    if context.manifest.find_member(site).is_some()
+        && context
+            .book
+            .is_new_report(context.store, site, last_sequence)?
+    {
+        context
+            .inbox
+            .push_report(context.manifest, site, last_sequence);
+    }
+    Ok(Query::Report {
+        site,
+        last_sequence,
+    })
+}
+
+pub(super) fn restore_receipt(
+    context: &mut Context<impl Store>,
+    restored: AcknowledgedReceipt,
+) -> io::Result<()> {
+    restore_headers(context, &restored.headers)?;
+    context
+        .inbox
+        .push_restored_receipt(context.manifest, restored);
+    Ok(())
+}
+
 fn restore_headers(
     context: &mut Context<impl Store>,
     headers: &[Certified<Header>],
@@ -163,6 +199,7 @@ pub(super) fn find_reply(
     requests_signatures: bool,
 ) -> io::Result<Option<Reply>> {
     let situation = Situation {
+        book: context.book,
         newest_header: context.newest_header,
         is_current: context.is_current,
         is_pending: matches!(*query, Query::Receipt { site, receipt_hash, .. } if context.inbox.is_pending(context.now, site, &receipt_hash)),

@@ -1,10 +1,12 @@
-//! The typed rows of a gateway's store. All but the signatures follow from the log alone.
+//! The typed rows of a gateway's store. All but the signatures, `FLEET_ID` and `IS_LOG_CONFIRMED` follow
+//! from the log alone.
 
 use super::command::{Location, build_corruption_error};
 use super::prices::PriceChange;
 use super::store::Store;
 use crate::{
-    Acknowledgement, Header, Interval, LinkCommitment, Period, Price, Sequence, decode, encode,
+    Acknowledgement, FleetId, Header, Interval, LinkCommitment, Period, Price, Sequence, decode,
+    encode,
 };
 use ed25519_dalek::Signature;
 use nexbridge_log::Position;
@@ -46,6 +48,15 @@ pub(super) const PRICE_ORIGINS: Table<[Interval; 2]> = Table(20, PhantomData);
 pub(super) const HEADER_SIGNATURES: Table<Vec<StoredSignature>> = Table(10, PhantomData);
 /// By sequence and site.
 pub(super) const ACKNOWLEDGEMENT_SIGNATURES: Table<Vec<StoredSignature>> = Table(11, PhantomData);
+pub(super) const FLEET_ID: Table<FleetId> = Table(12, PhantomData);
+/// Whether this gateway has had evidence that the log is the newest, since it last distrusted its disk.
+pub(super) const IS_LOG_CONFIRMED: Table<bool> = Table(13, PhantomData);
+/// The first interval that had no header in any earlier generation. `Interval::MAX` during a restoration.
+pub(super) const FIRST_NEW_INTERVAL: Table<Interval> = Table(14, PhantomData);
+/// By site, once it has reported to this generation: the newest receipt that it has yet to return.
+pub(super) const UNRETURNED_SEQUENCES: Table<Option<Sequence>> = Table(15, PhantomData);
+/// By the awaited site, which the row repeats, and the receipt's site.
+pub(super) const DEFERRED_RECEIPTS: Table<(NodeId, TimelyReceipt)> = Table(16, PhantomData);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Progress {
@@ -186,4 +197,14 @@ pub(super) fn read_last_receipt(
     chain
         .map(|chain| RECEIPTS.get_existing(store, [chain.last_sequence, site.0]))
         .transpose()
+}
+
+pub(super) fn read_decided_receipt(
+    store: &impl Store,
+    site: NodeId,
+    sequence: Sequence,
+) -> io::Result<Option<ReceiptRow>> {
+    Ok(RECEIPTS
+        .get(store, [sequence, site.0])?
+        .filter(|row| row.is_decided))
 }

@@ -205,9 +205,13 @@ impl SiteSettlement {
             return None;
         }
         let are_replicas_due = std::mem::take(&mut self.are_replicas_due);
-        let mut request = self.account.take_store_request(are_replicas_due)?;
+        let log_replicas = self.uplink.take_unstored_replicas();
+        let mut request = self
+            .account
+            .take_store_request(are_replicas_due || !log_replicas.is_empty())?;
         self.outstanding_request = Some(request.clone());
         request.replicas = self.replicas.take_changes();
+        request.log_replicas = log_replicas;
         Some(request)
     }
 
@@ -222,12 +226,17 @@ impl SiteSettlement {
                 self.fetch_gaps(now, gaps);
                 if let Some(saved) = entry.and_then(|entry| entry.to_acknowledged()) {
                     self.uplink.restore_acknowledgement(now, saved);
+                } else if let Some(sequence) = request.read_sequence {
+                    self.uplink.skip_acknowledgement(now, sequence);
                 }
+                self.uplink.handle_stored_replicas();
             }
         }
     }
 
     fn open_account(&mut self, now: Instant, mut state: StoredState) {
+        self.uplink
+            .load_replicas(std::mem::take(&mut state.log_replicas));
         if self.is_enrolled {
             self.uplink.request_acknowledgement(now);
         }

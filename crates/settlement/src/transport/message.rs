@@ -1,5 +1,6 @@
 //! The messages between a site and its neighbors, gateways included.
 
+use super::log_replicas::{Inventory, LogReplica, LogReplicaKey};
 use crate::{
     AcknowledgedReceipt, Acknowledgement, Certified, Header, Interval, Receipt, ReceiptHash,
     Sequence, decode,
@@ -37,18 +38,20 @@ pub(crate) enum Message {
         #[serde(with = "serde_bytes")]
         body: Vec<u8>,
     },
-    /// Between a gateway and its neighbors only.
-    Prices(PriceReplica),
-}
-
-/// The published prices, which a site keeps for a gateway that may lose its disk.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct PriceReplica {
-    /// That of the newest price list in it.
-    pub sequence: u64,
-    /// An encoded price list, signed by a gateway.
-    #[serde(with = "serde_bytes")]
-    pub body: Vec<u8>,
+    /// Between a gateway and its neighbors only, like the following ones.
+    Replica(LogReplica),
+    ReplicaRequest(LogReplicaKey),
+    /// These replicas have become durable at the site.
+    ReplicasStored(Inventory),
+    /// The site answers with its prices and then its `Evidence`, once its store is open.
+    EvidenceRequest,
+    Evidence {
+        /// Of the site's manifest.
+        revision: u64,
+        /// The newest that the site knows.
+        header: Option<Certified<Header>>,
+        inventory: Inventory,
+    },
 }
 
 /// Equal routes take the same path while the distances do not change.
@@ -85,10 +88,18 @@ pub(crate) enum Request {
     /// Tells a new generation of the log what the site holds.
     Report {
         site: NodeId,
+        generation: u32,
         last_sequence: Option<Sequence>,
         headers: Vec<Certified<Header>>,
+        /// From a site whose gateway has been retired.
+        prices: Option<LogReplica>,
     },
     Restore(AcknowledgedReceipt),
+    /// The site lacks the receipt that the log has asked for.
+    Skip {
+        site: NodeId,
+        sequence: Sequence,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -108,6 +119,8 @@ pub(crate) enum Reply {
     Missing,
     /// The next receipt that the log lacks, if any.
     NextRestore(Option<Sequence>),
+    /// The log was rebuilt, and lacks the `Report` of the site.
+    ReportRequired,
 }
 
 /// Returns the value of a payload that starts with `tag`.

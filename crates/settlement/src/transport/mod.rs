@@ -6,14 +6,17 @@
 //! | `routes` | Each neighbor's distance to a gateway |
 //! | `relay` | The way back for the requests that a site has forwarded |
 //! | `call` | When and on which route a site repeats its own request |
+//! | `log_replicas` | What a site stores for its gateways |
 //! | `uplink` | [`Uplink`], the site's end |
 //!
 //! Relays are not trusted: a site acts only on what the gateways have certified.
 
 pub(crate) mod call;
+pub(crate) mod log_replicas;
 pub(crate) mod message;
 mod relay;
 pub(crate) mod routes;
 mod uplink;
 
+pub use log_replicas::{LogReplica, LogReplicaKey};
 pub use uplink::{Event, Uplink};

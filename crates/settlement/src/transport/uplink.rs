@@ -1,9 +1,10 @@
 //! The site's end of the transport.
 
 use super::call::{Call, Transmission};
+use super::log_replicas::{LogReplica, LogReplicaKey, LogReplicas};
 use super::message::{
-    MAX_BODY_LENGTH, MAX_HEADER_BATCH_COUNT, Message, PriceReplica, Reply, Request, RequestId,
-    Route, TRANSPORT_TAG, decode_tagged,
+    MAX_BODY_LENGTH, MAX_HEADER_BATCH_COUNT, Message, Reply, Request, RequestId, Route,
+    TRANSPORT_TAG, decode_tagged,
 };
 use super::relay::Relay;
 use super::routes::Routes;
@@ -22,6 +23,9 @@ use std::time::Duration;
 const HISTORY_BATCH_DURATION: Duration = Duration::from_secs(1);
 const MAX_HISTORY_BATCH_COUNT: u8 = 64;
 
+/// Exceeds the length of the tags and numbers in a `Request::Report`.
+const REPORT_OVERHEAD: usize = 32;
+
 /// Every certificate and hash in an event has been verified.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
@@ -38,7 +42,7 @@ pub enum Event {
     /// An unsigned hint that the gateways have no receipt of this site.
     NoReceipt,
     /// A new generation of the log lacks this receipt. Answer with [`Uplink::restore_acknowledgement`],
-    /// if the site has it.
+    /// or with [`Uplink::skip_acknowledgement`] if the site lacks it.
     LoadAcknowledgement(Sequence),
 }
 
@@ -58,6 +62,7 @@ pub struct Uplink {
     fleet_id: FleetId,
     site_count: u32,
     gateway_keys: GatewayKeys,
+    revision: u64,
     log_generation: u32,
     routes: Routes,
     relay: Relay,
@@ -69,7 +74,10 @@ pub struct Uplink {
     history: Option<(Option<Sequence>, Vec<Certified<Header>>)>,
     /// The start and the `max_count` of the latest `Request::History`.
     history_batch: Option<(Instant, u8)>,
-    price_replica: Option<PriceReplica>,
+
+    /// The gateways whose `EvidenceRequest` has no answer yet.
+    asking_gateways: BTreeSet<NodeId>,
+    replicas: LogReplicas,
     rng: ChaCha12Rng,
     events: VecDeque<Event>,
     outputs: VecDeque<ServiceOutput>,
@@ -83,6 +91,7 @@ impl Uplink {
             fleet_id: parameters.fleet_id,
             site_count: parameters.site_count,
             gateway_keys: GatewayKeys::new(parameters),
+            revision: parameters.revision,
             log_generation: parameters.log_generation,
             routes: Routes::new(manifest),
             relay: Relay::default(),
@@ -91,7 +100,9 @@ impl Uplink {
             informed_peers: BTreeSet::new(),
             history: None,
             history_batch: None,
-            price_replica: None,
+
+            asking_gateways: BTreeSet::new(),
+            replicas: LogReplicas::default(),
             rng: ChaCha12Rng::from_seed(seed),
             events: VecDeque::new(),
             outputs: VecDeque::new(),
@@ -163,9 +174,7 @@ impl Uplink {
             if let Some(header) = headers.last() {
                 self.handle_flooded_header(None, header);
             }
-            for peer in Vec::from_iter(self.routes.iterate_up_peers()) {
-                self.show_stored_header(peer);
-            }
+            self.answer_evidence_requests();
             self.report_history(now);
         }
     }
@@ -174,23 +183,63 @@ impl Uplink {
         self.start_call(now, CallKind::Restore, Request::Restore(receipt));
     }
 
-    /// Shows a gateway with an empty disk that its log is not the first. The flood does that too, except
-    /// for a header whose signers have been replaced, which only a gateway can verify.
-    fn show_stored_header(&mut self, peer: NodeId) {
-        let header = self
-            .history
-            .as_ref()
-            .and_then(|(_, headers)| headers.last());
-        if let Some(header) = header.filter(|_| peer.is_gateway() && self.newest_header.is_none()) {
+    pub fn skip_acknowledgement(&mut self, now: Instant, sequence: Sequence) {
+        self.start_call(
+            now,
+            CallKind::Restore,
+            Request::Skip {
+                site: self.id,
+                sequence,
+            },
+        );
+    }
+
+    /// Takes the replicas of a store that has opened. Call it before [`Self::set_history`].
+    pub fn load_replicas(&mut self, replicas: Vec<LogReplica>) {
+        self.replicas.load_replicas(replicas);
+    }
+
+    /// Call [`Self::handle_stored_replicas`] once they are durable.
+    pub fn take_unstored_replicas(&mut self) -> Vec<LogReplica> {
+        self.replicas.take_unstored_replicas()
+    }
+
+    pub fn handle_stored_replicas(&mut self) {
+        let inventory = self.replicas.finish_storing();
+        if !inventory.is_empty() {
+            let message = Message::ReplicasStored(inventory);
+            let gateways = self
+                .routes
+                .iterate_up_peers()
+                .filter(|peer| peer.is_gateway());
             self.outputs
-                .push_back(Message::Header(header.clone()).build_output(peer));
+                .extend(gateways.map(|peer| message.build_output(peer)));
         }
     }
 
-    fn return_price_replica(&mut self, peer: NodeId) {
-        if let Some(replica) = self.price_replica.as_ref().filter(|_| peer.is_gateway()) {
-            let message = Message::Prices(replica.clone());
+    /// Shows a gateway with an empty or old disk that its log is not the newest.
+    fn answer_evidence_requests(&mut self) {
+        let Some((_, stored_headers)) = &self.history else {
+            return;
+        };
+        // Only a gateway can verify a stored header whose signers have been replaced.
+        let headers = stored_headers.last().into_iter().chain(&self.newest_header);
+        let header = headers.max_by_key(|header| header.value.interval).cloned();
+        for peer in std::mem::take(&mut self.asking_gateways) {
+            self.return_replica(peer, LogReplicaKey::Prices);
+            let message = Message::Evidence {
+                revision: self.revision,
+                header: header.clone(),
+                inventory: self.replicas.get_stored_inventory().clone(),
+            };
             self.outputs.push_back(message.build_output(peer));
+        }
+    }
+
+    fn return_replica(&mut self, peer: NodeId, key: LogReplicaKey) {
+        if let Some(replica) = self.replicas.get_replica(key) {
+            self.outputs
+                .push_back(Message::Replica(replica.clone()).build_output(peer));
         }
     }
 
@@ -198,13 +247,24 @@ impl Uplink {
         if let Some((last_sequence, headers)) =
             self.history.clone().filter(|_| self.log_generation > 0)
         {
+            let has_gateway = self.routes.iterate_up_peers().any(NodeId::is_gateway);
+            let prices = self
+                .replicas
+                .get_replica(LogReplicaKey::Prices)
+                .filter(|prices| {
+                    !has_gateway
+                        && encode(&(prices, &headers)).len() + REPORT_OVERHEAD <= MAX_BODY_LENGTH
+                })
+                .cloned();
             self.start_call(
                 now,
                 CallKind::Restore,
                 Request::Report {
                     site: self.id,
+                    generation: self.log_generation,
                     last_sequence,
                     headers,
+                    prices,
                 },
             );
         }
@@ -225,8 +285,6 @@ impl Uplink {
                 self.routes.handle_link_change(peer, true, is_new_session);
                 if is_new_session {
                     self.informed_peers.remove(&peer);
-                    self.show_stored_header(peer);
-                    self.return_price_replica(peer);
                 }
                 self.flood_newest_header();
             }
@@ -240,14 +298,12 @@ impl Uplink {
                 let parameters = &manifest.parameters;
                 self.routes.apply_manifest(manifest);
                 self.site_count = parameters.site_count;
+                self.revision = parameters.revision;
                 self.gateway_keys = GatewayKeys::new(parameters);
                 if std::mem::replace(&mut self.log_generation, parameters.log_generation)
                     != parameters.log_generation
                 {
                     self.report_history(now);
-                    for peer in Vec::from_iter(self.routes.iterate_up_peers()) {
-                        self.return_price_replica(peer);
-                    }
                 }
             }
             _ => {}
@@ -258,12 +314,16 @@ impl Uplink {
         match message {
             Message::Distance(distance) => self.routes.handle_distance(peer, distance),
             Message::Header(header) => self.handle_flooded_header(Some(peer), &header),
-            Message::Prices(replica) => {
-                let held_sequence = self.price_replica.as_ref().map(|held| held.sequence);
-                if peer.is_gateway() && Some(replica.sequence) >= held_sequence {
-                    self.price_replica = Some(replica);
-                }
+            Message::Replica(_) | Message::ReplicaRequest(_) | Message::EvidenceRequest
+                if !peer.is_gateway() => {}
+            Message::Replica(replica) => self.replicas.insert_replica(replica),
+            Message::ReplicaRequest(key) => self.return_replica(peer, key),
+            Message::EvidenceRequest => {
+                self.asking_gateways.insert(peer);
+                self.answer_evidence_requests();
+                self.report_history(now);
             }
+            Message::ReplicasStored(_) | Message::Evidence { .. } => {}
             Message::Request { body, .. } | Message::Reply { body, .. }
                 if body.len() > MAX_BODY_LENGTH => {}
             Message::Request { id, route, body } => {
@@ -279,7 +339,7 @@ impl Uplink {
                 Some(source) => self
                     .outputs
                     .push_back(Message::Reply { id, body }.build_output(source)),
-                None => self.handle_reply(id, &body),
+                None => self.handle_reply(now, id, &body),
             },
         }
     }
@@ -312,7 +372,7 @@ impl Uplink {
         }
     }
 
-    fn handle_reply(&mut self, id: RequestId, body: &[u8]) {
+    fn handle_reply(&mut self, now: Instant, id: RequestId, body: &[u8]) {
         let answered = (self.calls.iter_mut()).find_map(|(kind, call)| {
             Some((*kind, call.take_transmission(id)?, call.request.clone()))
         });
@@ -354,7 +414,17 @@ impl Uplink {
                     && self.has_valid_headers(&receipt)
                     && self.handle_acknowledged(receipt, is_newest)
             }
-            (Request::Report { .. } | Request::Restore(_), Reply::NextRestore(sequence)) => {
+            (Request::Submit(_), Reply::ReportRequired) => {
+                let call = self.calls.get(&CallKind::Restore);
+                if !call.is_some_and(|call| matches!(call.request, Request::Report { .. })) {
+                    self.report_history(now);
+                }
+                false
+            }
+            (
+                Request::Report { .. } | Request::Restore(_) | Request::Skip { .. },
+                Reply::NextRestore(sequence),
+            ) => {
                 self.events.extend(sequence.map(Event::LoadAcknowledgement));
                 true
             }

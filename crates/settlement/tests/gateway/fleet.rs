@@ -1,7 +1,7 @@
 //! Pools and scripted sites on links without loss, and the checks of every acknowledgement.
 
 use crate::site::Site;
-use nexbridge_settlement::gateway::{MemoryStore, Pool};
+use nexbridge_settlement::gateway::{MemoryStore, Pool, PoolStatus};
 use nexbridge_settlement::*;
 use nexbridge_types::*;
 use rand::{Rng, SeedableRng};
@@ -110,6 +110,10 @@ impl Fleet {
 
     pub fn get_pool(&mut self, index: u8) -> &mut Pool<MemoryStore> {
         self.pools.get_mut(&get_gateway_id(index)).unwrap()
+    }
+
+    pub fn get_status(&self, index: u8) -> PoolStatus {
+        self.pools[&get_gateway_id(index)].get_status(self.now)
     }
 
     pub fn restart_gateway(&mut self, index: u8, store: MemoryStore) {

@@ -1,7 +1,9 @@
 //! The gateways' pools and the transport, with scripted sites.
 
 mod fleet;
+mod old_state;
 mod publications;
+mod rebuild;
 mod revisions;
 mod site;
 mod status;

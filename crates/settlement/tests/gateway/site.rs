@@ -1,6 +1,6 @@
 //! A site that files a receipt for every header, with commitments that its neighbors can predict.
 
-use nexbridge_settlement::transport::{Event, Uplink};
+use nexbridge_settlement::transport::{Event, LogReplica, LogReplicaKey, Uplink};
 use nexbridge_settlement::*;
 use nexbridge_types::{Instant, NodeId, NodeManifest, SecretKey, Signed};
 use std::collections::BTreeMap;
@@ -15,6 +15,7 @@ pub struct Site {
     /// Changes the site's commitments, so that its links do not match.
     pub salt: i64,
     requested_interval: Option<Interval>,
+    pub log_replicas: BTreeMap<LogReplicaKey, LogReplica>,
 }
 
 fn build_commitment(energy_mwh: i64) -> Commitment {
@@ -41,6 +42,7 @@ impl Site {
             pending: None,
             salt: 0,
             requested_interval: None,
+            log_replicas: BTreeMap::new(),
         }
     }
 
@@ -48,6 +50,8 @@ impl Site {
         self.uplink = Uplink::new(&manifest, seed);
         self.manifest = manifest;
         self.requested_interval = None;
+        self.uplink
+            .load_replicas(self.log_replicas.values().cloned().collect());
         self.report_history(now);
         if let Some(receipt) = self.pending.clone() {
             self.uplink.submit_receipt(now, receipt);
@@ -76,6 +80,10 @@ impl Site {
 
     /// Returns the newly acknowledged receipts.
     pub fn run_step(&mut self, now: Instant) -> Vec<AcknowledgedReceipt> {
+        for replica in self.uplink.take_unstored_replicas() {
+            self.log_replicas.insert(replica.key, replica);
+        }
+        self.uplink.handle_stored_replicas();
         let mut acknowledged = Vec::new();
         while let Some(event) = self.uplink.poll_event() {
             match event {
@@ -112,9 +120,11 @@ impl Site {
                         acknowledged.push(receipt);
                     }
                 }
-                Event::LoadAcknowledgement(sequence) => self
-                    .uplink
-                    .restore_acknowledgement(now, self.saved[&sequence].clone()),
+
+                Event::LoadAcknowledgement(sequence) => match self.saved.get(&sequence) {
+                    Some(saved) => self.uplink.restore_acknowledgement(now, saved.clone()),
+                    None => self.uplink.skip_acknowledgement(now, sequence),
+                },
                 Event::NoReceipt => {}
             }
         }

@@ -380,7 +380,7 @@ fn saved_records_survive_the_loss_of_every_gateways_disk() {
 }
 
 #[test]
-fn pool_takes_the_other_side_of_a_record_whose_only_acknowledgement_is_at_an_absent_site() {
+fn record_whose_only_acknowledgement_is_at_an_absent_site_gets_the_same_counterparties() {
     let mut fleet = Fleet::start();
     let mut time_s = 20.0;
     let mut kill_after_store = |fleet: &mut Fleet, index: usize, is_saved: bool| {
@@ -402,11 +402,9 @@ fn pool_takes_the_other_side_of_a_record_whose_only_acknowledgement_is_at_an_abs
     fleet.start_empty_gateway();
     fleet.start_site(1);
     fleet.run_until(69.0);
-    assert_eq!(
-        fleet.sites[1].get_last_entry().receipt.value.intervals.end,
-        6
-    );
+    assert_eq!(fleet.sites[1].store.entries[&2].acknowledgement, None);
     fleet.start_site(0);
+    fleet.run_until(99.0);
     fleet.settle_all_energy();
     (0..SITE_COUNT).for_each(|index| fleet.assert_billed_once(index));
     let [absent, present] = [0, 1].map(|index| {
@@ -414,7 +412,7 @@ fn pool_takes_the_other_side_of_a_record_whose_only_acknowledgement_is_at_an_abs
         entry.list_records(&entry.open_statement().unwrap())[0]
     });
     assert_eq!(absent.counterparty, Counterparty::Site(NodeId(1)));
-    assert_eq!(present.counterparty, Counterparty::Pool);
+    assert_eq!(present.counterparty, Counterparty::Site(NodeId(0)));
     assert_eq!(
         (present.peer, present.amount),
         (Some(NodeId(0)), -absent.amount)

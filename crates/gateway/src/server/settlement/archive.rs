@@ -1,13 +1,15 @@
 //! One file per ended period with the log's commands, and so the receipts, of that time. A finished
 //! file never changes, so a backup copies it once, and it can be on a slower disk.
 
+use super::checksum::verify_command;
 use super::disk::convert_error;
+use nexbridge_node::read_wall_clock;
 use nexbridge_settlement::Period;
 use rusqlite::{Connection, OpenFlags, OptionalExtension};
 use std::cell::RefCell;
 use std::fs::{self, File};
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 /// One call moves at most about this many bytes, so that the log's heartbeats continue.
 const MAX_BATCH_LENGTH: usize = 2 << 20;
@@ -60,10 +62,12 @@ impl Archive {
             )
         };
         read().map_err(|error| {
-            io::Error::other(format!(
-                "cannot read entry {index} from {}: {error}",
-                path.display()
-            ))
+            let message = format!("cannot read entry {index} from {}: {error}", path.display());
+            // A linked disk may only be unmounted.
+            if matches!(path.try_exists(), Ok(false)) && !self.directory.is_symlink() {
+                return io::Error::new(io::ErrorKind::InvalidData, message);
+            }
+            io::Error::new(convert_error(error).kind(), message)
         })
     }
 
@@ -76,9 +80,7 @@ impl Archive {
         if current_period <= self.finished_period {
             return Ok(());
         }
-        let boundary = (current_period - 1, applied_index.cast_signed());
-        main.execute("INSERT OR IGNORE INTO archives VALUES (?1, ?2)", boundary)
-            .map_err(convert_error)?;
+        let has_all_boundaries = self.add_boundary(main, current_period, applied_index)?;
         let first_index = main.query_row(
             "SELECT ifnull(min(log_index), ?1) FROM commands",
             [i64::MAX],
@@ -86,7 +88,9 @@ impl Archive {
         );
         let Some((period, last_index)) = find_period(main, first_index.map_err(convert_error)?)?
         else {
-            self.finished_period = current_period;
+            if has_all_boundaries {
+                self.finished_period = current_period;
+            }
             return Ok(());
         };
         fs::create_dir_all(&self.directory)?;
@@ -101,6 +105,73 @@ impl Archive {
         main.execute("DELETE FROM commands WHERE log_index <= ?1", [moved_index])
             .map(drop)
             .map_err(convert_error)
+    }
+
+    /// Records where the next file ends. Returns `true` if every ended period had its boundary already.
+    fn add_boundary(
+        &self,
+        main: &Connection,
+        current_period: Period,
+        applied_index: u64,
+    ) -> io::Result<bool> {
+        let next_period: Period = main
+            .query_row(
+                "SELECT ifnull(max(period) + 1, 0) FROM archives",
+                [],
+                |row| row.get(0),
+            )
+            .map_err(convert_error)?;
+        if next_period >= current_period {
+            return Ok(true);
+        }
+        let mut boundary = (current_period - 1, applied_index.cast_signed());
+        // A linked directory outlives `pool.sqlite`, and its files keep their boundaries.
+        if let Some(period) = self.find_existing_file(next_period) {
+            let path = self.get_path(period);
+            match read_last_command(&path) {
+                Ok((index, _)) if index > applied_index && current_period <= period + 1 => {
+                    return Ok(false);
+                }
+                Ok((index, command))
+                    if index <= applied_index
+                        && find_command(main, index).as_ref() == Some(&command) =>
+                {
+                    boundary = (period, index.cast_signed())
+                }
+                Err(error) if error.kind() != io::ErrorKind::InvalidData => return Err(error),
+                _ => {
+                    let new_path =
+                        path.with_extension(format!("replaced-{}", read_wall_clock(None).0));
+                    log::warn!(
+                        "{} is damaged or from another log; renaming it to {}",
+                        path.display(),
+                        new_path.display()
+                    );
+                    return fs::rename(path, new_path).map(|()| false);
+                }
+            }
+        }
+        main.execute("INSERT INTO archives VALUES (?1, ?2)", boundary)
+            .map_err(convert_error)?;
+        Ok(false)
+    }
+
+    /// Returns the first period from `first_period` that has a file.
+    fn find_existing_file(&self, first_period: Period) -> Option<Period> {
+        let parse_period = |entry: fs::DirEntry| {
+            entry
+                .file_name()
+                .to_str()?
+                .strip_prefix("period-")?
+                .strip_suffix(".sqlite")?
+                .parse()
+                .ok()
+        };
+        let periods = fs::read_dir(&self.directory)
+            .ok()?
+            .flatten()
+            .filter_map(parse_period);
+        periods.filter(|period| *period >= first_period).min()
     }
 
     /// Returns the index of the last command that is durable in the file of `period`.
@@ -128,11 +199,38 @@ impl Archive {
             let content: Vec<u8> = row.get(1)?;
             moved_index = row.get(0)?;
             length += content.len();
-            insert.execute((moved_index, content))?;
+            if find_command(&file, i64::cast_unsigned(moved_index)).is_none() {
+                insert.execute((moved_index, content))?;
+            }
         }
         file.execute_batch("COMMIT")?;
         Ok(moved_index)
     }
+}
+
+/// Returns `None` if the command is absent or damaged.
+fn find_command(connection: &Connection, index: u64) -> Option<Vec<u8>> {
+    let mut statement = connection
+        .prepare_cached("SELECT content FROM commands WHERE log_index = ?1")
+        .ok()?;
+    verify_command(
+        index,
+        statement
+            .query_row([index.cast_signed()], |row| row.get(0))
+            .ok()?,
+    )
+    .ok()
+}
+
+fn read_last_command(path: &Path) -> io::Result<(u64, Vec<u8>)> {
+    let query = "SELECT log_index, content FROM commands ORDER BY log_index DESC LIMIT 1";
+    let (index, content): (i64, _) = Connection::open(path)
+        .and_then(|file| file.query_row(query, [], |row| row.try_into()))
+        .map_err(convert_error)?;
+    Ok((
+        index.cast_unsigned(),
+        verify_command(index.cast_unsigned(), content)?,
+    ))
 }
 
 /// Returns the period whose file holds `index`, and that file's last index.

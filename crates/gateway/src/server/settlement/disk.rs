@@ -1,6 +1,8 @@
 //! The pool's store: `pool.sqlite`, and the archive files beside it.
 
 use super::archive::Archive;
+use super::checksum::{append_checksum, compute_checksum, verify_command};
+use super::rows::{add_checksums, read_values};
 use super::state_witness::StateWitness;
 use nexbridge_log::{DurableState, Storage};
 use nexbridge_settlement::gateway::Store;
@@ -12,15 +14,16 @@ use std::io;
 use std::ops::Range;
 use std::path::Path;
 
-/// A command is followed by this many bytes of its hash. SQLite does not notice a flipped bit in a value.
-const CHECKSUM_LENGTH: usize = 8;
 /// No row of the pool has the empty key.
 const STATE_KEY: &[u8] = b"";
+/// With an exclusive lock, SQLite maps no sparse `-shm` file, whose use on a full disk raises SIGBUS.
 const SCHEMA: &str = "
+    PRAGMA locking_mode = EXCLUSIVE;
+    PRAGMA cell_size_check = ON;
     PRAGMA journal_mode = WAL;
     PRAGMA synchronous = FULL;
     PRAGMA cache_size = -65536;
-    CREATE TABLE IF NOT EXISTS pool_rows (key BLOB PRIMARY KEY, value BLOB NOT NULL) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS pool_rows (key BLOB PRIMARY KEY, value BLOB NOT NULL, checksum BLOB) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS commands (log_index INTEGER PRIMARY KEY, content BLOB NOT NULL);
     CREATE TABLE IF NOT EXISTS archives (period INTEGER PRIMARY KEY, last_index INTEGER NOT NULL);";
 
@@ -30,15 +33,15 @@ pub(super) fn convert_error(error: rusqlite::Error) -> io::Error {
         Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase) => {
             io::Error::new(io::ErrorKind::InvalidData, error)
         }
+        _ if matches!(
+            error,
+            rusqlite::Error::InvalidColumnType(..) | rusqlite::Error::QueryReturnedNoRows
+        ) =>
+        {
+            io::Error::new(io::ErrorKind::InvalidData, error)
+        }
         _ => io::Error::other(error),
     }
-}
-
-fn compute_checksum(command: &[u8]) -> [u8; CHECKSUM_LENGTH] {
-    *blake3::hash(command)
-        .as_bytes()
-        .first_chunk()
-        .expect("a hash has 32 bytes")
 }
 
 pub(super) struct DiskStore {
@@ -53,8 +56,10 @@ pub(super) struct DiskStore {
 impl DiskStore {
     pub fn open(directory: &Path) -> io::Result<Self> {
         fs::create_dir_all(directory)?;
-        let connection = Connection::open(directory.join("pool.sqlite")).map_err(convert_error)?;
+        let mut connection =
+            Connection::open(directory.join("pool.sqlite")).map_err(convert_error)?;
         connection.execute_batch(SCHEMA).map_err(convert_error)?;
+        add_checksums(&mut connection).map_err(convert_error)?;
         File::open(nexbridge_fleet::files::get_parent_directory(directory))?.sync_all()?;
         Ok(Self {
             connection,
@@ -140,25 +145,18 @@ impl Storage for DiskStore {
     }
 
     fn read_command(&self, index: u64) -> io::Result<Vec<u8>> {
-        let mut content = match self.query_blob(
+        let content = match self.query_blob(
             "SELECT content FROM commands WHERE log_index = ?1",
             [index.cast_signed()],
         )? {
             Some(content) => content,
             None => self.archive.read_command(&self.connection, index)?,
         };
-        let checksum = content.split_off(content.len().saturating_sub(CHECKSUM_LENGTH));
-        if checksum != compute_checksum(&content) {
-            return Err(io::Error::new(
-                io::ErrorKind::InvalidData,
-                format!("log entry {index} is corrupt"),
-            ));
-        }
-        Ok(content)
+        verify_command(index, content)
     }
 
     fn write_command(&mut self, index: u64, command: &[u8]) -> io::Result<()> {
-        let content = [command, &compute_checksum(command)].concat();
+        let content = append_checksum(index, command);
         self.execute(
             "INSERT OR REPLACE INTO commands VALUES (?1, ?2)",
             (index.cast_signed(), content),
@@ -168,17 +166,19 @@ impl Storage for DiskStore {
 
 impl Store for DiskStore {
     fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
-        self.query_blob("SELECT value FROM pool_rows WHERE key = ?1", [key])
+        Ok(self.scan(key..&[key, &[0]].concat(), 1)?.pop())
     }
 
     fn put(&mut self, key: &[u8], value: &[u8]) -> io::Result<()> {
         self.execute(
-            "INSERT OR REPLACE INTO pool_rows VALUES (?1, ?2)",
-            [key, value],
+            "INSERT OR REPLACE INTO pool_rows VALUES (?1, ?2, ?3)",
+            [key, value, &compute_checksum(key, value)],
         )
     }
 
     fn delete_range(&mut self, keys: Range<&[u8]>) -> io::Result<()> {
+        // A row whose damaged key lies in the range must not vanish unnoticed.
+        self.scan(keys.clone(), usize::MAX)?;
         self.execute(
             "DELETE FROM pool_rows WHERE key >= ?1 AND key < ?2",
             [keys.start, keys.end],
@@ -186,16 +186,7 @@ impl Store for DiskStore {
     }
 
     fn scan(&self, keys: Range<&[u8]>, max_count: usize) -> io::Result<Vec<Vec<u8>>> {
-        let statement = self.connection.prepare_cached(
-            "SELECT value FROM pool_rows WHERE key >= ?1 AND key < ?2 ORDER BY key",
-        );
-        let read_values = |mut statement: rusqlite::CachedStatement| {
-            statement
-                .query_map([keys.start, keys.end], |row| row.get(0))?
-                .take(max_count)
-                .collect()
-        };
-        statement.and_then(read_values).map_err(convert_error)
+        read_values(&self.connection, keys, max_count)
     }
 
     fn commit(&mut self) -> io::Result<()> {
@@ -215,59 +206,4 @@ impl Store for DiskStore {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_committed_writes_survive_and_ranges_exclude_their_end() {
-        let directory = tempfile::tempdir().unwrap();
-        let mut store = DiskStore::open(directory.path()).unwrap();
-        (1..=5).for_each(|byte| store.put(&[byte], &[byte]).unwrap());
-        store.delete_range(&[2]..&[4]).unwrap();
-        store.commit().unwrap();
-        store.put(&[2], &[9]).unwrap();
-        assert_eq!(store.scan(&[1]..&[5], 9).unwrap(), [[1], [9], [4]]);
-        drop(store);
-        let store = DiskStore::open(directory.path()).unwrap();
-        assert_eq!(store.scan(&[1]..&[6], 2).unwrap(), [[1], [4]]);
-        assert_eq!(store.read_state().unwrap(), DurableState::default());
-    }
-
-    #[test]
-    fn archived_commands_stay_readable_and_a_changed_one_is_detected() {
-        let directory = tempfile::tempdir().unwrap();
-        let mut store = DiskStore::open(directory.path()).unwrap();
-        for index in 1..=400 {
-            store.write_command(index, &index.to_le_bytes()).unwrap();
-            store.commit().unwrap();
-            store
-                .archive_commands(index as Period / 150, index)
-                .unwrap();
-        }
-        let count_rows = |connection: &Connection| {
-            connection
-                .query_row("SELECT count(*) FROM commands", [], |row| {
-                    row.get::<_, i64>(0)
-                })
-                .unwrap()
-        };
-        let archive = Connection::open(directory.path().join("archive/period-1.sqlite")).unwrap();
-        assert_eq!(
-            (count_rows(&archive), count_rows(&store.connection)),
-            (150, 100)
-        );
-        for index in 1..=400 {
-            assert_eq!(store.read_command(index).unwrap(), index.to_le_bytes());
-        }
-        archive
-            .execute(
-                "UPDATE commands SET content = zeroblob(16) WHERE log_index = 200",
-                [],
-            )
-            .unwrap();
-        assert_eq!(
-            store.read_command(200).unwrap_err().kind(),
-            io::ErrorKind::InvalidData
-        );
-    }
-}
+mod tests;

@@ -1,14 +1,17 @@
 //! Runs the gateway's [`nexbridge_settlement::gateway::Pool`] on its own thread and disk, and serves it.
 
 mod archive;
+mod checksum;
 mod disk;
 #[cfg(test)]
 mod load_test;
 pub(super) mod routes;
+mod rows;
 mod service;
 mod site_queue;
 mod state_witness;
 mod status;
+mod step_latency;
 mod worker;
 
 pub(super) use service::{PoolHandle, start_pool};

@@ -12,7 +12,7 @@ use axum::extract::{Query, Request, State};
 use axum::routing::get;
 use axum::{Json, Router};
 use nexbridge_node::read_clock;
-use nexbridge_settlement::gateway::{PriceError, PriceList, PriceOutcome, Queries};
+use nexbridge_settlement::gateway::{Pool, PriceError, PriceList, PriceOutcome, Queries};
 use nexbridge_settlement::{Interval, Period, Schedule, encode};
 use nexbridge_types::{NodeId, Signed};
 use serde::Deserialize;
@@ -23,6 +23,7 @@ use utoipa::IntoParams;
 
 /// For the log to commit a price list, or for missing signatures to arrive.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
+const READ_INDEX_TIMEOUT: Duration = Duration::from_secs(4);
 const POLL_PERIOD: Duration = Duration::from_millis(50);
 const MAX_PRICE_REQUEST_LENGTH: usize = 1 << 20;
 /// A list with a later sequence would block every client whose clock is right.
@@ -74,11 +75,33 @@ fn require_running(state: &GatewayState) -> Result<(), Refusal> {
     Err(Refusal::new(RefusalCode::Unavailable, status.description))
 }
 
+/// Returns once the pool has applied everything that any gateway had confirmed before the call.
+async fn wait_until_current(state: &GatewayState) -> Result<(), Refusal> {
+    let request_time = read_clock();
+    let poll = async {
+        loop {
+            require_running(state)?;
+            if state
+                .pool
+                .run_job(move |pool| Ok(pool.poll_read(request_time)))
+                .await?
+            {
+                return Ok(());
+            }
+        }
+    };
+    let message = format!(
+        "this gateway could not confirm within {READ_INDEX_TIMEOUT:?} that its settlement log is current"
+    );
+    (tokio::time::timeout(READ_INDEX_TIMEOUT, poll).await)
+        .map_err(|_| Refusal::new(RefusalCode::Unavailable, message))?
+}
+
 async fn read_rows<T: Send + 'static>(
     state: &GatewayState,
     query: impl Fn(&mut Queries<DiskStore>) -> io::Result<T> + Clone + Send + 'static,
 ) -> Result<T, Refusal> {
-    require_running(state)?;
+    wait_until_current(state).await?;
     wait_for_result(state, move |queries| query(queries).map(Some)).await
 }
 
@@ -124,7 +147,12 @@ pub(in crate::server) async fn submit_prices(
         .map_err(|error| Refusal::new(RefusalCode::InvalidRequest, error.to_string()))?;
     let signed = Signed::<PriceList>::from(request);
     let list = Arc::new(signed.value.clone());
-    if state.pool.get_status().state != SettlementState::Restoring {
+    // The log would ignore the older prices that an awaited site returns after this list.
+    let has_all_reports =
+        |pool: &mut Pool<DiskStore>| Ok(pool.get_status(read_clock()).awaited_sites.is_empty());
+    if state.pool.get_status().state != SettlementState::Restoring
+        || !state.pool.run_job(has_all_reports).await?
+    {
         require_running(&state)?;
     }
     check_sequence_lead(&state, list.sequence).await?;

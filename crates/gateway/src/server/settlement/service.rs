@@ -8,8 +8,9 @@ use crate::api::settlement::SettlementStatus;
 use crate::api::{Refusal, RefusalCode};
 use nexbridge_fleet::update::ManifestStore;
 use nexbridge_node::{RuntimeHandle, read_clock};
-use nexbridge_settlement::gateway::Pool;
+use nexbridge_settlement::gateway::{Pool, build_withdrawal};
 use nexbridge_types::{Channel, Instant, NodeId, SecretKey, Service, ServiceEvent, ServiceOutput};
+use std::collections::BTreeSet;
 use std::io;
 use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -25,11 +26,23 @@ const MAX_JOB_COUNT: usize = 8;
 /// Longer than a start or an election.
 const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// A pool steps at least once a second, unless its disk blocks.
+const STEP_TIMEOUT: Duration = Duration::from_secs(4);
+
+impl Shared {
+    fn is_blocked(&self, now: Instant) -> bool {
+        now - Instant(self.last_step_time.load(Ordering::Relaxed)) > STEP_TIMEOUT
+    }
+}
+
 pub(in crate::server) struct PoolService {
     shared: Arc<Shared>,
     inputs: Sender<Input>,
     outputs: Receiver<ServiceOutput>,
     has_overflowed: bool,
+    /// The connected sites that have had no withdrawal since the pool's last step.
+    routed_sites: BTreeSet<NodeId>,
+    withdrawn_sites: BTreeSet<NodeId>,
 }
 
 pub(in crate::server) struct PoolHandle {
@@ -48,6 +61,7 @@ pub(in crate::server) fn start_pool(
     let shared = Arc::new(Shared {
         status: Mutex::new(Err("settlement is starting".into())),
         last_current_time: read_clock().0.into(),
+        last_step_time: read_clock().0.into(),
         queued_length: AtomicUsize::new(0),
     });
     let (input_sender, input_receiver) = mpsc::channel();
@@ -78,6 +92,8 @@ pub(in crate::server) fn start_pool(
             inputs: input_sender,
             outputs: output_receiver,
             has_overflowed: false,
+            routed_sites: BTreeSet::new(),
+            withdrawn_sites: BTreeSet::new(),
         },
         handle,
     ))
@@ -97,6 +113,16 @@ impl Service for PoolService {
     }
 
     fn handle_event(&mut self, now: Instant, event: &ServiceEvent) {
+        match *event {
+            ServiceEvent::LinkUp { peer, .. } if !peer.is_gateway() => {
+                self.routed_sites.insert(peer);
+            }
+            ServiceEvent::LinkDown { peer } => {
+                self.routed_sites.remove(&peer);
+                self.withdrawn_sites.remove(&peer);
+            }
+            _ => {}
+        }
         if let ServiceEvent::Message { peer, payload } = event {
             let max_length = MAX_QUEUED_LENGTH * (1 + usize::from(peer.is_gateway()));
             if self.shared.queued_length.load(Ordering::Relaxed) > max_length {
@@ -113,8 +139,26 @@ impl Service for PoolService {
         self.send_input(Input::Event(now, event.clone()));
     }
 
-    fn poll_output(&mut self, _now: Instant) -> Option<ServiceOutput> {
-        self.outputs.try_recv().ok()
+    fn poll_output(&mut self, now: Instant) -> Option<ServiceOutput> {
+        if let Ok(output) = self.outputs.try_recv() {
+            return Some(output);
+        }
+        if self.shared.is_blocked(now) {
+            let peer = self.routed_sites.pop_first()?;
+            self.withdrawn_sites.insert(peer);
+            return Some(build_withdrawal(peer));
+        }
+        // The pool announces its distance to a site whose link comes up.
+        for peer in std::mem::take(&mut self.withdrawn_sites) {
+            self.handle_event(
+                now,
+                &ServiceEvent::LinkUp {
+                    peer,
+                    is_new_session: false,
+                },
+            );
+        }
+        None
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
@@ -127,14 +171,18 @@ impl PoolHandle {
         let is_stalled = read_clock()
             - Instant(self.shared.last_current_time.load(Ordering::Relaxed))
             > STALL_TIMEOUT;
-        describe_status(
-            &self
-                .shared
-                .status
-                .lock()
-                .expect("no holder of the status lock panics"),
-            is_stalled,
-        )
+        let mut status = self
+            .shared
+            .status
+            .lock()
+            .expect("no holder of the status lock panics")
+            .clone();
+        if status.is_ok() && self.shared.is_blocked(read_clock()) {
+            status = Err(format!(
+                "settlement has waited for the disk for over {STEP_TIMEOUT:?}"
+            ));
+        }
+        describe_status(&status, is_stalled)
     }
 
     /// Runs `job` on the pool's thread.
@@ -152,5 +200,48 @@ impl PoolHandle {
         receiver
             .await
             .map_err(|_| Refusal::new(RefusalCode::Unavailable, self.get_status().description))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn blocked_pool_is_withdrawn_until_its_next_step() {
+        let shared = Arc::new(Shared {
+            status: Mutex::new(Err(String::new())),
+            last_current_time: 0.into(),
+            last_step_time: 0.into(),
+            queued_length: 0.into(),
+        });
+        let (inputs, input_receiver) = mpsc::channel();
+        let mut service = PoolService {
+            shared: shared.clone(),
+            inputs,
+            outputs: mpsc::channel().1,
+            has_overflowed: false,
+            routed_sites: BTreeSet::from([NodeId(3)]),
+            withdrawn_sites: BTreeSet::new(),
+        };
+        assert!(service.poll_output(Instant(0) + STEP_TIMEOUT).is_none());
+        let now = Instant(0) + 2 * STEP_TIMEOUT;
+        let outputs = Vec::from_iter(std::iter::from_fn(|| service.poll_output(now)));
+        assert_eq!(
+            format!("{outputs:?}"),
+            format!("{:?}", [build_withdrawal(NodeId(3))])
+        );
+        shared.last_step_time.store(now.0, Ordering::Relaxed);
+        assert!(service.poll_output(now).is_none());
+        assert!(matches!(
+            input_receiver.try_recv(),
+            Ok(Input::Event(
+                _,
+                ServiceEvent::LinkUp {
+                    peer: NodeId(3),
+                    ..
+                }
+            ))
+        ));
     }
 }

@@ -3,7 +3,7 @@
 use crate::api::settlement::{SettlementState, SettlementStatus};
 use nexbridge_log::State;
 use nexbridge_settlement::gateway::PoolStatus;
-use nexbridge_types::NodeId;
+use nexbridge_types::{GatewaySet, NodeId};
 
 pub(super) fn describe_status(
     status: &Result<PoolStatus, String>,
@@ -21,11 +21,43 @@ pub(super) fn describe_status(
         next_interval: status.and_then(|status| status.next_interval),
         period: status.and_then(|status| status.period),
         applied_index: status.map_or(0, |status| status.applied_index),
+        voter_sets: (status.iter().flat_map(|status| &status.voter_sets))
+            .map(|voters| list_gateway_names(*voters))
+            .collect(),
+        responsive_gateways: status.map_or(Vec::new(), |status| {
+            list_gateway_names(status.responsive_gateways)
+        }),
     }
+}
+
+fn list_gateway_names(gateways: GatewaySet) -> Vec<String> {
+    Vec::from_iter(
+        gateways
+            .iterate_indexes()
+            .map(|index| NodeId::from_gateway_index(index).to_string()),
+    )
+}
+
+/// Returns a clause that says for which `sites` the `subject` waits, if there are any.
+fn describe_awaited_sites(subject: &str, sites: &[NodeId]) -> String {
+    const MAX_NAMED_COUNT: usize = 20;
+    if sites.is_empty() {
+        return String::new();
+    }
+    let mut names =
+        Vec::from_iter(sites.iter().take(MAX_NAMED_COUNT).map(NodeId::to_string)).join(", ");
+    if sites.len() > MAX_NAMED_COUNT {
+        names += &format!(" and {} more", sites.len() - MAX_NAMED_COUNT);
+    }
+    format!(
+        "; {subject} for these sites: {names}; if one is lost, run `nexbridge fleet retire --force`"
+    )
 }
 
 fn describe_state(status: &PoolStatus) -> (SettlementState, String) {
     const REBUILD_ADVICE: &str = "once the sites are reachable, run `nexbridge fleet rebuild-log`";
+    const UNCONFIRMED: &str =
+        "the settlement log waits for a site to show that it and the manifest are the newest";
     match status.log {
         State::Blocked => (
             SettlementState::DataLost,
@@ -35,12 +67,12 @@ fn describe_state(status: &PoolStatus) -> (SettlementState, String) {
             SettlementState::DataLost,
             format!("the sites hold headers that the settlement log lacks; {REBUILD_ADVICE}"),
         ),
+        State::Unconfirmed
+        | State::Probing {
+            awaited: GatewaySet(0),
+        } => (SettlementState::Recovering, UNCONFIRMED.into()),
         State::Probing { awaited } => {
-            let ids = Vec::from_iter(
-                awaited
-                    .iterate_indexes()
-                    .map(|index| NodeId::from_gateway_index(index).to_string()),
-            );
+            let ids = list_gateway_names(awaited);
             (
                 SettlementState::Recovering,
                 format!(
@@ -61,8 +93,14 @@ fn describe_state(status: &PoolStatus) -> (SettlementState, String) {
         ),
         State::Running { .. } if status.is_restoring => (
             SettlementState::Restoring,
-            "the sites are restoring the settlement log".into(),
+            format!(
+                "the sites are restoring the settlement log{}",
+                describe_awaited_sites("it waits", &status.awaited_sites)
+            ),
         ),
+        State::Running { .. } if !status.is_log_confirmed => {
+            (SettlementState::Recovering, UNCONFIRMED.into())
+        }
         State::Running { .. } if !status.is_current => (
             SettlementState::Recovering,
             "the settlement log is catching up, or has not started".into(),
@@ -71,7 +109,10 @@ fn describe_state(status: &PoolStatus) -> (SettlementState, String) {
             leader: Some(index),
         } => (
             SettlementState::Running,
-            format!("g{index} leads the settlement log"),
+            format!(
+                "g{index} leads the settlement log{}",
+                describe_awaited_sites("receipts wait", &status.awaited_sites)
+            ),
         ),
     }
 }

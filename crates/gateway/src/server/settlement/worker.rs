@@ -3,6 +3,7 @@
 use super::disk::DiskStore;
 use super::site_queue::SiteQueue;
 use super::state_witness::MEMORY_DIRECTORY;
+use super::step_latency::StepLatency;
 use nexbridge_fleet::update::ManifestStore;
 use nexbridge_fleet::version_1::is_version_1;
 use nexbridge_node::{RuntimeHandle, read_clock, read_wall_clock};
@@ -43,6 +44,8 @@ pub(super) struct Shared {
     pub status: Mutex<Result<PoolStatus, String>>,
     /// When the pool was last current, or the gateway started, as an [`Instant`].
     pub last_current_time: AtomicU64,
+    /// When the pool last finished a step or failed, as an [`Instant`].
+    pub last_step_time: AtomicU64,
     /// The bytes of the messages in the channel of inputs.
     pub queued_length: AtomicUsize,
 }
@@ -63,7 +66,7 @@ pub(super) struct Worker {
 impl Worker {
     /// Returns when the gateway stops.
     pub fn run(mut self) {
-        let mut has_replaced_directory = false;
+        let mut replacement_time = None;
         let mut previous_message = String::new();
         while let Err(error) = self.run_pool() {
             let message = format!(
@@ -75,8 +78,13 @@ impl Worker {
             }
             self.set_status(Err(message.clone()));
             previous_message = message;
-            if error.kind() == io::ErrorKind::InvalidData && !has_replaced_directory {
-                has_replaced_directory = self.set_directory_aside();
+            // A copy that is corrupt before it has ever been current would only fill the disk with more.
+            let last_current_time = Instant(self.shared.last_current_time.load(Ordering::Relaxed));
+            if error.kind() == io::ErrorKind::InvalidData
+                && replacement_time < Some(last_current_time)
+                && self.set_directory_aside()
+            {
+                replacement_time = Some(read_clock());
             }
             let restart_time = read_clock() + RESTART_DELAY;
             self.up_peers
@@ -147,6 +155,7 @@ impl Worker {
             )?;
         }
         let mut earliest_step_time = read_clock();
+        let mut latency = StepLatency::default();
         loop {
             let timeout = if self.site_messages.is_empty() {
                 pool.poll_timeout() - read_clock()
@@ -200,7 +209,9 @@ impl Worker {
             {
                 pool.process_event(read_clock(), &ServiceEvent::Message { peer, payload })?;
             }
+            let start_time = read_clock();
             self.finish_step(&mut pool)?;
+            pool.set_storage_latency(latency.record_step(start_time, read_clock()));
             // A job reads committed rows only.
             jobs.into_iter().try_for_each(|job| job(&mut pool))?;
         }
@@ -217,7 +228,7 @@ impl Worker {
             self.node.wake();
         }
         let status = pool.get_status(read_clock());
-        self.set_status(Ok(status));
+        self.set_status(Ok(status.clone()));
         if status.is_current && !status.has_lost_data {
             self.shared
                 .last_current_time
@@ -250,6 +261,9 @@ impl Worker {
     }
 
     fn set_status(&self, status: Result<PoolStatus, String>) {
+        self.shared
+            .last_step_time
+            .store(read_clock().0, Ordering::Relaxed);
         *self
             .shared
             .status

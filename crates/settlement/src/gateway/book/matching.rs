@@ -3,7 +3,9 @@
 
 use super::{Book, Decision};
 use crate::gateway::store::Store;
-use crate::gateway::tables::{RECEIPTS, RESTORED_MATCHES, TIMELY_RECEIPTS, TimelyReceipt};
+use crate::gateway::tables::{
+    DEFERRED_RECEIPTS, RECEIPTS, RESTORED_MATCHES, TIMELY_RECEIPTS, TimelyReceipt,
+};
 use crate::{Interval, LinkCommitment, Receipt};
 use nexbridge_types::NodeId;
 use std::io;
@@ -64,8 +66,8 @@ impl Book {
         TIMELY_RECEIPTS.delete_range(store, [0; 2]..=[last_interval, u32::MAX])
     }
 
-    /// Returns `None` if the receipt was decided before.
-    fn decide_receipt(
+    /// Returns `None` if the receipt was decided before, or has to wait for a site.
+    pub(super) fn decide_receipt(
         &self,
         store: &mut impl Store,
         entry: &TimelyReceipt,
@@ -76,6 +78,7 @@ impl Book {
         if row.is_decided {
             return Ok(None);
         }
+        let mut awaited_site = None;
         for (link_index, link) in entry.links.iter().enumerate() {
             let reverse_link = LinkCommitment {
                 peer: entry.site,
@@ -90,9 +93,19 @@ impl Book {
                     .is_some_and(|links| links.contains(&reverse_link));
             }
             row.acknowledgement.matched_links |= u64::from(is_matched) << link_index;
+            for site in [link.peer, entry.site] {
+                if !is_matched && self.may_hold_lost_receipt(store, site, entry.interval)? {
+                    awaited_site = Some(site);
+                }
+            }
         }
-        row.is_decided = true;
+        if let Some(site) = awaited_site {
+            DEFERRED_RECEIPTS.put(store, [site.0, entry.site.0], &(site, entry.clone()))?;
+        }
+        row.is_decided = awaited_site.is_none();
         RECEIPTS.put(store, key, &row)?;
-        Ok(Some(Decision::Acknowledgement(row.acknowledgement)))
+        Ok(row
+            .is_decided
+            .then_some(Decision::Acknowledgement(row.acknowledgement)))
     }
 }

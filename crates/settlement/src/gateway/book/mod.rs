@@ -4,11 +4,15 @@ mod matching;
 mod price_publication;
 mod price_schedule;
 mod receipts;
+mod reports;
 mod restoration;
 
 use super::command::{Command, Item, Location};
 use super::store::Store;
-use super::tables::{Cursor, HEADERS, PERIODS, PROGRESS, Progress, TIMELY_RECEIPTS, TimelyReceipt};
+use super::tables::{
+    Cursor, FIRST_NEW_INTERVAL, HEADERS, PERIODS, PROGRESS, Progress, TIMELY_RECEIPTS,
+    TimelyReceipt,
+};
 use crate::{Acknowledgement, Header, Interval};
 use nexbridge_log::Position;
 use nexbridge_types::{Manifest, NodeId};
@@ -27,6 +31,8 @@ pub(super) struct Book {
     pub progress: Progress,
     /// A copy of `TIMELY_RECEIPTS`, because each receipt looks up all of its neighbors' neighbors.
     timely_receipts: BTreeMap<(Interval, NodeId), TimelyReceipt>,
+    /// A copy of `FIRST_NEW_INTERVAL`.
+    first_new_interval: Option<Interval>,
     /// For the caller to take.
     pub decisions: Vec<Decision>,
 }
@@ -39,6 +45,7 @@ impl Book {
             timely_receipts: timely_receipts
                 .map(|receipt| ((receipt.interval, receipt.site), receipt))
                 .collect(),
+            first_new_interval: FIRST_NEW_INTERVAL.get(store, [0; 2])?,
             decisions: Vec::new(),
         })
     }
@@ -72,6 +79,10 @@ impl Book {
             Some(Command::Prices(list)) => self.apply_prices(store, &list.value)?,
             Some(Command::Publication(list)) => self.apply_publication(store, &list.value)?,
             Some(Command::BeginRestoration { generation }) => self.begin_restoration(generation),
+            Some(Command::BeginReportedRestoration { generation }) => {
+                self.begin_restoration(generation);
+                self.require_reports(store)?
+            }
             Some(Command::EndRestoration { weight_revision }) => {
                 self.end_restoration(store, weight_revision)?
             }
@@ -95,6 +106,7 @@ impl Book {
             Item::Receipt(receipt, _) => self.is_next_receipt(store, &receipt.value),
             Item::RestoredReceipt(receipt, _) => self.lacks_receipt(store, &receipt.value),
             Item::RestoredHeader(header) => self.lacks_header(store, header),
+            &Item::Report(site, last_sequence) => self.is_new_report(store, site, last_sequence),
         }
     }
 
@@ -115,7 +127,8 @@ impl Book {
             Item::RestoredReceipt(receipt, acknowledgement) => {
                 self.restore_receipt(store, location, &receipt.value, acknowledgement)
             }
-            Item::RestoredHeader(header) => self.insert_header(store, header),
+            Item::RestoredHeader(header) => self.restore_header(store, header),
+            &Item::Report(site, last_sequence) => self.apply_report(store, site, last_sequence),
         }
     }
 

@@ -4,7 +4,9 @@ use super::receipts::insert_receipt;
 use super::{Book, Decision};
 use crate::gateway::command::Location;
 use crate::gateway::store::Store;
-use crate::gateway::tables::{HEADERS, RECEIPTS, RESTORED_MATCHES, ReceiptRow};
+use crate::gateway::tables::{
+    HEADERS, RESTORED_MATCHES, ReceiptRow, UNRETURNED_SEQUENCES, read_decided_receipt,
+};
 use crate::{Acknowledgement, Header, Receipt};
 use std::io;
 
@@ -17,9 +19,7 @@ impl Book {
     /// Older receipts keep arriving after the restoration has ended, and so do those of absent sites.
     pub(super) fn lacks_receipt(&self, store: &impl Store, receipt: &Receipt) -> io::Result<bool> {
         Ok(self.progress.generation > 0
-            && RECEIPTS
-                .get(store, [receipt.sequence, receipt.site.0])?
-                .is_none_or(|row| !row.is_decided))
+            && read_decided_receipt(store, receipt.site, receipt.sequence)?.is_none())
     }
 
     pub(super) fn lacks_header(&self, store: &impl Store, header: &Header) -> io::Result<bool> {
@@ -32,6 +32,21 @@ impl Book {
             (progress.is_restoring || is_gap)
                 && HEADERS.get(store, [header.interval, 0])?.is_none(),
         )
+    }
+
+    pub(super) fn restore_header(
+        &mut self,
+        store: &mut impl Store,
+        header: &Header,
+    ) -> io::Result<()> {
+        let previous_cursor = self.progress.cursor;
+        self.insert_header(store, header)?;
+        // What remains of the log may be a backup with earlier prices.
+        if self.first_new_interval.is_some() && self.progress.cursor != previous_cursor {
+            self.progress.energy_price = Some(header.energy_price);
+            self.progress.throughput_price = Some(header.throughput_price);
+        }
+        Ok(())
     }
 
     pub(super) fn restore_receipt(
@@ -67,6 +82,9 @@ impl Book {
             .max(Some(acknowledgement.next_interval));
         self.decisions
             .push(Decision::Acknowledgement(*acknowledgement));
+        if UNRETURNED_SEQUENCES.get(store, [receipt.site.0, 0])? == Some(Some(receipt.sequence)) {
+            self.apply_report(store, receipt.site, receipt.sequence.checked_sub(1))?;
+        }
         Ok(())
     }
 
@@ -129,6 +147,12 @@ impl Book {
 
     /// The lost part of the log may have had the deadline of any interval with a header.
     fn close_restored_intervals(&mut self, store: &mut impl Store) -> io::Result<()> {
+        if self.first_new_interval.is_some() {
+            self.set_first_new_interval(
+                store,
+                self.progress.cursor.map_or(0, |cursor| cursor.interval),
+            )?;
+        }
         match self.read_newest_header(store)? {
             Some(header) => self.apply_deadline(store, header.interval),
             None => Ok(()),

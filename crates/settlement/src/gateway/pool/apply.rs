@@ -3,10 +3,10 @@
 use super::Pool;
 use crate::gateway::book::Decision;
 use crate::gateway::certificates::{Certifier, Subject, sign_decision, store_signature};
-use crate::gateway::command::Command;
+use crate::gateway::command::{Command, Item};
 use crate::gateway::parallel::map_in_parallel;
 use crate::gateway::store::Store;
-use crate::gateway::tables::{HEADERS, StoredSignature};
+use crate::gateway::tables::StoredSignature;
 use crate::transport::message::Message;
 use nexbridge_log::State;
 use nexbridge_types::Instant;
@@ -25,11 +25,23 @@ impl<S: Store> Pool<S> {
 
     pub(super) fn apply_committed_entries(&mut self, now: Instant) -> io::Result<()> {
         let applied = self.book.progress.applied;
-        if self.is_log_running(now) && !self.replica.get_outline().contains(applied) {
-            return Err(io::Error::other(format!(
-                "the other gateways' log lacks entry {} of term {}, which this gateway has applied",
-                applied.index, applied.term
-            )));
+        // The error discards the writes, so nothing truncates a committed entry on the disk.
+        if !self.replica.get_outline().contains(applied) {
+            // A rebuild without this gateway has replaced its log, which is then of no more use than a corrupt one.
+            let is_replaced =
+                self.book.progress.generation < self.manifest.parameters.log_generation;
+            let kind = if is_replaced {
+                io::ErrorKind::InvalidData
+            } else {
+                io::ErrorKind::Other
+            };
+            return Err(io::Error::new(
+                kind,
+                format!(
+                    "the other gateways' log lacks entry {} of term {}, which this gateway has applied",
+                    applied.index, applied.term
+                ),
+            ));
         }
         let mut item_count = 0;
         while item_count < MAX_STEP_ITEM_COUNT && self.can_apply_entry() {
@@ -39,10 +51,22 @@ impl<S: Store> Pool<S> {
                 .is_command(index)
                 .then(|| Command::read(&self.store, index))
                 .transpose()?;
-            item_count += match &command {
-                Some(Command::Items(items)) => items.len(),
-                _ => 1,
-            };
+            item_count += 1;
+            match &command {
+                Some(Command::Items(items)) => {
+                    item_count += items.len();
+                    for item in items {
+                        if let Item::Report(site, _) = item {
+                            self.requests.changed_sites.insert(*site);
+                        }
+                    }
+                }
+                Some(Command::BeginReportedRestoration { .. }) => {
+                    self.awaited_sites = self.entry_sites.ids.iter().copied().collect();
+                    self.links.send_to_sites(&Message::EvidenceRequest)
+                }
+                _ => {}
+            }
             self.book.apply_entry(
                 &mut self.store,
                 &self.manifest,
@@ -70,6 +94,11 @@ impl<S: Store> Pool<S> {
             }
             Decision::Acknowledgement(acknowledgement) => {
                 self.inbox.handle_decided(acknowledgement.site);
+                self.receipt_replicas.handle_decided(
+                    acknowledgement.site,
+                    acknowledgement.period,
+                    acknowledgement.sequence,
+                );
             }
         }
         if is_recent {
@@ -174,31 +203,34 @@ impl<S: Store> Pool<S> {
         Ok(())
     }
 
-    /// Forgets the unknown header once it is no evidence of a loss.
-    pub(super) fn check_unknown_header(&mut self) -> io::Result<()> {
-        let Some(header) = self.unknown_header else {
+    pub(super) fn replicate_receipts(&mut self) -> io::Result<()> {
+        let Some(cursor) = self.book.progress.cursor.filter(|_| self.is_caught_up()) else {
             return Ok(());
         };
-        let progress = &self.book.progress;
-        // A rebuilt log may have gaps that absent sites fill later.
-        let is_old = progress.generation > 0
-            && progress
-                .cursor
-                .is_some_and(|cursor| header.interval < cursor.interval);
-        if is_old || HEADERS.get(&self.store, [header.interval, 0])? == Some(header) {
-            self.unknown_header = None;
+        let replicas = &mut self.receipt_replicas;
+        replicas.read_sequences(&self.store, cursor.period)?;
+        let mut certifier = Certifier::new(&self.store, &self.manifest.parameters);
+        for (&peer, inventory) in &mut self.entry_sites.inventories {
+            replicas.send_replicas(&mut certifier, &mut self.links, peer, inventory)?;
+            if self.book.progress.generation > 0 {
+                replicas.request_replicas(&mut self.links, peer, inventory);
+            }
         }
         Ok(())
     }
 
-    /// Only a leader knows that it has every committed entry.
-    pub(super) fn has_lost_data(&self) -> bool {
-        let progress = &self.book.progress;
-        let is_rebuilding =
-            progress.is_restoring || progress.generation < self.manifest.parameters.log_generation;
-        self.unknown_header.is_some()
-            && self.leader.is_some()
-            && self.is_caught_up()
-            && !is_rebuilding
+    /// A site that the authority has removed returns nothing.
+    pub(super) fn update_awaited_sites(&mut self) -> io::Result<()> {
+        self.awaited_sites = self
+            .book
+            .list_awaited_sites(&self.store, self.entry_sites.ids.iter().copied())?;
+        if let Some(leader) = &mut self.leader {
+            for &site in &self.awaited_sites {
+                if self.manifest.find_member(site).is_none() {
+                    leader.push_item(Item::Report(site, None));
+                }
+            }
+        }
+        Ok(())
     }
 }

@@ -1,27 +1,33 @@
 //! One gateway's part of settlement: its state, its inputs and its outputs.
 
 mod apply;
+mod freshness;
 mod propose;
 mod receive;
 
 use super::book::{Book, Decision};
 use super::certificates::Certifier;
 use super::delivery::Delivery;
+use super::entry_sites::EntrySites;
 use super::inbox::Inbox;
 use super::leader::Leader;
 use super::links::Links;
 use super::price_replicas::PriceReplicas;
 use super::prices::{PriceError, PriceList, verify_price_list};
 use super::queries::Queries;
+use super::receipt_replicas::ReceiptReplicas;
 use super::requests::{Context, Requests};
 use super::store::{MemoryStore, Store};
+use super::tables::FLEET_ID;
 use crate::transport::message::Message;
 use crate::transport::routes::{UNREACHABLE, compute_standby_distance};
 use crate::{Certified, GatewayKeys, Header, Interval, Period, Schedule};
 use ed25519_dalek::SigningKey;
+use freshness::{Freshness, compute_min_read_time};
 use nexbridge_log::{Membership, Replica, State};
 use nexbridge_types::{
-    Channel, Instant, Manifest, NodeId, SecretKey, Service, ServiceEvent, ServiceOutput, Signed,
+    Channel, GatewaySet, Instant, Manifest, NodeId, SecretKey, Service, ServiceEvent,
+    ServiceOutput, Signed,
 };
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
@@ -29,18 +35,26 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
 
-/// A gateway that has had no leader for this long sends the sites to the others. An election is shorter.
-const STANDBY_DELAY: Duration = Duration::from_secs(3);
+/// A gateway that has not caught up with a leader for this long sends the sites to the others. An election is shorter.
+const STANDBY_DELAY: Duration = Duration::from_secs(5);
 /// A submitted price list is proposed again and again for this long.
 const PRICE_LIST_TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_PRICE_LIST_COUNT: usize = 16;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PoolStatus {
     pub log: State,
     /// A site holds a certified header that the log lacks. It stands still until `fleet rebuild-log`.
     pub has_lost_data: bool,
     pub is_restoring: bool,
+    /// The sites for which the restoration waits, or after it a neighbor's receipt.
+    pub awaited_sites: Vec<NodeId>,
+    /// Whether a site or a gateway has shown that the log is not an old one.
+    pub is_log_confirmed: bool,
+    /// See [`Replica::list_voter_sets`].
+    pub voter_sets: Vec<GatewaySet>,
+    /// The gateways that have recently taken part in the log, this one included.
+    pub responsive_gateways: GatewaySet,
     /// Whether the gateway has a leader and has caught up. It may be applying newer entries.
     pub is_current: bool,
     /// The first interval without a header, once the log has started.
@@ -74,16 +88,19 @@ pub struct Pool<S> {
     /// When this gateway applied the header of each open interval, or started.
     header_times: BTreeMap<Interval, Instant>,
     newest_header: Option<Certified<Header>>,
-    /// The newest header that a site has shown and the applied state lacks.
-    unknown_header: Option<Header>,
+    /// The newest header that a site has shown and the applied state lacks, with its arrival time.
+    unknown_header: Option<(Certified<Header>, Instant)>,
+    entry_sites: EntrySites,
+    awaited_sites: Vec<NodeId>,
     /// Each with its submission time.
     price_lists: VecDeque<(Signed<PriceList>, Instant)>,
     price_replicas: PriceReplicas,
+    receipt_replicas: ReceiptReplicas,
     /// When price lists and the request for the newest header's signatures are next repeated.
     repeat_deadline: Instant,
-    last_leader_contact: Instant,
-    /// Whether every step since one that ended caught up has had a leader and made progress.
-    is_following_log: bool,
+    /// When this gateway last caught up with a leader.
+    last_leader_contact: Option<Instant>,
+    freshness: Freshness,
     announced_distance: u32,
     step_deadline: Instant,
     outputs: VecDeque<ServiceOutput>,
@@ -101,20 +118,29 @@ impl<S: Store> Pool<S> {
     ) -> io::Result<Self> {
         let own_index = id.get_gateway_index().expect("a pool runs at a gateway");
         let book = Book::open(&store)?;
-        let newest_interval = book
-            .read_newest_header(&store)?
-            .map(|header| header.interval);
+        let newest_header = book.read_newest_header(&store)?;
+        let newest_interval = newest_header.map(|header| header.interval);
+        let fleet_id = manifest.parameters.fleet_id;
+        // Release 0.2.0 has stored the fleet's id only in the headers.
+        let stored_id = FLEET_ID
+            .get(&store, [0; 2])?
+            .or(newest_header.map(|header| header.fleet_id));
+        if stored_id.is_some_and(|stored_id| stored_id != fleet_id) {
+            return Err(io::Error::other(
+                "the log belongs to another fleet; start the gateway with its own data directory",
+            ));
+        }
+        FLEET_ID.put(&mut store, [0; 2], &fleet_id)?;
+        let freshness = Freshness::open(&mut store)?;
+        let mut entry_sites = EntrySites::default();
+        entry_sites.apply_manifest(&manifest, id);
+        let mut receipt_replicas = ReceiptReplicas::default();
+        receipt_replicas.apply_manifest(&manifest);
         Ok(Self {
             own_index,
             signing_key: secret.derive_signing_key(),
             thread_count: NonZeroUsize::MIN,
-            replica: Replica::new(
-                now,
-                own_index,
-                Membership::new(&manifest.parameters),
-                seed,
-                &mut store,
-            )?,
+            replica: Replica::new(now, own_index, Membership::new(&manifest), seed, &mut store)?,
             delivery: Delivery::new(Schedule::new(&manifest.parameters)),
             manifest,
             store,
@@ -131,12 +157,15 @@ impl<S: Store> Pool<S> {
                 .collect(),
             newest_header: None,
             unknown_header: None,
+            entry_sites,
+            awaited_sites: Vec::new(),
             price_lists: VecDeque::new(),
             price_replicas: PriceReplicas::default(),
+            receipt_replicas,
             repeat_deadline: now,
-            last_leader_contact: now,
-            is_following_log: false,
-            announced_distance: 0,
+            last_leader_contact: None,
+            freshness,
+            announced_distance: UNREACHABLE,
             step_deadline: now,
             outputs: VecDeque::new(),
         })
@@ -145,6 +174,11 @@ impl<S: Store> Pool<S> {
     /// Lets a step verify and sign on this many threads, instead of only the caller's.
     pub fn set_thread_count(&mut self, thread_count: NonZeroUsize) {
         self.thread_count = thread_count;
+    }
+
+    /// Reports how long a step has recently taken, which extends the log's timeouts on a slow disk.
+    pub fn set_storage_latency(&mut self, latency: Duration) {
+        self.replica.set_storage_latency(latency);
     }
 
     pub fn get_store(&self) -> &S {
@@ -161,7 +195,13 @@ impl<S: Store> Pool<S> {
             has_lost_data: self.has_lost_data(),
             is_restoring: self.book.progress.is_restoring,
             next_interval: self.book.progress.cursor.map(|cursor| cursor.interval),
-            is_current: self.is_following_log && self.is_book_open(now),
+            is_current: self.is_recently_current(now),
+            awaited_sites: self.awaited_sites.clone(),
+            is_log_confirmed: self.freshness.is_log_confirmed,
+            voter_sets: self.replica.list_voter_sets(),
+            responsive_gateways: self
+                .replica
+                .get_responsive_gateways(compute_min_read_time(now)),
             period: self.book.progress.cursor.map(|cursor| cursor.period),
             applied_index: self.book.progress.applied.index,
         }
@@ -173,7 +213,10 @@ impl<S: Store> Pool<S> {
             self.newest_header = None;
         }
         self.replica
-            .set_membership(now, Membership::new(&manifest.parameters), &mut self.store)?;
+            .set_membership(now, Membership::new(&manifest), &mut self.store)?;
+        self.entry_sites
+            .apply_manifest(&manifest, NodeId::from_gateway_index(self.own_index));
+        self.receipt_replicas.apply_manifest(&manifest);
         self.manifest = manifest;
         self.step_deadline = now;
         Ok(())
@@ -203,6 +246,7 @@ impl<S: Store> Pool<S> {
         let mut queries = Queries {
             certifier: Certifier::new(&self.store, &self.manifest.parameters),
             book: &self.book,
+            replicated_price_sequence: self.entry_sites.find_stored_price_sequence(),
         };
         let result = query(&mut queries)?;
         let is_certified = queries.certifier.incomplete_subjects.is_empty();
@@ -224,6 +268,12 @@ impl<S: Store> Pool<S> {
         self.inbox
             .verify_receipts(now, &self.manifest, self.thread_count);
         self.check_unknown_header()?;
+        self.advance_read_index(now);
+        self.confirm_log(now, is_repeat_due)?;
+        if is_repeat_due {
+            self.update_awaited_sites()?;
+            self.replicate_receipts()?;
+        }
         self.pass_to_leader(now, is_repeat_due)?;
         self.propose_commands(now)?;
         self.publish_newest_header(is_repeat_due)?;
@@ -232,8 +282,7 @@ impl<S: Store> Pool<S> {
         let (requests, mut context) = self.split_requests(now);
         requests.answer_waiters(&mut context)?;
         self.announce_distance(now);
-        self.is_following_log = self.is_book_open(now)
-            && (self.is_caught_up() || self.is_following_log && self.can_apply_entry());
+
         while let Some(transmit) = self.replica.poll_transmit() {
             self.links.send_transmit(transmit);
         }
@@ -280,20 +329,12 @@ impl<S: Store> Pool<S> {
         commit_index > 0 && self.book.progress.applied.index >= commit_index
     }
 
-    fn is_current(&self, now: Instant) -> bool {
-        self.is_book_open(now) && self.is_caught_up()
-    }
-
-    fn is_book_open(&self, now: Instant) -> bool {
-        let progress = &self.book.progress;
-        self.get_leader_index(now).is_some() && progress.cursor.is_some() && !progress.is_restoring
-    }
-
     fn split_requests(&mut self, now: Instant) -> (&mut Requests, Context<'_, S>) {
-        let is_current = self.is_current(now);
+        let is_current = self.is_recently_current(now) && self.is_caught_up();
         let context = Context {
             now,
             store: &self.store,
+            book: &self.book,
             manifest: &self.manifest,
             newest_header: self.newest_header.as_ref(),
             is_current,
@@ -304,10 +345,9 @@ impl<S: Store> Pool<S> {
     }
 
     fn announce_distance(&mut self, now: Instant) {
-        if self.get_leader_index(now).is_some() {
-            self.last_leader_contact = now;
-        }
-        let is_standby = now - self.last_leader_contact >= STANDBY_DELAY;
+        let is_standby = self
+            .last_leader_contact
+            .is_none_or(|time| now - time >= STANDBY_DELAY);
         let standby_distance = compute_standby_distance(&self.manifest.parameters);
         let distance = if !is_standby {
             0

@@ -29,7 +29,9 @@ impl<S: Store> Pool<S> {
         if leader_index != self.forwarding.map(|(index, _)| index) {
             self.forwarding = leader_index.map(|index| (index, 0));
             self.inbox.forget_forwarded();
+            self.freshness.next_request_time = now;
         }
+        let is_caught_up = self.is_caught_up();
         let Some((leader_index, forwarded_length)) = &mut self.forwarding else {
             return Ok(());
         };
@@ -51,7 +53,11 @@ impl<S: Store> Pool<S> {
                 list.value.sequence > accepted_sequence && now - *time < PRICE_LIST_TIMEOUT
             });
             let submitted = self.price_lists.iter().map(|(list, _)| list);
-            for list in submitted.chain(self.price_replicas.find_lost_prices(&self.book)) {
+            for list in submitted.chain(
+                self.price_replicas
+                    .find_lost_prices(&self.book)
+                    .filter(|_| is_caught_up),
+            ) {
                 match &mut self.leader {
                     Some(leader) => leader.push_price_list(list.clone()),
                     None => self
@@ -64,7 +70,8 @@ impl<S: Store> Pool<S> {
     }
 
     pub(super) fn propose_commands(&mut self, now: Instant) -> io::Result<()> {
-        let is_blocked = self.has_lost_data() || !self.book.has_weights(&self.manifest);
+        let is_blocked = (self.unknown_header.is_some() && !self.is_rebuilding())
+            || !self.book.has_weights(&self.manifest);
         let applied_index = self.book.progress.applied.index;
         let Some(leader) = self
             .leader
@@ -73,11 +80,12 @@ impl<S: Store> Pool<S> {
         else {
             return Ok(());
         };
-        if let Some(header) = self
+        if let Some((header, _)) = self
             .unknown_header
+            .as_ref()
             .filter(|_| self.book.progress.is_restoring)
         {
-            leader.push_item(Item::RestoredHeader(header));
+            leader.push_item(Item::RestoredHeader(header.value));
         }
         loop {
             let last_index = self.replica.get_outline().get_last_position().index;
@@ -86,6 +94,8 @@ impl<S: Store> Pool<S> {
                 book: &self.book,
                 manifest: &self.manifest,
                 header_times: &self.header_times,
+                is_log_confirmed: self.freshness.is_log_confirmed,
+                awaited_sites: &self.awaited_sites,
             };
             let mut command = None;
             if applied_index >= leader.control_index {

@@ -3,10 +3,11 @@
 use super::Pool;
 use crate::gateway::inbox::is_genuine_header;
 use crate::gateway::links::{PEER_TAG, PeerMessage};
-use crate::gateway::requests::find_reply;
+use crate::gateway::requests::{find_reply, restore_receipt};
 use crate::gateway::store::Store;
 use crate::gateway::tables::HEADERS;
-use crate::transport::message::{Message, Reply, TRANSPORT_TAG, decode_tagged};
+use crate::transport::message::{Message, Reply, Request, TRANSPORT_TAG, decode_tagged};
+use crate::transport::{LogReplica, LogReplicaKey};
 use crate::{Certified, Header, decode};
 use nexbridge_types::{Instant, NodeId, ServiceEvent};
 use std::io;
@@ -19,7 +20,10 @@ impl<S: Store> Pool<S> {
                 peer,
                 is_new_session,
             } => self.handle_link_up(now, peer, is_new_session),
-            ServiceEvent::LinkDown { peer } => self.links.set_link_state(peer, false),
+            ServiceEvent::LinkDown { peer } => {
+                self.links.set_link_state(peer, false);
+                self.entry_sites.inventories.remove(&peer);
+            }
             ServiceEvent::Drained { peer } => {
                 let Some((_, forwarded_length)) = self
                     .forwarding
@@ -56,6 +60,7 @@ impl<S: Store> Pool<S> {
             }
             Some(_) => {}
             None => {
+                self.links.send_to_site(peer, &Message::EvidenceRequest);
                 self.links
                     .send_to_site(peer, &Message::Distance(self.announced_distance));
                 if let Some(header) = &self.newest_header {
@@ -77,35 +82,70 @@ impl<S: Store> Pool<S> {
     ) -> io::Result<()> {
         match message {
             Message::Header(header) => {
-                if self.note_header(&header)? {
+                if self.note_header(now, &header)? {
                     self.links
                         .send_to_gateways(&PeerMessage::UnknownHeader(header));
                 }
             }
+            Message::Evidence {
+                revision,
+                header,
+                inventory,
+            } => {
+                self.entry_sites
+                    .handle_evidence(now, peer, revision, inventory);
+                if let Some(header) = header {
+                    self.handle_site_message(now, peer, Message::Header(header))?;
+                }
+            }
             Message::Request { id, body, .. } => {
                 if let Some(request) = decode(&body) {
+                    if let Request::Report {
+                        prices: Some(replica),
+                        ..
+                    } = &request
+                    {
+                        self.handle_returned_replica(now, replica)?;
+                    }
                     let (requests, mut context) = self.split_requests(now);
                     requests.handle_request(&mut context, peer, id, request)?;
                 }
             }
-            Message::Prices(replica) => {
-                (self.price_replicas).handle_returned_replica(&self.book, &self.manifest, &replica)
+            Message::Replica(replica) => self.handle_returned_replica(now, &replica)?,
+            Message::ReplicasStored(stored) => {
+                if let Some(inventory) = self.entry_sites.inventories.get_mut(&peer) {
+                    inventory.extend(stored.get_key_value(&LogReplicaKey::Prices));
+                }
             }
-            Message::Distance(_) | Message::Reply { .. } => {}
+            Message::Distance(_)
+            | Message::Reply { .. }
+            | Message::ReplicaRequest(_)
+            | Message::EvidenceRequest => {}
+        }
+        Ok(())
+    }
+
+    fn handle_returned_replica(&mut self, now: Instant, replica: &LogReplica) -> io::Result<()> {
+        if replica.key == LogReplicaKey::Prices {
+            self.price_replicas
+                .handle_returned_replica(&self.book, &self.manifest, replica);
+        } else if let Some(receipt) = decode(&replica.body) {
+            restore_receipt(&mut self.split_requests(now).1, receipt)?;
         }
         Ok(())
     }
 
     /// Returns whether `header` is the newest that the applied state lacks.
-    fn note_header(&mut self, header: &Certified<Header>) -> io::Result<bool> {
+    fn note_header(&mut self, now: Instant, header: &Certified<Header>) -> io::Result<bool> {
         let interval = header.value.interval;
         let is_unknown = self
             .unknown_header
-            .is_none_or(|unknown| unknown.interval < interval)
+            .as_ref()
+            .is_none_or(|(unknown, _)| unknown.value.interval < interval)
             && HEADERS.get(&self.store, [interval, 0])? != Some(header.value)
             && is_genuine_header(&self.manifest, header);
         if is_unknown {
-            self.unknown_header = Some(header.value);
+            self.unknown_header = Some((header.clone(), now));
         }
         Ok(is_unknown)
     }
@@ -148,8 +188,11 @@ impl<S: Store> Pool<S> {
                 }
             }
             PeerMessage::SiteReply(peer, id, reply) => self.links.send_reply(peer, id, &reply),
+            PeerMessage::ConfirmedGeneration(generation) => {
+                self.freshness.confirmed_generation = Some(generation)
+            }
             PeerMessage::UnknownHeader(header) => {
-                self.note_header(&header)?;
+                self.note_header(now, &header)?;
             }
         }
         Ok(())

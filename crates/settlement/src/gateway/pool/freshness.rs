@@ -1,0 +1,154 @@
+//! Decides whether the applied state is the fleet's current one.
+//!
+//! A read index shows that this gateway has applied all of the gateways' log. The sites show that this
+//! log is the newest, which no gateway knows after all of them have started on disks that may be old.
+
+use super::Pool;
+use crate::gateway::links::PeerMessage;
+use crate::gateway::store::Store;
+use crate::gateway::tables::{HEADERS, IS_LOG_CONFIRMED};
+use nexbridge_log::ReadIndex;
+use nexbridge_types::Instant;
+use std::io;
+use std::time::Duration;
+
+const READ_INDEX_PERIOD: Duration = Duration::from_millis(400);
+/// A gateway whose newest applied read index is older no longer reports that it is current.
+const MAX_READ_INDEX_AGE: Duration = Duration::from_secs(5);
+
+pub(super) fn compute_min_read_time(now: Instant) -> Instant {
+    Instant(now.0.saturating_sub(MAX_READ_INDEX_AGE.as_micros() as u64))
+}
+
+#[derive(Default)]
+pub(super) struct Freshness {
+    pub is_log_confirmed: bool,
+    /// The generation of the log that another gateway has confirmed.
+    pub confirmed_generation: Option<u32>,
+    pub next_request_time: Instant,
+    unapplied_read_index: Option<ReadIndex>,
+    /// The time of the newest applied read index.
+    current_time: Option<Instant>,
+}
+
+impl Freshness {
+    pub fn open(store: &mut impl Store) -> io::Result<Self> {
+        let is_log_confirmed =
+            store.is_current() && IS_LOG_CONFIRMED.get(store, [0; 2])?.unwrap_or(true);
+        IS_LOG_CONFIRMED.put(store, [0; 2], &is_log_confirmed)?;
+        Ok(Self {
+            is_log_confirmed,
+            ..Self::default()
+        })
+    }
+}
+
+impl<S: Store> Pool<S> {
+    /// Whether a query sees everything that any gateway had confirmed before `time`, which must not be in
+    /// the future. If not, the next step asks the other gateways.
+    pub fn poll_read(&mut self, time: Instant) -> bool {
+        if self.freshness.next_request_time < time + READ_INDEX_PERIOD {
+            self.freshness.next_request_time = time;
+            self.step_deadline = time;
+        }
+        self.has_applied_log_since(time) && self.unknown_header.is_none()
+    }
+
+    pub(super) fn is_recently_current(&self, now: Instant) -> bool {
+        self.get_leader_index(now).is_some()
+            && self.has_applied_log_since(compute_min_read_time(now))
+    }
+
+    fn has_applied_log_since(&self, time: Instant) -> bool {
+        self.freshness.current_time >= Some(time)
+            && self.freshness.is_log_confirmed
+            && self.book.progress.cursor.is_some()
+            && !self.is_rebuilding()
+    }
+
+    pub(super) fn is_rebuilding(&self) -> bool {
+        let progress = &self.book.progress;
+        progress.is_restoring || progress.generation < self.manifest.parameters.log_generation
+    }
+
+    /// A header is certified after its commit, so a later read index covers it.
+    pub(super) fn has_lost_data(&self) -> bool {
+        !self.is_rebuilding()
+            && (self.unknown_header.as_ref())
+                .is_some_and(|(_, time)| self.freshness.current_time > Some(*time))
+    }
+
+    pub(super) fn advance_read_index(&mut self, now: Instant) {
+        let freshness = &mut self.freshness;
+        if now >= freshness.next_request_time {
+            freshness.next_request_time = now + READ_INDEX_PERIOD;
+            self.replica.request_read_index(now);
+        }
+        // The older one is kept, so that a gateway that is always a little behind reaches one.
+        for read_index in [
+            freshness.unapplied_read_index.take(),
+            self.replica.get_read_index(),
+        ]
+        .into_iter()
+        .flatten()
+        {
+            if read_index.index > self.book.progress.applied.index {
+                freshness.unapplied_read_index.get_or_insert(read_index);
+            } else if freshness.current_time < Some(read_index.time) {
+                freshness.current_time = Some(read_index.time);
+                self.last_leader_contact = Some(now);
+            }
+        }
+    }
+
+    /// Forgets the unknown header once it is no evidence of a loss.
+    pub(super) fn check_unknown_header(&mut self) -> io::Result<()> {
+        let Some(header) = self.unknown_header.as_ref().map(|(header, _)| header.value) else {
+            return Ok(());
+        };
+        let progress = &self.book.progress;
+        // A rebuilt log may have gaps that absent sites fill later.
+        let is_old = progress.generation > 0
+            && progress
+                .cursor
+                .is_some_and(|cursor| header.interval < cursor.interval);
+        if is_old || HEADERS.get(&self.store, [header.interval, 0])? == Some(header) {
+            self.unknown_header = None;
+        }
+        Ok(())
+    }
+
+    pub(super) fn confirm_log(&mut self, now: Instant, is_repeat_due: bool) -> io::Result<()> {
+        let parameters = &self.manifest.parameters;
+        let have_sites_answered = self.entry_sites.have_answered(now, parameters.revision);
+        if have_sites_answered {
+            self.replica.confirm_membership();
+        }
+        let has_evidence = have_sites_answered
+            || self.freshness.confirmed_generation == Some(parameters.log_generation);
+        let is_complete = self.freshness.current_time.is_some()
+            && self.get_leader_index(now).is_some()
+            && self.unknown_header.is_none()
+            && self.price_replicas.find_lost_prices(&self.book).is_none();
+        let was_confirmed = self.freshness.is_log_confirmed;
+        let is_confirmed = !self.has_lost_data() && (was_confirmed || has_evidence && is_complete);
+        if is_confirmed != was_confirmed {
+            self.freshness.is_log_confirmed = is_confirmed;
+            IS_LOG_CONFIRMED.put(&mut self.store, [0; 2], &is_confirmed)?;
+        }
+        if is_repeat_due || is_confirmed != was_confirmed {
+            if let Some((header, _)) = self
+                .unknown_header
+                .as_ref()
+                .filter(|_| self.has_lost_data())
+            {
+                self.links
+                    .send_to_gateways(&PeerMessage::UnknownHeader(header.clone()));
+            } else if is_confirmed && is_complete {
+                self.links
+                    .send_to_gateways(&PeerMessage::ConfirmedGeneration(parameters.log_generation));
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,153 @@
+//! Gateways whose disk or applied state is not the fleet's newest.
+
+use crate::fleet::{Fleet, INTERVAL_S, SITE_COUNT, get_gateway_id};
+use crate::{build_price_list, publish_prices, start_fleet};
+use nexbridge_log::{State, Storage};
+use nexbridge_settlement::gateway::{MemoryStore, Pool};
+use nexbridge_types::{NodeId, Service, ServiceEvent};
+use std::sync::Arc;
+
+/// Never returns gateway 0, through which the tests publish prices.
+fn find_follower(fleet: &Fleet) -> u8 {
+    1 + u8::from(fleet.get_status(0).log == State::Running { leader: Some(1) })
+}
+
+fn isolate_sites(fleet: &mut Fleet, is_isolated: bool) {
+    (0..SITE_COUNT).for_each(|id| fleet.set_isolated(NodeId(id), is_isolated));
+}
+
+#[test]
+fn gateway_that_has_missed_a_commit_answers_no_read() {
+    let mut fleet = start_fleet(20);
+    let index = find_follower(&fleet);
+    fleet.set_isolated(get_gateway_id(index), true);
+    publish_prices(&mut fleet, build_price_list(5, &[(3, Some(7), None)]));
+    let request_time = fleet.now;
+    for _ in 0..10 {
+        assert!(!fleet.get_pool(index).poll_read(request_time));
+        fleet.run_tick();
+    }
+    fleet.set_isolated(get_gateway_id(index), false);
+    assert!((0..200).any(|_| {
+        fleet.run_tick();
+        fleet.get_pool(index).poll_read(request_time)
+    }));
+    let sequence = fleet
+        .get_pool(index)
+        .run_query(|queries| Ok(queries.get_price_sequence()));
+    assert_eq!(sequence.unwrap(), Some(5));
+}
+
+#[test]
+fn restored_gateways_sign_nothing_before_they_reach_a_site() {
+    let mut fleet = start_fleet(21);
+    let backups = [0, 1, 2].map(|index| fleet.get_pool(index).get_store().clone());
+    let next_interval = fleet.get_status(0).next_interval;
+    fleet.run_for(2 * INTERVAL_S);
+    isolate_sites(&mut fleet, true);
+    (0..3)
+        .zip(backups)
+        .for_each(|(index, backup)| fleet.restart_gateway(index, backup));
+    for _ in 0..2 {
+        fleet.run_for(INTERVAL_S);
+        for index in 0..3 {
+            let status = fleet.get_status(index);
+            assert_eq!(
+                (status.next_interval, status.is_current),
+                (next_interval, false)
+            );
+        }
+        // A restart without a reboot does not make the backup trustworthy.
+        for index in 0..3 {
+            let mut store = fleet.get_pool(index).get_store().clone();
+            store.set_current(true);
+            fleet.restart_gateway(index, store);
+        }
+    }
+    isolate_sites(&mut fleet, false);
+    fleet.run_for(10);
+    assert!((0..3).all(|index| fleet.get_status(index).has_lost_data));
+}
+
+#[test]
+fn pools_that_restart_empty_within_their_sessions_start_no_second_history() {
+    let mut fleet = start_fleet(22);
+    for index in 0..3 {
+        let (id, now) = (get_gateway_id(index), fleet.now);
+        let manifest = Arc::new(fleet.manifest.clone());
+        let mut pool = Pool::new(
+            now,
+            manifest,
+            id,
+            &fleet.secrets[&id],
+            [index; 32],
+            MemoryStore::default(),
+        )
+        .unwrap();
+        for neighbor in fleet.manifest.build_node_manifest(id).unwrap().neighbors {
+            pool.handle_event(
+                now,
+                &ServiceEvent::LinkUp {
+                    peer: neighbor.id,
+                    is_new_session: true,
+                },
+            );
+        }
+        fleet.pools.insert(id, pool);
+    }
+    fleet.run_for(INTERVAL_S);
+    for index in 0..3 {
+        let status = fleet.get_status(index);
+        assert_eq!((status.next_interval, status.has_lost_data), (None, true));
+    }
+}
+
+#[test]
+fn store_of_another_fleet_is_refused() {
+    let mut fleet = start_fleet(23);
+    let (id, store) = (get_gateway_id(0), fleet.get_pool(0).get_store().clone());
+    fleet.manifest.parameters.fleet_id = [1; 16];
+    let pool = Pool::new(
+        fleet.now,
+        Arc::new(fleet.manifest),
+        id,
+        &fleet.secrets[&id],
+        [0; 32],
+        store,
+    );
+    assert!(pool.is_err_and(|error| error.to_string().contains("another fleet")));
+}
+
+#[test]
+fn gateway_that_cannot_apply_the_log_sends_its_sites_to_the_others() {
+    let mut fleet = start_fleet(24);
+    let index = find_follower(&fleet);
+    let (now, old_manifest) = (fleet.now, Arc::new(fleet.manifest.clone()));
+    fleet.revise_manifest(|_| {});
+    // The next period has the weights of a revision that this gateway lacks.
+    fleet
+        .get_pool(index)
+        .set_manifest(now, old_manifest)
+        .unwrap();
+    fleet.run_for(4 * INTERVAL_S);
+    assert!(!fleet.get_status(index).is_current);
+    fleet.assert_settled();
+}
+
+#[test]
+fn log_that_a_rebuild_has_replaced_counts_as_corrupt() {
+    let mut fleet = start_fleet(25);
+    let mut store = fleet.get_pool(2).get_store().clone();
+    (0..3).for_each(|index| fleet.restart_gateway(index, MemoryStore::default()));
+    fleet.revise_manifest(|manifest| manifest.parameters.log_generation = 1);
+    fleet.run_for(INTERVAL_S);
+    store
+        .write_state(&fleet.get_pool(2).get_store().read_state().unwrap())
+        .unwrap();
+    fleet.restart_gateway(2, store);
+    let now = fleet.now;
+    assert_eq!(
+        fleet.get_pool(2).run_step(now).unwrap_err().kind(),
+        std::io::ErrorKind::InvalidData
+    );
+}

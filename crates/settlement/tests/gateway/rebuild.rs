@@ -1,0 +1,182 @@
+//! What a rebuilt log recovers besides the present members' receipts, and what it waits for.
+
+use crate::fleet::{Fleet, INTERVAL_S, SITE_COUNT};
+use crate::{
+    assert_rebuild_is_needed_and_suffices, build_price_list, list_headers, publish_prices,
+    start_fleet,
+};
+use nexbridge_settlement::gateway::MemoryStore;
+use nexbridge_types::NodeId;
+use nexbridge_types::manifest::FormerMember;
+
+fn empty_gateways(fleet: &mut Fleet) {
+    (0..3).for_each(|index| fleet.restart_gateway(index, MemoryStore::default()));
+}
+
+fn rebuild_log(fleet: &mut Fleet) {
+    empty_gateways(fleet);
+    fleet.revise_manifest(|manifest| manifest.parameters.log_generation += 1);
+    fleet.run_for(2 * INTERVAL_S);
+}
+
+fn remove_site(fleet: &mut Fleet, id: NodeId) {
+    fleet.set_isolated(id, false);
+    fleet.sites.remove(&id);
+    fleet.revise_manifest(|manifest| {
+        let member = manifest
+            .members
+            .remove(manifest.find_member_index(id).unwrap());
+        let last_revision = manifest.parameters.revision - 1;
+        manifest.former_members.push(FormerMember {
+            member,
+            last_revision,
+        });
+        manifest.links.retain(|(a, b)| *a != id && *b != id);
+    });
+}
+
+#[test]
+fn confirmed_prices_survive_a_restart_of_every_site() {
+    let mut fleet = start_fleet(30);
+    publish_prices(&mut fleet, build_price_list(5, &[(4, Some(9), None)]));
+    (0..SITE_COUNT).for_each(|id| fleet.restart_site(NodeId(id)));
+    empty_gateways(&mut fleet);
+    assert_rebuild_is_needed_and_suffices(&mut fleet);
+    assert_eq!(list_headers(&fleet)[4].energy_price.0, 9);
+}
+
+#[test]
+fn restored_header_replaces_the_prices_of_a_backup() {
+    let mut fleet = start_fleet(31);
+    publish_prices(&mut fleet, build_price_list(5, &[(2, Some(5), None)]));
+    fleet.run_for(INTERVAL_S);
+    let backups = [0, 1, 2].map(|index| fleet.get_pool(index).get_store().clone());
+    publish_prices(&mut fleet, build_price_list(6, &[(4, Some(9), None)]));
+    fleet.run_for(2 * INTERVAL_S);
+    for id in (0..SITE_COUNT).map(NodeId) {
+        fleet.sites.get_mut(&id).unwrap().log_replicas.clear();
+        fleet.restart_site(id);
+    }
+    (0..3)
+        .zip(backups)
+        .for_each(|(index, backup)| fleet.restart_gateway(index, backup));
+    assert_rebuild_is_needed_and_suffices(&mut fleet);
+    assert!(
+        list_headers(&fleet)[4..]
+            .iter()
+            .all(|header| header.energy_price.0 == 9)
+    );
+}
+
+#[test]
+fn receipts_of_a_retired_site_survive() {
+    let mut fleet = start_fleet(32);
+    fleet.run_for(4 * INTERVAL_S);
+    remove_site(&mut fleet, NodeId(3));
+    fleet.run_for(INTERVAL_S);
+    let list_receipts = |fleet: &mut Fleet| {
+        [0, 1].map(|period| {
+            let page = fleet
+                .get_pool(0)
+                .run_query(|queries| queries.list_period_receipts(period, NodeId(3), 1));
+            page.unwrap().unwrap().0[0].acknowledgement.value
+        })
+    };
+    let expected = list_receipts(&mut fleet);
+    assert_eq!(
+        expected.map(|acknowledgement| acknowledgement.site),
+        [NodeId(3); 2]
+    );
+    rebuild_log(&mut fleet);
+    assert_eq!(list_receipts(&mut fleet), expected);
+}
+
+#[test]
+fn header_that_only_an_absent_entry_site_holds_is_not_issued_again() {
+    let mut fleet = start_fleet(33);
+    (1..SITE_COUNT).for_each(|id| fleet.set_isolated(NodeId(id), true));
+    fleet.run_for(INTERVAL_S);
+    let expected = fleet.sites[&NodeId(0)]
+        .headers
+        .values()
+        .last()
+        .unwrap()
+        .value;
+    empty_gateways(&mut fleet);
+    (0..SITE_COUNT).for_each(|id| fleet.set_isolated(NodeId(id), id == 0));
+    rebuild_log(&mut fleet);
+    assert_eq!(fleet.get_status(1).awaited_sites, [NodeId(0)]);
+    fleet.set_isolated(NodeId(0), false);
+    fleet.run_for(3 * INTERVAL_S);
+    assert_eq!(
+        fleet.sites[&NodeId(1)].headers[&expected.interval].value,
+        expected
+    );
+    fleet.assert_settled();
+}
+
+/// Returns a rebuilt fleet in which the absent site 1 has saved a receipt that its neighbor 3 has only filed.
+fn rebuild_without_site_1() -> Fleet {
+    let mut fleet = start_fleet(34);
+    fleet.set_isolated(NodeId(5), true);
+    fleet.run_for(5);
+    assert_eq!(
+        [1, 3].map(|id| fleet.sites[&NodeId(id)].get_last().unwrap().sequence),
+        [3, 2]
+    );
+    fleet.set_isolated(NodeId(1), true);
+    fleet.set_isolated(NodeId(5), false);
+    rebuild_log(&mut fleet);
+    fleet.run_for(15);
+    let status = fleet.get_status(0);
+    assert_eq!(
+        (status.is_current, status.awaited_sites),
+        (true, vec![NodeId(1)])
+    );
+    assert_eq!(
+        [3, 7].map(|id| fleet.sites[&NodeId(id)].get_last().unwrap().sequence),
+        [2, 5]
+    );
+    fleet
+}
+
+#[test]
+fn only_the_neighbor_waits_for_a_site_that_may_have_saved_their_record() {
+    let mut fleet = rebuild_without_site_1();
+    fleet.set_isolated(NodeId(1), false);
+    fleet.run_for(2 * INTERVAL_S);
+    fleet.assert_settled();
+}
+
+#[test]
+fn removal_of_the_absent_site_ends_the_wait() {
+    let mut fleet = rebuild_without_site_1();
+    remove_site(&mut fleet, NodeId(1));
+    fleet.run_for(INTERVAL_S);
+    assert_eq!(fleet.sites[&NodeId(3)].get_last().unwrap().sequence, 6);
+}
+
+#[test]
+fn second_loss_within_a_generation_is_restored() {
+    let mut fleet = start_fleet(35);
+    rebuild_log(&mut fleet);
+    empty_gateways(&mut fleet);
+    fleet.run_for(3 * INTERVAL_S);
+    fleet.assert_settled();
+}
+
+#[test]
+fn restoration_continues_below_a_receipt_that_the_site_lacks() {
+    let mut fleet = start_fleet(36);
+    fleet.run_for(4 * INTERVAL_S);
+    fleet.sites.get_mut(&NodeId(3)).unwrap().saved.remove(&5);
+    rebuild_log(&mut fleet);
+    let page = fleet
+        .get_pool(0)
+        .run_query(|queries| queries.list_period_receipts(0, NodeId(3), 1));
+    let acknowledgement = page.unwrap().unwrap().0[0].acknowledgement.value;
+    assert_eq!(
+        (acknowledgement.site, acknowledgement.sequence),
+        (NodeId(3), 4)
+    );
+}
