@@ -13,3 +13,7 @@ the timeout, and it falls when none is left. Commissioning checks the timeout th
 
 **Cost and limits.** A slow device holds the power of a crashed site for 3 to 4 s. The first two slow writes can still
 let the timer expire.
+
+**Open.** The tester's case with plain addresses failed in 1 of 9 runs after the fix: the fleet was over 5% short for 2% of
+the time, with a timeout of 3 s. That run has no trace. In the other eight, writes were at most 1.3 s apart. The likely
+cause is that the fast sites' offers move the slow site's assignment by 250 kW between two writes, as they do in 0.2.0.

@@ -199,6 +199,10 @@ impl Control {
             // The factor keeps a whole number from rounding down after an inexact division.
             value = map.get_scale_factor(point)?.encode(value) * (1.0 + 4.0 * f64::EPSILON);
         }
+        if assignment.value == Value::WatchdogSeconds {
+            // A timeout that is rounded down could expire between two writes, or be 0, which turns it off.
+            value = (value * (1.0 - 16.0 * f64::EPSILON)).ceil();
+        }
         Ok((map.find_address(point)?, point.encode_registers(value)))
     }
 }

@@ -199,3 +199,13 @@ fn charge_slightly_above_100_percent_counts_as_full() {
         );
     }
 }
+
+#[test]
+fn revert_timeout_is_rounded_up_to_the_step_of_its_register() {
+    let timer = "{ model = 704, address = 31, type = 'uint32', factor = 60 }";
+    let text =
+        format!("extends = 'sunspec-704'\nstart = [{{ point = {timer}, value = 'watchdog_s' }}]");
+    let mut bench = Bench::new(DeviceDescription::parse(&text).unwrap(), false);
+    bench.collect_readings(3);
+    assert_eq!(bench.driver.status.watchdog, Some(Duration::from_secs(60)));
+}

@@ -3,8 +3,14 @@
 use super::*;
 use nexbridge_types::inverter::Cause;
 
+/// Returns a site without a profile that has learned its inverter's timing.
 fn build_ideal_bench() -> Bench {
-    Bench::new(build_parameters(Inverter::IDEAL, 1), None)
+    let mut bench = Bench::new(build_parameters(Inverter::IDEAL, 1), None);
+    for share in [0.9, -0.9] {
+        bench.set_share(share);
+        bench.run(10.0);
+    }
+    bench
 }
 
 #[test]
@@ -31,9 +37,9 @@ fn frozen_meter_counts_as_no_reading_until_it_recovers() {
 #[test]
 fn rounding_to_a_coarse_setpoint_step_is_no_fault() {
     let mut bench = build_ideal_bench();
-    bench.alter_write = |power| Power(power.0 / 20_000 * 20_000);
     bench.alter_reading = |reading| reading.power_step = Power(20_000);
     bench.run(12.0);
+    bench.alter_write = |power| Power(power.0 / 20_000 * 20_000);
     for share in [0.015, 0.43, -0.43, 0.0, 0.91] {
         bench.set_share(share);
         let time_s = bench.measure_time_until(12.0, |bench| bench.get_condition() == IN_SERVICE);
@@ -45,10 +51,6 @@ fn rounding_to_a_coarse_setpoint_step_is_no_fault() {
 fn limit_within_a_deadband_is_lifted() {
     let mut bench = build_ideal_bench();
     bench.alter_write = |power| Power(power.0 * i64::from(power.0.abs() >= 15_000));
-    for share in [0.9, -0.9] {
-        bench.set_share(share);
-        bench.run(10.0);
-    }
     let mut limits = bench.device.get_learned_limits();
     limits.max_discharge_w = Some(Power::ZERO);
     bench.device.restore_limits(limits);
