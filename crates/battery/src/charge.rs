@@ -46,9 +46,18 @@ impl ChargeOffset {
     /// For the owner's own commands, which run without the mesh.
     pub(crate) const ZERO: Self = Self(0.0);
 
-    /// The offset depends on the key alone, so averaging over restarts does not remove it.
+    /// Returns the offset of a site whose first key is `secret`.
     pub fn from_secret(secret: &SecretKey) -> Self {
-        let [a, b, c, d, sign, ..] = secret.derive_secret("nexbridge v1 charge offset");
+        Self::from_seed(Self::derive_seed(secret))
+    }
+
+    pub fn derive_seed(secret: &SecretKey) -> [u8; 32] {
+        secret.derive_secret("nexbridge v1 charge offset")
+    }
+
+    /// A site must keep one `seed`, or averaging removes the offset.
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        let [a, b, c, d, sign, ..] = seed;
         let fraction = f64::from(u32::from_le_bytes([a, b, c, d])) / f64::from(u32::MAX);
         let magnitude = MIN_CHARGE_OFFSET_PERCENT
             + fraction * (MAX_CHARGE_OFFSET_PERCENT - MIN_CHARGE_OFFSET_PERCENT);

@@ -22,4 +22,5 @@ pub use event_loop::{EventLoop, Machine, Peripherals, Socket};
 pub use handle::{QueueError, RuntimeHandle};
 pub use runtime::{Runtime, RuntimeOptions};
 pub use signals::list_termination_signals;
+pub use state_file::StateFile;
 pub use stop::{StopHandle, UnconfirmedOrder};

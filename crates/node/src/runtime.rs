@@ -43,7 +43,7 @@ pub struct RuntimeOptions {
     pub manifest: NodeManifest,
     pub listen: SocketAddr,
     /// `None` at a gateway.
-    pub battery: Option<DriverOptions>,
+    pub battery: Option<(DriverOptions, ChargeOffset)>,
     /// `None` at a gateway, and at a site that has not been commissioned.
     pub profile: Option<InverterProfile>,
     pub data_directory: PathBuf,
@@ -108,9 +108,10 @@ impl Runtime {
         let event_loop = EventLoop::start(now, node, &mut machine);
         let poll = Poll::new()?;
         let socket = MeshSocket::bind(listen, poll.registry(), SOCKET_TOKEN)?;
-        let offset = ChargeOffset::from_secret(&secret);
         let battery = battery
-            .map(|options| BatteryDriver::new(options, offset, poll.registry(), BATTERY_TOKEN))
+            .map(|(options, offset)| {
+                BatteryDriver::new(options, offset, poll.registry(), BATTERY_TOKEN)
+            })
             .transpose()?;
         let mut signals = Signals::new(list_termination_signals())?;
         poll.registry()

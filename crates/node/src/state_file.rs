@@ -6,7 +6,7 @@ use serde::de::DeserializeOwned;
 use std::marker::PhantomData;
 use std::path::PathBuf;
 
-pub(crate) struct StateFile<T>(DurableFile, PhantomData<T>);
+pub struct StateFile<T>(DurableFile, PhantomData<T>);
 
 impl<T: Serialize + DeserializeOwned> StateFile<T> {
     pub fn new(path: PathBuf) -> Self {

@@ -5,6 +5,7 @@ pub mod battery_report;
 pub mod capture;
 pub mod control;
 mod owner_service;
+mod privacy_seeds;
 mod process;
 pub mod profile;
 mod settings;

@@ -3,11 +3,13 @@
 use crate::battery_report::BatteryReport;
 use crate::control::{ControlServer, get_device};
 use crate::owner_service::OwnerService;
+use crate::privacy_seeds::PrivacySeeds;
 use crate::profile::{get_profile_path, load_profile};
 use crate::settings::SettingsStore;
 use anyhow::{Result, ensure};
 use nexbridge_audit::AuditService;
-use nexbridge_battery::{BlockingDriver, DriverOptions};
+use nexbridge_battery::{BlockingDriver, ChargeOffset, DriverOptions};
+use nexbridge_dispatch::StatusNoise;
 use nexbridge_fleet::update::{ManifestService, ManifestStore};
 use nexbridge_ledger::{LedgerOptions, LedgerService};
 use nexbridge_membership::MembershipService;
@@ -46,6 +48,7 @@ pub fn run_site(options: SiteOptions) -> Result<()> {
     let locked_directory = lock_data_directory(&options.data_directory)?;
     let settings_store = SettingsStore::new(&options.data_directory, &options.key_path);
     let settings = settings_store.load_settings()?;
+    let seeds = PrivacySeeds::load_or_create(&secret, &options.key_path, &options.data_directory);
     let manifest_store = ManifestStore::open_site(installed_manifest, &options.data_directory);
     let manifest = manifest_store.get_node_manifest();
 
@@ -54,7 +57,10 @@ pub fn run_site(options: SiteOptions) -> Result<()> {
         secret: secret.clone(),
         manifest: manifest.clone(),
         listen: options.listen,
-        battery: Some(options.battery),
+        battery: Some((
+            options.battery,
+            ChargeOffset::from_seed(seeds.charge_offset),
+        )),
         profile: load_profile(&get_profile_path(&options.key_path))?,
         data_directory: options.data_directory.clone(),
         clock_offset_path: options.clock_offset_path,
@@ -64,6 +70,10 @@ pub fn run_site(options: SiteOptions) -> Result<()> {
         let handle = handle.clone();
         move || handle.wake()
     };
+    handle.submit(move |node, _| {
+        let controller = node.get_controller_mut().expect("a site has a controller");
+        controller.set_status_noise(StatusNoise::from_seed(seeds.status_noise));
+    })?;
     if let Some(tap) = options.plaintext_tap {
         handle.submit(|node, _| node.set_plaintext_tap(tap))?;
     }

@@ -28,7 +28,14 @@ pub struct StatusNoise([f64; SustainedPeriod::ALL.len()]);
 
 impl StatusNoise {
     pub fn from_secret(secret: &SecretKey) -> Self {
-        let bytes = secret.derive_secret("nexbridge v1 sustainable power noise");
+        Self::from_seed(Self::derive_seed(secret))
+    }
+
+    pub fn derive_seed(secret: &SecretKey) -> [u8; 32] {
+        secret.derive_secret("nexbridge v1 sustainable power noise")
+    }
+
+    pub fn from_seed(bytes: [u8; 32]) -> Self {
         let (pairs, _) = bytes.as_chunks();
         Self(std::array::from_fn(|index| {
             f64::from(i16::from_le_bytes(pairs[index])) / -f64::from(i16::MIN)
