@@ -27,7 +27,7 @@ use nexbridge_audit::AuditService;
 use nexbridge_fleet::update::{ManifestService, ManifestStore};
 use nexbridge_membership::MembershipService;
 use nexbridge_node::{
-    Runtime, RuntimeOptions, build_background_executor, read_clock, read_wall_clock,
+    Runtime, RuntimeOptions, StateFile, build_background_executor, read_clock, read_wall_clock,
 };
 use nexbridge_types::{Manifest, NodeId, SecretKey};
 use state::{GatewayState, RoundObserver, StorageRequest};
@@ -94,7 +94,7 @@ pub fn run_gateway(options: GatewayOptions) -> Result<()> {
         grid_meter::start_grid_meter(address, view.get_audit_handle())?;
     }
     let audited_manifests = manifests.clone();
-    runtime.add_service(Box::new(AuditService::for_gateway(
+    let mut audit = AuditService::for_gateway(
         read_clock(),
         (&manifest, &options.secret),
         runtime.get_sum_history(),
@@ -103,7 +103,14 @@ pub fn run_gateway(options: GatewayOptions) -> Result<()> {
             (audited_manifests.get_manifest()).expect("a gateway has the full manifest")
         }),
         view.get_audit_handle(),
-    )));
+    );
+    let verdict_file = StateFile::new(options.data_directory.join("verdicts.json"));
+    audit.restore_verdicts(
+        read_clock(),
+        verdict_file.read_value().unwrap_or_default(),
+        Box::new(move |verdicts| verdict_file.write_value(&verdicts.to_vec())),
+    );
+    runtime.add_service(Box::new(audit));
     let (pool_service, pool) = settlement::start_pool(
         id,
         options.secret,
