@@ -2,6 +2,7 @@
 
 mod admission;
 mod alarms;
+mod coarse_power;
 mod commands;
 mod events;
 mod integrity;

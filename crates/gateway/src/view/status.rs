@@ -1,6 +1,7 @@
 //! The status and the outage list that follow from a view.
 
 use super::alarms::list_alarms;
+use super::coarse_power::coarsen_power;
 use super::integrity::add_audit_status;
 use super::{FleetView, Round};
 use crate::api::{
@@ -138,7 +139,7 @@ impl FleetView {
     fn build_sustainable_power(&self, now: Instant, report: &RoundReport) -> SustainablePower {
         let get_power_w = |period: SustainedPeriod, limit_w: Option<i64>| {
             let (power, received_at) = self.sustainable_powers[period as usize]?;
-            let power_w = round_power(power.min(Power(limit_w?)));
+            let power_w = round_power(coarsen_power(power, Power(limit_w?), report.site_count));
             (now - received_at <= MAX_SUSTAINABLE_POWER_AGE).then_some(power_w)
         };
         let discharge_w = get_power_w(
