@@ -1,5 +1,7 @@
 //! `nexbridge history`.
 
+mod merge;
+
 use anyhow::{Context, Result, ensure};
 use nexbridge_gateway::api::HistoryTable;
 use nexbridge_gateway::quantity::parse_time;
@@ -48,15 +50,44 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         Table::Scores => HistoryTable::Scores,
     };
     let (client, best_index, best) = arguments.connection.select_gateway()?;
-    // The gateways' histories differ slightly, so successive exports must come from the same one.
+    // The gateways' histories differ slightly, so successive exports must prefer the same one.
     let statuses = client.fetch_all_statuses().into_iter().enumerate();
-    let (index, status) = statuses
+    let mut sources: Vec<_> = statuses
         .filter_map(|(index, status)| Some((index, status.ok()?)))
-        .find(|(_, status)| status.fleet_id == best.fleet_id)
-        .unwrap_or((best_index, best));
+        .filter(|(_, status)| status.fleet_id == best.fleet_id)
+        .collect();
+    if sources.is_empty() {
+        sources.push((best_index, best));
+    }
+    let (index, status) = &sources[0];
     log::info!("exporting the history of gateway {}", status.gateway);
-    (client.export_history(index, table, range_ms.clone(), &mut StandardOutput))
-        .context("the export is incomplete")?;
+    let outcome =
+        if sources.len() > 1 && matches!(table, HistoryTable::Power | HistoryTable::Scores) {
+            std::thread::scope(|scope| {
+                let (mut exports, mut threads) = (Vec::new(), Vec::new());
+                for (index, _) in &sources {
+                    let (reader, mut writer) = std::io::pipe()?;
+                    let (client, range_ms) = (&client, range_ms.clone());
+                    exports.push(reader);
+                    threads.push(scope.spawn(move || {
+                        client.export_history(*index, table, range_ms, &mut writer)
+                    }));
+                }
+                merge::merge_exports(table, exports, StandardOutput)?;
+                for (thread, (source_index, source)) in threads.into_iter().zip(&sources) {
+                    match thread.join().expect("an export does not panic") {
+                        Err(error) if source_index != index => {
+                            log::warn!("gateway {} cannot fill gaps: {error:#}", source.gateway);
+                        }
+                        outcome => outcome?,
+                    }
+                }
+                Ok(())
+            })
+        } else {
+            client.export_history(*index, table, range_ms.clone(), &mut StandardOutput)
+        };
+    outcome.context("the export is incomplete")?;
     let stored_until_ms = status.fleet_time_ms as i64 - (1e3 * status.history_lag_s) as i64;
     ensure!(
         status.history_lag_s <= MAX_HISTORY_LAG_S || range_ms.end <= stored_until_ms,
