@@ -1,6 +1,6 @@
 //! The CSV file of `prices import`.
 
-use super::start_time::{StartTime, select_rival_format};
+use super::start_time::{Conventions, StartTime};
 use jiff::tz::TimeZone;
 use nexbridge_settlement::gateway::PriceChange;
 use nexbridge_settlement::{Price, Schedule};
@@ -88,13 +88,13 @@ pub fn read_price_file(
     let texts = read_columns(path, COLUMNS, MAX_ROW_COUNT, |row| {
         Ok(row.get_text("start_time").to_owned())
     })?;
-    let rival_format = select_rival_format(&texts);
+    let conventions = Conventions::from_texts(&texts);
     let mut rows = BTreeMap::new();
     let mut previous_time = None;
     read_columns(path, COLUMNS, MAX_ROW_COUNT, |row| {
         let energy_price = parse_price_cell(row, PriceKind::Energy)?;
         let throughput_price = parse_price_cell(row, PriceKind::Throughput)?;
-        let start = StartTime::parse_with_format(row.get_text("start_time"), zone, rival_format)
+        let start = StartTime::parse_with_format(row.get_text("start_time"), zone, conventions)
             .map_err(|reason| row.reject_value("start_time", reason))?;
         // A list in local time has the repeated hour twice, in order.
         let time = if previous_time >= Some(start.earlier) {
@@ -269,5 +269,24 @@ mod tests {
                 assert!(message.contains(expected), "{text}: {message}");
             }
         }
+    }
+
+    #[test]
+    fn prices_in_a_subunit_are_refused() {
+        for header in [
+            "Price (¢/kWh)",
+            "price_per_kwh\n,CTS/kWh",
+            "price_per_kwh\n,GBX/kWh",
+        ] {
+            let text = format!("start_time,{header}\n2027-10-31T00:00Z,12.5\n");
+            assert!(read_changes(&text, false).is_err(), "{header}");
+        }
+    }
+
+    #[test]
+    fn row_that_cannot_be_a_period_shows_that_the_file_has_offsets() {
+        let text = "start_time,price_per_mwh\n2027-10-31 04:00-05:00,1\n2027-10-31 05:00-05:00,2\n";
+        let expected = vec![(36, Some(1_000)), (40, Some(2_000))];
+        assert_eq!(read_changes(text, false), Ok(expected));
     }
 }

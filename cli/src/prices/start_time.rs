@@ -27,7 +27,7 @@ fn parse_local_time(text: &str, date_format: &str) -> Option<DateTime> {
     })
 }
 
-pub fn select_rival_format(texts: &[String]) -> Option<&'static str> {
+fn select_rival_format(texts: &[String]) -> Option<&'static str> {
     let has_only_reading = |format, other| {
         texts.iter().any(|text| {
             parse_local_time(text, format).is_some() && parse_local_time(text, other).is_none()
@@ -44,25 +44,51 @@ pub fn select_rival_format(texts: &[String]) -> Option<&'static str> {
     }
 }
 
-/// Whether `text` may be a period such as `2027-01-31 01:00-02:00`, whose end reads like a UTC offset.
-fn is_possible_period(text: &str, zone: Option<&TimeZone>) -> bool {
-    let Some((start_text, end_text)) = text.rsplit_once('-') else {
-        return false;
-    };
-    let (Ok(pieces), Ok(timestamp)) = (Pieces::parse(text), text.parse()) else {
-        return false;
-    };
-    let (Some(start), Some(offset)) = (pieces.time(), pieces.to_numeric_offset()) else {
-        return false;
-    };
+/// What the end of a text such as `2027-01-31 01:00-02:00` means.
+#[derive(PartialEq)]
+enum Suffix {
+    Offset,
+    PeriodEnd,
+    Ambiguous,
+}
+
+/// Returns `None` unless `text` ends like a negative UTC offset.
+fn classify_suffix(text: &str, zone: Option<&TimeZone>) -> Option<Suffix> {
+    let (start_text, end_text) = text.rsplit_once('-')?;
+    let (pieces, timestamp) = (Pieces::parse(text).ok()?, text.parse().ok()?);
+    let (start, offset) = (pieces.time()?, pieces.to_numeric_offset()?);
     if offset.seconds() < MIN_OFFSET_S {
-        return true;
+        return Some(Suffix::PeriodEnd);
     }
+    let end: Time = end_text.parse().ok().filter(|_| start_text.contains(':'))?;
     // Both ends of a period have the same format, and a space precedes them.
     let has_period_format = (start_text.rsplit_once(' '))
         .is_some_and(|(_, time_text)| time_text.len() == end_text.len());
-    let is_ascending = (end_text.parse::<Time>()).is_ok_and(|end| end > start || end == Time::MIN);
-    has_period_format && is_ascending && zone.is_none_or(|zone| zone.to_offset(timestamp) != offset)
+    let is_ascending = end > start || end == Time::MIN;
+    if has_period_format
+        && is_ascending
+        && zone.is_none_or(|zone| zone.to_offset(timestamp) != offset)
+    {
+        return Some(Suffix::Ambiguous);
+    }
+    Some(Suffix::Offset)
+}
+
+/// What the unambiguous times of a file show about its other times.
+#[derive(Clone, Copy)]
+pub struct Conventions {
+    rival_format: Option<&'static str>,
+    has_offsets: bool,
+}
+
+impl Conventions {
+    pub fn from_texts(texts: &[String]) -> Self {
+        Self {
+            rival_format: select_rival_format(texts),
+            has_offsets: (texts.iter())
+                .any(|text| classify_suffix(text, None) == Some(Suffix::Offset)),
+        }
+    }
 }
 
 /// The two differ for a local time that occurs twice, at the end of daylight saving time.
@@ -74,15 +100,18 @@ pub struct StartTime {
 
 impl StartTime {
     pub fn parse(text: &str, zone: Option<&TimeZone>) -> Result<Self, &'static str> {
-        Self::parse_with_format(text, zone, select_rival_format(&[text.to_owned()]))
+        Self::parse_with_format(text, zone, Conventions::from_texts(&[text.to_owned()]))
     }
 
     pub fn parse_with_format(
         text: &str,
         zone: Option<&TimeZone>,
-        rival_format: Option<&str>,
+        conventions: Conventions,
     ) -> Result<Self, &'static str> {
-        if is_possible_period(text, zone) {
+        let suffix = classify_suffix(text, zone);
+        if suffix == Some(Suffix::PeriodEnd)
+            || suffix == Some(Suffix::Ambiguous) && !conventions.has_offsets
+        {
             return Err(
                 "may be a period instead of a time with a UTC offset; remove the period's end, or put a T between the date and the time",
             );
@@ -94,7 +123,7 @@ impl StartTime {
                 later: time,
             });
         }
-        let mut formats = DATE_FORMATS.into_iter().chain(rival_format);
+        let mut formats = DATE_FORMATS.into_iter().chain(conventions.rival_format);
         let local = (text.parse().ok())
             .or_else(|| formats.find_map(|format| parse_local_time(text, format)))
             .filter(|local: &DateTime| local.year() >= 1970)

@@ -90,3 +90,32 @@ fn repeated_upgrade_refuses_another_price() {
     fleet.run("fleet upgrade --throughput-price-per-kwh 0.02");
     fleet.assert_refused("fleet upgrade --throughput-price-per-kwh 0", "prices set");
 }
+
+#[test]
+fn gateway_whose_key_the_mesh_lacks_confirms_no_revision() {
+    let fleet = TestFleet::create(5, "--gateways 2");
+    fleet.run("fleet up");
+    fleet.stop_process("g0");
+    let [address, http_address] =
+        [20, 0].map(|offset| format!("127.0.0.1:{}", fleet.first_port + offset));
+    fleet.run(&format!("site init new --id g0 --address {address}"));
+    fleet.run("fleet rekey new/g0.enrollment --no-publish");
+    let mut processes = nexbridge_fleet::ProcessSet::new().unwrap();
+    let gateway = fleet.build_command(&format!(
+        "gateway --key new/g0.key --manifest fleet/fleet.manifest --data fleet/data/g0 --listen {address} --http {http_address}"
+    ));
+    processes.spawn("g0", gateway).unwrap();
+    let client = fleet.create_client(0..1);
+    wait_until("g0 answers", || client.fetch_best_status().is_ok());
+    let publish_to_g0 = format!("fleet publish --url http://{http_address}");
+    fleet.assert_refused(&publish_to_g0, "no neighbor has accepted");
+    fleet.run("fleet publish");
+    wait_until("g0 confirms the revision", || {
+        fleet
+            .build_command(&publish_to_g0)
+            .output()
+            .unwrap()
+            .status
+            .success()
+    });
+}

@@ -36,7 +36,9 @@ pub fn read_text(path: &Path) -> Result<String, FileError> {
 
 /// Converts `Capacity (kWh)` to `capacity_kwh`, and `Initial SoC (%)` to `initial_soc_percent`.
 pub fn normalize_name(name: &str) -> String {
-    let name = name.replace('%', " percent ");
+    let name = name
+        .replace('%', " percent ")
+        .replace(['¢', '￠'], " cent ");
     let words = name.split(|character: char| !character.is_alphanumeric());
     let words: Vec<_> = words.filter(|word| !word.is_empty()).collect();
     words.join("_").to_lowercase()
@@ -184,8 +186,7 @@ impl<'a> Table<'a> {
 
 /// Removes the currency from a unit such as `EUR/MWh` or `$/kWh`. A subunit such as `ct` stays.
 fn strip_currency(unit: &str) -> &str {
-    let is_code =
-        |text: &str| text.len() == 3 && text.bytes().all(|byte| byte.is_ascii_uppercase());
+    let is_code = |text: &str| iso_currency::Currency::from_code(text).is_some();
     match unit.split_once('/') {
         Some((currency, unit))
             if is_code(currency.trim()) || ["$", "€", "£", "¥"].contains(&currency.trim()) =>

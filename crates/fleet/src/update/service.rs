@@ -107,6 +107,7 @@ impl Service for ManifestService {
                 peer,
                 is_new_session,
             } => {
+                self.store.record_link();
                 self.replicator
                     .handle_link_change(peer, true, is_new_session);
             }

@@ -150,6 +150,7 @@ struct Shared {
     operator_key_history: Mutex<Vec<SignerKey>>,
     log_revision: AtomicU64,
     has_unstored_updates: AtomicBool,
+    has_had_link: AtomicBool,
     wake: OnceLock<Box<dyn Fn() + Send + Sync>>,
 }
 
@@ -211,6 +212,7 @@ impl ManifestStore {
         Self(Arc::new(Shared {
             log_revision: AtomicU64::new(log.revision),
             has_unstored_updates: AtomicBool::new(false),
+            has_had_link: AtomicBool::new(false),
             log: Mutex::new(log),
             writer: Mutex::default(),
             current: Mutex::new(current),
@@ -230,6 +232,15 @@ impl ManifestStore {
 
     pub(super) fn get_operator_key_history(&self) -> Vec<SignerKey> {
         lock(&self.0.operator_key_history).clone()
+    }
+
+    /// Whether any neighbor has accepted the key of this process.
+    pub fn has_had_link(&self) -> bool {
+        self.0.has_had_link.load(Ordering::Acquire)
+    }
+
+    pub(super) fn record_link(&self) {
+        self.0.has_had_link.store(true, Ordering::Release);
     }
 
     /// The newest revision whose update this node has.

@@ -22,6 +22,8 @@ use std::sync::mpsc::SyncSender;
 use std::sync::{Arc, Mutex, MutexGuard};
 use tokio::sync::{broadcast, oneshot};
 
+/// For the handshakes of a gateway that has just started.
+const FIRST_LINK_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(5);
 const CERTIFICATE_WARNING_MS: u64 = 14 * 86_400_000;
 
 /// An item of the server-sent event stream.
@@ -97,6 +99,12 @@ impl GatewayState {
     /// that removed it, so it must confirm no later one.
     pub fn submit_manifest_update(&self, update: &[u8]) -> anyhow::Result<u64> {
         let revision = self.manifests.submit_update(update)?;
+        anyhow::ensure!(
+            nexbridge_fleet::host::wait_until(FIRST_LINK_TIMEOUT, || Ok(self
+                .manifests
+                .has_had_link()))?,
+            "no neighbor has accepted this gateway's key since its start, so it cannot forward revision {revision}"
+        );
         let manifest = (self.manifests.get_manifest()).expect("a gateway has the full manifest");
         let is_member = (manifest.members.iter()).any(|member| member.keys == self.keys);
         let is_handing_over = (manifest.former_members.iter())
