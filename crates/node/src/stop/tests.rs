@@ -166,12 +166,15 @@ impl Mesh {
 fn order_that_arrives_before_its_key_applies_with_the_manifest() {
     for final_operators in [&[FIRST, SECOND][..], &[FIRST]] {
         let mut mesh = Mesh::start(&[FIRST, SECOND]);
-        mesh.submit_order(&ALL, sign_order(&SECOND, true, 1, 1));
-        mesh.update_manifests(&ALL, final_operators);
+        // With a gateway majority's countersignatures, the stop would not need its key.
+        let component = [0, SITE];
+        mesh.submit_order(&component, sign_order(&SECOND, true, 1, 1));
+        mesh.update_manifests(&component, final_operators);
         mesh.0[SITE] = Host::start(SITE, &[FIRST], None);
-        mesh.connect_hosts(&ALL);
-        mesh.update_manifests(&ALL, final_operators);
-        mesh.assert_stopped(true);
+        mesh.connect_hosts(&component);
+        assert!(!mesh.0[SITE].is_stopped);
+        mesh.update_manifests(&component, final_operators);
+        assert!(mesh.0[SITE].is_stopped);
     }
 }
 
