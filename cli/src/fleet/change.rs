@@ -13,11 +13,15 @@ use nexbridge_fleet::{
 };
 use nexbridge_gateway::api::Status;
 use nexbridge_gateway::client::GatewayClient;
+use nexbridge_settlement::Schedule;
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::{FleetTime, Member, NodeId};
 use nexbridged::gateway::ConnectionArguments;
 use nexbridged::ratings::RatingArguments;
 use std::path::PathBuf;
+
+/// The fleet time in a status may lag a correct clock by this much.
+const MAX_STATUS_AGE_MS: u64 = 2_000;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -149,9 +153,11 @@ pub fn run(command: Command) -> Result<()> {
         } => upgrade_manifest(&directory.open()?, throughput_price_per_kwh),
         Command::Operator(command) => run_operator_command(command),
         Command::Publish(connection) => {
-            let authority = Authority::open(&FleetDirectory::new(&connection.fleet))?;
+            let mut authority = Authority::open(&FleetDirectory::new(&connection.fleet))?;
             let client = connection.create_client()?;
-            check_gateway_revisions(&authority, &client)?;
+            if let Some(fleet_time) = check_gateway_revisions(&authority, &client)? {
+                correct_revision_time(&mut authority, fleet_time)?;
+            }
             publish_updates(&authority, &client, &connection)
         }
         Command::Export { directory, id } => {
@@ -272,6 +278,24 @@ fn check_gateway_revisions(
         );
     }
     Ok(Status::select_best(&statuses).map(|(_, status)| FleetTime(status.fleet_time_ms)))
+}
+
+/// Signs an empty revision at `fleet_time` if the newest one would apply only in a later interval.
+fn correct_revision_time(authority: &mut Authority, fleet_time: FleetTime) -> Result<()> {
+    let manifest = authority.get_manifest();
+    let (schedule, revision) = (
+        Schedule::new(&manifest.parameters),
+        manifest.parameters.revision,
+    );
+    let interval = schedule.get_interval(FleetTime(fleet_time.0 + MAX_STATUS_AGE_MS));
+    if manifest.find_revision_before(schedule.get_end_time(interval)) < revision {
+        authority.commit_change_at(&Change::CorrectTime, fleet_time)?;
+        println!(
+            "Signed revision {} at the fleet time, because revision {revision} is dated in the future.",
+            revision + 1
+        );
+    }
+    Ok(())
 }
 
 fn export_node_manifest(authority: &Authority, id: NodeId) -> Result<()> {

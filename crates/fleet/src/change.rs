@@ -17,6 +17,8 @@ pub enum Change {
     /// Sets a site's power ratings and its weight in later periods to zero, and keeps its links.
     BeginRetirement(NodeId),
     Retire(NodeId),
+    /// Like `Retire`, for a site whose final receipt the gateways have acknowledged.
+    CompleteRetirement(NodeId),
     /// Replaces the keys and the address of the member with the same id, and keeps its links.
     Rekey(Member),
     SetRatings(NodeId, Nameplate),
@@ -24,6 +26,8 @@ pub enum Change {
     RemoveOperator(SignerKey),
     /// Ends the settlement period with the current interval.
     EndPeriod,
+    /// Changes nothing. Its time bounds that of all earlier revisions, which corrects a fast clock.
+    CorrectTime,
     SetWaiver {
         gateway: NodeId,
         is_waived: bool,
@@ -42,6 +46,7 @@ impl Change {
             Self::EndPeriod => RevisionKind::PeriodEnd,
             Self::StartLogGeneration => RevisionKind::LogRebuild,
             Self::Upgrade { .. } => RevisionKind::Upgrade,
+            Self::CompleteRetirement(_) => RevisionKind::CompletedRetirement,
             _ => RevisionKind::Other,
         }
     }
@@ -87,7 +92,7 @@ impl Change {
                     "site {id} is the last site of the fleet"
                 );
             }
-            &Self::Retire(id) => {
+            &Self::Retire(id) | &Self::CompleteRetirement(id) => {
                 new.members.remove(find_index(id)?);
                 new.links.retain(|&(a, b)| a != id && b != id);
                 restore_links(
@@ -144,6 +149,7 @@ impl Change {
                 );
                 *waived ^= bit;
             }
+            Self::CorrectTime => {}
             Self::StartLogGeneration => new.parameters.log_generation += 1,
             &Self::Upgrade {
                 throughput_price_micros_per_kwh,

@@ -2,6 +2,7 @@
 
 use nexbridge_settlement::{Certified, FleetId, GatewayKeys, Header, Schedule};
 use nexbridge_types::keys::SignerKey;
+use nexbridge_types::manifest::RevisionKind;
 use nexbridge_types::signed::Signable;
 use nexbridge_types::{FleetParameters, Manifest, Member, NodeId, NodeManifest, Signed};
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,7 +12,7 @@ pub struct FleetKeys {
     pub schedule: Schedule,
     /// Every key that each site and gateway has had.
     pub keys: BTreeMap<NodeId, Vec<SignerKey>>,
-    /// They were removed without a final receipt.
+    /// They were removed, and the manifest does not record that they filed a final receipt.
     pub(crate) forcibly_removed_sites: BTreeSet<NodeId>,
     gateway_history: Vec<GatewayKeys>,
 }
@@ -19,12 +20,21 @@ pub struct FleetKeys {
 impl FleetKeys {
     pub fn from_manifest(manifest: &Manifest) -> Self {
         let former = manifest.former_members.iter().map(|former| &former.member);
-        let last_entries = BTreeMap::from_iter(former.clone().map(|member| (member.id, member)));
-        let removed = last_entries
-            .into_values()
-            .filter(|member| !member.is_retiring && manifest.find_member(member.id).is_none());
+        let last_entries = BTreeMap::from_iter(
+            manifest
+                .former_members
+                .iter()
+                .map(|former| (former.member.id, former.last_revision + 1)),
+        );
+        let retirement_revisions: BTreeSet<_> = (manifest.revisions.iter())
+            .filter(|record| record.kind == RevisionKind::CompletedRetirement)
+            .map(|record| record.revision)
+            .collect();
+        let removed = last_entries.into_iter().filter(|(id, revision)| {
+            manifest.find_member(*id).is_none() && !retirement_revisions.contains(revision)
+        });
         Self {
-            forcibly_removed_sites: removed.map(|member| member.id).collect(),
+            forcibly_removed_sites: removed.map(|(id, _)| id).collect(),
             gateway_history: GatewayKeys::list_history(manifest),
             ..Self::new(&manifest.parameters, manifest.members.iter().chain(former))
         }

@@ -192,6 +192,8 @@ pub enum RevisionKind {
     LogRebuild,
     /// The preceding revision has format version 1.
     Upgrade,
+    /// It removes a site whose final receipt the gateways have acknowledged.
+    CompletedRetirement,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -256,9 +258,12 @@ impl Manifest {
     pub fn find_revision_before(&self, time: FleetTime) -> u64 {
         match self.revisions.iter().rfind(|record| record.time < time) {
             Some(record) => record.revision,
-            None => (self.revisions.first())
-                .map_or(self.parameters.revision, |first| first.revision - 1),
+            None => self.get_last_undated_revision(),
         }
+    }
+
+    pub fn get_last_undated_revision(&self) -> u64 {
+        (self.revisions.first()).map_or(self.parameters.revision, |first| first.revision - 1)
     }
 
     pub fn find_revision_time(&self, revision: u64) -> Option<FleetTime> {

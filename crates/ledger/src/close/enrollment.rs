@@ -60,13 +60,13 @@ impl Enrollment {
         evidence: &Evidence,
     ) -> bool {
         let parameters = &manifest.parameters;
-        let is_earlier = |revision| revision <= header.weight_revision.max(self.first_revision);
+        // Release 0.2.0 recorded no kind, so any of its revisions may be the rebuild.
+        let rebuild_revision = (manifest.find_newest_revision(RevisionKind::LogRebuild))
+            .unwrap_or(manifest.get_last_undated_revision());
         evidence.has_log
             && evidence.gateway_revision <= parameters.revision
             && (parameters.log_generation == 0
-                || manifest
-                    .find_newest_revision(RevisionKind::LogRebuild)
-                    .is_some_and(is_earlier))
+                || rebuild_revision <= header.weight_revision.max(self.first_revision))
     }
 }
 
