@@ -2,7 +2,10 @@
 
 use super::compute_amounts;
 use crate::harness::{TestFleet, assert_contains, wait_until};
+use nexbridge_fleet::authority::Authority;
+use nexbridge_fleet::change::Change;
 use nexbridge_fleet::read_manifest;
+use nexbridge_types::FleetTime;
 use std::fs;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -40,7 +43,13 @@ fn close_pays_what_the_meters_show() {
     fleet.run("setpoint 0MW --once");
     fleet.idle_sites(&[0, 1, 2, 3, 4]);
 
+    fs::create_dir(fleet.get_path("invoices")).unwrap();
+    let [old_path, foreign_path] =
+        ["invoices/9.txt", "invoices/2027.txt"].map(|name| fleet.get_path(name));
+    fs::write(&old_path, "Invoice for site 9, 2025-01\n").unwrap();
+    fs::write(&foreign_path, "Notes\n").unwrap();
     let close = fleet.close_ended_period("--invoices invoices");
+    assert_eq!((old_path.exists(), foreign_path.exists()), (false, true));
     let expected = compute_amounts(&fleet.read_meters(), &[2000.0; 6], [1.0, 0.3]);
     close.assert_amounts(&expected);
     assert!(
@@ -82,4 +91,29 @@ fn close_pays_what_the_meters_show() {
             "site 2 has no statement",
         ],
     );
+}
+
+#[test]
+fn period_end_from_a_fast_clock_applies_at_its_publication() {
+    let fleet = TestFleet::create(5, "--gateways 1 --settlement-interval 8");
+    fleet.run("fleet up");
+    fleet.wait_for_sites(5);
+    let client = fleet.create_client(0..1);
+    wait_until("the first period has a header", || {
+        client
+            .fetch_periods()
+            .is_ok_and(|headers| !headers.is_empty())
+    });
+    let time = FleetTime(UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 + 3_600_000);
+    let mut authority = Authority::open(&fleet.get_directory()).unwrap();
+    authority
+        .commit_change_at(&Change::EndPeriod, time)
+        .unwrap();
+    drop(authority);
+    fleet.run("fleet publish");
+    wait_until("the first period ends", || {
+        client
+            .fetch_periods()
+            .is_ok_and(|headers| headers.iter().any(|header| header.value.is_period_end))
+    });
 }

@@ -50,7 +50,7 @@ pub struct Arguments {
     /// Pay these members although they claim more than rating times time
     #[arg(long, value_name = "ID,...", value_delimiter = ',')]
     accept: Vec<NodeId>,
-    /// Write one invoice per member into this directory
+    /// Write one invoice per member into this directory, in place of all earlier ones
     #[arg(long, value_name = "DIRECTORY")]
     invoices: Option<PathBuf>,
     #[arg(long, default_value = "csv")]
@@ -98,6 +98,23 @@ fn expand_directories(paths: &[PathBuf]) -> Result<Vec<PathBuf>> {
     Ok(files)
 }
 
+/// Removes the invoices of an earlier close, whose members may have no line in this one.
+fn remove_invoices(directory: &Path) -> Result<()> {
+    for entry in fs::read_dir(directory)? {
+        let path = entry?.path();
+        let stem = path
+            .file_name()
+            .and_then(|name| name.to_str()?.strip_suffix(".txt"));
+        if let Some(site) = stem.and_then(|stem| stem.parse().ok())
+            && fs::read_to_string(&path)
+                .is_ok_and(|text| text.starts_with(&Invoice::format_prefix(site)))
+        {
+            fs::remove_file(path)?;
+        }
+    }
+    Ok(())
+}
+
 impl Arguments {
     /// Returns why anything that the gateways sent was ignored.
     fn fetch_evidence(
@@ -128,6 +145,11 @@ impl Arguments {
                 warnings.extend(evidence.add_log_period(&header, &receipts, &secret));
             }
         }
+        for site in evidence.list_removed_signers(manifest) {
+            if let Some(last) = client.fetch_last_receipt(site)? {
+                evidence.add_last_acknowledgement(&last.acknowledgement);
+            }
+        }
         let mut next_interval = 0;
         for interval in evidence.list_unpriced_intervals(manifest, options) {
             if interval >= next_interval {
@@ -151,6 +173,9 @@ impl Arguments {
             .mode(0o700)
             .create(directory))
         .with_context(|| format!("cannot create {}", directory.display()))?;
+        remove_invoices(directory).with_context(|| {
+            format!("cannot remove the old invoices in {}", directory.display())
+        })?;
         for line in &closing.lines {
             let Some(site) = line.site_id else { continue };
             let (title, path) = (&title, directory.join(format!("{site}.txt")));

@@ -183,7 +183,9 @@ pub fn write_signed_statement(arguments: &SignArguments, mut output: impl Write)
     let signed = sign_month(&reader, arguments.month, &secret, detail)
         .with_context(|| format!("cannot sign {}", arguments.data.display()))?;
     let intervals = (arguments.month).get_intervals(reader.get_identity().schedule)?;
-    if reader.find_saved_interval()? < Some(*intervals.end()) {
+    let has_retired =
+        (reader.read_tail()?.last_saved).is_some_and(|entry| entry.receipt.value.is_final);
+    if !has_retired && reader.find_saved_interval()? < Some(*intervals.end()) {
         log::warn!("the statement is provisional: the site has not saved the month's end");
     }
     if let Some(statement) = signed.v1 {

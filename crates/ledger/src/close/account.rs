@@ -3,7 +3,7 @@
 use super::defect::Defect;
 use super::enrollment::Enrollment;
 use super::evidence::{Claim, Disclosure, Evidence};
-use super::unfiled::sum_unfiled_energy;
+use super::unfiled::{RemainingEnergy, sum_unfiled_energy};
 use super::v1_records::V1Records;
 use nexbridge_settlement::{Amount, Header, Interval, Schedule};
 use nexbridge_types::Manifest;
@@ -137,16 +137,16 @@ impl PeriodTerms<'_> {
         evidence: &Evidence,
         claim: &Claim,
         newest: &Claim,
-    ) -> Result<Amount, Defect> {
+    ) -> Result<RemainingEnergy, Defect> {
         let (enrollment, next_interval) = (self.enrollment, self.get_next_interval(claim));
         if next_interval > self.header.interval {
-            return Ok(Amount::ZERO);
+            return Ok(RemainingEnergy::default());
         }
         if claim.sequence < newest.sequence || self.has_unknown_receipt(evidence, newest) {
             return Err(Defect::Outdated(next_interval));
         }
         if enrollment.is_retiring && claim.is_final {
-            return Ok(Amount::ZERO);
+            return Ok(RemainingEnergy::default());
         }
         // A member files that energy itself when it returns.
         let removal_revision = enrollment
@@ -154,6 +154,12 @@ impl PeriodTerms<'_> {
             .ok_or(Defect::Behind(next_interval))?;
         match (evidence.ledger_ends.get(&enrollment.site), claim.unfiled) {
             (Some(end), _) if claim.header.is_none() || end.next_interval >= next_interval => {
+                // The receipt that the file lacks may be of an earlier period.
+                if evidence.get_next_interval(enrollment.site) > end.next_interval
+                    || evidence.has_link_record_from(enrollment.site, end.next_interval)
+                {
+                    return Err(Defect::Outdated(end.next_interval));
+                }
                 sum_unfiled_energy(
                     self,
                     evidence,
@@ -162,7 +168,12 @@ impl PeriodTerms<'_> {
                     removal_revision,
                 )
             }
-            (_, Some(amount)) if amount == Amount::ZERO || self.is_accepted => Ok(amount),
+            (_, Some(amount)) if amount == Amount::ZERO || self.is_accepted => {
+                Ok(RemainingEnergy {
+                    amount,
+                    uncertain: None,
+                })
+            }
             (_, Some(_)) => Err(Defect::UnverifiedPrice),
             (_, None) => Err(Defect::Behind(next_interval)),
         }
@@ -225,7 +236,7 @@ impl Account {
         let [v1_saved, v1_omitted] = migrated.unwrap_or_default();
         let opened = [
             claim.net,
-            remaining.unwrap_or_default(),
+            remaining.unwrap_or_default().amount,
             v1_saved,
             v1_omitted,
         ];
@@ -239,6 +250,10 @@ impl Account {
         };
         let Some(defect) = rejection.or(remaining.err()) else {
             self.position += opened.into_iter().sum::<Amount>() - (whole_share - stated_share);
+            if let Some((interval, amount)) = remaining.unwrap_or_default().uncertain {
+                self.add_defect(Defect::ExtendedReading(interval));
+                self.max_unknown_picos += (-amount.money_picos).max(0);
+            }
             return;
         };
         self.add_defect(defect);

@@ -43,7 +43,7 @@ pub(super) fn check_coverage(
     let open_period = last.period + u32::from(last.is_period_end);
     let has_ended = evidence.find_newest_period() > Some(open_period);
     let has_month_ended = evidence.current_interval > Some(*options.intervals.end());
-    if has_ended || (last.is_period_end && has_month_ended && !options.is_forced) {
+    if has_ended || (last.is_period_end && has_month_ended) {
         coverage
             .gaps
             .push(describe_gap(&format!("from {next_interval} on")));

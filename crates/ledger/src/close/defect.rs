@@ -17,11 +17,15 @@ pub(super) enum Defect {
     )]
     UnknownPrice(Interval),
     #[error(
+        "has a reading from interval {0} that ends after its removal; --accept counts all its energy, and --final only what an earlier file states"
+    )]
+    ExtendedReading(Interval),
+    #[error(
         "states one total for unreported energy that has different terms; it must run `ledger sign --per-interval`"
     )]
     UndividedEnergy,
     #[error(
-        "states its unreported energy at the last price that it knew; it must sign again with this release"
+        "states its unreported energy at the last price that it knew; it must sign again with this release, or --accept pays that price"
     )]
     UnverifiedPrice,
     #[error("and a neighbor state different records; the pool holds the difference")]
@@ -50,6 +54,7 @@ impl Defect {
             Self::Behind(_)
             | Self::Outdated(_)
             | Self::UnknownPrice(_)
+            | Self::ExtendedReading(_)
             | Self::UndividedEnergy
             | Self::UnverifiedPrice => Status::Provisional,
             Self::Missing | Self::MissingV1Records => Status::Missing,

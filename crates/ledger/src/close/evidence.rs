@@ -4,7 +4,7 @@ use super::CloseOptions;
 use super::files::read_statement_file;
 use crate::keys::FleetKeys;
 use crate::selection::Selection;
-use crate::supplement::{LedgerEnd, MigrationStatement, Supplement};
+use crate::supplement::{LedgerEnd, MigrationStatement, Supplement, UnfiledSpan};
 use crate::v1::MonthlyStatement;
 use nexbridge_settlement::{
     AcknowledgedReceipt, Acknowledgement, Amount, Certified, Commitment, Header, Interval,
@@ -58,6 +58,10 @@ pub struct Evidence<'a> {
     pub(super) interval_headers: BTreeMap<Interval, Header>,
     pub(super) claims: BTreeMap<(NodeId, Period), Vec<Claim>>,
     pub(super) ledger_ends: BTreeMap<NodeId, LedgerEnd>,
+    /// Those of all files of each site, not only of the newest.
+    pub(super) unfiled_spans: BTreeMap<NodeId, Vec<UnfiledSpan>>,
+    /// The interval after each site's newest known receipt of any period.
+    next_intervals: BTreeMap<NodeId, Interval>,
     pub(super) opening_periods: BTreeMap<NodeId, Period>,
     /// By signer. The signatures are not verified.
     link_records: BTreeMap<NodeId, Vec<Signed<LinkRecord>>>,
@@ -99,6 +103,8 @@ impl<'a> Evidence<'a> {
             omitted_headers: BTreeMap::new(),
             interval_headers: BTreeMap::new(),
             ledger_ends: BTreeMap::new(),
+            unfiled_spans: BTreeMap::new(),
+            next_intervals: BTreeMap::new(),
             opening_periods: BTreeMap::new(),
             link_records: BTreeMap::new(),
             migrations: BTreeMap::new(),
@@ -132,15 +138,45 @@ impl<'a> Evidence<'a> {
             .extend(certified.map(|header| (header.period, header)));
     }
 
+    /// Returns the removed members whose files state the end of a ledger.
+    pub fn list_removed_signers(&self, manifest: &Manifest) -> Vec<NodeId> {
+        let sites = self.ledger_ends.keys().copied();
+        sites
+            .filter(|site| manifest.find_member(*site).is_none())
+            .collect()
+    }
+
+    /// Adds a site's newest acknowledgement, if the gateways have signed it. It exposes an outdated
+    /// file even if the close does not cover its period.
+    pub fn add_last_acknowledgement(&mut self, certified: &Certified<Acknowledgement>) {
+        if certified.value.fleet_id == self.keys.fleet_id && self.keys.is_certified(certified) {
+            self.add_next_interval(certified.value.site, certified.value.next_interval);
+        }
+    }
+
+    fn add_next_interval(&mut self, site: NodeId, interval: Interval) {
+        insert_highest(&mut self.next_intervals, site, interval, |interval| {
+            *interval
+        });
+    }
+
+    /// Returns the first interval that no known receipt of `site` covers.
+    pub(super) fn get_next_interval(&self, site: NodeId) -> Interval {
+        self.next_intervals.get(&site).copied().unwrap_or(0)
+    }
+
     /// Returns the intervals whose prices the close needs and lacks. Call it after adding files and periods.
     pub fn list_unpriced_intervals(
         &self,
         manifest: &Manifest,
         options: &CloseOptions,
     ) -> BTreeSet<Interval> {
-        let ends =
-            (self.ledger_ends.iter()).filter(|(site, _)| manifest.find_member(**site).is_none());
-        let spans = Vec::from_iter(ends.flat_map(|(_, end)| &end.unfiled));
+        let sites = self.list_removed_signers(manifest);
+        let spans = Vec::from_iter(
+            sites
+                .iter()
+                .flat_map(|site| &self.ledger_ends[site].unfiled),
+        );
         (self
             .headers
             .values()
@@ -220,7 +256,10 @@ impl<'a> Evidence<'a> {
     fn add_item(&mut self, item: Item) {
         match item {
             Item::Claim(site, period, claim) => {
-                claim.header.inspect(|header| self.add_header(*header));
+                if let Some(header) = claim.header {
+                    self.add_header(header);
+                    self.add_next_interval(site, header.interval + 1);
+                }
                 self.claims.entry((site, period)).or_default().push(*claim);
             }
             Item::Supplement(site, supplement) => self.add_supplement(site, *supplement),
@@ -247,6 +286,8 @@ impl<'a> Evidence<'a> {
             });
         }
         if let Some(end) = supplement.end {
+            self.add_next_interval(site, end.acknowledgement.value.next_interval);
+            (self.unfiled_spans.entry(site).or_default()).extend_from_slice(&end.unfiled);
             insert_highest(&mut self.ledger_ends, site, end, |end| {
                 let read_time = end.unfiled.last().map(|span| span.end_time);
                 (

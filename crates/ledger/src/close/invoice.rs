@@ -12,10 +12,17 @@ pub struct Invoice<'a> {
     pub line: &'a Line,
 }
 
+impl Invoice<'_> {
+    /// Returns the text with which every invoice for `site` starts.
+    pub fn format_prefix(site: NodeId) -> String {
+        format!("Invoice for site {site}, ")
+    }
+}
+
 impl fmt::Display for Invoice<'_> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { site, title, line } = self;
-        writeln!(formatter, "Invoice for site {site}, {title}")?;
+        writeln!(formatter, "{}{title}", Self::format_prefix(*site))?;
         writeln!(formatter, "Positive amounts are due to you.\n")?;
         for (label, amount) in [
             ("Energy and throughput beyond your share", line.position),

@@ -3,6 +3,7 @@
 use super::account::Account;
 use super::coverage::Coverage;
 use super::defect::Defect;
+use super::previous::PreviousAmount;
 use crate::money::{Cents, divide_by_weight, round_keeping_sum};
 use nexbridge_settlement::{Header, Interval, Period};
 use nexbridge_types::NodeId;
@@ -24,7 +25,7 @@ pub struct CloseOptions {
     /// Members whose amount is paid although it exceeds rating times time.
     pub accepted_sites: BTreeSet<NodeId>,
     /// The amounts of an earlier close of the same month.
-    pub previous_amounts: BTreeMap<NodeId, Cents>,
+    pub previous_amounts: BTreeMap<NodeId, PreviousAmount>,
 }
 
 impl CloseOptions {
@@ -126,7 +127,8 @@ pub(super) fn build_closing(
         parts.iter().map(get_defect).max().flatten().max(request)
     };
     let defects: Vec<_> = sites.iter().enumerate().map(find_defect).collect();
-    let has_ended = coverage.gaps.is_empty() && parts.iter().all(|part| part.has_ended);
+    let has_gap = !coverage.gaps.is_empty();
+    let has_ended = !has_gap && parts.iter().all(|part| part.has_ended);
     let mut problems = coverage.gaps;
     let mut is_forced = options.is_forced;
     for (index, site) in sites.iter().enumerate().filter(|_| options.is_forced) {
@@ -162,13 +164,19 @@ pub(super) fn build_closing(
     };
     for (index, &site) in sites.iter().enumerate() {
         let mut line = Line::new(Some(site), is_final);
-        let is_held_back =
-            defects[index].is_some_and(|defect| defect.is_amount_withheld(is_forced));
-        let previous = options
+        let PreviousAmount {
+            total: previous,
+            pool_share: previous_pool_share,
+        } = options
             .previous_amounts
             .get(&site)
             .copied()
             .unwrap_or_default();
+        // The earlier close may have had the evidence that this one lacks.
+        let is_partial = has_gap
+            || (!is_forced && defects[index].map(Defect::get_status) == Some(Status::Provisional));
+        let is_held_back = (is_partial && previous != Cents::ZERO)
+            || defects[index].is_some_and(|defect| defect.is_amount_withheld(is_forced));
         let mut unbilled_picos = 0;
         if is_held_back {
             line.position = previous;
@@ -179,9 +187,11 @@ pub(super) fn build_closing(
         } else {
             line.position = Cents::from_picos(sums[index][0]);
             line.operator_share = operator_shares[index];
-            if is_pool_shared {
-                line.pool_share = totals[index] - line.position;
-            }
+            line.pool_share = if is_pool_shared {
+                totals[index] - line.position
+            } else {
+                previous_pool_share
+            };
         }
         let accounts = parts.iter().map(|part| &part.accounts[index]);
         let owed_picos =

@@ -19,7 +19,7 @@ mod v1_records;
 pub use evidence::Evidence;
 pub use invoice::Invoice;
 pub use lines::{CloseOptions, Closing, Line, Status};
-pub use previous::read_previous_amounts;
+pub use previous::{PreviousAmount, read_previous_amounts};
 
 use crate::migration::MigrationState;
 use crate::money::Cents;

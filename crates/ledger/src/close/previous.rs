@@ -1,21 +1,37 @@
 //! Reads the output of an earlier close, as a spreadsheet may have saved it.
 
 use crate::money::Cents;
-use nexbridge_tables::table::read_table;
+use nexbridge_tables::table::{Columns, read_columns};
 use nexbridge_tables::{FileError, MAX_SITE_COUNT};
 use nexbridge_types::NodeId;
 use std::collections::BTreeMap;
 use std::path::Path;
 
-pub fn read_previous_amounts(path: &Path) -> Result<BTreeMap<NodeId, Cents>, FileError> {
+/// What an earlier close has settled with one member.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct PreviousAmount {
+    pub total: Cents,
+    /// The part of `total` that is from the pool.
+    pub pool_share: Cents,
+}
+
+pub fn read_previous_amounts(path: &Path) -> Result<BTreeMap<NodeId, PreviousAmount>, FileError> {
     let mut amounts = BTreeMap::new();
-    read_table(path, &["site_id", "amount"], MAX_SITE_COUNT + 1, |row| {
+    let columns = Columns {
+        required: &["site_id", "amount"],
+        optional: &["pool_share"],
+    };
+    read_columns(path, columns, MAX_SITE_COUNT + 1, |row| {
         if row.get_text("site_id").eq_ignore_ascii_case("pool") {
             return Ok(());
         }
         let range = -Cents::MAX_CURRENCY_UNITS..=Cents::MAX_CURRENCY_UNITS;
-        let amount = Cents::from_currency_units(row.get_number("amount", range)?);
-        let amount = amount.expect("the amount is in range");
+        let to_cents = |units| Cents::from_currency_units(units).expect("the amount is in range");
+        let amount = PreviousAmount {
+            total: to_cents(row.get_number("amount", range.clone())?),
+            pool_share: (row.get_optional_number("pool_share", range)?)
+                .map_or(Cents::ZERO, to_cents),
+        };
         match amounts.insert(row.get_site_id("site_id")?, amount) {
             Some(_) => Err(row.reject_value("site_id", "occurs twice")),
             None => Ok(()),

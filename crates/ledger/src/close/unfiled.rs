@@ -4,20 +4,32 @@ use super::account::PeriodTerms;
 use super::defect::Defect;
 use super::evidence::Evidence;
 use crate::supplement::UnfiledSpan;
-use nexbridge_settlement::{Amount, Interval, Schedule};
+use nexbridge_settlement::{Amount, Interval, Registers, Schedule};
+
+/// What is known of the value of a member's energy after its last stated receipt.
+#[derive(Clone, Copy, Default)]
+pub(super) struct RemainingEnergy {
+    pub amount: Amount,
+    /// The interval of a reading that ends after the removal, and its value beyond `amount`.
+    pub uncertain: Option<(Interval, Amount)>,
+}
 
 /// Returns the value of the `spans` from `first_interval` to the end of the period, without any share.
-/// The membership ends with the interval in which `removal_revision` was signed.
+/// The membership ends with the interval in which `removal_revision` was signed, but not before the one
+/// after its last receipt, because the revision may have been published later.
 pub(super) fn sum_unfiled_energy(
     terms: &PeriodTerms,
     evidence: &Evidence,
     spans: &[UnfiledSpan],
     first_interval: Interval,
     removal_revision: u64,
-) -> Result<Amount, Defect> {
+) -> Result<RemainingEnergy, Defect> {
+    let site = terms.enrollment.site;
     let schedule = Schedule::new(&terms.manifest.parameters);
     let removal_time = terms.manifest.find_revision_time(removal_revision);
-    let removal_interval = removal_time.map_or(Interval::MAX, |time| schedule.get_interval(time));
+    let removal_interval = removal_time
+        .map_or(Interval::MAX, |time| schedule.get_interval(time))
+        .max(evidence.get_next_interval(site));
     let last_interval = terms.header.interval.min(removal_interval);
     let get_header = |interval| {
         evidence
@@ -25,20 +37,19 @@ pub(super) fn sum_unfiled_energy(
             .get(&interval)
             .ok_or(Defect::UnknownPrice(interval))
     };
-    let mut sum = Amount::ZERO;
+    // A restarted site adds what it finds to the interval in which it stopped. Any other reading
+    // ends within the next interval.
+    let is_read_after_removal = |span: &UnfiledSpan| {
+        schedule.get_interval(span.end_time) > removal_interval.saturating_add(1)
+    };
+    let mut sum = RemainingEnergy::default();
     for span in spans {
         let (start, end) = span.intervals.clone().into_inner();
         if end < first_interval || start > last_interval {
             continue;
         }
-        // A restarted site adds what it finds to the interval in which it stopped. Any other reading
-        // ends within the next interval.
-        let is_read_after_removal =
-            schedule.get_interval(span.end_time) > removal_interval.saturating_add(1);
-        if is_read_after_removal && start == end {
-            continue;
-        }
-        if start < first_interval || end > last_interval || is_read_after_removal {
+        let is_extended = is_read_after_removal(span);
+        if start < first_interval || end > last_interval || (is_extended && start < end) {
             return Err(Defect::UndividedEnergy);
         }
         let header = get_header(start)?;
@@ -50,7 +61,18 @@ pub(super) fn sum_unfiled_energy(
                 return Err(Defect::UndividedEnergy);
             }
         }
-        sum += header.compute_position(0, span.metered).amount;
+        let mut certain = span.metered;
+        if is_extended && !terms.is_accepted {
+            certain = (evidence.unfiled_spans[&site].iter())
+                .filter(|other| other.intervals == span.intervals && !is_read_after_removal(other))
+                .max_by_key(|other| other.end_time)
+                .map_or(Registers::default(), |other| other.metered);
+        }
+        sum.amount += header.compute_position(0, certain).amount;
+        if certain != span.metered {
+            let (_, amount) = sum.uncertain.get_or_insert((start, Amount::ZERO));
+            *amount += header.compute_position(0, span.metered - certain).amount;
+        }
     }
     Ok(sum)
 }

@@ -6,17 +6,22 @@ use crate::close::{
     remove_member, sign_statement, write_statement, write_statements,
 };
 use crate::store::build_reading;
-use nexbridge_ledger::close::{CloseError, CloseOptions, Closing, Evidence, Status, close_month};
+use nexbridge_ledger::close::{
+    CloseError, CloseOptions, Closing, Evidence, PreviousAmount, Status, close_month,
+    read_previous_amounts,
+};
+use nexbridge_ledger::export::{Format, write_rows};
 use nexbridge_ledger::member_statement::sign_month;
 use nexbridge_ledger::supplement::UnfiledDetail;
 use nexbridge_ledger::{Cents, FleetKeys, Selection};
 use nexbridge_settlement::{LinkCommitment, LinkRecord, Price, Schedule};
 use nexbridge_types::manifest::{RevisionKind, RevisionRecord, WeightChange};
-use nexbridge_types::{Member, NodeId, Signed};
+use nexbridge_types::{FleetTime, Member, NodeId, Signed};
+use std::fs::File;
 use std::path::PathBuf;
 
 /// Closes from `paths` and from gateways that have the periods from `first_period` on.
-fn close_with_gateways(
+pub fn close_with_gateways(
     books: &Books,
     paths: &[PathBuf],
     first_period: u32,
@@ -36,13 +41,28 @@ fn close_with_gateways(
         });
         evidence.add_log_period(header, &Vec::from_iter(newest), &books.fleet.authority);
     }
+    for site in evidence.list_removed_signers(&books.fleet.manifest) {
+        let mut entries = books.entries[site.0 as usize].iter().rev();
+        evidence.add_last_acknowledgement(
+            entries
+                .find_map(|entry| entry.acknowledgement.as_ref())
+                .unwrap(),
+        );
+    }
     for interval in evidence.list_unpriced_intervals(&books.fleet.manifest, options) {
         evidence.add_prices(&books.headers[interval as usize..][..1]);
     }
     close_evidence(books, &evidence, options)
 }
 
-fn build_forced_options() -> CloseOptions {
+fn build_previous_amount(total_cents: i128) -> PreviousAmount {
+    PreviousAmount {
+        total: Cents(total_cents),
+        pool_share: Cents::ZERO,
+    }
+}
+
+pub fn build_forced_options() -> CloseOptions {
     CloseOptions {
         is_forced: true,
         ..build_options()
@@ -50,7 +70,7 @@ fn build_forced_options() -> CloseOptions {
 }
 
 #[track_caller]
-fn assert_incomplete(closing: &Closing, expected: &str) {
+pub fn assert_incomplete(closing: &Closing, expected: &str) {
     let problems = closing.problems.join("\n");
     assert!(
         problems.contains(expected),
@@ -65,7 +85,7 @@ fn assert_incomplete(closing: &Closing, expected: &str) {
 }
 
 #[track_caller]
-fn assert_final(closing: &Closing, expected_cents: &[i128]) {
+pub fn assert_final(closing: &Closing, expected_cents: &[i128]) {
     assert_eq!(closing.problems, [""; 0]);
     assert_eq!(list_cents(closing, |line| line.amount), expected_cents);
     assert!(
@@ -111,6 +131,14 @@ fn rebuilt_log_does_not_prove_that_a_new_member_has_no_receipt() {
         &close_log(&books, &build_options()),
         "site 4 has no statement",
     );
+    // A rebuild without a record precedes the first revision that has one.
+    let records = [2, 3].map(|revision| RevisionRecord {
+        revision,
+        time: FleetTime(1),
+        kind: RevisionKind::Other,
+    });
+    books.fleet.manifest.revisions.extend(records);
+    assert_final(&close_log(&books, &build_options()), &EXACT_CENTS);
 }
 
 #[test]
@@ -136,15 +164,17 @@ fn files_that_end_before_a_past_month_does_are_incomplete() {
     assert_final(&closing, &EXACT_CENTS);
     assert!(closing.note.unwrap().starts_with("period 1: ignored"));
     evidence.current_interval = Some(744);
-    assert_incomplete(
-        &close_evidence(&books, &evidence, &build_options()),
-        "the intervals from 2 on",
-    );
+    for options in [build_options(), build_forced_options()] {
+        assert_incomplete(
+            &close_evidence(&books, &evidence, &options),
+            "the intervals from 2 on",
+        );
+    }
 }
 
 /// Three idle sites, and a period of four intervals at 0.10, 0.40, 0.70 and 1.00. Site 0 files the first
 /// `filed_count` of them, and is removed in the third.
-fn build_books_with_removed_site(filed_count: i64, is_final: bool) -> Books {
+pub fn build_books_with_removed_site(filed_count: i64, is_final: bool) -> Books {
     let mut books = Books::new(&[1000; 3]);
     for index in 0..4 {
         books.add_clearing(&Clearing {
@@ -168,7 +198,7 @@ fn build_books_with_removed_site(filed_count: i64, is_final: bool) -> Books {
 }
 
 /// Signs the ledger of site 0 with 100 kWh in each of `intervals`.
-fn write_unfiled_statement(
+pub fn write_unfiled_statement(
     books: &Books,
     intervals: &[u32],
     detail: UnfiledDetail,
@@ -376,7 +406,7 @@ fn withheld_member_keeps_what_an_earlier_close_has_settled() {
     for (previous_cents, owed_cents) in [(-1550, 0), (-1200, 230)] {
         let options = CloseOptions {
             withheld_sites: [NodeId(1)].into(),
-            previous_amounts: [(NodeId(1), Cents(previous_cents))].into(),
+            previous_amounts: [(NodeId(1), build_previous_amount(previous_cents))].into(),
             ..build_options()
         };
         let line = close_log(&books, &options).lines.remove(1);
@@ -399,4 +429,37 @@ fn manifest_with_other_weights_than_the_signed_ones_is_refused() {
             .unwrap();
         assert!(error.to_string().contains("other weights"), "{error}");
     }
+}
+
+#[test]
+fn close_that_lacks_a_period_reverses_no_earlier_amount() {
+    let books = build_example(|_, clearing| clearing.is_period_end = true);
+    let options = CloseOptions {
+        previous_amounts: (0..)
+            .map(NodeId)
+            .zip(EXACT_CENTS.map(build_previous_amount))
+            .collect(),
+        ..build_options()
+    };
+    let closing = close_with_gateways(&books, &[], 1, &options);
+    assert_incomplete(&closing, "the intervals 0 to 0");
+    assert_eq!(list_cents(&closing, |line| line.due)[..4], [0; 4]);
+}
+
+#[test]
+fn provisional_close_reverses_no_share_that_a_final_one_has_settled() {
+    let books = build_example(|index, clearing| {
+        (clearing.metered_kwh).retain(|site, _| (index, *site) != (1, 1))
+    });
+    let paths = write_statements(&books, &[0, 1, 2, 3]);
+    let first = close_files(&books, &paths, &build_forced_options());
+    let path = books.directory.path().join("first.csv");
+    write_rows(&first.lines, Format::Csv, File::create(&path).unwrap()).unwrap();
+    let options = CloseOptions {
+        previous_amounts: read_previous_amounts(&path).unwrap(),
+        ..build_options()
+    };
+    let second = close_files(&books, &paths, &options);
+    assert_incomplete(&second, "site 1 has no statement from interval 1 on");
+    assert_eq!(list_cents(&second, |line| line.due), [0; 5]);
 }

@@ -6,6 +6,7 @@ mod completeness;
 mod owner;
 #[cfg(target_os = "linux")]
 mod power_loss;
+mod removal;
 mod repair;
 mod store;
 mod upgrade;
