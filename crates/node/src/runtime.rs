@@ -37,6 +37,7 @@ const LISTENER_TOKEN: Token = Token(5);
 const MAX_DRAIN_DURATION: Duration = Duration::from_secs(60);
 
 type BatteryObserver = Box<dyn FnMut(Instant, &mut Node, &DeviceStatus)>;
+type PassObserver = Box<dyn FnMut(Instant, &Node)>;
 
 pub struct RuntimeOptions {
     pub secret: SecretKey,
@@ -58,6 +59,7 @@ pub struct Runtime {
     socket: MeshSocket,
     battery: Option<BatteryDriver>,
     battery_observer: BatteryObserver,
+    pass_observer: PassObserver,
     services: Vec<Box<dyn Service>>,
     signals: Signals,
     handle: RuntimeHandle,
@@ -124,6 +126,7 @@ impl Runtime {
             socket,
             battery,
             battery_observer: Box::new(|_, _, _| {}),
+            pass_observer: Box::new(|_, _| {}),
             services,
             signals,
             handle,
@@ -163,6 +166,11 @@ impl Runtime {
         observer: impl FnMut(Instant, &mut Node, &DeviceStatus) + 'static,
     ) {
         self.battery_observer = Box::new(observer);
+    }
+
+    /// Makes the loop call `observer` after each pass, once its datagrams are sent. It must not block.
+    pub fn set_pass_observer(&mut self, observer: impl FnMut(Instant, &Node) + 'static) {
+        self.pass_observer = Box::new(observer);
     }
 
     /// Serves the connections of `listener` in order, on a thread that exists only meanwhile.
@@ -302,6 +310,7 @@ impl Runtime {
         if let Some(status) = self.battery.as_mut().and_then(BatteryDriver::poll_status) {
             (self.battery_observer)(now, &mut self.event_loop.node, status);
         }
+        (self.pass_observer)(now, &self.event_loop.node);
         deadline
     }
 }

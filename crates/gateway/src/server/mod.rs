@@ -161,6 +161,7 @@ pub fn run_gateway(options: GatewayOptions) -> Result<()> {
         let is_recorded = state.history.has_unreleased_stop().unwrap_or(false);
         (state.lock_view()).restore_stop_order(read_clock(), order, is_recorded);
     }
+    runtime.set_pass_observer(monitor::build_command_observer(state.clone()));
     if let Some(certificate) = listener.certificate.clone() {
         http_runtime.spawn(monitor::monitor_certificate(state.clone(), certificate));
     }

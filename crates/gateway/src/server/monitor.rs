@@ -7,6 +7,8 @@ use super::tls::Certificate;
 use crate::api::{Event, EventKind};
 use crate::quantity::format_time;
 use nexbridge_node::read_clock;
+use nexbridge_protocol::Node;
+use nexbridge_types::Instant;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::MissedTickBehavior;
@@ -14,6 +16,23 @@ use tokio::time::MissedTickBehavior;
 const PERIOD: Duration = Duration::from_millis(500);
 const CERTIFICATE_PERIOD: Duration = Duration::from_secs(2);
 const EXPIRY_WARNING_PERIOD: Duration = Duration::from_secs(86_400);
+
+/// Returns the observer that gives the view each command from the mesh, however soon the next one follows.
+pub(super) fn build_command_observer(state: Arc<GatewayState>) -> impl FnMut(Instant, &Node) {
+    let mut previous = (None, None);
+    move |now, node| {
+        let order = state.stop.get_order();
+        let command = (
+            node.get_commanded_power(now),
+            order.as_ref().map(|order| order.state),
+        );
+        if std::mem::replace(&mut previous, command) != command {
+            let mut view = state.lock_view();
+            view.set_stop_order(now, order);
+            view.synchronize_node(now, node, state.read_wall_clock());
+        }
+    }
+}
 
 pub(super) async fn monitor_fleet(state: Arc<GatewayState>) {
     let mut ticks = tokio::time::interval(PERIOD);
