@@ -23,6 +23,7 @@ mod quantity;
 pub mod ratio_lanes;
 mod schedule;
 mod slew;
+mod sustain;
 mod timing;
 mod tracker;
 

@@ -22,11 +22,18 @@ pub(crate) const IN_SERVICE_REMAINDER_LANE: usize = KNOT_COUNT + 8;
 pub(crate) const REACHABLE_REMAINDER_LANE: usize = KNOT_COUNT + 9;
 /// The magnitude of `METERED_POWER_LANE`.
 pub(crate) const GROSS_POWER_LANE: usize = KNOT_COUNT + 10;
-/// The magnitude that the site can sustain for the epoch's `SustainedPeriod`, with up to 40% of noise.
+/// The site's mean power in the direction of the epoch's `SustainedPeriod`, with up to 40% of noise. The
+/// `sustain` module describes this lane and the last four.
 pub(crate) const SUSTAINABLE_POWER_LANE: usize = KNOT_COUNT + 11;
 /// Counts the sites that balance toward the mean from ratio consensus.
 pub(crate) const RATIO_MEAN_COUNT_LANE: usize = KNOT_COUNT + 12;
-pub const LANE_COUNT: usize = KNOT_COUNT + 13;
+/// The site's rating, unless it reaches its owner's limit before the fleet reaches the end level.
+pub(crate) const FINAL_RATING_LANE: usize = KNOT_COUNT + 13;
+/// The site's rating, if it can deliver that for the whole period.
+pub(crate) const CONTINUOUS_RATING_LANE: usize = KNOT_COUNT + 14;
+/// `IN_SERVICE_CAPACITY_LANE` times the owner's reserve as a share, and times its square.
+pub(crate) const RESERVE_MOMENT_LANES: [usize; 2] = [KNOT_COUNT + 15, KNOT_COUNT + 16];
+pub const LANE_COUNT: usize = KNOT_COUNT + 17;
 
 /// The unit of `TIME_TO_BAND_LANE`, whose sum is unsigned.
 pub(crate) const TIME_UNIT_S: f64 = 4.0;
@@ -182,7 +189,11 @@ impl FleetTotals {
             expected_power: self.clamp_power(target),
             metered_power: Power(decode_lane(METERED_POWER_LANE)),
             gross_power: Power(decode_lane(GROSS_POWER_LANE)),
-            sustainable_power: Power(decode_lane(SUSTAINABLE_POWER_LANE)),
+            sustainable_power: Power(
+                decode_lane(SUSTAINABLE_POWER_LANE)
+                    .min(decode_lane(FINAL_RATING_LANE))
+                    .max(decode_lane(CONTINUOUS_RATING_LANE)),
+            ),
             available_charge: -lowest,
             available_discharge: highest,
             site_count: self.get_site_count(),

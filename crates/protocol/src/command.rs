@@ -96,6 +96,7 @@ impl Command {
             return false;
         }
         if let Some(controller) = &mut self.controller {
+            controller.handle_status_totals(result_id.sequence, &lease.totals);
             if self.diffused_offer.is_none() {
                 controller.handle_lease(now, lease);
             } else if is_newest && !lease.holds_command && held.is_some_and(|held| held.has_quorum)

@@ -53,6 +53,8 @@ pub struct Controller {
     active_at: Instant,
     is_delivering: bool,
     status_noise: StatusNoise,
+    /// Of a charge and of a discharge, as the `sustain` module defines them.
+    end_levels: [f64; 2],
 }
 
 /// What a site knows about the epoch for which it builds an offer.
@@ -91,6 +93,7 @@ impl Controller {
             active_at: Instant::default(),
             is_delivering: true,
             status_noise: StatusNoise::default(),
+            end_levels: [0.0; 2],
         }
     }
 

@@ -1,9 +1,11 @@
-//! The lanes of an offer that only the control room's status reads. No site acts on their totals.
+//! The lanes of an offer that only the control room's status reads. No power depends on their totals.
 //! `journal/status-lanes.md` has the alternatives.
 
 use super::Controller;
+use crate::SECONDS_PER_POINT_AT_1C;
 use crate::disclosure::compute_hidden_distance;
 use crate::offer::*;
+use crate::sustain::{Trajectory, compute_end_level};
 use nexbridge_types::service::SustainedPeriod;
 use nexbridge_types::{Instant, SecretKey};
 
@@ -11,8 +13,8 @@ use nexbridge_types::{Instant, SecretKey};
 const ONE_WAY_EFFICIENCY: f64 = 0.95;
 /// The share of its usable energy that a site loses or strands by following the mean level.
 const ENERGY_RESERVE: f64 = 0.015;
-/// An unbalanced site balances first, so it does not run at the constant power that it could.
-const UNBALANCED_DERATING: f64 = 0.035;
+/// Covers the rounding of the lanes from which the end level follows.
+const END_LEVEL_TOLERANCE_PERCENT: f64 = 0.05;
 /// A site reduces its power this long before it would reach a charge limit.
 const TAPER_TIME_S: f64 = 10.0;
 /// Times the root of the site count, the bound of a site's relative noise. The total then has a
@@ -48,6 +50,15 @@ impl Controller {
         self.status_noise = noise;
     }
 
+    /// Takes the totals of the epoch `epoch_sequence`.
+    pub fn handle_status_totals(&mut self, epoch_sequence: u32, totals: &FleetTotals) {
+        let capacity = f64::from(totals.lanes[IN_SERVICE_CAPACITY_LANE].max(1));
+        let [mean, mean_square] =
+            RESERVE_MOMENT_LANES.map(|lane| f64::from(totals.lanes[lane]) / capacity);
+        let is_discharge = SustainedPeriod::from_epoch_sequence(epoch_sequence).is_discharge();
+        self.end_levels[usize::from(is_discharge)] = 100.0 * compute_end_level(mean, mean_square);
+    }
+
     /// Completes the offer that [`Self::build_offer`] has built for the epoch `epoch_sequence`.
     pub fn write_status_lanes(
         &self,
@@ -74,14 +85,41 @@ impl Controller {
         } else {
             (-1.0, duration_s * ONE_WAY_EFFICIENCY)
         };
-        let range = self
-            .device
-            .compute_offer_range(level - hidden_distance, duration_s);
-        let derating = UNBALANCED_DERATING * f64::from(offer.lanes[UNBALANCED_COUNT_LANE] & 1);
+        let claimed_level = level - hidden_distance;
+        let mean_level = (self.schedule.get_newest_lease(now))
+            .and_then(|lease| lease.totals.get_mean_charge_percent())
+            .unwrap_or(claimed_level);
+        let orient_level = |percent: f64| 50.0 + sign * (percent - 50.0);
+        let limits = self.device.get_owner_limits();
+        let reserve = orient_level(if period.is_discharge() {
+            limits.min_charge_percent
+        } else {
+            limits.max_charge_percent
+        });
+        let [ratings, range] = [TAPER_TIME_S, duration_s]
+            .map(|time_s| self.device.compute_offer_range(claimed_level, time_s));
+        let watts_per_point =
+            self.get_capacity().0.max(1) as f64 * SECONDS_PER_POINT_AT_1C / duration_s;
+        let trajectory = Trajectory {
+            level: orient_level(claimed_level),
+            mean_level: orient_level(mean_level),
+            end_level: self.end_levels[usize::from(period.is_discharge())],
+            forward_speed: ratings.get_limit(sign) / watts_per_point,
+            backward_speed: ratings.get_limit(-sign) / watts_per_point,
+        };
         let bound = (NOISE_PER_ROOT_SITE * f64::from(site_count).sqrt()).min(MAX_NOISE);
         let noise = bound * self.status_noise.0[period as usize];
-        let power = range.get_limit(sign) * (1.0 - derating) * (1.0 + noise);
-        offer.lanes[SUSTAINABLE_POWER_LANE] = unit.encode(power);
+        let power = (trajectory.compute_delivery() * watts_per_point).min(range.get_limit(sign));
+        offer.lanes[SUSTAINABLE_POWER_LANE] = unit.encode(power * (1.0 + noise));
+        let rating = unit.encode(ratings.get_limit(sign));
+        let is_continuous = range.get_limit(sign) >= ratings.get_limit(sign);
+        let reaches_end_level = reserve <= trajectory.end_level + END_LEVEL_TOLERANCE_PERCENT;
+        offer.lanes[CONTINUOUS_RATING_LANE] = rating * i32::from(is_continuous);
+        offer.lanes[FINAL_RATING_LANE] = rating * i32::from(is_continuous || reaches_end_level);
+        let weight = f64::from(offer.lanes[IN_SERVICE_CAPACITY_LANE]);
+        for (lane, exponent) in RESERVE_MOMENT_LANES.into_iter().zip(1..) {
+            offer.lanes[lane] = (weight * (reserve / 100.0).powi(exponent)).round() as i32;
+        }
     }
 }
 

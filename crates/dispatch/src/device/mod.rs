@@ -370,6 +370,10 @@ impl Device {
         times.into_iter().flatten().min()
     }
 
+    pub(crate) fn get_owner_limits(&self) -> OwnerLimits {
+        self.owner_limits
+    }
+
     /// Returns the powers that the battery can deliver for `duration_s` from the charge `level`.
     pub(crate) fn compute_offer_range(&self, level: f64, duration_s: f64) -> PowerRange {
         (self.estimator).compute_power_range(self.compute_limits(level, duration_s))

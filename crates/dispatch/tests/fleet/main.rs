@@ -6,6 +6,7 @@ mod faults;
 mod model;
 mod offsets;
 mod owner;
+mod sustain;
 
 use model::{Fleet, InitialCharge, MeshTiming, SiteParameters, generate_sites};
 use nexbridge_types::Power;

@@ -13,6 +13,7 @@ use nexbridge_battery_simulator::{
 use nexbridge_dispatch::{
     Controller, FleetTotals, LANE_COUNT, LaneUnit, Lease, LeaseTiming, Offer, OfferRequest,
 };
+use nexbridge_types::service::SustainedPeriod;
 use nexbridge_types::{GatewaySet, Instant, Power};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -27,6 +28,8 @@ const LEASE_TIMING: LeaseTiming = LeaseTiming {
 pub const SETPOINT_PERIOD_S: usize = 10;
 /// Standard deviation of a site's error in the start time of the epochs.
 const START_TIME_DEVIATION_S: f64 = 0.004;
+/// Every epoch sums this sustainable power.
+const STATUS_SEQUENCE: u32 = SustainedPeriod::Discharge15Minutes as u32;
 /// Idle time before the first setpoint.
 const STARTUP_S: usize = 30;
 
@@ -309,6 +312,8 @@ impl Site {
                 gateways: GatewaySet(1),
                 holds_command: true,
             };
+            self.controller
+                .handle_status_totals(STATUS_SEQUENCE, &totals);
             self.controller.handle_lease(now, lease);
         }
         let request = OfferRequest {
@@ -318,11 +323,12 @@ impl Site {
             continuity_until: now,
             is_permitted: true,
         };
-        let offer = if self.is_running {
+        let mut offer = if self.is_running {
             (self.controller).build_offer(now, request, self.target.unwrap_or_default())
         } else {
             Offer::EMPTY
         };
+        (self.controller).write_status_lanes(now, &mut offer, sum.unit, STATUS_SEQUENCE, 1);
         for (total, lane) in sum.lanes.iter_mut().zip(offer.lanes) {
             *total = total.wrapping_add(lane);
         }
