@@ -26,25 +26,29 @@ pub struct Arguments {
 
 /// Can be interrupted and repeated at any point.
 pub fn run(Arguments { id, force, options }: Arguments) -> Result<()> {
+    let authority = Authority::open(&FleetDirectory::new(&options.connection.fleet))?;
+    let manifest = authority.get_manifest();
+    let member = manifest.find_member(id);
+    let is_retiring = member.is_some_and(|member| member.is_retiring);
+    let is_removed = member.is_none() && manifest.list_signing_keys(id).next().is_some();
+    let parameters = manifest.parameters.clone();
+    if (is_removed || is_retiring && !force) && !options.no_publish {
+        super::change::publish_updates(
+            &authority,
+            &options.connection.create_client()?,
+            &options.connection,
+        )?;
+    }
+    // Other changes must not wait for this one.
+    drop(authority);
+    if is_removed {
+        println!("Node {id} is already retired.");
+        return Ok(());
+    }
     if id.is_gateway() && !force {
         super::retire_gateway::wait_for_remaining_quorum(id, &options)?;
     }
     if !id.is_gateway() && !force {
-        let authority = Authority::open(&FleetDirectory::new(&options.connection.fleet))?;
-        let is_retiring = authority
-            .get_manifest()
-            .find_member(id)
-            .is_some_and(|member| member.is_retiring);
-        let parameters = authority.get_manifest().parameters.clone();
-        if is_retiring && !options.no_publish {
-            super::change::publish_updates(
-                &authority,
-                &options.connection.create_client()?,
-                &options.connection,
-            )?;
-        }
-        // Other changes must not wait for the site.
-        drop(authority);
         if !is_retiring {
             commit_change(Change::BeginRetirement(id), &options)?;
         }

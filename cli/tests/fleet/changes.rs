@@ -203,3 +203,13 @@ fn revision_signed_while_the_fleet_is_down_is_published_later() {
         status.gateway_count == 2 && status.reachable_site_count == Some(6)
     });
 }
+
+#[test]
+fn repeated_retirement_publishes_the_signed_removal() {
+    let fleet = TestFleet::create(6, "");
+    fleet.run("fleet up");
+    fleet.wait_for_sites(6);
+    fleet.run("fleet retire 2 --force --no-publish");
+    fleet.run("fleet retire 2 --force");
+    wait_for_revision(&fleet, "fleet/data/0", 2);
+}

@@ -129,6 +129,7 @@ impl Consensus {
                     index,
                     Body::Read {
                         nonce: self.read_nonce,
+                        incarnation: context.get_incarnation(context.own_index),
                         request_time: now.0,
                     },
                 );
@@ -245,8 +246,10 @@ impl Consensus {
         match *body {
             Body::Read {
                 nonce,
+                incarnation,
                 request_time,
             } => {
+                context.store_incarnation(peer, incarnation, storage)?;
                 let reply = self.build_read_reply(request_time, context);
                 context.send(peer, Body::ReadReply { nonce, reply });
             }

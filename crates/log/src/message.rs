@@ -79,6 +79,8 @@ pub(crate) enum Body {
     /// Asks for a `ReadReply`. The nonce differs at every start.
     Read {
         nonce: u64,
+        /// The sender's, for a gateway that was waived during its recovery.
+        incarnation: Option<Incarnation>,
         request_time: u64,
     },
     ReadReply {

@@ -105,6 +105,10 @@ impl Replica {
         }
     }
 
+    pub fn get_membership(&self) -> Membership {
+        self.context.membership
+    }
+
     pub fn get_outline(&self) -> &Outline {
         &self.context.state.outline
     }

@@ -445,3 +445,23 @@ fn follower_of_a_leader_without_a_majority_gets_no_read_index() {
         }
     }
 }
+
+#[test]
+fn formerly_waived_gateway_confirms_a_restart() {
+    let mut cluster = Cluster::new(13, 3);
+    cluster.assert_progress();
+    cluster.change_membership(|membership| membership.waived = GatewaySet(0b100));
+    let partitioned = cluster.replicas[2].take();
+    cluster.restart(1);
+    cluster.assert_progress();
+    cluster.replicas[2] = partitioned;
+    cluster.change_membership(|membership| membership.waived = GatewaySet(0));
+    cluster.replicas[1]
+        .as_mut()
+        .unwrap()
+        .request_read_index(cluster.now);
+    cluster.run_for(5);
+    cluster.replicas[0] = None;
+    cluster.start_replica(1, true);
+    cluster.assert_progress();
+}

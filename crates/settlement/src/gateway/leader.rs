@@ -31,6 +31,8 @@ pub(super) struct View<'a, S> {
     pub manifest: &'a Manifest,
     /// When this gateway applied the header of each open interval, or started.
     pub header_times: &'a BTreeMap<Interval, Instant>,
+    /// The newest revision that a command may name.
+    pub shared_revision: u64,
     pub is_log_confirmed: bool,
     /// See [`Book::list_awaited_sites`].
     pub awaited_sites: &'a [NodeId],
@@ -106,6 +108,17 @@ impl Leader {
             if !view.book.is_acceptable(view.store, &item)? {
                 continue;
             }
+            // The site submits it again.
+            if let Item::Receipt(receipt, _) = &item
+                && receipt.value.sequence == 0
+                && view.book.is_first_interval_unknown(
+                    view.store,
+                    view.manifest,
+                    receipt.value.site,
+                )?
+            {
+                continue;
+            }
             if let Item::RestoredReceipt(receipt, _) = &item
                 && (CHAINS.get(view.store, [receipt.value.site.0, 0])?)
                     .is_none_or(|chain| chain.last_sequence < receipt.value.sequence)
@@ -127,7 +140,7 @@ impl Leader {
         delivery: &mut Delivery,
     ) -> io::Result<Option<Command>> {
         let (progress, parameters) = (&view.book.progress, &view.manifest.parameters);
-        let weight_revision = parameters.revision;
+        let weight_revision = view.shared_revision;
         let has_site_majority = 2 * delivery.reachable_site_count > parameters.site_count;
         if progress.generation < parameters.log_generation {
             self.restoration_deadline = now + RESTORATION_TIMEOUT;
@@ -150,7 +163,7 @@ impl Leader {
             }
             let weight_revision = (progress.restored_interval)
                 .map_or(weight_revision, |interval| {
-                    find_final_revision(view.manifest, interval)
+                    find_final_revision(view, interval)
                 });
             return Ok((now >= self.restoration_deadline)
                 .then_some(Command::EndRestoration { weight_revision }));
@@ -182,8 +195,11 @@ impl Leader {
 }
 
 /// Returns the revision at the end of `interval`, so that a late command equals a timely one.
-fn find_final_revision(manifest: &Manifest, interval: Interval) -> u64 {
-    manifest.find_revision_before(Schedule::new(&manifest.parameters).get_end_time(interval))
+fn find_final_revision(view: &View<impl Store>, interval: Interval) -> u64 {
+    let manifest = view.manifest;
+    manifest
+        .find_revision_before(Schedule::new(&manifest.parameters).get_end_time(interval))
+        .min(view.shared_revision)
 }
 
 fn build_header(
@@ -201,7 +217,7 @@ fn build_header(
         |header| header.total_weight_kwh,
     );
     let first_interval = previous.map_or(cursor.interval, |header| header.totals.first_interval);
-    let revision = find_final_revision(manifest, cursor.interval).max(cursor.weight_revision);
+    let revision = find_final_revision(view, cursor.interval).max(cursor.weight_revision);
     let is_period_end = manifest.has_period_end(cursor.weight_revision + 1..=revision)
         || is_scheduled_period_end(parameters, first_interval, cursor.interval);
     let prices = view.book.read_prices(view.store, cursor.interval)?;

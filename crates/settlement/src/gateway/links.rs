@@ -33,6 +33,8 @@ pub(super) enum PeerMessage {
     SiteReply(NodeId, RequestId, Reply),
     /// The sender knows that the log of this generation is the fleet's newest.
     ConfirmedGeneration(u32),
+    /// Of the sender's manifest.
+    Revision(u64),
 }
 
 #[derive(Default)]

@@ -11,6 +11,7 @@
 //! | `links` | The neighbors, and the messages between gateways |
 //! | `entry_sites` | What the neighboring sites know of the fleet's history |
 //! | `price_replicas`, `receipt_replicas` | What those sites store for a rebuild |
+//! | `revisions` | Which revisions of the manifest the log may name |
 //! | `parallel` | Verification and signing on several cores |
 //! | `queries` | What the treasurer and the operator read |
 //! | `pool` | [`Pool`], which connects them |
@@ -31,6 +32,7 @@ mod queries;
 mod receipt_replicas;
 mod replies;
 mod requests;
+mod revisions;
 mod store;
 mod tables;
 

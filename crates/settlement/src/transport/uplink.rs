@@ -299,7 +299,13 @@ impl Uplink {
                 self.routes.apply_manifest(manifest);
                 self.site_count = parameters.site_count;
                 self.revision = parameters.revision;
-                self.gateway_keys = GatewayKeys::new(parameters);
+                // A header with the new keys' signatures may have arrived before them.
+                if std::mem::replace(&mut self.gateway_keys, GatewayKeys::new(parameters))
+                    != self.gateway_keys
+                    && !self.calls.contains_key(&CallKind::Headers)
+                {
+                    self.request_headers(now, Interval::MAX);
+                }
                 if std::mem::replace(&mut self.log_generation, parameters.log_generation)
                     != parameters.log_generation
                 {

@@ -32,6 +32,8 @@ pub struct Fleet {
     isolated: BTreeSet<NodeId>,
     /// This site forwards nothing, and acknowledges nothing.
     pub black_hole: Option<NodeId>,
+    /// Their messages to and from other gateways are lost.
+    pub unlinked_gateways: BTreeSet<NodeId>,
     /// Each with its sender and receiver.
     messages: Vec<(NodeId, NodeId, Vec<u8>)>,
     /// Everything that any site has ever seen acknowledged.
@@ -100,6 +102,7 @@ impl Fleet {
             sites: BTreeMap::new(),
             isolated: BTreeSet::new(),
             black_hole: None,
+            unlinked_gateways: BTreeSet::new(),
             messages: Vec::new(),
             saved: BTreeMap::new(),
         };
@@ -241,6 +244,14 @@ impl Fleet {
                 .extract_if(.., |(sender, receiver, _)| is_connected(*sender, *receiver)),
         );
         for (peer, receiver, payload) in due {
+            if peer.is_gateway()
+                && receiver.is_gateway()
+                && [peer, receiver]
+                    .iter()
+                    .any(|id| self.unlinked_gateways.contains(id))
+            {
+                continue;
+            }
             // The second byte of a distance is 0.
             if Some(receiver) != self.black_hole || payload[1] == 0 {
                 self.deliver_event(receiver, &ServiceEvent::Message { peer, payload });

@@ -151,3 +151,62 @@ fn log_that_a_rebuild_has_replaced_counts_as_corrupt() {
         std::io::ErrorKind::InvalidData
     );
 }
+
+#[test]
+fn revision_that_only_the_leader_has_installed_stalls_no_period() {
+    let mut fleet = start_fleet(26);
+    let State::Running {
+        leader: Some(index),
+    } = fleet.get_status(0).log
+    else {
+        panic!("g0 has no leader");
+    };
+    let (now, mut manifest) = (fleet.now, fleet.manifest.clone());
+    manifest.parameters.revision = 2;
+    fleet
+        .get_pool(index)
+        .set_manifest(now, Arc::new(manifest))
+        .unwrap();
+    fleet.get_pool(index).set_published_revision(1);
+    fleet.run_for(4 * INTERVAL_S);
+    fleet.assert_settled();
+}
+
+#[test]
+fn site_that_gets_a_header_before_its_signers_keys_fetches_it_again() {
+    let mut fleet = start_fleet(27);
+    let site = fleet.sites.remove(&NodeId(1)).unwrap();
+    for index in 0..2 {
+        fleet.replace_gateway_key(index);
+        let store = fleet.get_pool(index).get_store().clone();
+        fleet.restart_gateway(index, store);
+    }
+    fleet.sites.insert(NodeId(1), site);
+    fleet.run_for(12);
+    let get_newest_interval =
+        |fleet: &Fleet, id| fleet.sites[&NodeId(id)].uplink.get_newest_interval();
+    assert!(get_newest_interval(&fleet, 1) < get_newest_interval(&fleet, 0));
+    fleet.revise_manifest(|_| {});
+    fleet.run_for(1);
+    assert_eq!(
+        get_newest_interval(&fleet, 1),
+        get_newest_interval(&fleet, 0)
+    );
+}
+
+#[test]
+fn deposed_leader_that_sees_a_newer_header_reports_no_loss() {
+    let mut fleet = start_fleet(28);
+    let State::Running {
+        leader: Some(index),
+    } = fleet.get_status(0).log
+    else {
+        panic!("g0 has no leader");
+    };
+    fleet.unlinked_gateways.insert(get_gateway_id(index));
+    for _ in 0..2 * INTERVAL_S {
+        fleet.run_for(1);
+        assert!(!fleet.get_status(index).has_lost_data);
+    }
+    fleet.assert_settled();
+}

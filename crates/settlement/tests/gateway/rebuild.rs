@@ -1,6 +1,6 @@
 //! What a rebuilt log recovers besides the present members' receipts, and what it waits for.
 
-use crate::fleet::{Fleet, INTERVAL_S, SITE_COUNT};
+use crate::fleet::{FIRST_INTERVAL, Fleet, INTERVAL_S, SITE_COUNT};
 use crate::{
     assert_rebuild_is_needed_and_suffices, build_price_list, list_headers, publish_prices,
     start_fleet,
@@ -179,4 +179,26 @@ fn restoration_continues_below_a_receipt_that_the_site_lacks() {
         (acknowledgement.site, acknowledgement.sequence),
         (NodeId(3), 4)
     );
+}
+
+#[test]
+fn site_that_first_starts_while_old_periods_return_owes_all_of_them() {
+    let mut fleet = Fleet::new(37);
+    fleet.set_isolated(NodeId(3), true);
+    fleet.run_for(7 * INTERVAL_S + 18);
+    fleet
+        .sites
+        .values_mut()
+        .for_each(|site| site.withheld_sequence = Some(5));
+    rebuild_log(&mut fleet);
+    fleet.set_isolated(NodeId(3), false);
+    fleet.run_for(INTERVAL_S);
+    fleet
+        .sites
+        .values_mut()
+        .for_each(|site| site.withheld_sequence = None);
+    (0..SITE_COUNT).for_each(|id| fleet.restart_site(NodeId(id)));
+    fleet.run_for(INTERVAL_S);
+    let opening = &fleet.sites[&NodeId(3)].saved[&0];
+    assert_eq!(opening.acknowledgement.value.next_interval, FIRST_INTERVAL);
 }

@@ -14,6 +14,8 @@ pub struct Site {
     pub pending: Option<Signed<Receipt>>,
     /// Changes the site's commitments, so that its links do not match.
     pub salt: i64,
+    /// The site does not answer when a rebuilt log asks for this receipt.
+    pub withheld_sequence: Option<Sequence>,
     requested_interval: Option<Interval>,
     pub log_replicas: BTreeMap<LogReplicaKey, LogReplica>,
 }
@@ -41,6 +43,7 @@ impl Site {
             saved: BTreeMap::new(),
             pending: None,
             salt: 0,
+            withheld_sequence: None,
             requested_interval: None,
             log_replicas: BTreeMap::new(),
         }
@@ -121,6 +124,8 @@ impl Site {
                     }
                 }
 
+                Event::LoadAcknowledgement(sequence)
+                    if Some(sequence) == self.withheld_sequence => {}
                 Event::LoadAcknowledgement(sequence) => match self.saved.get(&sequence) {
                     Some(saved) => self.uplink.restore_acknowledgement(now, saved.clone()),
                     None => self.uplink.skip_acknowledgement(now, sequence),

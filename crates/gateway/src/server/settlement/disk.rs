@@ -3,7 +3,7 @@
 use super::archive::Archive;
 use super::checksum::{append_checksum, compute_checksum, verify_command};
 use super::rows::{add_checksums, read_values};
-use super::state_witness::StateWitness;
+use super::state_witness::{StateWitness, derive_witness_key};
 use nexbridge_log::{DurableState, Storage};
 use nexbridge_settlement::gateway::Store;
 use nexbridge_settlement::{FleetId, Period, decode, encode};
@@ -14,8 +14,9 @@ use std::io;
 use std::ops::Range;
 use std::path::Path;
 
-/// No row of the pool has the empty key.
+/// The keys of the pool are longer than these two.
 const STATE_KEY: &[u8] = b"";
+const WITNESS_KEY_ROW: &[u8] = b"\xFF";
 /// With an exclusive lock, SQLite maps no sparse `-shm` file, whose use on a full disk raises SIGBUS.
 const SCHEMA: &str = "
     PRAGMA locking_mode = EXCLUSIVE;
@@ -29,19 +30,27 @@ const SCHEMA: &str = "
 
 /// Corruption becomes [`io::ErrorKind::InvalidData`].
 pub(super) fn convert_error(error: rusqlite::Error) -> io::Error {
-    match error.sqlite_error_code() {
-        Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase) => {
-            io::Error::new(io::ErrorKind::InvalidData, error)
+    use rusqlite::Error::{
+        IntegralValueOutOfRange, InvalidColumnType, QueryReturnedNoRows, SqlInputError,
+        SqliteFailure,
+    };
+    let is_corrupt = match &error {
+        // The statements are constant, so only a damaged schema makes SQLite reject one.
+        SqliteFailure(error, _) | SqlInputError { error, .. } => {
+            matches!(
+                error.code,
+                ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase
+            ) || error.extended_code.get() == rusqlite::ffi::SQLITE_ERROR
         }
-        _ if matches!(
+        error => matches!(
             error,
-            rusqlite::Error::InvalidColumnType(..) | rusqlite::Error::QueryReturnedNoRows
-        ) =>
-        {
-            io::Error::new(io::ErrorKind::InvalidData, error)
-        }
-        _ => io::Error::other(error),
+            InvalidColumnType(..) | IntegralValueOutOfRange(..) | QueryReturnedNoRows
+        ),
+    };
+    if is_corrupt {
+        return io::Error::new(io::ErrorKind::InvalidData, error);
     }
+    io::Error::other(error)
 }
 
 pub(super) struct DiskStore {
@@ -78,7 +87,12 @@ impl DiskStore {
         secret: &SecretKey,
     ) -> io::Result<()> {
         let state = self.get(STATE_KEY)?.unwrap_or_default();
-        match StateWitness::open(memory_directory, fleet_id, secret, &state) {
+        let key = derive_witness_key(fleet_id, secret);
+        let stored_key = self
+            .get(WITNESS_KEY_ROW)?
+            .and_then(|bytes| bytes.try_into().ok());
+        self.put(WITNESS_KEY_ROW, &key)?;
+        match StateWitness::open(memory_directory, key, stored_key, &state) {
             Ok((witness, is_current)) => {
                 self.witness = Some(witness);
                 self.is_current = is_current;

@@ -11,6 +11,13 @@ pub(super) const MEMORY_DIRECTORY: &str = "/dev/shm";
 
 type StateHash = [u8; blake3::OUT_LEN];
 
+type WitnessKey = [u8; blake3::KEY_LEN];
+
+pub(super) fn derive_witness_key(fleet_id: FleetId, secret: &SecretKey) -> WitnessKey {
+    let key_material = [&fleet_id[..], secret.derive_signing_key().as_bytes()].concat();
+    blake3::derive_key("nexbridge v2 state witness", &key_material)
+}
+
 /// Its file holds the hashes of the two states that the disk may have. They differ only during a commit.
 pub(super) struct StateWitness {
     file: File,
@@ -21,28 +28,31 @@ pub(super) struct StateWitness {
 
 impl StateWitness {
     /// Also returns whether `stored_state` is the one that the previous process on this machine left.
+    /// `stored_key` differs from `key` at the first start after a rekey.
     pub fn open(
         directory: &Path,
-        fleet_id: FleetId,
-        secret: &SecretKey,
+        key: WitnessKey,
+        stored_key: Option<WitnessKey>,
         stored_state: &[u8],
     ) -> io::Result<(Self, bool)> {
-        let key_material = [&fleet_id[..], secret.derive_signing_key().as_bytes()].concat();
-        let key = blake3::derive_key("nexbridge v2 state witness", &key_material);
-        let path = directory.join(format!("nexbridge-{:.32}", blake3::hash(&key).to_hex()));
-        let previous_hashes = fs::read(&path).unwrap_or_default();
+        let build_path = |key: WitnessKey| {
+            directory.join(format!("nexbridge-{:.32}", blake3::hash(&key).to_hex()))
+        };
+        let path = build_path(key);
+        let previous_key = stored_key.filter(|_| !path.exists()).unwrap_or(key);
+        let previous_hashes = fs::read(build_path(previous_key)).unwrap_or_default();
         // If a file remains, `create_new` fails.
-        let _ = fs::remove_file(&path);
+        let _ = fs::remove_file(build_path(previous_key));
         let file = (File::options().write(true).create_new(true).mode(0o600)).open(&path)?;
         let mut witness = Self {
             file,
             key,
             committed_hash: StateHash::default(),
         };
-        let stored_hash = witness.compute_hash(stored_state);
+        let stored_hash: StateHash = blake3::keyed_hash(&previous_key, stored_state).into();
         let is_current = previous_hashes.as_chunks().0.contains(&stored_hash);
         if is_current {
-            witness.committed_hash = stored_hash;
+            witness.committed_hash = witness.compute_hash(stored_state);
         }
         witness.write_hashes(witness.committed_hash)?;
         Ok((witness, is_current))
@@ -76,8 +86,7 @@ mod tests {
     use super::*;
 
     fn open_witness(directory: &Path, state: &str) -> (StateWitness, bool) {
-        let secret = nexbridge_fixtures::OPERATOR_SECRET;
-        StateWitness::open(directory, [0; 16], &secret, state.as_bytes()).unwrap()
+        StateWitness::open(directory, [0; 32], None, state.as_bytes()).unwrap()
     }
 
     #[test]

@@ -87,7 +87,7 @@ fn describe_state(status: &PoolStatus) -> (SettlementState, String) {
             SettlementState::Recovering,
             format!("the settlement log is fetching {remaining_entry_count} entries"),
         ),
-        State::Running { leader: None } => (
+        State::Running { leader } if leader.is_none() || !status.has_quorum => (
             SettlementState::NoMajority,
             "the settlement log has no leader with a majority".into(),
         ),
@@ -101,18 +101,19 @@ fn describe_state(status: &PoolStatus) -> (SettlementState, String) {
         State::Running { .. } if !status.is_log_confirmed => {
             (SettlementState::Recovering, UNCONFIRMED.into())
         }
-        State::Running { .. } if !status.is_current => (
-            SettlementState::Recovering,
-            "the settlement log is catching up, or has not started".into(),
-        ),
+
         State::Running {
             leader: Some(index),
-        } => (
+        } if status.is_current => (
             SettlementState::Running,
             format!(
                 "g{index} leads the settlement log{}",
                 describe_awaited_sites("receipts wait", &status.awaited_sites)
             ),
+        ),
+        State::Running { .. } => (
+            SettlementState::Recovering,
+            "the settlement log is catching up, or has not started".into(),
         ),
     }
 }

@@ -173,6 +173,7 @@ impl Worker {
                 manifest = newest_manifest;
                 pool.set_manifest(read_clock(), manifest.clone())?;
             }
+            pool.set_published_revision(self.manifests.get_log_revision());
             let mut jobs = Vec::new();
             let mut outcome = Ok(());
             // After an error, the remaining events are still accounted for.

@@ -5,7 +5,7 @@ use crate::gateway::command::{Location, build_corruption_error};
 use crate::gateway::store::Store;
 use crate::gateway::tables::{
     CHAINS, Chain, Cursor, HEADERS, PERIOD_RECEIPTS, PERIODS, RECEIPTS, ReceiptRow,
-    read_last_receipt,
+    UNRETURNED_SEQUENCES, read_last_receipt,
 };
 use crate::{Acknowledgement, Commitment, CommitmentSum, Receipt};
 use nexbridge_types::{Manifest, NodeId};
@@ -90,6 +90,22 @@ impl Book {
             },
         )?;
         self.match_receipt(store, receipt)
+    }
+
+    /// Whether the sites are still returning a period that may be the first in which `site` had a weight.
+    pub fn is_first_interval_unknown(
+        &self,
+        store: &impl Store,
+        manifest: &Manifest,
+        site: NodeId,
+    ) -> io::Result<bool> {
+        let first_period = self.find_first_interval(store, manifest, site)?.period;
+        Ok(first_period > 0
+            && PERIODS.get(store, [first_period - 1, 0])?.is_none()
+            && UNRETURNED_SEQUENCES
+                .scan_all(store)?
+                .iter()
+                .any(Option::is_some))
     }
 
     /// A site owes its share from the first period in which it had a weight, running or not.

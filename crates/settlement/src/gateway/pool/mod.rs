@@ -11,12 +11,13 @@ use super::delivery::Delivery;
 use super::entry_sites::EntrySites;
 use super::inbox::Inbox;
 use super::leader::Leader;
-use super::links::Links;
+use super::links::{Links, PeerMessage};
 use super::price_replicas::PriceReplicas;
 use super::prices::{PriceError, PriceList, verify_price_list};
 use super::queries::Queries;
 use super::receipt_replicas::ReceiptReplicas;
 use super::requests::{Context, Requests};
+use super::revisions::Revisions;
 use super::store::{MemoryStore, Store};
 use super::tables::FLEET_ID;
 use crate::transport::message::Message;
@@ -24,7 +25,7 @@ use crate::transport::routes::{UNREACHABLE, compute_standby_distance};
 use crate::{Certified, GatewayKeys, Header, Interval, Period, Schedule};
 use ed25519_dalek::SigningKey;
 use freshness::{Freshness, compute_min_read_time};
-use nexbridge_log::{Membership, Replica, State};
+use nexbridge_log::{Membership, Replica, State, is_quorum};
 use nexbridge_types::{
     Channel, GatewaySet, Instant, Manifest, NodeId, SecretKey, Service, ServiceEvent,
     ServiceOutput, Signed,
@@ -55,6 +56,8 @@ pub struct PoolStatus {
     pub voter_sets: Vec<GatewaySet>,
     /// The gateways that have recently taken part in the log, this one included.
     pub responsive_gateways: GatewaySet,
+    /// Whether they are a quorum of the voters.
+    pub has_quorum: bool,
     /// Whether the gateway has a leader and has caught up. It may be applying newer entries.
     pub is_current: bool,
     /// The first interval without a header, once the log has started.
@@ -73,6 +76,7 @@ pub struct Pool<S> {
     signing_key: SigningKey,
     thread_count: NonZeroUsize,
     manifest: Arc<Manifest>,
+    revisions: Revisions,
     store: S,
     replica: Replica,
     book: Book,
@@ -142,6 +146,7 @@ impl<S: Store> Pool<S> {
             thread_count: NonZeroUsize::MIN,
             replica: Replica::new(now, own_index, Membership::new(&manifest), seed, &mut store)?,
             delivery: Delivery::new(Schedule::new(&manifest.parameters)),
+            revisions: Revisions::default(),
             manifest,
             store,
             book,
@@ -181,6 +186,11 @@ impl<S: Store> Pool<S> {
         self.replica.set_storage_latency(latency);
     }
 
+    /// Reports the newest revision that the other gateways can fetch. An installed manifest may be newer.
+    pub fn set_published_revision(&mut self, revision: u64) {
+        self.revisions.published = Some(revision);
+    }
+
     pub fn get_store(&self) -> &S {
         &self.store
     }
@@ -190,7 +200,15 @@ impl<S: Store> Pool<S> {
     }
 
     pub fn get_status(&self, now: Instant) -> PoolStatus {
+        let voter_sets = self.replica.list_voter_sets();
+        let responsive_gateways = self
+            .replica
+            .get_responsive_gateways(compute_min_read_time(now));
+        let retired = self.replica.get_membership().retired;
         PoolStatus {
+            has_quorum: voter_sets
+                .iter()
+                .all(|voters| is_quorum(responsive_gateways, *voters, retired)),
             log: self.replica.get_state(now),
             has_lost_data: self.has_lost_data(),
             is_restoring: self.book.progress.is_restoring,
@@ -198,10 +216,8 @@ impl<S: Store> Pool<S> {
             is_current: self.is_recently_current(now),
             awaited_sites: self.awaited_sites.clone(),
             is_log_confirmed: self.freshness.is_log_confirmed,
-            voter_sets: self.replica.list_voter_sets(),
-            responsive_gateways: self
-                .replica
-                .get_responsive_gateways(compute_min_read_time(now)),
+            voter_sets,
+            responsive_gateways,
             period: self.book.progress.cursor.map(|cursor| cursor.period),
             applied_index: self.book.progress.applied.index,
         }
@@ -271,6 +287,8 @@ impl<S: Store> Pool<S> {
         self.advance_read_index(now);
         self.confirm_log(now, is_repeat_due)?;
         if is_repeat_due {
+            self.links
+                .send_to_gateways(&PeerMessage::Revision(self.manifest.parameters.revision));
             self.update_awaited_sites()?;
             self.replicate_receipts()?;
         }

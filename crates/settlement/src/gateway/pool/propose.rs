@@ -94,6 +94,9 @@ impl<S: Store> Pool<S> {
                 book: &self.book,
                 manifest: &self.manifest,
                 header_times: &self.header_times,
+                shared_revision: self
+                    .revisions
+                    .find_shared_revision(&self.manifest.parameters, self.own_index),
                 is_log_confirmed: self.freshness.is_log_confirmed,
                 awaited_sites: &self.awaited_sites,
             };

@@ -191,6 +191,9 @@ impl<S: Store> Pool<S> {
             PeerMessage::ConfirmedGeneration(generation) => {
                 self.freshness.confirmed_generation = Some(generation)
             }
+            PeerMessage::Revision(revision) => {
+                self.revisions.announced.insert(index, revision);
+            }
             PeerMessage::UnknownHeader(header) => {
                 self.note_header(now, &header)?;
             }

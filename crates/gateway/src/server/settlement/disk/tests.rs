@@ -1,4 +1,9 @@
 use super::*;
+use nexbridge_fleet::files::read_manifest;
+use nexbridge_settlement::gateway::Pool;
+use nexbridge_types::{Instant, NodeId};
+use std::process::Command;
+use std::sync::Arc;
 
 #[test]
 fn only_committed_writes_survive_and_ranges_exclude_their_end() {
@@ -107,9 +112,10 @@ fn truncated_or_deleted_archive_counts_as_corrupt() {
     let file = File::options()
         .write(true)
         .open(directory.path().join("archive/period-0.sqlite"));
-    file.unwrap().set_len(8192).unwrap();
+    let file = file.unwrap();
     fs::remove_file(directory.path().join("archive/period-1.sqlite")).unwrap();
-    for index in [150, 300] {
+    for (index, file_length) in [(150, 8192), (300, 8192), (150, 0)] {
+        file.set_len(file_length).unwrap();
         assert_eq!(
             store.read_command(index).unwrap_err().kind(),
             io::ErrorKind::InvalidData
@@ -150,4 +156,81 @@ fn store_maps_no_shared_memory_file() {
     let directory = tempfile::tempdir().unwrap();
     let _store = fill_store(directory.path(), 400);
     assert!(!directory.path().join("pool.sqlite-shm").exists());
+}
+
+#[test]
+fn store_of_release_0_2_0_opens_with_all_periods_receipts_and_prices() {
+    let directory = tempfile::tempdir().unwrap();
+    let archive = concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/../../tests/fixtures/release-0.2.0-gateway.tar.gz"
+    );
+    let status = Command::new("tar")
+        .args(["-xzf", archive, "-C"])
+        .arg(directory.path())
+        .status();
+    assert!(status.unwrap().success());
+    let manifest = Arc::new(
+        read_manifest(&directory.path().join("fleet.manifest"))
+            .unwrap()
+            .value,
+    );
+    // The second pass opens the migrated store.
+    for _ in 0..2 {
+        let store = DiskStore::open(&directory.path().join("settlement")).unwrap();
+        let (id, secret) = (
+            NodeId::from_gateway_index(0),
+            nexbridge_fixtures::OPERATOR_SECRET,
+        );
+        let mut pool =
+            Pool::new(Instant(0), manifest.clone(), id, &secret, [0; 32], store).unwrap();
+        let result = pool.run_query(|queries| {
+            let periods = queries.list_periods()?;
+            assert_eq!(
+                Vec::from_iter(periods.iter().map(|header| header.value.interval)),
+                [2, 4, 5]
+            );
+            for period in 0..3 {
+                assert_eq!(
+                    queries.list_period_receipts(period, NodeId(0), 9)?.0.len(),
+                    5
+                );
+            }
+            Ok(Vec::from_iter(queries.list_prices(9)?.iter().map(
+                |change| (change.first_interval, change.energy_price.unwrap().0),
+            )))
+        });
+        assert_eq!(result.unwrap(), Some(vec![(6, 500_000), (101, 700_000)]));
+    }
+}
+
+#[test]
+fn disk_stays_current_across_a_rekey_but_its_backup_does_not() {
+    let [memory, directory, backup] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    let open_store = |path: &Path, key_byte| {
+        let mut store = DiskStore::open(path).unwrap();
+        store
+            .attach_witness(
+                memory.path(),
+                [0; 16],
+                &SecretKey::from_bytes([key_byte; 32]),
+            )
+            .unwrap();
+        store
+    };
+    let commit_state = |mut store: DiskStore, state: &[u8]| {
+        store.put(STATE_KEY, state).unwrap();
+        store.uncommitted_state = Some(state.to_vec());
+        store.commit().unwrap();
+    };
+    commit_state(open_store(directory.path(), 1), b"old");
+    fs::copy(
+        directory.path().join("pool.sqlite"),
+        backup.path().join("pool.sqlite"),
+    )
+    .unwrap();
+    let store = open_store(directory.path(), 2);
+    assert!(store.is_current());
+    commit_state(store, b"new");
+    assert!(!open_store(backup.path(), 2).is_current());
 }
