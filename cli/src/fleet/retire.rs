@@ -60,7 +60,12 @@ pub fn run(Arguments { id, force, options }: Arguments) -> Result<()> {
         }
         wait_for_final_receipt(id, &parameters, &options)?;
     }
-    commit_change(Change::Retire(id), &options)?;
+    let change = if id.is_gateway() || force {
+        Change::Retire(id)
+    } else {
+        Change::CompleteRetirement(id)
+    };
+    commit_change(change, &options)?;
     if !id.is_gateway() {
         println!(
             "Site {id} owes its share until the period ends. `nexbridge fleet end-period` ends it now."
