@@ -2,7 +2,7 @@
 
 use crate::register_map::{RegisterMap, Schedule};
 use crate::{ChargeOffset, DeviceDescription, DeviceError, Point, TrueCharge};
-use nexbridge_types::{BatteryReading, Energy, Power};
+use nexbridge_types::{BatteryReading, Energy, MeterId, MeterSource, Power};
 
 /// Bound on decoded watts and watt-hours, which keeps later integer arithmetic from overflowing.
 const MAX_MAGNITUDE: f64 = 1e15;
@@ -201,6 +201,24 @@ impl EnergyCounters {
             step: Energy(discharged_step.max(charged_step)),
         }))
     }
+}
+
+/// Ledgers store the result, so its inputs must not change between releases. It omits the device's
+/// address and firmware version, which change without a new meter.
+pub(crate) fn identify_meter(map: &RegisterMap, description: &DeviceDescription) -> MeterId {
+    if description.charged_energy.is_empty() {
+        return MeterSource::Integrator.into();
+    }
+    let points = (description.discharged_energy.iter()).chain(&description.charged_energy);
+    let layout = String::from_iter(points.map(|point| {
+        format!(
+            "{} {} {};",
+            point.model.unwrap_or(0),
+            point.address,
+            point.factor
+        )
+    }));
+    MeterId::from_registers(&layout, &Identity::decode(map).serial_number)
 }
 
 /// Returns the value and the step of the first of `points` that is implemented.

@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 /// Writes a consistent copy of the ledger at `source`, whose site may be running, to a new file.
 pub fn back_up_ledger(source: &Path, destination_file: &Path) -> Result<(), LedgerError> {
     let reader = LedgerReader::open(source)?;
-    reader.check_integrity()?;
+    reader.check_entries()?;
     copy_ledger(reader, destination_file, false)
 }
 
@@ -21,7 +21,7 @@ fn copy_ledger(
     is_restore: bool,
 ) -> Result<(), LedgerError> {
     let write_copy = || {
-        if destination_file.try_exists()? {
+        if !is_restore && destination_file.try_exists()? {
             return Err(ErrorKind::AlreadyExists);
         }
         let temporary = tempfile::NamedTempFile::new_in(get_parent_directory(destination_file))?;
@@ -35,6 +35,9 @@ fn copy_ledger(
             }
         }
         temporary.as_file().sync_all()?;
+        if is_restore {
+            rename_ledger(get_parent_directory(destination_file), "replaced")?;
+        }
         (temporary.persist_noclobber(destination_file)).map_err(io::Error::from)?;
         Ok(File::open(get_parent_directory(destination_file))?.sync_all()?)
     };
@@ -51,8 +54,6 @@ pub fn restore_ledger(source_file: &Path, data_directory: &Path) -> Result<(), L
     if LedgerReader::open(data_directory).is_ok_and(|own| own.get_identity() != identity) {
         return Err(ErrorKind::ForeignBackup(identity.site).with_path(source_file));
     }
-    rename_ledger(data_directory, "replaced")
-        .map_err(|error| ErrorKind::from(error).with_path(data_directory))?;
     copy_ledger(source, &data_directory.join(LEDGER_FILE_NAME), true)
 }
 

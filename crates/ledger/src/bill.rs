@@ -19,6 +19,8 @@ pub struct Bill {
     /// The selected month, day or interval.
     pub period: String,
     pub interval_count: usize,
+    /// The intervals whose energy is partly an estimate, because no register has counted it.
+    pub estimated_interval_count: usize,
     /// The start of the first interval and the end of the last.
     pub start_time: Option<String>,
     pub end_time: Option<String>,
@@ -89,6 +91,7 @@ impl BilledEntries<'_> {
             for (header, position) in self.list_positions(entry) {
                 bill.add_position(&header, &position);
                 billed_intervals.push(header.interval);
+                bill.estimated_interval_count += usize::from(entry.is_estimated(header.interval));
                 due += position.amount;
             }
             if entry.is_saved() {
@@ -136,6 +139,13 @@ impl fmt::Display for Bill {
         if !self.is_complete {
             let reason = "the site has not fetched all its receipts from the gateways yet";
             writeln!(formatter, "INCOMPLETE: {reason}.")?;
+        }
+        if self.estimated_interval_count > 0 {
+            writeln!(
+                formatter,
+                "ESTIMATED: the meter has not counted all energy (intervals: {}).",
+                self.estimated_interval_count
+            )?;
         }
         let excess_mwh = self.throughput_mwh - self.fair_throughput_mwh;
         let mut lines = vec![
@@ -224,6 +234,9 @@ impl fmt::Display for BilledEntries<'_> {
                 write_item(formatter, "  Net discharge", energies, header.energy_price)?;
                 let energies = [position.throughput_mwh, position.fair_throughput_mwh];
                 write_item(formatter, "  Throughput", energies, header.throughput_price)?;
+                if entry.is_estimated(interval) {
+                    writeln!(formatter, "  Partly estimated from power readings")?;
+                }
                 writeln!(formatter, "  {}", describe_receipt(entry))?;
                 total_picos += position.amount.money_picos;
             }

@@ -35,6 +35,12 @@ impl OpenedEntry {
         self.entry.get_sequence() == 0
     }
 
+    /// Whether the energy of `interval`, which must be one of this receipt, is partly an estimate.
+    pub fn is_estimated(&self, interval: Interval) -> bool {
+        let index = interval - self.entry.receipt.value.intervals.start;
+        self.statement.is_estimated(index as usize)
+    }
+
     pub fn list_positions(&self) -> Vec<(Header, Position)> {
         self.entry.list_positions(&self.statement)
     }

@@ -18,6 +18,7 @@ pub mod site;
 mod statement;
 pub mod store;
 pub mod transport;
+pub mod version_2;
 
 pub use acknowledgement::{AcknowledgedReceipt, Acknowledgement};
 pub use amount::{Amount, Price};
@@ -27,7 +28,7 @@ pub use commitment::{BlindingSeed, Commitment, CommitmentSum, Opening};
 pub use entry::{Counterparty, Entry, EntryError, Record};
 pub use header::{Header, PeriodTotals, Position};
 pub use period_opening::{PeriodOpening, SealedPeriodOpening};
-pub use reading::{MaskedCharge, Reading, RegisterOutage, Registers, Sample};
+pub use reading::{MaskedCharge, MeterState, Reading, RegisterOutage, Registers, Sample};
 pub use receipt::{LinkCommitment, LinkRecord, MAX_RECEIPT_INTERVAL_COUNT, Receipt, ReceiptHash};
 pub use schedule::Schedule;
 pub use site::SiteSettlement;

@@ -2,7 +2,7 @@
 
 use crate::Interval;
 use derive_more::{Add, AddAssign, Sub, Sum};
-use nexbridge_types::FleetTime;
+use nexbridge_types::{FleetTime, MeterId};
 use serde::{Deserialize, Serialize};
 
 /// The values of the meter's two cumulative registers, or their increase.
@@ -23,9 +23,10 @@ impl Registers {
     }
 }
 
-/// The time since a register's last valid value. It is zero while the register works.
+/// What has happened since a register's last valid value. It is zero while the register works.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RegisterOutage {
+    /// The battery has moved at most the energy of this time at its highest power.
     #[serde(with = "postcard::fixint::le")]
     pub duration_s: u32,
     /// The energy billed from power readings, which the register's next valid value replaces.
@@ -37,6 +38,18 @@ pub struct RegisterOutage {
 /// learns only its changes, which the metered energy implies too.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MaskedCharge(#[serde(with = "postcard::fixint::le")] pub i64);
+
+/// What a site has learned about its meter. The arrays are of the discharge and the charge register.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MeterState {
+    pub id: MeterId,
+    /// The device's charge register counts discharge and vice versa, so a sample holds them exchanged.
+    pub is_reversed: bool,
+    /// The register has not changed although the battery has moved.
+    pub is_stalled: [bool; 2],
+    /// The register counts at a wrong rate.
+    pub is_miscounting: [bool; 2],
+}
 
 /// The state of the meter at `time`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,6 +64,7 @@ pub struct Sample {
     /// The last nonzero change of `charge` between consecutive readings, which bounds its resolution.
     #[serde(with = "postcard::fixint::le")]
     pub charge_step: u32,
+    pub meter: MeterState,
 }
 
 impl Sample {
@@ -62,6 +76,7 @@ impl Sample {
             outages: Default::default(),
             charge,
             charge_step: 0,
+            meter: MeterState::default(),
         }
     }
 
@@ -82,6 +97,8 @@ pub struct Reading {
     pub interval: Interval,
     pub start: Sample,
     pub end: Sample,
-    /// `end` minus `start`, unless a register was reset or rolled over in between.
+    /// `end` minus `start`, unless a register was discontinuous or miscounted in between.
     pub metered: Registers,
+    /// Whether a part of the energy is not a count of the registers.
+    pub is_estimated: bool,
 }

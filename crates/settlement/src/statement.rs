@@ -3,12 +3,15 @@
 //! Each statement has a key of its own and contains its predecessor's. So the newest one opens the
 //! whole history, also across changes of the site's secret, and no key opens a later statement.
 
-use crate::{Amount, BlindingSeed, Opening, Registers, Sample, decode, encode};
+use crate::{Amount, BlindingSeed, Opening, Registers, Sample, decode, encode, version_2};
 use chacha20poly1305::aead::Aead;
 use chacha20poly1305::{ChaCha20Poly1305, KeyInit, Nonce};
 use nexbridge_types::{NodeId, SecretKey};
 use serde::{Deserialize, Serialize};
 use std::fmt;
+
+/// The nonce is the version of a statement's encoding. That of release 0.2.0 is zero.
+const NONCE: [u8; 12] = [3; 12];
 
 /// Opens one commitment of a receipt.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,6 +43,9 @@ pub struct Statement {
     pub weight_kwh: u32,
     /// The increase of the registers in each of the receipt's intervals.
     pub metered: Vec<Registers>,
+    /// Bit `i` is set if a part of `metered[i]` is an estimate.
+    #[serde(with = "postcard::fixint::le")]
+    pub estimated_intervals: u32,
     /// The energy up to this sample is billed.
     pub last_sample: Sample,
     /// The sum of all records of the site, this receipt's included.
@@ -84,6 +90,11 @@ pub struct SealedStatement {
 }
 
 impl Statement {
+    /// Whether a part of `metered[index]` is an estimate.
+    pub fn is_estimated(&self, index: usize) -> bool {
+        self.estimated_intervals >> index & 1 == 1
+    }
+
     /// `salt` must be fresh, because each key encrypts one statement with a constant nonce.
     pub fn seal(&self, secret: &SecretKey, salt: [u8; 16]) -> SealedStatement {
         let mut sealed = SealedStatement {
@@ -91,7 +102,7 @@ impl Statement {
             ciphertext: Vec::new(),
         };
         sealed.ciphertext = ChaCha20Poly1305::new(&sealed.derive_key(secret).0.into())
-            .encrypt(&Nonce::default(), &*encode(self))
+            .encrypt(&NONCE.into(), &*encode(self))
             .expect("encrypting into a Vec is infallible");
         sealed
     }
@@ -108,6 +119,11 @@ impl SealedStatement {
 
     pub fn open(&self, key: &StatementKey) -> Option<Statement> {
         let cipher = ChaCha20Poly1305::new(&key.0.into());
-        decode(&cipher.decrypt(&Nonce::default(), &*self.ciphertext).ok()?)
+        match cipher.decrypt(&NONCE.into(), &*self.ciphertext) {
+            Ok(bytes) => decode(&bytes),
+            Err(_) => version_2::decode_statement(
+                &cipher.decrypt(&Nonce::default(), &*self.ciphertext).ok()?,
+            ),
+        }
     }
 }

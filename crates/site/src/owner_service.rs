@@ -11,6 +11,8 @@ pub struct Observations {
     pub battery: Option<(Power, bool)>,
     /// `None` before the first reading.
     pub battery_report: Option<BatteryReport>,
+    /// Settlement's warning, which each battery report includes.
+    meter_fault: Option<&'static str>,
 }
 
 #[derive(Clone, Default)]
@@ -21,8 +23,16 @@ impl OwnerService {
         self.0.lock().expect("a panic aborts the process").clone()
     }
 
-    pub fn update_battery_report(&self, report: BatteryReport) {
+    pub fn set_meter_fault(&self, fault: Option<&'static str>) {
+        self.0
+            .lock()
+            .expect("a panic aborts the process")
+            .meter_fault = fault;
+    }
+
+    pub fn update_battery_report(&self, mut report: BatteryReport) {
         let mut observations = self.0.lock().expect("a panic aborts the process");
+        (report.warnings).extend(observations.meter_fault.map(String::from));
         report.log_changes(observations.battery_report.as_ref());
         observations.battery_report = Some(report);
     }

@@ -85,12 +85,13 @@ pub fn run_site(options: SiteOptions) -> Result<()> {
         build_waker(),
     )));
     let progress = site_state.clone();
-    let ledger_handle = handle.clone();
+    let (ledger_handle, meter_observer) = (handle.clone(), observer.clone());
     let ledger_options = LedgerOptions {
         wait_for_dispatch: Arc::new(move || ledger_handle.wait_for_dispatch()),
         data_directory: options.data_directory.clone(),
         saved_trace_path: options.saved_trace_path,
         wake: Box::new(build_waker()),
+        observe_meter_fault: Box::new(move |fault| meter_observer.set_meter_fault(fault)),
         observe_saved_interval: Box::new(move |interval| {
             progress.set_saved_interval(Some(interval.into()));
         }),

@@ -1,7 +1,7 @@
 //! What the mesh may know about a battery. The true charge level is not part of it.
 
 use crate::inverter::Cause;
-use crate::{Energy, Power};
+use crate::{Energy, MeterId, Power};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::time::Duration;
@@ -75,6 +75,7 @@ pub struct BatteryReading {
     pub is_operating: bool,
     /// The step of the two energy registers.
     pub energy_step: Energy,
+    pub meter_id: MeterId,
     /// The magnitudes that the device reports as its current limits, if it reports any.
     pub max_charge: Option<Power>,
     pub max_discharge: Option<Power>,
@@ -93,6 +94,7 @@ impl Default for BatteryReading {
             charged_energy: Energy::ZERO,
             is_operating: true,
             energy_step: Energy(1),
+            meter_id: MeterId::default(),
             max_charge: None,
             max_discharge: None,
             write_interval: Duration::ZERO,

@@ -171,6 +171,19 @@ fn unusable_devices_fail_the_check_that_names_the_cause() {
 }
 
 #[test]
+fn reversed_energy_registers_pass_in_a_test_of_one_direction() {
+    let full_site = Site {
+        initial_soc_percent: 100.0,
+        ..SITE
+    };
+    let mut model = BatteryModel::new(BatteryParameters::from(&full_site));
+    let exchange_registers = |reading: &mut BatteryReading| {
+        std::mem::swap(&mut reading.discharged_energy, &mut reading.charged_energy);
+    };
+    commission_model(&mut model, None, 1, exchange_registers).unwrap();
+}
+
+#[test]
 fn device_whose_power_outlasts_the_revert_timer_fails() {
     let mut held = Power::ZERO;
     let outcome = commission_model(&mut create_model(Inverter::IDEAL), None, 1, |reading| {

@@ -184,10 +184,16 @@ fn reading_equals_the_reading_of_the_model_with_its_ratings() {
         // Only the driver measures this time, which is that of a poll until the first write.
         let write_interval = reading.write_interval;
         assert!(!write_interval.is_zero());
+        // Only a serial number proves a meter's identity, and it has 16 registers.
+        assert_eq!(
+            reading.meter_id.compare_meters(reading.meter_id),
+            (max_read_count != Some(4)).then_some(true)
+        );
         assert_eq!(
             reading,
             BatteryReading {
                 write_interval,
+                meter_id: reading.meter_id,
                 ..expected
             }
         );

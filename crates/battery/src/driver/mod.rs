@@ -18,7 +18,7 @@ mod watchdog;
 pub use blocking::BlockingDriver;
 pub use meter_reader::MeterReader;
 
-use crate::measurement::{EnergyCounters, MeterSample, decode_charge, find_fault};
+use crate::measurement::{EnergyCounters, MeterSample, decode_charge, find_fault, identify_meter};
 use crate::{
     Battery, BatteryEvent, ChargeOffset, DeviceDescription, DeviceError, Identity, Measurement,
     Ratings,
@@ -226,6 +226,7 @@ impl BatteryDriver {
         let sample = sample.map_err(|error| describe_error(role, meter, &error))?;
         let energy =
             (sample.energy).unwrap_or_else(|| self.integrator.add_reading(now, sample.power));
+        let meter_id = identify_meter(meter_map, meter_description);
         let mut ratings = Ratings::decode(map, description);
         (self.range_limit).handle_sample(now, sample.power, sample.power_range);
         let exceeded_power_range = self.range_limit.limit_ratings(now, &mut ratings);
@@ -251,6 +252,7 @@ impl BatteryDriver {
         };
         Ok(BatteryReading {
             energy_step: energy.step,
+            meter_id,
             max_charge: self.status.ratings.max_charge,
             max_discharge: self.status.ratings.max_discharge,
             write_interval: self

@@ -45,13 +45,14 @@ impl EnergyCheck {
         ];
         // The delays of the rising and the falling edges cancel on average.
         let sampling_error_wh = self.travel_w * refresh_s / 4.0 / 3_600.0;
-        let is_passed = counts_wh
-            .iter()
-            .zip(self.integrals_wh)
-            .all(|(count, integral)| {
+        let fits_power = |counts_wh: [f64; 2]| {
+            (counts_wh.iter().zip(self.integrals_wh)).all(|(count, integral)| {
                 let tolerance_wh = RELATIVE_TOLERANCE * integral + last.energy_step.0 as f64;
                 (count - integral).abs() <= tolerance_wh + sampling_error_wh
-            });
+            })
+        };
+        // Settlement recognizes a reversed meter, and exchanges its registers.
+        let is_passed = fits_power(counts_wh) || fits_power([counts_wh[1], counts_wh[0]]);
         let detail = format!(
             "the meters counted {} Wh discharged and {} Wh charged; the metered power integrates to \
              {:.0} Wh and {:.0} Wh",

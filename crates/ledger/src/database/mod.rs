@@ -11,7 +11,8 @@ pub(crate) use writer::mark_restored;
 
 use crate::error::ErrorKind;
 use crate::v1;
-use nexbridge_settlement::{Entry, FleetId, Reading, Schedule, decode, encode};
+use nexbridge_settlement::store::ReplicaKey;
+use nexbridge_settlement::{Entry, FleetId, Reading, Sample, Schedule, decode, encode, version_2};
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::{NodeId, NodeManifest};
 use rusqlite::{Connection, Params};
@@ -121,16 +122,40 @@ fn encode_value(value: &impl Serialize) -> Vec<u8> {
     bytes
 }
 
-fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+/// A type that a column holds.
+trait StoredValue: DeserializeOwned {
+    /// Decodes what release 0.2.0 stored, if that differs. No value decodes in both ways.
+    fn decode_version_2(_bytes: &[u8]) -> Option<Self> {
+        None
+    }
+}
+
+impl StoredValue for Owner {}
+impl StoredValue for Entry {}
+impl StoredValue for (ReplicaKey, Vec<u8>) {}
+
+impl StoredValue for Reading {
+    fn decode_version_2(bytes: &[u8]) -> Option<Self> {
+        version_2::decode_reading(bytes)
+    }
+}
+
+impl StoredValue for Sample {
+    fn decode_version_2(bytes: &[u8]) -> Option<Self> {
+        version_2::decode_sample(bytes)
+    }
+}
+
+fn decode_value<T: StoredValue>(bytes: &[u8]) -> Option<T> {
     let (content, checksum) = bytes.split_last_chunk::<CHECKSUM_LENGTH>()?;
     if !blake3::hash(content).as_bytes().starts_with(checksum) {
         return None;
     }
-    decode(content)
+    decode(content).or_else(|| T::decode_version_2(content))
 }
 
 /// Decodes the first column of each row.
-fn query_values<T: DeserializeOwned>(
+fn query_values<T: StoredValue>(
     connection: &Connection,
     query: &str,
     parameters: impl Params,

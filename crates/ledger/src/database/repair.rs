@@ -1,7 +1,7 @@
 //! Replaces a corrupt ledger with a copy of everything in it that is intact.
 
 use super::writer::mark_restored;
-use super::{LEDGER_FILE_NAME, LedgerWriter, Owner, decode_value};
+use super::{LEDGER_FILE_NAME, LedgerWriter, Owner, StoredValue, decode_value};
 use crate::backup::rename_ledger;
 use crate::error::ErrorKind;
 use crate::v1;
@@ -9,7 +9,6 @@ use nexbridge_settlement::Entry;
 use nexbridge_settlement::store::{ReplicaKey, StoreRequest};
 use rusqlite::types::Value;
 use rusqlite::{Connection, params_from_iter};
-use serde::de::DeserializeOwned;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
@@ -62,7 +61,7 @@ fn ignore_corruption<T>(result: Result<T, ErrorKind>) -> Result<Option<T>, Error
 }
 
 /// Also finds a single flipped bit by the checksum, because the row may be the only copy.
-fn decode_damaged_value<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+fn decode_damaged_value<T: StoredValue>(bytes: &[u8]) -> Option<T> {
     decode_value(bytes).or_else(|| {
         let mut bytes = (bytes.len() <= MAX_CORRECTED_LENGTH).then(|| bytes.to_vec())?;
         (0..8 * bytes.len()).find_map(|index| {
@@ -93,7 +92,7 @@ impl Source {
     }
 
     /// Passes each intact value of `table` to `consume`, and continues after a damaged page.
-    fn scan_table<T: DeserializeOwned>(
+    fn scan_table<T: StoredValue>(
         &self,
         table: &str,
         mut consume: impl FnMut(T) -> Result<(), ErrorKind>,
@@ -124,7 +123,7 @@ impl Source {
         Ok(())
     }
 
-    fn list_values<T: DeserializeOwned>(&self, table: &str) -> Result<Vec<T>, ErrorKind> {
+    fn list_values<T: StoredValue>(&self, table: &str) -> Result<Vec<T>, ErrorKind> {
         let mut values = Vec::new();
         self.scan_table(table, |value| {
             values.push(value);

@@ -124,7 +124,9 @@ impl LedgerWriter {
         self.stored_owner = Some(self.owner);
         let query = "SELECT bytes FROM saved WHERE sequence = ?";
         let entry = match request.read_sequence {
-            Some(sequence) => query_values(connection, query, [sequence])?.pop(),
+            Some(sequence) => query_values(connection, query, [sequence])?
+                .pop()
+                .map(Box::new),
             None => None,
         };
         Ok(StoreResponse::Stored {

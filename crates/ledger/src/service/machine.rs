@@ -52,6 +52,7 @@ pub(super) struct MachineThread {
     pub wait_for_dispatch: WaitForDispatch,
     pub wake: Box<dyn Fn() + Send>,
     pub observe_saved_interval: Box<dyn Fn(Interval) + Send>,
+    pub observe_meter_fault: Box<dyn Fn(Option<&'static str>) + Send>,
 }
 
 /// What the thread keeps between two inputs.
@@ -64,6 +65,7 @@ struct Progress {
     store_warning_time: Option<Instant>,
     is_stopping: bool,
     saved_interval: Option<Interval>,
+    meter_fault: Option<&'static str>,
 }
 
 impl Progress {
@@ -96,6 +98,7 @@ impl MachineThread {
             store_warning_time: Some(clock.node_time + STORE_WARNING_DELAY),
             is_stopping: false,
             saved_interval: None,
+            meter_fault: None,
         };
         for input in early_inputs {
             self.handle_input(&mut progress, input);
@@ -165,6 +168,10 @@ impl MachineThread {
             log::error!(
                 "settlement is suspended: the ledger's disk has completed no request for {STORE_WARNING_DELAY:?}"
             );
+        }
+        let meter_fault = self.settlement.describe_meter_fault();
+        if std::mem::replace(&mut progress.meter_fault, meter_fault) != meter_fault {
+            (self.observe_meter_fault)(meter_fault);
         }
         if let Some(interval) = self.settlement.get_saved_interval()
             && progress.saved_interval.replace(interval) != Some(interval)

@@ -40,6 +40,8 @@ pub struct LedgerOptions {
     pub wake: Box<dyn Fn() + Send>,
     /// Called whenever the newest saved interval changes.
     pub observe_saved_interval: Box<dyn Fn(Interval) + Send>,
+    /// Called whenever the warning about the meter changes.
+    pub observe_meter_fault: Box<dyn Fn(Option<&'static str>) + Send>,
 }
 
 pub struct LedgerService {
@@ -76,6 +78,7 @@ impl LedgerService {
             wait_for_dispatch: options.wait_for_dispatch.clone(),
             wake: options.wake,
             observe_saved_interval: options.observe_saved_interval,
+            observe_meter_fault: options.observe_meter_fault,
         };
         let machine_thread = spawn_background_thread("settlement", move || _ = machine.run())?;
         let response_thread = machine_thread.clone();

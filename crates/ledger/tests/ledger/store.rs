@@ -2,11 +2,12 @@
 
 use crate::books::{Books, Clearing, build_example};
 use nexbridge_ledger::{
-    ErrorKind, LEDGER_FILE_NAME, LedgerReader, LedgerWriter, back_up_ledger, restore_ledger,
+    ErrorKind, LEDGER_FILE_NAME, LedgerReader, LedgerWriter, Owner, back_up_ledger, restore_ledger,
 };
 use nexbridge_settlement::store::{MemoryStore, ReplicaSlot, StoreRequest};
 use nexbridge_settlement::{Price, Reading, Registers, Sample};
 use nexbridge_types::NodeId;
+use nexbridge_types::keys::SignerKey;
 use rand::{Rng, SeedableRng};
 use std::os::unix::fs::PermissionsExt;
 
@@ -15,6 +16,7 @@ pub fn build_reading(interval: u32, discharged_wh: i64) -> Reading {
         interval,
         start: Sample::default(),
         end: Sample::default(),
+        is_estimated: false,
         metered: Registers {
             discharged_wh,
             charged_wh: 0,
@@ -153,4 +155,36 @@ fn restored_ledger_is_incomplete_until_it_has_the_newest_receipt() {
     };
     writer.execute_request(&request).unwrap();
     assert_eq!(list_gaps(), [false, false]);
+}
+
+#[test]
+fn ledger_of_release_0_2_0_is_whole_before_and_after_the_first_write() {
+    let directory = tempfile::tempdir().unwrap();
+    let fixture = include_bytes!("../../../../tests/fixtures/release-0.2.0-ledger.sqlite");
+    std::fs::write(directory.path().join(LEDGER_FILE_NAME), fixture).unwrap();
+    for _ in 0..2 {
+        let reader = LedgerReader::open(directory.path()).unwrap();
+        reader.check_entries().unwrap();
+        let entries = reader.read_entries(&(0..=9)).unwrap();
+        let statements = Vec::from_iter(
+            entries
+                .iter()
+                .map(|opened| opened.entry.verify_contents().unwrap()),
+        );
+        let metered = statements.iter().flat_map(|statement| &statement.metered);
+        let discharged_wh = Vec::from_iter(metered.map(|registers| registers.discharged_wh));
+        assert_eq!(discharged_wh, [0, 1_882, 2_658, 2_822]);
+        let owner = Owner {
+            identity: reader.get_identity(),
+            signing_key: SignerKey([1; 32]),
+        };
+        drop(reader);
+        let (mut writer, state) = LedgerWriter::open(directory.path(), owner, Price(0)).unwrap();
+        let starts = state
+            .readings
+            .iter()
+            .map(|reading| (reading.interval, reading.start));
+        assert_eq!(Vec::from_iter(starts), [(4, statements[4].last_sample)]);
+        writer.execute_request(&StoreRequest::default()).unwrap();
+    }
 }

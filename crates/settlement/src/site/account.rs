@@ -1,14 +1,14 @@
 //! A site's durable state: its newest acknowledged receipt, the pending one, and the readings since.
 
 use super::draft::Draft;
-use super::meter::{ChargeMask, Limits, read_registers};
+use super::meter::{ChargeMask, Limits, build_sample};
 use super::recorder::Recorder;
 use crate::store::{Gap, Migration, StoreRequest, StoredState};
 use crate::{
     AcknowledgedReceipt, Acknowledgement, Amount, Certified, Entry, Header, Interval, Opening,
     Reading, Receipt, Sample, Schedule, SealedStatement, Sequence, Statement, StatementKey,
 };
-use nexbridge_types::{BatteryReading, FleetTime, Signed};
+use nexbridge_types::{BatteryReading, FleetTime, MeterSource, Signed};
 
 struct SavedReceipt {
     acknowledgement: Acknowledgement,
@@ -123,21 +123,65 @@ impl Account {
 
     pub fn handle_reading(&mut self, time: FleetTime, reading: &BatteryReading) {
         let charge = self.charge_mask.mask_charge(reading.charge);
-        let recorder = self.recorder.get_or_insert_with(|| {
-            let registers = read_registers(reading);
-            let next_interval = (self.saved.as_ref())
-                .map_or(self.schedule.get_interval(time), |saved| {
-                    saved.acknowledgement.next_interval
-                });
-            Recorder::new(
-                Sample::new(time, registers, charge),
-                next_interval,
-                &[],
-                self.limits,
-            )
-        });
-        recorder.handle_reading(time, reading, charge, self.limits);
+        let limits = self.limits;
+        (self.start_recorder(build_sample(time, reading, charge)))
+            .handle_reading(time, reading, charge, limits);
         self.is_meter_current = true;
+    }
+
+    /// Returns the recorder, which starts from `sample` if there is none.
+    fn start_recorder(&mut self, sample: Sample) -> &mut Recorder {
+        let next_interval = (self.get_acknowledgement())
+            .map_or(self.schedule.get_interval(sample.time), |last| {
+                last.next_interval
+            });
+        (self.recorder)
+            .get_or_insert_with(|| Recorder::new(sample, next_interval, &[], self.limits))
+    }
+
+    pub fn has_read_meter(&self) -> bool {
+        let newest = self
+            .recorder
+            .as_ref()
+            .and_then(|recorder| recorder.get_readings().last());
+        newest.is_some_and(|reading| reading.end.meter.id.source != MeterSource::Absent)
+    }
+
+    /// Lets a site whose battery has never answered file the share that it owes.
+    pub fn start_without_meter(&mut self, time: FleetTime) {
+        let mut sample = Sample {
+            time,
+            ..Sample::default()
+        };
+        sample.meter.id = MeterSource::Absent.into();
+        self.start_recorder(sample);
+    }
+
+    /// Returns what the owner should know about the meter, for this interval and the last saved one.
+    pub fn describe_meter_fault(&self) -> Option<&'static str> {
+        let readings = self.recorder.as_ref()?.get_readings();
+        let state = readings.last()?.end.meter;
+        let statement = self
+            .saved
+            .as_ref()
+            .and_then(|saved| saved.statement.as_ref());
+        let is_estimated = readings
+            .iter()
+            .rev()
+            .take(2)
+            .any(|reading| reading.is_estimated)
+            || statement.is_some_and(|statement| statement.estimated_intervals != 0);
+        if state.is_miscounting.contains(&true) {
+            Some(
+                "an energy register counts at a wrong rate, so the bill estimates its energy from the power readings; check its scale factor and sign",
+            )
+        } else if is_estimated && state.id.source != MeterSource::Integrator {
+            Some(
+                "an energy register has stalled, read zero or jumped, so the bill estimates that energy from the power readings",
+            )
+        } else {
+            state.is_reversed.then_some("the meter counts discharge as charge and vice versa, so the bill exchanges its two energy registers")
+        }
     }
 
     /// Adds `readings` to the recorder, now and whenever a receipt is adopted.
@@ -175,6 +219,7 @@ impl Account {
         let intervals = first_header.interval..first_header.interval + headers.len() as Interval;
         // A header proves that its interval has ended, even if this site's clock is behind.
         recorder.advance_to(intervals.end);
+        let estimated_intervals = recorder.build_estimate_mask(&intervals);
         let (metered, last_sample) = recorder.list_metered(intervals);
         let weight_kwh = acknowledgement.next_weight_kwh;
         let balance = (headers.iter().zip(&metered))
@@ -193,6 +238,7 @@ impl Account {
             statement: Statement {
                 weight_kwh,
                 metered,
+                estimated_intervals,
                 last_sample,
                 position: previous.map_or(Amount::ZERO, |statement| statement.position),
                 period_total,

@@ -24,8 +24,10 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 /// How long intervals stay open for the meter's first reading, so that the energy of an outage gets
-/// the price of the interval in which it began.
-const FIRST_READING_TIMEOUT: Duration = Duration::from_secs(5);
+/// the price of the interval in which it began. A battery may take minutes to start after a power loss.
+const FIRST_READING_TIMEOUT: Duration = Duration::from_hours(1);
+/// The same for a site that has no earlier reading, and therefore no unread energy.
+const NEW_METER_TIMEOUT: Duration = Duration::from_secs(5);
 /// Battery events come every second, so a longer gap than this is a pause of the process.
 const MAX_BATTERY_EVENT_GAP: Duration = Duration::from_secs(3);
 /// How long a site that has the time waits for its store and for absent neighbors to return its readings.
@@ -73,8 +75,8 @@ pub struct SiteSettlement {
     clearing: Option<(Draft, Clearing)>,
     retirement: Retirement,
     undated_readings: UndatedReadings,
-    /// Set while the account waits for a reading.
-    reading_deadline: Option<Instant>,
+    /// Since when the account waits for a reading.
+    reading_awaited_since: Option<Instant>,
     /// From this time on, the process counts as paused since its last battery event.
     pause_deadline: Option<Instant>,
     /// The newest reading that the account has had.
@@ -133,7 +135,7 @@ impl SiteSettlement {
             clearing: None,
             retirement: Retirement::default(),
             undated_readings: UndatedReadings::new(ChargeMask::from_secret(secret), wall_time),
-            reading_deadline: None,
+            reading_awaited_since: None,
             pause_deadline: None,
             last_reading: None,
             replicas: Replicas::new(secret, manifest),
@@ -154,6 +156,11 @@ impl SiteSettlement {
     /// The newest interval whose records the store holds as saved.
     pub fn get_saved_interval(&self) -> Option<Interval> {
         self.saved_interval
+    }
+
+    /// Returns a warning for the owner while the bill does not simply follow the meter's registers.
+    pub fn describe_meter_fault(&self) -> Option<&'static str> {
+        self.account.describe_meter_fault()
     }
 
     /// Returns the time from which periodic events have an effect again. See [`super::WakeFilter`].
@@ -468,14 +475,18 @@ impl SiteSettlement {
         {
             account.is_meter_current = false;
         }
+        let timeout = if account.has_read_meter() {
+            FIRST_READING_TIMEOUT
+        } else {
+            NEW_METER_TIMEOUT
+        };
         if account.is_meter_current {
-            self.reading_deadline = None;
-        } else if now
-            < *self
-                .reading_deadline
-                .get_or_insert(now + FIRST_READING_TIMEOUT)
-        {
+            self.reading_awaited_since = None;
+        } else if now < *self.reading_awaited_since.get_or_insert(now) + timeout {
             return false;
+        }
+        if self.uplink.get_newest_interval().is_some() {
+            account.start_without_meter(clock.read(now));
         }
         if let Some(recorder) = &mut account.recorder {
             recorder.advance_to(self.schedule.get_interval(clock.read(now)));
@@ -585,8 +596,7 @@ impl Service for SiteSettlement {
             }
             ServiceEvent::ManifestChanged(manifest) => {
                 self.manifest = (**manifest).clone();
-                self.account.limits =
-                    (self.account.limits).widen(Limits::new(&manifest.member.nameplate));
+                self.account.limits = Limits::new(&manifest.member.compute_peak_nameplate());
             }
             _ => {}
         }

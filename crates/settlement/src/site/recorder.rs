@@ -3,7 +3,7 @@
 //! The invariant: the readings form a chain from the last billed sample, in which each starts at its
 //! predecessor's end. So whatever a disk loses, no energy is skipped or billed twice.
 
-use super::meter::{Limits, Meter};
+use super::meter::{FreezeFilter, Limits, measure_gap};
 use crate::{Interval, MaskedCharge, Reading, Registers, Sample};
 use nexbridge_types::{BatteryReading, FleetTime};
 use std::cmp::Reverse;
@@ -14,7 +14,7 @@ pub(super) struct Recorder {
     billed: Sample,
     /// Sorted by interval, and never empty. The last is open.
     readings: Vec<Reading>,
-    meter: Meter,
+    meter: FreezeFilter,
     /// The store may lack the readings from this interval on.
     unstored_interval: Interval,
     is_store_due: bool,
@@ -26,10 +26,12 @@ pub(super) fn build_empty_reading(interval: Interval, sample: Sample) -> Reading
         start: sample,
         end: sample,
         metered: Registers::default(),
+        is_estimated: false,
     }
 }
 
-/// Returns the reading between two samples, if the registers can have counted from one to the other.
+/// Returns the reading between two samples, if `end` is known to follow `start`. Processes may disagree
+/// on the time, so a lower value of the same meter can be an earlier one.
 fn connect_samples(
     interval: Interval,
     start: Sample,
@@ -37,15 +39,27 @@ fn connect_samples(
     limits: Limits,
 ) -> Option<Reading> {
     let elapsed_ms = end.time.0.checked_sub(start.time.0)?;
-    let metered = end.registers - start.registers;
-    let is_plausible = limits.is_plausible(metered.discharged_wh, elapsed_ms)
-        && limits.is_plausible(metered.charged_wh, elapsed_ms);
+    let (start_wh, mut end_wh) = (start.get_valid_values_wh(), end.get_valid_values_wh());
+    end_wh.rotate_left((start.meter.is_reversed != end.meter.is_reversed).into());
+    let is_plausible = (0..2).all(|index| {
+        let outage_ms = u64::from(start.outages[index].duration_s) * 1_000;
+        limits.is_plausible(end_wh[index] - start_wh[index], elapsed_ms + outage_ms)
+    });
+    let is_replaced = start.meter.id.compare_meters(end.meter.id) == Some(false);
     // A meter that has shown only zeros may have had no value.
-    (is_plausible && end.get_valid_values_wh() != [0, 0]).then_some(Reading {
+    if !is_plausible && !is_replaced || end_wh == [0, 0] {
+        return None;
+    }
+    if start == end {
+        return Some(build_empty_reading(interval, start));
+    }
+    let (metered, is_estimated) = measure_gap(start, end, limits);
+    Some(Reading {
         interval,
         start,
         end,
         metered,
+        is_estimated,
     })
 }
 
@@ -66,6 +80,7 @@ fn build_chain(
         if let Some(gap) = connect_samples(last.interval, last.end, reading.start, limits) {
             last.end = gap.end;
             last.metered += gap.metered;
+            last.is_estimated |= gap.is_estimated;
         }
         let connected = if reading.start == last.end {
             Some(*reading)
@@ -76,6 +91,7 @@ fn build_chain(
             Some(reading) if reading.interval == last.interval => {
                 last.end = reading.end;
                 last.metered += reading.metered;
+                last.is_estimated |= reading.is_estimated;
             }
             connected => chain.extend(connected),
         }
@@ -132,7 +148,7 @@ impl Recorder {
         let is_store_due = readings != stored;
         Self {
             billed,
-            meter: Meter::new(open.end, limits),
+            meter: FreezeFilter::new(open.end, limits),
             unstored_interval: if is_store_due {
                 next_interval
             } else {
@@ -159,7 +175,8 @@ impl Recorder {
             self.readings = rebased.readings;
             return true;
         }
-        let is_meter_kept = rebased.meter.get_sample() == self.meter.get_sample();
+        let is_meter_kept =
+            rebased.meter.get_meter().get_sample() == self.meter.get_meter().get_sample();
         if is_meter_kept {
             std::mem::swap(&mut rebased.meter, &mut self.meter);
         }
@@ -199,17 +216,21 @@ impl Recorder {
         charge: MaskedCharge,
         limits: Limits,
     ) {
-        let previous_total = self.meter.get_total();
+        let (previous_total, was_estimating) = (
+            self.meter.get_meter().get_total(),
+            self.meter.get_meter().is_estimating(),
+        );
         self.meter.handle_reading(time, reading, charge, limits);
         let (increase, sample) = (
-            self.meter.get_total() - previous_total,
-            self.meter.get_sample(),
+            self.meter.get_meter().get_total() - previous_total,
+            self.meter.get_meter().get_sample(),
         );
         let open = self.readings.last_mut().expect("a reading is open");
         let is_discontinuous = increase != sample.registers - open.end.registers;
         open.metered += increase;
         open.end = sample;
-        if is_discontinuous {
+        open.is_estimated |= was_estimating || self.meter.get_meter().is_estimating();
+        if is_discontinuous && sample.meter.is_miscounting == [false; 2] {
             self.store_open_reading();
         }
     }
@@ -217,7 +238,10 @@ impl Recorder {
     /// Closes the intervals before `interval`.
     pub fn advance_to(&mut self, interval: Interval) {
         if interval > self.get_open_interval() {
-            (self.readings).push(build_empty_reading(interval, self.meter.get_sample()));
+            (self.readings).push(build_empty_reading(
+                interval,
+                self.meter.get_meter().get_sample(),
+            ));
         }
     }
 
@@ -233,6 +257,15 @@ impl Recorder {
             (self.readings).partition_point(|reading| reading.interval < self.unstored_interval);
         self.unstored_interval = self.get_open_interval();
         self.readings[index..].to_vec()
+    }
+
+    /// Returns `Statement::estimated_intervals` for `intervals`.
+    pub fn build_estimate_mask(&self, intervals: &Range<Interval>) -> u32 {
+        (self.readings.iter())
+            .filter(|reading| reading.is_estimated && intervals.contains(&reading.interval))
+            .fold(0, |mask, reading| {
+                mask | 1 << (reading.interval - intervals.start)
+            })
     }
 
     /// Returns the energy of each of `intervals`, which are the first unbilled ones, and the last sample.

@@ -3,7 +3,7 @@
 //! They are stored with the wall clock's time. The next process needs only their age, to order them
 //! among the dated readings, so a constant error of that clock has no effect.
 
-use super::meter::{ChargeMask, has_decreased, read_registers};
+use super::meter::{ChargeMask, build_sample, has_decreased};
 use super::recorder::build_empty_reading;
 use super::timer::STORE_PERIOD_MS;
 use crate::{Reading, Sample, Schedule};
@@ -63,9 +63,9 @@ impl UndatedReadings {
         self.store_deadline = Some(now + STORE_PERIOD);
         let (read_at, reading) = self.highest_reading?;
         let uptime_ms = read_at.0.saturating_sub(started_at.0) / 1_000;
-        let sample = Sample::new(
+        let sample = build_sample(
             FleetTime(self.start_wall_time.0 + uptime_ms),
-            read_registers(&reading),
+            &reading,
             self.charge_mask.mask_charge(reading.charge),
         );
         let precedes_reset =

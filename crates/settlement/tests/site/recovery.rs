@@ -184,3 +184,54 @@ fn stale_gateway_leaves_the_history_of_a_rekeyed_site_readable() {
     fleet.settle_all_energy();
     fleet.assert_billed_once(1);
 }
+
+#[test]
+fn energy_before_a_crash_keeps_its_interval_although_the_battery_answers_late() {
+    let mut fleet = Fleet::start();
+    fleet.run_until(28.5);
+    (fleet.sites[1].rate_wh, fleet.sites[1].is_battery_silent) = (0, true);
+    fleet.start_site(1);
+    fleet.run_until(200.0);
+    fleet.sites[1].is_battery_silent = false;
+    fleet.settle_all_energy();
+    fleet.assert_billed_once(1);
+    assert_eq!(fleet.sites[1].list_billed_wh()[2], 900);
+}
+
+#[test]
+fn site_whose_battery_has_never_answered_files_its_share() {
+    let mut fleet = Fleet::start();
+    (fleet.sites[1].rate_wh, fleet.sites[1].is_battery_silent) = (0, true);
+    fleet.run_until(59.0);
+    assert!(list_period_amounts(&fleet, 1)[0].1.energy_mwh < 0);
+    fleet.sites[1].is_battery_silent = false;
+    fleet.run_until(62.0);
+    fleet.sites[1].rate_wh = 100;
+    fleet.run_until(80.0);
+    fleet.settle_all_energy();
+    fleet.assert_billed_once(1);
+}
+
+#[test]
+fn statement_marks_only_the_intervals_with_an_estimate_and_the_owner_is_warned() {
+    let mut fleet = Fleet::start();
+    let mut warnings = Vec::new();
+    for (end_s, has_zero_registers) in [(23.0, false), (27.0, true), (59.0, false)] {
+        fleet.sites[1].has_zero_registers = has_zero_registers;
+        fleet.run_until(end_s);
+        warnings.push(
+            fleet.sites[1]
+                .machine
+                .as_ref()
+                .unwrap()
+                .describe_meter_fault()
+                .is_some(),
+        );
+    }
+    assert_eq!(warnings, [false, true, false]);
+    let statements = fleet.sites[1].list_statements();
+    let marks = statements[1..]
+        .iter()
+        .map(|statement| statement.is_estimated(0));
+    assert_eq!(Vec::from_iter(marks), [false, false, true, false, false]);
+}

@@ -1,6 +1,7 @@
-//! Counts the rollovers of 16-bit registers that no reading has observed, from the charge level.
+//! Compares energy with the change of the charge level, which counts unobserved rollovers and shows
+//! replaced or miscounting registers.
 //!
-//! The charge level only selects among the increases that the registers allow. It is never billed.
+//! The charge level only selects among what the registers and the power readings give. It is never billed.
 
 use super::Limits;
 use super::estimate::RELATIVE_ERROR;
@@ -31,15 +32,32 @@ impl ChargeMask {
     }
 }
 
+/// Returns the decrease of the stored energy for `increases_wh` of the discharge and charge registers.
+fn compute_decrease_wh(increases_wh: [i64; 2]) -> f64 {
+    increases_wh[0] as f64 / ONE_WAY_EFFICIENCY - increases_wh[1] as f64 * ONE_WAY_EFFICIENCY
+}
+
+/// Returns the level from which `increases_wh` lead to `charge`.
+pub(super) fn compute_earlier_charge(
+    charge: MaskedCharge,
+    increases_wh: [i64; 2],
+    limits: Limits,
+) -> MaskedCharge {
+    let points = 100.0 * compute_decrease_wh(increases_wh) / limits.capacity_wh.max(1) as f64;
+    MaskedCharge(charge.0.wrapping_add((points * UNITS_PER_POINT) as i64))
+}
+
 fn compute_efficiency_error_wh(increases_wh: [i64; 2]) -> f64 {
     RELATIVE_ERROR * (increases_wh[0].abs() + increases_wh[1].abs()) as f64
 }
 
-/// The change of the charge level across a gap in the readings.
+/// The change of the charge level between two readings.
 pub(super) struct ChargeChange {
     /// The decrease of the stored energy.
     decrease_wh: f64,
-    resolution_wh: f64,
+    /// The level's last step, and one percentage point.
+    step_wh: f64,
+    point_wh: f64,
 }
 
 impl ChargeChange {
@@ -49,20 +67,66 @@ impl ChargeChange {
         let wh_per_point = limits.capacity_wh as f64 / 100.0;
         (decrease_points.abs() <= 100.0).then_some(Self {
             decrease_wh: decrease_points * wh_per_point,
-            resolution_wh: (f64::from(step) / UNITS_PER_POINT * wh_per_point)
-                .max(MIN_RESOLUTION_WH),
+            step_wh: f64::from(step) / UNITS_PER_POINT * wh_per_point,
+            point_wh: wh_per_point,
         })
     }
 
     /// Returns the decrease that `increases_wh` of the discharge and charge registers leave unexplained.
     fn compute_residual_wh(&self, increases_wh: [i64; 2]) -> f64 {
-        let [discharged_wh, charged_wh] = increases_wh.map(|wh| wh as f64);
-        self.decrease_wh - discharged_wh / ONE_WAY_EFFICIENCY + charged_wh * ONE_WAY_EFFICIENCY
+        self.decrease_wh - compute_decrease_wh(increases_wh)
     }
 
-    pub fn is_consistent_with(&self, increases_wh: [i64; 2]) -> bool {
+    fn is_within(&self, increases_wh: [i64; 2], resolution_wh: f64) -> bool {
         self.compute_residual_wh(increases_wh).abs()
-            <= self.resolution_wh + compute_efficiency_error_wh(increases_wh)
+            <= resolution_wh + compute_efficiency_error_wh(increases_wh)
+    }
+
+    /// Whether `increases_wh` can be the energy of a gap in the readings.
+    pub fn is_consistent_with(&self, increases_wh: [i64; 2]) -> bool {
+        self.is_within(increases_wh, self.step_wh.max(MIN_RESOLUTION_WH))
+    }
+
+    /// Whether the energy of a gap is `likely_wh` and not `counts_wh`, even if the level has steps of a
+    /// whole point that it has not shown yet.
+    pub fn refutes_counts(&self, counts_wh: [i64; 2], likely_wh: [i64; 2]) -> bool {
+        let resolution_wh = self.step_wh.max(self.point_wh).max(MIN_RESOLUTION_WH);
+        (compute_decrease_wh(counts_wh) - compute_decrease_wh(likely_wh)).abs() > resolution_wh
+            && self.is_within(likely_wh, resolution_wh)
+            && !self.is_within(counts_wh, resolution_wh)
+    }
+
+    /// Returns whether `increases_wh` can be the energy of consecutive readings. A constant level
+    /// gives `None`, because it may be coarse or frozen.
+    pub fn confirm_increases(&self, increases_wh: [i64; 2], limits: Limits) -> Option<bool> {
+        let resolution_wh = self.step_wh + limits.get_tolerance_wh() as f64;
+        (self.decrease_wh != 0.0).then(|| self.is_within(increases_wh, resolution_wh))
+    }
+
+    /// Returns the most that each register can still count beyond `increases_wh`, unless the level is constant.
+    pub fn bound_uncounted_wh(&self, increases_wh: [i64; 2]) -> Option<[f64; 2]> {
+        let residual_wh = self.compute_residual_wh(increases_wh) * (1.0 + 2.0 * RELATIVE_ERROR);
+        let error_wh =
+            self.step_wh.max(MIN_RESOLUTION_WH) + compute_efficiency_error_wh(increases_wh);
+        (self.decrease_wh != 0.0)
+            .then(|| [residual_wh, -residual_wh].map(|wh| wh.max(0.0) + error_wh))
+    }
+
+    /// Whether the level has moved by less than half of `energy_wh`, beyond its step. That is a whole
+    /// point until it has shown one.
+    pub fn is_far_below(&self, energy_wh: i64, limits: Limits) -> bool {
+        let step_wh = if self.step_wh > 0.0 {
+            self.step_wh
+        } else {
+            self.point_wh
+        };
+        energy_wh.abs() as f64
+            > 2.0 * (self.decrease_wh.abs() + step_wh) + limits.get_tolerance_wh() as f64
+    }
+
+    /// Whether the level has moved in the other direction than `increases_wh` imply.
+    pub fn opposes_increases(&self, increases_wh: [i64; 2]) -> bool {
+        self.decrease_wh * compute_decrease_wh(increases_wh) < 0.0
     }
 
     /// Includes the unknown efficiency, so that large increases do not fit by cancelling each other.

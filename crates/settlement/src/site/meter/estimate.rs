@@ -1,5 +1,6 @@
 //! Integrates power readings, to bound the energy that a discontinuous register has not shown.
 
+use super::Limits;
 use derive_more::AddAssign;
 use std::ops::RangeInclusive;
 
@@ -43,10 +44,40 @@ impl Estimate {
         }
     }
 
+    /// Returns the upper bound of what is left after `count_wh`.
+    pub fn compute_remainder(self, count_wh: i64) -> Self {
+        Self {
+            high: (self.high - count_wh as f64).max(0.0),
+            ..Self::default()
+        }
+    }
+
+    /// Lowers the upper bound to at most `margin_wh` above that of the known power.
+    pub fn limit_margin(&mut self, margin_wh: f64) {
+        self.high = self
+            .high
+            .min(self.likely * (1.0 + RELATIVE_ERROR) + margin_wh);
+    }
+
     /// Keeps only the upper bound.
     pub fn assume_zero(&mut self) {
         self.likely = 0.0;
         self.low = 0.0;
+    }
+
+    /// Whether consecutive readings agree on much of the energy, as they do not on noise around 0 W.
+    pub fn is_sustained(self) -> bool {
+        4.0 * self.low > self.likely
+    }
+
+    /// Returns how far `count_wh` is above or below this range and the tolerance of `limits`.
+    pub fn compute_excess_wh(self, count_wh: i64, limits: Limits) -> i64 {
+        let (range_wh, tolerance_wh) = (self.get_range_wh(), limits.get_tolerance_wh());
+        count_wh
+            - count_wh.clamp(
+                range_wh.start() - tolerance_wh,
+                range_wh.end() + tolerance_wh,
+            )
     }
 
     pub fn get_likely_wh(self) -> i64 {

@@ -1,14 +1,21 @@
-//! Follows one cumulative register through glitches, resets, rollovers and replacements.
+//! Follows one cumulative register through stalls, glitches, resets, rollovers and replacements.
 
 use super::Limits;
+use super::backlog::Backlog;
 use super::estimate::{Estimate, MAX_READING_GAP_MS};
 use crate::RegisterOutage;
+use std::ops::RangeInclusive;
 
 /// How long a register must stay consistent with a discontinuity before that is believed.
 const CONFIRMATION_TIME_MS: u64 = 5_000;
+/// A jump is believed after this many times the tolerance in energy, or after this long at a low power.
+const JUMP_TOLERANCE_COUNT: i64 = 3;
+const SLOW_JUMP_TIME_MS: u64 = 60_000;
 pub(super) const BINARY_MODULUS_WH: i64 = 1 << 16;
 /// The modulus of a binary or decimal register is a multiple of one of these.
 const MODULI_WH: [i64; 2] = [BINARY_MODULUS_WH, 100_000];
+/// A jump passes for a rollover by chance in the ratio of the possible energy to the register's span.
+const MIN_SPAN_RATIO: i64 = 64;
 
 /// A value, and what has happened since it was read.
 #[derive(Clone, Copy)]
@@ -51,10 +58,10 @@ impl Anchor {
         (0..=max_wh).contains(&increase_wh)
     }
 
-    /// Returns the energy across a reset after which the register has counted to `value_wh`. The
-    /// energy before the reset is in no register, and counts only if the power readings prove it.
+    /// Returns the energy across a reset after which the register shows `value_wh`. The power readings
+    /// may prove that energy preceded the reset, or that the register has restarted above zero.
     fn compute_reset_energy_wh(&self, value_wh: i64) -> i64 {
-        if value_wh >= *self.estimate.get_range_wh().start() {
+        if self.estimate.get_range_wh().contains(&value_wh) {
             value_wh
         } else {
             self.estimate.get_likely_wh()
@@ -100,13 +107,42 @@ impl SuspectRun {
         let is_stuck = self.first.value_wh != 0
             && !self.has_counted
             && self.first.estimate.get_likely_wh() > self.latest.estimate.get_likely_wh();
-        self.cause != Discontinuity::Jump && !is_stuck
+        self.cause == Discontinuity::Rollover || self.cause != Discontinuity::Jump && !is_stuck
+    }
+
+    fn shows_rate(&self, limits: Limits) -> bool {
+        self.first.estimate.get_likely_wh() >= JUMP_TOLERANCE_COUNT * limits.get_tolerance_wh()
+    }
+
+    /// A jump may be a wrong scale factor, so its values must count at the rate of the power readings.
+    fn is_confirmed(&self, limits: Limits) -> bool {
+        let Anchor {
+            elapsed_ms,
+            estimate,
+            value_wh,
+            ..
+        } = self.first;
+        if self.cause != Discontinuity::Jump {
+            return elapsed_ms >= CONFIRMATION_TIME_MS && self.is_explained();
+        }
+        let count_wh = self.latest.value_wh - value_wh;
+        self.shows_rate(limits) && estimate.compute_excess_wh(count_wh, limits) == 0
+            || elapsed_ms >= SLOW_JUMP_TIME_MS && estimate.get_range_wh().contains(&count_wh)
+    }
+
+    /// Whether `value_wh` continues this run, in which the register may refresh slowly.
+    fn can_reach(&self, value_wh: i64, limits: Limits) -> bool {
+        self.latest.can_reach(value_wh, limits)
+            || value_wh >= self.latest.value_wh
+                && self.first.can_count(value_wh - self.first.value_wh, limits)
     }
 }
 
 #[derive(Clone, Copy)]
 pub(super) struct Register {
     accepted: Anchor,
+    /// Since `accepted` last had another value.
+    backlog: Backlog,
     /// Whether a value after `accepted` was refused.
     is_interrupted: bool,
     suspect_run: Option<SuspectRun>,
@@ -114,19 +150,56 @@ pub(super) struct Register {
 
 impl Register {
     /// `value_wh` is the last valid value, which precedes `outage`.
-    pub fn new(value_wh: i64, outage: RegisterOutage, limits: Limits) -> Self {
+    pub fn new(value_wh: i64, outage: RegisterOutage, is_stalled: bool, limits: Limits) -> Self {
         let elapsed_ms = u64::from(outage.duration_s) * 1_000;
-        let max_power_w = limits.get_max_power_w();
+        let estimate =
+            Estimate::from_stored(outage.estimated_wh, elapsed_ms, limits.get_max_power_w());
         Self {
+            backlog: Backlog {
+                estimate,
+                moving_ms: 0,
+                is_stalled,
+            },
             accepted: Anchor {
                 value_wh,
                 total_wh: -outage.estimated_wh,
                 elapsed_ms,
-                estimate: Estimate::from_stored(outage.estimated_wh, elapsed_ms, max_power_w),
+                estimate,
             },
             is_interrupted: elapsed_ms > 0,
             suspect_run: None,
         }
+    }
+
+    /// Continues from `value_wh` of another meter. The estimate since the last valid value stays billed.
+    pub fn replace_meter(&mut self, value_wh: i64) {
+        self.accept_anchor(
+            (self.get_current_anchor()).build_successor(value_wh, self.get_likely_wh()),
+        );
+    }
+
+    /// At most `margin_wh` of a gap's energy is still to be counted.
+    pub fn limit_backlog(&mut self, margin_wh: f64) {
+        if self.suspect_run.is_none() {
+            self.backlog.estimate.limit_margin(margin_wh);
+        }
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.backlog.is_stalled
+    }
+
+    /// Whether the energy since the accepted value is not only a count of this register.
+    pub fn is_estimating(&self) -> bool {
+        self.get_likely_wh() != 0
+            || (self.suspect_run).is_some_and(|run| run.cause != Discontinuity::Rollover)
+    }
+
+    /// Returns by how much later values may change the total for the time until now.
+    pub fn get_pending_range_wh(&self) -> RangeInclusive<i64> {
+        let billed_wh = self.get_total_wh() - self.accepted.total_wh;
+        let range_wh = self.backlog.estimate.get_range_wh();
+        (range_wh.start() - billed_wh).min(0)..=(range_wh.end() - billed_wh).max(0)
     }
 
     /// During an interruption this follows the likely explanation, which a later value may correct.
@@ -153,24 +226,31 @@ impl Register {
     }
 
     pub fn get_value_wh(&self) -> i64 {
-        self.get_current_anchor().value_wh + self.get_outage().estimated_wh
+        self.get_current_anchor().value_wh + self.get_likely_wh()
     }
 
     /// Returns the energy since the baseline.
     pub fn get_total_wh(&self) -> i64 {
-        self.get_current_anchor().total_wh + self.get_outage().estimated_wh
+        self.get_current_anchor().total_wh + self.get_likely_wh()
     }
 
-    pub fn get_outage(&self) -> RegisterOutage {
+    pub fn get_outage(&self, limits: Limits) -> RegisterOutage {
         let anchor = self.get_current_anchor();
+        let max_wh = *anchor.estimate.get_range_wh().end();
+        let duration_ms = max_wh.saturating_mul(3_600_000) / limits.get_max_power_w().max(1);
+        let duration_s = anchor
+            .elapsed_ms
+            .min(duration_ms as u64 + 1)
+            .div_ceil(1_000);
         RegisterOutage {
-            duration_s: (anchor.elapsed_ms.div_ceil(1_000).try_into()).unwrap_or(u32::MAX),
+            duration_s: duration_s.try_into().unwrap_or(u32::MAX),
             estimated_wh: anchor.estimate.get_likely_wh(),
         }
     }
 
     /// The next value follows the previous one by `elapsed_ms`, in which the battery moved `estimate`.
-    pub fn advance(&mut self, elapsed_ms: u64, estimate: Estimate) {
+    pub fn advance(&mut self, elapsed_ms: u64, estimate: Estimate, limits: Limits) {
+        self.backlog.advance(elapsed_ms, estimate, limits);
         self.accepted.advance(elapsed_ms, estimate);
         if let Some(run) = &mut self.suspect_run {
             run.first.advance(elapsed_ms, estimate);
@@ -194,18 +274,19 @@ impl Register {
         if value_wh == 0 {
             successor.is_interrupted = true;
         } else if self.is_continuation(value_wh, limits) {
-            successor.accepted.count_to(value_wh);
-            successor.end_interruption();
+            successor.accept_value(value_wh);
         } else {
-            let run = (successor.suspect_run.as_mut())
-                .filter(|run| run.latest.can_reach(value_wh, limits))?;
+            let run =
+                (successor.suspect_run.as_mut()).filter(|run| run.can_reach(value_wh, limits))?;
+            let has_changed = value_wh != run.latest.value_wh;
             run.latest.count_to(value_wh);
             run.has_counted |= value_wh > run.first.value_wh;
-            if run.first.elapsed_ms >= CONFIRMATION_TIME_MS
-                && (run.has_counted || run.is_explained())
-            {
-                successor.accepted = run.latest;
-                successor.end_interruption();
+            if run.is_confirmed(limits) {
+                let latest = run.latest;
+                successor.accept_anchor(latest);
+            } else if has_changed && run.cause == Discontinuity::Jump && run.shows_rate(limits) {
+                // The rate is wrong, and may become right without another jump.
+                return Some(self.start_run(Discontinuity::Jump, value_wh, self.get_likely_wh()));
             }
         }
         Some(Explanation {
@@ -220,6 +301,9 @@ impl Register {
     fn list_discontinuities(&self, value_wh: i64, limits: Limits) -> Vec<Explanation> {
         let anchor = self.get_current_anchor();
         let may_be_reset = anchor.can_count(value_wh, limits);
+        if let Some(rollover) = self.find_wide_rollover(value_wh, limits) {
+            return vec![rollover];
+        }
         let mut explanations = Vec::from_iter(
             (MODULI_WH.iter()).filter_map(|wh| self.find_rollover(value_wh, *wh, may_be_reset)),
         );
@@ -228,11 +312,15 @@ impl Register {
         }
         // A meter that loses power resumes from an older value, and counts that range again. If a reset
         // fits too, a step back is believed only for a small part of the value.
-        let max_step_back_wh = if may_be_reset {
-            limits.resolution_wh.min(value_wh / 8)
-        } else {
-            limits.resolution_wh
-        };
+        let max_step_back_wh =
+            if (self.suspect_run).is_some_and(|run| value_wh < run.latest.value_wh) {
+                // The register keeps falling.
+                0
+            } else if may_be_reset {
+                limits.get_resolution_wh().min(value_wh / 8)
+            } else {
+                limits.get_resolution_wh()
+            };
         let difference_wh = value_wh - anchor.value_wh;
         if (-max_step_back_wh..=*anchor.estimate.get_range_wh().end()).contains(&difference_wh) {
             explanations.push(self.start_run(Discontinuity::StepBack, value_wh, difference_wh));
@@ -242,6 +330,27 @@ impl Register {
             explanations.push(self.start_run(Discontinuity::Jump, value_wh, self.get_likely_wh()));
         }
         explanations
+    }
+
+    /// Returns the rollover of a register that was so near its width that a reset would be a coincidence.
+    fn find_wide_rollover(&self, value_wh: i64, limits: Limits) -> Option<Explanation> {
+        let anchor = self.get_current_anchor();
+        let digit_count = anchor.value_wh.checked_ilog10()? + 1;
+        let bit_count = (anchor.value_wh.ilog2() + 1).next_multiple_of(16);
+        let max_wh = self.backlog.estimate.get_range_wh().end() + limits.get_tolerance_wh();
+        let increase_wh = [
+            10_i64.checked_pow(digit_count),
+            2_i64.checked_pow(bit_count),
+        ]
+        .into_iter()
+        .flatten()
+        .filter(|span_wh| span_wh / MIN_SPAN_RATIO > max_wh)
+        .map(|span_wh| span_wh - anchor.value_wh + value_wh)
+        .find(|increase_wh| *increase_wh <= max_wh)?;
+        Some(Explanation {
+            is_conclusive: true,
+            ..self.start_run(Discontinuity::Rollover, value_wh, increase_wh)
+        })
     }
 
     /// Returns the rollover that is nearest to the power readings, unless they speak against it.
@@ -259,10 +368,10 @@ impl Register {
         let is_usual_span = span_wh > anchor.value_wh
             && (span_wh.count_ones() == 1 && span_wh.ilog2().is_multiple_of(16)
                 || 10_i64.pow(span_wh.ilog10()) == span_wh);
-        // A jump passes for a rollover by chance in the ratio of the range's width to the modulus.
-        let is_range_narrow = 64 * (range_wh.end() - range_wh.start())
+        let is_range_narrow = MIN_SPAN_RATIO * (range_wh.end() - range_wh.start())
             < if is_usual_span { span_wh } else { modulus_wh };
-        let is_power_known = anchor.elapsed_ms <= MAX_READING_GAP_MS && *range_wh.start() > 0;
+        let is_power_known = (anchor.elapsed_ms <= MAX_READING_GAP_MS || !self.is_interrupted)
+            && *range_wh.start() > 0;
         let is_conclusive = range_wh.contains(&increase_wh)
             && (is_range_narrow || is_usual_span && (is_power_known || !may_be_reset));
         // In doubt it is a reset, which bills only energy that the register shows, unless that needs a
@@ -313,9 +422,14 @@ impl Register {
             && (self.suspect_run).is_none_or(|run| value_wh < run.latest.value_wh)
     }
 
-    /// Takes a zero from a meter that works. A register that has never counted then bills no estimate.
+    /// Takes a zero from a meter that works, which is an unchanged value if the register has never counted.
     pub fn confirm_zero(&mut self) {
-        if self.accepted.value_wh == 0 {
+        if self.accepted.value_wh != 0 {
+            return;
+        }
+        if self.is_stalled() {
+            self.accepted.estimate = self.backlog.estimate;
+        } else {
             self.accepted.estimate.assume_zero();
         }
     }
@@ -337,6 +451,44 @@ impl Register {
         }
     }
 
+    /// A stalled register bills its backlog, which its next value replaces.
+    fn accept_value(&mut self, value_wh: i64) {
+        if value_wh != self.accepted.value_wh {
+            let Backlog {
+                estimate,
+                is_stalled: was_stalled,
+                ..
+            } = std::mem::take(&mut self.backlog);
+            // The first value after missing ones may be stale.
+            if self.is_interrupted || self.accepted.elapsed_ms > MAX_READING_GAP_MS && !was_stalled
+            {
+                self.backlog.estimate =
+                    estimate.compute_remainder(value_wh - self.accepted.value_wh);
+            }
+        }
+        if self.is_stalled() {
+            self.accepted.estimate = self.backlog.estimate;
+            self.accepted.elapsed_ms = self.accepted.elapsed_ms.max(self.backlog.moving_ms);
+        } else {
+            self.accepted.count_to(value_wh);
+        }
+        self.end_interruption();
+    }
+
+    fn accept_anchor(&mut self, anchor: Anchor) {
+        // The value may be stale.
+        let estimate =
+            (self.backlog.estimate).compute_remainder(anchor.total_wh - self.accepted.total_wh);
+        (self.accepted, self.backlog) = (
+            anchor,
+            Backlog {
+                estimate,
+                ..Backlog::default()
+            },
+        );
+        self.end_interruption();
+    }
+
     fn end_interruption(&mut self) {
         self.is_interrupted = false;
         self.suspect_run = None;
@@ -349,12 +501,14 @@ impl Register {
         let increase_wh = value_wh - self.accepted.value_wh;
         let is_reset = self.accepted.can_count(value_wh, limits)
             && increase_wh < (range_wh.start() - limits.get_sampling_error_wh()).min(value_wh);
-        let is_jump =
-            increase_wh > range_wh.end() + limits.get_sampling_error_wh() + limits.resolution_wh;
+        let is_jump = increase_wh
+            > range_wh.end() + limits.get_sampling_error_wh() + limits.get_resolution_wh();
         let continues_run = (self.suspect_run)
             .is_some_and(|run| run.latest.can_count(value_wh - run.latest.value_wh, limits));
-        self.accepted.can_reach(value_wh, limits)
-            && !(self.is_interrupted && (is_reset || is_jump || continues_run))
+        let is_catching_up =
+            increase_wh >= 0 && self.backlog.estimate.compute_excess_wh(increase_wh, limits) <= 0;
+        (is_catching_up || self.accepted.can_reach(value_wh, limits))
+            && !(self.is_interrupted && (is_reset || is_jump && !is_catching_up || continues_run))
     }
 }
 

@@ -23,17 +23,35 @@ pub(super) struct Step {
     /// Whether the registers had fallen to zero, and the power since that reading explains `values_wh`.
     /// Zeros that stand for no value would end at this moment only by chance.
     pub is_count_from_zero: bool,
+    /// Whether a serial number proves that the meter has not been replaced.
+    pub is_same_meter: bool,
     /// Present after a gap in the readings.
     pub charge_change: Option<ChargeChange>,
     pub limits: Limits,
 }
 
 impl Step {
-    pub fn choose_successors(&self) -> [Register; 2] {
-        (self.list_candidates().into_iter())
+    /// Returns `None` if the charge level shows that the values are those of another meter.
+    pub fn choose_successors(&self) -> Option<[Register; 2]> {
+        let best = (self.list_candidates().into_iter())
             .min_by_key(|candidate| self.compute_score(candidate))
-            .expect("every value has an explanation")
-            .map(|explanation| explanation.successor)
+            .expect("every value has an explanation");
+        let counts_wh = best.map(|explanation| explanation.increase_wh);
+        let likely_wh = self.registers.each_ref().map(Register::get_likely_wh);
+        let is_trusted = self.is_same_meter
+            && (0..2).all(|index| {
+                let has_baseline = self.registers[index].get_valid_value_wh() != 0;
+                best[index].cause.is_none() && (has_baseline || self.values_wh[index] == 0)
+            });
+        let is_refuted = (self.charge_change.as_ref())
+            .is_some_and(|change| change.refutes_counts(counts_wh, likely_wh));
+        let mut successors = best.map(|explanation| explanation.successor);
+        let margins_wh =
+            (self.charge_change.as_ref()).and_then(|change| change.bound_uncounted_wh(counts_wh));
+        for (register, margin_wh) in successors.iter_mut().zip(margins_wh.into_iter().flatten()) {
+            register.limit_backlog(margin_wh);
+        }
+        (is_trusted || !is_refuted).then_some(successors)
     }
 
     fn list_candidates(&self) -> Vec<Candidate> {

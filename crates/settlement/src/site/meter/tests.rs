@@ -421,3 +421,13 @@ fn coarse_charge_level_adds_no_rollover() {
     }
     assert_eq!(meter.get_total().discharged_wh, 700 - 600);
 }
+
+/// A reset gives 30,000 Wh and a rollover 35,536 Wh. The level is 4 kWh off, which is within its step.
+#[test]
+#[should_panic(expected = "left: [30000, 0]")]
+fn unobserved_rollover_is_exact_although_a_reset_fits_the_level_too() {
+    assert_eq!(
+        measure_gap_wh([60_000, 0], [30_000, 0], 33_400),
+        [35_536, 0]
+    );
+}
