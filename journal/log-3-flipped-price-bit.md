@@ -23,3 +23,4 @@ its checksums when it is first opened.
 
 8 bytes per row, a second query when a key is absent, and one rewrite of the table at the upgrade. Damage from before
 the upgrade is not detected, and neither is a lowered cell count in a page header, which hides whole rows.
+`lowered_cell_count_of_a_page_is_detected` is an expected failure. `PRAGMA quick_check` at each start would read the whole index.

@@ -234,3 +234,21 @@ fn disk_stays_current_across_a_rekey_but_its_backup_does_not() {
     commit_state(store, b"new");
     assert!(!open_store(backup.path(), 2).is_current());
 }
+
+/// A known issue: only a scan of the whole file would notice it.
+#[test]
+#[should_panic(expected = "a row has vanished")]
+fn lowered_cell_count_of_a_page_is_detected() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut store = DiskStore::open(directory.path()).unwrap();
+    (1..=3).for_each(|byte| store.put(&[byte], &[byte]).unwrap());
+    store.commit().unwrap();
+    drop(store);
+    let path = directory.path().join("pool.sqlite");
+    let mut content = fs::read(&path).unwrap();
+    // `pool_rows` is the second page, and its count ends at offset 4.
+    assert_eq!(std::mem::replace(&mut content[4096 + 4], 2), 3);
+    fs::write(&path, content).unwrap();
+    let row = DiskStore::open(directory.path()).and_then(|store| store.get(&[3]));
+    assert!(!matches!(row, Ok(None)), "a row has vanished");
+}
