@@ -1,6 +1,7 @@
 //! A Kalman filter for the gain and the offset of an inverter, and an estimate of its meter's noise.
 
 use crate::limits::PowerRange;
+use crate::slew::RATING_TOLERANCE;
 use nexbridge_types::inverter::InverterProfile;
 
 /// Standard deviations of an unknown gain, and of an unknown offset as a share of the rating.
@@ -15,6 +16,8 @@ const DEFAULT_NOISE_SHARE: f64 = 0.003;
 /// The noise is the mean over at most this many differences. A guess counts as the second number.
 const MAX_NOISE_SAMPLE_COUNT: f64 = 256.0;
 const GUESS_SAMPLE_COUNT: f64 = 2.0;
+/// A step of [`Calibration::raise_gain`] is at most this multiple of all earlier ones.
+const PROBE_GROWTH: f64 = 4.0;
 
 /// The covariance of the gain and of the offset in W.
 #[derive(Clone, Copy)]
@@ -142,13 +145,22 @@ impl Calibration {
 
     /// Takes a clipped `power`, which is only a lower bound of what `setpoint` yields, and so leaves the
     /// covariance unchanged. An uncertain gain rises slightly beyond that bound, so the setpoint falls until a
-    /// reading is no longer clipped and shows the gain.
-    pub fn raise_gain(&mut self, setpoint: f64, power: f64) {
-        if self.can_explain(setpoint, power) {
+    /// reading is no longer clipped and shows the gain. That last step is an error of the fleet's power, so the
+    /// steps start within the site's share of the least tolerance, or the noise, and grow only with the excess
+    /// gain that earlier ones have proven beyond the register's `step`.
+    pub fn raise_gain(&mut self, setpoint: f64, power: f64, margin: f64, step: f64) {
+        // The largest of many noisy readings is no lower bound of the power.
+        let bound = power - margin.copysign(power);
+        if self.can_explain(setpoint, bound) {
+            let nominal_power = self.initial.gain * setpoint + self.initial.offset;
+            let max_probe = (PROBE_GROWTH * (power.abs() - nominal_power.abs() - step))
+                .max(RATING_TOLERANCE * self.rating / 2.0)
+                .max(self.get_noise());
             let probe = (self.compute_max_prediction_error(setpoint) / MAX_DEVIATION_COUNT)
+                .min(margin + max_probe)
                 .min(UNKNOWN_DEVIATIONS[1] * self.rating);
             let Estimate { gain, offset, .. } = &mut self.current;
-            *gain = gain.max((power + probe.copysign(power) - *offset) / setpoint);
+            *gain = gain.max((bound + probe.copysign(power) - *offset) / setpoint);
         }
     }
 

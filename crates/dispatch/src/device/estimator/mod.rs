@@ -273,8 +273,8 @@ impl Estimator {
         let is_saturated = self.may_be_clipped(power, setpoints);
         if is_saturated {
             let largest = self.compute_recent_setpoints().clamp(power * f64::INFINITY);
-            // The largest of many noisy readings is no lower bound of the power.
-            (self.calibration).raise_gain(largest, power - margin.copysign(power));
+            self.calibration
+                .raise_gain(largest, power, margin, self.register_step);
         }
         let shows_gain = is_new_sample && is_unlimited && !is_saturated;
         // A residual that the uncertain estimates explain needs no confirmation.

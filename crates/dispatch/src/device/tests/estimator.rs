@@ -517,3 +517,21 @@ fn battery_that_stops_answering_during_a_test_is_not_polled_continuously() {
     };
     assert_eq!(bench.measure_time_until(5.0, is_spaced), 0.0);
 }
+
+#[test]
+fn ideal_inverter_without_a_profile_stays_within_the_least_tolerance_at_its_rating() {
+    for sign in [-1.0, 1.0] {
+        let mut bench = Bench::new(build_parameters(Inverter::IDEAL, 1), None);
+        for step in 1..=120 {
+            bench.share = sign * RATING * f64::from(step) / 120.0;
+            bench.run(0.05);
+        }
+        bench.run(0.5);
+        for _ in 0..1_000 {
+            bench.run(0.02);
+            let error = (bench.get_power() - bench.share) / RATING;
+            // The site's share of the tolerance, and one step of its meter.
+            assert!(error.abs() < 2e-4, "error {error} at {:?}", bench.now);
+        }
+    }
+}
