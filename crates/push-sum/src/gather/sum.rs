@@ -5,10 +5,6 @@ use std::ops::{Add, Neg};
 
 /// Its encoded length does not depend on its value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(bound(
-    serialize = "[[u8; 4]; N]: Serialize",
-    deserialize = "[[u8; 4]; N]: Deserialize<'de>"
-))]
 pub struct Sum<const N: usize> {
     #[serde(with = "fixed_width_lanes")]
     pub lanes: [i32; N],
@@ -39,8 +35,8 @@ impl<const N: usize> Sum<N> {
     }
 }
 
-/// The longest array that serde supports.
-const MAX_LANE_COUNT: usize = 32;
+/// With the check lane, a mask then takes three blocks of BLAKE3 output.
+const MAX_LANE_COUNT: usize = 46;
 
 impl<const N: usize> Add for Sum<N> {
     type Output = Self;
@@ -64,25 +60,44 @@ impl<const N: usize> Neg for Sum<N> {
     }
 }
 
+/// Serde's own implementations for arrays end at 32 elements.
 mod fixed_width_lanes {
-    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+    use serde::de::{Error, SeqAccess, Visitor};
+    use serde::ser::SerializeTuple;
+    use serde::{Deserializer, Serializer};
 
     pub fn serialize<S: Serializer, const N: usize>(
         lanes: &[i32; N],
         serializer: S,
-    ) -> Result<S::Ok, S::Error>
-    where
-        [[u8; 4]; N]: Serialize,
-    {
-        lanes.map(i32::to_le_bytes).serialize(serializer)
+    ) -> Result<S::Ok, S::Error> {
+        let mut tuple = serializer.serialize_tuple(N)?;
+        (lanes.iter()).try_for_each(|lane| tuple.serialize_element(&lane.to_le_bytes()))?;
+        tuple.end()
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>, const N: usize>(
         deserializer: D,
-    ) -> Result<[i32; N], D::Error>
-    where
-        [[u8; 4]; N]: Deserialize<'de>,
-    {
-        <[[u8; 4]; N]>::deserialize(deserializer).map(|lanes| lanes.map(i32::from_le_bytes))
+    ) -> Result<[i32; N], D::Error> {
+        deserializer.deserialize_tuple(N, LaneVisitor)
+    }
+
+    struct LaneVisitor<const N: usize>;
+
+    impl<'de, const N: usize> Visitor<'de> for LaneVisitor<N> {
+        type Value = [i32; N];
+
+        fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+            write!(formatter, "{N} lanes")
+        }
+
+        fn visit_seq<A: SeqAccess<'de>>(self, mut elements: A) -> Result<[i32; N], A::Error> {
+            let mut lanes = [0; N];
+            for (index, lane) in lanes.iter_mut().enumerate() {
+                let bytes = elements.next_element()?;
+                *lane =
+                    i32::from_le_bytes(bytes.ok_or_else(|| Error::invalid_length(index, &self))?);
+            }
+            Ok(lanes)
+        }
     }
 }
