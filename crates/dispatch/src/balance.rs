@@ -50,11 +50,16 @@ pub(crate) struct BalanceInput {
     pub(crate) capacity: f64,
     pub(crate) mean_capacity: f64,
     pub(crate) distance: f64,
-    /// The speed at which the fleet's current target moves the mean, in either direction.
+    /// The speed at which the fleet's current target lowers the mean.
     pub(crate) mean_speed: f64,
     /// The powers that the inner knots may have.
     pub(crate) range: PowerRange,
-    pub(crate) site_count: u32,
+    /// The capacity in service. It is infinite until the site has totals.
+    pub(crate) fleet_capacity: f64,
+    pub(crate) effective_site_count: f64,
+    /// The power toward the mean that the fleet absorbs from this site without its outer knots. `None` if every
+    /// unbalanced site can approach the mean, so that both sides of it have room for the other's power.
+    pub(crate) absorbable_power: Option<f64>,
     /// The mean of `compute_max_time_to_band_s` over the unbalanced sites.
     pub(crate) mean_time_to_band_s: f64,
     /// The share of the fleet's sites that are beyond their safe distance.
@@ -71,9 +76,9 @@ pub(crate) struct BalanceInput {
 
 impl BalanceInput {
     /// Returns the distance within which the site is in the band. The margin covers the error of the
-    /// charge estimate and the mean of the offsets, which is not zero in a small fleet.
+    /// charge estimate and the mean of the offsets, which is not zero if a few sites have most of the capacity.
     pub(crate) fn compute_safe_distance(&self) -> f64 {
-        let margin = 0.03 + 1.8 / f64::from(self.site_count.max(1)).sqrt();
+        let margin = 0.03 + 1.8 / self.effective_site_count.sqrt();
         (INNER_BAND_PERCENT - margin).max(0.18)
     }
 

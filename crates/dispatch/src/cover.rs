@@ -138,7 +138,7 @@ impl SlowInverter {
             f64::from(!is_balancing) * weight * 2.0 * FIRST_SHARE * input.capacity
         });
         let center = curve[CENTER_KNOT];
-        let share_w = input.mean_speed * SECONDS_PER_POINT_AT_1C * input.capacity;
+        let share_w = input.mean_speed.abs() * SECONDS_PER_POINT_AT_1C * input.capacity;
         let span_w = (SPAN_SHARE_COUNT * share_w)
             .max(SPAN_TIME_S * self.max_w_per_s)
             .max(charge.max(discharge));

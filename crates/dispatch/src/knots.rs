@@ -6,7 +6,9 @@
 use crate::SECONDS_PER_POINT_AT_1C;
 use crate::balance::*;
 use crate::limits::PowerRange;
-use crate::offer::Curve;
+use crate::offer::{Curve, KNOT_COUNT};
+use crate::schedule::Lease;
+use nexbridge_types::Power;
 
 /// In a balanced fleet, the share of the command at the two inner knots of each side, in W per Wh.
 pub(crate) const FIRST_SHARE: f64 = 0.0625;
@@ -70,7 +72,38 @@ fn compute_inner_knots(input: &BalanceInput, bias: f64, sign: f64) -> [f64; 2] {
         let power = interpolate(shares[index], spares[index], weight);
         interpolate(power, shares[0], protection)
     });
-    [first, second.max(first)]
+    [
+        first,
+        second.max(first).max(-compute_max_retained_power(input)),
+    ]
+}
+
+/// Returns the balancing power that a site may keep at the second knot. Beyond that knot every site moves toward
+/// its limit, wherever it is in the band. A site that may be in the band therefore keeps only what the command
+/// or the other sites' inner knots absorb.
+fn compute_max_retained_power(input: &BalanceInput) -> f64 {
+    let Some(absorbable_power) = input.absorbable_power else {
+        return f64::INFINITY;
+    };
+    let max_error = BAND_PERCENT - input.compute_safe_distance();
+    let certainty = (input.distance.abs() - BAND_PERCENT - max_error).clamp(0.0, 1.0);
+    let share = input.mean_speed.abs() * input.capacity * SECONDS_PER_POINT_AT_1C;
+    share.max(absorbable_power) + certainty * input.range.get_limit(input.distance)
+}
+
+/// Returns the power in the direction of `sign` that a site has kept at the opposite second knot of `lease`, plus
+/// its capacity share of what the fleet could still absorb at that knot. Each site gives up the whole of a deficit.
+pub(crate) fn compute_absorbable_power(
+    lease: &Lease,
+    command: Power,
+    capacity: f64,
+    sign: f64,
+) -> f64 {
+    let totals = &lease.totals;
+    let knot = if sign > 0.0 { 1 } else { KNOT_COUNT - 2 };
+    let own_power = sign * totals.unit.decode(lease.offer.lanes[knot]) as f64;
+    let slack = sign * (lease.get_target(command).0 as f64 - totals.get_curve()[knot]);
+    own_power + slack.min(slack * capacity / totals.get_in_service_capacity())
 }
 
 /// Returns the powers, positive in the direction of `sign`, that move the site to each inner knot's end
@@ -90,8 +123,13 @@ fn compute_spare_powers(input: &BalanceInput, sign: f64) -> [f64; 2] {
     };
     let compute_braking_speed = |room: f64| (2.0 * deceleration * room.max(0.0)).sqrt();
     let safe_room = (input.distance * sign + input.compute_safe_distance()).max(0.0);
+    // Beside blocked sites the fleet can clear against the command for good, where moving outward serves nothing.
+    let command_speed = match input.absorbable_power {
+        Some(_) => (sign * input.mean_speed).max(0.0),
+        None => input.mean_speed.abs(),
+    };
     let max_speed = (safe_room / SPARE_TIME_S).min(compute_braking_speed(safe_room))
-        + MAX_OUTWARD_SHARE * input.mean_speed;
+        + MAX_OUTWARD_SHARE * command_speed;
     [
         (first_room, first_room / SPARE_TIME_S),
         (second_room, second_speed),
@@ -133,7 +171,9 @@ mod tests {
                 distance: 1.25,
                 mean_speed: command_c_rate / SECONDS_PER_POINT_AT_1C,
                 range,
-                site_count: 6,
+                fleet_capacity: 12e6,
+                effective_site_count: 6.0,
+                absorbable_power: None,
                 mean_time_to_band_s: 60.0,
                 unbalanced_share: 1.0,
                 is_level_precise: true,

@@ -33,13 +33,24 @@ pub(crate) const FINAL_RATING_LANE: usize = KNOT_COUNT + 13;
 pub(crate) const CONTINUOUS_RATING_LANE: usize = KNOT_COUNT + 14;
 /// `IN_SERVICE_CAPACITY_LANE` times the owner's reserve as a share, and times its square.
 pub(crate) const RESERVE_MOMENT_LANES: [usize; 2] = [KNOT_COUNT + 15, KNOT_COUNT + 16];
-pub const LANE_COUNT: usize = KNOT_COUNT + 17;
+/// Capacity in service that has no weight in the mean, and so is not in `IN_SERVICE_CAPACITY_LANE`.
+pub(crate) const UNWEIGHTED_CAPACITY_LANE: usize = KNOT_COUNT + 17;
+/// The site's capacity times its weight in the mean.
+pub(crate) const WEIGHTED_CAPACITY_LANE: usize = KNOT_COUNT + 18;
+/// Counts the unbalanced sites that a limit keeps from approaching the mean.
+pub(crate) const BLOCKED_COUNT_LANE: usize = KNOT_COUNT + 19;
+/// Per site, a lane holds a power or an energy in the [`LaneUnit`], a remainder below that unit, or at most
+/// `MAX_SITE_LANE_VALUE`, so that no sum overflows.
+pub const LANE_COUNT: usize = KNOT_COUNT + 20;
 
-/// The unit of `TIME_TO_BAND_LANE`, whose sum is unsigned.
+/// The sum of this value over 500,000 sites fits a lane.
+pub(crate) const MAX_SITE_LANE_VALUE: f64 = 4_096.0;
+
+/// The unit of `TIME_TO_BAND_LANE`, whose sum is unsigned and so has room for twice `MAX_SITE_LANE_VALUE`.
 pub(crate) const TIME_UNIT_S: f64 = 4.0;
 
-/// The value of a demand of one tolerance floor in `SLEW_DEMAND_LANE`.
-pub(crate) const SLEW_DEMAND_SCALE: f64 = 16_384.0;
+/// The value in `SLEW_DEMAND_LANE` of the largest demand, which is one tolerance floor.
+pub(crate) const SLEW_DEMAND_SCALE: f64 = MAX_SITE_LANE_VALUE;
 
 /// Sites that have yet to apply a new manifest may exceed its totals by this factor.
 const REVISION_MARGIN: f64 = 1.25;
@@ -91,11 +102,11 @@ impl LaneUnit {
         }
     }
 
-    pub(crate) fn encode(self, value: f64) -> i32 {
+    pub fn encode(self, value: f64) -> i32 {
         (value / self.get_size() as f64) as i32
     }
 
-    pub(crate) fn decode(self, lane: i32) -> i64 {
+    pub fn decode(self, lane: i32) -> i64 {
         i64::from(lane) * self.get_size()
     }
 
@@ -198,11 +209,10 @@ impl FleetTotals {
             available_discharge: highest,
             site_count: self.get_site_count(),
             reachable_capacity: decode_capacity(REACHABLE_CAPACITY_LANE, REACHABLE_REMAINDER_LANE),
-            // The remainders wrap for an epoch if over 2 GWh of empty batteries start without a mean.
-            in_service_capacity: decode_capacity(
+            in_service_capacity: (decode_capacity(
                 IN_SERVICE_CAPACITY_LANE,
                 IN_SERVICE_REMAINDER_LANE,
-            )
+            ) + Energy(decode_lane(UNWEIGHTED_CAPACITY_LANE)))
             .max(Energy::ZERO),
             ratio_mean_site_count: self.lanes[RATIO_MEAN_COUNT_LANE].max(0) as u32,
             unbalanced_site_count: self.get_unbalanced_count(),
@@ -263,6 +273,15 @@ impl FleetTotals {
 
     pub(crate) fn get_mean_capacity(&self) -> f64 {
         self.get_in_service_capacity() / f64::from(self.get_site_count().max(1))
+    }
+
+    /// Returns the number of equal sites whose offsets would average out as well as these sites' do (Kish's
+    /// effective sample size).
+    pub(crate) fn get_effective_site_count(&self) -> f64 {
+        let weighted_capacity = self.unit.decode(self.lanes[WEIGHTED_CAPACITY_LANE]).max(1);
+        (self.get_in_service_capacity() / weighted_capacity as f64)
+            .min(self.get_site_count().into())
+            .max(1.0)
     }
 
     pub(crate) fn get_mean_charge_percent(&self) -> Option<f64> {

@@ -20,7 +20,7 @@ const TIME_TO_BAND_MASK: f64 = 25_000.0;
 const SITE_COUNT_SCALE: f64 = 16.0;
 
 pub const MEAN_LANE_COUNT: usize = 2;
-pub const DIFFUSED_LANE_COUNT: usize = KNOT_COUNT + 5;
+pub const DIFFUSED_LANE_COUNT: usize = KNOT_COUNT + 7;
 
 /// One mixed lane.
 #[derive(Clone, Copy)]
@@ -37,7 +37,10 @@ impl RatioLane {
         Self {
             offer_lane,
             scale,
-            is_masked: !matches!(offer_lane, IN_SERVICE_CAPACITY_LANE | SITE_COUNT_LANE),
+            is_masked: !matches!(
+                offer_lane,
+                IN_SERVICE_CAPACITY_LANE | WEIGHTED_CAPACITY_LANE | SITE_COUNT_LANE
+            ),
         }
     }
 
@@ -68,6 +71,8 @@ pub fn list_diffused_lanes(parameters: &FleetParameters) -> [RatioLane; DIFFUSED
         RatioLane::new(SITE_COUNT_LANE, SITE_COUNT_SCALE),
         RatioLane::new(UNBALANCED_COUNT_LANE, UNBALANCED_COUNT_MASK),
         RatioLane::new(TIME_TO_BAND_LANE, TIME_TO_BAND_MASK),
+        RatioLane::new(BLOCKED_COUNT_LANE, UNBALANCED_COUNT_MASK),
+        RatioLane::new(WEIGHTED_CAPACITY_LANE, energy_scale),
     ];
     std::array::from_fn(|index| match index.checked_sub(KNOT_COUNT) {
         None => RatioLane::new(index, POWER_MASK_C_RATE * capacity),

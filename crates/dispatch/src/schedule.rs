@@ -29,6 +29,8 @@ pub struct Lease {
     pub gateways: GatewaySet,
     /// Whether `gateways` are a quorum. Otherwise the lease's target is zero.
     pub holds_command: bool,
+    /// The share of the command that is left to sites which `totals` omit, but whose leases may not have ended.
+    pub reserved_share: f64,
 }
 
 impl Lease {
@@ -39,7 +41,7 @@ impl Lease {
 
     pub fn get_target(&self, command: Power) -> Power {
         if self.holds_command {
-            command
+            command - Power((command.0 as f64 * self.reserved_share) as i64)
         } else {
             Power::ZERO
         }
@@ -274,6 +276,7 @@ mod tests {
             offer,
             gateways: GatewaySet(1),
             holds_command: true,
+            reserved_share: 0.0,
         })
     }
 

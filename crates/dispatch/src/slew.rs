@@ -86,9 +86,9 @@ impl SlewBudget {
         budget / self.site_count
     }
 
-    /// Returns the magnitude of the mean level's speed, in points per second.
+    /// Returns the speed at which the mean level falls, in points per second.
     pub(crate) fn get_mean_speed(&self) -> f64 {
-        self.c_rate.abs() / crate::SECONDS_PER_POINT_AT_1C
+        self.c_rate / crate::SECONDS_PER_POINT_AT_1C
     }
 
     /// Returns the part of a site's cleared power that moves its level relative to the mean.

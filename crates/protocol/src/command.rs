@@ -43,6 +43,8 @@ pub struct Command {
     /// As the newest announcement states it.
     pub is_fleet_active: bool,
     newest_lease: Option<HeldLease>,
+    /// The assignments of `newest_lease`.
+    assigning_lease: Option<Lease>,
     /// With `diffuse`, the input to the newest instance. The epochs' leases then grant only the authority.
     diffused_offer: Option<Offer>,
     /// The result of the newest [`ServiceEvent::Round`], and when leases stop counting this node.
@@ -61,6 +63,7 @@ impl Command {
             has_outdated_manifest: false,
             is_fleet_active: false,
             newest_lease: None,
+            assigning_lease: None,
             diffused_offer: None,
             reported_result: None,
             review_at: None,
@@ -71,6 +74,20 @@ impl Command {
     /// The lease may have ended.
     pub fn get_newest_lease(&self) -> Option<HeldLease> {
         self.newest_lease
+    }
+
+    /// Returns this node's term of the power that the newest lease assigns to the sites that an epoch omits: the
+    /// initiator adds the lease's whole power, and each site subtracts its own.
+    pub fn compute_missing_power(&self, now: Instant, is_initiator: bool) -> Power {
+        let Some(lease) = self.assigning_lease.filter(|lease| lease.holds_command) else {
+            return Power::ZERO;
+        };
+        let target = lease.get_target(self.flood.get_commanded_power(now).unwrap_or_default());
+        if is_initiator {
+            lease.totals.build_report(target).expected_power
+        } else {
+            -lease.totals.compute_site_power(&lease.offer, target)
+        }
     }
 
     /// Whether a lease counts this node.
@@ -109,6 +126,7 @@ impl Command {
         if !is_newest {
             return false;
         }
+        self.assigning_lease = Some(lease);
         self.newest_lease = Some(HeldLease {
             result_id,
             announced_at: lease.announced_at,
@@ -148,7 +166,7 @@ impl Command {
 
     /// Idles the site until its next lease.
     pub fn discard_leases(&mut self, now: Instant) {
-        self.newest_lease = None;
+        (self.newest_lease, self.assigning_lease) = (None, None);
         if let Some(controller) = &mut self.controller {
             controller.discard_leases();
         }

@@ -297,6 +297,8 @@ impl Flood {
             .clock
             .map_or(issued_at, |(time, _)| time.min(issued_at));
         self.dropped_time = Some(time);
+        // An earlier setpoint can arrive before the next announcement does.
+        self.superseded_before = self.superseded_before.max(self.dropped_time);
     }
 
     /// Returns the `superseded_before` for a gateway to announce. The signature of a revoked key can no longer

@@ -114,3 +114,47 @@ fn loss_of_balancing_sites_causes_no_swing() {
         assert_eq!(rule.verdict, Verdict::Pass, "seed {seed}: {}", rule.reason);
     }
 }
+
+fn assert_small_fleet_delivers(site_count: usize, gateway_count: u8) {
+    let scenario = generate_scenario(&GeneratorOptions {
+        site_count,
+        settings: Settings {
+            duration_s: 40.0,
+            finish: Finish::Diffuse,
+            gateway_count,
+            ..Settings::default()
+        },
+        pattern: SetpointPattern::Constant,
+        peak_mw: Some(0.045 * site_count as f64),
+        ..GeneratorOptions::default()
+    })
+    .unwrap();
+    let simulation = Simulation::new(&scenario, SimulationOptions::default()).unwrap();
+    let report = check_promises(&scenario, &simulation.finish().traces);
+    let dispatch = report.promises.iter().find(|promise| promise.id == "P1");
+    for rule in &dispatch.unwrap().rules {
+        assert_ne!(
+            rule.verdict,
+            Verdict::Fail,
+            "{site_count} sites, {gateway_count} gateways: {}: {}",
+            rule.name,
+            rule.reason
+        );
+    }
+}
+
+#[test]
+fn smallest_fleets_deliver_the_command() {
+    for site_count in 2..=12 {
+        for gateway_count in [1, 2, 3, 5] {
+            assert_small_fleet_delivers(site_count, gateway_count);
+        }
+    }
+    assert_small_fleet_delivers(1, 1);
+}
+
+#[test]
+#[should_panic(expected = "power_tolerance")]
+fn known_issue_single_site_with_five_gateways_delivers_nothing() {
+    assert_small_fleet_delivers(1, 5);
+}

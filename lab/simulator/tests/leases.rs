@@ -6,6 +6,7 @@ use nexbridge_scenario::{
 };
 use nexbridge_simulator::{Simulation, SimulationOptions};
 use nexbridge_types::NodeId;
+use rayon::prelude::*;
 
 /// Returns a fleet that balances under a constant command. `round_trip_ms` also sets the jitter, to half.
 fn build_scenario(site_count: usize, round_trip_ms: f64, loss_percent: f64) -> Scenario {
@@ -128,7 +129,7 @@ fn losing_a_few_sites_with_counterflows_causes_no_swing_on_links_of_200_ms() {
 }
 
 #[test]
-fn takeover_after_an_outage_does_not_wait_for_the_next_period() {
+fn takeover_after_an_outage_waits_only_for_the_end_of_the_lost_sites_lease() {
     let mut scenario = build_scenario(300, 40.0, 2.0);
     scenario.settings.duration_s = 16.0;
     // Every site then delivers a part of the command.
@@ -144,7 +145,7 @@ fn takeover_after_an_outage_does_not_wait_for_the_next_period() {
         let figures = assert_dispatch_holds(&scenario).figures;
         let recovery_s = figures.recovery_time_s_by_event["kill start"].max;
         assert!(
-            recovery_s <= 1.6,
+            recovery_s <= 3.3,
             "{recovery_s} s after a kill at {time_s} s"
         );
         assert!(figures.over_delivery_percent.unwrap().max < 1.0);
@@ -170,4 +171,30 @@ fn deferred_writes_of_a_balancing_fleet_sum_to_a_small_share_of_the_tolerance() 
     let tolerance_kw = 0.45 * site_count as f64;
     let p99_kw = error_kw.unwrap().p99;
     assert!(p99_kw < 0.15 * tolerance_kw, "p99 is {p99_kw} kW");
+}
+
+#[test]
+fn balancing_island_returns_over_mobile_links_within_the_tolerance() {
+    let mut scenario = build_scenario(200, 200.0, 5.0);
+    scenario.settings.duration_s = 42.0;
+    scenario.setpoints[0].power.0 *= 5;
+    let command_w = scenario.setpoints[0].power.0 as f64;
+    let side = (0..100).map(NodeId).chain([NodeId::from_gateway_index(0)]);
+    scenario.faults = vec![build_fault(FaultAction::Partition, side)];
+    let measure_error_percent = |seed| {
+        let options = SimulationOptions {
+            seed,
+            ..SimulationOptions::default()
+        };
+        let outcome = Simulation::new(&scenario, options).unwrap().finish();
+        (outcome.traces.power.iter())
+            .filter(|row| row.time_s >= 35.0)
+            .map(|row| 100.0 * (row.total_power_w / command_w - 1.0).abs())
+            .fold(0.0, f64::max)
+    };
+    let errors_percent: Vec<_> = (0..6).into_par_iter().map(measure_error_percent).collect();
+    assert!(
+        errors_percent.iter().all(|error| *error <= 1.0),
+        "{errors_percent:?}"
+    );
 }

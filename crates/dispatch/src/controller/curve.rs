@@ -3,7 +3,7 @@
 use super::{Controller, OfferRequest};
 use crate::balance::{BalanceInput, INNER_BAND_PERCENT};
 use crate::cover::{SlowInverter, compute_reach_time};
-use crate::knots::build_curve;
+use crate::knots::{build_curve, compute_absorbable_power};
 use crate::limits::get_rating;
 use crate::offer::*;
 use crate::slew::SlewBudget;
@@ -36,13 +36,22 @@ impl Controller {
                 .min(max_rate)
         };
         let mean = totals.and_then(|totals| self.mean.get_percent(totals));
+        let capacity = self.device.get_nameplate().capacity.0.max(1) as f64;
+        let distance = mean.map_or(0.0, |mean| level - mean);
         BalanceInput {
-            capacity: self.device.get_nameplate().capacity.0.max(1) as f64,
+            capacity,
+            absorbable_power: self
+                .get_counted_lease(now)
+                .filter(|lease| lease.totals.lanes[BLOCKED_COUNT_LANE] > 0)
+                .map(|lease| {
+                    compute_absorbable_power(lease, self.command, capacity, distance.signum())
+                }),
             mean_capacity: totals.map_or(1.0, FleetTotals::get_mean_capacity),
-            distance: mean.map_or(0.0, |mean| level - mean),
+            distance,
             mean_speed: budget.map_or(0.0, SlewBudget::get_mean_speed),
             range: self.device.compute_offer_range(level, INNER_SUSTAIN_TIME_S),
-            site_count: totals.map_or(1, FleetTotals::get_site_count),
+            fleet_capacity: totals.map_or(f64::INFINITY, FleetTotals::get_in_service_capacity),
+            effective_site_count: totals.map_or(1.0, FleetTotals::get_effective_site_count),
             mean_time_to_band_s: totals.map_or(0.0, FleetTotals::get_mean_time_to_band_s),
             unbalanced_share: totals.map_or(0.0, FleetTotals::get_unbalanced_share),
             is_level_precise: self.device.is_level_precise(),
@@ -186,18 +195,21 @@ pub(super) fn write_balance_lanes(
         lanes[IN_SERVICE_CAPACITY_LANE],
         lanes[IN_SERVICE_REMAINDER_LANE],
     ) = unit.encode_capacity(input.capacity);
+    let weight = (input.capacity / input.fleet_capacity).min(1.0);
+    lanes[WEIGHTED_CAPACITY_LANE] = unit.encode(input.capacity * weight);
     // A rounded level would move the total in steps that identify the site by its capacity. See
     // `journal/privacy-estimators.md`.
     lanes[STORED_ENERGY_LANE] = unit.encode(input.capacity * level / 100.0);
     lanes[UNBALANCED_COUNT_LANE] = i32::from(input.distance.abs() > input.compute_safe_distance());
+    lanes[BLOCKED_COUNT_LANE] =
+        lanes[UNBALANCED_COUNT_LANE] * i32::from(!input.can_approach_mean());
     lanes[TIME_TO_BAND_LANE] = (input.compute_max_time_to_band_s() / TIME_UNIT_S).round() as i32;
 }
 
-/// Keeps the site's capacity in service, but moves it to the remainder lane, which the mean does not use.
-pub(super) fn remove_mean_weight(lanes: &mut [i32; LANE_COUNT], unit: LaneUnit) {
-    let moved_wh = unit.decode(lanes[IN_SERVICE_CAPACITY_LANE] - 1);
-    lanes[IN_SERVICE_REMAINDER_LANE] =
-        lanes[IN_SERVICE_REMAINDER_LANE].wrapping_add(moved_wh as i32);
+/// Keeps the site's capacity in service, but moves it to a lane that the mean does not use.
+pub(super) fn remove_mean_weight(lanes: &mut [i32; LANE_COUNT]) {
+    lanes[UNWEIGHTED_CAPACITY_LANE] = lanes[IN_SERVICE_CAPACITY_LANE] - 1;
+    lanes[WEIGHTED_CAPACITY_LANE] = 0;
     lanes[IN_SERVICE_CAPACITY_LANE] = 1;
     lanes[STORED_ENERGY_LANE] = 0;
 }

@@ -293,7 +293,7 @@ impl Controller {
                 write_balance_lanes(&mut lanes, unit, claimed_level - hidden_distance, &input);
                 lanes[UNBALANCED_COUNT_LANE] |= i32::from(is_suspect);
                 if !has_claim {
-                    remove_mean_weight(&mut lanes, unit);
+                    remove_mean_weight(&mut lanes);
                 }
             }
         } else {

@@ -94,3 +94,67 @@ fn returning_site_starts_toward_the_mean_that_includes_it() {
     let power = fleet.get_battery(0).get_power();
     assert!(power < Power::ZERO, "site 0 delivers {} W", power.0);
 }
+
+/// Returns the largest true distance of a site of `rows` from their mean, in points.
+fn measure_max_distance(fleet: &mut Fleet, rows: &[[f64; 4]]) -> f64 {
+    let levels = Vec::from_iter(
+        (0..rows.len()).map(|index| fleet.get_battery(index).get_charge().expose_percent()),
+    );
+    let stored: f64 = (levels.iter().zip(rows))
+        .map(|(level, row)| level * row[0])
+        .sum();
+    let mean = stored / rows.iter().map(|row| row[0]).sum::<f64>();
+    (levels.iter()).fold(0.0, |max, level| (level - mean).abs().max(max))
+}
+
+/// Six small sites start 1.95 points from the mean, on the side of `sign`. The others' owners keep them from it.
+fn assert_band_holds_beside_blocked_sites(sign: f64, command_w: f64) {
+    let mut rows = vec![[4.0, 1.0, 0.0, 50.0 - sign * 2.6]; 3];
+    rows.extend([0.9, -0.9].map(|offset| [1.0, 1.0, offset, 50.0]));
+    rows.extend([1.0, 0.4, -0.4, -1.0].map(|offset| [0.5, 1.0, offset, 50.0]));
+    let mut fleet = create_fleet(&build_sites(&rows));
+    let mut limits = nexbridge_dispatch::OwnerLimits::default();
+    if sign > 0.0 {
+        limits.max_charge_percent = rows[0][3];
+    } else {
+        limits.min_charge_percent = rows[0][3];
+    }
+    for index in 0..3 {
+        (fleet.get_controller_mut(index).set_owner_limits(limits)).unwrap();
+    }
+    for _ in 0..60 {
+        fleet.run_setpoint(Power(command_w as i64));
+        let distance = measure_max_distance(&mut fleet, &rows);
+        assert!(
+            distance <= 2.0,
+            "outside the band: {distance} points at {command_w} W"
+        );
+    }
+}
+
+#[test]
+fn sites_stay_in_the_band_while_those_beyond_the_mean_are_at_their_owners_limits() {
+    for (sign, command_w) in [(1.0, 0.0), (-1.0, 0.0), (1.0, 20e3)] {
+        assert_band_holds_beside_blocked_sites(sign, command_w);
+    }
+}
+
+#[test]
+#[should_panic(expected = "outside the band")]
+fn known_issue_lasting_command_moves_a_site_out_of_the_band_beside_owners_limits() {
+    assert_band_holds_beside_blocked_sites(-1.0, -100e3);
+}
+
+#[test]
+fn small_site_reaches_the_band_beside_a_dominant_site_with_the_opposite_offset() {
+    for site_count in [20, 200] {
+        let mut rows = vec![[0.5, 1.0, 1.0, 50.0]; site_count];
+        rows[0] = [5.0 * site_count as f64, 1.0, 1.0, 50.0];
+        rows[1] = [0.5, 1.0, -1.0, 52.03];
+        let mut fleet = create_fleet(&build_sites(&rows));
+        hold_command(&mut fleet, Power::ZERO, 60);
+        let distance = measure_max_distance(&mut fleet, &rows);
+        assert!(distance <= 2.0, "{distance} points with {site_count} sites");
+        assert_within_tolerance(&fleet);
+    }
+}

@@ -231,8 +231,10 @@ impl Diffusion {
         let usable_links = context.up_links.iter().map(|is_up| *is_up && !is_absent);
         let has_quorum = held.map_or(self.had_quorum, |held| held.has_quorum);
         self.leases.start_instance(has_quorum, usable_links.len());
+        let mut instance = Instance::new(id, input, usable_links, parameters);
+        (instance.mixer).set_node_count(parameters.site_count + parameters.gateways.0.count_ones());
         self.open = Some(OpenInstance {
-            instance: Instance::new(id, input, usable_links, parameters),
+            instance,
             started_at: start,
             offer,
             gateways: held.map_or_else(GatewaySet::default, |held| held.gateways),
@@ -292,6 +294,7 @@ impl Diffusion {
             offer,
             gateways: open.gateways,
             holds_command: false,
+            reserved_share: 0.0,
         };
         (self.leases).adopt_lease(context, lease, open.has_quorum, open_links);
     }

@@ -132,7 +132,9 @@ impl Rounds {
             let unit = epoch.announcement.statement.get_unit();
             let gathered =
                 Gathered::from_lanes(epoch.id.sequence, unit, epoch.basis_site_count, total);
+            let commanded_power = context.command.flood.get_commanded_power(now);
             let finished = FinishedEpoch {
+                command: commanded_power.unwrap_or_default(),
                 has_quorum: self.id.is_gateway()
                     && (context.command.flood).has_quorum(
                         now,
@@ -154,7 +156,6 @@ impl Rounds {
                 finished.withdrawn_count
             );
             let reply_timeout = (context.get_reply_timeout)();
-            let commanded_power = context.command.flood.get_commanded_power(now);
             let target = commanded_power.filter(|_| finished.has_quorum);
             let (statement, result) = (&epoch.announcement.statement, &finished.gathered.result);
             let report = RoundReport {

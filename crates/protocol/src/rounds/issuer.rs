@@ -2,6 +2,7 @@
 //!
 //! A result that keeps every site of the previous one replaces it gradually. One that has lost sites
 //! waits until they have stopped, and then replaces it quickly. Meanwhile the previous one is renewed.
+//! If they may be cut off instead of dead, their share of the command stays reserved until their lease has ended.
 
 use super::election::MAX_EPOCHS_PER_PERIOD;
 use super::latency::{LatencyEstimator, MAX_AGE_FACTOR};
@@ -35,6 +36,7 @@ const MAX_QUEUE_LENGTH: usize = 32;
 /// An epoch of the issuer's term that has finished.
 pub struct FinishedEpoch {
     pub gathered: Gathered,
+    pub command: Power,
     pub started_at: Instant,
     pub has_quorum: bool,
     /// Whether the initiator's links lose datagrams in bursts.
@@ -66,6 +68,17 @@ impl FinishedEpoch {
         self.withdrawn_count > 0 && missing_count <= self.withdrawn_count
     }
 
+    /// Returns the share of the command that `lease` assigns to the omitted sites. Their share of the sites stands
+    /// in for that of any later command.
+    fn compute_missing_share(&self, lease: &HeldLease) -> f64 {
+        let site_share =
+            f64::from(self.count_lost_sites(lease)) / f64::from(lease.site_count.max(1));
+        match self.command {
+            Power::ZERO => site_share,
+            command => site_share.max(self.gathered.missing_power.0 as f64 / command.0 as f64),
+        }
+    }
+
     fn has_same_sites(&self, other: &Self) -> bool {
         self.gathered.result.membership_digest == other.gathered.result.membership_digest
     }
@@ -79,6 +92,14 @@ struct Candidate {
     missed_at: Instant,
     /// When its takeover starts even if no later epoch has confirmed the loss.
     deadline: Instant,
+    /// Until when its lost sites may deliver the command, if they are cut off and `handover_at` does not cover that.
+    reserved_until: Option<Instant>,
+}
+
+/// A share of the command that no lease assigns, because lost sites may still deliver it.
+struct Reservation {
+    share: f64,
+    end: Instant,
 }
 
 pub struct Issuer {
@@ -89,6 +110,7 @@ pub struct Issuer {
     leased: Option<FinishedEpoch>,
     /// The newest leases, oldest first. The first may be that of the previous term.
     history: VecDeque<HeldLease>,
+    reservations: VecDeque<Reservation>,
     renewable_until: Instant,
     announced_at: Instant,
     /// When a probe of the initiator last found a neighbor silent.
@@ -104,6 +126,7 @@ impl Issuer {
                 .unwrap_or_default(),
             candidates: VecDeque::new(),
             leased: None,
+            reservations: VecDeque::new(),
             history: inherited.into_iter().collect(),
             renewable_until: Instant::default(),
             announced_at: Instant::default(),
@@ -198,6 +221,7 @@ impl Issuer {
             return Candidate {
                 handover_at: epoch.started_at,
                 missed_at: epoch.started_at,
+                reserved_until: None,
                 deadline: epoch.started_at + timing.get_takeover_deadline(),
                 epoch,
             };
@@ -219,20 +243,27 @@ impl Issuer {
             handover_at = handover_at.min(found_at - detection_time + REVERT_TIMEOUT);
         }
         // Cut-off sites stop when they have a result of their own, and at the latest when their lease
-        // ends. Only a short lease makes an overlap until then a mere transient. A gateway without a
-        // quorum never waits, because the majority cannot know of the leases that it has issued.
+        // ends. A gateway without a quorum never waits, because the majority cannot know of the leases
+        // that it has issued.
         let moves_command = if self.is_gateway {
             epoch.has_quorum
         } else {
             last_heard.has_quorum
         };
-        if !timing.ends_within_transient() && moves_command {
-            handover_at = handover_at.max(last_heard.get_end());
+        let mut reserved_until = None;
+        if moves_command {
+            let mut stopped_at = last_heard.get_end();
             // The previous initiator may be such a gateway, which renews until it has a result.
             if self.is_gateway && self.leased.is_none() && last_heard.has_quorum {
                 let LeaseTiming { period, latency } = last_heard.timing;
                 let displaced_at = missed_at + period + latency * SUCCESSION_LATENCY_COUNT;
-                handover_at = handover_at.max(displaced_at);
+                stopped_at = stopped_at.max(displaced_at);
+            }
+            // A fast mesh replaces the balancing flows of dead sites sooner than their lease ends.
+            if !timing.ends_within_transient() {
+                handover_at = handover_at.max(stopped_at);
+            } else if self.is_gateway && last_heard.has_quorum {
+                reserved_until = Some(stopped_at + last_heard.timing.get_switch_duration());
             }
         }
         Candidate {
@@ -240,6 +271,7 @@ impl Issuer {
             handover_at,
             missed_at,
             deadline,
+            reserved_until,
         }
     }
 
@@ -365,7 +397,11 @@ impl Issuer {
                 (self.find_confirmation_time(candidate)).filter(|time| self.announced_at < *time),
             ]
         });
-        times.flatten().min()
+        let releases = self
+            .reservations
+            .iter()
+            .map(|reservation| reservation.end - lead);
+        times.flatten().chain(releases).min()
     }
 
     /// Returns the lease for an announcement that is sent `now` and states `timing`.
@@ -407,15 +443,46 @@ impl Issuer {
                     .map_or(urgent_start, |time| time.clamp(now, urgent_start))
                     .max(earliest_start);
             }
+            self.reserve_share(&candidate);
             self.leased = Some(candidate.epoch);
         }
+        // A takeover keeps its start. Otherwise the lease starts when the next reservation ends.
+        let ends = self.reservations.iter().map(|reservation| reservation.end);
+        if let Some(end) = ends.filter(|end| *end <= horizon).max()
+            && !is_interrupted
+        {
+            (start, is_interrupted) = (urgent_start.max(end), true);
+        }
+        (self.reservations).retain(|reservation| !is_interrupted || start < reservation.end);
+        let reserved_share: f64 = self
+            .reservations
+            .iter()
+            .map(|reservation| reservation.share)
+            .sum();
         let leased = self.leased.as_ref()?;
         let is_renewable = now < self.renewable_until.min(leased.started_at + MAX_RESULT_AGE);
         is_renewable.then(|| AnnouncedLease {
             result: leased.gathered.result,
             start_ms: (start - now).as_millis().try_into().unwrap_or(u16::MAX),
             is_interrupted,
+            reserved_share: (reserved_share * f64::from(u16::MAX)).ceil() as u16,
         })
+    }
+
+    /// Must precede the lease of `candidate`. Sites that have withdrawn hear that lease, and stop at its start.
+    fn reserve_share(&mut self, candidate: &Candidate) {
+        let epoch = &candidate.epoch;
+        if let Some((end, lease)) = candidate.reserved_until.zip(self.history.back())
+            && !self.keeps_sites(epoch)
+            && !epoch.omits_only_withdrawn_nodes(lease)
+        {
+            let share = epoch.compute_missing_share(lease);
+            push_bounded(
+                &mut self.reservations,
+                Reservation { share, end },
+                MAX_QUEUE_LENGTH,
+            );
+        }
     }
 }
 

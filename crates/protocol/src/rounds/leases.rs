@@ -59,6 +59,7 @@ impl Rounds {
                 is_interrupted: announced.is_interrupted,
                 totals: announced.result.totals,
                 offer: Offer::EMPTY,
+                reserved_share: f64::from(announced.reserved_share) / f64::from(u16::MAX),
                 gateways,
                 holds_command: (context.command.flood).has_quorum(
                     context.now,
@@ -82,6 +83,7 @@ impl Rounds {
         if is_counted {
             self.epochs.confirm(result_id);
         }
+        let keeps_island_lease = self.keeps_island_lease(context, id, &pending.lease);
         if id.rank.is_gateway_term()
             && (self.heard_lease).is_none_or(|heard| heard.announced_at < announced_at)
         {
@@ -93,12 +95,30 @@ impl Rounds {
             });
         }
         if !self.adopt_lease(context, pending) {
-            if !self.expects_proof(result_id) {
+            if !keeps_island_lease && !self.expects_proof(result_id) {
                 (context.command).handle_lease(context.now, result_id, pending.lease, None);
             }
             self.pending_leases.truncate(MAX_PENDING_COUNT - 1);
             self.pending_leases.push_front(pending);
         }
+    }
+
+    /// Whether a site of a returning island ignores `lease`, which omits it. The island's sites hear different
+    /// announcements first, so its balancing flows cancel only if they end with the island's own lease, or with
+    /// the first result that has gained sites.
+    fn keeps_island_lease(&self, context: &Context, id: EpochId, lease: &Lease) -> bool {
+        let has_gained_sites = self.heard_lease.is_some_and(|heard| {
+            heard.id.rank == id.rank
+                && lease.announced_at < heard.announced_at + lease.timing.get_length()
+                && heard.site_count < lease.totals.get_site_count()
+        });
+        !lease.is_interrupted
+            && !has_gained_sites
+            && context.command.get_newest_lease().is_some_and(|held| {
+                !held.has_quorum
+                    && held.result_id.rank != id.rank
+                    && lease.announced_at < held.get_end()
+            })
     }
 
     /// Makes a site that has missed announcements rejoin the others. A regular `lease` presumes that the site
@@ -137,6 +157,7 @@ impl Rounds {
         if let Some(pending) = self.pending_leases.front()
             && let Some(held) = context.command.get_newest_lease()
             && pending.lease.totals.get_site_count() < held.site_count
+            && !self.keeps_island_lease(context, pending.result_id, &pending.lease)
         {
             (context.command).handle_lease(context.now, pending.result_id, pending.lease, None);
         }

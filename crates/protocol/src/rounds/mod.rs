@@ -8,6 +8,7 @@ mod election;
 mod initiator;
 mod issuer;
 mod latency;
+mod lateness;
 mod leases;
 mod open_epoch;
 mod open_epochs;
@@ -27,6 +28,7 @@ use crate::wire::frame::EpochFrame;
 use crate::wire::lanes::{self, DispatchEpoch, Input};
 use election::{Election, Priority};
 use issuer::Issuer;
+use lateness::LatenessDetector;
 use leases::{HeardLease, PendingLease};
 use nexbridge_dispatch::{Offer, OfferRequest};
 use nexbridge_push_sum::gather::GatherMessage;
@@ -82,6 +84,7 @@ pub struct Rounds {
     issuer: Issuer,
     pending_leases: VecDeque<PendingLease>,
     heard_lease: Option<HeardLease>,
+    lateness: LatenessDetector,
     /// The newest epoch whose lease the node has taken without joining it.
     takeover_id: Option<EpochId>,
     /// This site's term of the membership digest. It changes whenever the site has dropped its leases.
@@ -111,6 +114,7 @@ impl Rounds {
             issuer: Issuer::new(id.is_gateway(), None),
             pending_leases: VecDeque::new(),
             heard_lease: None,
+            lateness: LatenessDetector::default(),
             takeover_id: None,
             membership_tag: None,
             counted_digests: VecDeque::new(),
@@ -340,7 +344,10 @@ impl Rounds {
         let timing = statement.get_timing(parameters);
         if id.rank.is_gateway_term() {
             (self.initial_revision).get_or_insert(statement.manifest_revision);
-            context.command.flood.superseded_before = statement.superseded_before;
+            let flood = &mut context.command.flood;
+            let unannounced = (flood.superseded_before)
+                .filter(|_| statement.manifest_revision < parameters.revision);
+            flood.superseded_before = statement.superseded_before.max(unannounced);
             if context.command.flood.announced_stop_sequence != statement.stop_sequence {
                 context.command.flood.announced_stop_sequence = statement.stop_sequence;
                 context.command.handle_setpoint(now);
@@ -348,6 +355,10 @@ impl Rounds {
         }
         context.command.has_outdated_manifest = Some(parameters.revision) < self.initial_revision;
         context.command.is_fleet_active = statement.is_fleet_active;
+        if statement.get_lease().is_some() {
+            let is_idle = !context.command.is_in_round() || !holds_lease_of_term(context, id.rank);
+            self.lateness.add_sample(now - started_at, timing, is_idle);
+        }
         let request = OfferRequest {
             unit: statement.get_unit(),
             timing,
@@ -357,7 +368,7 @@ impl Rounds {
                 Some(_) => now,
                 None => started_at + statement.get_duration() + timing.get_lead(),
             },
-            is_permitted: self.clock.get_time(now).is_some(),
+            is_permitted: !self.lateness.is_late() && self.clock.get_time(now).is_some(),
         };
         if let Some(controller) = &mut context.command.controller {
             controller.allow_counterflow(!(context.has_slow_links)());
@@ -371,6 +382,7 @@ impl Rounds {
         let basis_id = announcement.get_basis_id(id);
         let followed_id =
             basis_id.filter(|id| held.is_some_and(|held| held.result_id.rank == id.rank));
+        let missing_power = context.command.compute_missing_power(now, is_initiator);
         let input = Input {
             id: self.id,
             offer: (self.power_cap).map_or(offer, |cap| offer.cap_powers(&cap, request.unit)),
@@ -379,6 +391,7 @@ impl Rounds {
                 .is_some_and(|id| self.epochs.is_counted(id) && self.epochs.find_mut(id).is_some()),
             is_idle: followed_id.is_none() || !context.command.is_in_round(),
             age: now - started_at,
+            missing_power: request.unit.encode(missing_power.0 as f64),
             membership_tag: *self
                 .membership_tag
                 .get_or_insert_with(|| context.rng.random()),

@@ -80,6 +80,7 @@ impl Site {
             },
             start_ms: 600,
             is_interrupted: false,
+            reserved_share: 0,
         };
         let statement = Statement {
             manifest_revision: 1,

@@ -11,7 +11,7 @@ use std::fmt;
 use std::time::Duration;
 
 /// Upper bound of the encoded length.
-pub const MAX_ANNOUNCEMENT_LENGTH: usize = 168 + 4 * LANE_COUNT;
+pub const MAX_ANNOUNCEMENT_LENGTH: usize = 170 + 4 * LANE_COUNT;
 
 /// Identifies one node's term as initiator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -67,6 +67,9 @@ pub struct AnnouncedLease {
     pub start_ms: u16,
     /// Whether the sites' powers no longer sum to the previous lease's target.
     pub is_interrupted: bool,
+    /// As in [`nexbridge_dispatch::Lease`]. `u16::MAX` is the whole command.
+    #[serde(with = "postcard::fixint::le")]
+    pub reserved_share: u16,
 }
 
 /// The result whose sites an epoch counts separately, to tell whether any of them is missing.
@@ -167,6 +170,7 @@ impl fmt::Display for Statement {
             result,
             start_ms,
             is_interrupted,
+            ..
         }) = self.get_lease()
         else {
             return Ok(());

@@ -3,7 +3,7 @@
 use super::announcement::EpochResult;
 use nexbridge_dispatch::{FleetTotals, LANE_COUNT, LaneUnit, Offer};
 use nexbridge_push_sum::gather::{Gather, GatherMessage, Sum};
-use nexbridge_types::{GatewaySet, NodeId};
+use nexbridge_types::{GatewaySet, NodeId, Power};
 use std::time::Duration;
 
 /// Gateway `g<i>` contributes 2^`i`. The upper 16 bits count the sites that withhold a part of their
@@ -16,7 +16,9 @@ const MEMBERSHIP_LANE: usize = LANE_COUNT + 2;
 const AGE_LANE: usize = LANE_COUNT + 3;
 /// Counts the sites that deliver nothing under the leases of the basis's term, as after a restart.
 const IDLE_LANE: usize = LANE_COUNT + 4;
-pub const EPOCH_LANE_COUNT: usize = LANE_COUNT + 5;
+/// Its sum is the power that the newest lease assigns to the sites that the epoch omits.
+const MISSING_POWER_LANE: usize = LANE_COUNT + 5;
+pub const EPOCH_LANE_COUNT: usize = LANE_COUNT + 6;
 
 /// The sum of the ages of 500,000 sites then fits the lane.
 const AGE_UNIT: Duration = Duration::from_millis(10);
@@ -34,6 +36,8 @@ pub(crate) struct Input {
     pub membership_tag: i32,
     pub age: Duration,
     pub is_withholding: bool,
+    /// In the epoch's unit.
+    pub missing_power: i32,
 }
 
 impl Input {
@@ -42,6 +46,7 @@ impl Input {
         lanes[..LANE_COUNT].copy_from_slice(&self.offer.lanes);
         lanes[GATEWAY_LANE] = i32::from(GatewaySet::from_iter([self.id]).0)
             + (i32::from(self.is_withholding) << u16::BITS);
+        lanes[MISSING_POWER_LANE] = self.missing_power;
         if !self.id.is_gateway() {
             lanes[BASIS_LANE] = i32::from(self.follows_basis);
             lanes[IDLE_LANE] = i32::from(self.is_idle);
@@ -58,6 +63,7 @@ pub(crate) struct Gathered {
     pub mean_age: Duration,
     pub idle_site_count: u32,
     pub has_withholding_site: bool,
+    pub missing_power: Power,
 }
 
 impl Gathered {
@@ -80,6 +86,7 @@ impl Gathered {
                 totals,
             },
             mean_age: AGE_UNIT * lanes[AGE_LANE] as u32 / totals.get_site_count().max(1),
+            missing_power: Power(unit.decode(lanes[MISSING_POWER_LANE])),
             idle_site_count: lanes[IDLE_LANE] as u32,
             has_withholding_site: lanes[GATEWAY_LANE] >> u16::BITS != 0,
         }

@@ -46,13 +46,15 @@ fn burst_of_loss_that_cuts_off_sites_or_the_gateway_moves_no_power() {
 }
 
 #[test]
-fn both_sides_of_a_split_have_switched_after_two_and_a_half_seconds() {
+fn island_stops_after_two_and_a_half_seconds_and_is_covered_once_its_lease_has_ended() {
     for phase in 0..5 {
         let mut network = start_ring(1, 0.0);
         network.run_for(0.1 * f64::from(phase));
         network.partition(&[2, 3]);
         network.run_for(2.5);
         network.assert_power([2, 3], 0);
+        assert_eq!(network.get_site_count(6), Some(4));
+        network.run_for(1.0);
         network.assert_power([0, 1, 4, 5], COMMAND_W);
     }
 }
@@ -67,6 +69,8 @@ fn survivors_take_over_only_after_the_inverter_of_a_paused_site_has_reverted() {
             network.assert_power(0..6, COMMAND_W);
             network.run_for(0.005);
         }
+        network.run_for(1.5);
+        assert_eq!(network.get_site_count(6), Some(5));
         network.run_for(1.5);
         network.assert_power([0, 1, 2, 4, 5], COMMAND_W);
     }
@@ -162,4 +166,72 @@ fn site_with_a_stale_gateway_key_does_not_block_the_epochs_of_the_others() {
         network.assert_power(0..6, COMMAND_W);
     }
     assert_eq!(network.get_site_count(6), Some(5));
+}
+
+/// Returns a complete graph of 6 sites at `charge_excesses` that deliver `COMMAND_W`, with the default period.
+fn start_complete_graph(gateway_count: u8, charge_excesses: [f64; 6]) -> Network {
+    let mut manifest = build_ring_manifest(6, gateway_count);
+    let ids = Vec::from_iter(manifest.members.iter().map(|member| member.id));
+    manifest.links.clear();
+    for (index, site_id) in ids[..6].iter().enumerate() {
+        (manifest.links).extend(ids[index + 1..].iter().map(|peer_id| (*site_id, *peer_id)));
+    }
+    manifest.parameters.epoch_period_ms = 750;
+    let mut network = Network::start(manifest);
+    for (index, charge_excess) in charge_excesses.into_iter().enumerate() {
+        network.machines[index].charge_excess = charge_excess;
+        network.hosts[index] = network.start_host(index);
+    }
+    network.run_for(5.0);
+    network.submit_setpoint(6, network.build_setpoint(1, COMMAND_W, 600_000));
+    network.run_for(30.0);
+    network
+}
+
+/// Delays the datagrams to a site that charges to balance, and checks the fleet's power from 3 s later.
+fn assert_range_holds_behind_slow_downlink(delay_ms: u64) {
+    let mut network = start_complete_graph(1, [-10.0, 0.0, 0.0, 0.0, 0.0, 0.0]);
+    network.machines[0].downlink_delay = std::time::Duration::from_millis(delay_ms);
+    network.run_for(3.0);
+    for _ in 0..2_000 {
+        network.run_for(0.02);
+        let sum_w = sum_power_w(&network);
+        assert!(
+            (-COMMAND_W / 100..=COMMAND_W + COMMAND_W / 100).contains(&sum_w),
+            "outside the range: {sum_w} W at a delay of {delay_ms} ms"
+        );
+    }
+}
+
+#[test]
+fn site_whose_leases_arrive_too_late_leaves_the_power_between_zero_and_the_command() {
+    for delay_ms in [600, 1_500, 1_800, 2_000, 2_200, 2_500, 3_000, 5_000] {
+        assert_range_holds_behind_slow_downlink(delay_ms);
+    }
+}
+
+#[test]
+#[should_panic(expected = "outside the range")]
+fn known_issue_site_whose_leases_arrive_a_second_late_follows_their_ramps_late() {
+    for delay_ms in [900, 1_000, 1_100, 1_200, 1_300] {
+        assert_range_holds_behind_slow_downlink(delay_ms);
+    }
+}
+
+#[test]
+fn sides_of_a_split_never_deliver_more_than_the_command_together() {
+    for gateway_index in 6..9 {
+        for phase in 0..5 {
+            let mut network = start_complete_graph(3, [0.0; 6]);
+            network.run_for(0.15 * f64::from(phase));
+            network.partition(&[0, 1, 2, gateway_index]);
+            for _ in 0..800 {
+                network.run_for(0.005);
+                let sum_w = sum_power_w(&network);
+                assert!(sum_w <= COMMAND_W + COMMAND_W / 100, "{sum_w} W");
+            }
+            network.assert_power(0..3, 0);
+            network.assert_power(3..6, COMMAND_W);
+        }
+    }
 }

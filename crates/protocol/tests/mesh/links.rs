@@ -35,6 +35,8 @@ fn stalls_of_a_process_do_not_delay_the_detection_of_a_later_partition() {
     network.partition(&[3]);
     network.run_for(2.3);
     network.assert_power([3], 0);
+    assert_eq!(network.get_site_count(6), Some(5));
+    network.run_for(1.2);
     network.assert_power([0, 1, 2, 4, 5], 600_000);
 }
 

@@ -75,6 +75,10 @@ pub struct Machine {
     pub charge_excess: f64,
     /// Overrides the site's setpoints.
     pub local_power: Option<Power>,
+    /// The integral of `local_power`, which the energy registers show.
+    pub local_energy_ws: i64,
+    /// Adds to the delay of the datagrams that it receives.
+    pub downlink_delay: Duration,
 }
 
 /// Hosts are indexed with the sites first and the gateways after them.
@@ -274,12 +278,15 @@ impl Network {
             host.node.handle_datagram(now, source, &datagram).ok();
         }
         if now.0 % 1_000_000 == 0 {
+            let machine = &mut self.machines[index];
+            machine.local_energy_ws += machine.local_power.unwrap_or_default().0;
+            let local_energy_wh = machine.local_energy_ws / 3_600;
             let reading = BatteryReading {
                 charge: OffsetCharge::from_percent(50.0 + self.machines[index].charge_excess),
                 power: self.machines[index].local_power.unwrap_or(host.power),
                 power_step: Power(1),
-                discharged_energy: Energy::ZERO,
-                charged_energy: Energy::ZERO,
+                discharged_energy: Energy(local_energy_wh.max(0)),
+                charged_energy: Energy((-local_energy_wh).max(0)),
                 ..BatteryReading::default()
             };
             host.node.handle_battery_reading(now, Some(reading));
@@ -317,9 +324,10 @@ impl Network {
                 self.capture
                     .iter_mut()
                     .for_each(|capture| capture.push((index, recipient, datagram.clone())));
+                let delay = self.link_delay + self.machines[recipient].downlink_delay;
                 self.hosts[recipient]
                     .inbox
-                    .push_back((now + self.link_delay, source, datagram));
+                    .push_back((now + delay, source, datagram));
             }
         }
     }

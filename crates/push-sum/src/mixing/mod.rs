@@ -21,6 +21,8 @@ pub type Lanes<const N: usize> = [i128; N];
 const RETAINED_PART_COUNT: i128 = 32;
 /// With fewer links, mass that must not return has only one way to go, and would circulate unmixed.
 const MIN_NON_BACKTRACKING_DEGREE: i128 = 3;
+/// With more links, a non-backtracking walk keeps up with the decay of the masks, so nothing can be gained.
+const MAX_EVEN_SPLIT_DEGREE: i128 = 5;
 /// No lane of a setting or an input exceeds this, so that no sum overflows.
 pub const MAX_LANE_VALUE: i128 = 1 << 110;
 
@@ -67,6 +69,7 @@ pub struct Mixer<const N: usize> {
     links: Vec<MixLink<N>>,
     exchange_count: u8,
     needs_two_peers: bool,
+    node_count: Option<u32>,
 }
 
 impl<const N: usize> Mixer<N> {
@@ -96,7 +99,13 @@ impl<const N: usize> Mixer<N> {
             links: vec![link; link_count],
             exchange_count: 0,
             needs_two_peers: link_count > 1,
+            node_count: None,
         }
+    }
+
+    /// Takes the size of the mesh, which lets a node that is linked to much of it mix faster.
+    pub fn set_node_count(&mut self, node_count: u32) {
+        self.node_count = Some(node_count);
     }
 
     /// Keeps the node mixing on its last open link, whose peer can then compute its input.
@@ -200,6 +209,7 @@ impl<const N: usize> Mixer<N> {
 
         let is_live = |link: &MixLink<N>| !link.is_reset && !is_silent(link);
         let degree = self.links.iter().filter(|link| is_live(link)).count() as i128;
+        let splits_evenly = is_even_split_faster(degree, self.node_count);
         // The node mask only shifts this exchange's shares, so the next exchange retracts it.
         let (mass, node_mask) = (
             self.get_mass(),
@@ -213,7 +223,11 @@ impl<const N: usize> Mixer<N> {
             let link_mask = settings.masks.draw_link_mask(exchange, rng);
             for lane in 0..N {
                 let masked_mass = mass[lane] + node_mask[lane];
-                let share = compute_share(masked_mass, inflow[lane], link.arrived[lane], degree);
+                let share = if splits_evenly {
+                    masked_mass / (degree + 1)
+                } else {
+                    compute_share(masked_mass, inflow[lane], link.arrived[lane], degree)
+                };
                 let limit = settings.max_running_sum[lane];
                 link.sent[lane] = (link.sent[lane] + share + link_mask[lane]).clamp(-limit, limit);
             }
@@ -230,14 +244,24 @@ impl<const N: usize> Mixer<N> {
     }
 }
 
+/// Whether an even split among a node and its `degree` peers mixes faster than [`compute_share`].
+///
+/// Per exchange, that leaves at least 1 / √(`degree` - 1) of the error on any mesh. An even split leaves at most
+/// the number of nodes that get no share, divided by the number that get one.
+fn is_even_split_faster(degree: i128, node_count: Option<u32>) -> bool {
+    degree < MIN_NON_BACKTRACKING_DEGREE
+        || degree <= MAX_EVEN_SPLIT_DEGREE
+            && node_count.is_some_and(|node_count| {
+                let unlinked_count = (i128::from(node_count) - degree - 1).max(0);
+                unlinked_count.pow(2) * (degree - 1) < (degree + 1).pow(2)
+            })
+}
+
 /// Returns one link's share of `mass`, of which `inflow` has just arrived, and `arrived` on this link.
 ///
 /// An arrival is split among the *other* links. Such a non-backtracking walk mixes up to twice as
 /// fast on an expander (Alon, Benjamini, Lubetzky and Sodin, arXiv math/0610550).
 fn compute_share(mass: i128, inflow: i128, arrived: i128, degree: i128) -> i128 {
-    if degree < MIN_NON_BACKTRACKING_DEGREE {
-        return mass / (degree + 1);
-    }
     let share = (inflow - arrived) / (degree - 1) + (mass - inflow) / degree;
     share - share / RETAINED_PART_COUNT
 }
