@@ -94,7 +94,7 @@ fn history_survives_the_loss_of_key_and_disk_together() {
 #[test]
 fn one_neighbor_opens_the_history_of_a_site_that_has_run_with_its_new_key() {
     let mut fleet = Fleet::start();
-    fleet.run_until(24.2);
+    fleet.run_until(27.0);
     change_key(&mut fleet, 1);
     fleet.wipe_site(2);
     fleet.start_site(1);
