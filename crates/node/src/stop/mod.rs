@@ -153,6 +153,8 @@ pub(crate) struct StopService {
     countersigner: Option<Countersigner>,
     /// Whether a round since the start has shown that the node's manifest is the fleet's.
     has_current_manifest: bool,
+    /// Whether such a round has counted most sites. Fewer may all have lost their disks with the gateway.
+    has_reached_most_sites: bool,
     /// The register as the node has last applied, sent and written it.
     published: Register,
     outputs: VecDeque<ServiceOutput>,
@@ -168,6 +170,7 @@ impl StopService {
             handle,
             countersigner,
             has_current_manifest: false,
+            has_reached_most_sites: false,
             published,
             outputs: VecDeque::from([ServiceOutput::ApplyStop(state)]),
         }
@@ -181,7 +184,12 @@ impl StopService {
         }
         if let Some(signer) = &self.countersigner {
             state.register.countersign_orders(&signer.secret, |order| {
-                self.has_current_manifest || order.state.is_stopped && signer.has_run_before
+                if order.state.is_stopped {
+                    self.has_current_manifest || signer.has_run_before
+                } else {
+                    self.has_reached_most_sites
+                        || self.has_current_manifest && signer.has_run_before
+                }
             });
             state.merge_entries(&[]);
         }
@@ -260,12 +268,14 @@ impl Service for StopService {
                 state.merge_peer_registers();
             }
             ServiceEvent::Round(report)
-                if !self.has_current_manifest
+                if !self.has_reached_most_sites
                     && report.is_manifest_current
                     && report.site_count > 0 =>
             {
                 self.has_current_manifest = true;
-                self.handle.lock_state().is_review_due = true;
+                let mut state = self.handle.lock_state();
+                self.has_reached_most_sites = report.site_count > state.parameters.site_count / 2;
+                state.is_review_due = true;
             }
             _ => {}
         }

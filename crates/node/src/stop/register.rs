@@ -16,6 +16,14 @@ impl Signable for Countersigned<'_> {
     const DOMAIN: &'static str = "nexbridge stop countersignature v1\0";
 }
 
+/// A gateway's statement that it holds a release as certified.
+#[derive(Serialize)]
+struct Attested<'a>(&'a StopOrder);
+
+impl Signable for Attested<'_> {
+    const DOMAIN: &'static str = "nexbridge stop attestation v1\0";
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Entry {
     pub order: Signed<StopOrder>,
@@ -23,6 +31,9 @@ pub struct Entry {
     countersignatures: Vec<(SignerKey, Signature)>,
     /// Whether the order stays valid without its operator key. A peer's value is ignored.
     is_certified: bool,
+    /// Verified and of a current gateway. It stands in for a majority that the countersignatures cannot
+    /// show, because the gateways have changed or version 0.2.0 stored the release.
+    attestation: Option<(SignerKey, Signature)>,
 }
 
 impl Entry {
@@ -47,16 +58,19 @@ impl Entry {
         self.countersignatures.iter().any(|(other, _)| other == key)
     }
 
-    /// A stop needs one gateway. A release needs half of them, and so one of any majority that has learned
-    /// of its key's removal.
-    fn has_certificate(&self, parameters: &FleetParameters, is_key_known: bool) -> bool {
-        let count = self.countersignatures.len();
+    /// A stop needs one gateway. A release needs a majority, and so one of any half that has learned of
+    /// its key's removal.
+    fn has_certificate(&self, parameters: &FleetParameters) -> bool {
         if self.order.value.state.is_stopped {
-            // A node that was enrolled later does not know a key that only the first revision lists.
-            is_key_known && count > 0 || self.has_gateway_majority(parameters)
+            !self.countersignatures.is_empty()
         } else {
-            is_key_known && count > 0 && count * 2 >= parameters.gateway_keys.len()
+            self.has_gateway_majority(parameters) || self.attestation.is_some()
         }
+    }
+
+    /// Whether this node knows that an operator has given the order.
+    fn is_authorized(&self, parameters: &FleetParameters) -> bool {
+        self.is_certified || (parameters.operator_keys).contains(&self.order.value.operator_key)
     }
 }
 
@@ -66,6 +80,7 @@ impl From<Signed<StopOrder>> for Entry {
             order,
             countersignatures: Vec::new(),
             is_certified: false,
+            attestation: None,
         }
     }
 }
@@ -106,6 +121,13 @@ impl Register {
             None => return,
         };
         let entry = &mut self.entries[index];
+        let value = Attested(&entry.order.value);
+        if let (None, Some((key, signature))) = (entry.attestation, received.attestation)
+            && parameters.gateway_keys.contains(&key)
+            && (Signed { value, signature }).is_signed_by(&key)
+        {
+            entry.attestation = received.attestation;
+        }
         for key in &parameters.gateway_keys {
             let found = (received.countersignatures.iter()).find(|(other, _)| other == key);
             let value = Countersigned(&entry.order.value);
@@ -125,8 +147,12 @@ impl Register {
         is_selected: impl Fn(&StopOrder) -> bool,
     ) {
         let key = secret.derive_public_keys().signing;
-        for entry in &mut self.entries {
-            if is_selected(&entry.order.value) && !entry.is_countersigned_by(&key) {
+        for entry in (self.entries.iter_mut()).filter(|entry| is_selected(&entry.order.value)) {
+            let order = &entry.order.value;
+            if entry.is_certified && !order.state.is_stopped && entry.attestation.is_none() {
+                entry.attestation = Some((key, Signed::new(Attested(order), secret).signature));
+            }
+            if !entry.is_countersigned_by(&key) {
                 let signature = Signed::new(Countersigned(&entry.order.value), secret).signature;
                 entry.countersignatures.push((key, signature));
             }
@@ -136,13 +162,32 @@ impl Register {
     /// Drops the orders that are invalid, or superseded for good. `former_keys` are the operator keys of
     /// other revisions than that of `parameters`.
     pub fn prune_entries(&mut self, parameters: &FleetParameters, former_keys: &[SignerKey]) {
-        self.entries.retain_mut(|entry| {
-            let key = entry.order.value.operator_key;
-            let is_key_current = parameters.operator_keys.contains(&key);
+        let certified_keys = (self.entries.iter())
+            .filter(|entry| entry.is_certified)
+            .map(|entry| entry.order.value.operator_key);
+        let known_keys = [
+            &Vec::from_iter(certified_keys),
+            former_keys,
+            &parameters.operator_keys,
+        ]
+        .concat();
+        for entry in &mut self.entries {
             (entry.countersignatures).retain(|(key, _)| parameters.gateway_keys.contains(key));
-            entry.is_certified |=
-                entry.has_certificate(parameters, is_key_current || former_keys.contains(&key));
-            entry.is_certified || is_key_current
+            (entry.attestation).take_if(|(key, _)| !parameters.gateway_keys.contains(key));
+            entry.is_certified |= known_keys.contains(&entry.order.value.operator_key)
+                && entry.has_certificate(parameters);
+        }
+        let authorized_stops: Vec<_> = (self.entries.iter())
+            .filter(|entry| entry.order.value.state.is_stopped && entry.is_authorized(parameters))
+            .map(|entry| entry.order.value.clone())
+            .collect();
+        // A node that was enrolled later does not know a key that only the first revision lists. A gateway
+        // majority makes such a key's order valid, but cannot end an operator's stop with it.
+        self.entries.retain(|entry| {
+            let order = &entry.order.value;
+            let ends_stop = !order.state.is_stopped
+                && authorized_stops.iter().any(|stop| order.supersedes(stop));
+            entry.is_authorized(parameters) || entry.has_gateway_majority(parameters) && !ends_stop
         });
         let valid = self.clone();
         // An order returns to force if the removal of a key voids all of its successors.

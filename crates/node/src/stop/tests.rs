@@ -304,6 +304,98 @@ fn stop_of_an_earlier_release_spreads_although_its_key_is_removed() {
     mesh.assert_stopped(true);
 }
 
+/// Returns an order that the first `count` of `gateway_count` gateways have processed while its key was valid.
+fn build_entry(order: Signed<StopOrder>, count: usize, gateway_count: usize) -> Entry {
+    let mut parameters = build_parameters(&[FIRST, SECOND]);
+    parameters.gateway_keys.truncate(gateway_count);
+    let mut register = Register {
+        entries: vec![order.into()],
+    };
+    for index in (0..count).chain(0..count) {
+        register.countersign_orders(&build_gateway_secret(index), |_| true);
+        register.prune_entries(&parameters, &[]);
+    }
+    register.entries.remove(0)
+}
+
+/// Returns the sequence in force at a node that receives `entries` after the removal of `SECOND`.
+fn compute_sequence(entries: &[Entry], gateway_count: usize, former_keys: &[SignerKey]) -> u64 {
+    let mut parameters = build_parameters(&[FIRST]);
+    parameters.gateway_keys.truncate(gateway_count);
+    let mut register = Register::default();
+    for entry in entries {
+        register.merge_entry(entry, &parameters);
+        register.prune_entries(&parameters, former_keys);
+    }
+    get_stop_state(&register).sequence
+}
+
+#[test]
+fn release_outlasts_its_key_only_with_a_majority_of_the_gateways_of_its_time() {
+    for (old_count, new_count, expected) in [(2, 2, 1), (1, 3, 2)] {
+        let entries = [
+            sign_order(&FIRST, true, 1, 1),
+            sign_order(&SECOND, false, 2, 2),
+        ]
+        .map(|order| build_entry(order, 1, old_count));
+        assert_eq!(
+            compute_sequence(&entries, new_count, &[get_key(&SECOND)]),
+            expected
+        );
+    }
+}
+
+#[test]
+fn release_of_an_unlisted_key_applies_unless_it_ends_the_stop_of_another_key() {
+    let release = build_entry(sign_order(&SECOND, false, 3, 3), 2, 3);
+    assert_eq!(compute_sequence(std::slice::from_ref(&release), 3, &[]), 3);
+    let entries = [
+        build_entry(sign_order(&FIRST, true, 1, 1), 2, 3),
+        build_entry(sign_order(&SECOND, true, 2, 2), 2, 3),
+        release,
+    ];
+    assert_eq!(compute_sequence(&entries[1..], 3, &[]), 3);
+    assert_eq!(compute_sequence(&entries, 3, &[]), 2);
+}
+
+#[test]
+fn release_that_one_gateway_stored_before_the_upgrade_ends_the_stop_of_another() {
+    let mut mesh = Mesh::start(&[FIRST]);
+    for (index, order) in [
+        (0, sign_order(&SECOND, true, 1, 1)),
+        (2, sign_order(&SECOND, false, 2, 2)),
+    ] {
+        let directory = tempfile::tempdir().unwrap();
+        let content = postcard::to_stdvec(&order).unwrap();
+        std::fs::write(directory.path().join(file::FILE_NAME), content).unwrap();
+        mesh.0[index] = Host::start(index, &[FIRST], Some(directory));
+    }
+    mesh.connect_hosts(&ALL);
+    mesh.update_manifests(&ALL, &[FIRST]);
+    mesh.assert_stopped(false);
+}
+
+#[test]
+fn removed_key_releases_nothing_through_emptied_gateways_with_few_sites() {
+    let mut mesh = Mesh::start(&[FIRST]);
+    mesh.submit_order(&ALL, sign_order(&FIRST, true, 1, 1));
+    for &index in &ALL[1..] {
+        let mut host = Host::start(index, &[FIRST, SECOND], None);
+        host.service.handle.lock_state().parameters.site_count = 6;
+        host.handle_event(ServiceEvent::Round(RoundReport {
+            is_manifest_current: true,
+            site_count: 1,
+            ..RoundReport::default()
+        }));
+        mesh.0[index] = host;
+    }
+    mesh.connect_hosts(&ALL[1..]);
+    mesh.submit_order(&ALL[1..], sign_order(&SECOND, false, 2, 2));
+    mesh.connect_hosts(&ALL);
+    mesh.update_manifests(&ALL, &[FIRST]);
+    mesh.assert_stopped(true);
+}
+
 /// A known issue: the gateway cannot tell this from a stop before the removal, which must last.
 #[test]
 #[should_panic(expected = "[true, true, true, true]")]
