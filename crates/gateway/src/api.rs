@@ -82,6 +82,10 @@ pub struct StopRequest {
     /// False for a release.
     pub is_stopped: bool,
     pub issued_at_ms: u64,
+    /// Whether `issued_at_ms` of a stop is the time of a gateway that holds the command. A gateway
+    /// without the fleet time then accepts it whatever its own clock. It is not signed.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub uses_majority_time: bool,
     #[serde(with = "hex")]
     #[schema(value_type = String, pattern = "^[0-9a-fA-F]{64}$")]
     pub operator_key: [u8; 32],
@@ -96,6 +100,7 @@ impl From<&Signed<StopOrder>> for StopRequest {
             fleet_id: value.fleet_id,
             sequence: value.state.sequence,
             is_stopped: value.state.is_stopped,
+            uses_majority_time: false,
             issued_at_ms: value.issued_at.0,
             operator_key: value.operator_key.0,
             signature: signature.to_bytes(),

@@ -7,7 +7,7 @@ use std::time::Duration;
 const MAX_REPORT_AGE: Duration = Duration::from_secs(10);
 
 /// A gateway read its clock at some time between `sent_at` and `received_at`.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) struct ClockSample {
     pub fleet_time_ms: u64,
     pub sent_at: Instant,

@@ -39,6 +39,25 @@ pub(super) struct SignedRequest {
     pub gateways: GatewaySet,
     /// By then, the fleet's clock has reached the request's `issued_at_ms`.
     pub issued_by: Instant,
+    /// Whether a gateway that holds the command has supplied the time.
+    pub uses_majority_time: bool,
+}
+
+impl SignedRequest {
+    /// Returns the same stop with `uses_majority_time`, if that holds and the body lacks it. A first
+    /// attempt omits the field, because gateways of version 0.2.0 refuse it.
+    pub fn declare_majority_time(&self) -> Option<Self> {
+        let mut request: StopRequest = serde_json::from_slice(&self.body).ok()?;
+        if !self.uses_majority_time || request.uses_majority_time {
+            return None;
+        }
+        request.uses_majority_time = true;
+        let body = serde_json::to_vec(&request).ok()?;
+        Some(Self {
+            body,
+            ..self.clone()
+        })
+    }
 }
 
 /// What another attempt needs in order to overcome a refusal.
@@ -178,6 +197,8 @@ impl Issuer {
             sequence,
             gateways,
             issued_by: now + clock.get_uncertainty(),
+            uses_majority_time: self.reports.has_majority(now)
+                && self.reports.find_clock(now) == Some(clock),
         }
     }
 

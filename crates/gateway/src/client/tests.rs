@@ -372,3 +372,43 @@ fn command_does_not_overtake_one_that_was_given_while_it_was_in_transit() {
         receipts.map(|receipt| Some(receipt.sequence))
     );
 }
+
+#[test]
+fn stop_is_not_dated_by_the_wrong_clock_of_a_gateway_that_is_cut_off() {
+    let runtime = Runtime::new().unwrap();
+    let requests = Arc::new(Mutex::new(Vec::new()));
+    let received = requests.clone();
+    let handle_request = async move |Json(request): Json<StopRequest>| {
+        received.lock().unwrap().push(request.clone());
+        let fast_time_ms = read_fleet_time_ms() + 3_600_000;
+        if request.uses_majority_time || request.issued_at_ms + 60_000 > fast_time_ms {
+            return Ok(Json(build_acknowledgement(request.sequence, false)));
+        }
+        Err(Refusal {
+            fleet_time_ms: Some(fast_time_ms),
+            holds_command: Some(false),
+            ..build_refusal(RefusalCode::StaleTime, 0)
+        })
+    };
+    let router = axum::Router::new().route("/v1/stop", post(handle_request));
+    let operator = start_routers(&runtime, [router].into_iter());
+    let submit_stop = |holds_command| {
+        let status = Status {
+            fleet_id: hex::encode(build_manifest(1).parameters.fleet_id),
+            fleet_time_ms: read_fleet_time_ms(),
+            holds_command,
+            ..Status::default()
+        };
+        let exchange = read_clock()..read_clock();
+        (operator.transmitter.lock_issuer())
+            .handle_status(0, exchange, Ok(status))
+            .unwrap();
+        operator.submit_stop().wait_for_all_replies();
+        std::mem::take(&mut *requests.lock().unwrap())
+    };
+    let attempts = submit_stop(true);
+    assert_eq!(attempts.len(), 2);
+    assert_eq!(attempts[0].signature, attempts[1].signature);
+    let wall_time_ms = nexbridge_node::read_wall_clock(None).0;
+    assert!(submit_stop(false)[0].issued_at_ms >= wall_time_ms);
+}

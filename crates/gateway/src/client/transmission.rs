@@ -195,6 +195,13 @@ impl Transmission {
         let now = self.transmitter.read_clock();
         self.check_current(now, &issuer)?;
         let clock = (issuer.reports.find_clock(now)).ok_or("the fleet time is unknown")?;
+        // Outside the majority, a gateway's clock may be slow, and an older release would end the stop.
+        if matches!(self.command, Command::Stop)
+            && !issuer.reports.has_majority(now)
+            && clock.estimate_time_us(now) / 1000 < nexbridge_node::read_wall_clock(None).0
+        {
+            return Err("the fleet time is unknown");
+        }
         // Only a stop may outrank a command that was given after it.
         let given_at_us = match self.command {
             Command::Stop => clock.estimate_time_us(self.origin.given_at),
@@ -294,7 +301,8 @@ impl Transmission {
                 let sent_at = self.transmitter.read_clock();
                 let (reply, _) = self.transmitter.post_request(index, &request).await;
                 if retry_count < MAX_RETRY_COUNT
-                    && let Some(corrected) = self.correct_stop(sent_at, &reply, retry_count)
+                    && let Some(corrected) =
+                        self.correct_stop(&request, sent_at, &reply, retry_count)
                 {
                     request = corrected;
                 } else {
@@ -310,6 +318,7 @@ impl Transmission {
 
     fn correct_stop(
         &self,
+        request: &SignedRequest,
         sent_at: Instant,
         reply: &Result<Acknowledgement, ClientError>,
         retry_count: u32,
@@ -328,6 +337,12 @@ impl Transmission {
             || is_delivered
         {
             return None;
+        }
+        // A copy with the time of a cut-off gateway's fast clock would outrank the stop's release.
+        if (refusal.code, refusal.holds_command) == (RefusalCode::StaleTime, Some(false))
+            && let Some(declared) = request.declare_majority_time()
+        {
+            return Some(declared);
         }
         let clock = build_sample(refusal.fleet_time_ms?, &(sent_at..now));
         let sequence = advance_sequence(refusal.highest_sequence?, retry_count)

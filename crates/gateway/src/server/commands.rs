@@ -96,6 +96,7 @@ async fn execute_setpoint(
         view.synchronize_node(now, node, wall_time);
         (view.check_gateways(signed.value.gateways, is_override))
             .and_then(|()| view.check_sequence_lead(now, signed.value.sequence))
+            .and_then(|()| view.check_setpoint_clock(now, node, signed.value.gateways))
             .and_then(|()| view.submit_setpoint(now, node, wall_time, signed))
             .map_err(|refusal| view.complete_refusal(now, refusal))
     });
@@ -152,24 +153,32 @@ pub(super) async fn submit_stop_order(
     request: Request,
 ) -> Result<Json<Acknowledgement>, Refusal> {
     let source = describe_source(&request);
-    let signed = Signed::<StopOrder>::from(read_json::<StopRequest>(request).await?);
+    let request = read_json::<StopRequest>(request).await?;
     // A task of its own outlives the connection, so that every accepted order is logged.
-    (tokio::spawn(execute_stop_order(state, signed, source)).await)
+    (tokio::spawn(execute_stop_order(state, request, source)).await)
         .map_err(|error| Refusal::new(RefusalCode::Unavailable, error.to_string()))?
         .map(Json)
 }
 
 async fn execute_stop_order(
     state: Arc<GatewayState>,
-    signed: Signed<StopOrder>,
+    request: StopRequest,
     source: String,
 ) -> Result<Acknowledgement, Refusal> {
+    let uses_majority_time = request.uses_majority_time;
+    let signed = Signed::<StopOrder>::from(request);
     let order = signed.value.clone();
     verify_command(&state, &signed, order.fleet_id, order.operator_key)?;
     let submission = state.run_on_node(move |state, node, now| {
         let mut view = state.lock_view();
         let acknowledgement = view
-            .admit_stop_order(now, node, state.read_wall_clock(), &signed.value)
+            .admit_stop_order(
+                now,
+                node,
+                state.read_wall_clock(),
+                &signed.value,
+                uses_majority_time,
+            )
             .map_err(|refusal| view.complete_refusal(now, refusal))?;
         state.stop.merge_order(signed);
         Ok(acknowledgement)

@@ -307,29 +307,25 @@ impl FleetView {
     }
 
     /// Checks an order whose signature is valid. On success, the caller gives it to the node.
+    /// `uses_majority_time` is the client's statement that a gateway with the command supplied its date.
     pub fn admit_stop_order(
         &mut self,
         now: Instant,
         node: &Node,
         wall_time: FleetTime,
         order: &StopOrder,
+        uses_majority_time: bool,
     ) -> Result<Acknowledgement, Refusal> {
         self.synchronize_node(now, node, wall_time);
         // A client signs the same order again for a gateway whose clock differs.
         let is_repetition = (self.stop_order.as_ref())
             .is_some_and(|held| held.state == order.state && held.issued_at >= order.issued_at);
         if !is_repetition {
-            // A release that is dated by a wrong clock would also end later stops.
-            let holds_command =
-                (self.get_fresh_report(now)).is_some_and(|report| report.holds_command);
-            if !(order.state.is_stopped || node.has_established_time() || holds_command) {
-                let message = "a release needs the fleet time, and this gateway reaches neither a gateway majority nor most sites since its machine started";
-                return Err(Refusal::new(RefusalCode::Unavailable, message));
-            }
+            let time = self.select_reference_time(now, node, order, uses_majority_time)?;
             if !order.state.is_stopped {
                 self.check_sequence_lead(now, order.state.sequence)?;
             }
-            (self.admission).admit_stop_order(order, now, self.get_fleet_time(now))?;
+            (self.admission).admit_stop_order(order, now, time)?;
             self.set_stop_order(now, Some(order.clone()));
         }
         Ok(self.build_acknowledgement(now, order.state.sequence, self.parameters.gateways))

@@ -3,10 +3,12 @@
 use super::FleetView;
 use crate::api::{Refusal, RefusalCode};
 use nexbridge_protocol::Node;
-use nexbridge_types::{FleetTime, GatewaySet, Instant};
+use nexbridge_types::{FleetTime, GatewaySet, Instant, StopOrder};
 
 /// As much as `issued_at_ms` may be ahead.
 const MAX_SEQUENCE_LEAD_US: u64 = 5_000_000;
+/// The start of the year 2200. It bounds the date, and so the sequence, of a stop that no clock can check.
+const MAX_STOP_TIME: FleetTime = FleetTime(7_258_118_400_000);
 
 /// A higher sequence would outrank the commands that other clients give after it.
 pub fn compute_max_sequence(time: FleetTime, highest_sequence: u64) -> u64 {
@@ -25,6 +27,51 @@ impl FleetView {
             "sequence is {sequence}, expected the fleet time in microseconds and at most {max_sequence}"
         );
         Err(Refusal::new(RefusalCode::StaleTime, message))
+    }
+
+    /// A setpoint that is numbered by a wrong clock would outrank later ones once the links return.
+    pub fn check_setpoint_clock(
+        &self,
+        now: Instant,
+        node: &Node,
+        voters: GatewaySet,
+    ) -> Result<(), Refusal> {
+        let has_quorum = (self.get_fresh_report(now))
+            .is_some_and(|report| report.gateways.is_majority_of(voters));
+        if node.has_established_time() || has_quorum {
+            return Ok(());
+        }
+        let message = "a setpoint needs the fleet time, and this gateway reaches neither a gateway majority nor most sites since its machine started";
+        Err(Refusal::new(RefusalCode::Unavailable, message))
+    }
+
+    /// Returns the time against which the `issued_at` of `order` is checked.
+    pub(super) fn select_reference_time(
+        &self,
+        now: Instant,
+        node: &Node,
+        order: &StopOrder,
+        uses_majority_time: bool,
+    ) -> Result<FleetTime, Refusal> {
+        let (time, report) = (self.get_fleet_time(now), self.get_fresh_report(now));
+        if node.has_established_time() || report.is_some_and(|report| report.holds_command) {
+            return Ok(time);
+        }
+        if order.state.is_stopped {
+            // Of two unconfirmed clocks the later one counts, so that no older release ends the stop.
+            let issued_at = order.issued_at.min(MAX_STOP_TIME);
+            return Ok(if uses_majority_time {
+                issued_at
+            } else {
+                issued_at.max(time)
+            });
+        }
+        // With the date of its stop, a release ends no later stop, however wrong the clock is.
+        let has_sites = report.is_some_and(|report| report.site_count > 0);
+        self.admission.stopped_at.filter(|_| has_sites).ok_or_else(|| {
+            let message = "this gateway has no fleet time since its machine started, and is not stopped or reaches no site";
+            Refusal::new(RefusalCode::Unavailable, message)
+        })
     }
 
     /// Two components can each have a majority of different sets, so a client that has missed a revision
@@ -96,6 +143,66 @@ mod tests {
             view,
             Node::new(Instant(0), manifest, &OPERATOR_SECRET, rng).unwrap(),
         )
+    }
+
+    fn build_order(is_stopped: bool, time_ms: u64) -> StopOrder {
+        let parameters = build_manifest(1).parameters;
+        StopOrder {
+            fleet_id: parameters.fleet_id,
+            state: nexbridge_types::StopState {
+                sequence: if is_stopped { 1 } else { 2 },
+                is_stopped,
+            },
+            issued_at: FleetTime(time_ms),
+            operator_key: parameters.operator_keys[0],
+        }
+    }
+
+    #[test]
+    fn gateway_without_the_fleet_time_takes_a_setpoint_only_with_its_quorum() {
+        let (mut view, node) = start_gateway();
+        let report = RoundReport {
+            gateways: GatewaySet(0b001),
+            ..RoundReport::default()
+        };
+        view.handle_event(Instant(0), &ServiceEvent::Round(report));
+        let is_accepted = |mask| {
+            view.check_setpoint_clock(Instant(0), &node, GatewaySet(mask))
+                .is_ok()
+        };
+        assert_eq!([0b111, 0b001].map(is_accepted), [false, true]);
+    }
+
+    #[test]
+    fn gateway_without_the_fleet_time_takes_a_stop_with_a_later_or_the_majority_time() {
+        for (time_ms, uses_majority_time, expected) in [
+            (900_000, false, true),
+            (1_000, true, true),
+            (1_000, false, false),
+            (u64::MAX, true, false),
+        ] {
+            let ((mut view, node), stop) = (start_gateway(), build_order(true, time_ms));
+            let outcome = view.admit_stop_order(Instant(0), &node, TIME, &stop, uses_majority_time);
+            assert_eq!(outcome.is_ok(), expected, "{time_ms}");
+        }
+    }
+
+    #[test]
+    fn gateway_with_sites_but_no_fleet_time_takes_a_release_with_the_date_of_its_stop() {
+        let ((mut view, node), now) = (start_gateway(), Instant(0));
+        view.set_stop_order(now, Some(build_order(true, 1_000)));
+        let report = RoundReport {
+            site_count: 1,
+            ..RoundReport::default()
+        };
+        view.handle_event(now, &ServiceEvent::Round(report));
+        let mut submit_release =
+            |time_ms| view.admit_stop_order(now, &node, TIME, &build_order(false, time_ms), false);
+        assert_eq!(
+            submit_release(TIME.0).unwrap_err().fleet_time_ms,
+            Some(1_000)
+        );
+        assert!(submit_release(1_000).is_ok());
     }
 
     #[test]
