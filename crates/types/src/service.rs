@@ -157,6 +157,8 @@ pub enum ServiceOutput {
     ApplyManifest(Box<NodeManifest>),
     /// Gives all services a [`ServiceEvent::OperatorKeyHistory`].
     PublishOperatorKeyHistory(Vec<SignerKey>),
+    /// The newest revision whose update the node can send. Its installed manifest may be newer.
+    SetPublishedRevision(u64),
     /// Makes the node follow a stop order, which the service has verified.
     ApplyStop(StopState),
     /// While true, the site relays and is counted, but stays out of service.

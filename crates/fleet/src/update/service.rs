@@ -21,6 +21,8 @@ pub struct ManifestService {
     retry_deadline: Option<Instant>,
     /// The revision up to which the other services know the operator keys.
     key_history_revision: u64,
+    /// The log revision that the node has last been given.
+    published_revision: u64,
 }
 
 impl ManifestService {
@@ -38,6 +40,7 @@ impl ManifestService {
             writer: None,
             retry_deadline: None,
             key_history_revision: 0,
+            published_revision: 0,
         }
     }
 
@@ -130,6 +133,9 @@ impl Service for ManifestService {
         if std::mem::replace(&mut self.key_history_revision, revision) != revision {
             let keys = self.store.get_operator_key_history();
             return Some(ServiceOutput::PublishOperatorKeyHistory(keys));
+        }
+        if std::mem::replace(&mut self.published_revision, revision) != revision {
+            return Some(ServiceOutput::SetPublishedRevision(revision));
         }
         if revision > self.replicator.get_revision() {
             self.replicator

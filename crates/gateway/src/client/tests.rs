@@ -47,12 +47,20 @@ fn build_refusal(code: RefusalCode, highest_sequence: u64) -> Refusal {
 
 /// Starts one gateway per router, each of which also serves a status.
 fn start_routers(runtime: &Runtime, routers: impl Iterator<Item = axum::Router>) -> OperatorClient {
+    start_routers_with_status(runtime, routers, true)
+}
+
+fn start_routers_with_status(
+    runtime: &Runtime,
+    routers: impl Iterator<Item = axum::Router>,
+    holds_command: bool,
+) -> OperatorClient {
     let parameters = build_manifest(1).parameters;
     let get_status = async move || {
         Json(Status {
             fleet_id: hex::encode(parameters.fleet_id),
             fleet_time_ms: read_fleet_time_ms(),
-            holds_command: true,
+            holds_command,
             ..Status::default()
         })
     };
@@ -391,18 +399,9 @@ fn stop_is_not_dated_by_the_wrong_clock_of_a_gateway_that_is_cut_off() {
         })
     };
     let router = axum::Router::new().route("/v1/stop", post(handle_request));
-    let operator = start_routers(&runtime, [router].into_iter());
     let submit_stop = |holds_command| {
-        let status = Status {
-            fleet_id: hex::encode(build_manifest(1).parameters.fleet_id),
-            fleet_time_ms: read_fleet_time_ms(),
-            holds_command,
-            ..Status::default()
-        };
-        let exchange = read_clock()..read_clock();
-        (operator.transmitter.lock_issuer())
-            .handle_status(0, exchange, Ok(status))
-            .unwrap();
+        let operator =
+            start_routers_with_status(&runtime, [router.clone()].into_iter(), holds_command);
         operator.submit_stop().wait_for_all_replies();
         std::mem::take(&mut *requests.lock().unwrap())
     };

@@ -52,6 +52,9 @@ impl Node {
                                 is_capped.then(|| self.manifest.member.compute_peak_nameplate());
                         }
                         ServiceOutput::SetPeakRating(rating) => self.rounds.peak_rating = rating,
+                        ServiceOutput::SetPublishedRevision(revision) => {
+                            self.rounds.published_revision = Some(revision)
+                        }
                         ServiceOutput::HoldPower(is_held) => self.command.is_power_held = is_held,
                         ServiceOutput::ApplyStop(state) => self.command.handle_stop(now, state),
                     }

@@ -39,7 +39,9 @@ impl Rounds {
             unit_exponent: LaneUnit::from_parameters(parameters).exponent,
             time,
             is_time_provisional: !self.clock.is_established(),
-            manifest_revision: parameters.revision,
+            manifest_revision: parameters
+                .revision
+                .min(self.published_revision.unwrap_or(u64::MAX)),
             is_fleet_active: context.command.flood.has_setpoint(),
             stop_sequence: stop.is_stopped.then_some(stop.sequence),
             superseded_before: time

@@ -95,6 +95,8 @@ pub struct Rounds {
     /// The revision in the first announcement of a gateway since the start. Until the node has it, it may
     /// trust operator keys that were removed long ago.
     initial_revision: Option<u64>,
+    /// Limits the revision that this node announces, so that no site waits for an update that nobody has.
+    pub published_revision: Option<u64>,
 }
 
 impl Rounds {
@@ -120,6 +122,7 @@ impl Rounds {
             counted_digests: VecDeque::new(),
             unsent_total: None,
             initial_revision: None,
+            published_revision: None,
         }
     }
 

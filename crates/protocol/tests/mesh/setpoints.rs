@@ -347,3 +347,24 @@ fn sites_that_lack_the_order_idle_while_the_gateway_announces_a_stop() {
     network.run_for(1.0);
     assert!(network.hosts.iter().all(|host| host.power == Power::ZERO));
 }
+
+#[test]
+fn starting_sites_wait_only_for_a_published_revision() {
+    for (published_revision, expected_w) in [(1, 600_000), (2, 0)] {
+        let mut network = Network::start(build_ring_manifest(6, 1));
+        network.hosts[6].observer.output =
+            Some(ServiceOutput::SetPublishedRevision(published_revision));
+        network.run_for(1.0);
+        network.manifest.parameters.revision = 2;
+        apply_manifest(&mut network, 6..7);
+        network.run_for(2.0);
+        network.manifest.parameters.revision = 1;
+        for index in 0..6 {
+            network.hosts[index] = network.start_host(index);
+        }
+        network.run_for(10.0);
+        network.submit_setpoint(6, network.build_setpoint(1, 600_000, 30_000));
+        network.run_for(3.0);
+        network.assert_power(0..6, expected_w);
+    }
+}
