@@ -358,7 +358,7 @@ impl Host {
             index,
             charge_offset: self.charge_offset,
             driver: &mut process.driver,
-            was_written: false,
+            written_power: None,
         });
         let peripherals = Peripherals {
             socket: &mut SimulatedSocket {
@@ -398,8 +398,9 @@ impl Host {
         let service_count = services.len() - usize::from(!EventLog::is_enabled());
         let mut deadline =
             (process.event_loop).run_pass(local_now, peripherals, &mut services[..service_count]);
-        if battery.is_some_and(|battery| battery.was_written)
-            && process.event_loop.node.get_fleet_time(local_now).is_some()
+        // A site without the fleet time cannot date its setpoint, and must write 0 W.
+        if let Some(power) = battery.and_then(|battery| battery.written_power)
+            && (power.0 != 0 || process.event_loop.node.get_fleet_time(local_now).is_some())
             && let Some(status) = process.event_loop.node.get_setpoint(local_now)
         {
             self.audit

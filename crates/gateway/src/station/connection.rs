@@ -84,6 +84,7 @@ pub(super) async fn serve_connection(
                     received_at: now,
                     tag: session.find_time_tag(now, wall_time_ms, request),
                     unacknowledged_since: asdu.unacknowledged_since,
+                    acknowledged_until: asdu.acknowledged_until,
                 };
                 given_at = given_at.min(arrival.estimate_given_at());
                 if !station.admit_setpoint(arrival) {

@@ -56,6 +56,8 @@ pub(super) struct ReceivedAsdu {
     pub bytes: Vec<u8>,
     /// When the oldest frame that the master had not received by then was sent.
     pub unacknowledged_since: Option<Instant>,
+    /// When the newest frame that the master had received by then was sent.
+    pub acknowledged_until: Option<Instant>,
 }
 
 pub(super) struct Link {
@@ -65,6 +67,7 @@ pub(super) struct Link {
     is_acknowledgement_due: bool,
     /// When each unacknowledged I-frame was sent, oldest first.
     send_times: VecDeque<Instant>,
+    acknowledged_until: Option<Instant>,
     received_at: Instant,
     test_sent_at: Option<Instant>,
     queued_asdus: VecDeque<Vec<u8>>,
@@ -82,6 +85,7 @@ impl Link {
             receive_sequence: 0,
             is_acknowledgement_due: false,
             send_times: VecDeque::new(),
+            acknowledged_until: None,
             received_at: now,
             test_sent_at: None,
             queued_asdus: VecDeque::new(),
@@ -136,6 +140,7 @@ impl Link {
             return Ok(Some(ReceivedAsdu {
                 bytes: asdu.to_vec(),
                 unacknowledged_since: self.send_times.front().copied(),
+                acknowledged_until: self.acknowledged_until,
             }));
         }
         match control[0] {
@@ -164,7 +169,8 @@ impl Link {
             usize::from(self.send_sequence.wrapping_sub(sequence) % SEQUENCE_MODULUS);
         let acknowledged_count = (self.send_times.len().checked_sub(remaining_count))
             .ok_or(LinkError::InvalidAcknowledgement(sequence))?;
-        self.send_times.drain(..acknowledged_count);
+        let newest = self.send_times.drain(..acknowledged_count).next_back();
+        self.acknowledged_until = newest.or(self.acknowledged_until);
         Ok(())
     }
 

@@ -24,6 +24,8 @@ pub(super) struct Arrival {
     pub tag: Option<TimeTag>,
     /// When the station sent the oldest frame that the setpoint's N(R) does not acknowledge.
     pub unacknowledged_since: Option<Instant>,
+    /// When it sent the newest frame that the N(R) acknowledges. The setpoint was sent after that.
+    pub acknowledged_until: Option<Instant>,
 }
 
 impl Arrival {
@@ -38,7 +40,7 @@ impl Arrival {
 
     /// Whether it was sent before `executed`, which arrived earlier.
     pub fn is_older_than(&self, executed: &Self) -> bool {
-        if self.peer == executed.peer {
+        if self.peer == executed.peer || self.acknowledged_until > Some(executed.received_at) {
             return false;
         }
         // Two masters may have different clocks, and one master may have synchronized only one of its
@@ -69,6 +71,7 @@ mod tests {
                 time_ms,
                 given_at: Instant(given_at_ms * 1000),
             }),
+            acknowledged_until: None,
             unacknowledged_since: unacknowledged_ms.map(|time_ms| Instant(time_ms * 1000)),
         }
     }
@@ -81,6 +84,17 @@ mod tests {
             arrival.estimate_given_at() < arrival.received_at,
             "it is dated at its arrival"
         );
+    }
+
+    #[test]
+    fn acknowledgement_of_a_later_frame_outweighs_an_earlier_tag() {
+        let executed = build_arrival(1, Some((10_000, 10_000)), None);
+        let arrival = Arrival {
+            received_at: Instant(12_000_000),
+            acknowledged_until: Some(Instant(11_000_000)),
+            ..build_arrival(2, Some((9_000, 9_000)), None)
+        };
+        assert!(!arrival.is_older_than(&executed));
     }
 
     #[test]
