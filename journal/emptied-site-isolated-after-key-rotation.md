@@ -1,19 +1,11 @@
-# An emptied site cannot reconnect after all its neighbors were rekeyed
+# An emptied site stays isolated after its neighbors were rekeyed
 
-## Found by
+**Found by** a model tester of the core.
 
-A model tester of the core.
+**Symptom.** The site could not reconnect without a file from `fleet export`.
 
-## Symptom
+**Cause.** Its installed manifest has only its neighbors' old keys, and updates need a link.
 
-The site stayed unreachable and without its records.
+**Fix.** None yet; the bug is open.
 
-## Cause
-
-Revisions travel only over links that the installed manifest's keys authenticate, and it has no current key of a
-neighbor.
-
-## What remains
-
-This is not fixed, and no fix was built. Updates carry the authority's signature, so a neighbor could serve them over a
-handshake in which only the site is authenticated. Until then, the owner needs a file from `fleet export`.
+**Test.** `cluster/emptied_site_isolated_after_key_rotation.py` in `tests/known_issues`.

@@ -9,15 +9,12 @@ finished copying from it.
 
 An error in an archive file did not count as corruption.
 
-## Fix
+## Attempt
 
-A damaged or deleted file does, so the gateway renames its directory and fetches the log. A file behind a link may only
-be unmounted, and still gives `failed`.
+Counting a damaged or deleted file as corruption made the gateway fetch the whole log, and the script passed. It was
+undone, because it [discarded intact logs](damaged-archives-discard-log.md). The bug is open. A fix must fetch only the
+damaged file's entries from a peer.
 
 ## Test
 
-`truncated_or_deleted_archive_counts_as_corrupt`.
-
-## Cost
-
-The whole log is fetched for one damaged file.
+`storage/damaged_archive.py` in `tests/known_issues`.

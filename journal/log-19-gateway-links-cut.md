@@ -1,23 +1,11 @@
-# Settlement stops if only the links between gateways fail
+# LOG-19: settlement stops if only the links between gateways fail
 
-## Symptom
+**Found by** a model tester of the cluster.
 
-A model tester found it, in the area cluster. No site saved, although all nodes were connected through the sites.
+**Symptom.** No site saved, although every gateway was reachable through sites.
 
-## Cause
+**Cause.** The log uses only direct links.
 
-The log's messages use only direct links.
+**Fix.** None yet; the bug is open.
 
-## Fix
-
-It is open, and no fix was tried. A relay through sites needs a route to each gateway, and sessions between gateways
-with their own authentication and retransmission, because sites are not trusted and the log relies on the order of
-sessions. Nothing is lost meanwhile.
-
-## Test
-
-The script `gateway_links_cut_stall_settlement.py` still shows it.
-
-## Cost
-
-None.
+**Test.** `cluster/gateway_links_cut_stall_settlement.py` in `tests/known_issues`.

@@ -1,22 +1,11 @@
-# After one gateway's reboot, settlement needs all of them
+# LOG-20: after a reboot, settlement needs all gateways
 
-## Symptom
+**Found by** a model tester of the cluster.
 
-A model tester found it, in the area cluster. Nothing is saved while another gateway is down.
+**Symptom.** No site saved while one gateway was down and another had rebooted.
 
-## Cause
+**Cause.** A rebooted gateway cannot tell its disk from an old one; see [the design](gateway-log.md#what-no-design-can-do).
 
-A rebooted gateway cannot tell its disk from a restored one.
+**Fix.** None yet; the bug is open.
 
-## Fix
-
-It is open. [The argument](gateway-log.md#what-no-design-can-do) that the wait is necessary still holds with the entry
-sites' evidence, because the site that knows better may be cut off with the missing gateway.
-
-## Test
-
-The script `known_b1_reboot_needs_all_gateways.py` still shows it.
-
-## Cost
-
-None.
+**Test.** `cluster/known_b1_reboot_needs_all_gateways.py` in `tests/known_issues`.

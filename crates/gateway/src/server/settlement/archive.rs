@@ -62,12 +62,11 @@ impl Archive {
             )
         };
         read().map_err(|error| {
-            let message = format!("cannot read entry {index} from {}: {error}", path.display());
-            // A linked disk may only be unmounted.
-            if matches!(path.try_exists(), Ok(false)) && !self.directory.is_symlink() {
-                return io::Error::new(io::ErrorKind::InvalidData, message);
-            }
-            io::Error::new(convert_error(error).kind(), message)
+            // `InvalidData` would make the gateway discard its intact files too.
+            io::Error::other(format!(
+                "cannot read entry {index} from {}: {error}",
+                path.display()
+            ))
         })
     }
 

@@ -106,7 +106,7 @@ fn fill_store(directory: &Path, step_length: u64) -> DiskStore {
 }
 
 #[test]
-fn truncated_or_deleted_archive_counts_as_corrupt() {
+fn truncated_or_deleted_archive_does_not_mark_the_store_as_corrupt() {
     let directory = tempfile::tempdir().unwrap();
     let store = fill_store(directory.path(), 50);
     let file = File::options()
@@ -118,7 +118,7 @@ fn truncated_or_deleted_archive_counts_as_corrupt() {
         file.set_len(file_length).unwrap();
         assert_eq!(
             store.read_command(index).unwrap_err().kind(),
-            io::ErrorKind::InvalidData
+            io::ErrorKind::Other
         );
     }
 }

@@ -1,0 +1,11 @@
+# An unreadable archive makes a gateway discard its intact log
+
+**Found by** a model tester of the log's fixes.
+
+**Symptom.** With different truncated archives at two gateways, or an unmounted archive disk at the only one, a close led to `data_lost`. No release has this bug.
+
+**Cause.** The attempted fix of LOG-12 set the whole directory aside for one unreadable file.
+
+**Fix.** That attempt is undone, because this bug was worse than the one that it fixed.
+
+**Test.** `truncated_or_deleted_archive_does_not_mark_the_store_as_corrupt` in `crates/gateway/src/server/settlement/disk/tests.rs`.
