@@ -20,7 +20,7 @@ def check_promise(create_fleet, is_control):
     peaks_w = []
     for node in ("4", "3", "8"):
         wait_until(
-            lambda: fleet.read_samples()[-1][1][int(node)][0] < -1_000_000,
+            lambda node=node: fleet.read_samples()[-1][1][int(node)][0] < -1_000_000,
             60,
             f"site {node} charges at over 1 MW",
         )
