@@ -22,4 +22,4 @@ Events and commands are what one gateway observed, so they still need `--url`.
 
 ## Cost
 
-An export reads every gateway. An hour in which each gateway had an outage of its own still scores too low.
+An export reads every gateway.

@@ -6,6 +6,8 @@
 
 **Cause.** The export takes each hour's score from one gateway.
 
-**Fix.** None yet; the bug is open.
+**Fix.** `history scores` computes each hour that no gateway has measured completely from the merged rows of `power`.
 
-**Test.** `clients/merged_score_hides_shortfall.py` in `tests/known_issues`.
+**Test.** `shortfall_counts_although_the_most_complete_gateway_has_missed_it`.
+
+**Cost.** Such an hour reads 3,600 rows from each gateway. The dashboard still scores what its own gateway has measured, and states that time.

@@ -1,12 +1,16 @@
 //! `nexbridge history`.
 
 mod merge;
+mod scores;
 
 use anyhow::{Context, Result, ensure};
-use nexbridge_gateway::api::HistoryTable;
+use nexbridge_gateway::api::{HistoryTable, Status};
+use nexbridge_gateway::client::GatewayClient;
 use nexbridge_gateway::quantity::parse_time;
 use nexbridged::gateway::ConnectionArguments;
 use nexbridged::output::StandardOutput;
+use std::io::Write;
+use std::ops::Range;
 use std::process::ExitCode;
 
 /// A longer wait for the disk means that the gateway cannot store its history.
@@ -50,6 +54,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         Table::Scores => HistoryTable::Scores,
     };
     let (client, best_index, best) = arguments.connection.select_gateway()?;
+    let best_time_ms = best.fleet_time_ms;
     // The gateways' histories differ slightly, so successive exports must prefer the same one.
     let statuses = client.fetch_all_statuses().into_iter().enumerate();
     let mut sources: Vec<_> = statuses
@@ -61,32 +66,24 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     }
     let (index, status) = &sources[0];
     log::info!("exporting the history of gateway {}", status.gateway);
-    let outcome =
-        if sources.len() > 1 && matches!(table, HistoryTable::Power | HistoryTable::Scores) {
-            std::thread::scope(|scope| {
-                let (mut exports, mut threads) = (Vec::new(), Vec::new());
-                for (index, _) in &sources {
-                    let (reader, mut writer) = std::io::pipe()?;
-                    let (client, range_ms) = (&client, range_ms.clone());
-                    exports.push(reader);
-                    threads.push(scope.spawn(move || {
-                        client.export_history(*index, table, range_ms, &mut writer)
-                    }));
-                }
-                merge::merge_exports(table, exports, StandardOutput)?;
-                for (thread, (source_index, source)) in threads.into_iter().zip(&sources) {
-                    match thread.join().expect("an export does not panic") {
-                        Err(error) if source_index != index => {
-                            log::warn!("gateway {} cannot fill gaps: {error:#}", source.gateway);
-                        }
-                        outcome => outcome?,
-                    }
-                }
-                Ok(())
+    let fetch_table = |table, range_ms| {
+        let mut export = Vec::new();
+        export_merged_table(&client, &sources, table, range_ms, &mut export).map(|()| export)
+    };
+    let outcome = match table {
+        HistoryTable::Power if sources.len() > 1 => {
+            export_merged_table(&client, &sources, table, range_ms.clone(), StandardOutput)
+        }
+        HistoryTable::Scores if sources.len() > 1 => {
+            // The other gateways may have yet to store the newest second.
+            let now_ms = best_time_ms as i64 - 1000;
+            let fetch_power = |range_ms| fetch_table(HistoryTable::Power, range_ms);
+            fetch_table(table, 0..range_ms.end).and_then(|export| {
+                scores::write_scores(&export, range_ms.start, now_ms, fetch_power, StandardOutput)
             })
-        } else {
-            client.export_history(*index, table, range_ms.clone(), &mut StandardOutput)
-        };
+        }
+        _ => client.export_history(*index, table, range_ms.clone(), &mut StandardOutput),
+    };
     outcome.context("the export is incomplete")?;
     let stored_until_ms = status.fleet_time_ms as i64 - (1e3 * status.history_lag_s) as i64;
     ensure!(
@@ -96,4 +93,35 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         status.history_lag_s
     );
     Ok(ExitCode::SUCCESS)
+}
+
+/// `sources` are the gateways with their indexes in `client`. Only a failure of the first one is an error.
+fn export_merged_table(
+    client: &GatewayClient,
+    sources: &[(usize, Status)],
+    table: HistoryTable,
+    range_ms: Range<i64>,
+    output: impl Write,
+) -> Result<()> {
+    std::thread::scope(|scope| {
+        let (mut exports, mut threads) = (Vec::new(), Vec::new());
+        for (index, _) in sources {
+            let (reader, mut writer) = std::io::pipe()?;
+            let range_ms = range_ms.clone();
+            exports.push(reader);
+            threads.push(
+                scope.spawn(move || client.export_history(*index, table, range_ms, &mut writer)),
+            );
+        }
+        merge::merge_exports(table, exports, output)?;
+        for (thread, (index, source)) in threads.into_iter().zip(sources) {
+            match thread.join().expect("an export does not panic") {
+                Err(error) if *index != sources[0].0 => {
+                    log::warn!("gateway {} cannot fill gaps: {error:#}", source.gateway);
+                }
+                outcome => outcome?,
+            }
+        }
+        Ok(())
+    })
 }

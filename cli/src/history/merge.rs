@@ -6,14 +6,18 @@ use nexbridge_gateway::api::HistoryTable;
 use std::io::{Read, Write};
 
 /// Gateways without an outage differ by up to this many measured seconds in an hour.
-const MAX_JITTER_S: i64 = 5;
+pub(super) const MAX_JITTER_S: i64 = 5;
 
 /// Whether `other` measures its second or hour more completely than `row`.
 fn is_more_complete(table: HistoryTable, other: &StringRecord, row: &StringRecord) -> bool {
     let parse_column = |row: &StringRecord, index| row.get(index)?.parse::<i64>().ok();
     if table == HistoryTable::Power {
-        let has_delivered_power = |row| parse_column(row, 2).is_some();
-        return has_delivered_power(other) && !has_delivered_power(row);
+        let compute_rank = |row| match [1, 2, 8].map(|index| parse_column(row, index)) {
+            [_, Some(_delivered_w), _] => 3,
+            [Some(commanded_w), ..] if commanded_w != 0 => 2,
+            [.., is_command_known] => is_command_known.unwrap_or(0),
+        };
+        return compute_rank(other) > compute_rank(row);
     }
     let compute_measured_s = |row| Some(parse_column(row, 4)? - parse_column(row, 5)?);
     compute_measured_s(other) > compute_measured_s(row).map(|time_s| time_s + MAX_JITTER_S)
@@ -55,6 +59,11 @@ mod tests {
                 HistoryTable::Power,
                 ["t,c,d\n1,9,8\n2,9,\n4,9,\n", "t,c,d\n1,9,7\n2,9,6\n3,9,5\n"],
                 "t,c,d\n1,9,8\n2,9,6\n3,9,5\n4,9,\n",
+            ),
+            (
+                HistoryTable::Power,
+                ["t,c,d\n1,0,\n2,9,\n", "t,c,d\n1,9,\n2,0,\n"],
+                "t,c,d\n1,9,\n2,9,\n",
             ),
             (
                 HistoryTable::Scores,

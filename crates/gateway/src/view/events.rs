@@ -25,7 +25,8 @@ pub(super) struct EventDetector {
     /// The command when the shortfall became persistent.
     unmet_command_w: i64,
     revision: Option<u64>,
-    pub is_stopped: bool,
+    /// The sequence of the stop that the events list as in force.
+    pub stop_sequence: Option<u64>,
     is_stale: bool,
     /// `None` before the first fresh figures.
     holds_command: Option<bool>,
@@ -89,7 +90,10 @@ impl EventDetector {
     /// Takes the newest order at `time`. One that arrives late, as at a returning gateway, keeps its own time.
     pub fn handle_stop_order(&mut self, time: FleetTime, order: Option<&StopOrder>) {
         let stop = order.filter(|order| order.state.is_stopped);
-        if !replace_value(&mut self.is_stopped, stop.is_some()) {
+        if !replace_value(
+            &mut self.stop_sequence,
+            stop.map(|stop| stop.state.sequence),
+        ) {
             return;
         }
         let time = (order.map(|order| order.issued_at))

@@ -138,7 +138,7 @@ impl FleetView {
 
     /// Takes the stored order of the previous run. `is_recorded` says whether the stored events end with a stop.
     pub fn restore_stop_order(&mut self, now: Instant, order: StopOrder, is_recorded: bool) {
-        self.event_detector.is_stopped = is_recorded;
+        self.event_detector.stop_sequence = is_recorded.then_some(order.state.sequence);
         self.set_stop_order(now, Some(order));
     }
 

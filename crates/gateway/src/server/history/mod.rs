@@ -49,10 +49,11 @@ const SCHEMA: &str = "
         FROM scores;
 ";
 /// Follows `SCHEMA` in a file whose `user_version` is 0.
-const AGE_MIGRATION: &str = "
+const POWER_MIGRATION: &str = "
     BEGIN;
     ALTER TABLE power ADD COLUMN min_age_ms INTEGER;
     ALTER TABLE power ADD COLUMN max_age_ms INTEGER;
+    ALTER TABLE power ADD COLUMN is_command_known INTEGER;
     PRAGMA user_version = 1;
     COMMIT;
 ";
@@ -77,7 +78,11 @@ pub(super) enum Record {
     Event(Event),
 }
 
-pub(super) struct HistoryWriter(Connection);
+pub(super) struct HistoryWriter {
+    connection: Connection,
+    /// That of the newest measurement.
+    unreachable_site_count: u32,
+}
 
 impl HistoryWriter {
     /// Sets a damaged file aside, because a gateway must take commands without its history.
@@ -89,7 +94,7 @@ impl HistoryWriter {
             let version: u32 =
                 connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
             if version == 0 {
-                connection.execute_batch(AGE_MIGRATION)?;
+                connection.execute_batch(POWER_MIGRATION)?;
             }
             Ok(connection)
         };
@@ -108,15 +113,21 @@ impl HistoryWriter {
             std::fs::rename(&path, damaged_path)?;
             connection = open_database();
         }
-        let mut writer =
-            Self(connection.with_context(|| format!("cannot open {}", path.display()))?);
+        let mut writer = Self {
+            connection: connection.with_context(|| format!("cannot open {}", path.display()))?,
+            unreachable_site_count: 0,
+        };
         writer.import_legacy_events(directory)?;
         Ok(writer)
     }
 
     /// The files stay. Once the table has a row, they have been imported.
     fn import_legacy_events(&mut self, directory: &Path) -> Result<()> {
-        if self.0.prepare("SELECT 1 FROM events")?.exists([])? {
+        if self
+            .connection
+            .prepare("SELECT 1 FROM events")?
+            .exists([])?
+        {
             return Ok(());
         }
         let mut records = Vec::new();
@@ -134,10 +145,16 @@ impl HistoryWriter {
 
     /// Stores all of `records` or none.
     pub fn append_records(&mut self, records: &[Record]) -> Result<()> {
-        let transaction = self.0.transaction()?;
+        let transaction = self.connection.transaction()?;
         for record in records {
             match record {
-                Record::Status(status) => insert_status(&transaction, status)?,
+                Record::Status(status) => {
+                    if status.holds_command {
+                        self.unreachable_site_count = status.unreachable_site_count.unwrap_or(0);
+                    }
+                    let is_known = is_command_known(status, self.unreachable_site_count);
+                    insert_status(&transaction, status, is_known)?;
+                }
                 Record::Command(command) => insert_command(&transaction, command)?,
                 Record::Event(event) => insert_event(&transaction, event)?,
             }
@@ -146,8 +163,16 @@ impl HistoryWriter {
     }
 }
 
+/// Whether a `commanded_w` of 0 means that nothing is commanded, rather than that this gateway misses the renewals.
+/// Every site passes setpoints on, so a gateway without a majority still gets them while it has lost no site.
+fn is_command_known(status: &Status, measured_unreachable_count: u32) -> bool {
+    let reaches_fleet = status.is_fresh
+        && (status.unreachable_site_count).is_some_and(|count| count <= measured_unreachable_count);
+    status.holds_command || status.stop.is_some() || status.setpoint.is_some() || reaches_fleet
+}
+
 /// A gateway outside the majority sees only its own component, so its figures are not the fleet's.
-fn insert_status(connection: &Connection, status: &Status) -> Result<()> {
+fn insert_status(connection: &Connection, status: &Status, is_command_known: bool) -> Result<()> {
     let time_ms = status.fleet_time_ms / 1000 * 1000;
     let measured = Some(status).filter(|status| status.holds_command);
     let shortfall_w = measured.and_then(|status| status.shortfall_w);
@@ -157,8 +182,8 @@ fn insert_status(connection: &Connection, status: &Status) -> Result<()> {
             .and(age_s)
             .map(|age_s| (age_s * 1e3).round() as i64)
     });
-    let mut insert =
-        connection.prepare_cached("INSERT OR IGNORE INTO power VALUES (?, ?, ?, ?, ?, ?, ?, ?)")?;
+    let mut insert = connection
+        .prepare_cached("INSERT OR IGNORE INTO power VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)")?;
     let row_count = insert.execute(params![
         time_ms as i64,
         status.commanded_w,
@@ -168,6 +193,7 @@ fn insert_status(connection: &Connection, status: &Status) -> Result<()> {
         measured.and_then(|status| status.unreachable_site_count),
         min_age_ms,
         max_age_ms,
+        is_command_known,
     ])?;
     if row_count == 0 {
         return Ok(());
@@ -326,7 +352,7 @@ impl HistoryReader {
         let (source, columns) = match table {
             HistoryTable::Power => (
                 "power",
-                "commanded_w,delivered_w,shortfall_w,circulating_w,unreachable_site_count,min_age_ms,max_age_ms",
+                "commanded_w,delivered_w,shortfall_w,circulating_w,unreachable_site_count,min_age_ms,max_age_ms,is_command_known",
             ),
             HistoryTable::Commands => (
                 "commands",

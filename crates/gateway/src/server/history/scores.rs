@@ -32,18 +32,18 @@ pub(super) fn add_second(
 /// It waits for a measurement, because only then is `time_ms` known to be the fleet's time.
 pub(super) fn add_missed_commands(connection: &Connection, time_ms: u64) -> Result<()> {
     let mut query = connection.prepare_cached(
-        "SELECT time_ms, commanded_w, shortfall_w IS NOT NULL FROM power
+        "SELECT time_ms, commanded_w, shortfall_w IS NOT NULL, is_command_known IS 1 FROM power
             WHERE time_ms < ? AND time_ms >= ? ORDER BY time_ms DESC",
     )?;
     let mut rows = query.query([time_ms as i64, time_ms.saturating_sub(RETENTION_MS) as i64])?;
     let mut end_ms = time_ms as i64;
     while let Some(row) = rows.next()? {
-        let (row_ms, command_w, is_measured): (i64, i64, bool) = row.try_into()?;
-        if command_w != 0 {
-            if row_ms + 1000 < end_ms {
-                let end_ms = find_command_end(connection, row_ms..end_ms)?;
-                add_undelivered_command(connection, row_ms + 1000..end_ms, command_w)?;
-            }
+        let (row_ms, command_w, is_measured, is_known): (i64, i64, bool, bool) = row.try_into()?;
+        if command_w != 0 && row_ms + 1000 < end_ms {
+            let end_ms = find_command_end(connection, row_ms..end_ms)?;
+            add_undelivered_command(connection, row_ms + 1000..end_ms, command_w)?;
+        }
+        if command_w != 0 || is_known {
             end_ms = row_ms;
         }
         if is_measured {

@@ -71,7 +71,7 @@ fn score_counts_each_second_once_and_unmeasured_commands_as_undelivered() {
     );
     let lines = export_table(directory.path(), HistoryTable::Power);
     assert_eq!(lines.len(), 1 + 3_610);
-    assert_eq!(lines[3_600], "2027-01-15T08:59:59.000Z,1000,,,,,,");
+    assert_eq!(lines[3_600], "2027-01-15T08:59:59.000Z,1000,,,,,,,0");
     let reader = HistoryReader::new(directory.path());
     assert_eq!(reader.read_scores(2).unwrap()[0].score, Some(0.8));
     let samples = reader
@@ -99,8 +99,8 @@ fn file_without_ages_keeps_its_rows_and_stores_the_ages_of_new_ones() {
     assert_eq!(
         export_table(directory.path(), HistoryTable::Power)[1..],
         [
-            "2027-01-15T08:00:00.000Z,5,4,1,0,0,,",
-            "2027-01-15T08:00:01.000Z,5,5,0,,,300,4350",
+            "2027-01-15T08:00:00.000Z,5,4,1,0,0,,,",
+            "2027-01-15T08:00:01.000Z,5,5,0,,,300,4350,1",
         ]
     );
 }
@@ -182,6 +182,16 @@ fn command_counts_as_undelivered_while_the_gateway_is_down_or_cut_off() {
             range_s.map(|time_s| build_status(START_MS + 1000 * time_s, commanded_w, delivered_w)),
         )
     };
+    let build_minority_statuses = |unreachable_site_count| {
+        let mut records = build_statuses(3_500..3_900, 0, None);
+        for record in &mut records {
+            if let Record::Status(status) = record {
+                status.is_fresh = true;
+                status.unreachable_site_count = Some(unreachable_site_count);
+            }
+        }
+        records
+    };
     for (gap_records, expected) in [
         (vec![], [(Some(0.5), 100), (Some(0.25), 300)]),
         (
@@ -189,6 +199,14 @@ fn command_counts_as_undelivered_while_the_gateway_is_down_or_cut_off() {
             [(Some(0.5), 100), (Some(0.25), 300)],
         ),
         (vec![build_stop()], [(Some(0.5), 100), (Some(0.5), 100)]),
+        (
+            build_minority_statuses(1),
+            [(Some(0.5), 100), (Some(0.25), 300)],
+        ),
+        (
+            build_minority_statuses(0),
+            [(Some(1.0), 100), (Some(1.0), 300)],
+        ),
     ] {
         let directory = tempfile::tempdir().unwrap();
         let [before, after] =

@@ -74,3 +74,12 @@ fn restart_lists_a_stop_only_if_the_history_lacks_it() {
         assert_eq!(list_events(&mut view, 0), expected);
     }
 }
+
+#[test]
+fn returning_gateway_lists_a_stop_whose_preceding_release_it_has_missed() {
+    let mut view = build_view(4_000, Instant(0));
+    view.clock.0 = FleetTime(60_000);
+    view.restore_stop_order(Instant(0), build_order(1_000, true), true);
+    view.set_stop_order(Instant(0), Some(build_order(3_000, true)));
+    assert_eq!(list_events(&mut view, 0), [(3_000, Stopped)]);
+}
