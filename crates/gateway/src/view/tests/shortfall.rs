@@ -4,15 +4,24 @@ use super::*;
 
 const MEGAWATT: i64 = 1_000_000;
 
-/// Repeats `commands_mw`, 2 s each, for a minute to a fleet of 40 MW, and returns the status of every 100 ms from
-/// 10 s on. Each equal part of the fleet reports a command after one of `delays_ms`.
 fn run_commands(commands_mw: &[i64], delays_ms: &[u64], max_power_mw: i64) -> Vec<Status> {
+    run_periodic_commands(commands_mw, 2_000, delays_ms, max_power_mw)
+}
+
+/// Repeats `commands_mw`, `period_ms` each, for a minute to a fleet of 40 MW, and returns the status of every 100 ms from
+/// 10 s on. Each equal part of the fleet reports a command after one of `delays_ms`.
+fn run_periodic_commands(
+    commands_mw: &[i64],
+    period_ms: u64,
+    delays_ms: &[u64],
+    max_power_mw: i64,
+) -> Vec<Status> {
     let mut view = build_view(4_000, Instant(0));
     let get_command_w =
-        |time_ms: u64| MEGAWATT * commands_mw[time_ms as usize / 2_000 % commands_mw.len()];
+        |time_ms: u64| MEGAWATT * commands_mw[(time_ms / period_ms) as usize % commands_mw.len()];
     let statuses = (0..60_000).step_by(100).map(|time_ms: u64| {
         let now = Instant(time_ms * 1000);
-        if time_ms.is_multiple_of(2_000) {
+        if time_ms.is_multiple_of(period_ms) {
             set_power(&mut view, now, get_command_w(time_ms));
         }
         let powers_w = (delays_ms.iter()).map(|delay_ms| {
@@ -72,4 +81,20 @@ fn met_command_between_missed_ones_does_not_restart_the_alarm_timer() {
             "{commands_mw:?}"
         );
     }
+}
+
+fn has_alarm_with_fast_commands(max_power_mw: i64) -> bool {
+    let statuses = run_periodic_commands(&[2, 39, 4, 23, 1, 31], 300, &[300, 600], max_power_mw);
+    statuses.iter().any(|status| status.is_shortfall_persistent)
+}
+
+#[test]
+fn fast_commands_do_not_hide_a_fleet_that_falls_short() {
+    assert!(has_alarm_with_fast_commands(10));
+}
+
+#[test]
+#[should_panic(expected = "false alarm")]
+fn fast_commands_raise_no_alarm_in_a_healthy_fleet() {
+    assert!(!has_alarm_with_fast_commands(40), "false alarm");
 }
