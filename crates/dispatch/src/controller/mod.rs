@@ -262,7 +262,9 @@ impl Controller {
         self.device.set_drained(self.has_left());
         let uncontrolled_power = (self.device.get_uncontrolled_power(now))
             .filter(|power| request.is_permitted && (*power != 0.0 || self.device.is_stuck()));
-        let has_curve = request.is_permitted && uncontrolled_power.is_none();
+        let has_curve = request.is_permitted
+            && uncontrolled_power.is_none()
+            && !self.device.has_inherited_power();
         if let Some(level) = self.device.get_level_percent(now).filter(|_| has_curve) {
             self.device.set_offer_unit(unit.decode(1) as f64);
             if let Some(budget) = &budget {

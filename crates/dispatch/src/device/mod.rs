@@ -85,6 +85,8 @@ pub struct Device {
     is_stopped: bool,
     is_drained: bool,
     uncontrolled: Option<UncontrolledPower>,
+    /// The magnitude of the power when the battery became available, until it falls toward the setpoint of 0 W.
+    inherited_power: Option<f64>,
     freeze_detector: FreezeDetector,
 }
 
@@ -111,6 +113,7 @@ impl Device {
             is_stopped: false,
             is_drained: false,
             uncontrolled: None,
+            inherited_power: None,
             freeze_detector: FreezeDetector::default(),
         }
     }
@@ -230,6 +233,7 @@ impl Device {
             self.is_silent = now >= *self.failed_at.get_or_insert(now) + SILENCE_CONFIRMATION_TIME;
             return self.meter.cancel_poll();
         };
+        self.update_inherited_power(now, &reading);
         (self.failed_at, self.is_silent) = (None, false);
         match &mut self.charge_filter {
             Some(filter) => filter.handle_reading(now, reading, &self.nameplate),

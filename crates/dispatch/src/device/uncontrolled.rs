@@ -41,6 +41,23 @@ impl Device {
             .then(|| self.uncontrolled.map_or(0.0, |state| state.power))
     }
 
+    /// Whether the battery keeps a power that the site has not written. The site stays out of service meanwhile,
+    /// because an assignment near that power would hide an override.
+    pub(crate) fn has_inherited_power(&self) -> bool {
+        self.inherited_power.is_some()
+    }
+
+    /// Must precede the storing of `reading`.
+    pub(super) fn update_inherited_power(&mut self, now: Instant, reading: &BatteryReading) {
+        let magnitude = (reading.power.0 as f64).abs();
+        if self.get_level_percent(now).is_none() {
+            self.inherited_power = Some(magnitude);
+        }
+        let is_explained = self.is_idle_reading(reading) || self.is_stuck();
+        let margin = self.estimator.get_margin();
+        (self.inherited_power).take_if(|first| is_explained || magnitude < *first - margin);
+    }
+
     pub(super) fn update_uncontrolled_power(&mut self, now: Instant, reading: &BatteryReading) {
         if reading.is_operating && !self.is_drained {
             self.uncontrolled = None;

@@ -1,6 +1,8 @@
 //! Registers that freeze or are coarse, and setpoints that have no effect.
 
 use super::*;
+use crate::offer::{CENTER_KNOT, LaneUnit};
+use crate::{Controller, LeaseTiming, OfferRequest};
 use nexbridge_types::inverter::Cause;
 
 /// Returns a site without a profile that has learned its inverter's timing.
@@ -57,4 +59,33 @@ fn limit_within_a_deadband_is_lifted() {
     bench.set_share(0.9);
     let time_s = bench.measure_response(60.0, 0.9, 0.005);
     assert!(time_s < 30.0, "{time_s} s");
+}
+
+#[test]
+fn battery_that_is_overridden_from_the_start_never_enters_service() {
+    let mut controller = Controller::new(build_parameters(Inverter::IDEAL, 1).nameplate);
+    controller.handle_setpoint(Instant(0));
+    let mut center_w = 0;
+    for step in 20..36 {
+        let now = Instant(step * 500_000);
+        let reading = BatteryReading {
+            power: Power(if step == 20 { 500_000 } else { 700_000 }),
+            discharged_energy: Energy(100 * step as i64),
+            ..BatteryReading::default()
+        };
+        controller.handle_reading(now, Some(reading));
+        let request = OfferRequest {
+            unit: LaneUnit { exponent: 0 },
+            timing: LeaseTiming::new(Duration::from_secs(1), Duration::ZERO),
+            started_at: now,
+            continuity_until: now,
+            is_permitted: true,
+        };
+        let offer = controller.build_offer(now, request, Power::ZERO);
+        controller.poll_write(now, Power::ZERO);
+        assert!(!offer.is_in_service(), "step {step}");
+        center_w = offer.lanes[CENTER_KNOT];
+    }
+    assert!(controller.get_device().is_stuck());
+    assert_eq!(center_w, 700_000);
 }
