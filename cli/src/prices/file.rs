@@ -89,19 +89,24 @@ pub fn read_price_file(
         Ok(row.get_text("start_time").to_owned())
     })?;
     let conventions = Conventions::from_texts(&texts);
+    let parse_start = |text: &str| StartTime::parse_with_format(text, zone, conventions);
+    let starts = Vec::from_iter(texts.iter().filter_map(|text| parse_start(text).ok()));
+    let steps = (starts.windows(2)).map(|pair| pair[1].earlier.cmp(&pair[0].earlier) as i64);
+    let is_descending = steps.sum::<i64>() < 0;
     let mut rows = BTreeMap::new();
     let mut previous_time = None;
     read_columns(path, COLUMNS, MAX_ROW_COUNT, |row| {
         let energy_price = parse_price_cell(row, PriceKind::Energy)?;
         let throughput_price = parse_price_cell(row, PriceKind::Throughput)?;
-        let start = StartTime::parse_with_format(row.get_text("start_time"), zone, conventions)
+        let start = parse_start(row.get_text("start_time"))
             .map_err(|reason| row.reject_value("start_time", reason))?;
         // A list in local time has the repeated hour twice, in order.
-        let time = if previous_time >= Some(start.earlier) {
-            start.later
+        let is_later = if is_descending {
+            previous_time.is_none_or(|time| time > start.later)
         } else {
-            start.earlier
+            previous_time >= Some(start.earlier)
         };
+        let time = if is_later { start.later } else { start.earlier };
         previous_time = Some(time);
         let change = PriceChange {
             first_interval: schedule.get_first_interval_from(time),
@@ -177,6 +182,27 @@ mod tests {
                 "{text}"
             );
         }
+    }
+
+    #[test]
+    fn newest_first_list_has_the_repeated_hour_twice() {
+        for later_price in [5, 6] {
+            let text = format!(
+                "start_time,price_per_mwh\n2027-10-31 03:00,7\n2027-10-31 02:00,{later_price}\n2027-10-31 02:00,5\n2027-10-31 01:00,4\n"
+            );
+            let expected = vec![
+                (0, Some(5_000)),
+                (4, Some(later_price * 1_000)),
+                (8, Some(7_000)),
+            ];
+            assert_eq!(read_changes(&text, true), Ok(expected));
+        }
+    }
+
+    #[test]
+    fn first_of_two_tables_is_not_skipped() {
+        let text = "start_time,price_per_mwh\n2027-10-31T00:00Z,45\n\nstart_time,price_per_mwh,throughput_price_per_mwh\n2027-10-31T01:00Z,50,1\n";
+        assert!(read_changes(text, false).unwrap_err().contains("line 4"));
     }
 
     #[test]

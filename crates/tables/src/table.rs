@@ -117,8 +117,11 @@ impl<'a> Table<'a> {
                         decimal_marks: OnceCell::new(),
                     });
                     candidates.sort_by_key(|table| {
-                        [columns.required, columns.optional]
-                            .map(|names| table.list_missing(names).len())
+                        let [required_count, optional_count] = [columns.required, columns.optional]
+                            .map(|names| table.list_missing(names).len());
+                        // A title may have a required name. A line with an optional one too starts a table.
+                        let is_table = optional_count < columns.optional.len();
+                        (required_count, !is_table, table.header_line, optional_count)
                     });
                     candidates.truncate(1);
                 }
