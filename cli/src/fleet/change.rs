@@ -154,11 +154,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Operator(command) => run_operator_command(command),
         Command::Publish(connection) => {
             let mut authority = Authority::open(&FleetDirectory::new(&connection.fleet))?;
-            let client = connection.create_client()?;
-            if let Some(fleet_time) = check_gateway_revisions(&authority, &client)? {
-                correct_revision_time(&mut authority, fleet_time)?;
-            }
-            publish_updates(&authority, &client, &connection)
+            publish_signed_revisions(&mut authority, &connection)
         }
         Command::Export { directory, id } => {
             export_node_manifest(&Authority::open(&directory.open()?)?, id)
@@ -230,12 +226,12 @@ pub fn commit_change(change: Change, options: &ChangeOptions) -> Result<()> {
     let client = (!options.no_publish)
         .then(|| options.connection.create_client())
         .transpose()?;
-    let fleet_time = match &client {
+    let state = match &client {
         Some(client) => check_gateway_revisions(&authority, client)?,
         None => None,
     };
-    let update = match fleet_time {
-        Some(time) => authority.commit_change_at(&change, time)?,
+    let update = match state {
+        Some(state) => authority.commit_change_at(&change, state.fleet_time)?,
         None => authority.commit_change(&change)?,
     };
     println!(
@@ -251,18 +247,29 @@ pub fn commit_change(change: Change, options: &ChangeOptions) -> Result<()> {
     {
         export_node_manifest(&authority, id)?;
     }
+    if let Some(state) = state {
+        correct_revision_time(&mut authority, state)?;
+    }
     match client {
         Some(client) => publish_updates(&authority, &client, &options.connection),
         None => Ok(()),
     }
 }
 
+/// What the gateways report before a publication.
+#[derive(Clone, Copy)]
+struct PublicationState {
+    fleet_time: FleetTime,
+    /// The newest that any of them has.
+    revision: u64,
+}
+
 /// Fails if a gateway has a revision that `authority` lacks, whose number must not be signed again.
-/// Returns the fleet time, if a gateway of the fleet answers.
+/// Returns `None` if no gateway of the fleet answers.
 fn check_gateway_revisions(
     authority: &Authority,
     client: &GatewayClient,
-) -> Result<Option<FleetTime>> {
+) -> Result<Option<PublicationState>> {
     let parameters = &authority.get_manifest().parameters;
     let statuses: Vec<_> = (client.fetch_all_statuses().into_iter().flatten())
         .filter(|status| status.fleet_id == hex::encode(parameters.fleet_id))
@@ -277,25 +284,55 @@ fn check_gateway_revisions(
             parameters.revision
         );
     }
-    Ok(Status::select_best(&statuses).map(|(_, status)| FleetTime(status.fleet_time_ms)))
+    let revision = statuses.iter().map(|status| status.manifest_revision).max();
+    Ok(Status::select_best(&statuses)
+        .zip(revision)
+        .map(|((_, status), revision)| PublicationState {
+            fleet_time: FleetTime(status.fleet_time_ms),
+            revision,
+        }))
 }
 
-/// Signs an empty revision at `fleet_time` if the newest one would apply only in a later interval.
-fn correct_revision_time(authority: &mut Authority, fleet_time: FleetTime) -> Result<()> {
+/// Signs an empty revision at the fleet time if the newest one would apply only in a later interval, or if
+/// an unpublished forced removal is dated in another interval. The close pays its member up to that time.
+fn correct_revision_time(authority: &mut Authority, state: PublicationState) -> Result<()> {
     let manifest = authority.get_manifest();
     let (schedule, revision) = (
         Schedule::new(&manifest.parameters),
         manifest.parameters.revision,
     );
-    let interval = schedule.get_interval(FleetTime(fleet_time.0 + MAX_STATUS_AGE_MS));
-    if manifest.find_revision_before(schedule.get_end_time(interval)) < revision {
-        authority.commit_change_at(&Change::CorrectTime, fleet_time)?;
+    let latest_interval = schedule.get_interval(FleetTime(state.fleet_time.0 + MAX_STATUS_AGE_MS));
+    let current_intervals = schedule.get_interval(state.fleet_time)..=latest_interval;
+    let has_misdated_removal = manifest
+        .iterate_forced_removals()
+        .any(|(_, removal_revision)| {
+            removal_revision > state.revision
+                && (manifest.find_publication_time(removal_revision))
+                    .is_none_or(|time| !current_intervals.contains(&schedule.get_interval(time)))
+        });
+    if has_misdated_removal
+        || manifest.find_revision_before(schedule.get_end_time(latest_interval)) < revision
+    {
+        let first_revision = state.revision + 1;
+        authority.commit_change_at(&Change::CorrectTime { first_revision }, state.fleet_time)?;
         println!(
-            "Signed revision {} at the fleet time, because revision {revision} is dated in the future.",
+            "Signed revision {} at the fleet time, because an earlier one is dated in another interval.",
             revision + 1
         );
     }
     Ok(())
+}
+
+/// Publishes revisions that an earlier command has signed.
+pub fn publish_signed_revisions(
+    authority: &mut Authority,
+    connection: &ConnectionArguments,
+) -> Result<()> {
+    let client = connection.create_client()?;
+    if let Some(state) = check_gateway_revisions(authority, &client)? {
+        correct_revision_time(authority, state)?;
+    }
+    publish_updates(authority, &client, connection)
 }
 
 fn export_node_manifest(authority: &Authority, id: NodeId) -> Result<()> {
@@ -307,7 +344,7 @@ fn export_node_manifest(authority: &Authority, id: NodeId) -> Result<()> {
 }
 
 /// One gateway suffices, because the others receive the updates over the mesh.
-pub fn publish_updates(
+fn publish_updates(
     authority: &Authority,
     client: &GatewayClient,
     connection: &ConnectionArguments,

@@ -26,18 +26,14 @@ pub struct Arguments {
 
 /// Can be interrupted and repeated at any point.
 pub fn run(Arguments { id, force, options }: Arguments) -> Result<()> {
-    let authority = Authority::open(&FleetDirectory::new(&options.connection.fleet))?;
+    let mut authority = Authority::open(&FleetDirectory::new(&options.connection.fleet))?;
     let manifest = authority.get_manifest();
     let member = manifest.find_member(id);
     let is_retiring = member.is_some_and(|member| member.is_retiring);
     let is_removed = member.is_none() && manifest.list_signing_keys(id).next().is_some();
     let parameters = manifest.parameters.clone();
     if (is_removed || is_retiring && !force) && !options.no_publish {
-        super::change::publish_updates(
-            &authority,
-            &options.connection.create_client()?,
-            &options.connection,
-        )?;
+        super::change::publish_signed_revisions(&mut authority, &options.connection)?;
     }
     // Other changes must not wait for this one.
     drop(authority);

@@ -26,8 +26,11 @@ pub enum Change {
     RemoveOperator(SignerKey),
     /// Ends the settlement period with the current interval.
     EndPeriod,
-    /// Changes nothing. Its time bounds that of all earlier revisions, which corrects a fast clock.
-    CorrectTime,
+    /// Changes nothing. It dates the publication of the revisions from `first_revision` on, and its time
+    /// bounds that of all earlier revisions, which corrects a fast clock.
+    CorrectTime {
+        first_revision: u64,
+    },
     SetWaiver {
         gateway: NodeId,
         is_waived: bool,
@@ -47,6 +50,7 @@ impl Change {
             Self::StartLogGeneration => RevisionKind::LogRebuild,
             Self::Upgrade { .. } => RevisionKind::Upgrade,
             Self::CompleteRetirement(_) => RevisionKind::CompletedRetirement,
+            &Self::CorrectTime { first_revision } => RevisionKind::Publication { first_revision },
             _ => RevisionKind::Other,
         }
     }
@@ -149,7 +153,7 @@ impl Change {
                 );
                 *waived ^= bit;
             }
-            Self::CorrectTime => {}
+            Self::CorrectTime { .. } => {}
             Self::StartLogGeneration => new.parameters.log_generation += 1,
             &Self::Upgrade {
                 throughput_price_micros_per_kwh,

@@ -1,11 +1,11 @@
 //! The public keys that an auditor trusts: those of a manifest.
 
-use nexbridge_settlement::{Certified, FleetId, GatewayKeys, Header, Schedule};
+use nexbridge_settlement::{Certified, FleetId, GatewayKeys, Header, Interval, Schedule};
 use nexbridge_types::keys::SignerKey;
-use nexbridge_types::manifest::RevisionKind;
 use nexbridge_types::signed::Signable;
 use nexbridge_types::{FleetParameters, Manifest, Member, NodeId, NodeManifest, Signed};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 pub struct FleetKeys {
     pub fleet_id: FleetId,
@@ -14,27 +14,35 @@ pub struct FleetKeys {
     pub keys: BTreeMap<NodeId, Vec<SignerKey>>,
     /// They were removed, and the manifest does not record that they filed a final receipt.
     pub(crate) forcibly_removed_sites: BTreeSet<NodeId>,
+    /// The intervals in which each site can have filed receipts, as far as the manifest dates that.
+    membership_intervals: BTreeMap<NodeId, RangeInclusive<Interval>>,
     gateway_history: Vec<GatewayKeys>,
+}
+
+fn compute_membership_intervals(manifest: &Manifest, member: &Member) -> RangeInclusive<Interval> {
+    let schedule = Schedule::new(&manifest.parameters);
+    let find_interval =
+        |revision| Some(schedule.get_interval(manifest.find_publication_time(revision)?));
+    let is_removed = manifest.find_member(member.id).is_none();
+    let last_entry = (manifest.former_members.iter())
+        .rfind(|former| is_removed && former.member.id == member.id);
+    // No receipt covers the interval of the removal, which has not ended by then.
+    let removal_interval = last_entry.and_then(|former| find_interval(former.last_revision + 1));
+    find_interval(member.get_first_revision()).unwrap_or(0)
+        ..=removal_interval.map_or(Interval::MAX, |interval| interval.saturating_sub(1))
 }
 
 impl FleetKeys {
     pub fn from_manifest(manifest: &Manifest) -> Self {
         let former = manifest.former_members.iter().map(|former| &former.member);
-        let last_entries = BTreeMap::from_iter(
-            manifest
-                .former_members
-                .iter()
-                .map(|former| (former.member.id, former.last_revision + 1)),
-        );
-        let retirement_revisions: BTreeSet<_> = (manifest.revisions.iter())
-            .filter(|record| record.kind == RevisionKind::CompletedRetirement)
-            .map(|record| record.revision)
-            .collect();
-        let removed = last_entries.into_iter().filter(|(id, revision)| {
-            manifest.find_member(*id).is_none() && !retirement_revisions.contains(revision)
-        });
         Self {
-            forcibly_removed_sites: removed.map(|(id, _)| id).collect(),
+            forcibly_removed_sites: manifest
+                .iterate_forced_removals()
+                .map(|(id, _)| id)
+                .collect(),
+            membership_intervals: (manifest.members.iter().chain(former.clone()))
+                .map(|member| (member.id, compute_membership_intervals(manifest, member)))
+                .collect(),
             gateway_history: GatewayKeys::list_history(manifest),
             ..Self::new(&manifest.parameters, manifest.members.iter().chain(former))
         }
@@ -56,8 +64,19 @@ impl FleetKeys {
             schedule: Schedule::new(parameters),
             keys,
             forcibly_removed_sites: BTreeSet::new(),
+            membership_intervals: BTreeMap::new(),
             gateway_history: vec![GatewayKeys::new(parameters)],
         }
+    }
+
+    /// Whether `site` was added after `intervals` or removed before them.
+    pub fn is_outside_membership(
+        &self,
+        site: NodeId,
+        intervals: &RangeInclusive<Interval>,
+    ) -> bool {
+        (self.membership_intervals.get(&site))
+            .is_some_and(|own| own.start() > intervals.end() || own.end() < intervals.start())
     }
 
     pub fn get_keys(&self, id: NodeId) -> &[SignerKey] {

@@ -194,6 +194,10 @@ pub enum RevisionKind {
     Upgrade,
     /// It removes a site whose final receipt the gateways have acknowledged.
     CompletedRetirement,
+    /// It changes nothing. The gateways lacked the revisions from `first_revision` on until its time.
+    Publication {
+        first_revision: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -266,9 +270,35 @@ impl Manifest {
         (self.revisions.first()).map_or(self.parameters.revision, |first| first.revision - 1)
     }
 
-    pub fn find_revision_time(&self, revision: u64) -> Option<FleetTime> {
+    fn find_revision_record(&self, revision: u64) -> Option<&RevisionRecord> {
         let index = (self.revisions).binary_search_by_key(&revision, |record| record.revision);
-        Some(self.revisions[index.ok()?].time)
+        Some(&self.revisions[index.ok()?])
+    }
+
+    pub fn find_revision_time(&self, revision: u64) -> Option<FleetTime> {
+        Some(self.find_revision_record(revision)?.time)
+    }
+
+    /// Returns when `revision` reached the gateways, as far as the authority has recorded that.
+    pub fn find_publication_time(&self, revision: u64) -> Option<FleetTime> {
+        let publication = self.revisions.iter().rfind(|record| {
+            matches!(record.kind, RevisionKind::Publication { first_revision }
+                if (first_revision..record.revision).contains(&revision))
+        });
+        (publication.map(|record| record.time)).or_else(|| self.find_revision_time(revision))
+    }
+
+    /// Yields each removed site with the revision of its removal, unless that records a final receipt.
+    pub fn iterate_forced_removals(&self) -> impl Iterator<Item = (NodeId, u64)> {
+        let last_entries = BTreeMap::from_iter(
+            (self.former_members.iter()).map(|former| (former.member.id, former.last_revision + 1)),
+        );
+        last_entries.into_iter().filter(|&(id, revision)| {
+            !id.is_gateway()
+                && self.find_member(id).is_none()
+                && (self.find_revision_record(revision))
+                    .is_none_or(|record| record.kind != RevisionKind::CompletedRetirement)
+        })
     }
 
     pub fn find_newest_revision(&self, kind: RevisionKind) -> Option<u64> {

@@ -5,7 +5,7 @@ use crate::harness::{TestFleet, assert_contains, wait_until};
 use nexbridge_fleet::authority::Authority;
 use nexbridge_fleet::change::Change;
 use nexbridge_fleet::read_manifest;
-use nexbridge_types::FleetTime;
+use nexbridge_types::{FleetTime, NodeId};
 use std::fs;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -70,6 +70,13 @@ fn close_pays_what_the_meters_show() {
     });
     fleet.run("fleet down");
     assert_eq!(fleet.close_month("--period 0 all").0, close.0);
+    let verify = "ledger verify --manifest fleet/fleet.manifest --interval 1000";
+    for (name, is_problem) in [("site-5.csv", false), ("site-4.csv", true)] {
+        fs::write(fleet.get_path(name), "").unwrap();
+        let output =
+            fleet.run_expecting(&format!("{verify} {name}"), if is_problem { 1 } else { 2 });
+        assert_eq!(output.contains("it has no records"), is_problem, "{output}");
+    }
     fleet.sign_statements("some", &[0, 3, 4, RETIRED_SITE]);
     fs::write(fleet.get_path("some/Thumbs.db"), [0xd0, 0xcf, 0x11, 0xe0]).unwrap();
     let partial = fleet.close_month("--period 0 some");
@@ -116,4 +123,29 @@ fn period_end_from_a_fast_clock_applies_at_its_publication() {
             .fetch_periods()
             .is_ok_and(|headers| headers.iter().any(|header| header.value.is_period_end))
     });
+}
+
+#[test]
+fn forced_removal_is_dated_by_its_publication() {
+    let fleet = TestFleet::create(8, "--gateways 1");
+    fleet.run("fleet up");
+    fleet.wait_for_sites(8);
+    let read_time_ms = || UNIX_EPOCH.elapsed().unwrap().as_millis() as i64;
+    let open_authority = || Authority::open(&fleet.get_directory()).unwrap();
+    for (site, command) in [
+        (7, "fleet end-period"),
+        (6, "fleet publish"),
+        (5, "fleet retire 5 --force"),
+    ] {
+        let start_ms = read_time_ms();
+        let time = FleetTime((start_ms + 3_600_000) as u64);
+        let update = open_authority().commit_change_at(&Change::Retire(NodeId(site)), time);
+        fleet.run(command);
+        let revision = update.unwrap().parameters.revision;
+        let time = open_authority()
+            .get_manifest()
+            .find_publication_time(revision);
+        let error_ms = time.unwrap().0 as i64 - start_ms;
+        assert!(error_ms.abs() < 300_000, "{command}: error_ms = {error_ms}");
+    }
 }

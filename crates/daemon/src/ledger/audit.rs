@@ -10,6 +10,7 @@ use nexbridge_ledger::verify::Audit;
 use nexbridge_ledger::{ErrorKind, Findings, FleetKeys, LedgerError, LedgerReader, Selection, v1};
 use nexbridge_node::read_wall_clock;
 use nexbridge_settlement::MAX_RECEIPT_INTERVAL_COUNT;
+use nexbridge_types::NodeId;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
@@ -49,6 +50,12 @@ pub fn write_keys(arguments: &KeysArguments, mut output: impl Write) -> Result<(
     Ok(())
 }
 
+/// An empty export has no row that names its site.
+fn parse_site_name(path: &Path) -> Option<NodeId> {
+    let stem = path.file_stem()?.to_str()?;
+    stem.strip_prefix("site-").unwrap_or(stem).parse().ok()
+}
+
 /// Returns the number of problems.
 pub fn verify_ledgers(arguments: &VerifyArguments, mut output: impl Write) -> Result<usize> {
     let keys = read_keys(&arguments.manifest)?;
@@ -73,7 +80,11 @@ pub fn verify_ledgers(arguments: &VerifyArguments, mut output: impl Write) -> Re
         {
             Some(ExportedRecords::V1(rows)) => v1_audit.add_rows(rows),
             Some(ExportedRecords::V2(rows)) if rows.is_empty() => {
-                return Ok(Some("it has no records"));
+                let is_expected = parse_site_name(path)
+                    .is_some_and(|site| keys.is_outside_membership(site, &intervals));
+                return Ok((!is_expected).then_some(
+                    "it has no records; if its site was no member in this time, name it site-ID with the same extension",
+                ));
             }
             Some(ExportedRecords::V2(rows)) => audit.add_rows(rows),
             None => {

@@ -15,8 +15,8 @@ pub(super) struct RemainingEnergy {
 }
 
 /// Returns the value of the `spans` from `first_interval` to the end of the period, without any share.
-/// The membership ends with the interval in which `removal_revision` was signed, but not before the one
-/// after its last receipt, because the revision may have been published later.
+/// The membership ends with the interval in which `removal_revision` was published, and not before the
+/// one after its last receipt.
 pub(super) fn sum_unfiled_energy(
     terms: &PeriodTerms,
     evidence: &Evidence,
@@ -26,7 +26,7 @@ pub(super) fn sum_unfiled_energy(
 ) -> Result<RemainingEnergy, Defect> {
     let site = terms.enrollment.site;
     let schedule = Schedule::new(&terms.manifest.parameters);
-    let removal_time = terms.manifest.find_revision_time(removal_revision);
+    let removal_time = terms.manifest.find_publication_time(removal_revision);
     let removal_interval = removal_time
         .map_or(Interval::MAX, |time| schedule.get_interval(time))
         .max(evidence.get_next_interval(site));

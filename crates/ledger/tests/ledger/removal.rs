@@ -15,7 +15,7 @@ use nexbridge_ledger::verify::Audit;
 use nexbridge_ledger::{Cents, FleetKeys};
 use nexbridge_settlement::Schedule;
 use nexbridge_types::NodeId;
-use nexbridge_types::manifest::RevisionKind;
+use nexbridge_types::manifest::{RevisionKind, RevisionRecord};
 use std::fs;
 use std::path::PathBuf;
 
@@ -87,6 +87,30 @@ fn removal_that_is_published_late_applies_after_the_last_receipt() {
         &close_with_gateways(&books, &paths, 0, &build_options()),
         &[6800, -3400, -3400],
     );
+}
+
+#[test]
+fn unreported_energy_counts_until_the_publication_of_the_removal() {
+    // 100 kWh at 0.70 + 0.02 in interval 2, and 100 kWh at 1.00 + 0.02 in interval 3.
+    for (signed_interval, published_interval, expected_cents) in
+        [(1, 3, [11_600, -5800, -5800]), (9, 2, [4800, -2400, -2400])]
+    {
+        let mut books = build_books_with_removed_site(2, false);
+        let manifest = &mut books.fleet.manifest;
+        let schedule = Schedule::new(&manifest.parameters);
+        manifest.revisions[0].time = schedule.get_start_time(signed_interval);
+        manifest.parameters.revision = 3;
+        manifest.revisions.push(RevisionRecord {
+            revision: 3,
+            time: schedule.get_start_time(published_interval),
+            kind: RevisionKind::Publication { first_revision: 2 },
+        });
+        let paths = write_unfiled_statement(&books, &[2, 3], UnfiledDetail::PerInterval);
+        assert_final(
+            &close_with_gateways(&books, &paths, 0, &build_options()),
+            &expected_cents,
+        );
+    }
 }
 
 fn list_audit_problems(books: &Books) -> Vec<String> {
