@@ -22,5 +22,8 @@ Tests: `site_without_an_old_record_in_the_upgrade_month_states_that`,
 
 ## Cost
 
-A manifest that 0.2.0 has upgraded has no trace of it, and neither has the log. There, the close learns of the upgrade
-only from a member's file.
+A manifest that 0.2.0 has upgraded does not name the upgrade, and neither does the log. But that upgrade is an undated
+revision that changes no member, and precedes the weights of the first header. If there is such a revision, the first month
+needs the members' files (`month_that_release_0_2_0_has_upgraded_needs_the_statements_too`). A fleet that 0.2.0 created
+looks the same if it changed an operator key before its first start. It needs the files once, or one of them and `--final`
+(`files_show_that_an_undated_revision_before_the_first_start_was_no_upgrade`).

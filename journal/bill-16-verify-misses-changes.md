@@ -25,5 +25,9 @@ Tests: `weight_that_the_gateways_have_not_signed_is_named`,
 
 ## Cost
 
-A site that is still down is reported for a past selection. The close itself cannot check a weight: it sees one sum per
-member, in which a wrong weight equals a wrong meter reading.
+A site that is still down is reported for a past selection. The close sees one sum per member, in which a wrong weight equals a
+wrong meter reading. So each statement now carries the lowest and highest weight of its period, and the period's opening and
+the member's file disclose them. The close calls a member with another weight `disputed`
+(`close_names_a_member_that_has_used_a_wrong_weight`). That takes up to 11 bytes per receipt. It finds an edited ledger. A
+patched program can state the right weight and use a wrong one, which gains no more than a false meter reading, and which
+`ledger verify` finds.

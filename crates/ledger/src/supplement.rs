@@ -6,7 +6,8 @@ use crate::migration::MigrationState;
 use crate::receipts::OpenedEntry;
 use crate::v1::{LinkEnd, MonthlyStatement};
 use nexbridge_settlement::{
-    Acknowledgement, Certified, Header, Interval, LinkRecord, Opening, Registers,
+    Acknowledgement, Certified, Header, Interval, LinkRecord, Opening, Period, Registers,
+    merge_weight_ranges,
 };
 use nexbridge_types::{FleetTime, Signed};
 use serde::{Deserialize, Serialize};
@@ -58,6 +59,8 @@ pub struct Supplement {
     pub pending_headers: Vec<Certified<Header>>,
     /// The newest saved record with each neighbor, signed by that neighbor. It exposes an outdated statement.
     pub link_records: Vec<Signed<LinkRecord>>,
+    /// The lowest and the highest weight in the saved receipts of each period.
+    pub weights_kwh: BTreeMap<Period, [u32; 2]>,
 }
 
 /// How finely a statement divides the energy that the site has not filed.
@@ -112,6 +115,7 @@ impl Supplement {
                 .map_or(Vec::new(), |entry| entry.headers),
             end,
             link_records: list_newest_link_records(entries),
+            weights_kwh: list_weight_ranges(entries),
         })
     }
 }
@@ -174,4 +178,17 @@ fn list_newest_link_records(entries: &[OpenedEntry]) -> Vec<Signed<LinkRecord>> 
         records.extend(matched.map(|(_, record)| record));
     }
     records.into_values().collect()
+}
+
+fn list_weight_ranges(entries: &[OpenedEntry]) -> BTreeMap<Period, [u32; 2]> {
+    let mut ranges = BTreeMap::new();
+    for opened in entries {
+        if let Some(acknowledgement) = &opened.entry.acknowledgement
+            && let Some(range) = opened.statement.period_weights_kwh
+        {
+            let merged = ranges.entry(acknowledgement.value.period).or_insert(range);
+            *merged = merge_weight_ranges(*merged, range);
+        }
+    }
+    ranges
 }

@@ -33,7 +33,7 @@ pub use receipt::{LinkCommitment, LinkRecord, MAX_RECEIPT_INTERVAL_COUNT, Receip
 pub use schedule::Schedule;
 pub use site::SiteSettlement;
 use statement::StatementRoot;
-pub use statement::{RecordSecret, SealedStatement, Statement, StatementKey};
+pub use statement::{RecordSecret, SealedStatement, Statement, StatementKey, merge_weight_ranges};
 
 /// The index of a settlement interval, from 0.
 pub type Interval = u32;

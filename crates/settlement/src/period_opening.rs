@@ -18,6 +18,8 @@ pub struct PeriodOpening {
     pub next_interval: Interval,
     /// Opens the sum of `Receipt::sum_commitments` over the site's receipts of `period`.
     pub opening: Opening,
+    /// As in the last of those statements. Release 0.2.0 encoded no byte for it.
+    pub weights_kwh: Option<[u32; 2]>,
 }
 
 impl Signable for PeriodOpening {
@@ -56,7 +58,8 @@ impl SealedPeriodOpening {
     pub fn open(&self, treasurer_secret: &SecretKey) -> Option<PeriodOpening> {
         let secret = treasurer_secret.derive_signing_key().to_scalar_bytes();
         let cipher = ChaChaBox::new(&self.ephemeral_key.into(), &secret.into());
-        decode(&(cipher.decrypt(&Default::default(), &*self.ciphertext)).ok()?)
+        let bytes = (cipher.decrypt(&Default::default(), &*self.ciphertext)).ok()?;
+        decode(&bytes).or_else(|| decode(&[bytes, encode(&None::<[u32; 2]>)].concat()))
     }
 }
 
@@ -73,6 +76,7 @@ mod tests {
             period: Period::MAX,
             next_interval: Interval::MAX,
             opening: Opening::new(Default::default(), &[4; 16]),
+            weights_kwh: Some([u32::MAX; 2]),
         };
         let treasurer_key = treasurer.derive_public_keys().signing;
         let sealed = opening.seal(&treasurer_key, [5; 32]).unwrap();

@@ -56,6 +56,8 @@ pub struct Statement {
     pub residual: RecordSecret,
     /// Opens the sum of the period's receipts up to this one. `None` if the site has lost an earlier one.
     pub period_total: Option<Opening>,
+    /// The lowest and the highest `weight_kwh` of the same receipts, without the opening receipt.
+    pub period_weights_kwh: Option<[u32; 2]>,
     /// The key of the preceding statement.
     pub previous_key: StatementKey,
 }
@@ -87,6 +89,11 @@ pub struct SealedStatement {
     /// Random, because a counter would repeat after a rollback.
     pub salt: [u8; 16],
     pub ciphertext: Vec<u8>,
+}
+
+/// Returns the smallest range that contains both.
+pub fn merge_weight_ranges(first: [u32; 2], second: [u32; 2]) -> [u32; 2] {
+    [first[0].min(second[0]), first[1].max(second[1])]
 }
 
 impl Statement {

@@ -58,6 +58,7 @@ pub(crate) fn decode_statement(bytes: &[u8]) -> Option<crate::Statement> {
     let old: Statement = decode(bytes)?;
     Some(crate::Statement {
         weight_kwh: old.weight_kwh,
+        period_weights_kwh: (!old.metered.is_empty()).then_some([old.weight_kwh; 2]),
         metered: old.metered,
         estimated_intervals: 0,
         last_sample: old.last_sample.into(),

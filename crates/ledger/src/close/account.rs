@@ -78,7 +78,7 @@ pub(super) struct PeriodTerms<'a> {
     pub header: &'a Header,
     pub weight_kwh: u64,
     pub migrated_part: Option<&'a MigratedPart<'a>>,
-    /// Whether the treasurer has audited the member, so that its rating does not limit it.
+    /// Whether the treasurer has audited the member, so that neither its rating nor its weight is checked.
     pub is_accepted: bool,
 }
 
@@ -107,6 +107,12 @@ impl PeriodTerms<'_> {
         (claim.header).map_or(self.header.totals.first_interval, |header| {
             header.interval + 1
         })
+    }
+
+    fn find_wrong_weight(&self, claims: &[Claim]) -> Option<u32> {
+        let mut weights_kwh = claims.iter().flat_map(|claim| claim.weights_kwh).flatten();
+        weights_kwh
+            .find(|weight_kwh| !self.is_accepted && u64::from(*weight_kwh) != self.weight_kwh)
     }
 
     fn find_migrated_amounts(&self, evidence: &Evidence) -> Result<[Amount; 2], Defect> {
@@ -244,9 +250,9 @@ impl Account {
             (Disclosure::Absent, _) => Some(Defect::Missing),
             (Disclosure::Contradicted, _) => Some(Defect::Contradicted),
             (Disclosure::Opened, Err(defect)) => Some(defect),
-            (Disclosure::Opened, Ok(_)) => {
-                (!is_within_rating(terms, opened, stated_share)).then_some(Defect::BeyondRating)
-            }
+            (Disclosure::Opened, Ok(_)) => (!is_within_rating(terms, opened, stated_share))
+                .then_some(Defect::BeyondRating)
+                .or(terms.find_wrong_weight(&claims).map(Defect::WrongWeight)),
         };
         let Some(defect) = rejection.or(remaining.err()) else {
             self.position += opened.into_iter().sum::<Amount>() - (whole_share - stated_share);

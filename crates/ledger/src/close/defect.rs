@@ -40,6 +40,10 @@ pub(super) enum Defect {
         "states other records of release 0.1.0 than a neighbor, and no opening receipt confirms them; it must sign its newest ledger with this release"
     )]
     UnconfirmedV1Records,
+    #[error(
+        "has computed its position with a weight of {0} kWh, which is not its enrolled one; --accept pays it anyway"
+    )]
+    WrongWeight(u32),
     #[error("states an amount that is not the sum of its receipts")]
     Contradicted,
     #[error("claims more than its rating allows in this time, so its amount is withheld")]
@@ -58,9 +62,10 @@ impl Defect {
             | Self::UndividedEnergy
             | Self::UnverifiedPrice => Status::Provisional,
             Self::Missing | Self::MissingV1Records => Status::Missing,
-            Self::LinkMismatch | Self::UnconfirmedV1Records | Self::Contradicted => {
-                Status::Disputed
-            }
+            Self::LinkMismatch
+            | Self::UnconfirmedV1Records
+            | Self::WrongWeight(_)
+            | Self::Contradicted => Status::Disputed,
             Self::BeyondRating | Self::WithheldOnRequest => Status::Withheld,
         }
     }

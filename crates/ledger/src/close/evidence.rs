@@ -37,6 +37,8 @@ pub(super) struct Claim {
     pub is_final: bool,
     /// The weight that the gateways have signed for the interval after `header`.
     pub next_weight_kwh: u32,
+    /// The lowest and the highest weight with which the member has computed `net`, if it states them.
+    pub weights_kwh: Option<[u32; 2]>,
     /// The gateways' commitment to `net`, if there is a receipt.
     pub period_sum: Option<Commitment>,
     /// Only in a file of release 0.2.0.
@@ -44,6 +46,7 @@ pub(super) struct Claim {
 }
 
 pub(super) enum Item {
+    Signer(NodeId),
     Supplement(NodeId, Box<Supplement>),
     Claim(NodeId, Period, Box<Claim>),
     V1Statement(MonthlyStatement),
@@ -67,6 +70,8 @@ pub struct Evidence<'a> {
     link_records: BTreeMap<NodeId, Vec<Signed<LinkRecord>>>,
     pub(super) v1_statements: BTreeMap<NodeId, MonthlyStatement>,
     pub(super) migrations: BTreeMap<NodeId, MigrationStatement>,
+    /// The members that have a valid file, other than one of release 0.1.0.
+    pub(super) signers: BTreeSet<NodeId>,
     pub(super) has_supplement: bool,
     /// Whether the gateways were asked.
     pub(super) has_log: bool,
@@ -108,6 +113,7 @@ impl<'a> Evidence<'a> {
             opening_periods: BTreeMap::new(),
             link_records: BTreeMap::new(),
             migrations: BTreeMap::new(),
+            signers: BTreeSet::new(),
             has_supplement: false,
             has_log: false,
             has_first_receipts: false,
@@ -255,6 +261,7 @@ impl<'a> Evidence<'a> {
 
     fn add_item(&mut self, item: Item) {
         match item {
+            Item::Signer(site) => _ = self.signers.insert(site),
             Item::Claim(site, period, claim) => {
                 if let Some(header) = claim.header {
                     self.add_header(header);
@@ -441,9 +448,10 @@ fn build_log_claim(
     }
     let sealed = receipt.period_opening.as_ref();
     let opened = sealed.and_then(|sealed| sealed.open(treasurer_secret));
-    let opening = opened.map(|opened| opened.opening);
+    let opening = opened.as_ref().map(|opened| opened.opening);
     let claim = Claim {
         is_final: receipt.is_final,
+        weights_kwh: opened.and_then(|opened| opened.weights_kwh),
         ..build_claim(keys, acknowledgement, saved.headers.last(), opening)?
     };
     let period = acknowledgement.value.period;

@@ -99,6 +99,9 @@ fn check_statement(
         }
         let claim = Claim {
             is_final: stated.is_final,
+            weights_kwh: statement.supplement.as_ref().and_then(|supplement| {
+                (supplement.weights_kwh.get(&acknowledgement.value.period)).copied()
+            }),
             ..build_claim(keys, acknowledgement, header.as_ref(), Some(stated.opening))?
         };
         claims.insert(acknowledgement.value.period, claim);
@@ -113,6 +116,7 @@ fn check_statement(
     }
     let to_item = |(period, claim)| Item::Claim(site, period, Box::new(claim));
     let mut items = Vec::from_iter(claims.into_iter().map(to_item));
+    items.push(Item::Signer(site));
     if let Some(supplement) = &statement.supplement {
         check_supplement(supplement, site, keys)?;
         items.push(Item::Supplement(site, Box::new(supplement.clone())));

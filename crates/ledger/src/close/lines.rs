@@ -4,6 +4,7 @@ use super::account::Account;
 use super::coverage::Coverage;
 use super::defect::Defect;
 use super::previous::PreviousAmount;
+use super::scope::Scope;
 use crate::money::{Cents, divide_by_weight, round_keeping_sum};
 use nexbridge_settlement::{Header, Interval, Period};
 use nexbridge_types::NodeId;
@@ -63,6 +64,7 @@ pub struct Line {
     pub due: Cents,
     /// The most that the member can still owe for what it has not stated.
     pub max_owed: Cents,
+    pub scope: Scope,
 }
 
 fn serialize_site<S: Serializer>(site: &Option<NodeId>, serializer: S) -> Result<S::Ok, S::Error> {
@@ -115,6 +117,7 @@ pub(super) fn build_closing(
     sites: &[NodeId],
     parts: &[Part],
     coverage: Coverage,
+    scope: Scope,
     options: &CloseOptions,
 ) -> Closing {
     let find_defect = |(index, site): (usize, _)| {
@@ -163,10 +166,11 @@ pub(super) fn build_closing(
         note: coverage.note,
     };
     for (index, &site) in sites.iter().enumerate() {
-        let mut line = Line::new(Some(site), is_final);
+        let mut line = Line::new(Some(site), is_final, scope);
         let PreviousAmount {
             total: previous,
             pool_share: previous_pool_share,
+            ..
         } = options
             .previous_amounts
             .get(&site)
@@ -207,7 +211,7 @@ pub(super) fn build_closing(
         closing.lines.push(line);
     }
     let sum_lines = |get: fn(&Line) -> Cents| closing.lines.iter().map(get).sum::<Cents>();
-    let mut pool = Line::new(None, false);
+    let mut pool = Line::new(None, false, scope);
     pool.position = -sum_lines(|line| line.position + line.pool_share);
     pool.operator_share = options.operator_payment - sum_lines(|line| line.operator_share);
     pool.set_totals(Cents::ZERO);
@@ -218,7 +222,7 @@ pub(super) fn build_closing(
 }
 
 impl Line {
-    fn new(site_id: Option<NodeId>, is_final: bool) -> Self {
+    fn new(site_id: Option<NodeId>, is_final: bool, scope: Scope) -> Self {
         Self {
             site_id,
             amount: Cents::ZERO,
@@ -233,6 +237,7 @@ impl Line {
             previous: Cents::ZERO,
             due: Cents::ZERO,
             max_owed: Cents::ZERO,
+            scope,
         }
     }
 

@@ -13,6 +13,7 @@ mod files;
 mod invoice;
 mod lines;
 mod previous;
+mod scope;
 mod unfiled;
 mod v1_records;
 
@@ -20,18 +21,20 @@ pub use evidence::Evidence;
 pub use invoice::Invoice;
 pub use lines::{CloseOptions, Closing, Line, Status};
 pub use previous::{PreviousAmount, read_previous_amounts};
+pub use scope::Scope;
 
 use crate::migration::MigrationState;
 use crate::money::Cents;
+use crate::selection::Selection;
 use account::{Account, MigratedPart, PeriodTerms, count_intervals};
 use coverage::check_coverage;
 use defect::Defect;
 use enrollment::{Enrollment, list_enrollments};
 use lines::{Part, build_closing};
-use nexbridge_settlement::Header;
+use nexbridge_settlement::{Header, Schedule};
 use nexbridge_types::manifest::RevisionKind;
 use nexbridge_types::{Manifest, NodeId};
-use v1_records::{V1Records, find_upgrade_revision};
+use v1_records::{V1Records, find_upgrade_revision, may_have_undated_upgrade};
 
 #[derive(Debug, thiserror::Error)]
 pub enum CloseError {
@@ -45,6 +48,8 @@ pub enum CloseError {
         "the gateways have signed other weights than this manifest has in revision {0}, so it is not the fleet's"
     )]
     DifferentWeights(u64),
+    #[error("--previous is the close of {previous}, but this is that of {current}")]
+    DifferentScope { previous: Scope, current: Scope },
 }
 
 pub fn close_month(
@@ -60,6 +65,15 @@ pub fn close_month(
     if headers.is_empty() && (v1_records.statements.is_empty() || options.period.is_some()) {
         return Err(CloseError::NoEvidence);
     }
+    let scope = Scope {
+        month: Selection::find_month(
+            Schedule::new(&manifest.parameters),
+            *options.intervals.start(),
+        ),
+        periods: (headers.first().zip(headers.last()))
+            .map(|(first, last)| [first.period, last.period]),
+    };
+    check_previous_scope(scope, options)?;
     // The opening balances are in the log's first period, and cancel the masks in the old statements.
     let has_migration = headers.first().is_some_and(|header| header.period == 0)
         && (manifest
@@ -118,7 +132,34 @@ pub fn close_month(
             "records of release 0.1.0 are left out, because they belong to the month of the upgrade; their sites must migrate and sign both months again".into(),
         );
     }
-    Ok(build_closing(&sites, &parts, coverage, options))
+    if let Some(header) = headers.first().filter(|header| header.period == 0)
+        && !has_migration
+        && may_have_undated_upgrade(manifest, header.weight_revision)
+    {
+        // A member that ran release 0.1.0 in this month states that in its file.
+        let mut members = (sites.iter())
+            .filter(|site| manifest.get_weight_kwh(**site, header.weight_revision) > 0);
+        let has_file = |site| evidence.signers.contains(site);
+        if !(members.clone().all(has_file) || options.is_forced && members.any(has_file)) {
+            coverage.gaps.push(
+                "release 0.2.0 may have upgraded this fleet from 0.1.0 in this month, whose earlier part only the members' files state; pass them with --with-gateways, or for a fleet that never ran 0.1.0 any one of them with --final".into(),
+            );
+        }
+    }
+    Ok(build_closing(&sites, &parts, coverage, scope, options))
+}
+
+/// The column `due` would reverse any amount that was settled for another time.
+fn check_previous_scope(current: Scope, options: &CloseOptions) -> Result<(), CloseError> {
+    let mut scopes = (options.previous_amounts.values()).filter_map(|amount| amount.scope);
+    let is_outside = |previous: &Scope| {
+        previous.month != current.month
+            || (options.period.is_some() && previous.periods != current.periods)
+    };
+    match scopes.find(is_outside) {
+        Some(previous) => Err(CloseError::DifferentScope { previous, current }),
+        None => Ok(()),
+    }
 }
 
 /// An older manifest would omit the members that have joined since. One from a restored fleet

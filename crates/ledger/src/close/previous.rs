@@ -1,5 +1,6 @@
 //! Reads the output of an earlier close, as a spreadsheet may have saved it.
 
+use super::Scope;
 use crate::money::Cents;
 use nexbridge_tables::table::{Columns, read_columns};
 use nexbridge_tables::{FileError, MAX_SITE_COUNT};
@@ -13,13 +14,15 @@ pub struct PreviousAmount {
     pub total: Cents,
     /// The part of `total` that is from the pool.
     pub pool_share: Cents,
+    /// Releases 0.1.0 and 0.2.0 wrote none.
+    pub scope: Option<Scope>,
 }
 
 pub fn read_previous_amounts(path: &Path) -> Result<BTreeMap<NodeId, PreviousAmount>, FileError> {
     let mut amounts = BTreeMap::new();
     let columns = Columns {
         required: &["site_id", "amount"],
-        optional: &["pool_share"],
+        optional: &["pool_share", "scope"],
     };
     read_columns(path, columns, MAX_SITE_COUNT + 1, |row| {
         if row.get_text("site_id").eq_ignore_ascii_case("pool") {
@@ -27,7 +30,13 @@ pub fn read_previous_amounts(path: &Path) -> Result<BTreeMap<NodeId, PreviousAmo
         }
         let range = -Cents::MAX_CURRENCY_UNITS..=Cents::MAX_CURRENCY_UNITS;
         let to_cents = |units| Cents::from_currency_units(units).expect("the amount is in range");
+        let parse_scope = |text| {
+            Scope::parse_text(text)
+                .ok_or_else(|| row.reject_value("scope", "is not what `ledger close` wrote"))
+        };
+        let scope_text = Some(row.get_text("scope")).filter(|text| !text.is_empty());
         let amount = PreviousAmount {
+            scope: scope_text.map(parse_scope).transpose()?,
             total: to_cents(row.get_number("amount", range.clone())?),
             pool_share: (row.get_optional_number("pool_share", range)?)
                 .map_or(Cents::ZERO, to_cents),

@@ -162,3 +162,13 @@ pub(super) fn find_upgrade_revision(manifest: &Manifest) -> u64 {
                 .map_or(manifest.parameters.revision, |revision| revision - 1)
         })
 }
+
+/// Whether release 0.2.0 may have upgraded the fleet before the log's first header, which has
+/// `weight_revision`. That upgrade is an undated revision that changes no member and ends no period.
+pub(super) fn may_have_undated_upgrade(manifest: &Manifest, weight_revision: u64) -> bool {
+    let is_explained = |revision| {
+        revision == manifest.parameters.period_end_revision
+            || (manifest.former_members.iter()).any(|former| former.last_revision + 1 == revision)
+    };
+    !(FIRST_REVISION + 1..=weight_revision.min(find_upgrade_revision(manifest))).all(is_explained)
+}

@@ -6,8 +6,8 @@ use nexbridge_fleet::{FleetSettings, FleetSpecification};
 use nexbridge_ledger::{Identity, LedgerReader, LedgerWriter, Owner};
 use nexbridge_settlement::store::StoreRequest;
 use nexbridge_settlement::{
-    Acknowledgement, Amount, Certified, Entry, Header, LinkCommitment, Opening, PeriodOpening,
-    Price, Reading, Receipt, RecordSecret, Registers, Schedule, Statement,
+    Acknowledgement, Amount, Certified, Entry, Header, LinkCommitment, PeriodOpening, Price,
+    Reading, Receipt, RecordSecret, Registers, Schedule, Statement, merge_weight_ranges,
 };
 use nexbridge_types::signed::Signable;
 use nexbridge_types::{Energy, FleetTime, Nameplate, NodeId, Power, SecretKey, Signed};
@@ -40,7 +40,8 @@ pub struct Clearing {
     pub mask_thief: Option<u32>,
     /// It computes its position with a weight of 1 kWh.
     pub misweighted_site: Option<u32>,
-    /// Zero keeps the weights.
+    /// Zero stands for the first revision, in both.
+    pub weight_revision: u64,
     pub next_weight_revision: u64,
     pub final_sites: BTreeSet<u32>,
 }
@@ -139,7 +140,7 @@ impl Books {
             throughput_price: THROUGHPUT_PRICE,
             share_index,
             throughput_index: share_index.abs(),
-            weight_revision: 1,
+            weight_revision: clearing.weight_revision.max(1),
             next_weight_revision: clearing.next_weight_revision.max(1),
             total_weight_kwh: total_weight_kwh as u64,
             ..Header::default()
@@ -209,9 +210,14 @@ impl Books {
         }
         if let Some(previous) = previous {
             statement.previous_key = previous.statement_key;
+            let mut weights_kwh = [statement.weight_kwh; 2];
             if previous.acknowledgement.as_ref().unwrap().value.period == period {
-                total += get_period_total(previous);
+                let earlier = previous.open_statement().unwrap();
+                total += earlier.period_total.unwrap();
+                weights_kwh =
+                    (earlier.period_weights_kwh.into_iter()).fold(weights_kwh, merge_weight_ranges);
             }
+            statement.period_weights_kwh = Some(weights_kwh);
         }
         statement.period_total = Some(total);
         let period_opening = PeriodOpening {
@@ -220,6 +226,7 @@ impl Books {
             period,
             next_interval,
             opening: total,
+            weights_kwh: statement.period_weights_kwh,
         };
         let sequence = self.entries[site as usize].len() as u32;
         let receipt = Receipt {
@@ -293,10 +300,6 @@ impl Books {
             .unwrap();
         LedgerReader::open(&path).unwrap()
     }
-}
-
-fn get_period_total(entry: &Entry) -> Opening {
-    entry.open_statement().unwrap().period_total.unwrap()
 }
 
 /// Both ends compute opposite amounts, which are far larger than any position.

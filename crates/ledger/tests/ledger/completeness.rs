@@ -58,7 +58,7 @@ pub fn close_with_gateways(
 fn build_previous_amount(total_cents: i128) -> PreviousAmount {
     PreviousAmount {
         total: Cents(total_cents),
-        pool_share: Cents::ZERO,
+        ..PreviousAmount::default()
     }
 }
 
@@ -385,12 +385,27 @@ fn statements_of_release_0_2_0_close_their_period() {
     );
 }
 
-/// The close sees one sum per member, in which a wrong weight equals a wrong reading. `ledger verify` finds it.
 #[test]
-#[should_panic(expected = "expected `site 2`")]
 fn close_names_a_member_that_has_used_a_wrong_weight() {
-    let books = build_example(|_, clearing| clearing.misweighted_site = Some(2));
-    assert_incomplete(&close_log(&books, &build_options()), "site 2");
+    for wrong_indexes in [0..=0, 1..=1, 0..=1] {
+        let books = build_example(|index, clearing| {
+            clearing.misweighted_site = wrong_indexes.contains(&index).then_some(2)
+        });
+        let paths = write_statements(&books, &[0, 1, 2, 3]);
+        let mut options = build_options();
+        for closing in [
+            close_log(&books, &options),
+            close_files(&books, &paths, &options),
+        ] {
+            assert_incomplete(
+                &closing,
+                "site 2 has computed its position with a weight of 1 kWh",
+            );
+            assert_eq!(closing.lines[2].status, Status::Disputed);
+        }
+        options.accepted_sites.insert(NodeId(2));
+        assert_eq!(close_log(&books, &options).problems, [""; 0]);
+    }
 }
 
 #[test]
@@ -462,4 +477,37 @@ fn provisional_close_reverses_no_share_that_a_final_one_has_settled() {
     let second = close_files(&books, &paths, &options);
     assert_incomplete(&second, "site 1 has no statement from interval 1 on");
     assert_eq!(list_cents(&second, |line| line.due), [0; 5]);
+}
+
+#[test]
+fn previous_output_of_another_month_or_period_is_refused() {
+    let books = build_example(|_, clearing| clearing.is_period_end = true);
+    let paths = write_statements(&books, &[0, 1, 2, 3]);
+    let keys = FleetKeys::from_manifest(&books.fleet.manifest);
+    let mut evidence = Evidence::new(&keys);
+    evidence.add_files(&paths, get_month());
+    let path = books.directory.path().join("previous.csv");
+    for (previous_month, previous_period, period, expected_scope) in [
+        ("2025-01", None, None, None),
+        ("2025-01", Some(0), None, None),
+        ("2025-01", Some(1), Some(1), None),
+        ("2024-12", None, None, Some("2024-12 periods 0 to 1")),
+        ("2025-01", Some(0), Some(1), Some("2025-01 period 0")),
+        ("2025-01", None, Some(1), Some("2025-01 periods 0 to 1")),
+    ] {
+        let mut options = build_options();
+        options.period = previous_period;
+        let mut bytes = Vec::new();
+        let lines = close_evidence(&books, &evidence, &options).lines;
+        write_rows(&lines, Format::Csv, &mut bytes).unwrap();
+        let text = String::from_utf8(bytes).unwrap();
+        std::fs::write(&path, text.replace("2025-01", previous_month)).unwrap();
+        (options.period, options.previous_amounts) =
+            (period, read_previous_amounts(&path).unwrap());
+        let refused_scope = match close_month(&books.fleet.manifest, &evidence, &options) {
+            Err(CloseError::DifferentScope { previous, .. }) => Some(previous.to_string()),
+            result => result.map(|_| None).unwrap(),
+        };
+        assert_eq!(refused_scope.as_deref(), expected_scope);
+    }
 }

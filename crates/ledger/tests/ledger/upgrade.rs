@@ -1,7 +1,13 @@
 //! The close of months with records of release 0.1.0, on the ledgers of `tests/fixtures/README.md`.
 
-use crate::books::{Books, Clearing};
-use crate::close::{build_options, close_evidence, close_log, list_cents, write_statement};
+use crate::books::{Books, Clearing, build_example};
+use crate::close::{
+    EXACT_CENTS, build_options, close_evidence, close_log, list_cents, write_statement,
+    write_statements,
+};
+use crate::completeness::{
+    assert_final, assert_incomplete, build_forced_options, close_with_gateways,
+};
 use nexbridge_fleet::authority::Authority;
 use nexbridge_fleet::change::Change;
 use nexbridge_fleet::generate::GeneratedFleet;
@@ -24,6 +30,8 @@ use tempfile::TempDir;
 
 /// So high that the ratings allow the fixture's amounts within one interval.
 const PRICE: Price = Price(100_000_000);
+const UPGRADE_REVISION: u64 = 4;
+const UNDATED_UPGRADE_PROBLEM: &str = "release 0.2.0 may have upgraded this fleet";
 const BACKUP_PATH: &str = "backup-1/ledger-backup.sqlite";
 
 struct Upgrade {
@@ -41,6 +49,8 @@ fn build_idle_period(sites: &[u32]) -> Clearing {
         price: PRICE,
         metered_kwh: sites.iter().map(|site| (*site, 0)).collect(),
         is_period_end: true,
+        weight_revision: UPGRADE_REVISION,
+        next_weight_revision: UPGRADE_REVISION,
         ..Clearing::default()
     }
 }
@@ -358,17 +368,41 @@ fn site_that_has_migrated_from_an_old_backup_is_disputed() {
     );
 }
 
-/// Neither such a manifest nor the log shows that there was an upgrade.
+/// That release recorded no revision's kind.
 #[test]
-#[should_panic(expected = "the time before the upgrade is left out")]
 fn month_that_release_0_2_0_has_upgraded_needs_the_statements_too() {
-    let mut books = Upgrade::new(|_, _| {}).books;
-    books.fleet.manifest.revisions.clear();
-    let problems = close_log(&books, &build_options()).problems;
-    assert!(
-        !problems.is_empty(),
-        "the time before the upgrade is left out"
+    let mut upgrade = Upgrade::new(|_, _| {});
+    upgrade.books.fleet.manifest.revisions.clear();
+    for options in [build_options(), build_forced_options()] {
+        assert_incomplete(
+            &close_log(&upgrade.books, &options),
+            UNDATED_UPGRADE_PROBLEM,
+        );
+    }
+    let paths = upgrade.sign_ledgers(&[0, 1, 2, 3, 4]);
+    assert_eq!(
+        upgrade.close_files(&paths, &build_options()).problems,
+        [""; 0]
     );
+}
+
+#[test]
+fn files_show_that_an_undated_revision_before_the_first_start_was_no_upgrade() {
+    let mut books = build_example(|_, clearing| {
+        (clearing.weight_revision, clearing.next_weight_revision) = (2, 2)
+    });
+    books.fleet.manifest.parameters.revision = 2;
+    let paths = write_statements(&books, &[0, 1, 2, 3]);
+    let close_paths = |paths, options| close_with_gateways(&books, paths, 0, &options);
+    assert_incomplete(
+        &close_paths(&paths[..1], build_options()),
+        UNDATED_UPGRADE_PROBLEM,
+    );
+    assert_final(
+        &close_paths(&paths[..1], build_forced_options()),
+        &EXACT_CENTS,
+    );
+    assert_final(&close_paths(&paths, build_options()), &EXACT_CENTS);
 }
 
 #[test]

@@ -7,6 +7,7 @@ use crate::store::{Gap, Migration, StoreRequest, StoredState};
 use crate::{
     AcknowledgedReceipt, Acknowledgement, Amount, Certified, Entry, Header, Interval, Opening,
     Reading, Receipt, Sample, Schedule, SealedStatement, Sequence, Statement, StatementKey,
+    merge_weight_ranges,
 };
 use nexbridge_types::{BatteryReading, FleetTime, MeterSource, Signed};
 
@@ -226,11 +227,16 @@ impl Account {
             .map(|(header, &metered)| header.value.compute_position(weight_kwh, metered).amount)
             .sum();
         let previous = saved.statement.as_ref();
-        let period_total = if first_header.period == acknowledgement.period {
-            previous.and_then(|statement| statement.period_total)
+        let (period_total, earlier_weights_kwh) = if first_header.period == acknowledgement.period {
+            (
+                previous.and_then(|statement| statement.period_total),
+                previous.and_then(|statement| statement.period_weights_kwh),
+            )
         } else {
-            Some(Opening::default())
+            (Some(Opening::default()), None)
         };
+        let period_weights_kwh =
+            (earlier_weights_kwh.into_iter()).fold([weight_kwh; 2], merge_weight_ranges);
         Some(Draft {
             sequence: acknowledgement.sequence + 1,
             headers,
@@ -242,6 +248,7 @@ impl Account {
                 last_sample,
                 position: previous.map_or(Amount::ZERO, |statement| statement.position),
                 period_total,
+                period_weights_kwh: Some(period_weights_kwh),
                 previous_key: saved.entry.statement_key,
                 ..Statement::default()
             },

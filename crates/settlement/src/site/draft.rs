@@ -72,6 +72,7 @@ impl Draft {
                     period: header.period,
                     next_interval,
                     opening,
+                    weights_kwh: statement.period_weights_kwh,
                 };
                 opening.seal(&manifest.parameters.authority_key, rng.random())
             });
