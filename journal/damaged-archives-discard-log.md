@@ -6,6 +6,6 @@
 
 **Cause.** The attempted fix of LOG-12 set the whole directory aside for one unreadable file.
 
-**Fix.** That attempt is undone, because this bug was worse than the one that it fixed.
+**Fix.** That attempt is undone, because this bug was worse than the one that it fixed. [The later fix](log-12-damaged-archive.md) discards nothing.
 
-**Test.** `truncated_or_deleted_archive_does_not_mark_the_store_as_corrupt` in `crates/gateway/src/server/settlement/disk/tests.rs`.
+**Test.** `repair_of_a_damaged_archive_changes_no_existing_file` in `crates/gateway/src/server/settlement/disk/tests.rs`.

@@ -10,17 +10,20 @@ Only commands had checksums. The rows derived from them had none.
 
 ## Fix
 
-Each row has a checksum of its key and value, and a command's checksum covers its index. A flipped key would make its
-row look absent, but a misdirected B-tree search ends next to the damaged key, so every read also verifies the rows on
-both sides. A damaged store is renamed and fetched again, now also a second time in one process. A store of 0.2.0 gets
-its checksums when it is first opened.
+Each row has a checksum, and a command's checksum covers its index. A first version verified the rows on both sides of
+an absent key. That finds a flipped key, but not a lowered cell count in a page header, which hides whole rows. Each row
+now names the next key under its checksum, so only an intact row can prove an absence. `PRAGMA quick_check` at each start
+was rejected: it reads the whole index, and misses later damage. A store of 0.2.0 gets both columns when it is first opened.
+
+A damaged store is renamed. The rows follow from the log, so the gateway keeps the log's state, its intact commands and
+its archives, and replays them. A sole gateway therefore survives a damaged row. If that copy fails too, it starts empty.
 
 ## Test
 
-`flipped_bit_in_a_key_or_value_is_never_a_wrong_or_absent_row`.
+`flipped_bit_in_a_key_or_value_is_never_a_wrong_or_absent_row`, `lowered_cell_count_of_a_page_is_detected`,
+`flipped_bit_in_a_page_header_changes_no_result` and `salvaged_store_keeps_the_intact_commands_and_no_row`.
 
 ## Cost
 
-8 bytes per row, a second query when a key is absent, and one rewrite of the table at the upgrade. Damage from before
-the upgrade is not detected, and neither is a lowered cell count in a page header, which hides whole rows.
-`lowered_cell_count_of_a_page_is_detected` is an expected failure. `PRAGMA quick_check` at each start would read the whole index.
+19 bytes per row, a read before each write, a second write for a new key, and one rewrite of the table at the upgrade.
+Damage from before the upgrade is not detected.

@@ -85,7 +85,14 @@ impl Consensus {
             .state
             .outline
             .get_position(self.node.commit_index().get());
-        self.is_leader() && committed.term == context.state.term
+        self.is_leader()
+            && committed.term == context.state.term
+            && !self.has_uncommitted_damage(context)
+    }
+
+    /// No other gateway may have such an entry, and then only another leader can replace it.
+    fn has_uncommitted_damage(&self, context: &Context) -> bool {
+        context.repair.iterate_damaged_indexes().max() > Some(self.node.commit_index().get())
     }
 
     /// Returns `None` unless this replica is a candidate.
@@ -157,6 +164,9 @@ impl Consensus {
     ) -> io::Result<()> {
         // A replica that is no voter yet starts no election and sets no timer.
         self.deadline = now + HEARTBEAT_PERIOD;
+        if self.has_uncommitted_damage(context) {
+            return Ok(());
+        }
         self.node.handle_election_timeout();
         if self.node.role().is_candidate() {
             self.votes = GatewaySet(1 << context.own_index);
@@ -427,12 +437,15 @@ impl Consensus {
                     return Ok(());
                 }
                 if !entries.is_empty() && has_previous_entry {
-                    self.busy_followers.0 |= 1 << peer;
                     previous_index = entries.prev_position().index.get();
                 }
-                let suffix = context
-                    .state
-                    .read_suffix(storage, previous_index, last_index)?;
+                let suffix = context.read_suffix(storage, previous_index, last_index)?;
+                if !suffix.entries.is_empty() {
+                    self.busy_followers.0 |= 1 << peer;
+                } else if previous_index < last_index {
+                    // The first command is damaged. The reply to a later heartbeat repeats the attempt.
+                    return Ok(());
+                }
                 Body::Append {
                     term,
                     commit_index: commit_index.get(),

@@ -2,6 +2,7 @@
 
 use crate::Membership;
 use crate::message::{Body, Transmit};
+use crate::repair::Repair;
 use crate::storage::{DurableState, Incarnation, Storage};
 use rand_chacha::ChaCha8Rng;
 use std::collections::VecDeque;
@@ -18,6 +19,7 @@ pub(crate) struct Context {
     pub storage_latency: Duration,
     /// Equal to the stored state between calls.
     pub state: DurableState,
+    pub repair: Repair,
     pub transmits: VecDeque<Transmit>,
     pub rng: ChaCha8Rng,
 }

@@ -15,6 +15,7 @@ mod model_check;
 mod outline;
 mod read_index;
 mod recovery;
+mod repair;
 mod replica;
 mod resumption;
 mod storage;
@@ -24,7 +25,7 @@ pub use message::{Message, Transmit};
 pub use outline::{Outline, Position};
 pub use read_index::ReadIndex;
 pub use replica::{Replica, State};
-pub use storage::{DurableState, MemoryStorage, Storage};
+pub use storage::{DamagedCommand, DurableState, MemoryStorage, Storage};
 pub use voters::is_quorum;
 
 use nexbridge_types::{GatewaySet, Manifest};

@@ -26,7 +26,12 @@ impl Transmit {
     pub(crate) fn new(peer: u8, body: Body) -> Self {
         let is_reliable = match &body {
             Body::Append { suffix, .. } => !suffix.entries.is_empty(),
-            Body::Status(_) | Body::Fetch { .. } | Body::Fetched(_) | Body::AppendReceived => true,
+            Body::Status(_)
+            | Body::Fetch { .. }
+            | Body::Fetched(_)
+            | Body::RepairRequest { .. }
+            | Body::RepairReply(_)
+            | Body::AppendReceived => true,
             Body::Probe { .. }
             | Body::RequestVote { .. }
             | Body::Vote { .. }
@@ -57,6 +62,12 @@ pub(crate) enum Body {
         previous_index: u64,
     },
     Fetched(Suffix),
+    /// Like `Fetch`, for a damaged command. It always gets a reply.
+    RepairRequest {
+        target: Position,
+        previous_index: u64,
+    },
+    RepairReply(Option<Suffix>),
     RequestVote {
         term: u64,
         last_position: Position,

@@ -6,8 +6,9 @@ use crate::message::{Body, Message, Status, Transmit};
 use crate::outline::Outline;
 use crate::read_index::ReadIndex;
 use crate::recovery::{Recovery, Step};
+use crate::repair::Repair;
 use crate::resumption::Resumption;
-use crate::storage::Storage;
+use crate::storage::{Storage, catch_damage};
 use crate::{MAX_COMMAND_LENGTH, Membership};
 use nexbridge_types::{GatewaySet, Instant};
 use rand::SeedableRng;
@@ -60,6 +61,7 @@ impl Replica {
             is_membership_confirmed: false,
             storage_latency: Duration::ZERO,
             state: storage.read_state()?,
+            repair: Repair::default(),
             transmits: VecDeque::new(),
             rng: ChaCha8Rng::from_seed(seed),
         };
@@ -181,6 +183,18 @@ impl Replica {
         self.context.storage_latency = latency;
     }
 
+    /// Returns `None` if `result` has failed with a [`crate::DamagedCommand`], which the replica then
+    /// fetches from another gateway.
+    pub fn repair_damage<T>(&mut self, result: io::Result<T>) -> io::Result<Option<T>> {
+        let result = catch_damage(result)?;
+        Ok((result.map_err(|damage| self.context.repair.insert_damage(damage))).ok())
+    }
+
+    /// Yields the known commands that wait for their repair.
+    pub fn iterate_damaged_indexes(&self) -> impl Iterator<Item = u64> {
+        self.context.repair.iterate_damaged_indexes()
+    }
+
     /// Appends `command`, which a change of the leader may still discard.
     ///
     /// # Panics
@@ -219,6 +233,7 @@ impl Replica {
 
     /// The link to `peer` has discarded its reliable messages.
     pub fn handle_new_session(&mut self, now: Instant, peer: u8) {
+        self.context.repair.busy_peers.0 &= !(1 << peer);
         match &mut self.phase {
             Phase::Resuming(resumption) => resumption.deadline = now,
             Phase::Recovering(recovery) => {
@@ -257,6 +272,7 @@ impl Replica {
                 },
                 phase,
             ) => {
+                context.repair.busy_peers.0 &= !(1 << peer);
                 context.store_incarnation(peer, new_incarnation, storage)?;
                 let is_resuming = matches!(phase, Phase::Resuming(_));
                 let own_incarnation = context.get_incarnation(context.own_index);
@@ -278,14 +294,16 @@ impl Replica {
                     previous_index,
                 },
                 _,
-            ) => {
-                if context.state.outline.contains(target) && previous_index < target.index {
-                    let suffix =
-                        context
-                            .state
-                            .read_suffix(storage, previous_index, target.index)?;
-                    context.send(peer, Body::Fetched(suffix));
-                }
+            ) => context.answer_fetch(peer, target, previous_index, storage)?,
+            (
+                Body::RepairRequest {
+                    target,
+                    previous_index,
+                },
+                _,
+            ) => context.answer_repair_request(peer, target, previous_index, storage)?,
+            (Body::RepairReply(suffix), _) => {
+                context.handle_repair_reply(now, peer, suffix, storage)?
             }
             (Body::Status(status), Phase::Resuming(resumption)) => {
                 resumption.handle_status(peer, &status, context, storage)?
@@ -306,7 +324,8 @@ impl Replica {
 
     /// Does nothing before [`Self::poll_timeout`].
     pub fn handle_timeout(&mut self, now: Instant, storage: &mut impl Storage) -> io::Result<()> {
-        if now < self.poll_timeout() {
+        self.context.continue_repair(now, storage)?;
+        if now < self.get_phase_deadline() {
             return Ok(());
         }
         match &mut self.phase {
@@ -338,6 +357,11 @@ impl Replica {
     }
 
     pub fn poll_timeout(&self) -> Instant {
+        (self.context.repair.poll_timeout().into_iter())
+            .fold(self.get_phase_deadline(), Instant::min)
+    }
+
+    fn get_phase_deadline(&self) -> Instant {
         match &self.phase {
             Phase::Resuming(resumption) => resumption.deadline,
             Phase::Recovering(recovery) => recovery.deadline,

@@ -6,6 +6,7 @@ use crate::outline::Outline;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 
 /// With the last command, a message stays below 1 MiB.
 const MAX_SUFFIX_LENGTH: usize = (1 << 20) - 2 * MAX_COMMAND_LENGTH;
@@ -27,6 +28,25 @@ pub struct DurableState {
     pub(crate) is_recovered: bool,
 }
 
+/// The one error of a [`Storage`] after which the replica continues.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("log entry {index} is damaged or missing")]
+pub struct DamagedCommand {
+    pub index: u64,
+    /// The entries that the same damage may affect, `index` included.
+    pub file_indexes: Range<u64>,
+}
+
+impl From<DamagedCommand> for io::Error {
+    fn from(damage: DamagedCommand) -> Self {
+        Self::other(damage)
+    }
+}
+
+pub(crate) fn catch_damage<T>(result: io::Result<T>) -> io::Result<Result<T, DamagedCommand>> {
+    result.map(Ok).or_else(|error| error.downcast().map(Err))
+}
+
 /// The caller of a [`crate::Replica`] makes all writes durable, atomically, before it sends a message
 /// or acts on a committed entry. After an error it discards the replica and the writes.
 pub trait Storage {
@@ -39,6 +59,7 @@ pub trait Storage {
 
     fn write_state(&mut self, state: &DurableState) -> io::Result<()>;
 
+    /// May fail with a [`DamagedCommand`].
     fn read_command(&self, index: u64) -> io::Result<Vec<u8>>;
 
     /// Replaces any earlier command at `index`.
@@ -50,6 +71,13 @@ pub struct MemoryStorage {
     state: DurableState,
     commands: BTreeMap<u64, Vec<u8>>,
     pub is_current: bool,
+}
+
+impl MemoryStorage {
+    /// Simulates the loss of a file with the commands at `indexes`.
+    pub fn remove_commands(&mut self, indexes: Range<u64>) {
+        self.commands.retain(|index, _| !indexes.contains(index));
+    }
 }
 
 impl Storage for MemoryStorage {
@@ -67,11 +95,11 @@ impl Storage for MemoryStorage {
     }
 
     fn read_command(&self, index: u64) -> io::Result<Vec<u8>> {
-        Ok(self
-            .commands
-            .get(&index)
-            .ok_or(io::ErrorKind::NotFound)?
-            .clone())
+        let command = self.commands.get(&index).ok_or(DamagedCommand {
+            index,
+            file_indexes: 1..self.state.outline.get_last_position().index + 1,
+        });
+        Ok(command?.clone())
     }
 
     fn write_command(&mut self, index: u64, command: &[u8]) -> io::Result<()> {
@@ -85,33 +113,37 @@ impl DurableState {
         &self.outline
     }
 
-    /// Returns as many entries after `previous_index`, up to `last_index`, as fit one message.
+    /// Returns as many entries after `previous_index`, up to `last_index`, as fit one message, and the damaged
+    /// command that ends them early.
     pub(crate) fn read_suffix(
         &self,
         storage: &impl Storage,
         previous_index: u64,
         last_index: u64,
-    ) -> io::Result<Suffix> {
-        let mut entries = Vec::new();
+    ) -> io::Result<(Suffix, Option<DamagedCommand>)> {
+        let mut suffix = Suffix {
+            previous: self.outline.get_position(previous_index),
+            entries: Vec::new(),
+        };
         let mut length = 0;
         for index in previous_index + 1..=last_index {
             if length >= MAX_SUFFIX_LENGTH {
                 break;
             }
             length += ENTRY_OVERHEAD;
-            entries.push(match self.outline.get_marker(index) {
+            suffix.entries.push(match self.outline.get_marker(index) {
                 Some(marker) => Entry::Marker(marker),
                 None => {
-                    let command = storage.read_command(index)?;
+                    let command = match catch_damage(storage.read_command(index))? {
+                        Ok(command) => command,
+                        Err(damage) => return Ok((suffix, Some(damage))),
+                    };
                     length += command.len();
                     Entry::Command(command)
                 }
             });
         }
-        Ok(Suffix {
-            previous: self.outline.get_position(previous_index),
-            entries,
-        })
+        Ok((suffix, None))
     }
 
     /// Replaces everything after `previous_index` with `entries`.

@@ -465,3 +465,62 @@ fn formerly_waived_gateway_confirms_a_restart() {
     cluster.start_replica(1, true);
     cluster.assert_progress();
 }
+
+impl Cluster {
+    fn count_unreadable_commands(&self, slot: usize) -> usize {
+        let entries = (1..).zip(&self.committed);
+        entries
+            .take(self.checked_indexes[slot] as usize)
+            .filter(|(index, entry)| {
+                entry.is_some() && self.disks[slot].read_command(*index).ok() != **entry
+            })
+            .count()
+    }
+}
+
+#[test]
+fn emptied_gateway_recovers_from_two_that_have_lost_different_commands() {
+    for seed in 0..10 {
+        let mut cluster = Cluster::new(seed, 3);
+        cluster.assert_progress();
+        cluster.disks[1].remove_commands(10..40);
+        cluster.disks[2].remove_commands(40..70);
+        cluster.wipe(0);
+        cluster.run_for(5);
+        assert!(matches!(cluster.get_state(0), Some(State::Running { .. })));
+        cluster.assert_progress();
+        assert_eq!(cluster.count_unreadable_commands(0), 0);
+    }
+}
+
+#[test]
+fn one_failed_read_repairs_the_whole_file() {
+    let mut cluster = Cluster::new(14, 3);
+    cluster.assert_progress();
+    cluster.replicas[2] = None;
+    cluster.disks[0].remove_commands(10..20);
+    cluster.disks[0].remove_commands(50..60);
+    let result = cluster.disks[0].read_command(55);
+    let replica = cluster.replicas[0].as_mut().unwrap();
+    assert_eq!(replica.repair_damage(result).unwrap(), None);
+    cluster.run_for(3);
+    assert_eq!(cluster.count_unreadable_commands(0), 0);
+}
+
+#[test]
+fn leader_that_loses_the_only_copy_of_an_entry_is_replaced() {
+    let mut cluster = Cluster::new(15, 3);
+    cluster.assert_progress();
+    let is_leader = |slot: &Option<Replica>| slot.as_ref().unwrap().get_leader_term().is_some();
+    let slot = cluster.replicas.iter().position(is_leader).unwrap();
+    let (leader, disk) = (
+        cluster.replicas[slot].as_mut().unwrap(),
+        &mut cluster.disks[slot],
+    );
+    leader.propose(cluster.now, vec![1], disk).unwrap();
+    while leader.poll_transmit().is_some() {}
+    let index = leader.get_outline().get_last_position().index;
+    disk.remove_commands(index..index + 1);
+    (0..3).for_each(|peer| leader.handle_new_session(cluster.now, peer));
+    cluster.assert_progress();
+}

@@ -9,6 +9,7 @@ use super::store::Store;
 use super::tables::HEADERS;
 use crate::transport::message::{MAX_HEADER_BATCH_COUNT, Reply, Request, RequestId};
 use crate::{AcknowledgedReceipt, Certified, Header, Sequence};
+use nexbridge_log::Replica;
 use nexbridge_types::{Instant, Manifest, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -20,6 +21,7 @@ pub(super) struct Context<'a, S> {
     pub manifest: &'a Manifest,
     pub newest_header: Option<&'a Certified<Header>>,
     pub is_current: bool,
+    pub replica: &'a mut Replica,
     pub inbox: &'a mut Inbox,
     pub links: &'a mut Links,
 }
@@ -205,7 +207,8 @@ pub(super) fn find_reply(
         is_pending: matches!(*query, Query::Receipt { site, receipt_hash, .. } if context.inbox.is_pending(context.now, site, &receipt_hash)),
     };
     let mut certifier = Certifier::new(context.store, &context.manifest.parameters);
-    let reply = build_reply(&mut certifier, &situation, query)?
+    let reply = build_reply(&mut certifier, &situation, query);
+    let reply = (context.replica.repair_damage(reply)?.flatten())
         .filter(|_| certifier.incomplete_subjects.is_empty());
     if requests_signatures {
         context

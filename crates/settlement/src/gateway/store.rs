@@ -33,6 +33,11 @@ impl MemoryStore {
     pub fn set_current(&mut self, is_current: bool) {
         self.log.is_current = is_current;
     }
+
+    /// See [`MemoryStorage::remove_commands`].
+    pub fn remove_commands(&mut self, indexes: Range<u64>) {
+        self.log.remove_commands(indexes);
+    }
 }
 
 impl Storage for MemoryStore {

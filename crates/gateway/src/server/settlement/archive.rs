@@ -1,135 +1,163 @@
 //! One file per ended period with the log's commands, and so the receipts, of that time. A finished
 //! file never changes, so a backup copies it once, and it can be on a slower disk.
+//!
+//! Commands that replace damaged ones go to a supplement, so a repair cannot harm what is intact.
 
 use super::checksum::verify_command;
 use super::disk::convert_error;
+use nexbridge_log::DamagedCommand;
 use nexbridge_node::read_wall_clock;
 use nexbridge_settlement::Period;
 use rusqlite::{Connection, OpenFlags, OptionalExtension};
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::fs::{self, File};
 use std::io;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 /// One call moves at most about this many bytes, so that the log's heartbeats continue.
 const MAX_BATCH_LENGTH: usize = 2 << 20;
 
+/// A log index and the command's content with its checksum.
+type CommandRow = (i64, Vec<u8>);
+
 pub(super) struct Archive {
     directory: PathBuf,
-    /// The file that was read last.
-    reader: RefCell<Option<(Period, Connection)>>,
-    /// Everything before this period has been moved.
-    finished_period: Period,
+    /// The files of the period that was read last.
+    readers: RefCell<Option<(Period, Vec<Connection>)>>,
+    last_damaged_period: Cell<Option<Period>>,
 }
 
 impl Archive {
     pub fn new(directory: PathBuf) -> Self {
         Self {
             directory,
-            reader: RefCell::default(),
-            finished_period: 0,
+            readers: RefCell::default(),
+            last_damaged_period: Cell::default(),
         }
     }
 
-    fn get_path(&self, period: Period) -> PathBuf {
-        self.directory.join(format!("period-{period}.sqlite"))
-    }
-
-    pub fn read_command(&self, main: &Connection, index: u64) -> io::Result<Vec<u8>> {
-        let (period, _) = find_period(main, index.cast_signed())?.ok_or_else(|| {
-            io::Error::new(
-                io::ErrorKind::InvalidData,
-                format!("log entry {index} is missing"),
-            )
-        })?;
-        let path = self.get_path(period);
-        let read = || {
-            let mut reader = self.reader.borrow_mut();
-            let (_, connection) = match reader
-                .take()
-                .filter(|(open_period, _)| *open_period == period)
-            {
-                Some(open) => reader.insert(open),
-                None => reader.insert((
-                    period,
-                    Connection::open_with_flags(&path, OpenFlags::SQLITE_OPEN_READ_ONLY)?,
-                )),
-            };
-            connection.query_row(
-                "SELECT content FROM commands WHERE log_index = ?1",
-                [index.cast_signed()],
-                |row| row.get(0),
-            )
-        };
-        read().map_err(|error| {
-            // `InvalidData` would make the gateway discard its intact files too.
-            io::Error::other(format!(
-                "cannot read entry {index} from {}: {error}",
-                path.display()
-            ))
+    /// The supplements have a `file_index` from 1.
+    fn get_path(&self, period: Period, file_index: usize) -> PathBuf {
+        self.directory.join(match file_index {
+            0 => format!("period-{period}.sqlite"),
+            _ => format!("period-{period}.supplement-{file_index}.sqlite"),
         })
     }
 
+    fn list_supplements(&self, period: Period) -> impl Iterator<Item = PathBuf> {
+        (1..)
+            .map(move |file_index| self.get_path(period, file_index))
+            .take_while(|path| path.exists())
+    }
+
+    /// Returns `None` if no file of `period` has the intact command.
+    fn find_archived_command(&self, period: Period, index: u64) -> Option<Vec<u8>> {
+        let search = |files: &[Connection]| files.iter().find_map(|file| find_command(file, index));
+        let mut readers = self.readers.borrow_mut();
+        if let Some((open_period, files)) = &*readers
+            && *open_period == period
+            && let Some(command) = search(files)
+        {
+            return Some(command);
+        }
+        let files = std::iter::once(self.get_path(period, 0))
+            .chain(self.list_supplements(period))
+            .flat_map(|path| Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY));
+        search(&readers.insert((period, files.collect())).1)
+    }
+
+    /// Fails if the archive has another command at `index`, and so belongs to a log that was replaced.
+    pub fn check_command(&self, main: &Connection, index: u64, command: &[u8]) -> io::Result<()> {
+        let archived = find_period(main, index.cast_signed())?
+            .and_then(|(period, _)| self.find_archived_command(period, index));
+        if archived.is_some_and(|archived| archived != command) {
+            let message =
+                format!("the other gateways' log has another entry {index} than the archive");
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
+        Ok(())
+    }
+
+    /// For a command that `main` lacks.
+    pub fn read_command(&self, main: &Connection, index: u64) -> io::Result<Vec<u8>> {
+        let mut file_indexes = index..index + 1;
+        if let Some((period, indexes)) = find_period(main, index.cast_signed())? {
+            if let Some(command) = self.find_archived_command(period, index) {
+                return Ok(command);
+            }
+            if self.last_damaged_period.replace(Some(period)) != Some(period) {
+                log::warn!(
+                    "cannot read log entry {index} from {}; fetching the file's unreadable entries from the other gateways",
+                    self.get_path(period, 0).display()
+                );
+            }
+            file_indexes = indexes.start.cast_unsigned()..indexes.end.cast_unsigned();
+        }
+        Err(DamagedCommand {
+            index,
+            file_indexes,
+        }
+        .into())
+    }
+
+    /// The outer error is one of `main`. After an inner one, from the archive's files, the commands are still in `main`.
     pub fn move_commands(
         &mut self,
         main: &Connection,
         current_period: Period,
         applied_index: u64,
-    ) -> io::Result<()> {
-        if current_period <= self.finished_period {
-            return Ok(());
-        }
-        let has_all_boundaries = self.add_boundary(main, current_period, applied_index)?;
-        let first_index = main.query_row(
-            "SELECT ifnull(min(log_index), ?1) FROM commands",
-            [i64::MAX],
-            |row| row.get(0),
-        );
-        let Some((period, last_index)) = find_period(main, first_index.map_err(convert_error)?)?
-        else {
-            if has_all_boundaries {
-                self.finished_period = current_period;
-            }
-            return Ok(());
-        };
-        fs::create_dir_all(&self.directory)?;
-        let moved_index = self
-            .copy_batch(main, period, last_index)
+    ) -> io::Result<io::Result<()>> {
+        let next_period: Period = main
+            .prepare_cached("SELECT ifnull(max(period) + 1, 0) FROM archives")
+            .and_then(|mut statement| statement.query_row([], |row| row.get(0)))
             .map_err(convert_error)?;
-        File::open(nexbridge_fleet::files::get_parent_directory(
-            &self.directory,
-        ))?
-        .sync_all()?;
+        if next_period < current_period {
+            match self.find_boundary(main, next_period..current_period, applied_index) {
+                Ok(Some(boundary)) => drop(
+                    main.execute("INSERT INTO archives VALUES (?1, ?2)", boundary)
+                        .map_err(convert_error)?,
+                ),
+                Ok(None) => {}
+                Err(error) => return Ok(Err(error)),
+            }
+        }
+        let first_index = main
+            .prepare_cached("SELECT ifnull(min(log_index), ?1) FROM commands")
+            .and_then(|mut statement| statement.query_row([i64::MAX], |row| row.get(0)))
+            .map_err(convert_error)?;
+        let end_index = applied_index.cast_signed() + 1;
+        let Some((period, indexes)) =
+            find_period(main, first_index)?.filter(|_| first_index < end_index)
+        else {
+            return Ok(Ok(()));
+        };
+        let batch = read_batch(main, indexes.end.min(end_index)).map_err(convert_error)?;
+        let moved_index = batch.last().map(|(index, _)| *index);
+        if let Err(error) = self.store_batch(period, batch) {
+            return Ok(Err(error));
+        }
         // After a crash here, the same commands are copied again.
         main.execute("DELETE FROM commands WHERE log_index <= ?1", [moved_index])
-            .map(drop)
-            .map_err(convert_error)
+            .map_err(convert_error)?;
+        Ok(Ok(()))
     }
 
-    /// Records where the next file ends. Returns `true` if every ended period had its boundary already.
-    fn add_boundary(
+    /// Returns the period and the last index of the next file, or `None` if a later call will.
+    /// `periods` have ended and have no file in `main`.
+    fn find_boundary(
         &self,
         main: &Connection,
-        current_period: Period,
+        periods: Range<Period>,
         applied_index: u64,
-    ) -> io::Result<bool> {
-        let next_period: Period = main
-            .query_row(
-                "SELECT ifnull(max(period) + 1, 0) FROM archives",
-                [],
-                |row| row.get(0),
-            )
-            .map_err(convert_error)?;
-        if next_period >= current_period {
-            return Ok(true);
-        }
-        let mut boundary = (current_period - 1, applied_index.cast_signed());
+    ) -> io::Result<Option<(Period, i64)>> {
+        let mut boundary = (periods.end - 1, applied_index.cast_signed());
         // A linked directory outlives `pool.sqlite`, and its files keep their boundaries.
-        if let Some(period) = self.find_existing_file(next_period) {
-            let path = self.get_path(period);
+        if let Some(period) = self.find_existing_file(periods.start) {
+            let path = self.get_path(period, 0);
             match read_last_command(&path) {
-                Ok((index, _)) if index > applied_index && current_period <= period + 1 => {
-                    return Ok(false);
+                Ok((index, _)) if index > applied_index && periods.end <= period + 1 => {
+                    return Ok(None);
                 }
                 Ok((index, command))
                     if index <= applied_index
@@ -138,21 +166,17 @@ impl Archive {
                     boundary = (period, index.cast_signed())
                 }
                 Err(error) if error.kind() != io::ErrorKind::InvalidData => return Err(error),
-                _ => {
-                    let new_path =
-                        path.with_extension(format!("replaced-{}", read_wall_clock(None).0));
-                    log::warn!(
-                        "{} is damaged or from another log; renaming it to {}",
-                        path.display(),
-                        new_path.display()
-                    );
-                    return fs::rename(path, new_path).map(|()| false);
-                }
+                _ => return set_file_aside(&path).map(|()| None),
             }
         }
-        main.execute("INSERT INTO archives VALUES (?1, ?2)", boundary)
-            .map_err(convert_error)?;
-        Ok(false)
+        // They may be from another log.
+        for path in Vec::from_iter(self.list_supplements(boundary.0))
+            .iter()
+            .rev()
+        {
+            set_file_aside(path)?;
+        }
+        Ok(Some(boundary))
     }
 
     /// Returns the first period from `first_period` that has a file.
@@ -173,42 +197,82 @@ impl Archive {
         periods.filter(|period| *period >= first_period).min()
     }
 
-    /// Returns the index of the last command that is durable in the file of `period`.
-    fn copy_batch(
-        &self,
-        main: &Connection,
-        period: Period,
-        last_index: i64,
-    ) -> rusqlite::Result<i64> {
-        let file = Connection::open(self.get_path(period))?;
-        file.execute_batch(
-            "PRAGMA synchronous = EXTRA;
-            BEGIN;
-            CREATE TABLE IF NOT EXISTS commands (log_index INTEGER PRIMARY KEY, content BLOB NOT NULL);",
-        )?;
-        let mut select = main.prepare(
-            "SELECT log_index, content FROM commands WHERE log_index <= ?1 ORDER BY log_index",
-        )?;
-        let mut insert = file.prepare("INSERT OR REPLACE INTO commands VALUES (?1, ?2)")?;
-        let mut rows = select.query([last_index])?;
-        let (mut moved_index, mut length) = (0, 0);
-        while length < MAX_BATCH_LENGTH
-            && let Some(row) = rows.next()?
-        {
-            let content: Vec<u8> = row.get(1)?;
-            moved_index = row.get(0)?;
-            length += content.len();
-            if find_command(&file, i64::cast_unsigned(moved_index)).is_none() {
-                insert.execute((moved_index, content))?;
+    /// Makes the commands of `batch` durable in the files of `period`.
+    fn store_batch(&mut self, period: Period, mut batch: Vec<CommandRow>) -> io::Result<()> {
+        fs::create_dir_all(&self.directory)?;
+        // An open file may have been deleted.
+        self.readers.take();
+        let is_stored = |(index, _): &CommandRow| {
+            (self.find_archived_command(period, index.cast_unsigned())).is_some()
+        };
+        let stored_count = batch.iter().take_while(|row| is_stored(row)).count();
+        batch.drain(..stored_count);
+        let mut file_index = 0;
+        while !batch.is_empty() {
+            let path = self.get_path(period, file_index);
+            let is_new = !path.exists();
+            match write_batch(&path, &batch, file_index == 0).map_err(convert_error) {
+                Ok(true) => break,
+                Err(error) if is_new || error.kind() != io::ErrorKind::InvalidData => {
+                    return Err(error);
+                }
+                _ => file_index += 1,
             }
         }
-        file.execute_batch("COMMIT")?;
-        Ok(moved_index)
+        let parent_directory = nexbridge_fleet::files::get_parent_directory(&self.directory);
+        File::open(parent_directory)?.sync_all()
     }
 }
 
+fn set_file_aside(path: &Path) -> io::Result<()> {
+    let new_path = path.with_extension(format!("replaced-{}", read_wall_clock(None).0));
+    log::warn!(
+        "{} is damaged or from another log; renaming it to {}",
+        path.display(),
+        new_path.display()
+    );
+    fs::rename(path, new_path)
+}
+
+/// Returns the first commands of `main` before `end_index`.
+fn read_batch(main: &Connection, end_index: i64) -> rusqlite::Result<Vec<CommandRow>> {
+    let query = "SELECT log_index, content FROM commands WHERE log_index < ?1 ORDER BY log_index";
+    let mut statement = main.prepare(query)?;
+    let mut rows = statement.query([end_index])?;
+    let (mut batch, mut length) = (Vec::new(), 0);
+    while length < MAX_BATCH_LENGTH
+        && let Some(row) = rows.next()?
+    {
+        let row: CommandRow = row.try_into()?;
+        length += row.1.len();
+        batch.push(row);
+    }
+    Ok(batch)
+}
+
+/// Returns `false`, and changes nothing, if the file `is_append_only` and does not end before `batch`.
+fn write_batch(path: &Path, batch: &[CommandRow], is_append_only: bool) -> rusqlite::Result<bool> {
+    let file = Connection::open(path)?;
+    file.execute_batch(
+        "PRAGMA synchronous = EXTRA;
+        BEGIN;
+        CREATE TABLE IF NOT EXISTS commands (log_index INTEGER PRIMARY KEY, content BLOB NOT NULL);",
+    )?;
+    let last_index: Option<i64> =
+        file.query_row("SELECT max(log_index) FROM commands", [], |row| row.get(0))?;
+    if is_append_only && last_index >= batch.first().map(|(index, _)| *index) {
+        return Ok(false);
+    }
+    let mut insert = file.prepare("INSERT OR REPLACE INTO commands VALUES (?1, ?2)")?;
+    for (index, content) in batch {
+        insert.execute((index, content))?;
+    }
+    file.execute_batch("COMMIT")?;
+    Ok(true)
+}
+
 /// Returns `None` if the command is absent or damaged.
-fn find_command(connection: &Connection, index: u64) -> Option<Vec<u8>> {
+pub(super) fn find_command(connection: &Connection, index: u64) -> Option<Vec<u8>> {
     let mut statement = connection
         .prepare_cached("SELECT content FROM commands WHERE log_index = ?1")
         .ok()?;
@@ -232,12 +296,12 @@ fn read_last_command(path: &Path) -> io::Result<(u64, Vec<u8>)> {
     ))
 }
 
-/// Returns the period whose file holds `index`, and that file's last index.
-fn find_period(main: &Connection, index: i64) -> io::Result<Option<(Period, i64)>> {
-    let query =
-        "SELECT period, last_index FROM archives WHERE last_index >= ?1 ORDER BY period LIMIT 1";
-    (main
-        .query_row(query, [index], |row| Ok((row.get(0)?, row.get(1)?)))
-        .optional())
-    .map_err(convert_error)
+/// Returns the period whose file holds `index`, and that file's indexes.
+fn find_period(main: &Connection, index: i64) -> io::Result<Option<(Period, Range<i64>)>> {
+    let query = "SELECT period, (SELECT ifnull(max(last_index), 0) + 1 FROM archives WHERE last_index < ?1), last_index + 1
+        FROM archives WHERE last_index >= ?1 ORDER BY period LIMIT 1";
+    let read_row = |row: &rusqlite::Row| Ok((row.get(0)?, row.get(1)?..row.get(2)?));
+    main.prepare_cached(query)
+        .and_then(|mut statement| statement.query_row([index], read_row).optional())
+        .map_err(convert_error)
 }

@@ -1,30 +1,37 @@
 //! The pool's store: `pool.sqlite`, and the archive files beside it.
 
+mod salvage;
+
+pub(super) use salvage::salvage_log;
+
 use super::archive::Archive;
-use super::checksum::{append_checksum, compute_checksum, verify_command};
-use super::rows::{add_checksums, read_values};
+use super::checksum::{append_checksum, verify_command};
+use super::rows::{delete_rows, prepare_table, read_values, write_value};
 use super::state_witness::{StateWitness, derive_witness_key};
 use nexbridge_log::{DurableState, Storage};
 use nexbridge_settlement::gateway::Store;
 use nexbridge_settlement::{FleetId, Period, decode, encode};
 use nexbridge_types::SecretKey;
-use rusqlite::{Connection, ErrorCode, OptionalExtension, Params};
+use rusqlite::{Connection, ErrorCode, OptionalExtension};
 use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
 use std::path::Path;
 
+const DATABASE_NAME: &str = "pool.sqlite";
+const ARCHIVE_NAME: &str = "archive";
 /// The keys of the pool are longer than these two.
 const STATE_KEY: &[u8] = b"";
 const WITNESS_KEY_ROW: &[u8] = b"\xFF";
 /// With an exclusive lock, SQLite maps no sparse `-shm` file, whose use on a full disk raises SIGBUS.
+/// `secure_delete` overwrites replaced rows, which a damaged page could otherwise return.
 const SCHEMA: &str = "
     PRAGMA locking_mode = EXCLUSIVE;
     PRAGMA cell_size_check = ON;
+    PRAGMA secure_delete = FAST;
     PRAGMA journal_mode = WAL;
     PRAGMA synchronous = FULL;
     PRAGMA cache_size = -65536;
-    CREATE TABLE IF NOT EXISTS pool_rows (key BLOB PRIMARY KEY, value BLOB NOT NULL, checksum BLOB) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS commands (log_index INTEGER PRIMARY KEY, content BLOB NOT NULL);
     CREATE TABLE IF NOT EXISTS archives (period INTEGER PRIMARY KEY, last_index INTEGER NOT NULL);";
 
@@ -66,13 +73,13 @@ impl DiskStore {
     pub fn open(directory: &Path) -> io::Result<Self> {
         fs::create_dir_all(directory)?;
         let mut connection =
-            Connection::open(directory.join("pool.sqlite")).map_err(convert_error)?;
+            Connection::open(directory.join(DATABASE_NAME)).map_err(convert_error)?;
         connection.execute_batch(SCHEMA).map_err(convert_error)?;
-        add_checksums(&mut connection).map_err(convert_error)?;
+        prepare_table(&mut connection).map_err(convert_error)?;
         File::open(nexbridge_fleet::files::get_parent_directory(directory))?.sync_all()?;
         Ok(Self {
             connection,
-            archive: Archive::new(directory.join("archive")),
+            archive: Archive::new(directory.join(ARCHIVE_NAME)),
             witness: None,
             is_current: false,
             uncommitted_state: None,
@@ -105,36 +112,25 @@ impl DiskStore {
         Ok(())
     }
 
-    /// Moves some of the commands that were applied before `current_period` to the archive.
+    /// Moves some of the commands that were applied before `current_period` to the archive. The store
+    /// stays usable after an inner error, which is one of the archive's files.
     pub fn archive_commands(
         &mut self,
         current_period: Period,
         applied_index: u64,
-    ) -> io::Result<()> {
+    ) -> io::Result<io::Result<()>> {
         assert!(self.connection.is_autocommit(), "the pool has committed");
         self.archive
             .move_commands(&self.connection, current_period, applied_index)
     }
 
-    fn execute(&mut self, statement: &str, parameters: impl Params) -> io::Result<()> {
+    fn begin_transaction(&mut self) -> io::Result<&Connection> {
         if self.connection.is_autocommit() {
             self.connection
                 .execute_batch("BEGIN")
                 .map_err(convert_error)?;
         }
-        let outcome = self
-            .connection
-            .prepare_cached(statement)
-            .and_then(|mut statement| statement.execute(parameters));
-        outcome.map(drop).map_err(convert_error)
-    }
-
-    fn query_blob(&self, statement: &str, parameters: impl Params) -> io::Result<Option<Vec<u8>>> {
-        let statement = self.connection.prepare_cached(statement);
-        (statement
-            .and_then(|mut statement| statement.query_row(parameters, |row| row.get(0)))
-            .optional())
-        .map_err(convert_error)
+        Ok(&self.connection)
     }
 }
 
@@ -146,6 +142,7 @@ impl Storage for DiskStore {
     fn read_state(&self) -> io::Result<DurableState> {
         let state = self
             .get(STATE_KEY)?
+            .filter(|bytes| !bytes.is_empty())
             .map_or(Some(DurableState::default()), |bytes| decode(&bytes));
         state
             .ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "the log's state is corrupt"))
@@ -159,22 +156,24 @@ impl Storage for DiskStore {
     }
 
     fn read_command(&self, index: u64) -> io::Result<Vec<u8>> {
-        let content = match self.query_blob(
-            "SELECT content FROM commands WHERE log_index = ?1",
-            [index.cast_signed()],
-        )? {
-            Some(content) => content,
-            None => self.archive.read_command(&self.connection, index)?,
-        };
-        verify_command(index, content)
+        let content = (self.connection)
+            .prepare_cached("SELECT content FROM commands WHERE log_index = ?1")
+            .and_then(|mut statement| statement.query_row([index.cast_signed()], |row| row.get(0)))
+            .optional()
+            .map_err(convert_error)?;
+        match content.and_then(|content| verify_command(index, content).ok()) {
+            Some(command) => Ok(command),
+            None => self.archive.read_command(&self.connection, index),
+        }
     }
 
     fn write_command(&mut self, index: u64, command: &[u8]) -> io::Result<()> {
-        let content = append_checksum(index, command);
-        self.execute(
-            "INSERT OR REPLACE INTO commands VALUES (?1, ?2)",
-            (index.cast_signed(), content),
-        )
+        (self.archive).check_command(&self.connection, index, command)?;
+        let row = (index.cast_signed(), append_checksum(index, command));
+        self.begin_transaction()?
+            .prepare_cached("INSERT OR REPLACE INTO commands VALUES (?1, ?2)")
+            .and_then(|mut statement| statement.execute(row).map(drop))
+            .map_err(convert_error)
     }
 }
 
@@ -184,19 +183,11 @@ impl Store for DiskStore {
     }
 
     fn put(&mut self, key: &[u8], value: &[u8]) -> io::Result<()> {
-        self.execute(
-            "INSERT OR REPLACE INTO pool_rows VALUES (?1, ?2, ?3)",
-            [key, value, &compute_checksum(key, value)],
-        )
+        write_value(self.begin_transaction()?, key, value)
     }
 
     fn delete_range(&mut self, keys: Range<&[u8]>) -> io::Result<()> {
-        // A row whose damaged key lies in the range must not vanish unnoticed.
-        self.scan(keys.clone(), usize::MAX)?;
-        self.execute(
-            "DELETE FROM pool_rows WHERE key >= ?1 AND key < ?2",
-            [keys.start, keys.end],
-        )
+        delete_rows(self.begin_transaction()?, keys)
     }
 
     fn scan(&self, keys: Range<&[u8]>, max_count: usize) -> io::Result<Vec<Vec<u8>>> {

@@ -61,9 +61,13 @@ async fn wait_for_result<T: Send + 'static>(
             tokio::time::sleep(POLL_PERIOD).await;
         }
     };
-    let message = format!("a majority of the gateways did not answer within {ANSWER_TIMEOUT:?}");
-    (tokio::time::timeout(ANSWER_TIMEOUT, poll).await)
-        .map_err(|_| Refusal::new(RefusalCode::Timeout, message))?
+    (tokio::time::timeout(ANSWER_TIMEOUT, poll).await).map_err(|_| {
+        let message = format!(
+            "a majority of the gateways did not answer within {ANSWER_TIMEOUT:?} ({})",
+            state.pool.get_status().description
+        );
+        Refusal::new(RefusalCode::Timeout, message)
+    })?
 }
 
 /// A gateway that is behind would omit receipts or prices without knowing it.

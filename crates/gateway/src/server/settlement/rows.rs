@@ -1,24 +1,76 @@
-//! Reads the table `pool_rows`, and verifies every row on the way.
+//! The table `pool_rows`, in which neither a changed nor a missing row goes unnoticed.
 //!
-//! A search that a damaged key has misdirected ends next to that key. So a read also verifies the row on
-//! each side of its range, and a damaged row never passes as an absent one.
+//! Each row names the next key, and its checksum covers that too. So a key is absent only if an intact
+//! row says so, whatever SQLite's pages have lost. The chain starts at the empty key, which always exists.
 
 use super::checksum::{build_corruption_error, compute_checksum};
 use super::disk::convert_error;
-use rusqlite::{Connection, Row};
+use rusqlite::Connection;
 use std::io;
 use std::ops::Range;
 
 const MIGRATION_BATCH_COUNT: i64 = 10_000;
+const COLUMN_COUNT: usize = 4;
 
-/// Returns the key and the value.
-fn verify_row<'a>(row: &'a Row) -> io::Result<(&'a [u8], &'a [u8])> {
-    match [0, 1, 2].map(|index| row.get_ref(index).ok()?.as_blob().ok()) {
-        [Some(key), Some(value), Some(checksum)] if checksum == compute_checksum(key, value) => {
-            Ok((key, value))
-        }
-        _ => Err(build_corruption_error("a row of pool.sqlite")),
+#[derive(Default)]
+struct Row {
+    key: Vec<u8>,
+    value: Vec<u8>,
+    /// Empty in the last row.
+    next_key: Vec<u8>,
+}
+
+impl Row {
+    fn compute_checksum(&self) -> [u8; 8] {
+        let lengths = [&self.key, &self.next_key].map(|key| (key.len() as u32).to_be_bytes());
+        let keys = [lengths.as_flattened(), &self.key, &self.next_key].concat();
+        compute_checksum(&keys, &self.value)
     }
+
+    fn parse(row: &rusqlite::Row) -> io::Result<Self> {
+        let (key, value, next_key, checksum): (_, _, _, Vec<u8>) =
+            row.try_into().map_err(convert_error)?;
+        let row = Self {
+            key,
+            value,
+            next_key,
+        };
+        if checksum != row.compute_checksum() {
+            return Err(build_corruption_error("a row of pool.sqlite"));
+        }
+        Ok(row)
+    }
+
+    /// Whether no other row has a key below `end` that is greater than this one.
+    fn is_last_before(&self, end: &[u8]) -> bool {
+        self.next_key.is_empty() || *self.next_key >= *end
+    }
+
+    fn write(&self, connection: &Connection) -> rusqlite::Result<()> {
+        let mut statement = connection
+            .prepare_cached("INSERT OR REPLACE INTO pool_rows VALUES (?1, ?2, ?3, ?4)")?;
+        let checksum = self.compute_checksum();
+        (statement.execute((&self.key, &self.value, &self.next_key, checksum))).map(drop)
+    }
+}
+
+fn build_order_error() -> io::Error {
+    build_corruption_error("the order of the rows of pool.sqlite")
+}
+
+fn build_successor(key: &[u8]) -> Vec<u8> {
+    [key, &[0]].concat()
+}
+
+/// Returns the row with the greatest key below `end`, which must not be empty.
+fn read_last_row(connection: &Connection, end: &[u8]) -> io::Result<Row> {
+    let query = "SELECT * FROM pool_rows WHERE key < ?1 ORDER BY key DESC LIMIT 1";
+    let mut statement = connection.prepare_cached(query).map_err(convert_error)?;
+    let row = (statement.query_row([end], |row| Ok(Row::parse(row)))).map_err(convert_error)??;
+    if *row.key >= *end || !row.is_last_before(end) {
+        return Err(build_order_error());
+    }
+    Ok(row)
 }
 
 /// Returns the values of the first `max_count` keys in `keys`.
@@ -27,65 +79,99 @@ pub(super) fn read_values(
     keys: Range<&[u8]>,
     max_count: usize,
 ) -> io::Result<Vec<Vec<u8>>> {
-    let query = "SELECT key, value, checksum FROM pool_rows WHERE key >= ?1 ORDER BY key";
-    let mut statement = connection.prepare_cached(query).map_err(convert_error)?;
-    let mut rows = statement.query([keys.start]).map_err(convert_error)?;
     let mut values = Vec::new();
-    let mut has_first_key = false;
-    while values.len() < max_count
-        && let Some(row) = rows.next().map_err(convert_error)?
-    {
-        let (key, value) = verify_row(row)?;
-        if key < keys.start {
-            return Err(build_corruption_error(
-                "the order of the rows of pool.sqlite",
-            ));
-        }
-        if key >= keys.end {
-            break;
-        }
-        has_first_key |= key == keys.start;
-        values.push(value.to_vec());
+    let mut row = read_last_row(connection, &build_successor(keys.start))?;
+    if keys.contains(&&*row.key) && max_count > 0 {
+        values.push(std::mem::take(&mut row.value));
     }
-    if !has_first_key {
-        let query = "SELECT key, value, checksum FROM pool_rows WHERE key < ?1 ORDER BY key DESC";
-        let mut statement = connection.prepare_cached(query).map_err(convert_error)?;
-        let mut rows = statement.query([keys.start]).map_err(convert_error)?;
-        rows.next()
-            .map_err(convert_error)?
-            .map(verify_row)
-            .transpose()?;
+    let is_complete =
+        |row: &Row, value_count| value_count >= max_count || row.is_last_before(keys.end);
+    if is_complete(&row, values.len()) {
+        return Ok(values);
+    }
+    let query = "SELECT * FROM pool_rows WHERE key >= ?1 ORDER BY key";
+    let mut statement = connection.prepare_cached(query).map_err(convert_error)?;
+    let mut rows = statement.query([&row.next_key]).map_err(convert_error)?;
+    while !is_complete(&row, values.len()) {
+        let next_row = rows.next().map_err(convert_error)?.map(Row::parse);
+        row = (next_row.transpose()?)
+            .filter(|next_row| next_row.key == row.next_key)
+            .ok_or_else(build_order_error)?;
+        values.push(std::mem::take(&mut row.value));
     }
     Ok(values)
 }
 
-/// Adds the checksums to a store of release 0.2.0, in one transaction.
-pub(super) fn add_checksums(connection: &mut Connection) -> rusqlite::Result<()> {
-    if connection
-        .prepare("SELECT * FROM pool_rows")?
-        .column_count()
-        != 2
-    {
+pub(super) fn write_value(connection: &Connection, key: &[u8], value: &[u8]) -> io::Result<()> {
+    let mut previous = read_last_row(connection, &build_successor(key))?;
+    let row = Row {
+        key: key.to_vec(),
+        value: value.to_vec(),
+        next_key: std::mem::replace(&mut previous.next_key, key.to_vec()),
+    };
+    if previous.key != key {
+        previous.write(connection).map_err(convert_error)?;
+    }
+    row.write(connection).map_err(convert_error)
+}
+
+/// `keys` must not start with the empty key.
+pub(super) fn delete_rows(connection: &Connection, keys: Range<&[u8]>) -> io::Result<()> {
+    // A row whose damaged key lies in the range must not vanish unnoticed.
+    let row_count = read_values(connection, keys.clone(), usize::MAX)?.len();
+    if row_count == 0 {
         return Ok(());
     }
+    let mut previous = read_last_row(connection, keys.start)?;
+    previous.next_key = read_last_row(connection, keys.end)?.next_key;
+    previous.write(connection).map_err(convert_error)?;
+    let statement = connection.prepare_cached("DELETE FROM pool_rows WHERE key >= ?1 AND key < ?2");
+    let outcome = statement.and_then(|mut statement| statement.execute([keys.start, keys.end]));
+    if outcome.map_err(convert_error)? != row_count {
+        return Err(build_order_error());
+    }
+    Ok(())
+}
+
+/// Creates the table, or adds the next keys and the checksums to that of release 0.2.0, in one transaction.
+pub(super) fn prepare_table(connection: &mut Connection) -> rusqlite::Result<()> {
     let transaction = connection.transaction()?;
-    transaction.execute_batch("ALTER TABLE pool_rows ADD COLUMN checksum BLOB")?;
-    let mut first_key = Vec::new();
+    transaction.execute_batch(
+        "CREATE TABLE IF NOT EXISTS pool_rows (key BLOB PRIMARY KEY, value BLOB NOT NULL) WITHOUT ROWID",
+    )?;
+    if (transaction.prepare("SELECT * FROM pool_rows")?).column_count() == COLUMN_COUNT {
+        return Ok(());
+    }
+    transaction.execute_batch(
+        "INSERT OR IGNORE INTO pool_rows VALUES (x'', x'');
+        ALTER TABLE pool_rows ADD COLUMN next_key BLOB;
+        ALTER TABLE pool_rows ADD COLUMN checksum BLOB;",
+    )?;
+    let mut previous = Row {
+        value: transaction.query_row("SELECT value FROM pool_rows WHERE key = x''", [], |row| {
+            row.get(0)
+        })?,
+        ..Row::default()
+    };
     loop {
         let rows: Vec<(Vec<u8>, Vec<u8>)> = transaction
             .prepare_cached(
-                "SELECT key, value FROM pool_rows WHERE key >= ?1 ORDER BY key LIMIT ?2",
+                "SELECT key, value FROM pool_rows WHERE key > ?1 ORDER BY key LIMIT ?2",
             )?
-            .query_map((&first_key, MIGRATION_BATCH_COUNT), |row| row.try_into())?
+            .query_map((&previous.key, MIGRATION_BATCH_COUNT), |row| row.try_into())?
             .collect::<Result<_, _>>()?;
-        let Some((last_key, _)) = rows.last().filter(|(key, _)| *key >= first_key) else {
+        if rows.last().is_none_or(|(key, _)| *key <= previous.key) {
+            previous.write(&transaction)?;
             return transaction.commit();
-        };
-        first_key = [last_key, &[0][..]].concat();
-        let mut update =
-            transaction.prepare_cached("UPDATE pool_rows SET checksum = ?2 WHERE key = ?1")?;
-        for (key, value) in &rows {
-            update.execute((key, compute_checksum(key, value)))?;
+        }
+        for (key, value) in rows {
+            previous.next_key.clone_from(&key);
+            previous.write(&transaction)?;
+            previous = Row {
+                key,
+                value,
+                ..Row::default()
+            };
         }
     }
 }

@@ -60,6 +60,7 @@ pub(in crate::server) fn start_pool(
 ) -> io::Result<(PoolService, PoolHandle)> {
     let shared = Arc::new(Shared {
         status: Mutex::new(Err("settlement is starting".into())),
+        archive_error: Mutex::default(),
         last_current_time: read_clock().0.into(),
         last_step_time: read_clock().0.into(),
         queued_length: AtomicUsize::new(0),
@@ -182,7 +183,11 @@ impl PoolHandle {
                 "settlement has waited for the disk for over {STEP_TIMEOUT:?}"
             ));
         }
-        describe_status(&status, is_stalled)
+        let mut status = describe_status(&status, is_stalled);
+        if let Some(message) = &*self.shared.lock_archive_error() {
+            status.description += &format!("; {message}");
+        }
+        status
     }
 
     /// Runs `job` on the pool's thread.
@@ -211,6 +216,7 @@ mod tests {
     fn blocked_pool_is_withdrawn_until_its_next_step() {
         let shared = Arc::new(Shared {
             status: Mutex::new(Err(String::new())),
+            archive_error: Mutex::default(),
             last_current_time: 0.into(),
             last_step_time: 0.into(),
             queued_length: 0.into(),

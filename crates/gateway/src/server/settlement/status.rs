@@ -9,11 +9,16 @@ pub(super) fn describe_status(
     status: &Result<PoolStatus, String>,
     is_stalled: bool,
 ) -> SettlementStatus {
-    let (state, description) = match status {
+    let (state, mut description) = match status {
         Ok(status) => describe_state(status),
         Err(message) => (SettlementState::Failed, message.clone()),
     };
     let status = status.as_ref().ok();
+    if let Some(index) = status.and_then(|status| status.damaged_index) {
+        description += &format!(
+            "; log entry {index} is unreadable here, and no other gateway has supplied it yet"
+        );
+    }
     SettlementStatus {
         state,
         description,

@@ -1,12 +1,13 @@
 //! The pool's thread. A failure of its disk stops settlement at this gateway, and nothing else.
 
-use super::disk::DiskStore;
+use super::disk::{DiskStore, salvage_log};
 use super::site_queue::SiteQueue;
 use super::state_witness::MEMORY_DIRECTORY;
 use super::step_latency::StepLatency;
 use nexbridge_fleet::update::ManifestStore;
 use nexbridge_fleet::version_1::is_version_1;
 use nexbridge_node::{RuntimeHandle, read_clock, read_wall_clock};
+use nexbridge_settlement::Period;
 use nexbridge_settlement::gateway::{Pool, PoolStatus, build_withdrawal};
 use nexbridge_types::{Instant, Manifest, NodeId, SecretKey, ServiceEvent, ServiceOutput};
 use std::collections::BTreeSet;
@@ -14,7 +15,7 @@ use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 use std::{fs, io};
 
@@ -23,6 +24,9 @@ const MAX_STEP_SITE_MESSAGE_COUNT: usize = 256;
 /// The inputs of this period share one commit, one log entry and one message to each gateway.
 const MIN_STEP_PERIOD: Duration = Duration::from_millis(10);
 const RESTART_DELAY: Duration = Duration::from_secs(5);
+/// A corrupt store is replaced by one with its log, and then by an empty one. Further copies that are
+/// corrupt before they have been current would only fill the disk.
+const MAX_REPLACEMENT_COUNT: u32 = 2;
 
 /// Leaves half of the cores to dispatch and the API.
 pub(super) fn choose_thread_count() -> NonZeroUsize {
@@ -42,12 +46,20 @@ pub(super) enum Input {
 pub(super) struct Shared {
     /// The error while the pool is not running.
     pub status: Mutex<Result<PoolStatus, String>>,
+    /// Why the last attempt to move commands to the archive has failed.
+    pub archive_error: Mutex<Option<String>>,
     /// When the pool was last current, or the gateway started, as an [`Instant`].
     pub last_current_time: AtomicU64,
     /// When the pool last finished a step or failed, as an [`Instant`].
     pub last_step_time: AtomicU64,
     /// The bytes of the messages in the channel of inputs.
     pub queued_length: AtomicUsize,
+}
+
+impl Shared {
+    pub fn lock_archive_error(&self) -> MutexGuard<'_, Option<String>> {
+        (self.archive_error.lock()).expect("no holder of the archive error's lock panics")
+    }
 }
 
 pub(super) struct Worker {
@@ -66,7 +78,7 @@ pub(super) struct Worker {
 impl Worker {
     /// Returns when the gateway stops.
     pub fn run(mut self) {
-        let mut replacement_time = None;
+        let (mut replacement_time, mut replacement_count) = (read_clock(), 0);
         let mut previous_message = String::new();
         while let Err(error) = self.run_pool() {
             let message = format!(
@@ -78,19 +90,21 @@ impl Worker {
             }
             self.set_status(Err(message.clone()));
             previous_message = message;
-            // A copy that is corrupt before it has ever been current would only fill the disk with more.
-            let last_current_time = Instant(self.shared.last_current_time.load(Ordering::Relaxed));
-            if error.kind() == io::ErrorKind::InvalidData
-                && replacement_time < Some(last_current_time)
-                && self.set_directory_aside()
-            {
-                replacement_time = Some(read_clock());
-            }
-            let restart_time = read_clock() + RESTART_DELAY;
             self.up_peers
                 .iter()
                 .for_each(|peer| self.send_output(build_withdrawal(*peer)));
             self.node.wake();
+            if Instant(self.shared.last_current_time.load(Ordering::Relaxed)) > replacement_time {
+                replacement_count = 0;
+            }
+            if error.kind() == io::ErrorKind::InvalidData
+                && replacement_count < MAX_REPLACEMENT_COUNT
+                && self.replace_directory(replacement_count == 0)
+            {
+                replacement_time = read_clock();
+                replacement_count += 1;
+            }
+            let restart_time = read_clock() + RESTART_DELAY;
             while read_clock() < restart_time {
                 match self.inputs.recv_timeout(restart_time - read_clock()) {
                     Ok(Input::Event(_, event)) => self.account_for_event(&event),
@@ -101,20 +115,25 @@ impl Worker {
         }
     }
 
-    /// The log recovers from an empty disk, and the corrupt files remain for a diagnosis.
-    fn set_directory_aside(&self) -> bool {
+    /// The corrupt files remain for a diagnosis. Returns `false` if they cannot be renamed.
+    fn replace_directory(&self, keeps_log: bool) -> bool {
         let path = self
             .directory
             .with_extension(format!("corrupt-{}", read_wall_clock(None).0));
-        let outcome = fs::rename(&self.directory, &path);
-        match &outcome {
-            Ok(()) => log::warn!(
-                "the corrupt files are now in {}; fetching the log from the other gateways",
-                path.display()
-            ),
-            Err(error) => log::error!("cannot rename {}: {error}", self.directory.display()),
+        if let Err(error) = fs::rename(&self.directory, &path) {
+            log::error!("cannot rename {}: {error}", self.directory.display());
+            return false;
         }
-        outcome.is_ok()
+        let next_action = match keeps_log.then(|| salvage_log(&path, &self.directory)) {
+            Some(Ok(())) => "replaying their intact log entries".into(),
+            Some(Err(error)) => format!("fetching the log from the other gateways ({error})"),
+            None => "fetching the log from the other gateways".into(),
+        };
+        log::warn!(
+            "the corrupt files are now in {}; {next_action}",
+            path.display()
+        );
+        true
     }
 
     fn get_manifest(&self) -> Arc<Manifest> {
@@ -155,6 +174,7 @@ impl Worker {
             )?;
         }
         let mut earliest_step_time = read_clock();
+        let mut archive_retry_time = earliest_step_time;
         let mut latency = StepLatency::default();
         loop {
             let timeout = if self.site_messages.is_empty() {
@@ -211,14 +231,21 @@ impl Worker {
                 pool.process_event(read_clock(), &ServiceEvent::Message { peer, payload })?;
             }
             let start_time = read_clock();
-            self.finish_step(&mut pool)?;
+            let status = self.finish_step(&mut pool)?;
+            if let Some(period) = status.period
+                && self.site_messages.is_empty()
+                && start_time >= archive_retry_time
+                && !self.archive_commands(pool.get_store_mut(), period, status.applied_index)?
+            {
+                archive_retry_time = start_time + RESTART_DELAY;
+            }
             pool.set_storage_latency(latency.record_step(start_time, read_clock()));
             // A job reads committed rows only.
             jobs.into_iter().try_for_each(|job| job(&mut pool))?;
         }
     }
 
-    fn finish_step(&self, pool: &mut Pool<DiskStore>) -> io::Result<()> {
+    fn finish_step(&self, pool: &mut Pool<DiskStore>) -> io::Result<PoolStatus> {
         pool.run_step(read_clock())?;
         let mut has_output = false;
         while let Some(output) = pool.take_output() {
@@ -235,12 +262,26 @@ impl Worker {
                 .last_current_time
                 .store(read_clock().0, Ordering::Relaxed);
         }
-        match status.period {
-            Some(period) if self.site_messages.is_empty() => pool
-                .get_store_mut()
-                .archive_commands(period, status.applied_index),
-            _ => Ok(()),
+        Ok(status)
+    }
+
+    /// Returns `false` if the archive's files have failed, which the status then reports.
+    fn archive_commands(
+        &self,
+        store: &mut DiskStore,
+        period: Period,
+        applied_index: u64,
+    ) -> io::Result<bool> {
+        let message = (store.archive_commands(period, applied_index)?.err()).map(|error| {
+            let directory = self.directory.join("archive");
+            format!("cannot write in {}: {error}", directory.display())
+        });
+        let mut archive_error = self.shared.lock_archive_error();
+        if let Some(message) = message.as_ref().filter(|_| message != *archive_error) {
+            log::error!("{message}");
         }
+        *archive_error = message;
+        Ok(archive_error.is_none())
     }
 
     fn account_for_event(&mut self, event: &ServiceEvent) {

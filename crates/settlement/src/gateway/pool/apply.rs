@@ -19,7 +19,9 @@ const MAX_SIGNING_LAG: u64 = 1_000;
 
 impl<S: Store> Pool<S> {
     pub(super) fn can_apply_entry(&self) -> bool {
-        self.book.progress.applied.index < self.replica.get_commit_index()
+        let next_index = self.book.progress.applied.index + 1;
+        next_index <= self.replica.get_commit_index()
+            && (self.replica.iterate_damaged_indexes()).all(|index| index != next_index)
             && self.book.has_weights(&self.manifest)
     }
 
@@ -47,10 +49,14 @@ impl<S: Store> Pool<S> {
         while item_count < MAX_STEP_ITEM_COUNT && self.can_apply_entry() {
             let outline = self.replica.get_outline();
             let index = self.book.progress.applied.index + 1;
+            let position = outline.get_position(index);
             let command = outline
                 .is_command(index)
                 .then(|| Command::read(&self.store, index))
-                .transpose()?;
+                .transpose();
+            let Some(command) = self.replica.repair_damage(command)? else {
+                break;
+            };
             item_count += 1;
             match &command {
                 Some(Command::Items(items)) => {
@@ -67,12 +73,8 @@ impl<S: Store> Pool<S> {
                 }
                 _ => {}
             }
-            self.book.apply_entry(
-                &mut self.store,
-                &self.manifest,
-                outline.get_position(index),
-                command,
-            )?;
+            self.book
+                .apply_entry(&mut self.store, &self.manifest, position, command)?;
             let is_recent = self.replica.get_commit_index() - index < MAX_SIGNING_LAG;
             for decision in std::mem::take(&mut self.book.decisions) {
                 self.handle_decision(now, decision, is_recent);
@@ -211,7 +213,8 @@ impl<S: Store> Pool<S> {
         replicas.read_sequences(&self.store, cursor.period)?;
         let mut certifier = Certifier::new(&self.store, &self.manifest.parameters);
         for (&peer, inventory) in &mut self.entry_sites.inventories {
-            replicas.send_replicas(&mut certifier, &mut self.links, peer, inventory)?;
+            let outcome = replicas.send_replicas(&mut certifier, &mut self.links, peer, inventory);
+            self.replica.repair_damage(outcome)?;
             if self.book.progress.generation > 0 {
                 replicas.request_replicas(&mut self.links, peer, inventory);
             }

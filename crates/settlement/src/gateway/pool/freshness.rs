@@ -6,7 +6,7 @@
 use super::Pool;
 use crate::gateway::links::PeerMessage;
 use crate::gateway::store::Store;
-use crate::gateway::tables::{HEADERS, IS_LOG_CONFIRMED};
+use crate::gateway::tables::{HEADERS, IS_LOG_CONFIRMED, PROGRESS};
 use nexbridge_log::ReadIndex;
 use nexbridge_types::Instant;
 use std::io;
@@ -33,8 +33,10 @@ pub(super) struct Freshness {
 
 impl Freshness {
     pub fn open(store: &mut impl Store) -> io::Result<Self> {
+        // A store of release 0.2.0 lacks only this row. One that was salvaged lacks all.
+        let has_rows = PROGRESS.get(store, [0; 2])?.is_some();
         let is_log_confirmed =
-            store.is_current() && IS_LOG_CONFIRMED.get(store, [0; 2])?.unwrap_or(true);
+            store.is_current() && IS_LOG_CONFIRMED.get(store, [0; 2])?.unwrap_or(has_rows);
         IS_LOG_CONFIRMED.put(store, [0; 2], &is_log_confirmed)?;
         Ok(Self {
             is_log_confirmed,

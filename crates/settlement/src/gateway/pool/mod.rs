@@ -65,6 +65,8 @@ pub struct PoolStatus {
     /// The period of `next_interval`.
     pub period: Option<Period>,
     pub applied_index: u64,
+    /// An entry that is unreadable at this gateway, and that no other has supplied yet.
+    pub damaged_index: Option<u64>,
 }
 
 /// It blocks on its store and verifies every receipt, so a gateway process runs it on its own thread.
@@ -220,6 +222,7 @@ impl<S: Store> Pool<S> {
             responsive_gateways,
             period: self.book.progress.cursor.map(|cursor| cursor.period),
             applied_index: self.book.progress.applied.index,
+            damaged_index: self.replica.iterate_damaged_indexes().next(),
         }
     }
 
@@ -254,7 +257,8 @@ impl<S: Store> Pool<S> {
         Ok(())
     }
 
-    /// Returns `None` if a certificate in the result lacks signatures. The next step requests them.
+    /// Returns `None` if a certificate in the result lacks signatures, or a command is damaged. The next
+    /// step requests them.
     pub fn run_query<T>(
         &mut self,
         query: impl FnOnce(&mut Queries<S>) -> io::Result<T>,
@@ -264,12 +268,12 @@ impl<S: Store> Pool<S> {
             book: &self.book,
             replicated_price_sequence: self.entry_sites.find_stored_price_sequence(),
         };
-        let result = query(&mut queries)?;
+        let result = self.replica.repair_damage(query(&mut queries))?;
         let is_certified = queries.certifier.incomplete_subjects.is_empty();
         self.links
             .requested_subjects
             .extend(queries.certifier.incomplete_subjects);
-        Ok(is_certified.then_some(result))
+        Ok(result.filter(|_| is_certified))
     }
 
     /// Does a bounded amount of work, commits the store, and releases the outputs that depend on it.
@@ -356,6 +360,7 @@ impl<S: Store> Pool<S> {
             manifest: &self.manifest,
             newest_header: self.newest_header.as_ref(),
             is_current,
+            replica: &mut self.replica,
             inbox: &mut self.inbox,
             links: &mut self.links,
         };

@@ -1,9 +1,15 @@
 use super::*;
 use nexbridge_fleet::files::read_manifest;
+use nexbridge_log::DamagedCommand;
 use nexbridge_settlement::gateway::Pool;
 use nexbridge_types::{Instant, NodeId};
 use std::process::Command;
 use std::sync::Arc;
+
+/// Panics after any other error, which would stop the pool.
+fn find_damage(store: &DiskStore, index: u64) -> Option<DamagedCommand> {
+    Some(store.read_command(index).err()?.downcast().unwrap())
+}
 
 #[test]
 fn only_committed_writes_survive_and_ranges_exclude_their_end() {
@@ -29,6 +35,7 @@ fn archived_commands_stay_readable_and_a_changed_one_is_detected() {
         store.commit().unwrap();
         store
             .archive_commands(index as Period / 150, index)
+            .unwrap()
             .unwrap();
     }
     let count_rows = |connection: &Connection| {
@@ -53,8 +60,11 @@ fn archived_commands_stay_readable_and_a_changed_one_is_detected() {
         )
         .unwrap();
     assert_eq!(
-        store.read_command(200).unwrap_err().kind(),
-        io::ErrorKind::InvalidData
+        find_damage(&store, 200),
+        Some(DamagedCommand {
+            index: 200,
+            file_indexes: 151..301
+        })
     );
 }
 
@@ -99,6 +109,7 @@ fn fill_store(directory: &Path, step_length: u64) -> DiskStore {
                 store
                     .archive_commands(index as Period / 150, index)
                     .unwrap()
+                    .unwrap()
             });
         }
     }
@@ -106,21 +117,94 @@ fn fill_store(directory: &Path, step_length: u64) -> DiskStore {
 }
 
 #[test]
-fn truncated_or_deleted_archive_does_not_mark_the_store_as_corrupt() {
-    let directory = tempfile::tempdir().unwrap();
-    let store = fill_store(directory.path(), 50);
-    let file = File::options()
-        .write(true)
-        .open(directory.path().join("archive/period-0.sqlite"));
-    let file = file.unwrap();
-    fs::remove_file(directory.path().join("archive/period-1.sqlite")).unwrap();
-    for (index, file_length) in [(150, 8192), (300, 8192), (150, 0)] {
-        file.set_len(file_length).unwrap();
-        assert_eq!(
-            store.read_command(index).unwrap_err().kind(),
-            io::ErrorKind::Other
-        );
+fn repair_of_a_damaged_archive_changes_no_existing_file() {
+    let damage_functions: [fn(&Path); 4] = [
+        |path| fs::write(path, &fs::read(path).unwrap()[..8192]).unwrap(),
+        |path| fs::remove_file(path).unwrap(),
+        |path| fs::write(path, [7; 4096]).unwrap(),
+        |path| {
+            let mut content = fs::read(path).unwrap();
+            let offset = content.windows(100).position(|bytes| bytes == [70; 100]);
+            content[offset.unwrap()] ^= 1;
+            fs::write(path, content).unwrap();
+        },
+    ];
+    for damage_file in damage_functions {
+        let directory = tempfile::tempdir().unwrap();
+        drop(fill_store(directory.path(), 50));
+        let path = directory.path().join("archive/period-0.sqlite");
+        damage_file(&path);
+        let damaged_content = fs::read(&path).ok();
+        let mut store = DiskStore::open(directory.path()).unwrap();
+        assert_eq!(find_damage(&store, 70).unwrap().file_indexes, 1..151);
+        for index in (70..=150).chain(1..70) {
+            if find_damage(&store, index).is_some() {
+                store.write_command(index, &[index as u8; 100]).unwrap();
+            }
+            if index % 10 == 9 {
+                store.commit().unwrap();
+                store.archive_commands(2, 400).unwrap().unwrap();
+            }
+        }
+        assert_has_all_commands(&store);
+        assert!(damaged_content.is_none_or(|content| content == fs::read(&path).unwrap()));
     }
+}
+
+/// Also checks that only those of the running period are in `pool.sqlite`.
+#[track_caller]
+fn assert_has_all_commands(store: &DiskStore) {
+    for index in 1..=400 {
+        assert_eq!(store.read_command(index).unwrap(), [index as u8; 100]);
+    }
+    let first_index =
+        store
+            .connection
+            .query_row("SELECT min(log_index) FROM commands", [], |row| row.get(0));
+    assert_eq!(first_index, Ok(301));
+}
+
+#[test]
+fn archive_disk_that_is_unmounted_for_a_while_costs_no_command() {
+    let directory = tempfile::tempdir().unwrap();
+    let [link_path, disk_path] = ["archive", "disk"].map(|name| directory.path().join(name));
+    std::os::unix::fs::symlink(&disk_path, &link_path).unwrap();
+    let mut store = DiskStore::open(directory.path()).unwrap();
+    for index in 1..=400 {
+        store.write_command(index, &[index as u8; 100]).unwrap();
+    }
+    store.commit().unwrap();
+    store.archive_commands(1, 300).unwrap().unwrap_err();
+    assert_eq!(store.read_command(1).unwrap(), [1; 100]);
+    fs::create_dir(&disk_path).unwrap();
+    store.archive_commands(1, 400).unwrap().unwrap();
+    assert_has_all_commands(&store);
+}
+
+#[test]
+fn salvaged_store_keeps_the_intact_commands_and_no_row() {
+    let directory = tempfile::tempdir().unwrap();
+    let [corrupt_path, path] = ["corrupt", "new"].map(|name| directory.path().join(name));
+    let mut store = fill_store(&corrupt_path, 50);
+    // The term, the last index, no markers, no incarnations and `is_recovered`.
+    let state: DurableState = decode(&encode(&(2_u64, 400_u64, 0_u8, 0_u8, true))).unwrap();
+    store.write_state(&state).unwrap();
+    store.put(&[1], &[1]).unwrap();
+    store.commit().unwrap();
+    let damage = "UPDATE pool_rows SET value = x'02' WHERE key = x'01';
+        UPDATE commands SET content = zeroblob(108) WHERE log_index = 350";
+    store.connection.execute_batch(damage).unwrap();
+    drop(store);
+
+    salvage_log(&corrupt_path, &path).unwrap();
+    let mut store = DiskStore::open(&path).unwrap();
+    assert_eq!(store.read_state().unwrap(), state);
+    assert_eq!(store.get(&[1]).unwrap(), None);
+    assert_eq!(find_damage(&store, 350).unwrap().file_indexes, 350..351);
+    store.write_command(350, &[350_u64 as u8; 100]).unwrap();
+    assert_has_all_commands(&store);
+    let error = store.write_command(10, b"of another log").unwrap_err();
+    assert_eq!(error.kind(), io::ErrorKind::InvalidData);
 }
 
 #[test]
@@ -141,14 +225,7 @@ fn replay_leaves_the_finished_archives_of_an_earlier_store_unchanged() {
     fs::remove_file(directory.path().join("pool.sqlite")).unwrap();
     let store = fill_store(directory.path(), 200);
     assert!(read_files() == expected, "a finished file has changed");
-    for index in 1..=400 {
-        assert_eq!(store.read_command(index).unwrap(), [index as u8; 100]);
-    }
-    let first_index =
-        store
-            .connection
-            .query_row("SELECT min(log_index) FROM commands", [], |row| row.get(0));
-    assert_eq!(first_index, Ok(301));
+    assert_has_all_commands(&store);
 }
 
 #[test]
@@ -235,9 +312,7 @@ fn disk_stays_current_across_a_rekey_but_its_backup_does_not() {
     assert!(!open_store(backup.path(), 2).is_current());
 }
 
-/// A known issue: only a scan of the whole file would notice it.
 #[test]
-#[should_panic(expected = "a row has vanished")]
 fn lowered_cell_count_of_a_page_is_detected() {
     let directory = tempfile::tempdir().unwrap();
     let mut store = DiskStore::open(directory.path()).unwrap();
@@ -246,9 +321,50 @@ fn lowered_cell_count_of_a_page_is_detected() {
     drop(store);
     let path = directory.path().join("pool.sqlite");
     let mut content = fs::read(&path).unwrap();
-    // `pool_rows` is the second page, and its count ends at offset 4.
-    assert_eq!(std::mem::replace(&mut content[4096 + 4], 2), 3);
+    // `pool_rows` is the fourth page, and its count ends at offset 4. It includes the state's row.
+    assert_eq!(std::mem::replace(&mut content[3 * 4096 + 4], 3), 4);
     fs::write(&path, content).unwrap();
     let row = DiskStore::open(directory.path()).and_then(|store| store.get(&[3]));
     assert!(!matches!(row, Ok(None)), "a row has vanished");
+}
+
+#[test]
+fn flipped_bit_in_a_page_header_changes_no_result() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut store = DiskStore::open(directory.path()).unwrap();
+    let mut expected = std::collections::BTreeMap::new();
+    for step in 0..150_u32 {
+        let (key, value) = (
+            [1, (step * 37 % 61) as u8],
+            vec![step as u8; 100 + step as usize],
+        );
+        store.put(&key, &value).unwrap();
+        expected.insert(key, value);
+    }
+    store.delete_range(&[1, 20]..&[1, 25]).unwrap();
+    expected.retain(|key, _| !(20..25).contains(&key[1]));
+    store.commit().unwrap();
+    drop(store);
+    let path = directory.path().join("pool.sqlite");
+    let intact = fs::read(&path).unwrap();
+    let mut error_count = 0;
+    // The header and the first cell pointers of each page of `pool_rows`.
+    for page_offset in (3 * 4096..intact.len()).step_by(4096) {
+        for bit_index in 0..16 * 8 {
+            let mut content = intact.clone();
+            content[page_offset + bit_index / 8] ^= 1 << (bit_index % 8);
+            fs::write(&path, content).unwrap();
+            let store = DiskStore::open(directory.path()).unwrap();
+            for key in (0..62).map(|byte| [1, byte]) {
+                match store.get(&key) {
+                    Ok(value) => assert_eq!(value.as_ref(), expected.get(&key)),
+                    Err(_) => error_count += 1,
+                }
+            }
+            if let Ok(values) = store.scan(&[1]..&[2], usize::MAX) {
+                assert!(values.iter().eq(expected.values()));
+            }
+        }
+    }
+    assert!(error_count > 1_000);
 }

@@ -1,0 +1,197 @@
+//! Replaces the commands that the disk cannot return with those of another gateway.
+//!
+//! Two logs with a common position have the same entries up to it, so any replica can answer in any phase.
+
+use crate::context::Context;
+use crate::message::{Body, Entry, Suffix};
+use crate::outline::Position;
+use crate::storage::{DamagedCommand, Storage, catch_damage};
+use nexbridge_types::{GatewaySet, Instant};
+use rand::seq::IteratorRandom;
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+use std::time::Duration;
+
+const REPAIR_PERIOD: Duration = Duration::from_millis(100);
+/// The bytes that one period reads in search of further damage.
+const MAX_SCAN_LENGTH: usize = 1 << 20;
+/// A later read reports any further command again.
+const MAX_DAMAGED_COUNT: usize = 32;
+
+#[derive(Clone, Default)]
+pub(crate) struct Repair {
+    /// The end of the file's range of indexes, by the index of each damaged command.
+    damaged: BTreeMap<u64, u64>,
+    /// The first unchecked index of each file with damage, by the end of its range.
+    unchecked: BTreeMap<u64, u64>,
+    /// The gateways that have yet to answer a request.
+    pub busy_peers: GatewaySet,
+    /// By gateway index, the target and the previous index of a `Fetch` that starts with a damaged command.
+    deferred_fetches: BTreeMap<u8, (Position, u64)>,
+    deadline: Instant,
+}
+
+impl Repair {
+    pub fn insert_damage(&mut self, damage: DamagedCommand) {
+        let Range { start, end } = damage.file_indexes;
+        if self.damaged.len() < MAX_DAMAGED_COUNT {
+            self.damaged.insert(damage.index, end);
+        }
+        self.unchecked.entry(end).or_insert(start);
+    }
+
+    pub fn iterate_damaged_indexes(&self) -> impl Iterator<Item = u64> {
+        self.damaged.keys().copied()
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        (!self.damaged.is_empty() || !self.unchecked.is_empty()).then_some(self.deadline)
+    }
+}
+
+impl Context {
+    /// Returns as many entries after `previous_index`, up to `last_index`, as fit one message and precede
+    /// the first damaged command.
+    pub fn read_suffix(
+        &mut self,
+        storage: &impl Storage,
+        previous_index: u64,
+        last_index: u64,
+    ) -> io::Result<Suffix> {
+        let (suffix, damage) = self
+            .state
+            .read_suffix(storage, previous_index, last_index)?;
+        if let Some(damage) = damage {
+            self.repair.insert_damage(damage);
+        }
+        Ok(suffix)
+    }
+
+    /// Returns `None` unless this log contains `target` and can read the entry after `previous_index`.
+    fn read_requested_suffix(
+        &mut self,
+        target: Position,
+        previous_index: u64,
+        storage: &impl Storage,
+    ) -> io::Result<Option<Suffix>> {
+        if !self.state.outline.contains(target) || previous_index >= target.index {
+            return Ok(None);
+        }
+        let suffix = self.read_suffix(storage, previous_index, target.index)?;
+        Ok(Some(suffix).filter(|suffix| !suffix.entries.is_empty()))
+    }
+
+    pub fn answer_fetch(
+        &mut self,
+        peer: u8,
+        target: Position,
+        previous_index: u64,
+        storage: &impl Storage,
+    ) -> io::Result<()> {
+        self.repair.deferred_fetches.remove(&peer);
+        if let Some(suffix) = self.read_requested_suffix(target, previous_index, storage)? {
+            self.send(peer, Body::Fetched(suffix));
+        } else if (self.repair.damaged).contains_key(&previous_index.saturating_add(1)) {
+            (self.repair.deferred_fetches).insert(peer, (target, previous_index));
+        }
+        Ok(())
+    }
+
+    pub fn answer_repair_request(
+        &mut self,
+        peer: u8,
+        target: Position,
+        previous_index: u64,
+        storage: &impl Storage,
+    ) -> io::Result<()> {
+        let suffix = self.read_requested_suffix(target, previous_index, storage)?;
+        self.send(peer, Body::RepairReply(suffix));
+        Ok(())
+    }
+
+    pub fn handle_repair_reply(
+        &mut self,
+        now: Instant,
+        peer: u8,
+        suffix: Option<Suffix>,
+        storage: &mut impl Storage,
+    ) -> io::Result<()> {
+        self.repair.busy_peers.0 &= !(1 << peer);
+        let outline = &self.state.outline;
+        let Some(suffix) = suffix.filter(|suffix| outline.contains(suffix.get_last_position()))
+        else {
+            return Ok(());
+        };
+        for (index, entry) in (suffix.previous.index + 1..).zip(&suffix.entries) {
+            if let Entry::Command(command) = entry
+                && catch_damage(storage.read_command(index))?.is_err()
+            {
+                storage.write_command(index, command)?;
+            }
+        }
+        self.repair.deadline = now;
+        Ok(())
+    }
+
+    /// Does nothing before [`Repair::poll_timeout`].
+    pub fn continue_repair(&mut self, now: Instant, storage: &impl Storage) -> io::Result<()> {
+        if (self.repair.poll_timeout()).is_none_or(|deadline| now < deadline) {
+            return Ok(());
+        }
+        self.repair.deadline = now + REPAIR_PERIOD;
+        // Besides a repair, a leader may have replaced the entry, or its disk may have returned.
+        for (index, end) in std::mem::take(&mut self.repair.damaged) {
+            if self.measure_entry(index, storage)?.is_none() {
+                self.repair.damaged.insert(index, end);
+            }
+        }
+        for (peer, (target, previous_index)) in std::mem::take(&mut self.repair.deferred_fetches) {
+            self.answer_fetch(peer, target, previous_index, storage)?;
+        }
+        let mut scanned_length = 0;
+        while self.repair.damaged.is_empty()
+            && scanned_length < MAX_SCAN_LENGTH
+            && let Some((end, index)) = self.repair.unchecked.pop_last()
+        {
+            match self.measure_entry(index, storage)? {
+                Some(length) => scanned_length += length,
+                None => drop(self.repair.damaged.insert(index, end)),
+            }
+            if index + 1 < end.min(self.state.outline.get_last_position().index + 1) {
+                self.repair.unchecked.insert(end, index + 1);
+            }
+        }
+        self.request_repair();
+        Ok(())
+    }
+
+    /// Returns the length of the command at `index`, 0 if there is none, and `None` if it is damaged.
+    fn measure_entry(&self, index: u64, storage: &impl Storage) -> io::Result<Option<usize>> {
+        if !self.state.outline.is_command(index) {
+            return Ok(Some(0));
+        }
+        let command = catch_damage(storage.read_command(index))?;
+        Ok(command.ok().map(|command| command.len()))
+    }
+
+    /// The choices are random, so a command or a gateway without an answer blocks no other.
+    fn request_repair(&mut self) {
+        let excluded_bits = self.repair.busy_peers.0 | 1 << self.own_index;
+        let idle_peers = GatewaySet(self.membership.gateways.0 & !excluded_bits);
+        let (Some((&index, &end)), Some(peer)) = (
+            self.repair.damaged.iter().choose(&mut self.rng),
+            idle_peers.iterate_indexes().choose(&mut self.rng),
+        ) else {
+            return;
+        };
+        let outline = &self.state.outline;
+        let last_index = outline.get_last_position().index;
+        let request = Body::RepairRequest {
+            target: outline.get_position(end.saturating_sub(1).max(index).min(last_index)),
+            previous_index: index - 1,
+        };
+        self.repair.busy_peers.0 |= 1 << peer;
+        self.send(peer, request);
+    }
+}
