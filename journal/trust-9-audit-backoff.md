@@ -30,3 +30,7 @@ More audits while a meter's error is proportional to a changing command, and one
 
 A lie that adds less than a quarter to a false meter's error waits for up to 5 minutes. The limits under "What remains"
 in `docs/integrity.md` stay.
+
+- **Two colluders.** Datagrams have a shared key, so "two neighbors contradict me" looks the same for a liar and for their honest
+  victim. Naming nobody would let every single liar go unnamed. Only a signature on each datagram would tell them apart.
+- **A site that withholds or imitates faults** signs nothing false. Excluding it for good would also exclude honest sites with that fault.

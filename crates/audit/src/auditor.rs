@@ -379,12 +379,14 @@ impl Auditor {
                 && excess_sites.is_empty(),
         );
         let verdicts = sanctions.into_iter().filter_map(|(site, sanction)| {
+            let member = self.manifest.find_member(site)?;
             let verdict = Verdict {
                 fleet_id: request.fleet_id,
                 gateway: self.id,
                 issued_at: time,
                 site,
-                site_key: self.manifest.find_member(site)?.keys.signing,
+                site_key: member.keys.signing,
+                site_rating: member.compute_peak_nameplate().get_rating(),
                 sanction,
             };
             log::warn!("{verdict}");

@@ -144,6 +144,7 @@ fn build_verdict(site: NodeId, sanction: Sanction) -> Verdict {
         issued_at: FleetTime(0),
         site,
         site_key: build_member(site).keys.signing,
+        site_rating: NAMEPLATE.get_rating(),
         sanction,
     }
 }
@@ -318,6 +319,22 @@ fn excess_power_suspends_only_a_site_that_ignores_its_cap() {
         assert_eq!(sanction, expected);
         verdicts.extend(sanction.map(|sanction| build_verdict(SUSPECT, sanction)));
     }
+}
+
+#[test]
+fn higher_ratings_end_only_a_verdict_on_excess_power() {
+    let mut member = build_member(SUSPECT);
+    assert!(build_verdict(SUSPECT, POWER_CAP).applies_to(&member));
+    member.nameplate.max_charge = NAMEPLATE.get_rating() + NAMEPLATE.get_rating();
+    assert!(!build_verdict(SUSPECT, POWER_CAP).applies_to(&member));
+    assert!(build_verdict(SUSPECT, Sanction::Suspended).applies_to(&member));
+}
+
+#[test]
+#[should_panic(expected = "the excess is not capped")]
+fn liar_that_admits_an_excess_without_a_lasting_sign_is_limited_to_its_ratings() {
+    let sanction = ExcessHistory::default().decide_sanction(SUSPECT, false, &[]);
+    assert_eq!(sanction, Some(POWER_CAP), "the excess is not capped");
 }
 
 #[test]

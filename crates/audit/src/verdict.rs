@@ -3,7 +3,7 @@
 use crate::message::is_signed_by_gateway;
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::signed::Signable;
-use nexbridge_types::{FleetParameters, FleetTime, Member, NodeId, NodeManifest, Signed};
+use nexbridge_types::{FleetParameters, FleetTime, Member, NodeId, NodeManifest, Power, Signed};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
@@ -39,6 +39,8 @@ pub struct Verdict {
     pub site: NodeId,
     /// The verdict applies to `site` only while it has this key.
     pub site_key: SignerKey,
+    /// The peak rating of `site`. A higher one ends a verdict on excess power.
+    pub site_rating: Power,
     pub sanction: Sanction,
 }
 
@@ -70,7 +72,9 @@ impl Verdict {
     }
 
     pub(crate) fn applies_to(&self, member: &Member) -> bool {
-        (self.site, self.site_key) == (member.id, member.keys.signing)
+        let is_outdated = matches!(self.sanction, Sanction::ExcessPower { .. })
+            && member.compute_peak_nameplate().get_rating() > self.site_rating;
+        (self.site, self.site_key) == (member.id, member.keys.signing) && !is_outdated
     }
 
     fn cuts_link(&self, member: &Member, other_end: NodeId) -> bool {

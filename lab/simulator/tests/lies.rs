@@ -365,6 +365,16 @@ fn mute_liar_that_keeps_restarting_is_excluded() {
 }
 
 #[test]
+#[should_panic(expected = "the liar is a member")]
+fn lie_that_a_false_grid_meter_masks_is_named_in_time() {
+    let lie = build_fault(290.0, FaultAction::LieOffer, &[LIAR], Some(2.0));
+    let mut scenario = build_scenario(410.0, vec![lie]);
+    scenario.settings.grid_meter_offset_mw = -100.0;
+    scenario.setpoints.truncate(1);
+    assert_liar_stays_excluded(scenario, 350);
+}
+
+#[test]
 fn forged_results_are_ignored() {
     assert_lie_is_ignored(FaultAction::LieResult, None);
 }

@@ -27,6 +27,7 @@ fn build_verdict(manifest: &Manifest) -> Verdict {
         issued_at: FleetTime(0),
         site: LIAR,
         site_key: manifest.members[1].keys.signing,
+        site_rating: manifest.members[1].nameplate.get_rating(),
         sanction: Sanction::Named,
     }
 }
