@@ -53,6 +53,10 @@ impl fmt::Display for Suspicion {
 struct Comparison {
     references: VecDeque<(Instant, Power)>,
     mismatch_count: usize,
+    mismatch_started_at: Option<Instant>,
+    /// The references are samples and can miss the transient of a fault, so a mismatch must outlast `MAX_LAG`.
+    /// The size of that transient depends on charge levels, which the datagrams of an audit would reveal.
+    is_mismatch_confirmed: bool,
     /// The largest confirmed mismatch, until the powers agree while the range is too narrow to contain it.
     unrefuted_error_w: Option<u64>,
     newest_confirmed_error_w: u64,
@@ -85,12 +89,16 @@ impl Comparison {
         let error_w = nearest.0.abs_diff(report.metered_power.0);
         if error_w as f64 > tolerance_w {
             self.mismatch_count += 1;
-            if self.mismatch_count >= CONFIRMATION_COUNT {
+            let started_at = *self.mismatch_started_at.get_or_insert(now);
+            self.is_mismatch_confirmed =
+                self.mismatch_count >= CONFIRMATION_COUNT && now - started_at > MAX_LAG;
+            if self.is_mismatch_confirmed {
                 self.unrefuted_error_w = self.unrefuted_error_w.max(Some(error_w));
                 self.newest_confirmed_error_w = error_w;
             }
         } else {
             self.mismatch_count = 0;
+            (self.mismatch_started_at, self.is_mismatch_confirmed) = (None, false);
             let range_w = highest.0.abs_diff(lowest.0) as f64;
             (self.unrefuted_error_w).take_if(|error_w| range_w + tolerance_w < *error_w as f64);
         }
@@ -148,22 +156,28 @@ impl Detector {
         });
         let mut unfinished = (epochs.iter()).take_while(|epoch| find_total(epoch).is_none());
         let is_stalled = unfinished.any(|epoch| now - epoch.started_at >= RECOVERY_TIMEOUT);
-        let counts = [
-            (Suspicion::ImplausibleTotals, implausible.count()),
-            (Suspicion::GridMeterMismatch, self.grid_meter.mismatch_count),
+        let signs = [
+            (Suspicion::UnfinishedEpochs, is_stalled),
+            (
+                Suspicion::ImplausibleTotals,
+                implausible.count() >= CONFIRMATION_COUNT,
+            ),
+            (
+                Suspicion::GridMeterMismatch,
+                self.grid_meter.is_mismatch_confirmed,
+            ),
             (
                 Suspicion::UndeliveredOffers,
-                self.expected_power.mismatch_count,
+                self.expected_power.is_mismatch_confirmed,
             ),
-            (Suspicion::MissingGateways, without_majority.count()),
+            (
+                Suspicion::MissingGateways,
+                without_majority.count() >= CONFIRMATION_COUNT,
+            ),
         ];
-        let confirmed = (counts.into_iter())
-            .filter_map(|(suspicion, count)| (count >= CONFIRMATION_COUNT).then_some(suspicion));
-        (is_stalled
-            .then_some(Suspicion::UnfinishedEpochs)
-            .into_iter())
-        .chain(confirmed)
-        .collect()
+        (signs.into_iter())
+            .filter_map(|(suspicion, is_present)| is_present.then_some(suspicion))
+            .collect()
     }
 
     /// Includes a mismatch that a change of the fleet's power conceals.

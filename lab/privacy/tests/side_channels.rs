@@ -89,7 +89,6 @@ fn assert_same_traffic(seed: u64, level_ranges: &[RangeInclusive<f64>], faults: 
 }
 
 #[test]
-#[should_panic(expected = "%, link (")]
 fn sizes_and_times_do_not_depend_on_charge_levels() {
     let level_ranges = [20.0..=80.0, 0.0..=3.0, 97.0..=100.0];
     // With seed 61, a restarted site starts an epoch between two battery readings.
@@ -100,7 +99,6 @@ fn sizes_and_times_do_not_depend_on_charge_levels() {
 
 /// A site distrusts a reading of 0% after a restart, which must not delay its entry into service.
 #[test]
-#[should_panic(expected = "%, link (")]
 fn sizes_and_times_do_not_show_that_a_restarted_battery_is_empty() {
     for seed in 0..12 {
         assert_same_traffic(seed, &[0.0..=0.0], &[]);
