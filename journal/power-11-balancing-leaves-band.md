@@ -15,7 +15,9 @@ the second knot only what the last totals show can be absorbed, and moves outwar
 
 **Test.** `sites_stay_in_the_band_while_those_beyond_the_mean_are_at_their_owners_limits` now stays at 1.951 points for 600 s at zero.
 
-**Open.** Under a lasting command the split by offset levels still drifts: 1.968 points after 600 s at 20 kW, and 2.04 at 100 kW, in a
-fleet of 16 MWh. The `known_issue` test beside it shows that.
+**The drift under a lasting command.** After that fix a site still reached 2.04 points in 600 s at 100 kW. The command moved the mean away
+from it, and its second knot offered 0 W, so the sites that seemed further out took the whole command. Beside blocked sites, a site beyond its
+safe distance now keeps its capacity share of the command at both inner knots. `lasting_command_keeps_the_sites_in_the_band_beside_owners_limits`
+shows it from 20 kW to 1 MW, in both directions.
 
 **Cost.** 4 bytes per sum and per announcement. The totals show how many unbalanced sites are at a limit.

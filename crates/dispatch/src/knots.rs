@@ -123,13 +123,14 @@ fn compute_spare_powers(input: &BalanceInput, sign: f64) -> [f64; 2] {
     };
     let compute_braking_speed = |room: f64| (2.0 * deceleration * room.max(0.0)).sqrt();
     let safe_room = (input.distance * sign + input.compute_safe_distance()).max(0.0);
-    // Beside blocked sites the fleet can clear against the command for good, where moving outward serves nothing.
+    // Beside blocked sites the fleet can clear against the command for good. Moving outward then serves nothing,
+    // and a site keeps its distance only if it follows the mean.
     let command_speed = match input.absorbable_power {
-        Some(_) => (sign * input.mean_speed).max(0.0),
-        None => input.mean_speed.abs(),
+        Some(_) if sign * input.mean_speed < 0.0 => sign * input.mean_speed,
+        _ => MAX_OUTWARD_SHARE * input.mean_speed.abs(),
     };
-    let max_speed = (safe_room / SPARE_TIME_S).min(compute_braking_speed(safe_room))
-        + MAX_OUTWARD_SHARE * command_speed;
+    let max_speed =
+        (safe_room / SPARE_TIME_S).min(compute_braking_speed(safe_room)) + command_speed;
     [
         (first_room, first_room / SPARE_TIME_S),
         (second_room, second_speed),

@@ -140,9 +140,12 @@ fn sites_stay_in_the_band_while_those_beyond_the_mean_are_at_their_owners_limits
 }
 
 #[test]
-#[should_panic(expected = "outside the band")]
-fn known_issue_lasting_command_moves_a_site_out_of_the_band_beside_owners_limits() {
-    assert_band_holds_beside_blocked_sites(-1.0, -100e3);
+fn lasting_command_keeps_the_sites_in_the_band_beside_owners_limits() {
+    for sign in [-1.0, 1.0] {
+        for command_w in [20e3, 100e3, 300e3, 1e6] {
+            assert_band_holds_beside_blocked_sites(sign, sign * command_w);
+        }
+    }
 }
 
 #[test]
