@@ -358,7 +358,7 @@ impl Host {
             index,
             charge_offset: self.charge_offset,
             driver: &mut process.driver,
-            written_power: None,
+            was_written: false,
         });
         let peripherals = Peripherals {
             socket: &mut SimulatedSocket {
@@ -398,9 +398,7 @@ impl Host {
         let service_count = services.len() - usize::from(!EventLog::is_enabled());
         let mut deadline =
             (process.event_loop).run_pass(local_now, peripherals, &mut services[..service_count]);
-        // A site without the fleet time cannot date its setpoint, and must write 0 W.
-        if let Some(power) = battery.and_then(|battery| battery.written_power)
-            && (power.0 != 0 || process.event_loop.node.get_fleet_time(local_now).is_some())
+        if battery.is_some_and(|battery| battery.was_written)
             && let Some(status) = process.event_loop.node.get_setpoint(local_now)
         {
             self.audit

@@ -79,7 +79,7 @@ pub struct SimulatedBattery<'a> {
     pub index: usize,
     pub charge_offset: ChargeOffset,
     pub driver: &'a mut DriverState,
-    pub written_power: Option<Power>,
+    pub was_written: bool,
 }
 
 impl Battery for SimulatedBattery<'_> {
@@ -97,7 +97,7 @@ impl Battery for SimulatedBattery<'_> {
         let mut poll_interval = MAX_POLL_INTERVAL;
         if let Some(power) = power {
             self.bank.set_power(self.index, self.now, power);
-            self.written_power = Some(power);
+            self.was_written = true;
             poll_interval = MIN_POLL_INTERVAL;
         }
         if local_now > self.driver.polled_at
