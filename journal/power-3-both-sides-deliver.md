@@ -15,8 +15,12 @@ until its island has a result, or until its lease ends.
 between their share of the sites and the whole command. The survivors' sum is thus within the range at once, and does not rise in the
 command's direction before the others have stopped. The times of the announcements do not depend on that power.
 
-Two cases can still exceed the command within 3 s of the cut: the island's balancing flows alone exceed it, or a new setpoint reaches both
-sides and gives the island more than the reserved share.
+[A later fix](reservation-for-any-command.md) replaced that share with a bound for any command.
+
+**Open.** If an island's balancing flow alone exceeds the command, the fleet exceeds it until the island stops, within 3 s of the cut. Only the
+island then delivers: the majority is at 0 W. The majority cannot tell that island from dead sites, and the fleet's power differs by that flow between
+the two cases, so no power of the majority keeps both between zero and the command. Absorbing the excess until the lease's end would instead reverse the
+fleet's power for up to 3.35 s after a crash, where P1 allows 3 s. `balancing_flow_of_a_large_island_does_not_exceed_the_command` shows it.
 
 **Test.** `sides_of_a_split_never_deliver_more_than_the_command_together` reached 150%.
 

@@ -21,6 +21,7 @@ mod meter;
 mod offer;
 mod quantity;
 pub mod ratio_lanes;
+mod reservation;
 mod schedule;
 mod slew;
 mod sustain;
@@ -33,6 +34,7 @@ pub use limits::{OwnerLimits, OwnerLimitsError};
 pub use meter::READING_AGE;
 pub use offer::{FleetTotals, LANE_COUNT, LaneUnit, Offer, SITE_COUNT_LANE, UNBALANCED_COUNT_LANE};
 pub use quantity::OfferQuantity;
+pub use reservation::Reservation;
 pub use schedule::Lease;
 pub use timing::LeaseTiming;
 

@@ -5,6 +5,7 @@
 //! the targets and of zero. A site that hears nothing more still changes its power with all others.
 
 use crate::offer::{FleetTotals, Offer};
+use crate::reservation::Reservation;
 use crate::timing::LeaseTiming;
 use nexbridge_types::{GatewaySet, Instant, Power};
 use std::collections::VecDeque;
@@ -29,8 +30,8 @@ pub struct Lease {
     pub gateways: GatewaySet,
     /// Whether `gateways` are a quorum. Otherwise the lease's target is zero.
     pub holds_command: bool,
-    /// The share of the command that is left to sites which `totals` omit, but whose leases may not have ended.
-    pub reserved_share: f64,
+    /// What is left to sites which `totals` omit, but whose leases may not have ended.
+    pub reservation: Reservation,
 }
 
 impl Lease {
@@ -41,9 +42,26 @@ impl Lease {
 
     pub fn get_target(&self, command: Power) -> Power {
         if self.holds_command {
-            command - Power((command.0 as f64 * self.reserved_share) as i64)
+            command - self.reservation.compute_power(command)
         } else {
             Power::ZERO
+        }
+    }
+
+    /// Returns this node's term of the reservation for the sites that an epoch omits. The initiator adds the
+    /// power of all sites, and each site subtracts its own.
+    pub fn compute_reservation_term(&self, is_initiator: bool) -> Reservation {
+        let (command, totals) = (self.reservation.command, &self.totals);
+        let compute_term = |target| match (self.holds_command, is_initiator) {
+            (false, _) => Power::ZERO,
+            (true, false) => -totals.compute_site_power(&self.offer, target),
+            (true, true) => totals.clamp_power(target),
+        };
+        Reservation {
+            command,
+            power: compute_term(self.get_target(command)),
+            lowest_power: compute_term(Power(i64::MIN)),
+            highest_power: compute_term(Power(i64::MAX)),
         }
     }
 
@@ -276,7 +294,7 @@ mod tests {
             offer,
             gateways: GatewaySet(1),
             holds_command: true,
-            reserved_share: 0.0,
+            reservation: Default::default(),
         })
     }
 

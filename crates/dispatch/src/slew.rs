@@ -7,6 +7,7 @@
 use crate::offer::{ClearingPoint, Curve, FleetTotals, KNOT_COUNT, remove_counterflow};
 use crate::timing::LeaseTiming;
 use nexbridge_types::Power;
+use std::time::Duration;
 
 /// The tolerance of the fleet's power, as a share of that power and of the fleet's rating.
 const POWER_TOLERANCE: f64 = 0.01;
@@ -71,6 +72,16 @@ impl SlewBudget {
                 .get_step_interval(totals.get_site_count())
                 .as_secs_f64(),
         }
+    }
+
+    /// A site that starts each ramp `ramp_delay` late is off by that share of its change per period, and by the
+    /// ramp's first step.
+    pub(crate) fn limit_gain(mut self, timing: LeaseTiming, ramp_delay: Duration) -> Self {
+        if !ramp_delay.is_zero() {
+            let lag_s = ramp_delay.as_secs_f64() + self.step_interval_s;
+            self.gain = self.gain.min(timing.period.as_secs_f64() / lag_s);
+        }
+        self
     }
 
     /// Returns the time in which a curve that starts from zero reaches the desired one, if the tolerance

@@ -50,7 +50,7 @@ proptest! {
                 let timing = LeaseTiming::new(period, period * repeat_count.pow(3) as u32);
                 let request = OfferRequest { unit: totals.unit, timing, started_at: now, continuity_until: now, is_permitted: true };
                 let offer = controller.build_offer(now, request, Power(target));
-                controller.handle_lease(now, Lease { announced_at: now, start: now, timing, is_interrupted: repeat_count == 1, totals, offer, gateways: GatewaySet(1), holds_command: true, reserved_share: 0.0 });
+                controller.handle_lease(now, Lease { announced_at: now, start: now, timing, is_interrupted: repeat_count == 1, totals, offer, gateways: GatewaySet(1), holds_command: true, reservation: Default::default() });
                 totals.build_report(Power(target));
                 let written = controller.poll_write(now, Power(target)).expect("a renewal is due");
                 prop_assert!((-max_charge..=max_discharge).contains(&written));

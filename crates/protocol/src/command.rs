@@ -2,7 +2,7 @@
 
 use crate::flood::Flood;
 use crate::wire::announcement::EpochId;
-use nexbridge_dispatch::{Controller, Lease, LeaseTiming, Offer, OfferRequest};
+use nexbridge_dispatch::{Controller, Lease, LeaseTiming, Offer, OfferRequest, Reservation};
 use nexbridge_types::manifest::Finish;
 use nexbridge_types::service::SustainedPeriod;
 use nexbridge_types::{
@@ -76,18 +76,11 @@ impl Command {
         self.newest_lease
     }
 
-    /// Returns this node's term of the power that the newest lease assigns to the sites that an epoch omits: the
-    /// initiator adds the lease's whole power, and each site subtracts its own.
-    pub fn compute_missing_power(&self, now: Instant, is_initiator: bool) -> Power {
-        let Some(lease) = self.assigning_lease.filter(|lease| lease.holds_command) else {
-            return Power::ZERO;
-        };
-        let target = lease.get_target(self.flood.get_commanded_power(now).unwrap_or_default());
-        if is_initiator {
-            lease.totals.build_report(target).expected_power
-        } else {
-            -lease.totals.compute_site_power(&lease.offer, target)
-        }
+    /// As [`Lease::compute_reservation_term`], for the newest lease.
+    pub fn compute_reservation_term(&self, is_initiator: bool) -> Reservation {
+        (self.assigning_lease).map_or_else(Reservation::default, |lease| {
+            lease.compute_reservation_term(is_initiator)
+        })
     }
 
     /// Whether a lease counts this node.

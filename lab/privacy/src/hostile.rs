@@ -121,7 +121,7 @@ impl HostileNeighbor {
                 result,
                 start_ms: 0,
                 is_interrupted: false,
-                reserved_share: 0,
+                reservation: Default::default(),
             }),
         };
         EpochFrame {

@@ -47,6 +47,7 @@ pub struct Controller {
     /// If true, an idle fleet may be one that has lost its setpoint in a blackout.
     has_restarted: bool,
     allows_counterflow: bool,
+    ramp_delay: Duration,
     is_drain_requested: bool,
     drain_started_at: Option<Instant>,
     /// The last time at which an offer or an assignment had power.
@@ -88,6 +89,7 @@ impl Controller {
             is_fleet_active: false,
             has_restarted: false,
             allows_counterflow: true,
+            ramp_delay: Duration::ZERO,
             is_drain_requested: false,
             drain_started_at: None,
             active_at: Instant::default(),
@@ -143,6 +145,11 @@ impl Controller {
     /// any, every part of the fleet delivers between zero and the command, and only its split balances.
     pub fn allow_counterflow(&mut self, is_allowed: bool) {
         self.allows_counterflow = is_allowed;
+    }
+
+    /// Takes the time by which the site hears its leases after their start, which slows the change of its offers.
+    pub fn set_ramp_delay(&mut self, ramp_delay: Duration) {
+        self.ramp_delay = ramp_delay;
     }
 
     /// Whether a drain has finished, so that the site can stop without affecting the fleet's power.
@@ -258,7 +265,9 @@ impl Controller {
             self.mean.extrapolate(now, totals, target);
             lanes[RATIO_MEAN_COUNT_LANE] = i32::from(self.mean.get_ratio_percent(totals).is_some());
         }
-        let budget = totals.map(|totals| SlewBudget::new(totals, target, timing));
+        let budget = totals.map(|totals| {
+            SlewBudget::new(totals, target, timing).limit_gain(timing, self.ramp_delay)
+        });
         self.device.set_drained(self.has_left());
         let uncontrolled_power = (self.device.get_uncontrolled_power(now))
             .filter(|power| request.is_permitted && (*power != 0.0 || self.device.is_stuck()));

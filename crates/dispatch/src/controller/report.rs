@@ -71,7 +71,7 @@ mod tests {
             offer,
             gateways: GatewaySet(1),
             holds_command: true,
-            reserved_share: 0.0,
+            reservation: Default::default(),
         };
         controller.handle_lease(now, lease);
     }

@@ -156,7 +156,7 @@ mod tests {
             offer: Offer::EMPTY,
             gateways: GatewaySet(1),
             holds_command: true,
-            reserved_share: 0.0,
+            reservation: Default::default(),
         };
         controller.handle_lease(now, lease);
         let request = OfferRequest {

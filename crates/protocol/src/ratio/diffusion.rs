@@ -294,7 +294,7 @@ impl Diffusion {
             offer,
             gateways: open.gateways,
             holds_command: false,
-            reserved_share: 0.0,
+            reservation: Default::default(),
         };
         (self.leases).adopt_lease(context, lease, open.has_quorum, open_links);
     }

@@ -51,7 +51,12 @@ impl Rounds {
             basis: Basis::None,
         };
         let timing = statement.get_timing(parameters);
-        statement.basis = match (self.issuer.issue_lease(now, timing), held) {
+        let command = context
+            .command
+            .flood
+            .get_commanded_power(now)
+            .unwrap_or_default();
+        statement.basis = match (self.issuer.issue_lease(now, timing, command), held) {
             (Some(lease), _) => Basis::Lease(lease),
             (None, Some(held)) => Basis::Inherited(held.result_id),
             (None, None) => Basis::None,
@@ -132,11 +137,15 @@ impl Rounds {
             };
             epoch.is_collected = true;
             let unit = epoch.announcement.statement.get_unit();
-            let gathered =
-                Gathered::from_lanes(epoch.id.sequence, unit, epoch.basis_site_count, total);
+            let gathered = Gathered::from_lanes(
+                epoch.id.sequence,
+                unit,
+                epoch.basis_site_count,
+                epoch.basis_command,
+                total,
+            );
             let commanded_power = context.command.flood.get_commanded_power(now);
             let finished = FinishedEpoch {
-                command: commanded_power.unwrap_or_default(),
                 has_quorum: self.id.is_gateway()
                     && (context.command.flood).has_quorum(
                         now,

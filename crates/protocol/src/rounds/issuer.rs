@@ -9,7 +9,7 @@ use super::latency::{LatencyEstimator, MAX_AGE_FACTOR};
 use crate::command::HeldLease;
 use crate::wire::announcement::{AnnouncedLease, EpochResult, build_timing};
 use crate::wire::lanes::Gathered;
-use nexbridge_dispatch::LeaseTiming;
+use nexbridge_dispatch::{LeaseTiming, Reservation};
 use nexbridge_types::battery::REVERT_TIMEOUT;
 use nexbridge_types::{FleetParameters, Instant, Power};
 use std::collections::VecDeque;
@@ -36,7 +36,6 @@ const MAX_QUEUE_LENGTH: usize = 32;
 /// An epoch of the issuer's term that has finished.
 pub struct FinishedEpoch {
     pub gathered: Gathered,
-    pub command: Power,
     pub started_at: Instant,
     pub has_quorum: bool,
     /// Whether the initiator's links lose datagrams in bursts.
@@ -68,17 +67,6 @@ impl FinishedEpoch {
         self.withdrawn_count > 0 && missing_count <= self.withdrawn_count
     }
 
-    /// Returns the share of the command that `lease` assigns to the omitted sites. Their share of the sites stands
-    /// in for that of any later command.
-    fn compute_missing_share(&self, lease: &HeldLease) -> f64 {
-        let site_share =
-            f64::from(self.count_lost_sites(lease)) / f64::from(lease.site_count.max(1));
-        match self.command {
-            Power::ZERO => site_share,
-            command => site_share.max(self.gathered.missing_power.0 as f64 / command.0 as f64),
-        }
-    }
-
     fn has_same_sites(&self, other: &Self) -> bool {
         self.gathered.result.membership_digest == other.gathered.result.membership_digest
     }
@@ -96,12 +84,6 @@ struct Candidate {
     reserved_until: Option<Instant>,
 }
 
-/// A share of the command that no lease assigns, because lost sites may still deliver it.
-struct Reservation {
-    share: f64,
-    end: Instant,
-}
-
 pub struct Issuer {
     is_gateway: bool,
     pub latency: LatencyEstimator,
@@ -110,7 +92,8 @@ pub struct Issuer {
     leased: Option<FinishedEpoch>,
     /// The newest leases, oldest first. The first may be that of the previous term.
     history: VecDeque<HeldLease>,
-    reservations: VecDeque<Reservation>,
+    /// Each with its end. Their powers depend on charge levels, so they affect neither an entry's existence nor its end.
+    reservations: VecDeque<(Reservation, Instant)>,
     renewable_until: Instant,
     announced_at: Instant,
     /// When a probe of the initiator last found a neighbor silent.
@@ -397,20 +380,24 @@ impl Issuer {
                 (self.find_confirmation_time(candidate)).filter(|time| self.announced_at < *time),
             ]
         });
-        let releases = self
-            .reservations
-            .iter()
-            .map(|reservation| reservation.end - lead);
+        let releases = self.reservations.iter().map(|(_, end)| *end - lead);
         times.flatten().chain(releases).min()
     }
 
     /// Returns the lease for an announcement that is sent `now` and states `timing`.
-    pub fn issue_lease(&mut self, now: Instant, timing: LeaseTiming) -> Option<AnnouncedLease> {
+    pub fn issue_lease(
+        &mut self,
+        now: Instant,
+        timing: LeaseTiming,
+        command: Power,
+    ) -> Option<AnnouncedLease> {
         self.announced_at = now;
         let (urgent_start, regular_start) =
             (now + timing.get_lead(), now + timing.get_regular_lead());
         let previous_end = self.history.back().map_or(now, HeldLease::get_end);
         let mut is_interrupted = previous_end < urgent_start;
+        // Unlike `is_interrupted`, it does not depend on a charge level, so it may affect the times of announcements.
+        let mut is_takeover = is_interrupted;
         let mut start = if is_interrupted {
             urgent_start
         } else {
@@ -427,6 +414,7 @@ impl Issuer {
             let deadline = self.find_deadline(&self.candidates[index]);
             let candidate = self.candidates.drain(..=index).next_back()?;
             let epoch = &candidate.epoch;
+            is_takeover |= self.interrupts_lease(epoch);
             if self.interrupts_lease(epoch) || epoch.gathered.has_withholding_site {
                 is_interrupted = true;
                 // A site that hears a lease after its start switches on arrival.
@@ -446,26 +434,27 @@ impl Issuer {
             self.reserve_share(&candidate);
             self.leased = Some(candidate.epoch);
         }
-        // A takeover keeps its start. Otherwise the lease starts when the next reservation ends.
-        let ends = self.reservations.iter().map(|reservation| reservation.end);
-        if let Some(end) = ends.filter(|end| *end <= horizon).max()
-            && !is_interrupted
-        {
+        // A takeover keeps its start. Any other lease starts when the due reservations end.
+        let ends = self.reservations.iter().map(|(_, end)| *end);
+        if is_takeover {
+            self.reservations.retain(|(_, end)| start < *end);
+        } else if let Some(end) = ends.filter(|end| *end <= horizon).max() {
             (start, is_interrupted) = (urgent_start.max(end), true);
+            self.reservations.retain(|(_, end)| start < *end);
         }
-        (self.reservations).retain(|reservation| !is_interrupted || start < reservation.end);
-        let reserved_share: f64 = self
-            .reservations
-            .iter()
-            .map(|reservation| reservation.share)
-            .sum();
+        let empty = Reservation {
+            command,
+            ..Reservation::default()
+        };
+        let reservation =
+            (self.reservations.iter()).fold(empty, |sum, (other, _)| sum.merge(other));
         let leased = self.leased.as_ref()?;
         let is_renewable = now < self.renewable_until.min(leased.started_at + MAX_RESULT_AGE);
         is_renewable.then(|| AnnouncedLease {
             result: leased.gathered.result,
             start_ms: (start - now).as_millis().try_into().unwrap_or(u16::MAX),
             is_interrupted,
-            reserved_share: (reserved_share * f64::from(u16::MAX)).ceil() as u16,
+            reservation,
         })
     }
 
@@ -476,10 +465,9 @@ impl Issuer {
             && !self.keeps_sites(epoch)
             && !epoch.omits_only_withdrawn_nodes(lease)
         {
-            let share = epoch.compute_missing_share(lease);
             push_bounded(
                 &mut self.reservations,
-                Reservation { share, end },
+                (epoch.gathered.reservation, end),
                 MAX_QUEUE_LENGTH,
             );
         }

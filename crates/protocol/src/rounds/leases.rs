@@ -1,6 +1,6 @@
 //! The path of a lease from an announcement to the node's command.
 
-use super::{Context, EpochTapEvent, Rounds};
+use super::{Context, EpochTapEvent, Rounds, holds_lease_of_term};
 use crate::wire::announcement::{Announcement, EpochId, EpochResult};
 use nexbridge_dispatch::{Lease, Offer};
 use nexbridge_types::{GatewaySet, Instant, RoundReport};
@@ -43,6 +43,13 @@ impl Rounds {
             return;
         };
         let timing = statement.get_timing(parameters);
+        // A site that has stopped does not resume under a lease that later announcements may have ended.
+        if context.now - announced_at > timing.period.max(timing.get_regular_lead())
+            && !holds_lease_of_term(context, id.rank)
+            && (self.epochs.find_mut(result_id)).is_some_and(|epoch| epoch.offer.is_in_service())
+        {
+            return;
+        }
         let lead = Duration::from_millis(announced.start_ms.into()).min(timing.get_regular_lead());
         let gateways = if id.rank.is_gateway_term() {
             announced.result.gateways
@@ -59,7 +66,7 @@ impl Rounds {
                 is_interrupted: announced.is_interrupted,
                 totals: announced.result.totals,
                 offer: Offer::EMPTY,
-                reserved_share: f64::from(announced.reserved_share) / f64::from(u16::MAX),
+                reservation: announced.reservation,
                 gateways,
                 holds_command: (context.command.flood).has_quorum(
                     context.now,

@@ -375,6 +375,7 @@ impl Rounds {
         };
         if let Some(controller) = &mut context.command.controller {
             controller.allow_counterflow(!(context.has_slow_links)());
+            controller.set_ramp_delay(self.lateness.get_ramp_delay());
         }
         let offer = context.command.build_offer(now, id, request, parameters);
         match parameters.finish {
@@ -385,7 +386,6 @@ impl Rounds {
         let basis_id = announcement.get_basis_id(id);
         let followed_id =
             basis_id.filter(|id| held.is_some_and(|held| held.result_id.rank == id.rank));
-        let missing_power = context.command.compute_missing_power(now, is_initiator);
         let input = Input {
             id: self.id,
             offer: (self.power_cap).map_or(offer, |cap| offer.cap_powers(&cap, request.unit)),
@@ -394,15 +394,23 @@ impl Rounds {
                 .is_some_and(|id| self.epochs.is_counted(id) && self.epochs.find_mut(id).is_some()),
             is_idle: followed_id.is_none() || !context.command.is_in_round(),
             age: now - started_at,
-            missing_power: request.unit.encode(missing_power.0 as f64),
+            reservation_term: context.command.compute_reservation_term(is_initiator),
             membership_tag: *self
                 .membership_tag
                 .get_or_insert_with(|| context.rng.random()),
-            is_withholding: (context.command.controller.as_ref())
-                .is_some_and(|controller| !controller.is_delivering()),
+            // The others' leases may last longer, in which case they would replace this site's power too slowly.
+            is_withholding: (context.command.controller.as_ref()).is_some_and(|controller| {
+                !controller.is_delivering()
+                    || held.is_some_and(|held| held.get_end() <= request.continuity_until)
+            }),
         };
         let links = (context.get_link_sets)();
-        let mut engine = DispatchEpoch::new(input.to_lanes(), links, is_initiator, context.rng);
+        let mut engine = DispatchEpoch::new(
+            input.to_lanes(request.unit),
+            links,
+            is_initiator,
+            context.rng,
+        );
         // The reset carries the announcement to a peer that may still receive.
         for index in (0..links.link_count).filter(|index| links.interrupted >> index & 1 != 0) {
             engine.repeat_message(index);
@@ -414,6 +422,7 @@ impl Rounds {
             earliest_started_at: announcement.compute_earliest_start(now),
             offer,
             basis_site_count: held.map(|held| held.site_count),
+            basis_command: input.reservation_term.command,
             follows_basis: input.follows_basis,
             engine,
             is_detached: false,

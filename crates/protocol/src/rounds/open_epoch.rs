@@ -3,7 +3,7 @@
 use crate::wire::announcement::{Announcement, EpochId};
 use crate::wire::lanes::DispatchEpoch;
 use nexbridge_dispatch::Offer;
-use nexbridge_types::Instant;
+use nexbridge_types::{Instant, Power};
 
 pub struct OpenEpoch {
     pub id: EpochId,
@@ -11,8 +11,9 @@ pub struct OpenEpoch {
     pub started_at: Instant,
     pub earliest_started_at: Instant,
     pub offer: Offer,
-    /// Only the initiator uses it.
+    /// Only the initiator uses these two.
     pub basis_site_count: Option<u32>,
+    pub basis_command: Power,
     pub follows_basis: bool,
     pub engine: DispatchEpoch,
     /// Set when the node's links have changed, after which the engine's link indexes are void.

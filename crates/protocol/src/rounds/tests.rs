@@ -80,7 +80,7 @@ impl Site {
             },
             start_ms: 600,
             is_interrupted: false,
-            reserved_share: 0,
+            reservation: Default::default(),
         };
         let statement = Statement {
             manifest_revision: 1,

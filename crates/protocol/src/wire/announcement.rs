@@ -3,15 +3,18 @@
 use super::DatagramError;
 use crate::fleet_clock::{TimeHint, TimeSource};
 use bytes::BufMut;
-use nexbridge_dispatch::{FleetTotals, LANE_COUNT, LaneUnit, LeaseTiming};
+use nexbridge_dispatch::{FleetTotals, LANE_COUNT, LaneUnit, LeaseTiming, Reservation};
+use nexbridge_types::setpoint::MAX_SETPOINT_POWER;
 use nexbridge_types::signed::{Signable, Signature};
-use nexbridge_types::{FleetParameters, FleetTime, GatewaySet, Instant, NodeId, SecretKey, Signed};
+use nexbridge_types::{
+    FleetParameters, FleetTime, GatewaySet, Instant, NodeId, Power, SecretKey, Signed,
+};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::time::Duration;
 
 /// Upper bound of the encoded length.
-pub const MAX_ANNOUNCEMENT_LENGTH: usize = 170 + 4 * LANE_COUNT;
+pub const MAX_ANNOUNCEMENT_LENGTH: usize = 184 + 4 * LANE_COUNT;
 
 /// Identifies one node's term as initiator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -67,9 +70,9 @@ pub struct AnnouncedLease {
     pub start_ms: u16,
     /// Whether the sites' powers no longer sum to the previous lease's target.
     pub is_interrupted: bool,
-    /// As in [`nexbridge_dispatch::Lease`]. `u16::MAX` is the whole command.
-    #[serde(with = "postcard::fixint::le")]
-    pub reserved_share: u16,
+    /// Its `command` is the initiator's, even if no site is lost. The announced epoch sums the next one for that.
+    #[serde(with = "fixed_length_reservation")]
+    pub reservation: Reservation,
 }
 
 /// The result whose sites an epoch counts separately, to tell whether any of them is missing.
@@ -291,6 +294,37 @@ mod fixed_length_totals {
         Ok(FleetTotals {
             lanes: lanes.map(i32::from_le_bytes),
             unit: LaneUnit { exponent },
+        })
+    }
+}
+
+/// Its powers need only a small relative error, and a fixed length for the same reason.
+mod fixed_length_reservation {
+    use super::*;
+    use serde::{Deserializer, Serializer};
+
+    pub fn serialize<S: Serializer>(value: &Reservation, output: S) -> Result<S::Ok, S::Error> {
+        [
+            value.command,
+            value.power,
+            value.lowest_power,
+            value.highest_power,
+        ]
+        .map(|power| (power.0 as f32).to_le_bytes())
+        .serialize(output)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(input: D) -> Result<Reservation, D::Error> {
+        let [command, power, lowest_power, highest_power] = <[[u8; 4]; 4]>::deserialize(input)?
+            .map(|bytes| {
+                Power(f32::from_le_bytes(bytes) as i64)
+                    .clamp(-MAX_SETPOINT_POWER, MAX_SETPOINT_POWER)
+            });
+        Ok(Reservation {
+            command,
+            power,
+            lowest_power,
+            highest_power,
         })
     }
 }

@@ -62,6 +62,10 @@ pub struct EpochFrame {
     pub message: EpochMessage,
 }
 
+#[expect(
+    clippy::large_enum_variant,
+    reason = "most frames are of epochs, and none is stored"
+)]
 pub enum Frame<'a> {
     Epoch(EpochFrame),
     Setpoint {

@@ -1,7 +1,7 @@
 //! The push-sum lanes of a dispatch epoch, and their conversion to fleet totals.
 
 use super::announcement::EpochResult;
-use nexbridge_dispatch::{FleetTotals, LANE_COUNT, LaneUnit, Offer};
+use nexbridge_dispatch::{FleetTotals, LANE_COUNT, LaneUnit, Offer, Reservation};
 use nexbridge_push_sum::gather::{Gather, GatherMessage, Sum};
 use nexbridge_types::{GatewaySet, NodeId, Power};
 use std::time::Duration;
@@ -16,9 +16,9 @@ const MEMBERSHIP_LANE: usize = LANE_COUNT + 2;
 const AGE_LANE: usize = LANE_COUNT + 3;
 /// Counts the sites that deliver nothing under the leases of the basis's term, as after a restart.
 const IDLE_LANE: usize = LANE_COUNT + 4;
-/// Its sum is the power that the newest lease assigns to the sites that the epoch omits.
-const MISSING_POWER_LANE: usize = LANE_COUNT + 5;
-pub const EPOCH_LANE_COUNT: usize = LANE_COUNT + 6;
+/// Their sums are the power that the newest lease assigns to the sites that the epoch omits, and its two limits.
+const RESERVATION_LANES: [usize; 3] = [LANE_COUNT + 5, LANE_COUNT + 6, LANE_COUNT + 7];
+pub const EPOCH_LANE_COUNT: usize = LANE_COUNT + 8;
 
 /// The sum of the ages of 500,000 sites then fits the lane.
 const AGE_UNIT: Duration = Duration::from_millis(10);
@@ -36,17 +36,20 @@ pub(crate) struct Input {
     pub membership_tag: i32,
     pub age: Duration,
     pub is_withholding: bool,
-    /// In the epoch's unit.
-    pub missing_power: i32,
+    pub reservation_term: Reservation,
 }
 
 impl Input {
-    pub fn to_lanes(&self) -> [i32; EPOCH_LANE_COUNT] {
+    pub fn to_lanes(&self, unit: LaneUnit) -> [i32; EPOCH_LANE_COUNT] {
         let mut lanes = [0; EPOCH_LANE_COUNT];
         lanes[..LANE_COUNT].copy_from_slice(&self.offer.lanes);
         lanes[GATEWAY_LANE] = i32::from(GatewaySet::from_iter([self.id]).0)
             + (i32::from(self.is_withholding) << u16::BITS);
-        lanes[MISSING_POWER_LANE] = self.missing_power;
+        let term = self.reservation_term;
+        let powers = [term.power, term.lowest_power, term.highest_power];
+        for (lane, power) in RESERVATION_LANES.into_iter().zip(powers) {
+            lanes[lane] = unit.encode(power.0 as f64);
+        }
         if !self.id.is_gateway() {
             lanes[BASIS_LANE] = i32::from(self.follows_basis);
             lanes[IDLE_LANE] = i32::from(self.is_idle);
@@ -63,7 +66,7 @@ pub(crate) struct Gathered {
     pub mean_age: Duration,
     pub idle_site_count: u32,
     pub has_withholding_site: bool,
-    pub missing_power: Power,
+    pub reservation: Reservation,
 }
 
 impl Gathered {
@@ -71,12 +74,15 @@ impl Gathered {
         sequence: u32,
         unit: LaneUnit,
         basis_site_count: Option<u32>,
+        basis_command: Power,
         lanes: [i32; EPOCH_LANE_COUNT],
     ) -> Self {
         let totals = FleetTotals {
             lanes: std::array::from_fn(|lane| lanes[lane]),
             unit,
         };
+        let [power, lowest_power, highest_power] =
+            RESERVATION_LANES.map(|lane| Power(unit.decode(lanes[lane])));
         Self {
             result: EpochResult {
                 sequence,
@@ -86,7 +92,12 @@ impl Gathered {
                 totals,
             },
             mean_age: AGE_UNIT * lanes[AGE_LANE] as u32 / totals.get_site_count().max(1),
-            missing_power: Power(unit.decode(lanes[MISSING_POWER_LANE])),
+            reservation: Reservation {
+                command: basis_command,
+                power,
+                lowest_power,
+                highest_power,
+            },
             idle_site_count: lanes[IDLE_LANE] as u32,
             has_withholding_site: lanes[GATEWAY_LANE] >> u16::BITS != 0,
         }

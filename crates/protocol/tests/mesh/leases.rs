@@ -211,9 +211,8 @@ fn site_whose_leases_arrive_too_late_leaves_the_power_between_zero_and_the_comma
 }
 
 #[test]
-#[should_panic(expected = "outside the range")]
-fn known_issue_site_whose_leases_arrive_a_second_late_follows_their_ramps_late() {
-    for delay_ms in [900, 1_000, 1_100, 1_200, 1_300] {
+fn site_whose_leases_arrive_a_second_late_leaves_the_power_between_zero_and_the_command() {
+    for delay_ms in (700..=1_400).step_by(50) {
         assert_range_holds_behind_slow_downlink(delay_ms);
     }
 }
@@ -234,4 +233,65 @@ fn sides_of_a_split_never_deliver_more_than_the_command_together() {
             network.assert_power(3..6, COMMAND_W);
         }
     }
+}
+
+/// Cuts off sites 0 to 2 with one gateway, and submits `command_w` to all gateways `delay_s` later.
+fn assert_split_stays_below_command(island_excess: f64, earlier_command_w: i64, delay_s: f64) {
+    let excesses = [1.0, 1.0, 1.0, -1.0, -1.0, -1.0].map(|sign| sign * island_excess);
+    for gateway_index in 6..9 {
+        let mut network = start_complete_graph(3, excesses);
+        network.submit_setpoint(6, network.build_setpoint(2, earlier_command_w, 600_000));
+        network.run_for(3.0);
+        network.partition(&[0, 1, 2, gateway_index]);
+        network.run_for(delay_s);
+        for index in 6..9 {
+            network.submit_setpoint(index, network.build_setpoint(3, COMMAND_W, 600_000));
+        }
+        for _ in 0..800 {
+            network.run_for(0.005);
+            let sum_w = sum_power_w(&network);
+            assert!(
+                sum_w <= COMMAND_W + COMMAND_W / 100,
+                "above the command: {sum_w} W"
+            );
+        }
+        network.assert_power(3..6, COMMAND_W);
+    }
+}
+
+#[test]
+fn setpoint_that_reaches_both_sides_of_a_split_is_delivered_only_once() {
+    // The island has a small share of the earlier command, and a large one of the later.
+    for delay_s in [0.5, 1.0, 1.5, 2.0] {
+        assert_split_stays_below_command(0.3, -COMMAND_W, delay_s);
+    }
+}
+
+#[test]
+fn small_island_whose_balancing_exceeds_the_command_stops_before_its_takeover() {
+    assert_split_stays_below_command(10.0, COMMAND_W, 0.0);
+}
+
+#[test]
+fn exit_of_a_drained_site_moves_no_power() {
+    let mut network = start_complete_graph(1, [0.0; 6]);
+    network.hosts[3]
+        .node
+        .get_controller_mut()
+        .unwrap()
+        .set_drained(true);
+    network.run_for(20.0);
+    assert!(
+        network.hosts[3]
+            .node
+            .get_controller_mut()
+            .unwrap()
+            .is_drained()
+    );
+    network.hosts[3].is_paused = true;
+    for _ in 0..1_000 {
+        network.run_for(0.005);
+        network.assert_power(0..6, COMMAND_W);
+    }
+    assert_eq!(network.get_site_count(6), Some(5));
 }

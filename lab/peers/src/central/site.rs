@@ -98,7 +98,7 @@ impl SiteState {
             },
             gateways: GatewaySet::default(),
             holds_command: true,
-            reserved_share: 0.0,
+            reservation: Default::default(),
         };
         self.controller.handle_lease(now, lease);
         let Some(setpoint) = command.setpoint else {

@@ -311,7 +311,7 @@ impl Site {
                 offer: offer.unwrap_or(Offer::EMPTY),
                 gateways: GatewaySet(1),
                 holds_command: true,
-                reserved_share: 0.0,
+                reservation: Default::default(),
             };
             self.controller
                 .handle_status_totals(STATUS_SEQUENCE, &totals);
