@@ -66,6 +66,14 @@ pub struct SiteStatus {
 
 /// Sends a request to the site that runs on `data_directory`, and returns its status afterward.
 pub fn send_request(data_directory: &Path, request: &Request) -> Result<SiteStatus> {
+    // Every release takes `GetStatus`, so a site of another one is recognized before anything changes.
+    if !matches!(request, Request::GetStatus) {
+        exchange_request(data_directory, &Request::GetStatus)?;
+    }
+    exchange_request(data_directory, request)
+}
+
+fn exchange_request(data_directory: &Path, request: &Request) -> Result<SiteStatus> {
     let stream = (File::open(data_directory)
         .and_then(|directory| UnixStream::connect(build_socket_path(&directory))))
     .with_context(|| {
@@ -75,9 +83,17 @@ pub fn send_request(data_directory: &Path, request: &Request) -> Result<SiteStat
         )
     })?;
     write_line(&stream, request)?;
-    read_line::<Result<SiteStatus, String>>(&stream)
+    let status = read_line::<Result<serde_json::Value, String>>(&stream)
         .context("the site did not answer")?
-        .map_err(|message| anyhow!(message))
+        .map_err(|message| anyhow!(message))?;
+    serde_json::from_value(status).with_context(|| {
+        format!(
+            "the site on the data directory {} runs another release than this command, {}, and nothing was changed; \
+             restart the site with this release (SIGTERM drains it first), or use the command of its own release",
+            data_directory.display(),
+            env!("CARGO_PKG_VERSION")
+        )
+    })
 }
 
 /// Goes through the directory's descriptor, because a socket path may have only 107 bytes.
@@ -205,5 +221,33 @@ fn build_status(
         },
         is_commissioned: get_device(node).get_profile().is_some(),
         counters: node.get_counters(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn site_of_another_release_gets_no_change_and_the_error_names_the_remedy() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = File::open(directory.path()).unwrap();
+        let listener = UnixListener::bind(build_socket_path(&path)).unwrap();
+        let site = std::thread::spawn(move || {
+            let (stream, _) = listener.accept().unwrap();
+            let request: Request = read_line(&stream).unwrap();
+            write_line(&stream, &serde_json::json!({"Ok": {"site_id": "0"}})).unwrap();
+            request
+        });
+        let error = send_request(directory.path(), &Request::ClearLatch)
+            .err()
+            .unwrap();
+        assert!(
+            error
+                .to_string()
+                .contains("restart the site with this release"),
+            "{error:#}"
+        );
+        assert!(matches!(site.join().unwrap(), Request::GetStatus));
     }
 }
