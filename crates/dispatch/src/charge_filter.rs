@@ -173,18 +173,19 @@ impl ChargeFilter {
         } else {
             self.unconfirmed_travel_percent = 0.0;
             // Standby consumption passes the meter, but not the cells.
-            if (reading.power.0 as f64).abs() > MAX_STANDBY_SHARE * get_rating(nameplate)
-                || (previous_power.0 as f64).abs() > MAX_STANDBY_SHARE * get_rating(nameplate)
-            {
+            let is_standby = [previous_power, reading.power]
+                .iter()
+                .all(|power| (power.0 as f64).abs() <= MAX_STANDBY_SHARE * get_rating(nameplate));
+            if !is_standby {
                 self.unconfirmed_change.add_change(change_percent);
             }
-            self.correct_level(percent, change_percent);
+            self.correct_level(percent, change_percent, is_standby);
             self.accepted_at = now;
         }
     }
 
     /// Moves the estimate to the nearest level that is consistent with the reading `percent`.
-    fn correct_level(&mut self, percent: f64, change_percent: f64) {
+    fn correct_level(&mut self, percent: f64, change_percent: f64, is_standby: bool) {
         let difference = percent - self.accepted_percent;
         self.accepted_percent = percent;
         let has_changed = difference.abs() > 1e-6;
@@ -207,7 +208,7 @@ impl ChargeFilter {
         }
         let half_step = self.step_percent / 2.0;
         let level_percent = (self.level_percent.max(percent - half_step)).min(percent + half_step);
-        if !has_changed {
+        if !has_changed && !is_standby {
             self.unconfirmed_change.drift_percent += self.level_percent - level_percent;
         }
         self.level_percent = level_percent;

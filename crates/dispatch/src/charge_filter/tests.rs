@@ -84,6 +84,13 @@ fn standby_consumption_does_not_make_the_level_unreliable() {
 }
 
 #[test]
+fn standby_consumption_does_not_lower_the_charge_limit() {
+    let mut bench = Bench::new(0.9, |_| 50.0);
+    (0..60_000).for_each(|_| bench.run_second(-3_600.0));
+    assert!(bench.device.predict_power(bench.now, -RATING_W) < -RATING_W / 2.0);
+}
+
+#[test]
 fn stuck_level_is_unreliable_after_one_and_a_half_points() {
     for (power_w, has_frozen_energy) in [(RATING_W, false), (RATING_W, true), (-RATING_W, true)] {
         let mut bench = Bench::new(0.9, |_| 50.0);
