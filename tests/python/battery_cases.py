@@ -237,6 +237,21 @@ def check_emptied_disk(fleet: BatteryFleet) -> None:
     assert max(power_w for _, power_w in devices[0].inverter.setpoints) <= 0
 
 
+def check_own_control(fleet: BatteryFleet) -> None:
+    """Without writes the device returns to its own mode, so its power is unknown even after a drain."""
+    serve_one_faulty_device(fleet, SunSpec124(IDEAL, 103))
+    fleet.start_nodes()
+    fleet.wait_for_text(0, ": in service")
+    wait_until("status is current", lambda: fleet.fetch_uncontrolled_power() == 0)
+    time.sleep(WINDOW_S)
+    fleet.sites[0].terminate()
+    fleet.sites[0].wait(2 * TIMEOUT_S)
+    time.sleep(2 * WINDOW_S)
+    wait_until(
+        "status counts the rating", lambda: fleet.fetch_uncontrolled_power() == RATING_W
+    )
+
+
 def check_service_manager(fleet: BatteryFleet) -> None:
     serve_equal_devices(fleet, IDEAL)
     with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as listener:
@@ -308,6 +323,12 @@ CASES: dict[str, Callable[[BatteryFleet], None]] = {
         "704.WSetRvrtTms is not implemented",
         fleet,
     ),
+    "limit_of_model_802": lambda fleet: check_cause(
+        SunSpec704(IDEAL, {"802.WDisChaRteMax": 200, "802.WChaDisChaMax_SF": 3}),
+        "discharging derated to 200.0 kW: the device reports a limit",
+        fleet,
+    ),
+    "own_control": check_own_control,
     "live_limit_and_standby": check_live_limit_and_standby,
     "emptied_disk": check_emptied_disk,
     "sunspec_704_percent": partial(check_device_file, SunSpec704Percent),

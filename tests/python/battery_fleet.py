@@ -1,8 +1,10 @@
 """Real site processes and a gateway, on batteries that pymodbus serves."""
 
+import json
 import shutil
 import subprocess
 import time
+import urllib.request
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
@@ -130,6 +132,14 @@ class BatteryFleet:
         return subprocess.run(
             command, capture_output=True, text=True, timeout=TIMEOUT_S, check=False
         ).stdout
+
+    def fetch_uncontrolled_power(self) -> int | None:
+        """Returns `uncontrolled_w` of the fleet's status."""
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        url = f"http://{HOST}:{self._first_port}/v1/status"
+        with opener.open(url, timeout=TIMEOUT_S) as response:
+            power_w: int | None = json.load(response)["uncontrolled_w"]
+        return power_w
 
     def wait_for_text(self, index: int, text: str) -> None:
         def has_text() -> bool:

@@ -123,6 +123,8 @@ pub struct DeviceDescription {
     pub(crate) max_discharge: Vec<Point>,
     pub(crate) faults: Vec<Fault>,
     watchdog_s: Option<u16>,
+    /// When the watchdog expires, the device returns to its own control instead of 0 W.
+    pub(crate) resumes_own_control: bool,
     min_write_interval_ms: u16,
     max_read_count: Option<u16>,
     /// The device fits the scale factor of `power` to the power. The driver finds that out by itself only if the

@@ -16,6 +16,9 @@ pub trait Battery {
     /// sooner than usual, unless one has started since.
     fn send_requests(&mut self, now: Instant, power: Option<Power>, poll_time: Option<Instant>);
 
+    /// Takes whether the power of the newest reading is an old value, which integrated energy then omits.
+    fn set_power_stale(&mut self, _is_stale: bool) {}
+
     /// Whether the newest power has yet to be sent, as while its scale factor is read.
     fn has_unsent_power(&self) -> bool {
         false

@@ -168,6 +168,15 @@ impl Ratings {
     }
 }
 
+pub(crate) fn decode_power(
+    map: &RegisterMap,
+    description: &DeviceDescription,
+) -> Result<Power, DeviceError> {
+    Ok(Power(
+        decode_integer(map, &description.power, -MAX_MAGNITUDE)?.0,
+    ))
+}
+
 impl MeterSample {
     pub fn decode(map: &RegisterMap, description: &DeviceDescription) -> Result<Self, DeviceError> {
         let (power, power_step) = decode_integer(map, &description.power, -MAX_MAGNITUDE)?;

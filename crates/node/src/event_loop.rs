@@ -144,6 +144,9 @@ impl EventLoop {
             match event {
                 BatteryEvent::Reading(reading) => {
                     self.node.handle_battery_reading(now, reading);
+                    if let Some(controller) = self.node.get_controller_mut() {
+                        battery.set_power_stale(controller.get_device().is_power_stale());
+                    }
                     machine.save_limits(self.node.get_learned_limits());
                 }
             }

@@ -108,10 +108,11 @@ pub fn run_site(options: SiteOptions) -> Result<()> {
     let (battery_observer, watchdog_state) = (observer.clone(), site_state.clone());
     runtime.set_battery_observer(move |now, node, status| {
         let condition = get_device(node).get_condition(now);
-        watchdog_state.set_active(!get_device(node).is_idle(now));
+        watchdog_state.set_active(status.resumes_own_control || !get_device(node).is_idle(now));
         if status.problem.is_none() {
             let stop_time = get_device(node).get_stop_time();
-            let timeout = (status.watchdog).map(|timeout| timeout.saturating_add(stop_time));
+            let timeout = (status.watchdog.filter(|_| !status.resumes_own_control))
+                .map(|timeout| timeout.saturating_add(stop_time));
             watchdog_state.set_watchdog_timeout(timeout);
         }
         if let Some(profile) = get_device(node).get_profile() {

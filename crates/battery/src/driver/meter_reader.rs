@@ -2,7 +2,7 @@
 
 use super::session::Session;
 use super::{DeviceAddress, POLL_TIMEOUT, describe_error};
-use crate::measurement::MeterSample;
+use crate::measurement::decode_power;
 use mio::{Events, Poll, Registry, Token};
 use nexbridge_types::{Instant, Power};
 use std::io::{self, ErrorKind};
@@ -41,9 +41,9 @@ impl MeterReader {
                 _ => session.receive_responses((self.read_clock)(), true),
             }
         }
-        let sample = match (session.get_device(), &session.failure) {
+        let power = match (session.get_device(), &session.failure) {
             (Some(device), _) if !session.is_polling => {
-                MeterSample::decode(&device.map, &session.address.description)
+                decode_power(&device.map, &session.address.description)
             }
             (_, Some(error)) => Err(error.clone()),
             (_, None) => {
@@ -51,7 +51,6 @@ impl MeterReader {
                 return Err(io::Error::new(ErrorKind::TimedOut, message));
             }
         };
-        (sample.map(|sample| sample.power))
-            .map_err(|error| io::Error::other(describe_error("meter", session, &error)))
+        power.map_err(|error| io::Error::other(describe_error("meter", session, &error)))
     }
 }

@@ -72,6 +72,8 @@ pub struct DeviceStatus {
     pub exceeded_power_range: Option<Power>,
     /// The time after which the device idles without writes. `None` if it keeps no such timeout.
     pub watchdog: Option<Duration>,
+    /// Whether the device returns to its own control after that time, and may then move any power.
+    pub resumes_own_control: bool,
     /// Whether the energy comes from power readings, because the device has no counters.
     pub is_energy_integrated: bool,
 }
@@ -236,6 +238,7 @@ impl BatteryDriver {
             ratings,
             exceeded_power_range,
             watchdog: device.control.get_watchdog(map, description),
+            resumes_own_control: description.resumes_own_control,
             is_energy_integrated: sample.energy.is_none(),
         };
         let min_write_interval = description.get_min_write_interval();
@@ -312,6 +315,10 @@ impl Battery for BatteryDriver {
             session.send_requests(now, &self.registration);
         }
         self.wake_deadline = Some(self.poll_timeout().max(now));
+    }
+
+    fn set_power_stale(&mut self, is_stale: bool) {
+        self.integrator.is_power_stale = is_stale;
     }
 
     fn has_unsent_power(&self) -> bool {

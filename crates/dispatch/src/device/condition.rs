@@ -1,6 +1,7 @@
 //! What keeps a site from offering its enrolled ratings, for its owner.
 
 use super::Device;
+use super::freeze::PowerValidity;
 use nexbridge_types::inverter::{BatteryCondition, Cause, Derate};
 use nexbridge_types::{Instant, Power};
 
@@ -16,7 +17,9 @@ impl Device {
             return BatteryCondition::Latched { cause };
         }
         let cause = match (self.get_fresh_reading(now), self.get_level_percent(now)) {
-            (None, _) if self.freeze_detector.is_frozen() => Cause::FrozenMeter,
+            (None, _) if self.freeze_detector.get_validity() == PowerValidity::Frozen => {
+                Cause::FrozenMeter
+            }
             (None, _) => Cause::NoReading,
             (_, None) => Cause::NotOperating,
             _ if self.is_stuck() => Cause::IgnoresSetpoint,

@@ -1,49 +1,144 @@
 //! Detects a power register that repeats an old value.
+//!
+//! A battery can hold a constant power too, so the evidence comes from the registers that accumulate the power: the
+//! energy registers and the charge level. Each counts only beyond its own step and refresh period.
 
-use nexbridge_types::{BatteryReading, Energy, Instant};
+use nexbridge_types::{BatteryReading, Energy, Instant, MeterSource, Power};
 use std::time::Duration;
 
 use crate::charge_filter::MAX_STEP_PERCENT;
 
-/// Exceeds the longest refresh period that commissioning accepts.
+/// Exceeds the longest refresh period of a power register that commissioning accepts.
 const MIN_FREEZE_DURATION: Duration = Duration::from_secs(5);
+/// A register confirms a power if it moves by this share of the power's integral, and a setpoint explains a power
+/// if it is above this share of it.
+const MIN_SHARE: f64 = 0.5;
+
+/// The shortest time between two changes of a register, and its smallest change. They are upper bounds of its refresh
+/// period and its step.
+#[derive(Default)]
+struct Resolution {
+    value: Option<f64>,
+    changed_at: Option<Instant>,
+    period: Option<Duration>,
+    step: Option<f64>,
+}
+
+impl Resolution {
+    fn add_value(&mut self, now: Instant, value: f64) {
+        let change = (value - self.value.replace(value).unwrap_or(value)).abs();
+        if change > 0.0 {
+            self.step = Some(self.step.map_or(change, |step| step.min(change)));
+            let period = self.changed_at.replace(now).map(|time| now - time);
+            self.period = self.period.into_iter().chain(period).min();
+        }
+    }
+
+    /// Whether the register is known to show at least `MIN_SHARE` of the last `duration`.
+    fn covers_duration(&self, duration: Duration) -> bool {
+        (self.period).is_some_and(|period| period <= duration.mul_f64(1.0 - MIN_SHARE))
+    }
+}
+
+/// Consecutive readings with the same unexplained power.
+#[derive(Clone, Copy)]
+struct Run {
+    started_at: Instant,
+    first: BatteryReading,
+    /// Whether the power is the one that the device had when it stopped operating. It then needs a confirmation.
+    predates_stop: bool,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) enum PowerValidity {
+    #[default]
+    Current,
+    /// The device has stopped operating, and nothing shows that its last power still flows.
+    Unconfirmed,
+    /// The other registers contradict the power, or the device operates again and the power is still unconfirmed.
+    Frozen,
+}
 
 #[derive(Default)]
 pub(super) struct FreezeDetector {
-    /// The first of the consecutive readings that have the same unexplained power, and its time.
-    first: Option<(Instant, BatteryReading)>,
-    is_frozen: bool,
+    run: Option<Run>,
+    previous: Option<BatteryReading>,
+    has_power_changed: bool,
+    energy: Resolution,
+    charge: Resolution,
+    validity: PowerValidity,
+}
+
+fn compute_net_wh(reading: &BatteryReading) -> f64 {
+    reading.discharged_energy.0 as f64 - reading.charged_energy.0 as f64
 }
 
 impl FreezeDetector {
-    /// Whether the energy registers or the charge level contradict the newest power.
-    pub fn is_frozen(&self) -> bool {
-        self.is_frozen
+    /// Returns that of the newest reading.
+    pub fn get_validity(&self) -> PowerValidity {
+        self.validity
     }
 
-    /// `is_explained` is true if the setpoint or the meter's offset accounts for the power of `reading`.
+    /// `is_idle` is true if the meter's offset accounts for the power of `reading`.
     pub fn handle_reading(
         &mut self,
         now: Instant,
         reading: BatteryReading,
-        is_explained: bool,
+        (setpoint, is_idle): (Power, bool),
         capacity: Energy,
     ) {
-        (self.first).take_if(|(_, first)| is_explained || first.power != reading.power);
-        let (started_at, first) = *self.first.get_or_insert((now, reading));
-        let (duration, power) = (now - started_at, reading.power.0 as f64);
-        // A register confirms the power if it has moved by half of the power's integral.
-        let expected_wh = power.abs() * duration.as_secs_f64() / 3_600.0 / 2.0;
+        self.energy.add_value(now, compute_net_wh(&reading));
+        self.charge.add_value(now, reading.charge.get_percent());
+        let previous = self.previous.replace(reading);
+        let has_changed = previous.is_some_and(|previous| previous.power != reading.power);
+        self.has_power_changed |= has_changed;
+        let is_explained = setpoint.0 as f64 / reading.power.0 as f64 > MIN_SHARE;
+        let predates_stop = !reading.is_operating
+            && !is_idle
+            && previous.is_none_or(|previous| previous.is_operating && is_explained);
+        if has_changed || predates_stop || is_idle || is_explained && reading.is_operating {
+            self.run = None;
+        }
+        let run = *self.run.get_or_insert(Run {
+            started_at: now,
+            first: reading,
+            predates_stop,
+        });
+        self.validity = self.assess_run(run, now - run.started_at, &reading, capacity);
+    }
+
+    fn assess_run(
+        &self,
+        run: Run,
+        duration: Duration,
+        reading: &BatteryReading,
+        capacity: Energy,
+    ) -> PowerValidity {
+        let expected_wh =
+            MIN_SHARE * (reading.power.0 as f64).abs() * duration.as_secs_f64() / 3_600.0;
         let expected_percent = 100.0 * expected_wh / capacity.0.max(1) as f64;
-        let compute_net_wh = |reading: &BatteryReading| {
-            reading.discharged_energy.0 as f64 - reading.charged_energy.0 as f64
-        };
-        let moved_wh = (compute_net_wh(&reading) - compute_net_wh(&first)).abs();
-        let moved_percent = (reading.charge.get_percent() - first.charge.get_percent()).abs();
-        let is_energy_short = moved_wh + (reading.energy_step.0 as f64) < expected_wh;
-        // The charge level alone contradicts the power only beyond its coarsest step.
-        let tolerance_percent = f64::from(!is_energy_short) * MAX_STEP_PERCENT;
-        self.is_frozen =
-            duration >= MIN_FREEZE_DURATION && moved_percent + tolerance_percent < expected_percent;
+        let moved_wh = (compute_net_wh(reading) - compute_net_wh(&run.first)).abs();
+        let moved_percent = (reading.charge.get_percent() - run.first.charge.get_percent()).abs();
+        let has_registers = reading.meter_id.source != MeterSource::Integrator;
+        let is_confirmed =
+            moved_percent > expected_percent || has_registers && moved_wh > expected_wh;
+        // A meter that froze before this process started shows no refresh period.
+        let is_energy_short = has_registers
+            && (self.energy.covers_duration(duration) || !self.has_power_changed)
+            && moved_wh + (reading.energy_step.0 as f64) < expected_wh;
+        let is_charge_short = self.charge.covers_duration(duration)
+            && (self.charge.step).is_some_and(|step| moved_percent + step < expected_percent);
+        let is_contradicted = moved_percent + MAX_STEP_PERCENT < expected_percent
+            || !is_confirmed && (is_energy_short || is_charge_short);
+        let is_unconfirmed = run.predates_stop && !is_confirmed;
+        if is_contradicted && duration >= MIN_FREEZE_DURATION
+            || is_unconfirmed && reading.is_operating
+        {
+            PowerValidity::Frozen
+        } else if is_unconfirmed {
+            PowerValidity::Unconfirmed
+        } else {
+            PowerValidity::Current
+        }
     }
 }

@@ -19,7 +19,7 @@ use crate::limits::{OwnerLimits, OwnerLimitsError, PowerRange, get_rating};
 use crate::meter::MeterAligner;
 use crate::timing::MAX_WRITE_INTERVAL;
 use estimator::Estimator;
-use freeze::FreezeDetector;
+use freeze::{FreezeDetector, PowerValidity};
 use nexbridge_types::battery::{LearnedLimits, REVERT_TIMEOUT};
 use nexbridge_types::inverter::InverterProfile;
 use nexbridge_types::{BatteryReading, Instant, Nameplate, Power};
@@ -195,7 +195,7 @@ impl Device {
     /// Takes one poll of the battery. `None` means that it does not answer.
     pub(crate) fn handle_reading(&mut self, now: Instant, reading: Option<BatteryReading>) {
         let reading = reading.filter(|reading| reading.charge.get_percent().is_finite());
-        let reading = reading.filter(|reading| !self.detect_freeze(now, *reading));
+        let reading = reading.and_then(|reading| self.remove_stale_power(now, reading));
         let metered = reading.map(|reading| reading.power.0 as f64);
         if let Some(reading) = reading {
             self.write_intervals.push_front(reading.write_interval);
@@ -252,14 +252,28 @@ impl Device {
         );
     }
 
-    /// Returns whether the power of `reading` is an old value.
-    fn detect_freeze(&mut self, now: Instant, reading: BatteryReading) -> bool {
-        let power = reading.power.0 as f64;
-        let is_explained = self.is_idle_reading(&reading)
-            || power.abs() <= InverterProfile::MAX_OFFSET_SHARE * get_rating(&self.nameplate)
-            || self.written.setpoint.0 as f64 / power > 0.5;
-        (self.freeze_detector).handle_reading(now, reading, is_explained, self.nameplate.capacity);
-        self.freeze_detector.is_frozen()
+    /// Returns `reading`, the same with 0 W if its power is unconfirmed, or `None` if it is frozen.
+    fn remove_stale_power(
+        &mut self,
+        now: Instant,
+        reading: BatteryReading,
+    ) -> Option<BatteryReading> {
+        let max_offset = InverterProfile::MAX_OFFSET_SHARE * get_rating(&self.nameplate);
+        let is_idle =
+            self.is_idle_reading(&reading) || (reading.power.0 as f64).abs() <= max_offset;
+        let expectation = (self.written.setpoint, is_idle);
+        (self.freeze_detector).handle_reading(now, reading, expectation, self.nameplate.capacity);
+        let power = match self.freeze_detector.get_validity() {
+            PowerValidity::Current => reading.power,
+            PowerValidity::Unconfirmed => Power::ZERO,
+            PowerValidity::Frozen => return None,
+        };
+        Some(BatteryReading { power, ..reading })
+    }
+
+    /// Whether the power of the newest reading is taken for an old value.
+    pub fn is_power_stale(&self) -> bool {
+        self.freeze_detector.get_validity() != PowerValidity::Current
     }
 
     fn interrupt_estimator(&mut self, now: Instant, metered: f64) {

@@ -25,6 +25,7 @@ impl Device {
     /// Whether the latest poll shows the battery at 0 W. A battery that does not answer is not idle.
     pub fn is_idle(&self, now: Instant) -> bool {
         self.failed_at.is_none()
+            && !self.is_power_stale()
             && (self.get_fresh_reading(now)).is_some_and(|reading| self.is_idle_reading(&reading))
     }
 

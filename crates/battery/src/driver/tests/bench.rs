@@ -42,7 +42,7 @@ pub struct MockDevice {
 }
 
 impl MockDevice {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let mut device = Self {
             registers: vec![0; 1 << 16],
             filter_request: Box::new(|_| None),
@@ -89,7 +89,7 @@ impl MockDevice {
         self.registers[usize::from(get_address(name))]
     }
 
-    fn build_address(&self, description: DeviceDescription) -> DeviceAddress {
+    pub fn build_address(&self, description: DeviceDescription) -> DeviceAddress {
         DeviceAddress {
             address: self.listener.local_addr().unwrap(),
             unit_id: 1,
@@ -110,7 +110,7 @@ impl MockDevice {
         }
     }
 
-    fn serve_requests(&mut self, now: Instant) {
+    pub fn serve_requests(&mut self, now: Instant) {
         while let Ok((stream, _)) = self.listener.accept() {
             stream.set_nonblocking(true).unwrap();
             stream.set_nodelay(true).unwrap();

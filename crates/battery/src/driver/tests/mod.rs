@@ -3,9 +3,9 @@
 mod bench;
 
 use crate::modbus::{Exception, Request};
-use crate::{DEFAULT_BATTERY_DEVICE, DeviceDescription};
-use bench::{Bench, get_address, get_model_address, is_read_of};
-use nexbridge_types::{Energy, Power};
+use crate::{DEFAULT_BATTERY_DEVICE, DEFAULT_METER_DEVICE, DeviceDescription, MeterReader};
+use bench::{Bench, MockDevice, get_address, get_model_address, is_read_of};
+use nexbridge_types::{Energy, Instant, Power};
 use std::time::Duration;
 
 const DEVICE_FAILURE: Exception = Exception(4);
@@ -208,4 +208,25 @@ fn revert_timeout_is_rounded_up_to_the_step_of_its_register() {
     let mut bench = Bench::new(DeviceDescription::parse(&text).unwrap(), false);
     bench.collect_readings(3);
     assert_eq!(bench.driver.status.watchdog, Some(Duration::from_secs(60)));
+}
+
+#[test]
+fn grid_meter_needs_no_energy_registers() {
+    let mut meter = MockDevice::new();
+    meter.set_point("203.W", 500);
+    let scale_point = crate::Point::from_name("203.TotWhExp")
+        .unwrap()
+        .get_scale_point()
+        .unwrap();
+    meter.set_registers(get_model_address(203) + scale_point.address, &[0x8000]);
+    for name in ["203.TotWhExp", "203.TotWhImp"] {
+        meter.set_point(name, 1);
+    }
+    let address = meter.build_address(DeviceDescription::load(DEFAULT_METER_DEVICE).unwrap());
+    let reader = std::thread::spawn(|| MeterReader::open(address, || Instant(1))?.read_power());
+    while !reader.is_finished() {
+        meter.serve_requests(Instant(1));
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    assert_eq!(reader.join().unwrap().unwrap(), Power(500));
 }

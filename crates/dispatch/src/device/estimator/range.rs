@@ -33,7 +33,7 @@ impl Direction {
         }
     }
 
-    fn reverse(self) -> Self {
+    pub fn reverse(self) -> Self {
         Self::from_sign(-self.get_sign())
     }
 }

@@ -29,7 +29,8 @@ impl Estimator {
             [setpoints.lowest, setpoints.highest]
                 .into_iter()
                 .any(|setpoint| {
-                    (power - self.calibration.predict_power(setpoint)).abs() < setpoint.abs() / 2.0
+                    (power - self.calibration.predict_power(setpoint)).abs()
+                        < (setpoint.abs() / 2.0).max(margin)
                 })
         } else {
             !self.is_verdict_recent() || (power - unlimited.clamp(power)).abs() <= margin
@@ -101,6 +102,11 @@ impl Estimator {
         } else {
             reading.residual
         });
+        // A battery that has returned to 0 W during a stop cannot be probed in either direction.
+        if self.is_stuck() && reading.power.abs() <= self.get_margin() {
+            self.limits
+                .lift_limit(direction.reverse(), self.get_margin());
+        }
         self.limits.lift_limit(direction, self.get_margin());
         (self.verdict, self.trial) = (None, None);
     }

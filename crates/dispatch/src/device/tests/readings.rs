@@ -4,6 +4,7 @@ use super::*;
 use crate::offer::{CENTER_KNOT, LaneUnit};
 use crate::{Controller, LeaseTiming, OfferRequest};
 use nexbridge_types::inverter::Cause;
+use nexbridge_types::{MeterSource, OffsetCharge};
 
 /// Returns a site without a profile that has learned its inverter's timing.
 fn build_ideal_bench() -> Bench {
@@ -88,4 +89,77 @@ fn battery_that_is_overridden_from_the_start_never_enters_service() {
     }
     assert!(controller.get_device().is_stuck());
     assert_eq!(center_w, 700_000);
+}
+
+fn round_charge(reading: &mut BatteryReading) {
+    reading.charge = OffsetCharge::from_percent(reading.charge.get_percent().round());
+}
+
+#[test]
+fn last_power_of_a_tripped_inverter_is_not_offered_and_not_idle() {
+    let mut bench = build_ideal_bench();
+    bench.set_share(0.5);
+    bench.run(10.0);
+    bench.set_misbehavior(Misbehavior::Trip, true);
+    bench.alter_reading = |reading| {
+        round_charge(reading);
+        (reading.power, reading.meter_id) = (Power(500_000), MeterSource::Integrator.into());
+    };
+    let time_s = bench.measure_time_until(400.0, |bench| {
+        let device = &bench.device;
+        bench.get_assignment() == 0.0 && device.is_power_stale() && !device.is_idle(bench.now)
+    });
+    assert!(time_s < 1.2, "{time_s} s");
+}
+
+#[test]
+fn power_that_continues_under_local_control_is_offered_once_it_is_confirmed() {
+    let mut bench = build_ideal_bench();
+    bench.set_share(0.5);
+    bench.run(10.0);
+    bench.alter_write = |_| Power(500_000);
+    bench.alter_reading = |reading| reading.is_operating = false;
+    assert!(bench.measure_response(30.0, 0.5, 0.001) < 3.0);
+}
+
+#[test]
+fn slow_energy_registers_do_not_contradict_a_constant_override() {
+    let mut device = Device::new(build_parameters(Inverter::IDEAL, 1).nameplate);
+    for time_s in 0..140_i64 {
+        let (now, refreshed_s) = (Instant(time_s as u64 * 1_000_000), time_s / 60 * 60);
+        let reading = BatteryReading {
+            power: Power(if time_s < 20 { 200_000 } else { 800_000 }),
+            discharged_energy: Energy(refreshed_s * 800_000 / 3_600),
+            ..BatteryReading::default()
+        };
+        device.handle_reading(now, Some(reading));
+        device.poll_write(now, Power(200_000), true);
+        assert!(!device.is_power_stale(), "at {time_s} s");
+    }
+}
+
+#[test]
+fn fine_charge_level_shows_a_frozen_meter_without_energy_registers() {
+    let mut bench = build_ideal_bench();
+    bench.set_share(0.8);
+    bench.run(10.0);
+    bench.alter_reading = |reading| {
+        (reading.power, reading.meter_id) = (Power(800_000), MeterSource::Integrator.into());
+    };
+    bench.set_share(0.2);
+    assert!(bench.measure_response(60.0, 0.0, 0.001) < 10.0);
+}
+
+#[test]
+fn cause_ends_with_an_override_during_a_stop() {
+    let mut bench = build_ideal_bench();
+    bench.set_share(0.2);
+    bench.alter_write = |_| Power(700_000);
+    bench.run(10.0);
+    bench.device.handle_stop();
+    bench.run(5.0);
+    assert!(bench.device.is_stuck());
+    bench.alter_write = |power| power;
+    let time_s = bench.measure_time_until(20.0, |bench| bench.get_condition() == IN_SERVICE);
+    assert!(time_s < 5.0, "{time_s} s");
 }
