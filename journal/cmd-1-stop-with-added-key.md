@@ -43,6 +43,7 @@ new format, and the old one is still read.
 
 ## What remains
 
+Orders from after a removal have [their own entry](removed-key-stops-through-isolated-gateway.md).
 A stop outlasts its key only through gateways that hold it. If all that countersigned are replaced without their disks
 after the removal, the sites stay stopped but status does not show it; a release ends that. A release that fewer than
 half of the gateways saw ends with its key, and the fleet stops again.

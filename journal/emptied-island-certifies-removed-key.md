@@ -5,4 +5,4 @@
 - **Cause.** A round with one site counted as proof that the manifest was current.
 - **Fix.** A gateway that starts with an empty data directory countersigns a release only after a round with most sites.
 - **Test.** `removed_key_releases_nothing_through_emptied_gateways_with_few_sites`
-- **Cost.** In a new fleet with at most half of its sites, a release applies but is not `delivered`. Open: such an island still certifies a removed key's stop, and also its release if the gateways restart once more.
+- **Cost.** In a new fleet with at most half of its sites, a release applies but is not `delivered`. The island's other orders [end by their dates](removed-key-stops-through-isolated-gateway.md).

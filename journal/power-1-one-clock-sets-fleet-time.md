@@ -41,5 +41,13 @@ Sites of a component with a wrong provisional time book their own balancing by t
 established times the later still wins, so a gateway that misses a manual repair of the time undoes it. After a reboot
 of the whole fleet, a majority of equally wrong clocks still decides.
 
+That also holds beside one site that keeps running (`most_machines_that_reboot_with_equally_wrong_clocks_do_not_move_a_running_site`),
+and no protocol can fix it. Compare two runs. In the first, all wall clocks step 40 s ahead, and all machines but one reboot at
+once. In the second, the wall clocks are right, those machines are down for 40 s, and the remaining one is a virtual machine that is
+frozen meanwhile, so that its boot clock stands still and its wall clock steps afterwards. Every node has the same files, clock readings
+and messages in both runs, and the right times differ by 40 s. A gateway's signature proves only a lower bound, which both times meet.
+Following the one site would be wrong in the second run, and would let one dishonest site set the time, which is this bug again.
+Two running sites near a gateway already outweigh all wall clocks.
+
 Of the three recorded campaign seeds, 922116 and 927903 now pass. In 920516 every site's clock is 3 s ahead while the
 gateway and 8 of 10 sites restart, and it still misplaces energy. Seeds 700000 to 700499 fail in the same six as before.

@@ -92,7 +92,7 @@ fn repeated_upgrade_refuses_another_price() {
 }
 
 #[test]
-fn gateway_whose_key_the_mesh_lacks_confirms_no_revision() {
+fn gateway_whose_key_the_mesh_lacks_confirms_a_revision_only_once_it_has_forwarded_it() {
     let fleet = TestFleet::create(5, "--gateways 2");
     fleet.run("fleet up");
     fleet.stop_process("g0");
@@ -100,6 +100,12 @@ fn gateway_whose_key_the_mesh_lacks_confirms_no_revision() {
         [20, 0].map(|offset| format!("127.0.0.1:{}", fleet.first_port + offset));
     fleet.run(&format!("site init new --id g0 --address {address}"));
     fleet.run("fleet rekey new/g0.enrollment --no-publish");
+    let signal_other_nodes = |signal| {
+        for name in ["0", "1", "2", "3", "4", "g1"] {
+            fleet.send_signal(name, signal);
+        }
+    };
+    signal_other_nodes("STOP");
     let mut processes = nexbridge_fleet::ProcessSet::new().unwrap();
     let gateway = fleet.build_command(&format!(
         "gateway --key new/g0.key --manifest fleet/fleet.manifest --data fleet/data/g0 --listen {address} --http {http_address}"
@@ -109,7 +115,7 @@ fn gateway_whose_key_the_mesh_lacks_confirms_no_revision() {
     wait_until("g0 answers", || client.fetch_best_status().is_ok());
     let publish_to_g0 = format!("fleet publish --url http://{http_address}");
     fleet.assert_refused(&publish_to_g0, "no neighbor has accepted");
-    fleet.run("fleet publish");
+    signal_other_nodes("CONT");
     wait_until("g0 confirms the revision", || {
         fleet
             .build_command(&publish_to_g0)
@@ -117,5 +123,9 @@ fn gateway_whose_key_the_mesh_lacks_confirms_no_revision() {
             .unwrap()
             .status
             .success()
+    });
+    let other_client = fleet.create_client(1..2);
+    wait_until("g1 has the revision", || {
+        (other_client.fetch_best_status()).is_ok_and(|(_, status)| status.manifest_revision == 2)
     });
 }

@@ -57,6 +57,7 @@ impl From<ManifestUpdate> for crate::update::ManifestUpdate {
             added_links: old.added_links,
             removed_links: old.removed_links,
             record: None,
+            removed_operator_keys: Vec::new(),
         }
     }
 }

@@ -5,6 +5,7 @@ pub mod settlement;
 
 use ed25519_dalek::Signature;
 use nexbridge_types::keys::SignerKey;
+use nexbridge_types::stop::StopConfirmation;
 use nexbridge_types::{FleetTime, GatewaySet, Power, Setpoint, Signed, StopOrder, StopState};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -82,10 +83,9 @@ pub struct StopRequest {
     /// False for a release.
     pub is_stopped: bool,
     pub issued_at_ms: u64,
-    /// Whether `issued_at_ms` of a stop is the time of a gateway that holds the command. A gateway
-    /// without the fleet time then accepts it whatever its own clock. It is not signed.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub uses_majority_time: bool,
+    /// Makes a gateway without the fleet time accept a stop whatever its own clock.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub confirmation: Option<ConfirmationRequest>,
     #[serde(with = "hex")]
     #[schema(value_type = String, pattern = "^[0-9a-fA-F]{64}$")]
     pub operator_key: [u8; 32],
@@ -94,13 +94,39 @@ pub struct StopRequest {
     pub signature: [u8; 64],
 }
 
+/// The operator's signature over a stop and one gateway's time, which shows that the stop is no replay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ConfirmationRequest {
+    /// The `fleet_time_ms` of that gateway's refusal.
+    pub gateway_time_ms: u64,
+    /// Whether `issued_at_ms` is the time of a gateway that holds the command.
+    pub uses_majority_time: bool,
+    #[serde(with = "hex")]
+    #[schema(value_type = String, pattern = "^[0-9a-fA-F]{128}$")]
+    pub signature: [u8; 64],
+}
+
+impl ConfirmationRequest {
+    pub fn attach_order(self, order: StopOrder) -> Signed<StopConfirmation> {
+        Signed {
+            value: StopConfirmation {
+                order,
+                gateway_time: FleetTime(self.gateway_time_ms),
+                uses_majority_time: self.uses_majority_time,
+            },
+            signature: Signature::from_bytes(&self.signature),
+        }
+    }
+}
+
 impl From<&Signed<StopOrder>> for StopRequest {
     fn from(Signed { value, signature }: &Signed<StopOrder>) -> Self {
         Self {
             fleet_id: value.fleet_id,
             sequence: value.state.sequence,
             is_stopped: value.state.is_stopped,
-            uses_majority_time: false,
+            confirmation: None,
             issued_at_ms: value.issued_at.0,
             operator_key: value.operator_key.0,
             signature: signature.to_bytes(),

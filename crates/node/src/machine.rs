@@ -25,6 +25,8 @@ pub(crate) struct LocalMachine {
     boot_id: u64,
     /// Whether an earlier process has had the fleet time with this data directory.
     pub has_run_before: bool,
+    /// Whether most sites had used that time.
+    pub had_established_time: bool,
 }
 
 impl LocalMachine {
@@ -53,6 +55,7 @@ impl LocalMachine {
             setpoint_file,
             offset_path,
             has_run_before: saved_clock.is_some(),
+            had_established_time: saved_clock.is_some_and(|saved| !saved.is_provisional),
             // With a random id, every start counts as a boot.
             boot_id: read_boot_id().map_or_else(getrandom::u64, Ok)?,
         })

@@ -8,7 +8,7 @@ use crate::service_manager::ServiceManager;
 use crate::signals::list_termination_signals;
 use crate::socket::MeshSocket;
 use crate::stop::{Countersigner, StopHandle, StopService};
-use crate::{EventLoop, Peripherals, RuntimeHandle, read_clock, read_wall_clock};
+use crate::{EventLoop, Machine, Peripherals, RuntimeHandle, read_clock, read_wall_clock};
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token, Waker};
 use nexbridge_battery::{BatteryDriver, BlockingDriver, ChargeOffset, DeviceStatus, DriverOptions};
@@ -64,6 +64,8 @@ pub struct Runtime {
     signals: Signals,
     handle: RuntimeHandle,
     stop_handle: StopHandle,
+    /// `None` at a site.
+    gateway_secret: Option<SecretKey>,
     jobs: Receiver<Job>,
     listener_handler: Box<dyn FnMut()>,
     drain_handler: Option<Box<dyn FnOnce()>>,
@@ -102,6 +104,7 @@ impl Runtime {
         let countersigner = is_gateway.then(|| Countersigner {
             secret: secret.clone(),
             has_run_before: machine.has_run_before,
+            had_established_time: machine.had_established_time,
         });
         services.push(Box::new(StopService::new(
             stop_handle.clone(),
@@ -131,6 +134,7 @@ impl Runtime {
             signals,
             handle,
             stop_handle,
+            gateway_secret: is_gateway.then_some(secret),
             jobs,
             listener_handler: Box::new(|| {}),
             drain_handler: None,
@@ -297,6 +301,13 @@ impl Runtime {
         if is_woken {
             self.jobs.try_iter().for_each(|job| job(node, now));
             self.event_loop.wake_services(now);
+        }
+        if let Some(secret) = &self.gateway_secret {
+            let node = &self.event_loop.node;
+            let time = (node.get_fleet_time(now)).filter(|_| node.has_established_time());
+            if (self.stop_handle).date_stop(time, secret, || self.machine.read_clocks()) {
+                self.event_loop.wake_services(now);
+            }
         }
         if let Some(battery) = &mut self.battery {
             battery.set_nameplate(self.event_loop.node.get_manifest().member.nameplate);

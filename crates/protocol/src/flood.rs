@@ -122,6 +122,12 @@ impl Flood {
             && self.announced_stop_sequence <= Some(self.stop.sequence)
     }
 
+    /// Whether any node may be following a setpoint. One that is newer than this node's stop shows that
+    /// others have a release which this node lacks.
+    pub fn may_be_active(&self) -> bool {
+        (self.newest.as_ref()).is_some_and(|held| held.id.sequence >= self.stop.sequence)
+    }
+
     pub fn get_commanded_power(&self, now: Instant) -> Option<Power> {
         self.newest
             .as_ref()

@@ -1,10 +1,11 @@
 //! The contract between a node and the protocols that share its links, such as settlement.
 
-use crate::keys::SignerKey;
+use crate::stop::KeyHistory;
 use crate::{
     BatteryReading, Energy, FleetTime, GatewaySet, Instant, NodeId, NodeManifest, Power, StopState,
 };
 use serde::{Deserialize, Serialize};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 /// Largest `payload` of a message, chosen so that a datagram fits a 1,280-byte path MTU.
@@ -13,6 +14,19 @@ pub const MAX_MESSAGE_LENGTH: usize = 1150;
 pub const MAX_RELIABLE_MESSAGE_LENGTH: usize = 1 << 20;
 /// More unacknowledged bytes than this, for one peer and channel, end the session.
 pub const MAX_RELIABLE_BACKLOG: usize = 4 << 20;
+
+/// Largest `payload` of [`ServiceOutput::SendSealed`].
+pub const MAX_SEALED_MESSAGE_LENGTH: usize = 1100;
+
+/// A node that is reached without a link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Contact {
+    /// A sender only claims it.
+    pub id: NodeId,
+    pub link_key: [u8; 32],
+    /// `None` selects the source of the newest handshake that has failed with the neighbor `id`.
+    pub address: Option<SocketAddr>,
+}
 
 /// Selects the service that receives a message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -125,6 +139,11 @@ pub enum ServiceEvent {
         peer: NodeId,
         payload: Vec<u8>,
     },
+    /// A message for [`Channel::Manifest`] from anybody who knows this node's public key. It may be a replay.
+    SealedMessage {
+        sender: Contact,
+        payload: Vec<u8>,
+    },
     /// The peer has received every reliable message that this service has sent to it.
     Drained {
         peer: NodeId,
@@ -142,8 +161,8 @@ pub enum ServiceEvent {
     /// About once a second at a site. `None` if the battery does not answer.
     Battery(Option<BatteryReading>),
     ManifestChanged(Box<NodeManifest>),
-    /// The operator keys of every revision that the node has seen, removed ones included.
-    OperatorKeyHistory(Vec<SignerKey>),
+    /// It precedes the `ManifestChanged` of its revision.
+    OperatorKeyHistory(KeyHistory),
 }
 
 #[derive(Clone, Debug)]
@@ -153,10 +172,15 @@ pub enum ServiceOutput {
     /// Sends an encrypted message that arrives exactly once, in order, unless the session ends first.
     /// It waits while the link is down.
     SendReliable { peer: NodeId, payload: Vec<u8> },
+    /// Sends an encrypted message that needs no link, and may be lost.
+    SendSealed {
+        recipient: Contact,
+        payload: Vec<u8>,
+    },
     /// Makes the node use a new manifest, which the service has verified and stored.
     ApplyManifest(Box<NodeManifest>),
     /// Gives all services a [`ServiceEvent::OperatorKeyHistory`].
-    PublishOperatorKeyHistory(Vec<SignerKey>),
+    PublishOperatorKeyHistory(KeyHistory),
     /// The newest revision whose update the node can send. Its installed manifest may be newer.
     SetPublishedRevision(u64),
     /// Makes the node follow a stop order, which the service has verified.

@@ -44,3 +44,37 @@ impl StopOrder {
 impl Signable for StopOrder {
     const DOMAIN: &'static str = "nexbridge stop v1\0";
 }
+
+/// The operator's statement that it gives `order` when one gateway's clock reads `gateway_time`. It shows
+/// a gateway without the fleet time that a stop with the date of another clock is no replay.
+#[derive(Clone, Debug, Serialize)]
+pub struct StopConfirmation {
+    pub order: StopOrder,
+    pub gateway_time: FleetTime,
+    /// Whether a gateway that holds the command has supplied the date of `order`.
+    pub uses_majority_time: bool,
+}
+
+impl Signable for StopConfirmation {
+    const DOMAIN: &'static str = "nexbridge stop confirmation v1\0";
+}
+
+/// What a node's manifest updates show about the keys that sign and countersign orders.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct KeyHistory {
+    /// The former operator keys, each with the time of the revision that removed it. Revisions of releases
+    /// up to 0.2.0 have none.
+    pub removals: Vec<(SignerKey, Option<FleetTime>)>,
+    /// The time of the newest revision that may have changed the gateways or their keys.
+    pub gateways_changed_at: Option<FleetTime>,
+}
+
+impl KeyHistory {
+    pub fn is_removed(&self, key: &SignerKey) -> bool {
+        self.removals.iter().any(|(other, _)| other == key)
+    }
+
+    pub fn find_removal_time(&self, key: &SignerKey) -> Option<FleetTime> {
+        self.removals.iter().find(|(other, _)| other == key)?.1
+    }
+}

@@ -3,6 +3,7 @@
 use crate::files::Format;
 use crate::topology::list_link_peers;
 use crate::version_1;
+use nexbridge_types::keys::SignerKey;
 use nexbridge_types::manifest::{FormerMember, RevisionRecord};
 use nexbridge_types::signed::Signable;
 use nexbridge_types::{FleetParameters, Manifest, Member, NodeId, NodeManifest};
@@ -31,6 +32,9 @@ pub struct ManifestUpdate {
     pub removed_links: Vec<(NodeId, NodeId)>,
     /// `None` in an update of format version 1 or 2.
     pub record: Option<RevisionRecord>,
+    /// A node that was installed later learns only here of a key that no update has listed. Empty in an
+    /// update of format version 1 or 2.
+    pub removed_operator_keys: Vec<SignerKey>,
 }
 
 impl Signable for ManifestUpdate {
@@ -47,6 +51,7 @@ impl From<version_1::ManifestUpdate> for ManifestUpdate {
             added_links: old.added_links,
             removed_links: old.removed_links,
             record: None,
+            removed_operator_keys: Vec::new(),
         }
     }
 }
@@ -75,6 +80,9 @@ impl ManifestUpdate {
             removed_links: subtract_links(old, new),
             added_links,
             record: new.revisions.get(old.revisions.len()).copied(),
+            removed_operator_keys: (old.parameters.operator_keys.iter().copied())
+                .filter(|key| !new.parameters.operator_keys.contains(key))
+                .collect(),
         }
     }
 

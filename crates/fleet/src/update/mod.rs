@@ -4,8 +4,10 @@
 //! fetches missing ones from its neighbors, and applies each to its own excerpt.
 
 mod delta;
+mod key_tracker;
 mod message;
 mod replicator;
+mod sealed_transfer;
 mod service;
 mod store;
 #[cfg(test)]

@@ -6,7 +6,7 @@
 use super::delta::MAX_UPDATE_LENGTH;
 use super::message::{Message, encode_message};
 use crate::build::FIRST_REVISION;
-use nexbridge_types::{Instant, NodeId, NodeManifest, PublicKeys, ServiceOutput};
+use nexbridge_types::{Instant, Member, NodeId, NodeManifest, PublicKeys, ServiceOutput};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -94,6 +94,10 @@ impl Replicator {
 
     pub fn get_revision(&self) -> u64 {
         self.revision
+    }
+
+    pub fn iterate_unlinked_neighbors(&self) -> impl Iterator<Item = &Member> {
+        (self.applied.neighbors.iter()).filter(|neighbor| !self.peers[&neighbor.id].is_up)
     }
 
     pub fn handle_link_change(&mut self, id: NodeId, is_up: bool, is_new_session: bool) {

@@ -2,6 +2,7 @@
 
 use super::ManifestStore;
 use super::replicator::{Job, JobResult, Replicator};
+use super::sealed_transfer::SealedTransfer;
 use nexbridge_types::{Channel, Instant, Service, ServiceEvent, ServiceOutput};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::thread::JoinHandle;
@@ -9,12 +10,16 @@ use std::time::Duration;
 
 const STORAGE_RETRY_PERIOD: Duration = Duration::from_secs(1);
 
+/// Carries the result of one job at a time.
+type JobChannel = (SyncSender<JobResult>, Receiver<JobResult>);
+
 /// Runs each storage job on a thread of its own, so an idle node has no extra thread.
 pub struct ManifestService {
     replicator: Replicator,
     store: ManifestStore,
-    result_sender: SyncSender<JobResult>,
-    results: Receiver<JobResult>,
+    replicator_jobs: JobChannel,
+    sealed_transfer: SealedTransfer,
+    transfer_jobs: JobChannel,
     /// Writes the updates that have been applied.
     writer: Option<JoinHandle<()>>,
     /// When to start that again, while an update is not stored.
@@ -30,13 +35,13 @@ impl ManifestService {
     /// call `poll_output`; it is called from other threads.
     pub fn new(store: ManifestStore, wake: impl Fn() + Send + Sync + 'static) -> Self {
         store.set_wake_function(Box::new(wake));
-        let (result_sender, results) = sync_channel(1);
         let replicator = Replicator::new(store.get_node_manifest(), store.get_log_revision());
         Self {
             replicator,
             store,
-            result_sender,
-            results,
+            replicator_jobs: sync_channel(1),
+            sealed_transfer: SealedTransfer::default(),
+            transfer_jobs: sync_channel(1),
             writer: None,
             retry_deadline: None,
             key_history_revision: 0,
@@ -61,7 +66,7 @@ impl ManifestService {
         }
     }
 
-    fn start_job(&mut self, now: Instant, job: Job) {
+    fn start_job(&self, job: Job, (result_sender, _): &JobChannel) {
         let failure = match job {
             Job::Store { .. } => JobResult::Stored { is_accepted: false },
             Job::Load { revision } => JobResult::Loaded {
@@ -69,7 +74,7 @@ impl ManifestService {
                 content: None,
             },
         };
-        let (store, sender) = (self.store.clone(), self.result_sender.clone());
+        let (store, sender) = (self.store.clone(), result_sender.clone());
         let spawned = std::thread::Builder::new().spawn(move || {
             // The receiver is gone only if the node has stopped.
             let _ = sender.send(run_job(&store, job));
@@ -77,7 +82,8 @@ impl ManifestService {
         });
         if let Err(error) = spawned {
             log::warn!("cannot start a thread for manifest storage: {error}");
-            self.replicator.handle_job_result(now, failure);
+            drop(result_sender.try_send(failure));
+            self.store.wake_service();
         }
     }
 }
@@ -120,13 +126,19 @@ impl Service for ManifestService {
             ServiceEvent::Message { peer, payload } => {
                 self.replicator.handle_message(now, *peer, payload)
             }
+            ServiceEvent::SealedMessage { sender, payload } => {
+                (self.sealed_transfer).handle_message(now, *sender, payload, &self.replicator)
+            }
             _ => {}
         }
     }
 
     fn poll_output(&mut self, now: Instant) -> Option<ServiceOutput> {
-        if let Ok(result) = self.results.try_recv() {
+        if let Ok(result) = self.replicator_jobs.1.try_recv() {
             self.replicator.handle_job_result(now, result);
+        }
+        if let Ok(result) = self.transfer_jobs.1.try_recv() {
+            self.sealed_transfer.handle_job_result(result);
         }
         self.start_writer(now);
         let revision = self.store.get_log_revision();
@@ -141,7 +153,8 @@ impl Service for ManifestService {
             self.replicator
                 .handle_stored_revision(now, revision, self.store.get_node_manifest());
         }
-        let output = self.replicator.poll_output(now);
+        let output = (self.replicator.poll_output(now))
+            .or_else(|| self.sealed_transfer.poll_output(now, &self.replicator));
         match &output {
             Some(ServiceOutput::ApplyManifest(manifest)) => {
                 let revision = manifest.parameters.revision;
@@ -155,7 +168,10 @@ impl Service for ManifestService {
             Some(_) => {}
             None => {
                 if let Some(job) = self.replicator.poll_job() {
-                    self.start_job(now, job);
+                    self.start_job(job, &self.replicator_jobs);
+                }
+                if let Some(job) = self.sealed_transfer.poll_job() {
+                    self.start_job(job, &self.transfer_jobs);
                 }
             }
         }
@@ -167,6 +183,7 @@ impl Service for ManifestService {
             .poll_timeout()
             .into_iter()
             .chain(self.retry_deadline)
+            .chain(self.sealed_transfer.poll_timeout(&self.replicator))
             .min()
     }
 }

@@ -1,12 +1,14 @@
 //! The durable log of signed updates, and the current manifest that results from it.
 
 use super::delta::{ManifestUpdate, UPDATE};
+use super::key_tracker::KeyTracker;
 use crate::build::FIRST_REVISION;
 use crate::files::{get_parent_directory, replace_file};
 use crate::validate::validate_node_manifest;
 use crate::{version_1, version_2};
 use anyhow::{Context, Result, ensure};
 use nexbridge_types::keys::SignerKey;
+use nexbridge_types::stop::KeyHistory;
 use nexbridge_types::{Manifest, NodeId, NodeManifest};
 use std::collections::VecDeque;
 use std::fs::{self, File};
@@ -146,8 +148,7 @@ struct Shared {
     /// Held during writes instead of `log`, so that a disk that hangs delays no revision.
     writer: Mutex<()>,
     current: Mutex<Current>,
-    /// The operator keys of the installed manifest and of every update.
-    operator_key_history: Mutex<Vec<SignerKey>>,
+    key_tracker: Mutex<KeyTracker>,
     log_revision: AtomicU64,
     has_unstored_updates: AtomicBool,
     has_had_link: AtomicBool,
@@ -162,14 +163,6 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex
         .lock()
         .expect("no thread panics while it holds the manifest store")
-}
-
-fn record_operator_keys(history: &mut Vec<SignerKey>, update: &ManifestUpdate) {
-    for key in &update.parameters.operator_keys {
-        if !history.contains(key) {
-            history.push(*key);
-        }
-    }
 }
 
 impl ManifestStore {
@@ -201,13 +194,13 @@ impl ManifestStore {
     fn open(mut current: Current, data_directory: &Path) -> Self {
         let authority_key = current.excerpt.parameters.authority_key;
         let mut log = UpdateLog::new(data_directory.join("manifest-updates"), authority_key);
-        let mut key_history = current.excerpt.parameters.operator_keys.clone();
+        let mut key_tracker = KeyTracker::new(&current.excerpt.parameters);
         while let Some(update) = log.replay_next().unwrap_or_else(|error| {
             log::warn!("{error:#}; fetching it again from a neighbor");
             None
         }) {
             current.apply_update(&update);
-            record_operator_keys(&mut key_history, &update);
+            key_tracker.record_update(&update);
         }
         Self(Arc::new(Shared {
             log_revision: AtomicU64::new(log.revision),
@@ -216,7 +209,7 @@ impl ManifestStore {
             log: Mutex::new(log),
             writer: Mutex::default(),
             current: Mutex::new(current),
-            operator_key_history: Mutex::new(key_history),
+            key_tracker: Mutex::new(key_tracker),
             wake: OnceLock::new(),
         }))
     }
@@ -230,8 +223,8 @@ impl ManifestStore {
         lock(&self.0.current).manifest.clone()
     }
 
-    pub(super) fn get_operator_key_history(&self) -> Vec<SignerKey> {
-        lock(&self.0.operator_key_history).clone()
+    pub(super) fn get_operator_key_history(&self) -> KeyHistory {
+        lock(&self.0.key_tracker).history.clone()
     }
 
     /// Whether any neighbor has accepted the key of this process.
@@ -279,7 +272,7 @@ impl ManifestStore {
             candidate.apply_update(&update);
             validate_node_manifest(&candidate.excerpt)?;
             log.append_update(content);
-            record_operator_keys(&mut lock(&self.0.operator_key_history), &update);
+            lock(&self.0.key_tracker).record_update(&update);
             // Copy and change the full manifest outside the lock that the event loop takes.
             candidate = Current {
                 excerpt: self.get_node_manifest(),

@@ -1,14 +1,18 @@
 //! Replication on virtual time, with real stores and links that deliver in order after a random delay.
 
-use super::ManifestStore;
+use super::key_tracker::KeyTracker;
 use super::message::Message;
 use super::replicator::{HANDOVER_TIMEOUT, Job, Replicator};
+use super::sealed_transfer::SealedTransfer;
 use super::service::run_job;
+use super::{ManifestStore, ManifestUpdate};
 use crate::authority::Authority;
 use crate::change::Change;
 use crate::test_fleet::{assert_error, build_specification, create_authority, generate_member};
 use crate::{FleetDirectory, read_manifest, read_node_manifest};
-use nexbridge_types::{Instant, NodeId, NodeManifest, SecretKey, ServiceOutput};
+use nexbridge_types::manifest::{RevisionKind, RevisionRecord};
+use nexbridge_types::service::{Contact, MAX_SEALED_MESSAGE_LENGTH};
+use nexbridge_types::{FleetTime, Instant, NodeId, NodeManifest, SecretKey, ServiceOutput};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::collections::{BTreeMap, BTreeSet};
@@ -438,6 +442,83 @@ fn revisions_apply_while_a_write_hangs_and_removed_keys_stay_in_the_history() {
     assert_eq!(store.get_node_manifest().parameters.revision, 3);
     assert_eq!(store.store_updates().unwrap(), 3);
     for store in [store, open_store(&directory, NodeId(0))] {
-        assert!(store.get_operator_key_history().contains(&key));
+        assert!(store.get_operator_key_history().is_removed(&key));
+    }
+}
+
+#[test]
+fn node_with_an_exported_manifest_learns_when_a_key_of_the_first_revision_was_removed() {
+    let (_temporary, _, authority) = create_authority(&build_specification(6, None));
+    let (mut first, time) = (authority.get_manifest().clone(), FleetTime(5_000));
+    let key = generate_member(NodeId(0)).keys.signing;
+    first.parameters.operator_keys.push(key);
+    let mut second = Change::RemoveOperator(key).derive_manifest(&first).unwrap();
+    second.revisions.push(RevisionRecord {
+        revision: 2,
+        time,
+        kind: RevisionKind::Other,
+    });
+    let mut tracker = KeyTracker::new(&second.parameters);
+    tracker.record_update(&ManifestUpdate::compute_difference(
+        &first, &second, [0; 32],
+    ));
+    assert_eq!(tracker.history.removals, [(key, Some(time))]);
+    assert_eq!(tracker.history.gateways_changed_at, None);
+}
+
+/// Runs the sealed transfer between two nodes without links for 60 s, with 30% loss.
+/// `link_keys` are those that the nodes prove.
+fn run_sealed_transfer(nodes: &mut [TestNode; 2], link_keys: [[u8; 32]; 2]) {
+    let mut transfers = <[SealedTransfer; 2]>::default();
+    let mut rng = ChaCha8Rng::seed_from_u64(0);
+    for step in 0..600 {
+        let (now, index) = (Instant(step * 100_000), step as usize % 2);
+        let other = 1 - index;
+        while let Some(job) = transfers[index].poll_job() {
+            transfers[index].handle_job_result(run_job(&nodes[index].store, job));
+        }
+        nodes[index].drain_messages(now);
+        let sender = Contact {
+            id: nodes[index].applied.member.id,
+            link_key: link_keys[index],
+            address: None,
+        };
+        while let Some(ServiceOutput::SendSealed { recipient, payload }) =
+            transfers[index].poll_output(now, &nodes[index].replicator)
+        {
+            assert!(payload.len() <= MAX_SEALED_MESSAGE_LENGTH);
+            if recipient.id == nodes[other].applied.member.id && rng.random_bool(0.7) {
+                transfers[other].handle_message(now, sender, &payload, &nodes[other].replicator);
+            }
+        }
+    }
+}
+
+#[test]
+fn emptied_site_gets_the_updates_from_a_rekeyed_neighbor_and_no_stranger_does() {
+    for is_member in [true, false] {
+        let (_temporary, directory, mut authority) =
+            create_authority(&build_specification(20, None));
+        let mut mesh = TestMesh::new(&directory, 20, 0);
+        let site = mesh.nodes.remove(&NodeId(5)).unwrap();
+        let neighbor_id = site.applied.neighbors[0].id;
+        let added_gateway = generate_member(NodeId::from_gateway_index(3));
+        for change in [
+            Change::Add(added_gateway),
+            Change::Rekey(generate_member(neighbor_id)),
+        ] {
+            authority.commit_change(&change).unwrap();
+        }
+        authority.export_node_manifest(neighbor_id).unwrap();
+        let store = open_store(&directory, neighbor_id);
+        (authority.publish_updates(|content| store.submit_update(content))).unwrap();
+        assert!(store.read_update(2).unwrap().len() > MAX_SEALED_MESSAGE_LENGTH);
+        mesh.start_node(neighbor_id);
+        let mut nodes = [mesh.nodes.remove(&neighbor_id).unwrap(), site];
+        let mut link_keys = nodes.each_ref().map(|node| node.applied.member.keys.link);
+        link_keys[1][1] ^= u8::from(!is_member);
+        run_sealed_transfer(&mut nodes, link_keys);
+        let expected_revision = if is_member { 3 } else { 1 };
+        assert_eq!(nodes[1].applied.parameters.revision, expected_revision);
     }
 }

@@ -5,9 +5,13 @@
 
 use super::ClientError;
 use super::gateway_reports::{ClockSample, GatewayReport, GatewayReports};
-use crate::api::{Acknowledgement, Refusal, RefusalCode, SetpointRequest, Status, StopRequest};
+use crate::api::{
+    Acknowledgement, ConfirmationRequest, Refusal, RefusalCode, SetpointRequest, Status,
+    StopRequest,
+};
 use crate::view::compute_max_sequence;
 use nexbridge_types::keys::SignerKey;
+use nexbridge_types::stop::StopConfirmation;
 use nexbridge_types::{
     FleetParameters, FleetTime, GatewaySet, Instant, Power, SecretKey, Setpoint, Signed, StopOrder,
     StopState,
@@ -41,23 +45,6 @@ pub(super) struct SignedRequest {
     pub issued_by: Instant,
     /// Whether a gateway that holds the command has supplied the time.
     pub uses_majority_time: bool,
-}
-
-impl SignedRequest {
-    /// Returns the same stop with `uses_majority_time`, if that holds and the body lacks it. A first
-    /// attempt omits the field, because gateways of version 0.2.0 refuse it.
-    pub fn declare_majority_time(&self) -> Option<Self> {
-        let mut request: StopRequest = serde_json::from_slice(&self.body).ok()?;
-        if !self.uses_majority_time || request.uses_majority_time {
-            return None;
-        }
-        request.uses_majority_time = true;
-        let body = serde_json::to_vec(&request).ok()?;
-        Some(Self {
-            body,
-            ..self.clone()
-        })
-    }
 }
 
 /// What another attempt needs in order to overcome a refusal.
@@ -158,7 +145,12 @@ impl Issuer {
         sequence: u64,
     ) -> SignedRequest {
         self.own_sequence = self.own_sequence.max(sequence);
-        let issued_at = FleetTime(clock.estimate_time_us(now) / 1000);
+        // Gateways refuse a release that is dated ahead by less than the error of a slow connection's estimate.
+        let issued_at_us = match command {
+            Command::Release => clock.compute_min_time_us(now),
+            _ => clock.estimate_time_us(now),
+        };
+        let issued_at = FleetTime(issued_at_us / 1000);
         let gateways = self.get_gateways();
         let (path, body) = if let Command::Setpoint { power, expires_at } = command {
             let setpoint = Setpoint {
@@ -200,6 +192,36 @@ impl Issuer {
             uses_majority_time: self.reports.has_majority(now)
                 && self.reports.find_clock(now) == Some(clock),
         }
+    }
+
+    /// Returns the same stop, confirmed for a gateway whose clock has read `gateway_time`, if its date is
+    /// the majority's or the later one. A first attempt has no confirmation, because gateways of version
+    /// 0.2.0 refuse the field.
+    pub fn confirm_stop(
+        &self,
+        stop: &SignedRequest,
+        gateway_time: FleetTime,
+    ) -> Option<SignedRequest> {
+        let mut request: StopRequest = serde_json::from_slice(&stop.body).ok()?;
+        let uses_majority_time = stop.uses_majority_time;
+        let is_date_kept = uses_majority_time || request.issued_at_ms > gateway_time.0;
+        if request.confirmation.is_some() || !is_date_kept {
+            return None;
+        }
+        let confirmation = StopConfirmation {
+            order: Signed::<StopOrder>::from(request.clone()).value,
+            gateway_time,
+            uses_majority_time,
+        };
+        request.confirmation = Some(ConfirmationRequest {
+            gateway_time_ms: gateway_time.0,
+            uses_majority_time,
+            signature: Signed::new(confirmation, &self.secret).signature.to_bytes(),
+        });
+        Some(SignedRequest {
+            body: serde_json::to_vec(&request).ok()?,
+            ..stop.clone()
+        })
     }
 
     /// Learns from the reply to a status request that was in flight during `exchange`. Fails for the
@@ -327,6 +349,16 @@ mod tests {
             issuer.is_superseded(command, 10_000_000),
             "the older setpoint may win"
         );
+    }
+
+    #[test]
+    fn release_over_a_slow_connection_is_not_dated_ahead_of_the_refusal() {
+        let mut issuer = Issuer::new(OPERATOR_SECRET, &build_manifest(1).parameters, 1);
+        let now = Instant(900_000);
+        let clock = build_sample(50_000, &(Instant(0)..now));
+        let body = issuer.sign_command(now, clock, Command::Release, 1).body;
+        let request: StopRequest = serde_json::from_slice(&body).unwrap();
+        assert_eq!(request.issued_at_ms, 50_000);
     }
 
     #[test]

@@ -389,7 +389,7 @@ fn stop_is_not_dated_by_the_wrong_clock_of_a_gateway_that_is_cut_off() {
     let handle_request = async move |Json(request): Json<StopRequest>| {
         received.lock().unwrap().push(request.clone());
         let fast_time_ms = read_fleet_time_ms() + 3_600_000;
-        if request.uses_majority_time || request.issued_at_ms + 60_000 > fast_time_ms {
+        if request.confirmation.is_some() || request.issued_at_ms + 60_000 > fast_time_ms {
             return Ok(Json(build_acknowledgement(request.sequence, false)));
         }
         Err(Refusal {

@@ -7,7 +7,7 @@ use crate::view::MAX_COMMAND_AGE;
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
-use nexbridge_types::Instant;
+use nexbridge_types::{FleetTime, Instant};
 use reqwest::{Method, header};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -340,9 +340,10 @@ impl Transmission {
         }
         // A copy with the time of a cut-off gateway's fast clock would outrank the stop's release.
         if (refusal.code, refusal.holds_command) == (RefusalCode::StaleTime, Some(false))
-            && let Some(declared) = request.declare_majority_time()
+            && let Some(confirmed) = (self.transmitter.lock_issuer())
+                .confirm_stop(request, FleetTime(refusal.fleet_time_ms?))
         {
-            return Some(declared);
+            return Some(confirmed);
         }
         let clock = build_sample(refusal.fleet_time_ms?, &(sent_at..now));
         let sequence = advance_sequence(refusal.highest_sequence?, retry_count)

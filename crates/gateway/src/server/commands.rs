@@ -10,7 +10,7 @@ use axum::http::header;
 use nexbridge_node::UnconfirmedOrder;
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::signed::Signable;
-use nexbridge_types::{Setpoint, Signed, StopOrder, StopState};
+use nexbridge_types::{FleetTime, Setpoint, Signed, StopOrder, StopState};
 use serde::de::DeserializeOwned;
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -165,10 +165,17 @@ async fn execute_stop_order(
     request: StopRequest,
     source: String,
 ) -> Result<Acknowledgement, Refusal> {
-    let uses_majority_time = request.uses_majority_time;
+    let confirmation = request.confirmation;
     let signed = Signed::<StopOrder>::from(request);
     let order = signed.value.clone();
     verify_command(&state, &signed, order.fleet_id, order.operator_key)?;
+    if let Some(confirmation) = confirmation {
+        let signed = confirmation.attach_order(order.clone());
+        verify_command(&state, &signed, order.fleet_id, order.operator_key)?;
+    }
+    let confirmed_at = confirmation.map(|confirmation| FleetTime(confirmation.gateway_time_ms));
+    let uses_majority_time =
+        confirmation.is_some_and(|confirmation| confirmation.uses_majority_time);
     let submission = state.run_on_node(move |state, node, now| {
         let mut view = state.lock_view();
         let acknowledgement = view
@@ -177,10 +184,14 @@ async fn execute_stop_order(
                 node,
                 state.read_wall_clock(),
                 &signed.value,
-                uses_majority_time,
+                confirmed_at,
             )
             .map_err(|refusal| view.complete_refusal(now, refusal))?;
-        state.stop.merge_order(signed);
+        if signed.value.state.is_stopped && !node.has_established_time() && !uses_majority_time {
+            state.stop.merge_undated_stop(signed);
+        } else {
+            state.stop.merge_order(signed);
+        }
         Ok(acknowledgement)
     });
     let mut outcome = submission.await;

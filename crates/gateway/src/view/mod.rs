@@ -307,21 +307,21 @@ impl FleetView {
     }
 
     /// Checks an order whose signature is valid. On success, the caller gives it to the node.
-    /// `uses_majority_time` is the client's statement that a gateway with the command supplied its date.
+    /// `confirmed_at` is the `gateway_time` of the order's verified confirmation.
     pub fn admit_stop_order(
         &mut self,
         now: Instant,
         node: &Node,
         wall_time: FleetTime,
         order: &StopOrder,
-        uses_majority_time: bool,
+        confirmed_at: Option<FleetTime>,
     ) -> Result<Acknowledgement, Refusal> {
         self.synchronize_node(now, node, wall_time);
         // A client signs the same order again for a gateway whose clock differs.
         let is_repetition = (self.stop_order.as_ref())
             .is_some_and(|held| held.state == order.state && held.issued_at >= order.issued_at);
         if !is_repetition {
-            let time = self.select_reference_time(now, node, order, uses_majority_time)?;
+            let time = self.select_reference_time(now, node, order, confirmed_at)?;
             if !order.state.is_stopped {
                 self.check_sequence_lead(now, order.state.sequence)?;
             }

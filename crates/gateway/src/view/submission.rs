@@ -1,6 +1,6 @@
 //! What an operator's request must satisfy beyond its signed fields' validity, and what the answer may claim.
 
-use super::FleetView;
+use super::{FleetView, MAX_COMMAND_AGE};
 use crate::api::{Refusal, RefusalCode};
 use nexbridge_protocol::Node;
 use nexbridge_types::{FleetTime, GatewaySet, Instant, StopOrder};
@@ -51,19 +51,19 @@ impl FleetView {
         now: Instant,
         node: &Node,
         order: &StopOrder,
-        uses_majority_time: bool,
+        confirmed_at: Option<FleetTime>,
     ) -> Result<FleetTime, Refusal> {
         let (time, report) = (self.get_fleet_time(now), self.get_fresh_report(now));
         if node.has_established_time() || report.is_some_and(|report| report.holds_command) {
             return Ok(time);
         }
         if order.state.is_stopped {
-            // Of two unconfirmed clocks the later one counts, so that no older release ends the stop.
-            let issued_at = order.issued_at.min(MAX_STOP_TIME);
-            return Ok(if uses_majority_time {
-                issued_at
+            let max_age_ms = MAX_COMMAND_AGE.as_millis() as u64;
+            let is_confirmed = confirmed_at.is_some_and(|at| at.0.abs_diff(time.0) <= max_age_ms);
+            return Ok(if is_confirmed {
+                order.issued_at.min(MAX_STOP_TIME)
             } else {
-                issued_at.max(time)
+                time
             });
         }
         // With the date of its stop, a release ends no later stop, however wrong the clock is.
@@ -174,15 +174,19 @@ mod tests {
     }
 
     #[test]
-    fn gateway_without_the_fleet_time_takes_a_stop_with_a_later_or_the_majority_time() {
-        for (time_ms, uses_majority_time, expected) in [
-            (900_000, false, true),
-            (1_000, true, true),
-            (1_000, false, false),
-            (u64::MAX, true, false),
+    fn gateway_without_the_fleet_time_takes_a_stop_of_another_clock_only_with_a_fresh_confirmation()
+    {
+        for (time_ms, confirmed_at, expected) in [
+            (TIME.0, None, true),
+            (900_000, Some(TIME), true),
+            (1_000, Some(TIME), true),
+            (900_000, None, false),
+            (1_000, None, false),
+            (1_000, Some(FleetTime(TIME.0 - 2_001)), false),
+            (u64::MAX, Some(TIME), false),
         ] {
             let ((mut view, node), stop) = (start_gateway(), build_order(true, time_ms));
-            let outcome = view.admit_stop_order(Instant(0), &node, TIME, &stop, uses_majority_time);
+            let outcome = view.admit_stop_order(Instant(0), &node, TIME, &stop, confirmed_at);
             assert_eq!(outcome.is_ok(), expected, "{time_ms}");
         }
     }
@@ -197,7 +201,7 @@ mod tests {
         };
         view.handle_event(now, &ServiceEvent::Round(report));
         let mut submit_release =
-            |time_ms| view.admit_stop_order(now, &node, TIME, &build_order(false, time_ms), false);
+            |time_ms| view.admit_stop_order(now, &node, TIME, &build_order(false, time_ms), None);
         assert_eq!(
             submit_release(TIME.0).unwrap_err().fleet_time_ms,
             Some(1_000)

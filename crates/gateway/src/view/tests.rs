@@ -286,7 +286,7 @@ fn gateway_without_the_fleet_time_accepts_a_stop_but_no_release() {
             issued_at: time,
             operator_key: manifest.parameters.operator_keys[0],
         };
-        let outcome = view.admit_stop_order(now, &node, time, &order, false);
+        let outcome = view.admit_stop_order(now, &node, time, &order, None);
         assert_eq!(outcome.err().map(|refusal| refusal.code), expected_code);
     }
 }

@@ -1,6 +1,7 @@
 //! The format of `stop.bin`.
 
-use super::register::{Entry, Register};
+use super::entry::Entry;
+use super::register::Register;
 use anyhow::{Result, ensure};
 use nexbridge_types::FleetParameters;
 
@@ -9,20 +10,22 @@ pub const FILE_NAME: &str = "stop.bin";
 const PREFIX: &[u8] = b"nexbridge stop orders v2\n";
 
 pub fn encode_register(register: &Register) -> Vec<u8> {
-    postcard::to_extend(&register.entries, PREFIX.to_vec())
-        .expect("encoding into a Vec is infallible")
+    postcard::to_extend(register, PREFIX.to_vec()).expect("encoding into a Vec is infallible")
 }
 
 pub fn decode_register(content: &[u8], parameters: &FleetParameters) -> Result<Register> {
-    let entries: Vec<Entry> = match content.strip_prefix(PREFIX) {
+    let register = match content.strip_prefix(PREFIX) {
         Some(content) => postcard::from_bytes(content)?,
-        None => vec![Entry::from_stored_order(postcard::from_bytes(content)?)],
+        None => Register {
+            entries: vec![Entry::from_stored_order(postcard::from_bytes(content)?)],
+            undated_stop: None,
+        },
     };
     ensure!(
-        entries.iter().all(|entry| entry.is_authentic(parameters)),
+        (register.entries.iter()).all(|entry| entry.is_authentic(parameters)),
         "an order is damaged or belongs to another fleet"
     );
-    Ok(Register { entries })
+    Ok(register)
 }
 
 #[cfg(test)]

@@ -3,24 +3,31 @@
 //! Every node sends its register in each new session and after each change. It keeps each neighbor's
 //! newest one, and judges that again whenever its own manifest changes. See `journal/emergency-stop.md`.
 
+mod entry;
 mod file;
 mod register;
 #[cfg(test)]
 mod tests;
 
 use crate::durable_file::{DurableFile, read_optional_file};
-use nexbridge_types::keys::SignerKey;
+use entry::{Claim, Entry};
+use nexbridge_protocol::ClockReading;
+use nexbridge_types::stop::KeyHistory;
 use nexbridge_types::{
-    Channel, FleetParameters, Instant, NodeId, SecretKey, Service, ServiceEvent, ServiceOutput,
-    Signed, StopOrder, StopState,
+    Channel, FleetParameters, FleetTime, Instant, NodeId, SecretKey, Service, ServiceEvent,
+    ServiceOutput, Signed, StopOrder, StopState,
 };
-use register::{Entry, MAX_ORDER_COUNT, Register};
+use register::{MAX_ORDER_COUNT, Register};
 use std::collections::{BTreeMap, VecDeque};
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 /// Above that of a full register that 16 gateways have countersigned.
-const MAX_PAYLOAD_LENGTH: usize = 1 << 15;
+const MAX_PAYLOAD_LENGTH: usize = 1 << 16;
+/// Any gateway accepts a stop that is this old, so a smaller error of its date needs no correction.
+const MAX_STOP_AGE_MS: u64 = 2_000;
+/// Drift and slewing take the boot clock from fleet time by less than 1 part in this.
+const DRIFT_DIVISOR: u64 = 2_000;
 
 /// Why an order that the node has accepted may not take effect in the whole fleet, or may not last.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -40,8 +47,7 @@ struct State {
     parameters: FleetParameters,
     /// The newest register of each neighbor with which a session has begun. It is not verified.
     peers: BTreeMap<NodeId, Vec<Entry>>,
-    /// The operator keys of all revisions that the node has seen.
-    former_keys: Vec<SignerKey>,
+    key_history: KeyHistory,
     /// Whether an input has changed since the service last published the register.
     is_review_due: bool,
     file: DurableFile,
@@ -54,7 +60,7 @@ impl State {
         for entry in entries {
             self.register.merge_entry(entry, &self.parameters);
         }
-        (self.register).prune_entries(&self.parameters, &self.former_keys);
+        (self.register).prune_entries(&self.parameters, &self.key_history);
         self.is_review_due = true;
     }
 
@@ -77,7 +83,7 @@ impl StopHandle {
         Self(Arc::new(Mutex::new(State {
             written_order: (register.summarize_orders(), 0),
             register,
-            former_keys: parameters.operator_keys.clone(),
+            key_history: KeyHistory::default(),
             parameters,
             peers: BTreeMap::new(),
             is_review_due: true,
@@ -96,7 +102,54 @@ impl StopHandle {
 
     /// Adds an operator's order. The node acts on it when it next polls its services.
     pub fn merge_order(&self, order: Signed<StopOrder>) {
-        self.lock_state().merge_entries(&[order.into()]);
+        let mut state = self.lock_state();
+        if !order.value.state.is_stopped {
+            state.register.undated_stop = None;
+        }
+        state.merge_entries(&[order.into()]);
+    }
+
+    /// Adds a stop whose date only this gateway's wall clock has checked. If that date proves too early, the
+    /// gateway corrects it, so that no older release ends the stop.
+    pub fn merge_undated_stop(&self, stop: Signed<StopOrder>) {
+        let mut state = self.lock_state();
+        let is_held = |state: &State| {
+            (state.register.entries.iter()).any(|entry| entry.order.value == stop.value)
+        };
+        let was_held = is_held(&state);
+        state.merge_entries(&[stop.clone().into()]);
+        if !was_held && is_held(&state) {
+            state.register.undated_stop = Some((stop, None));
+        }
+    }
+
+    /// Must follow [`Self::merge_undated_stop`] at once, and then be repeated. Returns whether the services
+    /// must be polled.
+    pub(crate) fn date_stop(
+        &self,
+        established_time: Option<FleetTime>,
+        secret: &SecretKey,
+        mut read_clocks: impl FnMut() -> ClockReading,
+    ) -> bool {
+        let mut state = self.lock_state();
+        let Some((stop, reading)) = &mut state.register.undated_stop else {
+            return false;
+        };
+        let reading = *reading.get_or_insert_with(&mut read_clocks);
+        let Some(time) = established_time else {
+            return false;
+        };
+        let age_ms = read_clocks().measure_ms_since(&reading);
+        let accepted_at = FleetTime(time.0.saturating_sub(age_ms));
+        let lag_ms = accepted_at.0.saturating_sub(stop.value.issued_at.0);
+        let mut entry = Entry::from(stop.clone());
+        for claim in [Claim::Countersigned, Claim::AcceptedAt(accepted_at)] {
+            entry.endorse_order(claim, secret, &state.parameters);
+        }
+        state.register.undated_stop = None;
+        let is_slow = lag_ms > MAX_STOP_AGE_MS + age_ms / DRIFT_DIVISOR;
+        state.merge_entries(is_slow.then_some(entry).as_slice());
+        true
     }
 
     /// Succeeds if the order with `expected`, or a later one of its kind, is in force and stored at this
@@ -145,6 +198,8 @@ pub(crate) struct Countersigner {
     pub secret: SecretKey,
     /// False on an empty data directory, whose manifest may list keys that were removed long ago.
     pub has_run_before: bool,
+    /// Whether the previous run had a fleet time that most sites had used.
+    pub had_established_time: bool,
 }
 
 pub(crate) struct StopService {
@@ -155,6 +210,8 @@ pub(crate) struct StopService {
     has_current_manifest: bool,
     /// Whether such a round has counted most sites. Fewer may all have lost their disks with the gateway.
     has_reached_most_sites: bool,
+    /// Whether the round in force is such a round, so that the node would know of a published revision.
+    is_reaching_most_sites: bool,
     /// The register as the node has last applied, sent and written it.
     published: Register,
     outputs: VecDeque<ServiceOutput>,
@@ -171,8 +228,43 @@ impl StopService {
             countersigner,
             has_current_manifest: false,
             has_reached_most_sites: false,
+            is_reaching_most_sites: false,
             published,
             outputs: VecDeque::from([ServiceOutput::ApplyStop(state)]),
+        }
+    }
+
+    /// [`Register::prune_entries`] must precede and follow.
+    fn endorse_entries(&self, state: &mut State, signer: &Countersigner) {
+        let (parameters, secret) = (&state.parameters, &signer.secret);
+        for entry in &mut state.register.entries {
+            let (key, is_stop) = (
+                entry.order.value.operator_key,
+                entry.order.value.state.is_stopped,
+            );
+            let may_countersign = if is_stop {
+                self.has_current_manifest || signer.has_run_before
+            } else {
+                self.has_reached_most_sites || self.has_current_manifest && signer.has_run_before
+            };
+            if !may_countersign {
+                continue;
+            }
+            entry.renew_endorsements(secret, parameters);
+            entry.endorse_order(Claim::Countersigned, secret, parameters);
+            if entry.is_certified && !is_stop {
+                entry.endorse_order(Claim::Attested, secret, parameters);
+            }
+            // A stop that a majority has is delivered. Emptied gateways may have missed any revision.
+            let is_delivered_stop = is_stop
+                && entry.has_gateway_majority(parameters)
+                && (self.has_reached_most_sites || signer.had_established_time);
+            if (self.is_reaching_most_sites || is_delivered_stop)
+                && parameters.operator_keys.contains(&key)
+                && !state.key_history.is_removed(&key)
+            {
+                entry.endorse_order(Claim::Witnessed, secret, parameters);
+            }
         }
     }
 
@@ -183,14 +275,7 @@ impl StopService {
             return;
         }
         if let Some(signer) = &self.countersigner {
-            state.register.countersign_orders(&signer.secret, |order| {
-                if order.state.is_stopped {
-                    self.has_current_manifest || signer.has_run_before
-                } else {
-                    self.has_reached_most_sites
-                        || self.has_current_manifest && signer.has_run_before
-                }
-            });
+            self.endorse_entries(&mut state, signer);
             state.merge_entries(&[]);
         }
         state.is_review_due = false;
@@ -262,21 +347,23 @@ impl Service for StopService {
                 (state.peers).retain(|peer, _| neighbors.iter().any(|member| member.id == *peer));
                 state.merge_peer_registers();
             }
-            ServiceEvent::OperatorKeyHistory(keys) => {
+            ServiceEvent::OperatorKeyHistory(history) => {
                 let mut state = self.handle.lock_state();
-                state.former_keys.clone_from(keys);
+                state.key_history.clone_from(history);
                 state.merge_peer_registers();
             }
-            ServiceEvent::Round(report)
-                if !self.has_reached_most_sites
-                    && report.is_manifest_current
-                    && report.site_count > 0 =>
-            {
-                self.has_current_manifest = true;
+            ServiceEvent::Round(report) if self.countersigner.is_some() => {
                 let mut state = self.handle.lock_state();
-                self.has_reached_most_sites = report.site_count > state.parameters.site_count / 2;
-                state.is_review_due = true;
+                let is_current = report.is_manifest_current && report.site_count > 0;
+                let has_most_sites =
+                    is_current && report.site_count > state.parameters.site_count / 2;
+                state.is_review_due |= is_current && !self.has_current_manifest
+                    || has_most_sites && !self.is_reaching_most_sites;
+                self.has_current_manifest |= is_current;
+                self.has_reached_most_sites |= has_most_sites;
+                self.is_reaching_most_sites = has_most_sites;
             }
+            ServiceEvent::RoundExpired => self.is_reaching_most_sites = false,
             _ => {}
         }
     }

@@ -1,12 +1,15 @@
 //! Three gateways and a site, all neighbors of each other.
 
 use super::*;
-use nexbridge_types::{FleetTime, Member, Nameplate, NodeManifest, RoundReport};
+use nexbridge_types::keys::SignerKey;
+use nexbridge_types::{Member, Nameplate, NodeManifest, RoundReport};
 use std::time::Duration;
 use tempfile::TempDir;
 
 const FIRST: SecretKey = SecretKey::from_bytes([10; 32]);
 const SECOND: SecretKey = SecretKey::from_bytes([11; 32]);
+/// When a revision removes `SECOND`.
+const REMOVAL_TIME_MS: u64 = 100;
 const SITE: usize = 3;
 const ALL: [usize; 4] = [0, 1, 2, SITE];
 
@@ -35,6 +38,13 @@ fn build_parameters(operators: &[SecretKey]) -> FleetParameters {
     }
 }
 
+fn build_history(removed_at_ms: Option<u64>, gateways_changed_at_ms: Option<u64>) -> KeyHistory {
+    KeyHistory {
+        removals: vec![(get_key(&SECOND), removed_at_ms.map(FleetTime))],
+        gateways_changed_at: gateways_changed_at_ms.map(FleetTime),
+    }
+}
+
 fn sign_order(
     secret: &SecretKey,
     is_stopped: bool,
@@ -57,6 +67,8 @@ struct Host {
     service: StopService,
     is_stopped: bool,
     directory: TempDir,
+    /// `None` if version 0.2.0 signed the removal.
+    removed_at_ms: Option<u64>,
 }
 
 impl Host {
@@ -64,6 +76,7 @@ impl Host {
         let countersigner = (index != SITE).then(|| Countersigner {
             secret: build_gateway_secret(index),
             has_run_before: directory.is_some(),
+            had_established_time: directory.is_some(),
         });
         let directory = directory.unwrap_or_else(|| tempfile::tempdir().unwrap());
         let handle = StopHandle::open(directory.path(), build_parameters(operators));
@@ -71,6 +84,7 @@ impl Host {
             service: StopService::new(handle, countersigner),
             is_stopped: false,
             directory,
+            removed_at_ms: Some(REMOVAL_TIME_MS),
         }
     }
 
@@ -82,7 +96,8 @@ impl Host {
     fn update_manifest(&mut self, operators: &[SecretKey]) {
         let keys = FIRST.derive_public_keys();
         let members = ALL.map(|index| Member::new(get_id(index), keys, None, Nameplate::default()));
-        let history = [FIRST, SECOND].iter().map(get_key).collect();
+        let mut history = build_history(self.removed_at_ms, None);
+        (history.removals).retain(|(key, _)| !operators.iter().any(|other| get_key(other) == *key));
         self.handle_event(ServiceEvent::OperatorKeyHistory(history));
         self.handle_event(ServiceEvent::ManifestChanged(Box::new(NodeManifest {
             parameters: build_parameters(operators),
@@ -147,6 +162,13 @@ impl Mesh {
         for &index in indexes {
             self.0[index].update_manifest(operators);
             self.exchange_messages(indexes);
+        }
+    }
+
+    /// Ends the rounds of `indexes`, as a partition does.
+    fn expire_rounds(&mut self, indexes: &[usize]) {
+        for &index in indexes {
+            self.0[index].handle_event(ServiceEvent::RoundExpired);
         }
     }
 
@@ -218,6 +240,7 @@ fn removed_key_stops_nothing_through_an_emptied_gateway() {
 #[test]
 fn stop_at_an_isolated_gateway_outlasts_the_removal_of_its_key() {
     let mut mesh = Mesh::start(&[FIRST, SECOND]);
+    mesh.expire_rounds(&[0]);
     mesh.submit_order(&[0], sign_order(&SECOND, true, 1, 1));
     mesh.update_manifests(&ALL[1..], &[FIRST]);
     mesh.connect_hosts(&ALL);
@@ -308,24 +331,24 @@ fn stop_of_an_earlier_release_spreads_although_its_key_is_removed() {
 fn build_entry(order: Signed<StopOrder>, count: usize, gateway_count: usize) -> Entry {
     let mut parameters = build_parameters(&[FIRST, SECOND]);
     parameters.gateway_keys.truncate(gateway_count);
-    let mut register = Register {
-        entries: vec![order.into()],
-    };
-    for index in (0..count).chain(0..count) {
-        register.countersign_orders(&build_gateway_secret(index), |_| true);
-        register.prune_entries(&parameters, &[]);
+    let mut entry = Entry::from(order);
+    for secret in (0..count).map(build_gateway_secret) {
+        entry.endorse_order(Claim::Countersigned, &secret, &parameters);
+        if entry.has_gateway_majority(&parameters) {
+            entry.endorse_order(Claim::Attested, &secret, &parameters);
+        }
     }
-    register.entries.remove(0)
+    entry
 }
 
 /// Returns the sequence in force at a node that receives `entries` after the removal of `SECOND`.
-fn compute_sequence(entries: &[Entry], gateway_count: usize, former_keys: &[SignerKey]) -> u64 {
+fn compute_sequence(entries: &[Entry], gateway_count: usize, history: &KeyHistory) -> u64 {
     let mut parameters = build_parameters(&[FIRST]);
     parameters.gateway_keys.truncate(gateway_count);
     let mut register = Register::default();
     for entry in entries {
         register.merge_entry(entry, &parameters);
-        register.prune_entries(&parameters, former_keys);
+        register.prune_entries(&parameters, history);
     }
     get_stop_state(&register).sequence
 }
@@ -339,7 +362,11 @@ fn release_outlasts_its_key_only_with_a_majority_of_the_gateways_of_its_time() {
         ]
         .map(|order| build_entry(order, 1, old_count));
         assert_eq!(
-            compute_sequence(&entries, new_count, &[get_key(&SECOND)]),
+            compute_sequence(
+                &entries,
+                new_count,
+                &build_history(Some(REMOVAL_TIME_MS), Some(200))
+            ),
             expected
         );
     }
@@ -347,15 +374,19 @@ fn release_outlasts_its_key_only_with_a_majority_of_the_gateways_of_its_time() {
 
 #[test]
 fn release_of_an_unlisted_key_applies_unless_it_ends_the_stop_of_another_key() {
+    let history = KeyHistory::default();
     let release = build_entry(sign_order(&SECOND, false, 3, 3), 2, 3);
-    assert_eq!(compute_sequence(std::slice::from_ref(&release), 3, &[]), 3);
+    assert_eq!(
+        compute_sequence(std::slice::from_ref(&release), 3, &history),
+        3
+    );
     let entries = [
         build_entry(sign_order(&FIRST, true, 1, 1), 2, 3),
         build_entry(sign_order(&SECOND, true, 2, 2), 2, 3),
         release,
     ];
-    assert_eq!(compute_sequence(&entries[1..], 3, &[]), 3);
-    assert_eq!(compute_sequence(&entries, 3, &[]), 2);
+    assert_eq!(compute_sequence(&entries[1..], 3, &history), 3);
+    assert_eq!(compute_sequence(&entries, 3, &history), 2);
 }
 
 #[test]
@@ -370,9 +401,21 @@ fn release_that_one_gateway_stored_before_the_upgrade_ends_the_stop_of_another()
         std::fs::write(directory.path().join(file::FILE_NAME), content).unwrap();
         mesh.0[index] = Host::start(index, &[FIRST], Some(directory));
     }
+    (mesh.0.iter_mut()).for_each(|host| host.removed_at_ms = None);
     mesh.connect_hosts(&ALL);
     mesh.update_manifests(&ALL, &[FIRST]);
     mesh.assert_stopped(false);
+}
+
+fn start_emptied_host_with_few_sites(index: usize) -> Host {
+    let mut host = Host::start(index, &[FIRST, SECOND], None);
+    host.service.handle.lock_state().parameters.site_count = 6;
+    host.handle_event(ServiceEvent::Round(RoundReport {
+        is_manifest_current: true,
+        site_count: 1,
+        ..RoundReport::default()
+    }));
+    host
 }
 
 #[test]
@@ -380,14 +423,7 @@ fn removed_key_releases_nothing_through_emptied_gateways_with_few_sites() {
     let mut mesh = Mesh::start(&[FIRST]);
     mesh.submit_order(&ALL, sign_order(&FIRST, true, 1, 1));
     for &index in &ALL[1..] {
-        let mut host = Host::start(index, &[FIRST, SECOND], None);
-        host.service.handle.lock_state().parameters.site_count = 6;
-        host.handle_event(ServiceEvent::Round(RoundReport {
-            is_manifest_current: true,
-            site_count: 1,
-            ..RoundReport::default()
-        }));
-        mesh.0[index] = host;
+        mesh.0[index] = start_emptied_host_with_few_sites(index);
     }
     mesh.connect_hosts(&ALL[1..]);
     mesh.submit_order(&ALL[1..], sign_order(&SECOND, false, 2, 2));
@@ -396,14 +432,97 @@ fn removed_key_releases_nothing_through_emptied_gateways_with_few_sites() {
     mesh.assert_stopped(true);
 }
 
-/// A known issue: the gateway cannot tell this from a stop before the removal, which must last.
 #[test]
-#[should_panic(expected = "[true, true, true, true]")]
 fn removed_key_stops_nothing_through_a_running_gateway_that_has_missed_the_removal() {
     let mut mesh = Mesh::start(&[FIRST, SECOND]);
+    mesh.expire_rounds(&[0]);
     mesh.update_manifests(&ALL[1..], &[FIRST]);
-    mesh.submit_order(&[0], sign_order(&SECOND, true, 1, 1));
+    mesh.submit_order(&[0], sign_order(&SECOND, true, 1, REMOVAL_TIME_MS + 1));
     mesh.connect_hosts(&ALL);
     mesh.update_manifests(&ALL, &[FIRST]);
     mesh.assert_stopped(false);
+}
+
+#[test]
+fn removed_key_releases_nothing_through_a_gateway_majority_that_has_missed_the_removal() {
+    let mut mesh = Mesh::start(&[FIRST, SECOND]);
+    mesh.submit_order(&ALL, sign_order(&FIRST, true, 1, 1));
+    mesh.expire_rounds(&[0, 1]);
+    mesh.update_manifests(&[2, SITE], &[FIRST]);
+    mesh.submit_order(&[0, 1], sign_order(&SECOND, false, 2, REMOVAL_TIME_MS + 1));
+    mesh.connect_hosts(&ALL);
+    mesh.update_manifests(&ALL, &[FIRST]);
+    mesh.assert_stopped(true);
+}
+
+#[test]
+fn removed_key_stops_nothing_through_emptied_gateways_with_few_sites() {
+    let mut mesh = Mesh::start(&[FIRST]);
+    for &index in &ALL[1..] {
+        mesh.0[index] = start_emptied_host_with_few_sites(index);
+    }
+    mesh.connect_hosts(&ALL[1..]);
+    mesh.submit_order(&ALL[1..], sign_order(&SECOND, true, 1, REMOVAL_TIME_MS + 1));
+    mesh.connect_hosts(&ALL);
+    mesh.update_manifests(&ALL, &[FIRST]);
+    mesh.assert_stopped(false);
+}
+
+#[test]
+fn stop_outlasts_a_removal_that_was_signed_before_it_and_published_after_it() {
+    for (component, has_most_sites) in [(&[0, SITE][..], true), (&[0, 1], false)] {
+        let mut mesh = Mesh::start(&[FIRST, SECOND]);
+        if !has_most_sites {
+            mesh.expire_rounds(component);
+        }
+        mesh.submit_order(component, sign_order(&SECOND, true, 1, REMOVAL_TIME_MS + 1));
+        mesh.update_manifests(component, &[FIRST]);
+        mesh.0[2].update_manifest(&[FIRST]);
+        mesh.connect_hosts(&ALL);
+        mesh.update_manifests(&ALL, &[FIRST]);
+        mesh.assert_stopped(true);
+    }
+}
+
+#[test]
+fn one_gateway_and_a_removed_key_release_nothing() {
+    for (release_time_ms, gateways_changed_at_ms) in [(2, None), (2, Some(1)), (150, Some(200))] {
+        let mut release = build_entry(sign_order(&SECOND, false, 2, release_time_ms), 1, 1);
+        let parameters = build_parameters(&[FIRST]);
+        release.endorse_order(Claim::Witnessed, &build_gateway_secret(0), &parameters);
+        let entries = [build_entry(sign_order(&FIRST, true, 1, 1), 3, 3), release];
+        let history = build_history(Some(REMOVAL_TIME_MS), gateways_changed_at_ms);
+        assert_eq!(compute_sequence(&entries, 3, &history), 1);
+    }
+}
+
+fn build_reading(uptime_ms: u64) -> ClockReading {
+    ClockReading {
+        wall_time: FleetTime(0),
+        boot_id: 1,
+        uptime_ms,
+    }
+}
+
+/// The release is dated at 50 s, and the stop at 10 s. The gateway restarts, and has the time at 100 s.
+#[test]
+fn stop_at_a_gateway_with_a_slow_clock_yields_only_to_a_release_after_its_acceptance() {
+    for (accepted_at_ms, is_stopped) in [(60_000, true), (40_000, false)] {
+        let (mut mesh, secret) = (Mesh::start(&[FIRST]), build_gateway_secret(0));
+        mesh.submit_order(&ALL[1..], sign_order(&FIRST, false, 50, 50_000));
+        let handle = mesh.0[0].service.handle.clone();
+        handle.merge_undated_stop(sign_order(&FIRST, true, 10, 10_000));
+        handle.date_stop(None, &secret, || build_reading(accepted_at_ms));
+        mesh.exchange_messages(&[0]);
+        handle.close_file();
+        let directory = mesh.0.remove(0).directory;
+        mesh.0.insert(0, Host::start(0, &[FIRST], Some(directory)));
+        mesh.connect_hosts(&ALL);
+        let handle = &mesh.0[0].service.handle;
+        handle.date_stop(Some(FleetTime(100_000)), &secret, || build_reading(100_000));
+        mesh.exchange_messages(&ALL);
+        mesh.assert_stopped(is_stopped);
+        mesh.submit_order(&ALL, sign_order(&FIRST, false, 100, 100_000));
+        mesh.assert_stopped(false);
+    }
 }

@@ -21,6 +21,17 @@ pub struct ClockReading {
     pub uptime_ms: u64,
 }
 
+impl ClockReading {
+    /// Across a reboot, only the wall clock has measured the time before the boot.
+    pub fn measure_ms_since(&self, earlier: &Self) -> u64 {
+        if self.boot_id == earlier.boot_id {
+            self.uptime_ms.saturating_sub(earlier.uptime_ms)
+        } else {
+            (self.wall_time.0.saturating_sub(earlier.wall_time.0)).max(self.uptime_ms)
+        }
+    }
+}
+
 /// The fleet time at the instant of `reading`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SavedClock {

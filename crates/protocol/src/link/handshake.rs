@@ -81,6 +81,21 @@ impl CryptoResolver for KeyEntropy {
     }
 }
 
+pub(super) fn prepare_builder<'a>(
+    pattern: &str,
+    identity: &'a Identity,
+    ephemeral_secret: [u8; 32],
+) -> Result<Builder<'a>, snow::Error> {
+    let primitives = FallbackResolver::new(Box::new(RingResolver), Box::new(DefaultResolver));
+    let resolver = FallbackResolver::new(
+        Box::new(KeyEntropy(Some(ephemeral_secret))),
+        Box::new(primitives),
+    );
+    Builder::with_resolver(pattern.parse()?, Box::new(resolver))
+        .prologue(&identity.fleet_id)?
+        .local_private_key(&identity.link_secret)
+}
+
 pub struct Handshaker {
     peer_key: [u8; 32],
     mac_key: [u8; 32],
@@ -203,14 +218,7 @@ impl Handshaker {
         is_initiator: bool,
         rng: &mut impl Rng,
     ) -> Result<HandshakeState, snow::Error> {
-        let primitives = FallbackResolver::new(Box::new(RingResolver), Box::new(DefaultResolver));
-        let resolver = FallbackResolver::new(
-            Box::new(KeyEntropy(Some(rng.random()))),
-            Box::new(primitives),
-        );
-        let builder = Builder::with_resolver(NOISE_PATTERN.parse()?, Box::new(resolver))
-            .prologue(&identity.fleet_id)?
-            .local_private_key(&identity.link_secret)?
+        let builder = prepare_builder(NOISE_PATTERN, identity, rng.random())?
             .remote_public_key(&self.peer_key)?;
         if is_initiator {
             builder.build_initiator()

@@ -4,10 +4,12 @@ mod handshake;
 mod liveness;
 mod peer_clock;
 mod replay;
+mod sealed;
 mod stream;
 
 pub use handshake::Identity;
 pub use liveness::{Liveness, Wait};
+pub use sealed::{open_message, seal_message};
 pub use stream::{BacklogOverflow, Stream};
 
 use crate::wire::DatagramError;
@@ -52,6 +54,8 @@ pub struct Link {
     peer_clock: PeerClock,
     /// The source of the newest authenticated datagram, initially the manifest's address.
     address: Option<SocketAddr>,
+    /// The source of the newest handshake that this node could not authenticate.
+    pub unverified_address: Option<SocketAddr>,
     handshaker: Handshaker,
     initiation: Option<Initiation>,
     handshake_at: Instant,
@@ -82,6 +86,7 @@ impl Link {
             liveness: Liveness::new(now),
             peer_clock: PeerClock::default(),
             address: peer.address,
+            unverified_address: None,
             handshaker: Handshaker::new(identity, peer.keys.link, rng.random()),
             initiation: None,
             handshake_at: now,
@@ -147,7 +152,8 @@ impl Link {
                 .handle_data(now, source, datagram, plaintext, rng)
                 .map(Some);
         }
-        let datagram = self.handshaker.verify_mac(datagram)?;
+        let datagram = (self.handshaker.verify_mac(datagram))
+            .inspect_err(|_| self.unverified_address = Some(source))?;
         if kind == Kind::Initiation {
             self.handle_initiation(now, identity, source, datagram, rng)?;
             return Ok(None);

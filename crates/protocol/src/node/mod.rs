@@ -6,6 +6,7 @@ mod manifest;
 mod neighbor;
 mod pruning;
 mod receive;
+mod sealed;
 mod services;
 mod transmit;
 
@@ -62,6 +63,7 @@ pub struct Node {
     neighbors: Vec<Neighbor>,
     peers: Vec<NodeId>,
     up_links: Vec<bool>,
+    sealed_messages: sealed::SealedMessages,
     rounds: Rounds,
     command: Command,
     /// A message has a channel; every other event goes to all services.
@@ -109,6 +111,7 @@ impl Node {
             neighbors: Vec::new(),
             peers: Vec::new(),
             up_links: Vec::new(),
+            sealed_messages: Default::default(),
             rounds: Rounds::new(now, id, secret, &manifest.parameters),
             command: Command::new(
                 (!id.is_gateway()).then(|| Controller::new(manifest.member.nameplate)),

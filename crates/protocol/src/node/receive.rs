@@ -2,7 +2,7 @@
 
 use super::{Direction, Node};
 use crate::flood::PeerFloodState;
-use crate::wire::datagram::{Header, LinkHeader};
+use crate::wire::datagram::{Header, Kind, LinkHeader};
 use crate::wire::frame::Frame;
 use crate::wire::setpoint::CompactSetpoint;
 use crate::wire::{DatagramError, MAX_DATAGRAM_LENGTH};
@@ -42,6 +42,9 @@ impl Node {
             }
             error => error,
         })?;
+        if header.kind == Kind::Sealed {
+            return self.receive_sealed_message(now, header.sender, source, datagram);
+        }
         let link_index = self
             .find_link_index(header.sender)
             .ok_or(DatagramError::Forged)?;

@@ -40,6 +40,9 @@ impl Node {
                         ServiceOutput::SendReliable { peer, payload } => {
                             self.queue_reliable_message(now, peer, get_channel(), &payload);
                         }
+                        ServiceOutput::SendSealed { recipient, payload } => {
+                            self.queue_sealed_message(recipient, &payload);
+                        }
                         ServiceOutput::ApplyManifest(manifest) => {
                             self.apply_manifest(now, manifest)
                         }

@@ -43,7 +43,10 @@ impl Node {
             self.link_timeouts[link_index] = self.neighbors[link_index].link.poll_timeout();
             self.pending_links &= !(1 << link_index);
         }
-        None
+        let transmit = self.sealed_messages.poll_transmit(datagram)?;
+        self.counters.datagrams_sent += 1;
+        self.counters.bytes_sent += transmit.length as u64;
+        Some(transmit)
     }
 
     fn write_data(

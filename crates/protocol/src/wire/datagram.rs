@@ -18,6 +18,7 @@ pub enum Kind {
     Response = 2,
     Data = 3,
     Challenge = 4,
+    Sealed = 5,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,6 +43,7 @@ impl Header {
             (WIRE_VERSION, 2) => Kind::Response,
             (WIRE_VERSION, 3) => Kind::Data,
             (WIRE_VERSION, 4) => Kind::Challenge,
+            (WIRE_VERSION, 5) => Kind::Sealed,
             (WIRE_VERSION, _) => return Err(DatagramError::Malformed),
             (version, _) => return Err(DatagramError::Incompatible { sender, version }),
         };

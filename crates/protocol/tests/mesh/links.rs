@@ -4,7 +4,8 @@ use crate::network::{Network, build_ring_manifest};
 use nexbridge_protocol::wire::DatagramError;
 use nexbridge_protocol::wire::WIRE_VERSION;
 use nexbridge_protocol::wire::datagram::Kind;
-use nexbridge_types::{NodeId, ServiceOutput};
+use nexbridge_types::service::{Contact, MAX_SEALED_MESSAGE_LENGTH};
+use nexbridge_types::{Channel, Instant, NodeId, SecretKey, Service, ServiceEvent, ServiceOutput};
 use std::net::SocketAddr;
 
 fn capture_datagrams(
@@ -232,4 +233,64 @@ fn change_of_a_link_keeps_the_sums_for_an_audit() {
     let audited = epochs.iter().find(|epoch| epoch.id == audited_id).unwrap();
     assert_eq!(*audited.peers, [NodeId(1), NodeId(3)]);
     assert_eq!(*epochs.back().unwrap().peers, [NodeId(3)]);
+}
+
+#[derive(Default)]
+struct SealedInbox(Vec<(Contact, Vec<u8>)>);
+
+impl Service for SealedInbox {
+    fn get_channel(&self) -> Option<Channel> {
+        Some(Channel::Manifest)
+    }
+
+    fn handle_event(&mut self, _now: Instant, event: &ServiceEvent) {
+        if let ServiceEvent::SealedMessage { sender, payload } = event {
+            self.0.push((*sender, payload.clone()));
+        }
+    }
+
+    fn poll_output(&mut self, _now: Instant) -> Option<ServiceOutput> {
+        None
+    }
+
+    fn poll_timeout(&self) -> Option<Instant> {
+        None
+    }
+}
+
+#[test]
+fn sealed_message_reaches_only_the_neighbor_whose_handshakes_fail_and_at_a_limited_rate() {
+    let mut network = Network::start(build_ring_manifest(4, 1));
+    let keys = [0, 1].map(|index| network.manifest.members[index].keys);
+    network.manifest.members[1].address = None;
+    network.hosts[0] = network.start_host(0);
+    network.manifest.members[0].keys = SecretKey::from_bytes([99; 32]).derive_public_keys();
+    network.hosts[1] = network.start_host(1);
+    network.run_for(1.0);
+    let payload = vec![7; MAX_SEALED_MESSAGE_LENGTH];
+    network.hosts[0].observer.output = Some(ServiceOutput::SendSealed {
+        recipient: Contact {
+            id: NodeId(1),
+            link_key: keys[1].link,
+            address: None,
+        },
+        payload: payload.clone(),
+    });
+    let datagram = (capture_datagrams(&mut network, 0.005, 0, 1).into_iter())
+        .find(|datagram| datagram[0] & 15 == Kind::Sealed as u8)
+        .unwrap();
+    let (now, source) = (network.now, network.hosts[0].address);
+    let sender = Contact {
+        id: NodeId(0),
+        link_key: keys[0].link,
+        address: Some(source),
+    };
+    for (index, expected_count) in [(1, 100), (2, 0)] {
+        let (node, mut inbox) = (&mut network.hosts[index].node, SealedInbox::default());
+        for _ in 0..200 {
+            node.handle_datagram(now, source, &datagram).ok();
+        }
+        node.drive_services(now, &mut [&mut inbox as &mut dyn Service]);
+        assert_eq!(inbox.0, vec![(sender, payload.clone()); expected_count]);
+    }
 }

@@ -193,6 +193,22 @@ fn site_that_is_stopped_alone_offers_no_power() {
 }
 
 #[test]
+fn sites_that_have_missed_a_release_with_the_initiator_offer_no_power() {
+    let mut network = Network::start(build_ring_manifest(6, 1));
+    for (index, host) in network.hosts.iter_mut().enumerate() {
+        let is_stopped = index >= 4;
+        host.observer.output = Some(ServiceOutput::ApplyStop(StopState {
+            sequence: if is_stopped { 1 } else { 2 },
+            is_stopped,
+        }));
+    }
+    network.submit_setpoint(0, network.build_setpoint(3, 600_000, 30_000));
+    network.run_for(10.0);
+    network.assert_power(4..6, 0);
+    network.assert_power(0..6, 600_000);
+}
+
+#[test]
 fn emptied_site_offers_no_power_until_it_has_the_gateways_revision() {
     let mut manifest = build_ring_manifest(6, 1);
     manifest.parameters.revision = 2;

@@ -1,0 +1,40 @@
+//! Derives the history of the operator and gateway keys from consecutive updates.
+
+use super::delta::ManifestUpdate;
+use crate::build::FIRST_REVISION;
+use nexbridge_types::FleetParameters;
+use nexbridge_types::stop::KeyHistory;
+
+pub(super) struct KeyTracker {
+    pub history: KeyHistory,
+    /// Of the newest recorded revision. No update has those of the first one.
+    parameters: Option<FleetParameters>,
+}
+
+impl KeyTracker {
+    pub fn new(installed: &FleetParameters) -> Self {
+        Self {
+            history: KeyHistory::default(),
+            parameters: (installed.revision == FIRST_REVISION).then(|| installed.clone()),
+        }
+    }
+
+    pub fn record_update(&mut self, update: &ManifestUpdate) {
+        let (new, time) = (&update.parameters, update.record.map(|record| record.time));
+        let old = self.parameters.replace(new.clone());
+        let old_keys = old.iter().flat_map(|old| &old.operator_keys);
+        for key in old_keys.chain(&update.removed_operator_keys) {
+            if !self.history.is_removed(key) {
+                self.history.removals.push((*key, time));
+            }
+        }
+        (self.history.removals).retain(|(key, _)| !new.operator_keys.contains(key));
+        let mut changed_ids =
+            (update.members.iter().map(|member| &member.id)).chain(&update.removed_members);
+        if changed_ids.any(|id| id.is_gateway())
+            && old.is_none_or(|old| old.gateway_keys != new.gateway_keys)
+        {
+            self.history.gateways_changed_at = time;
+        }
+    }
+}

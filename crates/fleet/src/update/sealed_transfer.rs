@@ -1,0 +1,199 @@
+//! Brings updates to a neighbor whose manifest is too old for a link, because it lacks this node or its
+//! key. No I/O: storage is requested through `Job`s.
+//!
+//! The recipient cannot authenticate the sender, and need not, because the authority has signed the updates.
+
+use super::delta::MAX_UPDATE_LENGTH;
+use super::replicator::{Job, JobResult, Replicator};
+use crate::build::FIRST_REVISION;
+use nexbridge_types::service::{Contact, MAX_SEALED_MESSAGE_LENGTH};
+use nexbridge_types::{Instant, ServiceOutput};
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// Each offer also makes the recipient repeat a request that was lost.
+const OFFER_PERIOD: Duration = Duration::from_secs(2);
+/// After this long without a chunk, another node's offer replaces the download.
+const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(5);
+const CHUNK_LENGTH: usize = MAX_SEALED_MESSAGE_LENGTH - 32;
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct Position {
+    revision: u64,
+    offset: usize,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Message<'a> {
+    Offer {
+        revision: u64,
+    },
+    /// The padding makes it as long as the reply, so that a replay amplifies no traffic.
+    Request {
+        position: Position,
+        padding: &'a [u8],
+    },
+    /// The last chunk of an update is shorter than `CHUNK_LENGTH`.
+    Chunk {
+        position: Position,
+        content: &'a [u8],
+    },
+}
+
+struct Download {
+    source: Contact,
+    offered_revision: u64,
+    /// The update of which `content` is the start.
+    revision: u64,
+    content: Vec<u8>,
+    deadline: Instant,
+}
+
+impl Download {
+    fn get_position(&self) -> Position {
+        Position {
+            revision: self.revision,
+            offset: self.content.len(),
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct SealedTransfer {
+    next_offer_at: Instant,
+    download: Option<Download>,
+    /// A complete update that no job has taken yet.
+    unverified_update: Option<Vec<u8>>,
+    /// At most one per neighbor.
+    requests: Vec<(Contact, Position)>,
+    is_job_running: bool,
+    outputs: VecDeque<ServiceOutput>,
+}
+
+impl SealedTransfer {
+    fn queue_message(&mut self, recipient: Contact, message: &Message) {
+        let payload = postcard::to_stdvec(message).expect("encoding into a Vec is infallible");
+        (self.outputs).push_back(ServiceOutput::SendSealed { recipient, payload });
+    }
+
+    fn request_chunk(&mut self) {
+        if let Some(download) = &self.download
+            && download.revision <= download.offered_revision
+        {
+            let (position, padding) = (download.get_position(), &[0; CHUNK_LENGTH]);
+            self.queue_message(download.source, &Message::Request { position, padding });
+        }
+    }
+
+    pub fn handle_message(
+        &mut self,
+        now: Instant,
+        sender: Contact,
+        payload: &[u8],
+        replicator: &Replicator,
+    ) {
+        let own_revision = replicator.get_revision();
+        match postcard::from_bytes(payload) {
+            Ok(Message::Offer { revision }) if revision > own_revision => {
+                (self.download).take_if(|old| now >= old.deadline || old.revision <= own_revision);
+                let download = self.download.get_or_insert(Download {
+                    source: sender,
+                    offered_revision: revision,
+                    revision: own_revision + 1,
+                    content: Vec::new(),
+                    deadline: now + DOWNLOAD_TIMEOUT,
+                });
+                if download.source == sender {
+                    download.offered_revision = revision;
+                    self.request_chunk();
+                }
+            }
+            Ok(Message::Request { position, padding })
+                if padding.len() == CHUNK_LENGTH
+                    && (FIRST_REVISION + 1..=own_revision).contains(&position.revision)
+                    && (replicator.iterate_unlinked_neighbors())
+                        .any(|neighbor| neighbor.keys.link == sender.link_key) =>
+            {
+                (self.requests).retain(|(other, _)| other.link_key != sender.link_key);
+                self.requests.push((sender, position));
+            }
+            Ok(Message::Chunk { position, content }) => {
+                let Some(download) = (self.download.as_mut()).filter(|download| {
+                    (download.source, download.get_position()) == (sender, position)
+                }) else {
+                    return;
+                };
+                download.content.extend(content);
+                download.deadline = now + DOWNLOAD_TIMEOUT;
+                if download.content.len() > MAX_UPDATE_LENGTH {
+                    self.download = None;
+                } else if content.len() < CHUNK_LENGTH {
+                    self.unverified_update = Some(std::mem::take(&mut download.content));
+                    download.revision += 1;
+                } else {
+                    self.request_chunk();
+                }
+            }
+            _ => {}
+        }
+    }
+
+    pub fn poll_job(&mut self) -> Option<Job> {
+        if self.is_job_running {
+            return None;
+        }
+        let job = match self.unverified_update.take() {
+            Some(content) => Job::Store { content },
+            None => Job::Load {
+                revision: self.requests.first()?.1.revision,
+            },
+        };
+        self.is_job_running = true;
+        Some(job)
+    }
+
+    pub fn handle_job_result(&mut self, result: JobResult) {
+        self.is_job_running = false;
+        match result {
+            JobResult::Stored { is_accepted: true } => self.request_chunk(),
+            JobResult::Stored { is_accepted: false } => self.download = None,
+            JobResult::Loaded { revision, content } => {
+                let answered =
+                    (self.requests).extract_if(.., |request| request.1.revision == revision);
+                for (recipient, position) in Vec::from_iter(answered) {
+                    if let Some(rest) = content.as_ref().and_then(|all| all.get(position.offset..))
+                    {
+                        let content = &rest[..rest.len().min(CHUNK_LENGTH)];
+                        self.queue_message(recipient, &Message::Chunk { position, content });
+                    }
+                }
+            }
+        }
+    }
+
+    pub fn poll_output(&mut self, now: Instant, replicator: &Replicator) -> Option<ServiceOutput> {
+        if self
+            .poll_timeout(replicator)
+            .is_some_and(|time| time <= now)
+        {
+            self.next_offer_at = now + OFFER_PERIOD;
+            let revision = replicator.get_revision();
+            for neighbor in replicator.iterate_unlinked_neighbors() {
+                let recipient = Contact {
+                    id: neighbor.id,
+                    link_key: neighbor.keys.link,
+                    address: neighbor.address,
+                };
+                self.queue_message(recipient, &Message::Offer { revision });
+            }
+        }
+        self.outputs.pop_front()
+    }
+
+    pub fn poll_timeout(&self, replicator: &Replicator) -> Option<Instant> {
+        let has_recipient = replicator.get_revision() > FIRST_REVISION
+            && replicator.iterate_unlinked_neighbors().next().is_some();
+        has_recipient.then_some(self.next_offer_at)
+    }
+}
