@@ -4,6 +4,7 @@
 //! The watermark is stored after forwarding. A crash in between is covered by refusing commands
 //! that were issued before the gateway started. See `journal/setpoint-replay-protection.md`.
 
+use super::compute_max_sequence;
 use crate::api::{Refusal, RefusalCode};
 use crate::quantity::format_quantity;
 use nexbridge_types::keys::SignerKey;
@@ -38,6 +39,9 @@ pub struct Watermark {
     operator_key: [u8; 32],
 }
 
+/// Replaces the `operator_key` of a watermark that the removal of its key has limited.
+const REMOVED_KEY: [u8; 32] = [0; 32];
+
 pub(super) struct Admission {
     pub watermark: Option<Watermark>,
     pub stop: StopState,
@@ -68,13 +72,28 @@ impl Admission {
         self.watermark.map_or(0, |watermark| watermark.sequence)
     }
 
-    /// Raises the watermark to the node's newest setpoint. Revoking its key clears it.
-    pub fn update_watermark(&mut self, newest: Option<&Setpoint>, parameters: &FleetParameters) {
-        self.watermark.take_if(|watermark| {
-            !parameters
-                .operator_keys
-                .contains(&SignerKey(watermark.operator_key))
-        });
+    /// Raises the watermark to the node's newest setpoint. Revoking its key removes only its lead over `time`,
+    /// so that the holds which that key has superseded stay refused.
+    pub fn update_watermark(
+        &mut self,
+        newest: Option<&Setpoint>,
+        parameters: &FleetParameters,
+        time: FleetTime,
+    ) {
+        if let Some(watermark) = &mut self.watermark
+            && watermark.operator_key != REMOVED_KEY
+            && !(parameters.operator_keys).contains(&SignerKey(watermark.operator_key))
+        {
+            let time_us = time.0.saturating_mul(1000);
+            // After a stop order with a lead, every hold has one.
+            let max_sequence = if self.stop.sequence > time_us {
+                compute_max_sequence(time, self.stop.sequence)
+            } else {
+                time_us
+            };
+            watermark.sequence = watermark.sequence.min(max_sequence);
+            watermark.operator_key = REMOVED_KEY;
+        }
         if let Some(setpoint) =
             newest.filter(|setpoint| setpoint.sequence > self.get_setpoint_sequence())
         {
@@ -264,7 +283,7 @@ mod tests {
     fn stop_outranks_every_setpoint_and_a_release_must_follow_them() {
         let parameters = build_manifest(0).parameters;
         let mut admission = Admission::new(None, Instant(0));
-        admission.update_watermark(Some(&build_setpoint(9, 0)), &parameters);
+        admission.update_watermark(Some(&build_setpoint(9, 0)), &parameters, TIME);
         for (sequence, is_stopped, is_accepted, setpoint_refusal) in [
             (3, true, true, Some(RefusalCode::Stopped)),
             (9, false, false, Some(RefusalCode::Stopped)),
@@ -320,11 +339,11 @@ mod tests {
     }
 
     #[test]
-    fn the_watermark_holds_until_its_key_is_revoked() {
-        let mut parameters = build_manifest(0).parameters;
+    fn the_watermark_only_rises() {
+        let parameters = build_manifest(0).parameters;
         let mut admission = Admission::new(None, Instant(0));
-        admission.update_watermark(Some(&build_setpoint(9, 0)), &parameters);
-        admission.update_watermark(Some(&build_setpoint(3, 0)), &parameters);
+        admission.update_watermark(Some(&build_setpoint(9, 0)), &parameters, TIME);
+        admission.update_watermark(Some(&build_setpoint(3, 0)), &parameters, TIME);
         assert_eq!(
             find_refusal(&mut admission, 0, 9, TIME.0),
             Some(RefusalCode::StaleSequence)
@@ -333,9 +352,30 @@ mod tests {
             find_refusal(&mut admission, 0, u64::MAX, TIME.0),
             Some(RefusalCode::InvalidRequest)
         );
-        parameters.operator_keys.clear();
-        admission.update_watermark(None, &parameters);
-        assert_eq!(find_refusal(&mut admission, 0, 9, TIME.0), None);
+    }
+
+    #[test]
+    fn removal_of_a_key_frees_the_sequences_ahead_of_the_fleet_time_and_no_superseded_hold() {
+        let time_us = TIME.0 * 1000;
+        for (stop_sequence, removed_sequence, lowest_accepted_sequence) in [
+            (0, time_us - 500, time_us - 499),
+            (0, time_us * 9, time_us + 1),
+            (time_us * 2, time_us * 2 + 3_000, time_us * 2 + 3_001),
+        ] {
+            let mut parameters = build_manifest(0).parameters;
+            let mut admission = Admission::new(None, Instant(0));
+            admission.stop.sequence = stop_sequence;
+            admission.update_watermark(
+                Some(&build_setpoint(removed_sequence, 0)),
+                &parameters,
+                TIME,
+            );
+            parameters.operator_keys.clear();
+            admission.update_watermark(None, &parameters, TIME);
+            let refusals = [lowest_accepted_sequence - 1, lowest_accepted_sequence]
+                .map(|sequence| find_refusal(&mut admission, 0, sequence, TIME.0));
+            assert_eq!(refusals, [Some(RefusalCode::StaleSequence), None]);
+        }
     }
 
     #[test]

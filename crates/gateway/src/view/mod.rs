@@ -233,8 +233,11 @@ impl FleetView {
         self.clock = (node.get_fleet_time(now).unwrap_or(wall_time), now);
         let newest = node.get_setpoint(now);
         let newest = newest.map(|held| (held.setpoint.value, now + held.remaining_lifetime));
-        (self.admission)
-            .update_watermark(newest.as_ref().map(|newest| &newest.0), &self.parameters);
+        (self.admission).update_watermark(
+            newest.as_ref().map(|newest| &newest.0),
+            &self.parameters,
+            self.clock.0,
+        );
         self.set_setpoint(now, newest);
     }
 
