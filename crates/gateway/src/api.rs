@@ -206,6 +206,8 @@ pub struct Refusal {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub holds_command: Option<bool>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    pub highest_sequence_time_ms: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub manifest_revision: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub gateway_mask: Option<u16>,
@@ -232,6 +234,7 @@ impl Refusal {
             highest_sequence: None,
             fleet_time_ms: None,
             holds_command: None,
+            highest_sequence_time_ms: None,
             manifest_revision: None,
             gateway_mask: None,
         }
@@ -364,6 +367,8 @@ pub struct Status {
     pub setpoint: Option<ActiveSetpoint>,
     /// The highest sequence that the gateway has seen, expired or not.
     pub highest_sequence: u64,
+    /// When its command was given, if the gateway has seen that since its start.
+    pub highest_sequence_time_ms: Option<u64>,
     /// The unclamped command, or 0 without an unexpired setpoint.
     pub commanded_w: i64,
     /// Summed metered power of the reachable sites.
@@ -432,7 +437,9 @@ impl Status {
         let mut status = best.clone();
         if let Some(newest) = newest.filter(|_| best.stop.is_none()) {
             status.setpoint.clone_from(&newest.setpoint);
-            status.highest_sequence = best.highest_sequence.max(newest.highest_sequence);
+            (status.highest_sequence, status.highest_sequence_time_ms) =
+                (best.highest_sequence, best.highest_sequence_time_ms)
+                    .max((newest.highest_sequence, newest.highest_sequence_time_ms));
             status.commanded_w = newest.commanded_w;
             status.shortfall_w =
                 (best.delivered_w).map(|power_w| newest.commanded_w.saturating_sub(power_w));

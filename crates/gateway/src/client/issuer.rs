@@ -9,7 +9,7 @@ use crate::api::{
     Acknowledgement, ConfirmationRequest, Refusal, RefusalCode, SetpointRequest, Status,
     StopRequest,
 };
-use crate::view::compute_max_sequence;
+use crate::view::{SEQUENCE_STRIDE, compute_max_sequence};
 use nexbridge_types::keys::SignerKey;
 use nexbridge_types::stop::StopConfirmation;
 use nexbridge_types::{
@@ -18,9 +18,6 @@ use nexbridge_types::{
 };
 use std::ops::Range;
 
-/// A command advances the sequence by at least this and a renewal by 1, so that the renewals of a
-/// superseded client do not overtake a newer command.
-const SEQUENCE_STRIDE: u64 = 1_000;
 /// Each correction multiplies the stride by this, which outruns clients that keep issuing commands.
 const STRIDE_GROWTH: u64 = 8;
 /// Keeps a step near 1 s of fleet time, which the gateways accept.
@@ -69,8 +66,8 @@ pub(super) struct Issuer {
     own_sequence: u64,
     /// The highest that gateways have reported.
     reported_sequence: u64,
-    /// The fleet time of its newest report.
-    reported_at_ms: u64,
+    /// When the command with that sequence was given.
+    reported_given_at_us: Option<u64>,
     /// The number of commands that this client has issued. Renewals do not count.
     pub command_count: u64,
     /// The holds of the commands with a lower number have ended.
@@ -94,7 +91,7 @@ impl Issuer {
             named_gateways: None,
             own_sequence: 0,
             reported_sequence: 0,
-            reported_at_ms: 0,
+            reported_given_at_us: None,
             command_count: 0,
             oldest_held_command: 0,
         }
@@ -115,25 +112,18 @@ impl Issuer {
         self.own_sequence.max(self.reported_sequence)
     }
 
-    /// Whether the gateways have a command that is newer than `command`, which was given at `given_at_us`.
-    /// A sequence that is ahead of the fleet time does not tell when its command was given.
-    pub fn is_superseded(&self, command: Command, given_at_us: u64) -> bool {
-        // A setpoint is also concurrent with one that arrives with it, or a stream would starve it.
-        let min_age_us = match command {
-            Command::Setpoint { .. } => CONCURRENCY_WINDOW_US,
-            _ => 0,
-        };
-        let latest_us = self
-            .reported_at_ms
-            .saturating_mul(1000)
-            .saturating_sub(min_age_us);
-        (given_at_us.saturating_add(CONCURRENCY_WINDOW_US)..=latest_us)
-            .contains(&self.reported_sequence)
+    /// Whether the gateways have a command that is newer than one that was given at `given_at_us`.
+    pub fn is_superseded(&self, given_at_us: u64) -> bool {
+        self.reported_given_at_us >= Some(given_at_us.saturating_add(CONCURRENCY_WINDOW_US))
     }
 
-    fn record_sequence(&mut self, highest_sequence: u64, fleet_time_ms: u64) {
-        if highest_sequence >= self.reported_sequence {
-            (self.reported_sequence, self.reported_at_ms) = (highest_sequence, fleet_time_ms);
+    /// A sequence that is ahead of the fleet time does not tell when its command was given.
+    fn record_sequence(&mut self, sequence: u64, given_at_ms: Option<u64>, fleet_time_ms: u64) {
+        if sequence >= self.reported_sequence {
+            let numbered_at_us = Some(sequence).filter(|_| sequence / 1000 <= fleet_time_ms);
+            let given_at_us = given_at_ms.map(|time_ms| time_ms.saturating_mul(1000));
+            self.reported_sequence = sequence;
+            self.reported_given_at_us = numbered_at_us.or(given_at_us);
         }
     }
 
@@ -256,7 +246,11 @@ impl Issuer {
         };
         self.reports.insert_report(gateway_index, report);
         if status.holds_command {
-            self.record_sequence(status.highest_sequence, status.fleet_time_ms);
+            self.record_sequence(
+                status.highest_sequence,
+                status.highest_sequence_time_ms,
+                status.fleet_time_ms,
+            );
         }
         Ok(status)
     }
@@ -304,7 +298,7 @@ impl Issuer {
         if !report.holds_command && self.reports.has_majority(exchange.end) {
             return None;
         }
-        self.record_sequence(highest_sequence, time_ms);
+        self.record_sequence(highest_sequence, refusal.highest_sequence_time_ms, time_ms);
         match refusal.code {
             RefusalCode::StaleSequence => Some(Correction::RaiseSequence),
             RefusalCode::RateLimited => Some(Correction::WaitForRate),
@@ -337,18 +331,11 @@ mod tests {
     use super::*;
     use nexbridge_fixtures::{OPERATOR_SECRET, build_manifest};
 
-    /// A setpoint was given at 10 s. At 11 s, a gateway reports a newer one with `sequence`.
-    fn assert_superseded(sequence: u64) {
+    /// A setpoint was given at 10 s. At 11 s, a gateway reports another one with `sequence`.
+    fn is_superseded(sequence: u64, given_at_ms: Option<u64>) -> bool {
         let mut issuer = Issuer::new(OPERATOR_SECRET, &build_manifest(1).parameters, 1);
-        issuer.record_sequence(sequence, 11_000);
-        let command = Command::Setpoint {
-            power: Power(1),
-            expires_at: Instant(0),
-        };
-        assert!(
-            issuer.is_superseded(command, 10_000_000),
-            "the older setpoint may win"
-        );
+        issuer.record_sequence(sequence, given_at_ms, 11_000);
+        issuer.is_superseded(10_000_000)
     }
 
     #[test]
@@ -363,18 +350,18 @@ mod tests {
 
     #[test]
     fn later_sequence_supersedes_a_setpoint() {
-        assert_superseded(10_500_000);
+        assert!(is_superseded(10_500_000, None));
+        assert!(!is_superseded(10_100_000, None));
     }
 
     #[test]
-    #[should_panic(expected = "the older setpoint may win")]
     fn setpoint_loses_to_one_given_just_before_it_arrives() {
-        assert_superseded(10_900_000);
+        assert!(is_superseded(10_900_000, None));
     }
 
     #[test]
-    #[should_panic(expected = "the older setpoint may win")]
     fn setpoint_loses_to_a_newer_one_while_sequences_are_ahead_of_the_fleet_time() {
-        assert_superseded(70_000_000);
+        assert!(is_superseded(70_000_000, Some(10_500)));
+        assert!(!is_superseded(70_000_000, Some(9_000)));
     }
 }

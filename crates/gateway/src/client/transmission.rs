@@ -170,10 +170,7 @@ impl Transmission {
             && now - self.origin.given_at < MAX_COMMAND_AGE
             && self.check_current(now, issuer).is_ok()
             && issuer.reports.find_clock(now).is_some_and(|clock| {
-                !issuer.is_superseded(
-                    self.command,
-                    clock.compute_min_time_us(self.origin.given_at),
-                )
+                !issuer.is_superseded(clock.compute_min_time_us(self.origin.given_at))
             })
     }
 

@@ -17,6 +17,9 @@ pub const MAX_LIFETIME: Duration = Duration::from_secs(30);
 /// A client waits longer than this for an answer, so no gateway accepts a command after its client
 /// has given up, however long the request has waited in a socket.
 pub const MAX_COMMAND_AGE: Duration = Duration::from_secs(2);
+/// A command advances the sequence by at least this and a renewal by 1, so that the renewals of a
+/// superseded client do not overtake a newer command.
+pub const SEQUENCE_STRIDE: u64 = 1_000;
 const MAX_FUTURE_MS: u64 = 5_000;
 /// A release that is dated ahead would end a stop that a cut-off gateway accepts meanwhile.
 const MAX_RELEASE_LEAD_MS: u64 = 300;
@@ -47,6 +50,8 @@ pub(super) struct Admission {
     pub stop: StopState,
     /// The `issued_at` of the stop in force.
     pub stopped_at: Option<FleetTime>,
+    /// The highest sequence, and when its command was given. Renewals keep that time.
+    newest_command: (u64, Option<FleetTime>),
     started_at: Instant,
     /// The theoretical arrival time of the generic cell rate algorithm.
     next_arrival: Instant,
@@ -58,6 +63,7 @@ impl Admission {
             watermark,
             stop: StopState::default(),
             stopped_at: None,
+            newest_command: (0, None),
             started_at: now,
             next_arrival: now,
         }
@@ -66,6 +72,25 @@ impl Admission {
     /// Of setpoints and stop orders.
     pub fn get_highest_sequence(&self) -> u64 {
         self.get_setpoint_sequence().max(self.stop.sequence)
+    }
+
+    /// Returns when the command with the highest sequence was given, if the gateway has seen it in this run.
+    pub fn get_highest_sequence_time(&self) -> Option<FleetTime> {
+        let (sequence, time) = self.newest_command;
+        time.filter(|_| sequence == self.get_highest_sequence())
+    }
+
+    /// Takes a command that the gateway holds at `time`, once that counts in the highest sequence.
+    pub fn record_command(&mut self, sequence: u64, issued_at: FleetTime, time: FleetTime) {
+        let (previous_sequence, previous_time) = self.newest_command;
+        if sequence == self.get_highest_sequence() {
+            let is_renewal = (sequence.checked_sub(previous_sequence))
+                .is_some_and(|step| step < SEQUENCE_STRIDE);
+            let given_at = previous_time
+                .filter(|_| is_renewal)
+                .unwrap_or(issued_at.min(time));
+            self.newest_command = (sequence, Some(given_at));
+        }
     }
 
     fn get_setpoint_sequence(&self) -> u64 {
@@ -101,6 +126,7 @@ impl Admission {
                 sequence: setpoint.sequence,
                 operator_key: setpoint.operator_key.0,
             });
+            self.record_command(setpoint.sequence, setpoint.issued_at, time);
         }
     }
 
@@ -375,6 +401,28 @@ mod tests {
             let refusals = [lowest_accepted_sequence - 1, lowest_accepted_sequence]
                 .map(|sequence| find_refusal(&mut admission, 0, sequence, TIME.0));
             assert_eq!(refusals, [Some(RefusalCode::StaleSequence), None]);
+        }
+    }
+
+    #[test]
+    fn highest_sequence_has_the_time_of_its_command_and_not_of_a_renewal() {
+        let parameters = build_manifest(0).parameters;
+        let mut admission = Admission::new(None, Instant(0));
+        for (sequence, issued_at_ms, expected_ms) in [
+            (5_000, 10, 10),
+            (5_001, 20, 10),
+            (6_001, 30, 30),
+            (9_000, TIME.0 * 2, TIME.0),
+        ] {
+            admission.update_watermark(
+                Some(&build_setpoint(sequence, issued_at_ms)),
+                &parameters,
+                TIME,
+            );
+            assert_eq!(
+                admission.get_highest_sequence_time(),
+                Some(FleetTime(expected_ms))
+            );
         }
     }
 

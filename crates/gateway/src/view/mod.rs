@@ -11,7 +11,7 @@ mod shortfall;
 mod status;
 mod submission;
 
-pub use admission::{MAX_COMMAND_AGE, MAX_LIFETIME, Watermark};
+pub use admission::{MAX_COMMAND_AGE, MAX_LIFETIME, SEQUENCE_STRIDE, Watermark};
 pub use roster::{NEVER_MS, WatchdogTimeouts};
 pub use submission::compute_max_sequence;
 
@@ -271,6 +271,9 @@ impl FleetView {
         let stop = order.as_ref().filter(|order| order.state.is_stopped);
         self.admission.stopped_at = stop.map(|order| order.issued_at);
         let time = self.get_fleet_time(now);
+        if let Some(order) = &order {
+            (self.admission).record_command(order.state.sequence, order.issued_at, time);
+        }
         self.event_detector.handle_stop_order(time, order.as_ref());
         self.stop_order = order;
         let setpoint = self.setpoint.take();

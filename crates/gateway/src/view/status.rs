@@ -61,6 +61,8 @@ impl FleetView {
                 gateways: list_gateway_names(setpoint.gateways),
             }),
             highest_sequence: self.admission.get_highest_sequence(),
+            highest_sequence_time_ms: (self.admission.get_highest_sequence_time())
+                .map(|time| time.0),
             commanded_w,
             delivered_w: report.map(|report| report.metered_power.0),
             shortfall_w: (self.round.as_ref()).map(|round| {

@@ -92,6 +92,8 @@ impl FleetView {
         let report = self.get_fresh_report(now);
         Refusal {
             highest_sequence: Some(self.admission.get_highest_sequence()),
+            highest_sequence_time_ms: (self.admission.get_highest_sequence_time())
+                .map(|time| time.0),
             fleet_time_ms: refusal.fleet_time_ms.or(Some(self.get_fleet_time(now).0)),
             holds_command: Some(report.is_some_and(|report| report.holds_command)),
             manifest_revision: Some(self.parameters.revision),
