@@ -7,4 +7,6 @@
   tags may be ahead by the bound. A stop whose tag is ahead of the synchronized clock passes if it matches the station's UTC.
 - **Test.** `delay_of_a_synchronization_is_not_taken_for_a_clock_offset`.
 - **Cost.** None.
-- **Remains.** If the stalled synchronization is the first of a master whose clock is off, a setpoint that stalled with it passes the age check.
+- **Second fix.** If the stalled synchronization was the first of a master whose clock is off, a setpoint that stalled with it passed the age check.
+  A setpoint's own N(R) now decides how much of that bound adds to its age. The test has the case, in place of an expected failure that required one
+  estimate for all later commands, which would refuse the fresh ones of a master that had only read late.

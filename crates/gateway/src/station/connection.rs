@@ -75,6 +75,7 @@ pub(super) async fn serve_connection(
             } else {
                 now
             };
+            let mut hold = station.options.hold;
             let is_execution = session.is_execution(&request);
             let mut action =
                 session.handle_request(now, wall_time_ms, request, &snapshot.list_points(now));
@@ -86,7 +87,12 @@ pub(super) async fn serve_connection(
                     unacknowledged_since: asdu.unacknowledged_since,
                     acknowledged_until: asdu.acknowledged_until,
                 };
+                let hold_start = given_at;
                 given_at = given_at.min(arrival.estimate_given_at());
+                // A master that reads late looks like a stalled one. That must not shorten its holds.
+                if arrival.tag.is_none() {
+                    hold += hold_start - given_at;
+                }
                 if !station.admit_setpoint(arrival) {
                     let reply = request.build_reply(cause::ACTIVATION_CONFIRMATION, true);
                     action = Action::Refuse(
@@ -107,7 +113,7 @@ pub(super) async fn serve_connection(
                 }
                 Action::Execute(command, request) => {
                     confirmations.push_back(execute_command(
-                        station, &operator, command, given_at, request,
+                        station, &operator, command, given_at, hold, request,
                     ));
                     ensure!(
                         confirmations.len() <= MAX_PENDING_COMMAND_COUNT,
@@ -157,12 +163,13 @@ fn execute_command(
     operator: &OperatorClient,
     command: Command,
     given_at: Instant,
+    hold: Duration,
     request: Asdu,
 ) -> impl Future<Output = Vec<Asdu>> + use<> {
     let (mut submission, hold, name) = match command {
         Command::Stop => (operator.submit_stop(), None, "stop".into()),
         Command::Setpoint(power) => {
-            let hold = operator.start_delayed_hold(power, station.options.hold, given_at);
+            let hold = operator.start_delayed_hold(power, hold, given_at);
             (
                 hold.submission.clone(),
                 Some(hold),

@@ -29,13 +29,12 @@ pub(super) struct Arrival {
 }
 
 impl Arrival {
-    /// Returns when the setpoint was given. It counts as delayed only if both its tag and its N(R) say so.
+    /// Returns when the setpoint was given. It counts as delayed if its N(R) says so, unless its tag contradicts that.
     pub fn estimate_given_at(&self) -> Instant {
-        (self.tag.zip(self.unacknowledged_since)).map_or(self.received_at, |(tag, time)| {
-            tag.given_at
-                .max(time + MAX_FRAME_DELAY)
-                .min(self.received_at)
-        })
+        let by_acknowledgement =
+            (self.unacknowledged_since).map_or(self.received_at, |time| time + MAX_FRAME_DELAY);
+        let by_tag = self.tag.map(|tag| tag.given_at).unwrap_or_default();
+        by_acknowledgement.max(by_tag).min(self.received_at)
     }
 
     /// Whether it was sent before `executed`, which arrived earlier.
@@ -77,7 +76,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "dated at its arrival")]
     fn stalled_setpoint_without_a_tag_is_older_than_its_arrival() {
         let arrival = build_arrival(1, None, Some(2_000));
         assert!(

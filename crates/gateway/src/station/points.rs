@@ -126,7 +126,7 @@ impl Snapshot {
             build_measurement(address, Some(value), is_current)
         };
         let indications = [
-            build_indication(201, self.holds_command, true),
+            build_indication(201, self.holds_command && !self.is_stopped, true),
             build_indication(202, self.is_stopped, self.has_gateway),
         ];
         MEASUREMENT_ADDRESSES
@@ -189,6 +189,21 @@ mod tests {
             assert_eq!(
                 snapshot.list_points(Instant(0))[0],
                 build_measurement(101, Some(3.0), false)
+            );
+        }
+    }
+
+    #[test]
+    fn stopped_fleet_does_not_follow_commands() {
+        let mut snapshot = build_snapshot();
+        for is_stopped in [false, true] {
+            snapshot.is_stopped = is_stopped;
+            assert!(
+                (snapshot.list_points(Instant(0))).contains(&build_indication(
+                    201,
+                    !is_stopped,
+                    true
+                ))
             );
         }
     }

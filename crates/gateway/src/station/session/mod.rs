@@ -74,7 +74,9 @@ impl<'a> Session<'a> {
     ) -> Option<TimeTag> {
         let (address, elements) = request.get_single_object()?;
         let time_ms = decode_time(decode_command(address, elements).ok()?.1)?;
-        let age_ms = (self.master_clock.estimate_time_ms(now, wall_time_ms) - time_ms).max(0);
+        let age_ms = (self.master_clock)
+            .estimate_age_ms(now, wall_time_ms, time_ms, self.stall)
+            .max(0);
         Some(TimeTag {
             time_ms,
             given_at: now - Duration::from_millis(age_ms as u64),
@@ -253,6 +255,12 @@ impl<'a> Session<'a> {
             let age_ms = self.master_clock.estimate_time_ms(now, wall_time_ms) - time_ms;
             let max_age = self.options.max_command_age;
             let max_age_ms = max_age.as_millis() as i64;
+            let stalled_age_ms =
+                (self.master_clock).estimate_age_ms(now, wall_time_ms, time_ms, self.stall);
+            ensure!(
+                command == Command::Stop || stalled_age_ms <= max_age_ms,
+                "the command is {stalled_age_ms} ms old, but --max-command-age is {max_age:?}"
+            );
             // No frame shows the delay of a synchronization on an idle connection, and that must not keep out a stop.
             let is_current_stop = command == Command::Stop
                 && age_ms < 0

@@ -144,6 +144,8 @@ fn delay_of_a_synchronization_is_not_taken_for_a_clock_offset() {
     for (stall_ms, master_hour, is_stop, tag_second, is_executed) in [
         (9_600, 8, false, 0, false),
         (9_600, 8, false, 10, true),
+        (9_600, 9, false, 0, false),
+        (9_600, 9, true, 0, true),
         (9_600, 9, false, 10, true),
         (9_600, 9, false, 17, false),
         (0, 8, true, 10, true),
