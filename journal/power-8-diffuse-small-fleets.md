@@ -10,8 +10,15 @@ meshes of 10 nodes mixed the two rules and converged more slowly than before, wh
 
 **Test.** `smallest_fleets_deliver_the_command`: 9 of 48 fleets of 1 to 12 sites failed.
 
-**Open.** Two of those 9 remain. A single site was 1.06% off with three gateways, and delivers nothing with five. By calculation its
-tolerance is at the resolution of the 32-bit sums.
-Rings, bottlenecks and islands of a larger fleet are unchanged.
+**Where no instance converges.** That left a single site, whose tolerance is at the resolution of the 32-bit sums, rings, bottlenecks, and a
+second fault that spoils the next instance. More exchanges cannot help, since a ring needs a number that grows with the square of its length. The
+epochs already sum the same offers exactly, for status. After a veto of a fleet that does not balance, sites therefore follow the epochs' leases that
+are announced from the instance's end, without balancing flows, until an instance converges. Every site decides by the flooded state of the instance, not by
+its own count of vetoes, so a site that has just joined does not deliver beside a renewal that omits it.
+
+**Tests.** `diffuse_delivers_on_a_ring`, `diffuse_recovers_in_time_from_two_faults_within_four_seconds` and the single site were expected failures.
+`diffuse_follows_the_gathered_totals_where_it_cannot_converge` replaces a test that asserted 0 W.
+
+**Open.** Such a fleet does not balance. `diffuse_balances_on_a_ring` shows it.
 
 **Cost.** None.

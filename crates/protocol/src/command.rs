@@ -9,6 +9,7 @@ use nexbridge_types::{
     BatteryReading, FleetParameters, GatewaySet, Instant, Power, RoundReport, ServiceEvent,
     StopState,
 };
+use std::ops::Range;
 
 /// What rounds need to know about a lease, whether or not it counts this node.
 #[derive(Clone, Copy)]
@@ -47,6 +48,8 @@ pub struct Command {
     assigning_lease: Option<Lease>,
     /// With `diffuse`, the input to the newest instance. The epochs' leases then grant only the authority.
     diffused_offer: Option<Offer>,
+    /// With `diffuse`, the site follows the epochs' leases of this period, because no instance has converged.
+    fallback_period: Range<Instant>,
     /// The result of the newest [`ServiceEvent::Round`], and when leases stop counting this node.
     reported_result: Option<(EpochId, Instant)>,
     /// When the power must next be computed, apart from the controller's own times.
@@ -65,6 +68,7 @@ impl Command {
             newest_lease: None,
             assigning_lease: None,
             diffused_offer: None,
+            fallback_period: Range::default(),
             reported_result: None,
             review_at: None,
             unsent_event: None,
@@ -115,6 +119,7 @@ impl Command {
                 controller.discard_leases();
             }
         }
+        self.apply_fallback_lease(now, lease);
         self.request_write(now);
         if !is_newest {
             return false;
@@ -219,6 +224,38 @@ impl Command {
             controller.handle_lease(now, lease);
         }
         self.request_write(now);
+    }
+
+    /// Makes the site follow the epochs' leases that are announced from `time`, on which all sites agree.
+    /// Returns whether it has followed them until then.
+    pub fn start_fallback(&mut self, now: Instant, time: Instant) -> bool {
+        let is_continued = self.fallback_period.end >= time;
+        if !is_continued {
+            self.fallback_period.start = time;
+        }
+        self.fallback_period.end = Instant(u64::MAX);
+        if let Some(lease) = self.assigning_lease {
+            self.apply_fallback_lease(now, lease);
+        }
+        is_continued
+    }
+
+    /// Returns whether the site has followed the epochs' leases until `time`.
+    pub fn end_fallback(&mut self, time: Instant) -> bool {
+        let is_active = self.fallback_period.end > time;
+        self.fallback_period.end = self.fallback_period.end.min(time);
+        is_active
+    }
+
+    /// Nothing watches the counted sites meanwhile, so the lease must have no balancing flows.
+    fn apply_fallback_lease(&mut self, now: Instant, lease: Lease) {
+        if self.diffused_offer.is_some() && self.fallback_period.contains(&lease.announced_at) {
+            let lease = Lease {
+                is_interrupted: true,
+                ..lease.remove_balancing()
+            };
+            self.handle_diffused_lease(now, lease);
+        }
     }
 
     /// Must follow every setpoint that `flood` accepts or drops.

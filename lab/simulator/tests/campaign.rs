@@ -44,6 +44,11 @@ fn sites_that_can_only_receive_stop_at_their_takeover() {
 }
 
 #[test]
+fn site_whose_lease_ends_before_the_first_result_of_a_new_term_is_covered_at_once() {
+    assert_seeds_pass(700_302..=700_302);
+}
+
+#[test]
 fn quick_seeds_draw_every_process_and_network_action() {
     use FaultAction::*;
     let faults = QUICK_SEEDS.flat_map(|seed| {

@@ -1,8 +1,8 @@
 //! `finish = "diffuse"` on a fleet that is large enough for a site to misestimate the site count.
 
 use nexbridge_scenario::{
-    Fault, FaultAction, FaultPreset, GeneratorOptions, SetpointPattern, Settings, Verdict,
-    check_promises, generate_scenario,
+    Fault, FaultAction, FaultPreset, GeneratorOptions, Scenario, SetpointPattern, Settings,
+    Verdict, check_promises, generate_scenario,
 };
 use nexbridge_simulator::{Simulation, SimulationOptions};
 use nexbridge_types::NodeId;
@@ -145,16 +145,64 @@ fn assert_small_fleet_delivers(site_count: usize, gateway_count: u8) {
 
 #[test]
 fn smallest_fleets_deliver_the_command() {
-    for site_count in 2..=12 {
+    for site_count in 1..=12 {
         for gateway_count in [1, 2, 3, 5] {
             assert_small_fleet_delivers(site_count, gateway_count);
         }
     }
-    assert_small_fleet_delivers(1, 1);
+}
+
+fn build_constant_scenario(duration_s: f64) -> Scenario {
+    generate_scenario(&GeneratorOptions {
+        site_count: 30,
+        settings: Settings {
+            duration_s,
+            finish: Finish::Diffuse,
+            ..Settings::default()
+        },
+        pattern: SetpointPattern::Constant,
+        peak_mw: Some(1.35),
+        ..GeneratorOptions::default()
+    })
+    .unwrap()
 }
 
 #[test]
-#[should_panic(expected = "power_tolerance")]
-fn known_issue_single_site_with_five_gateways_delivers_nothing() {
-    assert_small_fleet_delivers(1, 5);
+fn diffuse_delivers_on_a_ring() {
+    let mut scenario = build_constant_scenario(80.0);
+    let last_id = scenario.sites.len() as u32 - 1;
+    scenario.links = Vec::from_iter((0..last_id).map(|id| (NodeId(id), NodeId(id + 1))));
+    scenario.links.push((NodeId(0), NodeId(last_id)));
+    // P1 lets such a mesh be short, so no rule judges it.
+    let simulation = Simulation::new(&scenario, SimulationOptions::default()).unwrap();
+    for row in (simulation.finish().traces.power.iter()).filter(|row| row.time_s >= 10.0) {
+        let (power_w, time_s) = (row.total_power_w, row.time_s);
+        assert!(
+            (power_w / 1.35e6 - 1.0).abs() <= 0.01,
+            "total_power_w is {power_w} at {time_s} s"
+        );
+    }
+}
+
+#[test]
+fn diffuse_recovers_in_time_from_two_faults_within_four_seconds() {
+    let mut scenario = build_constant_scenario(40.0);
+    for seed in 0..18_u32 {
+        scenario.faults = Vec::from_iter([0, 1].map(|index| Fault {
+            time_s: 12.0 + 0.25 * f64::from(seed) + 3.0 * f64::from(index),
+            action: FaultAction::Kill,
+            nodes: (3 * index..3 * index + 3).map(NodeId).collect(),
+            duration_s: None,
+            value: None,
+        }));
+        let options = SimulationOptions {
+            seed: seed.into(),
+            ..SimulationOptions::default()
+        };
+        let outcome = Simulation::new(&scenario, options).unwrap().finish();
+        let report = check_promises(&scenario, &outcome.traces);
+        let mut rules = report.promises.iter().flat_map(|promise| &promise.rules);
+        let rule = rules.find(|rule| rule.name == "power_tolerance").unwrap();
+        assert_eq!(rule.verdict, Verdict::Pass, "seed {seed}: {}", rule.reason);
+    }
 }

@@ -37,31 +37,6 @@ fn assert_rule_holds_in_campaign(campaign: Campaign, seeds: &[u64], name: &str) 
     }
 }
 
-fn build_constant_scenario(site_count: usize, command_mw: f64, settings: Settings) -> Scenario {
-    generate_scenario(&GeneratorOptions {
-        site_count,
-        settings: Settings {
-            duration_s: 80.0,
-            ..settings
-        },
-        pattern: SetpointPattern::Constant,
-        peak_mw: Some(command_mw),
-        ..GeneratorOptions::default()
-    })
-    .unwrap()
-}
-
-fn build_diffuse_scenario() -> Scenario {
-    build_constant_scenario(
-        30,
-        1.35,
-        Settings {
-            finish: Finish::Diffuse,
-            ..Settings::default()
-        },
-    )
-}
-
 #[test]
 #[should_panic(expected = "power_tolerance")]
 fn field_inverters_meet_the_deadline_without_faults() {
@@ -127,37 +102,51 @@ fn fleet_balances_in_time_after_faults() {
 }
 
 #[test]
-#[should_panic(expected = "total_power_w")]
-fn diffuse_delivers_on_a_ring() {
-    let mut scenario = build_diffuse_scenario();
-    let last_id = scenario.sites.len() as u32 - 1;
-    scenario.links = Vec::from_iter((0..last_id).map(|id| (NodeId(id), NodeId(id + 1))));
-    scenario.links.push((NodeId(0), NodeId(last_id)));
-    // P1 lets such a mesh be short, so no rule judges it.
-    let simulation = Simulation::new(&scenario, SimulationOptions::default()).unwrap();
-    let power_w = simulation
-        .finish()
-        .traces
-        .power
-        .last()
-        .unwrap()
-        .total_power_w;
-    assert!(power_w > 0.99 * 1.35e6, "total_power_w is {power_w}");
+#[should_panic(expected = "balance_time")]
+fn diffuse_balances_on_a_ring() {
+    let mut scenario = generate_scenario(&GeneratorOptions {
+        site_count: 30,
+        settings: Settings {
+            duration_s: 200.0,
+            finish: Finish::Diffuse,
+            ..Settings::default()
+        },
+        pattern: SetpointPattern::Constant,
+        ..GeneratorOptions::default()
+    })
+    .unwrap();
+    scenario.links = Vec::from_iter((0..29).map(|id| (NodeId(id), NodeId(id + 1))));
+    scenario.links.push((NodeId(0), NodeId(29)));
+    assert_rule_holds(&scenario, 0, "balance_time");
 }
 
 #[test]
-#[should_panic(expected = "power_tolerance")]
-fn diffuse_recovers_in_time_from_two_faults_within_four_seconds() {
-    let mut scenario = build_diffuse_scenario();
-    scenario.settings.duration_s = 40.0;
-    for seed in 0..18_u32 {
-        scenario.faults = Vec::from_iter([0, 1].map(|index| Fault {
-            time_s: 12.0 + 0.25 * f64::from(seed) + 3.0 * f64::from(index),
-            action: FaultAction::Kill,
-            nodes: (3 * index..3 * index + 3).map(NodeId).collect(),
+#[should_panic(expected = "over_delivery_percent")]
+fn balancing_flow_of_a_large_island_does_not_exceed_the_command() {
+    let mut scenario = generate_scenario(&GeneratorOptions {
+        site_count: 100,
+        settings: Settings {
+            duration_s: 25.0,
+            ..Settings::default()
+        },
+        pattern: SetpointPattern::Constant,
+        ..GeneratorOptions::default()
+    })
+    .unwrap();
+    for (index, site) in scenario.sites.iter_mut().enumerate() {
+        site.initial_soc_percent = if index < 50 { 60.0 } else { 40.0 };
+    }
+    for step in 0..5 {
+        scenario.faults = vec![Fault {
+            time_s: 18.0 + 0.15 * f64::from(step),
+            action: FaultAction::Partition,
+            nodes: (0..50).map(NodeId).collect(),
             duration_s: None,
             value: None,
-        }));
-        assert_rule_holds(&scenario, seed.into(), "power_tolerance");
+        }];
+        let simulation = Simulation::new(&scenario, SimulationOptions::default()).unwrap();
+        let figures = check_promises(&scenario, &simulation.finish().traces).figures;
+        let percent = figures.over_delivery_percent.unwrap().max;
+        assert!(percent <= 1.0, "over_delivery_percent is {percent}");
     }
 }

@@ -97,6 +97,14 @@ fn compute_weight(parameters: &FleetParameters) -> f64 {
     (WEIGHT_PER_SITE * f64::from(parameters.site_count)).min(MAX_WEIGHT)
 }
 
+/// For a site that has no part in the totals that the others may have adopted at `time`.
+fn leave_fallback(context: &mut Context, time: Instant) {
+    if context.command.end_fallback(time) {
+        (context.command.controller.iter_mut()).for_each(Controller::discard_leases);
+        context.command.request_write(context.now);
+    }
+}
+
 impl OpenInstance {
     fn get_exchange_time(&self) -> Option<Instant> {
         let exchange_count = u32::from(self.instance.mixer.get_exchange_count());
@@ -250,7 +258,7 @@ impl Diffusion {
         self.leases.finish_instance();
         self.finished = None;
         let Some(open) = self.open.take() else {
-            return;
+            return leave_fallback(context, start);
         };
         let (is_vetoed, open_links) = (
             open.verdict != Verdict::Converged,
@@ -283,7 +291,7 @@ impl Diffusion {
             // The site ramps to 0 W while the others take over its share.
             (Offer::EMPTY, previous.totals)
         } else {
-            return;
+            return leave_fallback(context, start);
         };
         let lease = Lease {
             announced_at: start,

@@ -5,6 +5,8 @@
 //!
 //! The invariant: a quick switch only ever leads to a lease without balancing flows. Under such a lease,
 //! any subset of the sites delivers between zero and the command.
+//!
+//! A fleet that does not balance and has no new totals falls back on the epochs' exact ones, without balancing.
 
 use super::diffusion::EXCHANGE_INTERVAL;
 use crate::context::Context;
@@ -17,7 +19,8 @@ const LOSS_EXCHANGE_COUNT: u8 = 8;
 /// The exchanges in which the report of a loss crosses the mesh. With `LOSS_EXCHANGE_COUNT` and the gap
 /// between two instances, balancing stops at most 2.5 s after a fault, of the 3 s that P1 allows.
 const STOP_DELAY_EXCHANGE_COUNT: u8 = 4;
-/// The first veto renews the lease. The second renews it without its outdated flows, and the third lets it end.
+/// The first veto renews the lease. The second renews it without its outdated flows, and the third lets it end
+/// once the epochs' leases have replaced it.
 const MAX_RENEWAL_COUNT: u8 = 2;
 
 #[derive(Clone, Copy)]
@@ -37,6 +40,8 @@ pub struct DiffusedLeases {
     previous: Option<AdoptedLease>,
     /// What this node knows and sends during the open instance.
     continuity: Continuity,
+    /// Whether the fleet balanced at the end of the newest finished instance.
+    was_fleet_balancing: bool,
     /// Per link, the exchanges since its peer last confirmed that it takes part.
     silent_exchange_counts: Vec<u8>,
 }
@@ -124,6 +129,10 @@ impl DiffusedLeases {
     /// Ends the open instance. Either [`Self::adopt_lease`] or [`Self::apply_veto`] follows, or both.
     pub fn finish_instance(&mut self) {
         self.previous = self.current.take();
+        self.was_fleet_balancing = matches!(
+            self.continuity,
+            Continuity::FleetBalances | Continuity::SenderBalances
+        );
     }
 
     pub fn adopt_lease(
@@ -133,6 +142,7 @@ impl DiffusedLeases {
         has_quorum: bool,
         counted_links: u64,
     ) {
+        context.command.end_fallback(lease.start);
         let is_balancing = self.continuity.get_stop_exchange().is_none();
         let adopted = AdoptedLease {
             lease: Lease {
@@ -157,6 +167,10 @@ impl DiffusedLeases {
             }
         }
         context.command.request_write(context.now);
+        // The epochs' totals are newer than those of a renewal.
+        if !self.was_fleet_balancing && context.command.start_fallback(context.now, ended_at) {
+            return;
+        }
         let Some(previous) =
             (self.previous).filter(|lease| lease.renewal_count < MAX_RENEWAL_COUNT)
         else {

@@ -154,14 +154,20 @@ fn site_that_is_late_for_an_instance_is_not_covered_while_it_delivers() {
 }
 
 #[test]
-fn diffuse_stays_idle_and_reports_no_power_where_it_cannot_converge() {
+fn diffuse_follows_the_gathered_totals_where_it_cannot_converge() {
     let mut network = start_fleet(24, Finish::Diffuse, false);
     network.run_for(25.0);
     network.submit_setpoint(24, network.build_setpoint(1, COMMAND_W, 600_000));
+    network.run_for(1.0);
     for _ in 0..150 {
         network.run_for(0.1);
-        assert!(network.hosts.iter().all(|host| host.power.0 == 0));
+        network.assert_power(0..24, COMMAND_W);
+        assert!(network.hosts.iter().all(|host| host.power.0 >= 0));
     }
     assert!(network.hosts[0].node.get_counters().vetoed_instances > 3);
-    assert_eq!(network.hosts[24].observer.round.unwrap().metered_power.0, 0);
+    let metered_w = network.hosts[24].observer.round.unwrap().metered_power.0;
+    assert!(
+        (metered_w - COMMAND_W).abs() <= COMMAND_W / 100,
+        "{metered_w} W"
+    );
 }
