@@ -177,7 +177,13 @@ impl Flood {
     ) -> Result<(), SetpointError> {
         let sequence = signed.value.sequence;
         if (self.newest.as_ref()).is_none_or(|held| held.id.sequence < sequence) {
-            self.accept(now, signed.clone(), MAX_SETPOINT_LIFETIME_MS, parameters)?;
+            // A site without the fleet time knows only the lifetime that its neighbors state.
+            let age_ms = self.clock.map_or(0, |(time, read_at)| {
+                (time.0 + (now - read_at).as_millis() as u64)
+                    .saturating_sub(signed.value.issued_at.0)
+            });
+            let remaining_ms = u64::from(signed.value.lifetime_ms).saturating_sub(age_ms) as u32;
+            self.accept(now, signed.clone(), remaining_ms, parameters)?;
         }
         match self.newest.as_ref().filter(|held| held.signed != signed) {
             Some(held) => Err(SetpointError::Stale {
@@ -360,6 +366,27 @@ impl Flood {
 mod tests {
     use super::*;
     use nexbridge_fixtures::{OPERATOR_SECRET, build_manifest, build_setpoint};
+
+    #[test]
+    fn gateway_states_only_the_lifetime_that_a_submitted_setpoint_has_left() {
+        let setpoint = build_setpoint(1, 0);
+        let mut flood = Flood {
+            clock: Some((FleetTime(setpoint.issued_at.0 + 6_000), Instant(0))),
+            ..Flood::default()
+        };
+        let (now, signed) = (Instant(1_000_000), Signed::new(setpoint, &OPERATOR_SECRET));
+        flood
+            .submit(now, signed, &build_manifest(0).parameters)
+            .unwrap();
+        let Some(Frame::Setpoint {
+            remaining_lifetime_ms,
+            ..
+        }) = flood.poll_frame(now, &mut PeerFloodState::default())
+        else {
+            panic!("the frame is no setpoint");
+        };
+        assert_eq!(remaining_lifetime_ms, 3_000);
+    }
 
     #[test]
     fn peer_extends_an_expiry_only_on_arrival_and_within_the_signed_lifetime() {
