@@ -206,3 +206,27 @@ fn diffuse_recovers_in_time_from_two_faults_within_four_seconds() {
         assert_eq!(rule.verdict, Verdict::Pass, "seed {seed}: {}", rule.reason);
     }
 }
+
+#[test]
+fn island_that_returns_does_not_deliver_beside_totals_that_omit_it() {
+    for seed in 0..16 {
+        let scenario = generate_scenario(&GeneratorOptions {
+            site_count: 10,
+            seed,
+            settings: Settings {
+                duration_s: 100.0,
+                finish: Finish::Diffuse,
+                ..Settings::default()
+            },
+            pattern: SetpointPattern::Constant,
+            fault_presets: vec![FaultPreset::TwoThirds],
+            ..GeneratorOptions::default()
+        })
+        .unwrap();
+        let simulation = Simulation::new(&scenario, SimulationOptions::default()).unwrap();
+        let report = check_promises(&scenario, &simulation.finish().traces);
+        let mut rules = report.promises.iter().flat_map(|promise| &promise.rules);
+        let rule = rules.find(|rule| rule.name == "no_swing").unwrap();
+        assert_eq!(rule.verdict, Verdict::Pass, "seed {seed}: {}", rule.reason);
+    }
+}

@@ -3,8 +3,8 @@
 //! A change of the protocol redraws every run, so each test takes several runs and stops at the first that fails.
 
 use nexbridge_scenario::{
-    Fault, FaultAction, GeneratorOptions, Scenario, SetpointPattern, Settings, Verdict,
-    check_promises, generate_scenario,
+    Fault, FaultAction, FaultPreset, GeneratorOptions, Scenario, SetpointPattern, Settings,
+    Verdict, check_promises, generate_scenario,
 };
 use nexbridge_simulator::campaign::{Campaign, generate_random_scenario};
 use nexbridge_simulator::{Simulation, SimulationOptions};
@@ -118,6 +118,26 @@ fn diffuse_balances_on_a_ring() {
     scenario.links = Vec::from_iter((0..29).map(|id| (NodeId(id), NodeId(id + 1))));
     scenario.links.push((NodeId(0), NodeId(29)));
     assert_rule_holds(&scenario, 0, "balance_time");
+}
+
+#[test]
+#[should_panic(expected = "power_tolerance")]
+fn diffuse_recovers_in_time_from_a_partition() {
+    for seed in 0..8 {
+        let scenario = generate_scenario(&GeneratorOptions {
+            site_count: 30,
+            seed,
+            settings: Settings {
+                duration_s: 100.0,
+                finish: Finish::Diffuse,
+                ..Settings::default()
+            },
+            fault_presets: vec![FaultPreset::Partition],
+            ..GeneratorOptions::default()
+        })
+        .unwrap();
+        assert_rule_holds(&scenario, seed, "power_tolerance");
+    }
 }
 
 #[test]

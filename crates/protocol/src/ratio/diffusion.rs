@@ -200,6 +200,7 @@ impl Diffusion {
         let has_quorum = held.is_some_and(|held| held.has_quorum && context.now < held.get_end());
         if std::mem::replace(&mut self.had_quorum, has_quorum) && !has_quorum {
             self.discard_instance();
+            context.command.end_fallback(context.now);
             (context.command.controller.iter_mut()).for_each(Controller::discard_leases);
             context.command.request_write(context.now);
         }

@@ -40,8 +40,11 @@ pub struct DiffusedLeases {
     previous: Option<AdoptedLease>,
     /// What this node knows and sends during the open instance.
     continuity: Continuity,
-    /// Whether the fleet balanced at the end of the newest finished instance.
-    was_fleet_balancing: bool,
+    /// As of the start of the open instance.
+    has_quorum: bool,
+    /// Whether a veto of the newest finished instance starts the fallback. That of an island does not, because the
+    /// sites to which it returns may follow totals that omit it.
+    may_fall_back: bool,
     /// Per link, the exchanges since its peer last confirmed that it takes part.
     silent_exchange_counts: Vec<u8>,
 }
@@ -57,6 +60,7 @@ impl DiffusedLeases {
 
     /// `has_quorum` tells whether the instance's lease will hold the command.
     pub fn start_instance(&mut self, has_quorum: bool, link_count: usize) {
+        self.has_quorum = has_quorum;
         self.silent_exchange_counts.resize(link_count, 0);
         self.continuity = match self.current {
             Some(current) if current.is_balancing && current.has_quorum == has_quorum => {
@@ -129,10 +133,11 @@ impl DiffusedLeases {
     /// Ends the open instance. Either [`Self::adopt_lease`] or [`Self::apply_veto`] follows, or both.
     pub fn finish_instance(&mut self) {
         self.previous = self.current.take();
-        self.was_fleet_balancing = matches!(
-            self.continuity,
-            Continuity::FleetBalances | Continuity::SenderBalances
-        );
+        self.may_fall_back = self.has_quorum
+            && !matches!(
+                self.continuity,
+                Continuity::FleetBalances | Continuity::SenderBalances
+            );
     }
 
     pub fn adopt_lease(
@@ -168,7 +173,7 @@ impl DiffusedLeases {
         }
         context.command.request_write(context.now);
         // The epochs' totals are newer than those of a renewal.
-        if !self.was_fleet_balancing && context.command.start_fallback(context.now, ended_at) {
+        if self.may_fall_back && context.command.start_fallback(context.now, ended_at) {
             return;
         }
         let Some(previous) =
