@@ -134,6 +134,12 @@ impl Archive {
         };
         let batch = read_batch(main, indexes.end.min(end_index)).map_err(convert_error)?;
         let moved_index = batch.last().map(|(index, _)| *index);
+        // Mounting the disk again would hide the new file.
+        if indexes.start > 1 && self.directory.is_dir() && self.find_existing_file(0).is_none() {
+            let message =
+                "its earlier files are missing; mount their disk, or remove the directory";
+            return Ok(Err(io::Error::other(message)));
+        }
         if let Err(error) = self.store_batch(period, batch) {
             return Ok(Err(error));
         }

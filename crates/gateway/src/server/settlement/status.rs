@@ -70,7 +70,9 @@ fn describe_state(status: &PoolStatus) -> (SettlementState, String) {
         ),
         _ if status.has_lost_data => (
             SettlementState::DataLost,
-            format!("the sites hold headers that the settlement log lacks; {REBUILD_ADVICE}"),
+            format!(
+                "the sites hold headers or receipts that the settlement log lacks; {REBUILD_ADVICE}"
+            ),
         ),
         State::Unconfirmed
         | State::Probing {

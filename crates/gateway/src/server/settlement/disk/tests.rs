@@ -182,6 +182,19 @@ fn archive_disk_that_is_unmounted_for_a_while_costs_no_command() {
 }
 
 #[test]
+fn no_archive_is_written_below_the_mount_point_of_the_earlier_ones() {
+    let directory = tempfile::tempdir().unwrap();
+    let [mount_path, disk_path] = ["archive", "disk"].map(|name| directory.path().join(name));
+    let mut store = fill_store(directory.path(), 50);
+    fs::rename(&mount_path, &disk_path).unwrap();
+    fs::create_dir(&mount_path).unwrap();
+    store.archive_commands(3, 400).unwrap().unwrap_err();
+    fs::rename(&disk_path, &mount_path).unwrap();
+    assert_has_all_commands(&store);
+    store.archive_commands(3, 400).unwrap().unwrap();
+}
+
+#[test]
 fn salvaged_store_keeps_the_intact_commands_and_no_row() {
     let directory = tempfile::tempdir().unwrap();
     let [corrupt_path, path] = ["corrupt", "new"].map(|name| directory.path().join(name));
