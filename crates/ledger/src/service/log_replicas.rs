@@ -18,6 +18,7 @@ pub(super) fn write_replicas(data_directory: &Path, replicas: &[LogReplica]) -> 
     for replica in replicas {
         let name = match replica.key {
             LogReplicaKey::Prices => "prices.v1".to_owned(),
+            LogReplicaKey::Exclusions => "exclusions.v1".to_owned(),
             LogReplicaKey::Receipt(site, period) => format!("receipt-{site}-{period}.v1"),
         };
         let content = encode(&(replica, compute_checksum(replica)));

@@ -1,10 +1,12 @@
 //! The commands in the log. They are stored for good, so variants may only be appended.
 
+use super::book::ExclusionList;
 use super::prices::PriceList;
 use crate::{Acknowledgement, Commitment, Header, Interval, Receipt, Sequence, decode};
 use nexbridge_log::Storage;
 use nexbridge_types::{NodeId, Signed};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::io;
 
 /// The gateway that received an item has verified its signatures. Applying it checks everything else.
@@ -35,6 +37,10 @@ pub(super) enum Command {
     BeginReportedRestoration {
         generation: u32,
     },
+    /// Replaces the list of the excluded entry sites.
+    Exclusion(BTreeSet<NodeId>),
+    /// An entry site has stored the list with this sequence.
+    Admission(u64),
 }
 
 /// What reaches the log from a site.
@@ -46,6 +52,7 @@ pub(super) enum Item {
     RestoredHeader(Header),
     /// The site has no receipt after this one to return.
     Report(NodeId, Option<Sequence>),
+    RestoredExclusionList(ExclusionList),
 }
 
 /// Where a receipt is in the log.

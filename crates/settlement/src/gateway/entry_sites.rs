@@ -52,10 +52,9 @@ impl EntrySites {
             && (self.revisions.len() >= self.neighbor_count || Some(now) >= self.evidence_deadline)
     }
 
-    /// Returns the newest price sequence that is durable at a neighbor. `None` if none is connected.
-    pub fn find_stored_price_sequence(&self) -> Option<u64> {
-        let get_sequence =
-            |held: &Inventory| held.get(&LogReplicaKey::Prices).copied().unwrap_or(0);
+    /// Returns the newest sequence of `key` that is durable at a neighbor. `None` if none is connected.
+    pub fn find_stored_sequence(&self, key: LogReplicaKey) -> Option<u64> {
+        let get_sequence = |held: &Inventory| held.get(&key).copied().unwrap_or(0);
         self.inventories.values().map(get_sequence).max()
     }
 }

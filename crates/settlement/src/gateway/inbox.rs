@@ -1,5 +1,6 @@
 //! Verifies what sites send, and holds it until it is in the log.
 
+use super::book::ExclusionList;
 use super::command::Item;
 use super::parallel::map_in_parallel;
 use crate::transport::call::compute_retry_period;
@@ -107,18 +108,29 @@ impl Inbox {
         }
     }
 
-    pub fn push_restored_receipt(&mut self, manifest: &Manifest, restored: AcknowledgedReceipt) {
+    pub fn push_exclusion_list(&mut self, manifest: &Manifest, list: ExclusionList) {
+        if self.has_room(manifest) {
+            self.queue.push_back(Item::RestoredExclusionList(list));
+        }
+    }
+
+    /// Returns whether `restored` is genuine.
+    pub fn push_restored_receipt(
+        &mut self,
+        manifest: &Manifest,
+        restored: AcknowledgedReceipt,
+    ) -> bool {
         let acknowledgement = restored.acknowledgement.value;
-        if self.has_room(manifest)
-            && acknowledgement.fleet_id == manifest.parameters.fleet_id
+        let is_genuine = acknowledgement.fleet_id == manifest.parameters.fleet_id
             && acknowledgement.receipt_hash == restored.receipt.value.compute_hash()
             && restored
                 .acknowledgement
-                .was_certified_by(&GatewayKeys::list_history(manifest))
-        {
+                .was_certified_by(&GatewayKeys::list_history(manifest));
+        if is_genuine && self.has_room(manifest) {
             self.queue
                 .push_back(Item::RestoredReceipt(restored.receipt, acknowledgement));
         }
+        is_genuine
     }
 
     fn has_room(&self, manifest: &Manifest) -> bool {

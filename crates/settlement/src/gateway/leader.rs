@@ -1,11 +1,12 @@
 //! Chooses the commands that the log's leader proposes.
 
+use super::attendance::Attendance;
 use super::book::Book;
 use super::command::{Command, Item};
 use super::delivery::Delivery;
-use super::prices::PriceList;
+use super::prices::{PriceList, verify_price_list};
 use super::store::Store;
-use super::tables::{CHAINS, Cursor};
+use super::tables::{CHAINS, Cursor, RECEIPTS};
 use crate::{Header, Interval, Price, Schedule, encode};
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
@@ -36,6 +37,7 @@ pub(super) struct View<'a, S> {
     pub is_log_confirmed: bool,
     /// See [`Book::list_awaited_sites`].
     pub awaited_sites: &'a [NodeId],
+    pub attendance: &'a Attendance,
 }
 
 /// The state of one term.
@@ -149,31 +151,45 @@ impl Leader {
             }));
         }
         // A list that is returned or published during a restoration precedes the headers of the outage.
-        if progress.cursor.is_some()
+        while progress.cursor.is_some()
             && let Some((_, list)) = self.price_lists.pop_first()
         {
             if list.value.is_replica(view.manifest) {
                 return Ok(Some(Command::Prices(list)));
             }
-            return Ok(Some(Command::Publication(list)));
-        }
-        if progress.is_restoring {
-            if !has_site_majority || !view.awaited_sites.is_empty() {
-                self.restoration_deadline = now + RESTORATION_TIMEOUT;
+            // The gateway that has verified it may have had an older manifest.
+            if verify_price_list(&list, parameters).is_ok() {
+                return Ok(Some(Command::Publication(list)));
             }
-            let weight_revision = (progress.restored_interval)
-                .map_or(weight_revision, |interval| {
-                    find_final_revision(view, interval)
-                });
-            return Ok((now >= self.restoration_deadline)
-                .then_some(Command::EndRestoration { weight_revision }));
-        }
-        if !view.is_log_confirmed {
-            return Ok(None);
         }
         let current_interval = delivery
             .get_fleet_time(now)
             .map(|time| Schedule::new(parameters).get_interval(time));
+        if progress.is_restoring {
+            if !has_site_majority || !view.awaited_sites.is_empty() {
+                self.restoration_deadline = now + RESTORATION_TIMEOUT;
+            }
+            if now < self.restoration_deadline {
+                return Ok(None);
+            }
+            if progress.cursor.is_some() {
+                return Ok(Some(Command::EndRestoration { weight_revision }));
+            }
+            // No site has a header. Their prices need a started log, and precede its first header.
+            self.restoration_deadline = now + RESTORATION_TIMEOUT;
+            let weight_revision = match progress.restored_interval {
+                Some(interval) => find_start_revision(view, interval)?,
+                None => weight_revision,
+            };
+            let interval = progress.restored_interval.or(current_interval);
+            return Ok(interval.map(|interval| Command::Start {
+                interval,
+                weight_revision,
+            }));
+        }
+        if !view.is_log_confirmed {
+            return Ok(None);
+        }
         let Some(cursor) = progress.cursor else {
             let interval = current_interval.filter(|_| delivery.reachable_site_count > 0);
             return Ok(interval.map(|interval| Command::Start {
@@ -184,6 +200,9 @@ impl Leader {
         if current_interval > Some(cursor.interval) {
             return Ok(Some(Command::Header(build_header(view, cursor, delivery)?)));
         }
+        if let Some(command) = view.attendance.build_command(now, &view.book.exclusions) {
+            return Ok(Some(command));
+        }
         let timeout = MATCH_TIMEOUT.max(MATCH_TIMEOUT_PER_SITE * parameters.site_count);
         let expired = view
             .header_times
@@ -192,6 +211,21 @@ impl Leader {
             .last();
         Ok(expired.map(|(interval, _)| Command::Deadline(*interval)))
     }
+}
+
+/// Returns the oldest revision of `interval` that has the weights of the restored opening receipts.
+fn find_start_revision(view: &View<impl Store>, interval: Interval) -> io::Result<u64> {
+    let manifest = view.manifest;
+    let openings = RECEIPTS.scan(view.store, [0; 2]..=[0, u32::MAX], usize::MAX)?;
+    let has_opening_weights = |revision: &u64| {
+        (openings.iter().map(|row| row.acknowledgement)).all(|opening| {
+            manifest.get_weight_kwh(opening.site, *revision) == u64::from(opening.next_weight_kwh)
+        })
+    };
+    let start_time = Schedule::new(&manifest.parameters).get_start_time(interval);
+    let last_revision = find_final_revision(view, interval);
+    let mut revisions = manifest.find_revision_before(start_time)..last_revision;
+    Ok(revisions.find(has_opening_weights).unwrap_or(last_revision))
 }
 
 /// Returns the revision at the end of `interval`, so that a late command equals a timely one.

@@ -1,12 +1,14 @@
 //! A gateway's neighbors, and the messages between gateways.
 
+use super::attendance::AttendanceReport;
 use super::certificates::Subject;
 use super::command::Item;
 use super::prices::PriceList;
 use super::replies::Query;
 use super::tables::StoredSignature;
 use crate::transport::message::{Message, Reply, RequestId, encode_tagged};
-use crate::{Certified, Header, encode};
+use crate::transport::routes::UNREACHABLE;
+use crate::{Acknowledgement, Certified, Header, encode};
 use nexbridge_log::Transmit;
 use nexbridge_types::{NodeId, ServiceOutput, Signed};
 use serde::{Deserialize, Serialize};
@@ -35,11 +37,16 @@ pub(super) enum PeerMessage {
     ConfirmedGeneration(u32),
     /// Of the sender's manifest.
     Revision(u64),
+    Attendance(AttendanceReport),
+    /// A site has an acknowledgement that the sender lacks.
+    UnknownAcknowledgement(Certified<Acknowledgement>),
 }
 
 #[derive(Default)]
 pub(super) struct Links {
     up_peers: BTreeSet<NodeId>,
+    /// They get no content of the log.
+    pub blocked_sites: BTreeSet<NodeId>,
     /// They wait for the store's commit.
     pub outputs: Vec<ServiceOutput>,
     /// For all gateways, with the next `flush_batches`.
@@ -57,7 +64,18 @@ impl Links {
     }
 
     pub fn send_to_site(&mut self, peer: NodeId, message: &Message) {
-        self.outputs.push(message.build_output(peer));
+        if !self.blocked_sites.contains(&peer)
+            || matches!(
+                message,
+                Message::EvidenceRequest | Message::Distance(UNREACHABLE)
+            )
+        {
+            self.outputs.push(message.build_output(peer));
+        }
+    }
+
+    pub fn iterate_sites(&self) -> impl Iterator<Item = NodeId> {
+        (self.up_peers.iter().copied()).filter(|peer| !peer.is_gateway())
     }
 
     pub fn has_gateway_link(&self) -> bool {
@@ -70,9 +88,9 @@ impl Links {
     }
 
     pub fn send_to_sites(&mut self, message: &Message) {
-        let sites = self.up_peers.iter().filter(|peer| !peer.is_gateway());
-        self.outputs
-            .extend(sites.map(|peer| message.build_output(*peer)));
+        for peer in Vec::from_iter(self.iterate_sites()) {
+            self.send_to_site(peer, message);
+        }
     }
 
     pub fn send_to_gateway(&mut self, index: u8, message: &PeerMessage) {

@@ -10,12 +10,14 @@
 //! | `inbox`, `requests`, `replies` | Receipts on their way into the log, and the answers to sites |
 //! | `links` | The neighbors, and the messages between gateways |
 //! | `entry_sites` | What the neighboring sites know of the fleet's history |
+//! | `attendance` | Which of those sites are absent, and need not be awaited |
 //! | `price_replicas`, `receipt_replicas` | What those sites store for a rebuild |
 //! | `revisions` | Which revisions of the manifest the log may name |
 //! | `parallel` | Verification and signing on several cores |
 //! | `queries` | What the treasurer and the operator read |
 //! | `pool` | [`Pool`], which connects them |
 
+mod attendance;
 mod book;
 mod certificates;
 mod command;

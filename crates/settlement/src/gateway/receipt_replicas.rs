@@ -1,118 +1,240 @@
-//! Keeps the receipts that a close needs of retired sites at a gateway's neighbors, and fetches them
-//! for a rebuilt log. A retired site has no links to return them itself.
+//! Keeps the receipts that a close needs at a gateway's neighbors, and fetches them for a rebuilt log
+//! if their site cannot return them: it may be retired, or absent until it is.
 
+use super::book::Book;
 use super::certificates::Certifier;
 use super::command::ReceiptReader;
 use super::links::Links;
 use super::replies::read_acknowledged_receipt;
 use super::store::Store;
-use super::tables::{PERIOD_RECEIPTS, RECEIPTS, read_decided_receipt};
-use crate::transport::log_replicas::{Inventory, LogReplica, LogReplicaKey};
+use super::tables::{HEADERS, PERIOD_RECEIPTS, ReceiptRow, read_decided_receipt};
+use crate::transport::log_replicas::{Inventory, LogReplica, LogReplicaKey, MAX_REPLICA_COUNT};
 use crate::transport::message::Message;
 use crate::{Period, Sequence, encode};
 use nexbridge_types::{Manifest, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
-/// Per call: the sites that are read, and the receipts that each neighbor gets or returns.
+/// Per call and neighbor: the receipts that it gets or returns, and those that are considered.
 const MAX_BATCH_COUNT: usize = 8;
+const MAX_SCAN_COUNT: usize = 256;
+/// This many of a gateway's neighbors store a member's receipt. All store a retired site's.
+const HOLDER_COUNT: usize = 2;
+/// Leaves room for the retired sites' receipts.
+const MAX_MEMBER_REPLICA_COUNT: usize = MAX_REPLICA_COUNT / 4 * 3;
+
+/// How far a neighbor's inventory has been compared with the log.
+struct Comparison {
+    /// The first site whose receipt the neighbor may lack, by period.
+    unsent: BTreeMap<Period, NodeId>,
+    /// The first replica that the log may lack.
+    unrequested_key: Option<LogReplicaKey>,
+    /// The first replica that was requested in this pass. The next pass starts there.
+    requested_key: Option<LogReplicaKey>,
+}
 
 #[derive(Default)]
 pub(super) struct ReceiptReplicas {
+    neighbor_ids: Vec<NodeId>,
     /// Includes the retiring ones.
     retired_sites: BTreeSet<NodeId>,
-    /// Those whose stored receipts are not yet in `sequences`.
-    unread_sites: BTreeSet<NodeId>,
-    sequences: BTreeMap<(NodeId, Period), Sequence>,
+    comparisons: BTreeMap<NodeId, Comparison>,
 }
 
 impl ReceiptReplicas {
-    pub fn apply_manifest(&mut self, manifest: &Manifest) {
-        let former_ids = manifest
-            .former_members
-            .iter()
-            .map(|former| former.member.id);
-        let removed =
-            former_ids.filter(|id| !id.is_gateway() && manifest.find_member(*id).is_none());
-        let retiring = manifest.members.iter().filter(|member| member.is_retiring);
-        for id in removed.chain(retiring.map(|member| member.id)) {
-            if self.retired_sites.insert(id) {
-                self.unread_sites.insert(id);
+    pub fn apply_manifest(&mut self, manifest: &Manifest, own_id: NodeId) {
+        let links = (manifest.links.iter()).filter(|(a, b)| !a.is_gateway() && *b == own_id);
+        self.neighbor_ids = links.map(|(site, _)| *site).collect();
+        let former_ids = (manifest.former_members.iter()).map(|former| former.member.id);
+        let ids = former_ids.chain(manifest.members.iter().map(|member| member.id));
+        self.retired_sites = ids.filter(|id| is_retired(manifest, *id)).collect();
+        self.comparisons.clear();
+    }
+
+    /// `peer` has sent its whole inventory.
+    pub fn restart_comparison(&mut self, peer: NodeId) {
+        self.comparisons.remove(&peer);
+    }
+
+    pub fn handle_decided(&mut self, site: NodeId, period: Period, has_period_ended: bool) {
+        if has_period_ended || self.retired_sites.contains(&site) {
+            for comparison in self.comparisons.values_mut() {
+                let first_site = comparison.unsent.entry(period).or_insert(site);
+                *first_site = site.min(*first_site);
             }
         }
     }
 
-    pub fn handle_decided(&mut self, site: NodeId, period: Period, sequence: Sequence) {
-        if self.retired_sites.contains(&site) {
-            let newest = self.sequences.entry((site, period)).or_default();
-            *newest = sequence.max(*newest);
-        }
+    fn take_comparison(&mut self, peer: NodeId, last_period: Period) -> Comparison {
+        self.comparisons
+            .remove(&peer)
+            .unwrap_or_else(|| Comparison {
+                unsent: (0..=last_period)
+                    .map(|period| (period, NodeId(0)))
+                    .collect(),
+                unrequested_key: Some(LogReplicaKey::Prices),
+                requested_key: None,
+            })
     }
 
-    pub fn read_sequences(&mut self, store: &impl Store, last_period: Period) -> io::Result<()> {
-        for _ in 0..MAX_BATCH_COUNT {
-            let Some(site) = self.unread_sites.pop_first() else {
-                break;
-            };
-            for period in 0..=last_period {
-                let Some((_, newest)) = PERIOD_RECEIPTS.get(store, [period, site.0])? else {
-                    continue;
-                };
-                // Only a site's newest receipt can be undecided.
-                for sequence in newest.saturating_sub(1)..=newest {
-                    if let Some(row) = read_decided_receipt(store, site, sequence)? {
-                        self.handle_decided(site, row.acknowledgement.period, sequence);
-                    }
-                }
-            }
-        }
-        Ok(())
+    fn is_holder(&self, peer: NodeId, site: NodeId) -> bool {
+        let candidates = self.neighbor_ids.iter().filter(|id| **id != site);
+        let first_index = site.0 as usize % candidates.clone().count().max(1);
+        (candidates.cycle().skip(first_index).take(HOLDER_COUNT)).any(|id| *id == peer)
     }
 
-    /// Sends `peer` some of the receipts that its `inventory` lacks.
+    /// Sends `peer` some of the receipts that its `inventory` lacks, those of the newest period first.
     pub fn send_replicas(
-        &self,
+        &mut self,
         certifier: &mut Certifier<impl Store>,
         links: &mut Links,
-        peer: NodeId,
-        inventory: &mut Inventory,
+        (peer, inventory): (NodeId, &mut Inventory),
+        last_period: Period,
     ) -> io::Result<()> {
-        let missing = self
-            .sequences
-            .iter()
-            .filter(|&(&(site, period), &sequence)| {
-                inventory.get(&LogReplicaKey::Receipt(site, period)) < Some(&sequence.into())
-            });
-        for (&(site, period), &sequence) in Vec::from_iter(missing.take(MAX_BATCH_COUNT)) {
-            let row = RECEIPTS.get_existing(certifier.store, [sequence, site.0])?;
-            let receipt =
-                read_acknowledged_receipt(certifier, &mut ReceiptReader::default(), &row)?;
-            if let Some(receipt) = receipt.filter(|_| certifier.incomplete_subjects.is_empty()) {
-                let replica = LogReplica {
-                    key: LogReplicaKey::Receipt(site, period),
-                    sequence: sequence.into(),
-                    body: encode(&receipt),
-                };
+        let comparison = self.take_comparison(peer, last_period);
+        self.comparisons.insert(peer, comparison);
+        let (mut scan_count, mut sent_count) = (0, 0);
+        while scan_count < MAX_SCAN_COUNT
+            && sent_count < MAX_BATCH_COUNT
+            && let Some((&period, &first_site)) = self.comparisons[&peer].unsent.last_key_value()
+        {
+            scan_count += 1;
+            let keys = [period, first_site.0]..=[period, u32::MAX];
+            let next = PERIOD_RECEIPTS.scan(certifier.store, keys, 1)?.pop();
+            if let Some((site, _)) = next
+                && let Some(replica) =
+                    self.build_replica(certifier, peer, inventory, site, period)?
+            {
+                if !certifier.incomplete_subjects.is_empty() {
+                    (links.requested_subjects).extend(certifier.incomplete_subjects.drain(..));
+                    return Ok(());
+                }
                 inventory.insert(replica.key, replica.sequence);
                 links.send_to_site(peer, &Message::Replica(replica));
+                sent_count += 1;
             }
-            links
-                .requested_subjects
-                .extend(certifier.incomplete_subjects.drain(..));
+            let unsent = &mut self.comparisons.get_mut(&peer).expect("inserted").unsent;
+            match next {
+                Some((site, _)) => unsent.insert(period, NodeId(site.0 + 1)),
+                None => unsent.remove(&period),
+            };
         }
         Ok(())
     }
 
-    /// Asks `peer` for some of the receipts in its `inventory` that the log lacks.
-    pub fn request_replicas(&self, links: &mut Links, peer: NodeId, inventory: &Inventory) {
-        let missing = inventory.iter().filter(|&(&key, &sequence)| {
-            matches!(key, LogReplicaKey::Receipt(site, period)
-                if self.retired_sites.contains(&site)
-                    && !self.unread_sites.contains(&site)
-                    && self.sequences.get(&(site, period)).is_none_or(|own| u64::from(*own) < sequence))
-        });
-        for (key, _) in missing.take(MAX_BATCH_COUNT) {
-            links.send_to_site(peer, &Message::ReplicaRequest(*key));
+    /// Returns `None` unless `peer` should hold the receipt of `site` in `period`, and lacks it.
+    fn build_replica(
+        &self,
+        certifier: &mut Certifier<impl Store>,
+        peer: NodeId,
+        inventory: &Inventory,
+        site: NodeId,
+        period: Period,
+    ) -> io::Result<Option<LogReplica>> {
+        let is_retired = self.retired_sites.contains(&site);
+        if !is_retired
+            && (inventory.len() >= MAX_MEMBER_REPLICA_COUNT || !self.is_holder(peer, site))
+        {
+            return Ok(None);
         }
+        let Some(row) = read_period_receipt(certifier.store, site, period)? else {
+            return Ok(None);
+        };
+        let key = LogReplicaKey::Receipt(site, period);
+        let sequence = row.acknowledgement.sequence.into();
+        if inventory.get(&key) >= Some(&sequence)
+            || !(is_retired || ends_period(certifier.store, &row)?)
+        {
+            return Ok(None);
+        }
+        let receipt = read_acknowledged_receipt(certifier, &mut ReceiptReader::default(), &row)?;
+        Ok(receipt.map(|receipt| LogReplica {
+            key,
+            sequence,
+            body: encode(&receipt),
+        }))
     }
+
+    /// Asks `peer` for some of the receipts in its `inventory` for which `is_needed` holds.
+    pub fn request_replicas(
+        &mut self,
+        links: &mut Links,
+        (peer, inventory): (NodeId, &Inventory),
+        is_needed: impl Fn(LogReplicaKey, u64) -> io::Result<bool>,
+    ) -> io::Result<()> {
+        let Some(comparison) = self.comparisons.get_mut(&peer) else {
+            return Ok(());
+        };
+        let first_key = comparison.unrequested_key.take();
+        let Some(first_key) = first_key.or_else(|| comparison.requested_key.take()) else {
+            return Ok(());
+        };
+        let mut request_count = 0;
+        for (scan_count, (&key, &sequence)) in inventory.range(first_key..).enumerate() {
+            if scan_count == MAX_SCAN_COUNT || request_count == MAX_BATCH_COUNT {
+                comparison.unrequested_key = Some(key);
+                break;
+            }
+            if is_needed(key, sequence)? {
+                links.send_to_site(peer, &Message::ReplicaRequest(key));
+                comparison.requested_key.get_or_insert(key);
+                request_count += 1;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn is_retired(manifest: &Manifest, site: NodeId) -> bool {
+    (manifest.find_member(site)).is_none_or(|member| member.is_retiring)
+}
+
+/// Returns the newest decided receipt of `site` in `period`.
+fn read_period_receipt(
+    store: &impl Store,
+    site: NodeId,
+    period: Period,
+) -> io::Result<Option<ReceiptRow>> {
+    let Some((_, newest)) = PERIOD_RECEIPTS.get(store, [period, site.0])? else {
+        return Ok(None);
+    };
+    // Only a site's newest receipt can be undecided.
+    let row = match read_decided_receipt(store, site, newest)? {
+        None => read_decided_receipt(store, site, newest.saturating_sub(1))?,
+        row => row,
+    };
+    Ok(row.filter(|row| row.acknowledgement.period == period))
+}
+
+fn ends_period(store: &impl Store, row: &ReceiptRow) -> io::Result<bool> {
+    let acknowledgement = row.acknowledgement;
+    let header = HEADERS.get(store, [acknowledgement.next_interval.wrapping_sub(1), 0])?;
+    Ok(
+        header
+            .is_some_and(|header| header.is_period_end && header.period == acknowledgement.period),
+    )
+}
+
+/// Whether a rebuilt log lacks the receipt with `key` and `sequence`, and its site will not return it now.
+pub(super) fn is_replica_needed(
+    store: &impl Store,
+    book: &Book,
+    manifest: &Manifest,
+    key: LogReplicaKey,
+    sequence: u64,
+) -> io::Result<bool> {
+    let (LogReplicaKey::Receipt(site, period), Ok(sequence)) = (key, Sequence::try_from(sequence))
+    else {
+        return Ok(false);
+    };
+    if book.progress.generation == 0
+        || !(is_retired(manifest, site) || book.lacks_report(store, site)?)
+        || read_decided_receipt(store, site, sequence)?.is_some()
+    {
+        return Ok(false);
+    }
+    Ok(match read_period_receipt(store, site, period)? {
+        Some(row) => row.acknowledgement.sequence < sequence && !ends_period(store, &row)?,
+        None => true,
+    })
 }

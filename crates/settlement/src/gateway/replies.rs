@@ -49,6 +49,11 @@ pub(super) enum Query {
         site: NodeId,
         sequence: Sequence,
     },
+    /// Another site has just returned this receipt.
+    Replica {
+        site: NodeId,
+        sequence: Sequence,
+    },
 }
 
 impl Query {
@@ -60,7 +65,8 @@ impl Query {
             | Self::Acknowledgement { site, .. }
             | Self::History { site, .. }
             | Self::Report { site, .. }
-            | Self::Restore { site, .. } => Some(site),
+            | Self::Restore { site, .. }
+            | Self::Replica { site, .. } => Some(site),
         }
     }
 }
@@ -111,6 +117,11 @@ pub(super) fn build_reply(
                 build_receipt_reply(certifier, &row, situation.is_current)
             }
             _ if situation.book.lacks_report(store, site)? => Ok(Some(Reply::ReportRequired)),
+            row if situation.is_current
+                && sequence > row.map_or(0, |row| row.acknowledgement.sequence + 1) =>
+            {
+                Ok(Some(Reply::SavedReceiptRequired(sequence - 1)))
+            }
             _ => Ok((!situation.is_pending).then_some(Reply::Missing)),
         },
         Query::Acknowledgement { site } => match read_last_receipt(store, site)? {
@@ -152,6 +163,9 @@ pub(super) fn build_reply(
                 _ => find_unreturned_sequence(store, site, last_sequence)?,
             };
             Ok(Some(Reply::NextRestore(next)))
+        }
+        Query::Replica { site, sequence } => {
+            Ok(read_decided_receipt(store, site, sequence)?.map(|_| Reply::ReplicaAccepted))
         }
         Query::Restore { site, sequence } => {
             if read_decided_receipt(store, site, sequence)?.is_none() {

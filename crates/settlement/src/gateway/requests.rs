@@ -1,16 +1,20 @@
 //! Answers the sites' requests, and holds those whose answer has to wait for the log.
 
-use super::book::Book;
+use super::book::{Book, ExclusionReplica};
 use super::certificates::Certifier;
 use super::inbox::Inbox;
 use super::links::{Links, PeerMessage};
+use super::receipt_replicas::is_replica_needed;
 use super::replies::{Query, Situation, build_reply};
 use super::store::Store;
 use super::tables::HEADERS;
 use crate::transport::message::{MAX_HEADER_BATCH_COUNT, Reply, Request, RequestId};
-use crate::{AcknowledgedReceipt, Certified, Header, Sequence};
+use crate::transport::{LogReplica, LogReplicaKey};
+use crate::{
+    AcknowledgedReceipt, Acknowledgement, Certified, GatewayKeys, Header, Sequence, decode,
+};
 use nexbridge_log::Replica;
-use nexbridge_types::{Instant, Manifest, NodeId};
+use nexbridge_types::{Instant, Manifest, NodeId, Signed};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
@@ -79,10 +83,12 @@ impl Requests {
                 }
             }
             // The site repeats its request until the log has reached its generation.
-            Request::Report { generation, .. } if generation > context.book.progress.generation => {
+            Request::Report { generation, .. } | Request::Replica { generation, .. }
+                if generation > context.book.progress.generation =>
+            {
                 return Ok(());
             }
-            Request::Report { .. } | Request::Restore(_) | Request::Skip { .. }
+            Request::Report { .. } | Request::Skip { .. }
                 if context.book.progress.generation == 0 =>
             {
                 return Ok(());
@@ -94,11 +100,23 @@ impl Requests {
                 site,
                 last_sequence,
                 headers,
+                exclusions,
                 ..
             } => {
                 restore_headers(context, &headers)?;
+                // The list decides which other reports the log awaits, so it must come first.
+                if exclusions.is_some_and(|replica| restore_exclusion_list(context, &replica)) {
+                    return Ok(());
+                }
                 submit_report(context, site, last_sequence)?
             }
+            Request::Replica { replica, .. } => match restore_replica(context, &replica)? {
+                Some(query) => query,
+                None => {
+                    context.links.send_reply(peer, id, &Reply::ReplicaAccepted);
+                    return Ok(());
+                }
+            },
             Request::Restore(restored) => {
                 let acknowledgement = restored.acknowledgement.value;
                 restore_receipt(context, restored)?;
@@ -111,8 +129,17 @@ impl Requests {
         let mut reply = find_reply(context, &query, true)?;
         let is_for_receipts = !matches!(
             query,
-            Query::Headers { .. } | Query::Report { .. } | Query::Restore { .. }
+            Query::Headers { .. }
+                | Query::Report { .. }
+                | Query::Restore { .. }
+                | Query::Replica { .. }
         );
+        // A gateway that is only behind must still take the receipt.
+        if let Some(receipt) =
+            submitted.take_if(|_| matches!(reply, Some(Reply::SavedReceiptRequired(_))))
+        {
+            context.inbox.push_receipt(context.now, receipt);
+        }
         if is_for_receipts && !context.is_current && matches!(reply, None | Some(Reply::Missing)) {
             (context.links).send_to_gateways(&PeerMessage::SiteQuery(peer, id, query.clone()));
         }
@@ -122,10 +149,9 @@ impl Requests {
         }
         if let Some(reply) = reply {
             context.links.send_reply(peer, id, &reply);
-        } else if let Some(site) = query
-            .get_site()
-            .filter(|site| context.manifest.find_member(*site).is_some())
-        {
+        } else if let Some(site) = query.get_site().filter(|site| {
+            matches!(query, Query::Replica { .. }) || context.manifest.find_member(*site).is_some()
+        }) {
             let waiters = self.waiters.entry(site).or_default();
             waiters.retain(|other| {
                 std::mem::discriminant(&other.query) != std::mem::discriminant(&query)
@@ -169,15 +195,63 @@ fn submit_report(
     })
 }
 
+/// Returns the query that awaits the receipt in `replica`, or `None` if the log does not need it.
+fn restore_replica(
+    context: &mut Context<impl Store>,
+    replica: &LogReplica,
+) -> io::Result<Option<Query>> {
+    let Some(saved) = decode::<AcknowledgedReceipt>(&replica.body) else {
+        return Ok(None);
+    };
+    let Acknowledgement {
+        site,
+        period,
+        sequence,
+        ..
+    } = saved.acknowledgement.value;
+    let key = LogReplicaKey::Receipt(site, period);
+    let is_restored = is_replica_needed(
+        context.store,
+        context.book,
+        context.manifest,
+        key,
+        sequence.into(),
+    )? && restore_receipt(context, saved)?;
+    Ok(is_restored.then_some(Query::Replica { site, sequence }))
+}
+
+/// Returns whether `replica` holds a genuine list that is newer than the applied one.
+pub(super) fn restore_exclusion_list(
+    context: &mut Context<impl Store>,
+    replica: &LogReplica,
+) -> bool {
+    let manifest = context.manifest;
+    let Some(signed) = decode::<Signed<ExclusionReplica>>(&replica.body) else {
+        return false;
+    };
+    let is_newer = signed.value.list.sequence > context.book.exclusions.list.sequence
+        && signed.value.fleet_id == manifest.parameters.fleet_id
+        && (GatewayKeys::list_history(manifest)
+            .iter()
+            .flat_map(|keys| &keys.0))
+        .any(|(_, key)| signed.is_signed_by(key));
+    if is_newer {
+        context
+            .inbox
+            .push_exclusion_list(manifest, signed.value.list);
+    }
+    is_newer
+}
+
+/// Returns whether `restored` is genuine.
 pub(super) fn restore_receipt(
     context: &mut Context<impl Store>,
     restored: AcknowledgedReceipt,
-) -> io::Result<()> {
+) -> io::Result<bool> {
     restore_headers(context, &restored.headers)?;
-    context
+    Ok(context
         .inbox
-        .push_restored_receipt(context.manifest, restored);
-    Ok(())
+        .push_restored_receipt(context.manifest, restored))
 }
 
 fn restore_headers(

@@ -1,6 +1,7 @@
 //! The typed rows of a gateway's store. All but the signatures, `FLEET_ID` and `IS_LOG_CONFIRMED` follow
 //! from the log alone.
 
+use super::book::Exclusions;
 use super::command::{Location, build_corruption_error};
 use super::prices::PriceChange;
 use super::store::Store;
@@ -57,6 +58,7 @@ pub(super) const FIRST_NEW_INTERVAL: Table<Interval> = Table(14, PhantomData);
 pub(super) const UNRETURNED_SEQUENCES: Table<Option<Sequence>> = Table(15, PhantomData);
 /// By the awaited site, which the row repeats, and the receipt's site.
 pub(super) const DEFERRED_RECEIPTS: Table<(NodeId, TimelyReceipt)> = Table(16, PhantomData);
+pub(super) const EXCLUSIONS: Table<Exclusions> = Table(17, PhantomData);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Progress {

@@ -7,14 +7,16 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Keeps a site's inventory within one message.
-const MAX_REPLICA_COUNT: usize = 40_000;
+pub(crate) const MAX_REPLICA_COUNT: usize = 40_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum LogReplicaKey {
     /// The published prices, as a list that a gateway has signed.
     Prices,
-    /// The newest acknowledged receipt of a retiring or retired site in one period.
+    /// The newest acknowledged receipt of a site in one period: the period's last, or a retired site's.
     Receipt(NodeId, Period),
+    /// The entry sites that a rebuild need not await, as a list that a gateway has signed.
+    Exclusions,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,6 +46,16 @@ impl LogReplicas {
         self.replicas.get(&key)
     }
 
+    /// Returns the first receipt after `key` that has at most `max_length` bytes.
+    pub fn find_next_receipt(&self, key: LogReplicaKey, max_length: usize) -> Option<&LogReplica> {
+        let mut replicas = self.replicas.range(key..).map(|(_, replica)| replica);
+        replicas.find(|replica| {
+            replica.key != key
+                && matches!(replica.key, LogReplicaKey::Receipt(..))
+                && replica.body.len() <= max_length
+        })
+    }
+
     pub fn get_stored_inventory(&self) -> &Inventory {
         &self.stored
     }
@@ -52,7 +64,10 @@ impl LogReplicas {
         let is_new = match self.replicas.get(&replica.key) {
             // The prices of a long schedule are renewed with the same sequence.
             Some(held) => replica.sequence >= held.sequence && replica != *held,
-            None => replica.key == LogReplicaKey::Prices || self.replicas.len() < MAX_REPLICA_COUNT,
+            None => {
+                !matches!(replica.key, LogReplicaKey::Receipt(..))
+                    || self.replicas.len() < MAX_REPLICA_COUNT
+            }
         };
         if is_new {
             self.unstored_keys.insert(replica.key);

@@ -43,13 +43,15 @@ pub(crate) enum Message {
     ReplicaRequest(LogReplicaKey),
     /// These replicas have become durable at the site.
     ReplicasStored(Inventory),
-    /// The site answers with its prices and then its `Evidence`, once its store is open.
+    /// The site answers with its prices, its exclusion list and then its `Evidence`, once its store is open.
     EvidenceRequest,
     Evidence {
         /// Of the site's manifest.
         revision: u64,
         /// The newest that the site knows.
         header: Option<Certified<Header>>,
+        /// The site's newest.
+        acknowledgement: Option<Certified<Acknowledgement>>,
         inventory: Inventory,
     },
 }
@@ -93,12 +95,18 @@ pub(crate) enum Request {
         headers: Vec<Certified<Header>>,
         /// From a site whose gateway has been retired.
         prices: Option<LogReplica>,
+        exclusions: Option<LogReplica>,
     },
     Restore(AcknowledgedReceipt),
     /// The site lacks the receipt that the log has asked for.
     Skip {
         site: NodeId,
         sequence: Sequence,
+    },
+    /// Returns another site's receipt from a site that no gateway can ask for it.
+    Replica {
+        generation: u32,
+        replica: LogReplica,
     },
 }
 
@@ -121,6 +129,10 @@ pub(crate) enum Reply {
     NextRestore(Option<Sequence>),
     /// The log was rebuilt, and lacks the `Report` of the site.
     ReportRequired,
+    /// The log lacks this predecessor of the submitted receipt.
+    SavedReceiptRequired(Sequence),
+    /// The log has the replica's receipt, or does not need it.
+    ReplicaAccepted,
 }
 
 /// Returns the value of a payload that starts with `tag`.

@@ -9,8 +9,8 @@ use super::message::{
 use super::relay::Relay;
 use super::routes::Routes;
 use crate::{
-    AcknowledgedReceipt, Certified, FleetId, GatewayKeys, Header, Interval, Receipt, Sequence,
-    decode, encode,
+    AcknowledgedReceipt, Acknowledgement, Certified, FleetId, GatewayKeys, Header, Interval,
+    Receipt, Sequence, decode, encode,
 };
 use nexbridge_types::{Instant, NodeId, NodeManifest, ServiceEvent, ServiceOutput, Signed};
 use rand::{Rng, SeedableRng};
@@ -23,7 +23,7 @@ use std::time::Duration;
 const HISTORY_BATCH_DURATION: Duration = Duration::from_secs(1);
 const MAX_HISTORY_BATCH_COUNT: u8 = 64;
 
-/// Exceeds the length of the tags and numbers in a `Request::Report`.
+/// Exceeds the length of the tags and numbers in a `Request::Report` or `Request::Replica`.
 const REPORT_OVERHEAD: usize = 32;
 
 /// Every certificate and hash in an event has been verified.
@@ -41,7 +41,7 @@ pub enum Event {
     History(Vec<AcknowledgedReceipt>),
     /// An unsigned hint that the gateways have no receipt of this site.
     NoReceipt,
-    /// A new generation of the log lacks this receipt. Answer with [`Uplink::restore_acknowledgement`],
+    /// The log lacks this receipt. Answer with [`Uplink::restore_acknowledgement`],
     /// or with [`Uplink::skip_acknowledgement`] if the site lacks it.
     LoadAcknowledgement(Sequence),
 }
@@ -54,6 +54,7 @@ enum CallKind {
     Newest,
     History,
     Restore,
+    Replica,
 }
 
 /// Sends a site's requests until they are answered, and relays for other sites.
@@ -72,6 +73,8 @@ pub struct Uplink {
     informed_peers: BTreeSet<NodeId>,
     /// The arguments of `set_history`.
     history: Option<(Option<Sequence>, Vec<Certified<Header>>)>,
+    /// The site's newest.
+    acknowledgement: Option<Certified<Acknowledgement>>,
     /// The start and the `max_count` of the latest `Request::History`.
     history_batch: Option<(Instant, u8)>,
 
@@ -99,6 +102,7 @@ impl Uplink {
             newest_header: None,
             informed_peers: BTreeSet::new(),
             history: None,
+            acknowledgement: None,
             history_batch: None,
 
             asking_gateways: BTreeSet::new(),
@@ -179,6 +183,14 @@ impl Uplink {
         }
     }
 
+    /// Takes the newest acknowledgement of a store that has opened. Call it before [`Self::set_history`].
+    pub fn load_acknowledgement(&mut self, acknowledgement: Option<Certified<Acknowledgement>>) {
+        self.acknowledgement = (acknowledgement
+            .into_iter()
+            .chain(self.acknowledgement.take()))
+        .max_by_key(|acknowledgement| acknowledgement.value.sequence);
+    }
+
     pub fn restore_acknowledgement(&mut self, now: Instant, receipt: AcknowledgedReceipt) {
         self.start_call(now, CallKind::Restore, Request::Restore(receipt));
     }
@@ -227,9 +239,11 @@ impl Uplink {
         let header = headers.max_by_key(|header| header.value.interval).cloned();
         for peer in std::mem::take(&mut self.asking_gateways) {
             self.return_replica(peer, LogReplicaKey::Prices);
+            self.return_replica(peer, LogReplicaKey::Exclusions);
             let message = Message::Evidence {
                 revision: self.revision,
                 header: header.clone(),
+                acknowledgement: self.acknowledgement.clone(),
                 inventory: self.replicas.get_stored_inventory().clone(),
             };
             self.outputs.push_back(message.build_output(peer));
@@ -247,13 +261,17 @@ impl Uplink {
         if let Some((last_sequence, headers)) =
             self.history.clone().filter(|_| self.log_generation > 0)
         {
-            let has_gateway = self.routes.iterate_up_peers().any(NodeId::is_gateway);
+            let exclusions = self
+                .replicas
+                .get_replica(LogReplicaKey::Exclusions)
+                .cloned();
             let prices = self
                 .replicas
                 .get_replica(LogReplicaKey::Prices)
                 .filter(|prices| {
-                    !has_gateway
-                        && encode(&(prices, &headers)).len() + REPORT_OVERHEAD <= MAX_BODY_LENGTH
+                    !self.has_gateway_link()
+                        && encode(&(prices, &exclusions, &headers)).len() + REPORT_OVERHEAD
+                            <= MAX_BODY_LENGTH
                 })
                 .cloned();
             self.start_call(
@@ -265,6 +283,30 @@ impl Uplink {
                     last_sequence,
                     headers,
                     prices,
+                    exclusions,
+                },
+            );
+            self.offer_replica(now, LogReplicaKey::Prices);
+        }
+    }
+
+    fn has_gateway_link(&self) -> bool {
+        self.routes.iterate_up_peers().any(NodeId::is_gateway)
+    }
+
+    /// Returns the receipt after `previous_key` to the log, unless a neighboring gateway asks for what it needs.
+    fn offer_replica(&mut self, now: Instant, previous_key: LogReplicaKey) {
+        self.calls.remove(&CallKind::Replica);
+        let replica =
+            (self.replicas).find_next_receipt(previous_key, MAX_BODY_LENGTH - REPORT_OVERHEAD);
+        if let Some(replica) = replica.filter(|_| !self.has_gateway_link()).cloned() {
+            let generation = self.log_generation;
+            self.start_call(
+                now,
+                CallKind::Replica,
+                Request::Replica {
+                    generation,
+                    replica,
                 },
             );
         }
@@ -420,6 +462,17 @@ impl Uplink {
                     && self.has_valid_headers(&receipt)
                     && self.handle_acknowledged(receipt, is_newest)
             }
+            (Request::Replica { replica, .. }, Reply::ReplicaAccepted) => {
+                self.offer_replica(now, replica.key);
+                false
+            }
+            (Request::Submit(receipt), Reply::SavedReceiptRequired(sequence)) => {
+                if sequence < receipt.value.sequence && !self.calls.contains_key(&CallKind::Restore)
+                {
+                    self.events.push_back(Event::LoadAcknowledgement(sequence));
+                }
+                false
+            }
             (Request::Submit(_), Reply::ReportRequired) => {
                 let call = self.calls.get(&CallKind::Restore);
                 if !call.is_some_and(|call| matches!(call.request, Request::Report { .. })) {
@@ -478,6 +531,7 @@ impl Uplink {
     fn handle_acknowledged(&mut self, receipt: Box<AcknowledgedReceipt>, is_newest: bool) -> bool {
         let is_valid = self.has_valid_acknowledgement(&receipt);
         if is_valid {
+            self.load_acknowledgement(Some(receipt.acknowledgement.clone()));
             (self.events).push_back(Event::Acknowledged { receipt, is_newest });
         }
         is_valid

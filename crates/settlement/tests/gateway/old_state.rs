@@ -1,10 +1,10 @@
 //! Gateways whose disk or applied state is not the fleet's newest.
 
-use crate::fleet::{Fleet, INTERVAL_S, SITE_COUNT, get_gateway_id};
-use crate::{build_price_list, publish_prices, start_fleet};
+use crate::fleet::{Fleet, INTERVAL_S, OPERATOR, SITE_COUNT, get_gateway_id};
+use crate::{assert_rebuild_is_needed_and_suffices, build_price_list, publish_prices, start_fleet};
 use nexbridge_log::{State, Storage};
 use nexbridge_settlement::gateway::{MemoryStore, Pool};
-use nexbridge_types::{NodeId, Service, ServiceEvent};
+use nexbridge_types::{NodeId, Service, ServiceEvent, Signed};
 use std::sync::Arc;
 
 /// Never returns gateway 0, through which the tests publish prices.
@@ -230,4 +230,56 @@ fn gateway_repairs_the_commands_that_a_close_or_a_site_asks_for() {
     fleet.wipe_site(NodeId(2));
     fleet.run_for(INTERVAL_S);
     fleet.assert_settled();
+}
+
+#[test]
+fn backups_that_lack_only_receipts_are_detected_before_they_decide_anything() {
+    let mut fleet = start_fleet(30);
+    for _ in 0..2 {
+        let next_interval = fleet.get_status(0).next_interval;
+        while (0..3).any(|index| fleet.get_status(index).next_interval == next_interval) {
+            fleet.run_tick();
+        }
+        let backups = [0, 1, 2].map(|index| fleet.get_pool(index).get_store().clone());
+        fleet.run_for(2);
+        (0..SITE_COUNT).for_each(|id| fleet.restart_site(NodeId(id)));
+        (0..3)
+            .zip(backups)
+            .for_each(|(index, backup)| fleet.restart_gateway(index, backup));
+        fleet.run_for(6);
+        assert!((0..3).all(|index| fleet.get_status(index).has_lost_data));
+        assert_rebuild_is_needed_and_suffices(&mut fleet);
+    }
+}
+
+#[test]
+fn backups_that_lack_one_late_receipt_are_detected_at_its_successor() {
+    let mut fleet = start_fleet(31);
+    fleet.set_isolated(NodeId(3), true);
+    fleet.run_for(INTERVAL_S);
+    let backups = [0, 1, 2].map(|index| fleet.get_pool(index).get_store().clone());
+    fleet.set_isolated(NodeId(3), false);
+    fleet.run_for(1);
+    fleet.assert_settled();
+    (0..3)
+        .zip(backups)
+        .for_each(|(index, backup)| fleet.restart_gateway(index, backup));
+    fleet.run_for(INTERVAL_S - 1);
+    assert_rebuild_is_needed_and_suffices(&mut fleet);
+}
+
+#[test]
+fn gateway_with_an_old_manifest_publishes_no_prices_of_a_removed_key() {
+    let mut fleet = start_fleet(32);
+    let index = find_follower(&fleet);
+    let (now, old_manifest) = (fleet.now, Arc::new(fleet.manifest.clone()));
+    fleet.revise_manifest(|manifest| manifest.parameters.operator_keys.clear());
+    let pool = fleet.get_pool(index);
+    pool.set_manifest(now, old_manifest).unwrap();
+    let list = build_price_list(5, &[(3, Some(7), None)]);
+    pool.submit_prices(now, Signed::new(list, &OPERATOR))
+        .unwrap();
+    fleet.run_for(3);
+    let sequence = (fleet.get_pool(0)).run_query(|queries| Ok(queries.get_price_sequence()));
+    assert_eq!(sequence.unwrap(), Some(0));
 }

@@ -1,16 +1,33 @@
 //! What a rebuilt log recovers besides the present members' receipts, and what it waits for.
 
-use crate::fleet::{FIRST_INTERVAL, Fleet, INTERVAL_S, SITE_COUNT};
+use crate::fleet::{FIRST_INTERVAL, Fleet, INTERVAL_S, SITE_COUNT, get_gateway_id};
 use crate::{
     assert_rebuild_is_needed_and_suffices, build_price_list, list_headers, publish_prices,
     start_fleet,
 };
 use nexbridge_settlement::gateway::MemoryStore;
-use nexbridge_types::NodeId;
-use nexbridge_types::manifest::FormerMember;
+use nexbridge_settlement::{Acknowledgement, Period};
+use nexbridge_types::manifest::{FormerMember, RevisionKind, RevisionRecord, WeightChange};
+use nexbridge_types::{Energy, FleetTime, NodeId};
 
 fn empty_gateways(fleet: &mut Fleet) {
     (0..3).for_each(|index| fleet.restart_gateway(index, MemoryStore::default()));
+}
+
+fn isolate_sites(fleet: &mut Fleet, is_isolated: impl Fn(u32) -> bool) {
+    (0..SITE_COUNT).for_each(|id| fleet.set_isolated(NodeId(id), is_isolated(id)));
+}
+
+fn find_period_acknowledgement(
+    fleet: &mut Fleet,
+    index: u8,
+    site: NodeId,
+    period: Period,
+) -> Option<Acknowledgement> {
+    let page =
+        (fleet.get_pool(index)).run_query(|queries| queries.list_period_receipts(period, site, 1));
+    let acknowledgement = page.unwrap().unwrap().0.first()?.acknowledgement.value;
+    Some(acknowledgement).filter(|_| acknowledgement.site == site)
 }
 
 fn rebuild_log(fleet: &mut Fleet) {
@@ -201,4 +218,144 @@ fn site_that_first_starts_while_old_periods_return_owes_all_of_them() {
     fleet.run_for(INTERVAL_S);
     let opening = &fleet.sites[&NodeId(3)].saved[&0];
     assert_eq!(opening.acknowledgement.value.next_interval, FIRST_INTERVAL);
+}
+
+#[test]
+fn ended_period_keeps_the_receipt_of_a_site_that_is_absent_and_then_removed() {
+    let mut fleet = start_fleet(38);
+    fleet.run_for(3 * INTERVAL_S);
+    let expected = find_period_acknowledgement(&mut fleet, 0, NodeId(3), 0);
+    assert_eq!(expected.unwrap().sequence, 4);
+    fleet.set_isolated(NodeId(3), true);
+    rebuild_log(&mut fleet);
+    assert_eq!(
+        find_period_acknowledgement(&mut fleet, 0, NodeId(3), 0),
+        expected
+    );
+    remove_site(&mut fleet, NodeId(3));
+    rebuild_log(&mut fleet);
+    assert_eq!(
+        find_period_acknowledgement(&mut fleet, 0, NodeId(3), 0),
+        expected
+    );
+}
+
+#[test]
+fn former_entry_sites_return_the_receipts_of_a_retired_site() {
+    let mut fleet = start_fleet(39);
+    fleet.run_for(4 * INTERVAL_S);
+    remove_site(&mut fleet, NodeId(3));
+    fleet.run_for(INTERVAL_S);
+    let list_acknowledgements = |fleet: &mut Fleet| {
+        [0, 1].map(|period| find_period_acknowledgement(fleet, 0, NodeId(3), period))
+    };
+    let expected = list_acknowledgements(&mut fleet);
+    assert!(expected.iter().all(Option::is_some));
+    // Like the successors of lost gateways, these get other entry sites.
+    fleet.pools.clear();
+    fleet.revise_manifest(|manifest| {
+        manifest
+            .links
+            .retain(|(a, b)| a.is_gateway() || !b.is_gateway());
+        let links = [(1, 0), (5, 1), (7, 2)];
+        (manifest.links).extend(links.map(|(id, index)| (NodeId(id), get_gateway_id(index))));
+    });
+    rebuild_log(&mut fleet);
+    assert_eq!(list_acknowledgements(&mut fleet), expected);
+}
+
+#[test]
+fn rebuild_does_not_wait_for_an_entry_site_that_was_absent_before_the_loss() {
+    let mut fleet = start_fleet(40);
+    publish_prices(&mut fleet, build_price_list(5, &[(5, Some(9), None)]));
+    fleet.set_isolated(NodeId(0), true);
+    fleet.run_for(INTERVAL_S);
+    for _ in 0..2 {
+        (1..SITE_COUNT).for_each(|id| fleet.restart_site(NodeId(id)));
+        rebuild_log(&mut fleet);
+        fleet.run_for(INTERVAL_S);
+        fleet.assert_settled();
+    }
+    assert_eq!(list_headers(&fleet)[5].energy_price.0, 9);
+    fleet.set_isolated(NodeId(0), false);
+    fleet.run_for(INTERVAL_S);
+    fleet.assert_settled();
+}
+
+#[test]
+fn excluded_entry_site_gets_no_header_until_another_knows_of_its_return() {
+    let mut fleet = start_fleet(41);
+    fleet.set_isolated(NodeId(0), true);
+    fleet.run_for(INTERVAL_S);
+    let get_newest_interval =
+        |fleet: &Fleet, id| fleet.sites[&NodeId(id)].uplink.get_newest_interval();
+    isolate_sites(&mut fleet, |id| id != 0);
+    fleet.run_for(INTERVAL_S);
+    assert!(get_newest_interval(&fleet, 0) <= get_newest_interval(&fleet, 1));
+
+    // Site 8 is no neighbor of site 0.
+    isolate_sites(&mut fleet, |id| ![0, 8].contains(&id));
+    fleet.run_for(5);
+    isolate_sites(&mut fleet, |id| id != 0);
+    fleet.run_for(INTERVAL_S);
+    assert!(get_newest_interval(&fleet, 0) > get_newest_interval(&fleet, 8));
+    empty_gateways(&mut fleet);
+    isolate_sites(&mut fleet, |id| id == 0);
+    rebuild_log(&mut fleet);
+    assert_eq!(fleet.get_status(1).awaited_sites, [NodeId(0)]);
+}
+
+#[test]
+fn rebuild_before_the_first_header_keeps_the_prices_and_the_weights() {
+    for seed in 42..45 {
+        let mut fleet = Fleet::new(seed);
+        fleet.run_for(10);
+        publish_prices(&mut fleet, build_price_list(5, &[(0, Some(9), None)]));
+        let time = FleetTime(fleet.now.0 / 1000);
+        fleet.revise_manifest(|manifest| {
+            manifest.members[1].nameplate.capacity = Energy(3_000_000);
+            manifest.members[1].weight_changes.push(WeightChange {
+                revision: 2,
+                previous_weight_kwh: 1_000,
+            });
+            let kind = RevisionKind::Other;
+            (manifest.revisions).push(RevisionRecord {
+                revision: 2,
+                time,
+                kind,
+            });
+        });
+        rebuild_log(&mut fleet);
+        fleet.run_for(INTERVAL_S);
+        let header = list_headers(&fleet)[0];
+        assert_eq!(
+            (header.energy_price.0, header.total_weight_kwh),
+            (9, 12_000)
+        );
+    }
+}
+
+#[test]
+fn restored_header_replaces_the_prices_of_the_only_intact_gateway() {
+    let mut fleet = start_fleet(45);
+    publish_prices(&mut fleet, build_price_list(5, &[(2, Some(5), None)]));
+    fleet.run_for(INTERVAL_S);
+    fleet.set_isolated(get_gateway_id(2), true);
+    fleet.run_for(5);
+    publish_prices(&mut fleet, build_price_list(6, &[(4, Some(9), None)]));
+    fleet.run_for(2 * INTERVAL_S);
+    for id in (0..SITE_COUNT).map(NodeId) {
+        fleet.sites.get_mut(&id).unwrap().log_replicas.clear();
+        fleet.restart_site(id);
+    }
+    (0..2).for_each(|index| fleet.restart_gateway(index, MemoryStore::default()));
+    fleet.set_isolated(get_gateway_id(2), false);
+    fleet.revise_manifest(|manifest| manifest.parameters.log_generation += 1);
+    fleet.run_for(3 * INTERVAL_S);
+    let prices = Vec::from_iter(
+        list_headers(&fleet)[4..]
+            .iter()
+            .map(|header| header.energy_price.0),
+    );
+    assert_eq!(prices, [9; 5]);
 }

@@ -55,6 +55,8 @@ impl Site {
         self.requested_interval = None;
         self.uplink
             .load_replicas(self.log_replicas.values().cloned().collect());
+        let last_saved = self.saved.values().last();
+        (self.uplink).load_acknowledgement(last_saved.map(|saved| saved.acknowledgement.clone()));
         self.report_history(now);
         if let Some(receipt) = self.pending.clone() {
             self.uplink.submit_receipt(now, receipt);

@@ -1,5 +1,6 @@
 //! The state machine of the log. Every gateway derives the same rows from the same commands.
 
+mod exclusions;
 mod matching;
 mod price_publication;
 mod price_schedule;
@@ -7,10 +8,12 @@ mod receipts;
 mod reports;
 mod restoration;
 
+pub(super) use exclusions::{ExclusionList, ExclusionReplica, Exclusions};
+
 use super::command::{Command, Item, Location};
 use super::store::Store;
 use super::tables::{
-    Cursor, FIRST_NEW_INTERVAL, HEADERS, PERIODS, PROGRESS, Progress, TIMELY_RECEIPTS,
+    Cursor, EXCLUSIONS, FIRST_NEW_INTERVAL, HEADERS, PERIODS, PROGRESS, Progress, TIMELY_RECEIPTS,
     TimelyReceipt,
 };
 use crate::{Acknowledgement, Header, Interval};
@@ -33,6 +36,8 @@ pub(super) struct Book {
     timely_receipts: BTreeMap<(Interval, NodeId), TimelyReceipt>,
     /// A copy of `FIRST_NEW_INTERVAL`.
     first_new_interval: Option<Interval>,
+    /// A copy of `EXCLUSIONS`.
+    pub exclusions: Exclusions,
     /// For the caller to take.
     pub decisions: Vec<Decision>,
 }
@@ -46,6 +51,7 @@ impl Book {
                 .map(|receipt| ((receipt.interval, receipt.site), receipt))
                 .collect(),
             first_new_interval: FIRST_NEW_INTERVAL.get(store, [0; 2])?,
+            exclusions: EXCLUSIONS.get(store, [0; 2])?.unwrap_or_default(),
             decisions: Vec::new(),
         })
     }
@@ -86,6 +92,8 @@ impl Book {
             Some(Command::EndRestoration { weight_revision }) => {
                 self.end_restoration(store, weight_revision)?
             }
+            Some(Command::Exclusion(sites)) => self.exclude_sites(store, sites)?,
+            Some(Command::Admission(sequence)) => self.admit_sites(store, sequence)?,
             Some(Command::Items(items)) => {
                 for (item_index, item) in items.iter().enumerate() {
                     let location = Location {
@@ -107,6 +115,7 @@ impl Book {
             Item::RestoredReceipt(receipt, _) => self.lacks_receipt(store, &receipt.value),
             Item::RestoredHeader(header) => self.lacks_header(store, header),
             &Item::Report(site, last_sequence) => self.is_new_report(store, site, last_sequence),
+            Item::RestoredExclusionList(list) => Ok(list.sequence > self.exclusions.list.sequence),
         }
     }
 
@@ -129,6 +138,7 @@ impl Book {
             }
             Item::RestoredHeader(header) => self.restore_header(store, header),
             &Item::Report(site, last_sequence) => self.apply_report(store, site, last_sequence),
+            Item::RestoredExclusionList(list) => self.restore_exclusion_list(store, list),
         }
     }
 

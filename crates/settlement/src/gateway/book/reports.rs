@@ -8,7 +8,7 @@ use crate::gateway::store::Store;
 use crate::gateway::tables::{
     CHAINS, DEFERRED_RECEIPTS, FIRST_NEW_INTERVAL, UNRETURNED_SEQUENCES, read_decided_receipt,
 };
-use crate::{Interval, Sequence};
+use crate::{Acknowledgement, Interval, Sequence};
 use nexbridge_types::NodeId;
 use std::io;
 
@@ -72,6 +72,22 @@ impl Book {
         Ok(())
     }
 
+    /// Whether this generation has issued `acknowledgement`, and the applied state lacks it.
+    pub fn lacks_own_acknowledgement(
+        &self,
+        store: &impl Store,
+        acknowledgement: &Acknowledgement,
+    ) -> io::Result<bool> {
+        let (site, sequence) = (acknowledgement.site, acknowledgement.sequence);
+        let is_own = self.progress.generation == 0
+            || (self
+                .first_new_interval
+                .is_some_and(|first| first < acknowledgement.next_interval)
+                && (UNRETURNED_SEQUENCES.get(store, [site.0, 0])?)
+                    .is_some_and(|unreturned| unreturned < Some(sequence)));
+        Ok(is_own && read_decided_receipt(store, site, sequence)?.is_none())
+    }
+
     /// Whether `site` may hold an acknowledgement for `interval` that the log lacks.
     pub(super) fn may_hold_lost_receipt(
         &self,
@@ -91,7 +107,7 @@ impl Book {
     }
 
     /// Returns the sites for which a receipt waits, or during a restoration those of `entry_sites` that
-    /// have not reported. Only they can be the sole holders of a header or of prices.
+    /// have not reported and are not excluded. Only they can be the sole holders of a header or of prices.
     pub fn list_awaited_sites(
         &self,
         store: &impl Store,
@@ -100,7 +116,7 @@ impl Book {
         let mut sites = Vec::new();
         if self.progress.is_restoring {
             for site in entry_sites {
-                if self.lacks_report(store, site)? {
+                if self.lacks_report(store, site)? && !self.is_exclusion_covered(store, site)? {
                     sites.push(site);
                 }
             }

@@ -99,7 +99,8 @@ impl<S: Store> Pool<S> {
                 self.receipt_replicas.handle_decided(
                     acknowledgement.site,
                     acknowledgement.period,
-                    acknowledgement.sequence,
+                    Some(acknowledgement.period)
+                        < self.book.progress.cursor.map(|cursor| cursor.period),
                 );
             }
         }
@@ -187,52 +188,6 @@ impl<S: Store> Pool<S> {
             self.links
                 .requested_subjects
                 .extend(certifier.incomplete_subjects);
-        }
-        Ok(())
-    }
-
-    pub(super) fn replicate_prices(&mut self) -> io::Result<()> {
-        if self.can_apply_entry() {
-            return Ok(());
-        }
-        let fleet_id = self.manifest.parameters.fleet_id;
-        let replicas = &mut self.price_replicas;
-        let renewed =
-            replicas.renew_replica(&self.book, &self.store, fleet_id, &self.signing_key)?;
-        if let Some(message) = renewed {
-            self.links.send_to_sites(&message);
-        }
-        Ok(())
-    }
-
-    pub(super) fn replicate_receipts(&mut self) -> io::Result<()> {
-        let Some(cursor) = self.book.progress.cursor.filter(|_| self.is_caught_up()) else {
-            return Ok(());
-        };
-        let replicas = &mut self.receipt_replicas;
-        replicas.read_sequences(&self.store, cursor.period)?;
-        let mut certifier = Certifier::new(&self.store, &self.manifest.parameters);
-        for (&peer, inventory) in &mut self.entry_sites.inventories {
-            let outcome = replicas.send_replicas(&mut certifier, &mut self.links, peer, inventory);
-            self.replica.repair_damage(outcome)?;
-            if self.book.progress.generation > 0 {
-                replicas.request_replicas(&mut self.links, peer, inventory);
-            }
-        }
-        Ok(())
-    }
-
-    /// A site that the authority has removed returns nothing.
-    pub(super) fn update_awaited_sites(&mut self) -> io::Result<()> {
-        self.awaited_sites = self
-            .book
-            .list_awaited_sites(&self.store, self.entry_sites.ids.iter().copied())?;
-        if let Some(leader) = &mut self.leader {
-            for &site in &self.awaited_sites {
-                if self.manifest.find_member(site).is_none() {
-                    leader.push_item(Item::Report(site, None));
-                }
-            }
         }
         Ok(())
     }

@@ -7,6 +7,7 @@ use super::Pool;
 use crate::gateway::links::PeerMessage;
 use crate::gateway::store::Store;
 use crate::gateway::tables::{HEADERS, IS_LOG_CONFIRMED, PROGRESS};
+use crate::{Acknowledgement, Certified, GatewayKeys};
 use nexbridge_log::ReadIndex;
 use nexbridge_types::Instant;
 use std::io;
@@ -15,6 +16,8 @@ use std::time::Duration;
 const READ_INDEX_PERIOD: Duration = Duration::from_millis(400);
 /// A gateway whose newest applied read index is older no longer reports that it is current.
 const MAX_READ_INDEX_AGE: Duration = Duration::from_secs(5);
+/// A site shows any further one again.
+const MAX_UNKNOWN_ACKNOWLEDGEMENT_COUNT: usize = 64;
 
 pub(super) fn compute_min_read_time(now: Instant) -> Instant {
     Instant(now.0.saturating_sub(MAX_READ_INDEX_AGE.as_micros() as u64))
@@ -53,7 +56,7 @@ impl<S: Store> Pool<S> {
             self.freshness.next_request_time = time;
             self.step_deadline = time;
         }
-        self.has_applied_log_since(time) && self.unknown_header.is_none()
+        self.has_applied_log_since(time) && !self.has_unknown_decision()
     }
 
     pub(super) fn is_recently_current(&self, now: Instant) -> bool {
@@ -73,11 +76,20 @@ impl<S: Store> Pool<S> {
         progress.is_restoring || progress.generation < self.manifest.parameters.log_generation
     }
 
-    /// A header is certified after its commit, so a later read index covers it.
+    /// Whether a site has shown a header or an acknowledgement that the applied state lacks.
+    pub(super) fn has_unknown_decision(&self) -> bool {
+        self.unknown_header.is_some() || !self.unknown_acknowledgements.is_empty()
+    }
+
+    /// A decision is certified after its commit, so a later read index covers it.
     pub(super) fn has_lost_data(&self) -> bool {
-        !self.is_rebuilding()
-            && (self.unknown_header.as_ref())
-                .is_some_and(|(_, time)| self.freshness.current_time > Some(*time))
+        let header_time = self.unknown_header.iter().map(|(_, time)| *time);
+        let mut times = header_time.chain(
+            self.unknown_acknowledgements
+                .values()
+                .map(|(_, time)| *time),
+        );
+        !self.is_rebuilding() && times.any(|time| self.freshness.current_time > Some(time))
     }
 
     pub(super) fn advance_read_index(&mut self, now: Instant) {
@@ -120,6 +132,34 @@ impl<S: Store> Pool<S> {
         Ok(())
     }
 
+    /// Returns whether `certified` is new evidence that the applied state is not the newest.
+    pub(super) fn note_acknowledgement(
+        &mut self,
+        now: Instant,
+        certified: &Certified<Acknowledgement>,
+    ) -> io::Result<bool> {
+        let (acknowledgement, unknown) = (&certified.value, &mut self.unknown_acknowledgements);
+        let is_unknown = unknown.len() < MAX_UNKNOWN_ACKNOWLEDGEMENT_COUNT
+            && !unknown.contains_key(&acknowledgement.site)
+            && acknowledgement.fleet_id == self.manifest.parameters.fleet_id
+            && (self.book).lacks_own_acknowledgement(&self.store, acknowledgement)?
+            && certified.was_certified_by(&GatewayKeys::list_history(&self.manifest));
+        if is_unknown {
+            unknown.insert(acknowledgement.site, (certified.clone(), now));
+        }
+        Ok(is_unknown)
+    }
+
+    /// Forgets those that are no evidence of a loss any more.
+    pub(super) fn check_unknown_acknowledgements(&mut self) -> io::Result<()> {
+        for (site, entry) in std::mem::take(&mut self.unknown_acknowledgements) {
+            if (self.book).lacks_own_acknowledgement(&self.store, &entry.0.value)? {
+                self.unknown_acknowledgements.insert(site, entry);
+            }
+        }
+        Ok(())
+    }
+
     pub(super) fn confirm_log(&mut self, now: Instant, is_repeat_due: bool) -> io::Result<()> {
         let parameters = &self.manifest.parameters;
         let have_sites_answered = self.entry_sites.have_answered(now, parameters.revision);
@@ -130,7 +170,7 @@ impl<S: Store> Pool<S> {
             || self.freshness.confirmed_generation == Some(parameters.log_generation);
         let is_complete = self.freshness.current_time.is_some()
             && self.get_leader_index(now).is_some()
-            && self.unknown_header.is_none()
+            && !self.has_unknown_decision()
             && self.price_replicas.find_lost_prices(&self.book).is_none();
         let was_confirmed = self.freshness.is_log_confirmed;
         let is_confirmed = !self.has_lost_data() && (was_confirmed || has_evidence && is_complete);
@@ -139,13 +179,15 @@ impl<S: Store> Pool<S> {
             IS_LOG_CONFIRMED.put(&mut self.store, [0; 2], &is_confirmed)?;
         }
         if is_repeat_due || is_confirmed != was_confirmed {
-            if let Some((header, _)) = self
-                .unknown_header
-                .as_ref()
-                .filter(|_| self.has_lost_data())
-            {
-                self.links
-                    .send_to_gateways(&PeerMessage::UnknownHeader(header.clone()));
+            if self.has_lost_data() {
+                let header = (self.unknown_header.clone())
+                    .map(|(header, _)| PeerMessage::UnknownHeader(header));
+                let acknowledgement = (self.unknown_acknowledgements.values().next().cloned()).map(
+                    |(acknowledgement, _)| PeerMessage::UnknownAcknowledgement(acknowledgement),
+                );
+                for message in header.iter().chain(&acknowledgement) {
+                    self.links.send_to_gateways(message);
+                }
             } else if is_confirmed && is_complete {
                 self.links
                     .send_to_gateways(&PeerMessage::ConfirmedGeneration(parameters.log_generation));

@@ -4,7 +4,9 @@ mod apply;
 mod freshness;
 mod propose;
 mod receive;
+mod replicate;
 
+use super::attendance::Attendance;
 use super::book::{Book, Decision};
 use super::certificates::Certifier;
 use super::delivery::Delivery;
@@ -20,9 +22,10 @@ use super::requests::{Context, Requests};
 use super::revisions::Revisions;
 use super::store::{MemoryStore, Store};
 use super::tables::FLEET_ID;
+use crate::transport::LogReplicaKey;
 use crate::transport::message::Message;
 use crate::transport::routes::{UNREACHABLE, compute_standby_distance};
-use crate::{Certified, GatewayKeys, Header, Interval, Period, Schedule};
+use crate::{Acknowledgement, Certified, GatewayKeys, Header, Interval, Period, Schedule};
 use ed25519_dalek::SigningKey;
 use freshness::{Freshness, compute_min_read_time};
 use nexbridge_log::{Membership, Replica, State, is_quorum};
@@ -45,7 +48,7 @@ const MAX_PRICE_LIST_COUNT: usize = 16;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PoolStatus {
     pub log: State,
-    /// A site holds a certified header that the log lacks. It stands still until `fleet rebuild-log`.
+    /// A site holds a certified header or acknowledgement that the log lacks. It stands still until `fleet rebuild-log`.
     pub has_lost_data: bool,
     pub is_restoring: bool,
     /// The sites for which the restoration waits, or after it a neighbor's receipt.
@@ -96,7 +99,12 @@ pub struct Pool<S> {
     newest_header: Option<Certified<Header>>,
     /// The newest header that a site has shown and the applied state lacks, with its arrival time.
     unknown_header: Option<(Certified<Header>, Instant)>,
+    /// Likewise, by site.
+    unknown_acknowledgements: BTreeMap<NodeId, (Certified<Acknowledgement>, Instant)>,
     entry_sites: EntrySites,
+    attendance: Attendance,
+    /// Of the newest exclusion list that this gateway has sent to its neighbors.
+    published_exclusion_sequence: u64,
     awaited_sites: Vec<NodeId>,
     /// Each with its submission time.
     price_lists: VecDeque<(Signed<PriceList>, Instant)>,
@@ -141,7 +149,13 @@ impl<S: Store> Pool<S> {
         let mut entry_sites = EntrySites::default();
         entry_sites.apply_manifest(&manifest, id);
         let mut receipt_replicas = ReceiptReplicas::default();
-        receipt_replicas.apply_manifest(&manifest);
+        receipt_replicas.apply_manifest(&manifest, id);
+        let mut attendance = Attendance::default();
+        attendance.apply_manifest(&manifest);
+        let mut links = Links::default();
+        links
+            .blocked_sites
+            .clone_from(&book.exclusions.blocked_sites);
         Ok(Self {
             own_index,
             signing_key: secret.derive_signing_key(),
@@ -155,7 +169,7 @@ impl<S: Store> Pool<S> {
             unsigned_decisions: VecDeque::new(),
             inbox: Inbox::default(),
             requests: Requests::default(),
-            links: Links::default(),
+            links,
             leader: None,
             forwarding: None,
             header_times: newest_interval
@@ -164,7 +178,10 @@ impl<S: Store> Pool<S> {
                 .collect(),
             newest_header: None,
             unknown_header: None,
+            unknown_acknowledgements: BTreeMap::new(),
             entry_sites,
+            attendance,
+            published_exclusion_sequence: 0,
             awaited_sites: Vec::new(),
             price_lists: VecDeque::new(),
             price_replicas: PriceReplicas::default(),
@@ -233,9 +250,10 @@ impl<S: Store> Pool<S> {
         }
         self.replica
             .set_membership(now, Membership::new(&manifest), &mut self.store)?;
-        self.entry_sites
-            .apply_manifest(&manifest, NodeId::from_gateway_index(self.own_index));
-        self.receipt_replicas.apply_manifest(&manifest);
+        let own_id = NodeId::from_gateway_index(self.own_index);
+        self.entry_sites.apply_manifest(&manifest, own_id);
+        self.receipt_replicas.apply_manifest(&manifest, own_id);
+        self.attendance.apply_manifest(&manifest);
         self.manifest = manifest;
         self.step_deadline = now;
         Ok(())
@@ -266,7 +284,7 @@ impl<S: Store> Pool<S> {
         let mut queries = Queries {
             certifier: Certifier::new(&self.store, &self.manifest.parameters),
             book: &self.book,
-            replicated_price_sequence: self.entry_sites.find_stored_price_sequence(),
+            replicated_price_sequence: self.entry_sites.find_stored_sequence(LogReplicaKey::Prices),
         };
         let result = self.replica.repair_damage(query(&mut queries))?;
         let is_certified = queries.certifier.incomplete_subjects.is_empty();
@@ -284,15 +302,18 @@ impl<S: Store> Pool<S> {
             self.repeat_deadline = now + Duration::from_secs(1);
         }
         self.apply_committed_entries(now)?;
+        self.apply_exclusions();
         self.sign_new_decisions()?;
         self.inbox
             .verify_receipts(now, &self.manifest, self.thread_count);
         self.check_unknown_header()?;
+        self.check_unknown_acknowledgements()?;
         self.advance_read_index(now);
         self.confirm_log(now, is_repeat_due)?;
         if is_repeat_due {
             self.links
                 .send_to_gateways(&PeerMessage::Revision(self.manifest.parameters.revision));
+            self.report_attendance(now);
             self.update_awaited_sites()?;
             self.replicate_receipts()?;
         }

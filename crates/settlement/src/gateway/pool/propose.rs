@@ -70,7 +70,7 @@ impl<S: Store> Pool<S> {
     }
 
     pub(super) fn propose_commands(&mut self, now: Instant) -> io::Result<()> {
-        let is_blocked = (self.unknown_header.is_some() && !self.is_rebuilding())
+        let is_blocked = (self.has_unknown_decision() && !self.is_rebuilding())
             || !self.book.has_weights(&self.manifest);
         let applied_index = self.book.progress.applied.index;
         let Some(leader) = self
@@ -99,6 +99,7 @@ impl<S: Store> Pool<S> {
                     .find_shared_revision(&self.manifest.parameters, self.own_index),
                 is_log_confirmed: self.freshness.is_log_confirmed,
                 awaited_sites: &self.awaited_sites,
+                attendance: &self.attendance,
             };
             let mut command = None;
             if applied_index >= leader.control_index {

@@ -3,12 +3,12 @@
 use super::Pool;
 use crate::gateway::inbox::is_genuine_header;
 use crate::gateway::links::{PEER_TAG, PeerMessage};
-use crate::gateway::requests::{find_reply, restore_receipt};
+use crate::gateway::requests::find_reply;
 use crate::gateway::store::Store;
 use crate::gateway::tables::HEADERS;
+use crate::transport::LogReplicaKey;
 use crate::transport::message::{Message, Reply, Request, TRANSPORT_TAG, decode_tagged};
-use crate::transport::{LogReplica, LogReplicaKey};
-use crate::{Certified, Header, decode};
+use crate::{Acknowledgement, Certified, Header, decode};
 use nexbridge_types::{Instant, NodeId, ServiceEvent};
 use std::io;
 
@@ -59,18 +59,7 @@ impl<S: Store> Pool<S> {
                     .take_if(|(leader_index, _)| *leader_index == index);
             }
             Some(_) => {}
-            None => {
-                self.links.send_to_site(peer, &Message::EvidenceRequest);
-                self.links
-                    .send_to_site(peer, &Message::Distance(self.announced_distance));
-                if let Some(header) = &self.newest_header {
-                    self.links
-                        .send_to_site(peer, &Message::Header(header.clone()));
-                }
-                if let Some(message) = self.price_replicas.build_message() {
-                    self.links.send_to_site(peer, &message);
-                }
-            }
+            None => self.greet_site(peer),
         }
     }
 
@@ -90,8 +79,13 @@ impl<S: Store> Pool<S> {
             Message::Evidence {
                 revision,
                 header,
+                acknowledgement,
                 inventory,
             } => {
+                self.receipt_replicas.restart_comparison(peer);
+                if let Some(acknowledgement) = &acknowledgement {
+                    self.handle_site_acknowledgement(now, acknowledgement)?;
+                }
                 self.entry_sites
                     .handle_evidence(now, peer, revision, inventory);
                 if let Some(header) = header {
@@ -100,12 +94,15 @@ impl<S: Store> Pool<S> {
             }
             Message::Request { id, body, .. } => {
                 if let Some(request) = decode(&body) {
-                    if let Request::Report {
-                        prices: Some(replica),
-                        ..
-                    } = &request
-                    {
-                        self.handle_returned_replica(now, replica)?;
+                    match &request {
+                        Request::Report {
+                            prices: Some(replica),
+                            ..
+                        } => self.handle_returned_replica(now, replica)?,
+                        Request::Restore(saved) => {
+                            self.handle_site_acknowledgement(now, &saved.acknowledgement)?
+                        }
+                        _ => {}
                     }
                     let (requests, mut context) = self.split_requests(now);
                     requests.handle_request(&mut context, peer, id, request)?;
@@ -114,7 +111,8 @@ impl<S: Store> Pool<S> {
             Message::Replica(replica) => self.handle_returned_replica(now, &replica)?,
             Message::ReplicasStored(stored) => {
                 if let Some(inventory) = self.entry_sites.inventories.get_mut(&peer) {
-                    inventory.extend(stored.get_key_value(&LogReplicaKey::Prices));
+                    let keys = [LogReplicaKey::Prices, LogReplicaKey::Exclusions];
+                    inventory.extend(keys.iter().filter_map(|key| stored.get_key_value(key)));
                 }
             }
             Message::Distance(_)
@@ -125,12 +123,14 @@ impl<S: Store> Pool<S> {
         Ok(())
     }
 
-    fn handle_returned_replica(&mut self, now: Instant, replica: &LogReplica) -> io::Result<()> {
-        if replica.key == LogReplicaKey::Prices {
-            self.price_replicas
-                .handle_returned_replica(&self.book, &self.manifest, replica);
-        } else if let Some(receipt) = decode(&replica.body) {
-            restore_receipt(&mut self.split_requests(now).1, receipt)?;
+    fn handle_site_acknowledgement(
+        &mut self,
+        now: Instant,
+        acknowledgement: &Certified<Acknowledgement>,
+    ) -> io::Result<()> {
+        if self.note_acknowledgement(now, acknowledgement)? {
+            let message = PeerMessage::UnknownAcknowledgement(acknowledgement.clone());
+            self.links.send_to_gateways(&message);
         }
         Ok(())
     }
@@ -193,6 +193,12 @@ impl<S: Store> Pool<S> {
             }
             PeerMessage::Revision(revision) => {
                 self.revisions.announced.insert(index, revision);
+            }
+            PeerMessage::Attendance(report) => {
+                (self.attendance).insert_report(now, NodeId::from_gateway_index(index), report)
+            }
+            PeerMessage::UnknownAcknowledgement(acknowledgement) => {
+                self.note_acknowledgement(now, &acknowledgement)?;
             }
             PeerMessage::UnknownHeader(header) => {
                 self.note_header(now, &header)?;

@@ -1,0 +1,79 @@
+//! Which entry sites are absent, and so which the log should exclude. See [`super::book::Exclusions`].
+
+use super::book::Exclusions;
+use super::command::Command;
+use nexbridge_types::{Instant, Manifest, NodeId};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// Longer than a restart or a burst of loss.
+const ABSENCE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A gateway reports every second.
+const MAX_REPORT_AGE: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct AttendanceReport {
+    pub connected_sites: BTreeSet<NodeId>,
+    /// The sequence of the newest exclusion list that one of them has stored.
+    pub stored_sequence: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Attendance {
+    /// The entry sites by gateway.
+    neighbors: BTreeMap<NodeId, BTreeSet<NodeId>>,
+    /// By gateway, this one included, each with its arrival time.
+    reports: BTreeMap<NodeId, (AttendanceReport, Instant)>,
+    /// Since when no gateway has had a link to each of the absent sites.
+    absence_times: BTreeMap<NodeId, Instant>,
+}
+
+impl Attendance {
+    pub fn apply_manifest(&mut self, manifest: &Manifest) {
+        self.neighbors.clear();
+        for &(site, gateway) in &manifest.links {
+            if !site.is_gateway() && gateway.is_gateway() {
+                self.neighbors.entry(gateway).or_default().insert(site);
+            }
+        }
+    }
+
+    pub fn insert_report(&mut self, now: Instant, gateway: NodeId, report: AttendanceReport) {
+        self.reports.insert(gateway, (report, now));
+        (self.reports).retain(|_, (_, time)| now - *time < MAX_REPORT_AGE);
+        let observed = (self.reports.keys()).filter_map(|gateway| self.neighbors.get(gateway));
+        self.absence_times = (observed.flatten())
+            .filter(|site| !self.is_connected(**site))
+            .map(|site| (*site, self.absence_times.get(site).copied().unwrap_or(now)))
+            .collect();
+    }
+
+    fn is_connected(&self, site: NodeId) -> bool {
+        (self.reports.values()).any(|(report, _)| report.connected_sites.contains(&site))
+    }
+
+    /// Returns the command that brings `exclusions` up to date, if they are not.
+    pub fn build_command(&self, now: Instant, exclusions: &Exclusions) -> Option<Command> {
+        let list = &exclusions.list;
+        let is_stored =
+            (self.reports.values()).any(|(report, _)| report.stored_sequence >= list.sequence);
+        if exclusions.blocked_sites != list.sites && is_stored {
+            return Some(Command::Admission(list.sequence));
+        }
+        let entry_sites = BTreeSet::from_iter(self.neighbors.values().flatten().copied());
+        let mut sites = &list.sites & &entry_sites;
+        sites.retain(|site| !self.is_connected(*site));
+        let absent =
+            (self.absence_times.iter()).filter(|(_, time)| now - **time >= ABSENCE_TIMEOUT);
+        let absent = BTreeSet::from_iter(absent.map(|(site, _)| *site));
+        // Only the other entry sites can carry settlement, and admit a site again.
+        let blocked = &(&exclusions.blocked_sites & &entry_sites) | &absent;
+        if 4 * blocked.len() <= entry_sites.len()
+            && (self.neighbors.values()).all(|ids| 2 * (ids & &blocked).len() <= ids.len())
+        {
+            sites.extend(absent);
+        }
+        (sites != list.sites).then_some(Command::Exclusion(sites))
+    }
+}

@@ -1,0 +1,19 @@
+# A rebuild lost the receipts of a site that was absent and then removed
+
+**Found by** a model tester of storage.
+
+**Symptom.** `fleet retire --force` of a site that a rebuild awaited turned its `final` row of a closed period into `missing`. A retired
+member's receipts were also lost if all gateways were replaced.
+
+**Cause.** Entry sites stored only the receipts of sites that were already retiring, and returned them only to a neighboring gateway.
+New gateways have other entry sites.
+
+**Fix.** Two entry sites per gateway store every member's last receipt of each period. A rebuilt log fetches those of the sites that
+have not reported or are retired. A site without a link to a gateway sends its replicas through the mesh. Copies at all entry sites
+would fill their 40,000 files in ten months at 4,000 sites.
+
+**Test.** `ended_period_keeps_the_receipt_of_a_site_that_is_absent_and_then_removed` and
+`former_entry_sites_return_the_receipts_of_a_retired_site`.
+
+**Cost.** At 4,000 sites, 167 files per entry site and period. An entry site stops taking members' receipts at 30,000, which is after
+15 years at that size and 7 months at 100,000 sites. Receipts of the running period remain only in the member's ledger.
