@@ -102,8 +102,8 @@ duplication too. A cluster's first start, five gateways, waivers and generations
 exhaustive search.
 
 Random schedules cover the first two: `tests/faults.rs` passed 20,000 seeds, and the pools with scripted
-sites 1,500 seeds, with gateways restarted, wiped and rolled back and sites wiped. Waivers, generations and
-changes of the voters have directed tests only.
+sites 1,500 seeds, with gateways restarted, wiped and rolled back and sites wiped. Waivers and generations
+have directed tests only. [Changes of the voters](log-9-voter-changes.md) have their own model checks.
 
 On real processes, 60 sites kept P3 and P4 through two wipes, two rollbacks, a pause and a simultaneous
 kill of the gateways, each 3.7 s after an interval's end, when the receipts arrive (one run).

@@ -36,6 +36,8 @@ struct Budget {
     /// A leader changes the voters at a heartbeat.
     heartbeat_count: u8,
     read_count: u8,
+    /// Whether the disk is lost only after some gateway has committed the second revision's voters.
+    is_disk_loss_late: bool,
 }
 
 #[derive(Clone)]
@@ -288,6 +290,7 @@ impl World {
             for disk in [&backups[index], &MemoryStorage::default()]
                 .into_iter()
                 .filter(|_| self.budget.disk_loss_count > 0)
+                .filter(|_| !self.budget.is_disk_loss_late || self.has_final_voters())
             {
                 add(&|world| {
                     world.budget.disk_loss_count -= 1;
@@ -310,6 +313,11 @@ impl World {
             }
         }
         successors
+    }
+
+    fn has_final_voters(&self) -> bool {
+        (self.replicas.iter())
+            .any(|replica| replica.list_voter_sets() == [GatewaySet(self.revisions[1])])
     }
 
     /// Omits the messages.
@@ -354,8 +362,7 @@ fn explore_states(budget: Budget, revisions: Revisions) -> usize {
             continue;
         }
         state_count += 1;
-        has_final_voters |= (world.replicas.iter())
-            .any(|replica| replica.list_voter_sets() == [GatewaySet(revisions[1])]);
+        has_final_voters |= world.has_final_voters();
         for next in successors {
             let keys = Vec::from_iter(next.messages.keys().copied());
             let visited = message_sets.entry(next.compute_fingerprint()).or_default();
@@ -422,6 +429,38 @@ fn change_of_voters_during_an_election_changes_no_committed_entry() {
                 ..Budget::default()
             },
         );
+    }
+}
+
+#[test]
+fn change_of_voters_during_a_proposal_a_restart_or_a_read_changes_no_committed_entry() {
+    for (revisions, [proposal_count, restart_count, read_count]) in [
+        ([0b1, 0b11], [1, 1, 0]),
+        ([0b11, 0b1], [1, 1, 1]),
+        ([0b11, 0b101], [1, 0, 0]),
+        ([0b111, 0b11], [1, 0, 0]),
+        ([0b111, 0b11], [0, 1, 0]),
+        ([0b111, 0b11], [0, 0, 1]),
+    ] {
+        let faults = Budget {
+            proposal_count,
+            restart_count,
+            read_count,
+            ..Budget::default()
+        };
+        explore_voter_change(revisions, faults);
+    }
+}
+
+#[test]
+fn disk_from_before_a_change_of_voters_changes_no_committed_entry() {
+    for revisions in [[0b1, 0b11], [0b11, 0b101], [0b111, 0b11]] {
+        let faults = Budget {
+            disk_loss_count: 1,
+            is_disk_loss_late: true,
+            ..Budget::default()
+        };
+        explore_voter_change(revisions, faults);
     }
 }
 
