@@ -19,6 +19,7 @@ pub use counters::Counters;
 pub use event_log::EventLog;
 pub use fleet_clock::{ClockReading, SavedClock, TimeHint, TimeSource};
 pub use flood::{SetpointError, SetpointStatus};
+pub use link::Stream;
 #[cfg(feature = "frame-filter")]
 pub use node::FrameFilter;
 pub use node::{Direction, KeyMismatchError, LinkStatus, Node, PlaintextTap, Transmit};

@@ -49,6 +49,7 @@ struct OutgoingSegment {
 
 pub struct Stream {
     pub channel: Channel,
+    max_segment_length: usize,
     /// Starts with the oldest unacknowledged segment, whose number is `first_sequence`.
     outgoing: VecDeque<OutgoingSegment>,
     first_sequence: u16,
@@ -64,8 +65,13 @@ pub struct Stream {
 
 impl Stream {
     pub fn new(channel: Channel) -> Self {
+        Self::with_segment_length(channel, MAX_SEGMENT_LENGTH)
+    }
+
+    pub fn with_segment_length(channel: Channel, max_segment_length: usize) -> Self {
         Self {
             channel,
+            max_segment_length,
             outgoing: VecDeque::new(),
             first_sequence: 0,
             backlog_length: 0,
@@ -96,8 +102,8 @@ impl Stream {
         self.backlog_length += bytes.len();
         while !bytes.is_empty() {
             match self.outgoing.back_mut() {
-                Some(last) if !last.is_sealed && last.bytes.len() < MAX_SEGMENT_LENGTH => {
-                    let length = bytes.len().min(MAX_SEGMENT_LENGTH - last.bytes.len());
+                Some(last) if !last.is_sealed && last.bytes.len() < self.max_segment_length => {
+                    let length = bytes.len().min(self.max_segment_length - last.bytes.len());
                     last.bytes.extend_from_slice(&bytes[..length]);
                     bytes = &bytes[length..];
                 }

@@ -110,7 +110,15 @@ impl Leader {
             if !view.book.is_acceptable(view.store, &item)? {
                 continue;
             }
-            // The site submits it again.
+            // The site submits each of these again. After a final receipt, it would lose its links.
+            if let Item::Receipt(receipt, _) = &item
+                && receipt.value.is_final
+                && view
+                    .book
+                    .has_unreturned_receipts(view.store, receipt.value.site)?
+            {
+                continue;
+            }
             if let Item::Receipt(receipt, _) = &item
                 && receipt.value.sequence == 0
                 && view.book.is_first_interval_unknown(

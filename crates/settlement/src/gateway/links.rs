@@ -38,6 +38,8 @@ pub(super) enum PeerMessage {
     /// Of the sender's manifest.
     Revision(u64),
     Attendance(AttendanceReport),
+    /// The sender has closed a tunnel, which may have lost reliable messages.
+    TunnelClosed,
     /// A site has an acknowledgement that the sender lacks.
     UnknownAcknowledgement(Certified<Acknowledgement>),
 }
@@ -67,7 +69,7 @@ impl Links {
         if !self.blocked_sites.contains(&peer)
             || matches!(
                 message,
-                Message::EvidenceRequest | Message::Distance(UNREACHABLE)
+                Message::EvidenceRequest | Message::Beacon(_) | Message::Distance(UNREACHABLE)
             )
         {
             self.outputs.push(message.build_output(peer));

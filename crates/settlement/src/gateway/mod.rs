@@ -9,6 +9,7 @@
 //! | `certificates` | Signatures on headers and acknowledgements |
 //! | `inbox`, `requests`, `replies` | Receipts on their way into the log, and the answers to sites |
 //! | `links` | The neighbors, and the messages between gateways |
+//! | `tunnels` | Those messages on their way through the sites, while direct links are down |
 //! | `entry_sites` | What the neighboring sites know of the fleet's history |
 //! | `attendance` | Which of those sites are absent, and need not be awaited |
 //! | `price_replicas`, `receipt_replicas` | What those sites store for a rebuild |
@@ -37,6 +38,7 @@ mod requests;
 mod revisions;
 mod store;
 mod tables;
+mod tunnels;
 
 pub use nexbridge_log::{Membership, is_quorum};
 pub use pool::{Pool, PoolStatus, build_withdrawal};

@@ -29,6 +29,8 @@ pub(super) struct Call {
     pub request: Request,
     pub deadline: Instant,
     attempt_count: u32,
+    /// The first attempt after which the period is longer.
+    slow_attempt_index: u32,
     seed: u32,
     /// Each transmission that may still be answered.
     transmissions: VecDeque<Transmission>,
@@ -40,6 +42,7 @@ impl Call {
             request,
             deadline: now,
             attempt_count: 0,
+            slow_attempt_index: FAST_ATTEMPT_COUNT,
             seed,
             transmissions: VecDeque::new(),
         }
@@ -54,7 +57,7 @@ impl Call {
         let period = compute_retry_period(site_count);
         self.deadline = now
             + period
-                * if attempt_index < FAST_ATTEMPT_COUNT {
+                * if attempt_index < self.slow_attempt_index {
                     1
                 } else {
                     4
@@ -80,6 +83,14 @@ impl Call {
             request => request.clone(),
         };
         (request, route)
+    }
+
+    /// Ends the slow repetitions, because a gateway is known to make progress.
+    pub fn resume_fast_attempts(&mut self) {
+        if self.attempt_count > self.slow_attempt_index {
+            self.slow_attempt_index = self.attempt_count.saturating_add(FAST_ATTEMPT_COUNT);
+            self.deadline = Instant::default();
+        }
     }
 
     pub fn record_transmission(&mut self, transmission: Transmission) {

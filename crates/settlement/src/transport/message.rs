@@ -1,5 +1,6 @@
 //! The messages between a site and its neighbors, gateways included.
 
+use super::gateway_routes::Beacon;
 use super::log_replicas::{Inventory, LogReplica, LogReplicaKey};
 use crate::{
     AcknowledgedReceipt, Acknowledgement, Certified, Header, Interval, Receipt, ReceiptHash,
@@ -53,6 +54,16 @@ pub(crate) enum Message {
         /// The site's newest.
         acknowledgement: Option<Certified<Acknowledgement>>,
         inventory: Inventory,
+    },
+    /// Every site floods it.
+    Beacon(Signed<Beacon>),
+    /// From one gateway to another, along the route of that one's beacons.
+    Tunnel {
+        source_index: u8,
+        destination_index: u8,
+        remaining_hop_count: u32,
+        #[serde(with = "serde_bytes")]
+        packet: Vec<u8>,
     },
 }
 
@@ -146,9 +157,10 @@ pub(crate) fn encode_tagged(tag: u8, value: &impl Serialize) -> Vec<u8> {
 
 impl Message {
     pub fn build_output(&self, peer: NodeId) -> ServiceOutput {
-        ServiceOutput::SendReliable {
-            peer,
-            payload: encode_tagged(TRANSPORT_TAG, self),
+        let payload = encode_tagged(TRANSPORT_TAG, self);
+        match self {
+            Self::Beacon(_) | Self::Tunnel { .. } => ServiceOutput::Send { peer, payload },
+            _ => ServiceOutput::SendReliable { peer, payload },
         }
     }
 }

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `message` | The wire format |
 //! | `routes` | Each neighbor's distance to a gateway |
+//! | `gateway_routes` | The way to each gateway that lacks direct links to the others |
 //! | `relay` | The way back for the requests that a site has forwarded |
 //! | `call` | When and on which route a site repeats its own request |
 //! | `log_replicas` | What a site stores for its gateways |
@@ -12,6 +13,7 @@
 //! Relays are not trusted: a site acts only on what the gateways have certified.
 
 pub(crate) mod call;
+pub(crate) mod gateway_routes;
 pub(crate) mod log_replicas;
 pub(crate) mod message;
 mod relay;

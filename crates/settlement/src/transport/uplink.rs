@@ -1,10 +1,11 @@
 //! The site's end of the transport.
 
 use super::call::{Call, Transmission};
+use super::gateway_routes::GatewayRoutes;
 use super::log_replicas::{LogReplica, LogReplicaKey, LogReplicas};
 use super::message::{
     MAX_BODY_LENGTH, MAX_HEADER_BATCH_COUNT, Message, Reply, Request, RequestId, Route,
-    TRANSPORT_TAG, decode_tagged,
+    TRANSPORT_TAG, decode_tagged, encode_tagged,
 };
 use super::relay::Relay;
 use super::routes::Routes;
@@ -12,6 +13,7 @@ use crate::{
     AcknowledgedReceipt, Acknowledgement, Certified, FleetId, GatewayKeys, Header, Interval,
     Receipt, Sequence, decode, encode,
 };
+use nexbridge_types::service::MAX_MESSAGE_LENGTH;
 use nexbridge_types::{Instant, NodeId, NodeManifest, ServiceEvent, ServiceOutput, Signed};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
@@ -66,6 +68,7 @@ pub struct Uplink {
     revision: u64,
     log_generation: u32,
     routes: Routes,
+    gateway_routes: GatewayRoutes,
     relay: Relay,
     calls: BTreeMap<CallKind, Call>,
     newest_header: Option<Certified<Header>>,
@@ -97,6 +100,7 @@ impl Uplink {
             revision: parameters.revision,
             log_generation: parameters.log_generation,
             routes: Routes::new(manifest),
+            gateway_routes: GatewayRoutes::default(),
             relay: Relay::default(),
             calls: BTreeMap::new(),
             newest_header: None,
@@ -372,6 +376,34 @@ impl Uplink {
                 self.report_history(now);
             }
             Message::ReplicasStored(_) | Message::Evidence { .. } => {}
+            Message::Beacon(ref beacon) => {
+                let signers = (self.fleet_id, &self.gateway_keys);
+                if (self.gateway_routes).accept_beacon(now, peer, beacon, signers) {
+                    let others = (self.routes.iterate_up_peers()).filter(|other| *other != peer);
+                    (self.outputs).extend(others.map(|other| message.build_output(other)));
+                }
+            }
+            Message::Tunnel {
+                source_index,
+                destination_index,
+                remaining_hop_count,
+                packet,
+            } => {
+                let message = Message::Tunnel {
+                    source_index,
+                    destination_index,
+                    remaining_hop_count: remaining_hop_count.saturating_sub(1),
+                    packet,
+                };
+                // A neighbor may have sent it as a reliable message, which can exceed a datagram.
+                if remaining_hop_count > 0
+                    && encode_tagged(TRANSPORT_TAG, &message).len() <= MAX_MESSAGE_LENGTH
+                    && let Some(next_hop) =
+                        self.gateway_routes.find_next_hop(now, destination_index)
+                {
+                    self.outputs.push_back(message.build_output(next_hop));
+                }
+            }
             Message::Request { body, .. } | Message::Reply { body, .. }
                 if body.len() > MAX_BODY_LENGTH => {}
             Message::Request { id, route, body } => {
@@ -404,6 +436,7 @@ impl Uplink {
         }
         self.newest_header = Some(header.clone());
         self.routes.reset_increase_delay();
+        self.calls.values_mut().for_each(Call::resume_fast_attempts);
         self.events.push_back(Event::Header(header.clone()));
         self.informed_peers = source.into_iter().collect();
         self.flood_newest_header();

@@ -34,6 +34,8 @@ pub struct Fleet {
     pub black_hole: Option<NodeId>,
     /// Their messages to and from other gateways are lost.
     pub unlinked_gateways: BTreeSet<NodeId>,
+    /// The probability that a datagram to or from a site is lost.
+    pub datagram_loss_rate: f64,
     /// Each with its sender and receiver.
     messages: Vec<(NodeId, NodeId, Vec<u8>)>,
     /// Everything that any site has ever seen acknowledged.
@@ -103,6 +105,7 @@ impl Fleet {
             isolated: BTreeSet::new(),
             black_hole: None,
             unlinked_gateways: BTreeSet::new(),
+            datagram_loss_rate: 0.0,
             messages: Vec::new(),
             saved: BTreeMap::new(),
         };
@@ -208,6 +211,25 @@ impl Fleet {
         }
     }
 
+    /// Unlike a real link, a cut one loses its reliable messages, so it returns with a new session.
+    pub fn set_gateway_links_cut(&mut self, is_cut: bool) {
+        let ids = [0, 1, 2].map(get_gateway_id);
+        self.unlinked_gateways = ids.into_iter().filter(|_| is_cut).collect();
+        for id in ids {
+            for peer in ids.into_iter().filter(|peer| *peer != id) {
+                let event = if is_cut {
+                    ServiceEvent::LinkDown { peer }
+                } else {
+                    ServiceEvent::LinkUp {
+                        peer,
+                        is_new_session: true,
+                    }
+                };
+                self.deliver_event(id, &event);
+            }
+        }
+    }
+
     pub fn revise_manifest(&mut self, change: impl FnOnce(&mut Manifest)) {
         self.manifest.parameters.revision += 1;
         change(&mut self.manifest);
@@ -286,6 +308,14 @@ impl Fleet {
             match output {
                 ServiceOutput::Send { peer, .. }
                     if self.isolated.contains(&id) || self.isolated.contains(&peer) => {}
+                ServiceOutput::Send { payload, .. }
+                    if payload.len() > service::MAX_MESSAGE_LENGTH =>
+                {
+                    panic!("a datagram has {} bytes", payload.len())
+                }
+                ServiceOutput::Send { .. }
+                    if self.datagram_loss_rate > 0.0
+                        && self.rng.random_bool(self.datagram_loss_rate) => {}
                 ServiceOutput::Send { peer, payload }
                 | ServiceOutput::SendReliable { peer, payload } => {
                     self.messages.push((id, peer, payload))

@@ -7,6 +7,7 @@ mod rebuild;
 mod revisions;
 mod site;
 mod status;
+mod tunnels;
 
 use fleet::{FIRST_INTERVAL, Fleet, INTERVAL_S, OPERATOR, SITE_COUNT, get_gateway_id};
 use nexbridge_log::State;
@@ -469,4 +470,38 @@ fn prices_change_only_intervals_without_a_header_and_cannot_be_replayed() {
     (0..3).for_each(|index| fleet.restart_gateway(index, MemoryStore::default()));
     assert_rebuild_is_needed_and_suffices(&mut fleet);
     assert_eq!(get_newest_prices(&fleet), expected);
+}
+
+#[test]
+fn site_with_an_old_request_saves_soon_after_the_majority_returns() {
+    for outage_s in (40..48).step_by(2) {
+        let mut fleet = Fleet::new(13);
+        fleet.run_for(2 * INTERVAL_S);
+        while fleet.sites.values().any(|site| site.pending.is_none()) {
+            fleet.run_tick();
+        }
+        let set_majority_isolated = |fleet: &mut Fleet, is_isolated| {
+            (0..2).for_each(|index| fleet.set_isolated(get_gateway_id(index), is_isolated));
+        };
+        set_majority_isolated(&mut fleet, true);
+        fleet.run_for(outage_s);
+        // The gateways forget the requests.
+        for index in 0..3 {
+            let mut store = fleet.get_pool(index).get_store().clone();
+            store.set_current(true);
+            fleet.restart_gateway(index, store);
+        }
+        set_majority_isolated(&mut fleet, false);
+        let header_count = list_headers(&fleet).len();
+        while list_headers(&fleet).len() == header_count {
+            fleet.run_tick();
+        }
+        fleet.run_for(3);
+        for (id, site) in &fleet.sites {
+            assert!(
+                site.get_last().unwrap().sequence >= 2,
+                "site {id} after {outage_s} s"
+            );
+        }
+    }
 }

@@ -359,3 +359,24 @@ fn restored_header_replaces_the_prices_of_the_only_intact_gateway() {
     );
     assert_eq!(prices, [9; 5]);
 }
+
+#[test]
+fn final_receipt_waits_until_its_site_has_returned_the_older_ones() {
+    let (mut fleet, id) = (start_fleet(46), NodeId(3));
+    fleet.run_for(4 * INTERVAL_S);
+    fleet.sites.get_mut(&id).unwrap().withheld_sequence = Some(2);
+    rebuild_log(&mut fleet);
+    fleet.sites.get_mut(&id).unwrap().is_retiring = true;
+    let has_final_receipt = |fleet: &mut Fleet| {
+        let last = fleet
+            .get_pool(0)
+            .run_query(|queries| queries.find_last_receipt(id));
+        last.unwrap().unwrap().unwrap().receipt.value.is_final
+    };
+    fleet.run_for(2 * INTERVAL_S);
+    assert!(!has_final_receipt(&mut fleet));
+    fleet.sites.get_mut(&id).unwrap().withheld_sequence = None;
+    fleet.restart_site(id);
+    fleet.run_for(2 * INTERVAL_S);
+    assert!(has_final_receipt(&mut fleet));
+}

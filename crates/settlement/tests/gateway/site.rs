@@ -16,6 +16,7 @@ pub struct Site {
     pub salt: i64,
     /// The site does not answer when a rebuilt log asks for this receipt.
     pub withheld_sequence: Option<Sequence>,
+    pub is_retiring: bool,
     requested_interval: Option<Interval>,
     pub log_replicas: BTreeMap<LogReplicaKey, LogReplica>,
 }
@@ -44,6 +45,7 @@ impl Site {
             pending: None,
             salt: 0,
             withheld_sequence: None,
+            is_retiring: false,
             requested_interval: None,
             log_replicas: BTreeMap::new(),
         }
@@ -186,7 +188,7 @@ impl Site {
                 salt: [0; 16],
                 ciphertext: vec![0; 300],
             },
-            is_final: false,
+            is_final: self.is_retiring,
             period_opening: None,
         })
     }

@@ -33,6 +33,13 @@ impl Book {
             && UNRETURNED_SEQUENCES.get(store, [site.0, 0])?.is_none())
     }
 
+    pub fn has_unreturned_receipts(&self, store: &impl Store, site: NodeId) -> io::Result<bool> {
+        Ok(UNRETURNED_SEQUENCES
+            .get(store, [site.0, 0])?
+            .flatten()
+            .is_some())
+    }
+
     /// Whether the log expects a receipt after `last_sequence` from `site`, or does not know.
     pub fn is_new_report(
         &self,

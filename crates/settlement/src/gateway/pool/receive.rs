@@ -16,6 +16,28 @@ impl<S: Store> Pool<S> {
     /// Takes the events of a service on the settlement channel.
     pub fn process_event(&mut self, now: Instant, event: &ServiceEvent) -> io::Result<()> {
         match *event {
+            ServiceEvent::LinkUp { peer, .. } => {
+                if let Some(index) = peer.get_gateway_index()
+                    && self.tunnels.handle_link_up(index)
+                {
+                    self.restart_session(now, index);
+                    (self.links).send_to_gateway(index, &PeerMessage::TunnelClosed);
+                }
+            }
+            ServiceEvent::LinkDown { peer }
+                if (peer.get_gateway_index())
+                    .is_some_and(|index| self.tunnels.handle_link_down(index)) =>
+            {
+                return Ok(());
+            }
+            _ => {}
+        }
+        self.dispatch_event(now, event)
+    }
+
+    /// Also takes the events of the tunnels.
+    fn dispatch_event(&mut self, now: Instant, event: &ServiceEvent) -> io::Result<()> {
+        match *event {
             ServiceEvent::LinkUp {
                 peer,
                 is_new_session,
@@ -53,14 +75,17 @@ impl<S: Store> Pool<S> {
     fn handle_link_up(&mut self, now: Instant, peer: NodeId, is_new_session: bool) {
         self.links.set_link_state(peer, true);
         match peer.get_gateway_index() {
-            Some(index) if is_new_session => {
-                self.replica.handle_new_session(now, index);
-                self.forwarding
-                    .take_if(|(leader_index, _)| *leader_index == index);
-            }
+            Some(index) if is_new_session => self.restart_session(now, index),
             Some(_) => {}
             None => self.greet_site(peer),
         }
+    }
+
+    /// Reliable messages to or from the gateway `index` may be lost.
+    fn restart_session(&mut self, now: Instant, index: u8) {
+        self.replica.handle_new_session(now, index);
+        self.forwarding
+            .take_if(|(leader_index, _)| *leader_index == index);
     }
 
     fn handle_site_message(
@@ -113,6 +138,19 @@ impl<S: Store> Pool<S> {
                 if let Some(inventory) = self.entry_sites.inventories.get_mut(&peer) {
                     let keys = [LogReplicaKey::Prices, LogReplicaKey::Exclusions];
                     inventory.extend(keys.iter().filter_map(|key| stored.get_key_value(key)));
+                }
+            }
+            Message::Beacon(beacon) => {
+                self.tunnels
+                    .handle_beacon(now, peer, &beacon, &self.manifest)
+            }
+            Message::Tunnel {
+                source_index,
+                packet,
+                ..
+            } => {
+                for event in self.tunnels.handle_packet(now, source_index, &packet) {
+                    self.dispatch_event(now, &event)?;
                 }
             }
             Message::Distance(_)
@@ -194,6 +232,7 @@ impl<S: Store> Pool<S> {
             PeerMessage::Revision(revision) => {
                 self.revisions.announced.insert(index, revision);
             }
+            PeerMessage::TunnelClosed => self.restart_session(now, index),
             PeerMessage::Attendance(report) => {
                 (self.attendance).insert_report(now, NodeId::from_gateway_index(index), report)
             }
