@@ -82,6 +82,8 @@ impl SustainedPeriod {
 pub struct RoundReport {
     /// `None` until the node has had a time that a gateway signed.
     pub fleet_time: Option<FleetTime>,
+    /// Whether `fleet_time` rests on a few clocks, so that it may still be corrected by any amount.
+    pub is_time_provisional: bool,
     /// Time since the epoch started, which is the age of the totals.
     pub age: Duration,
     /// The age at which results usually arrive on this mesh.

@@ -201,6 +201,7 @@ impl Rounds {
         let initiator = epoch.announcement.statement.initiator;
         let report = RoundReport {
             fleet_time: self.clock.report_time(context.now),
+            is_time_provisional: !self.clock.is_established(),
             age: context.now - epoch.started_at,
             usual_age: epoch.announcement.statement.get_duration() + lease.timing.period,
             initiator: Some(initiator),

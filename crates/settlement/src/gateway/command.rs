@@ -41,6 +41,8 @@ pub(super) enum Command {
     Exclusion(BTreeSet<NodeId>),
     /// An entry site has stored the list with this sequence.
     Admission(u64),
+    /// The fleet has had an established time. From here on, no header is issued under a provisional one.
+    EstablishTime,
 }
 
 /// What reaches the log from a site.

@@ -33,6 +33,8 @@ pub(super) struct Delivery {
     integrated_until: FleetTime,
     integrals: BTreeMap<Interval, Integral>,
     pub reachable_site_count: u32,
+    /// See [`RoundReport::is_time_provisional`].
+    pub is_time_provisional: bool,
 }
 
 impl Delivery {
@@ -47,6 +49,7 @@ impl Delivery {
             integrated_until: schedule.origin,
             integrals: BTreeMap::new(),
             reachable_site_count: 0,
+            is_time_provisional: true,
         }
     }
 
@@ -65,6 +68,12 @@ impl Delivery {
         let Some(time) = report.fleet_time else {
             return;
         };
+        let extrapolated_time = self.get_fleet_time(now).unwrap_or(time);
+        if self.is_time_provisional && extrapolated_time.0.abs_diff(time.0) > SAMPLE_MARGIN_MS {
+            // The earlier samples have wrong times.
+            *self = Self::new(self.schedule);
+        }
+        self.is_time_provisional = report.is_time_provisional;
         let previous_clock = self.clock.replace((now, time));
         if self.commanded_power != report.commanded_power {
             self.commanded_power = report.commanded_power;

@@ -205,7 +205,12 @@ impl Leader {
                 weight_revision,
             }));
         };
-        if current_interval > Some(cursor.interval) {
+        if !view.book.has_established_time && !delivery.is_time_provisional {
+            return Ok(Some(Command::EstablishTime));
+        }
+        if current_interval > Some(cursor.interval)
+            && !view.book.awaits_time(delivery.is_time_provisional)
+        {
             return Ok(Some(Command::Header(build_header(view, cursor, delivery)?)));
         }
         if let Some(command) = view.attendance.build_command(now, &view.book.exclusions) {

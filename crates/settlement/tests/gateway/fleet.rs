@@ -36,6 +36,8 @@ pub struct Fleet {
     pub unlinked_gateways: BTreeSet<NodeId>,
     /// The probability that a datagram to or from a site is lost.
     pub datagram_loss_rate: f64,
+    /// If set, the gateways have a provisional time that is this far ahead.
+    pub provisional_lead_s: Option<u64>,
     /// Each with its sender and receiver.
     messages: Vec<(NodeId, NodeId, Vec<u8>)>,
     /// Everything that any site has ever seen acknowledged.
@@ -106,6 +108,7 @@ impl Fleet {
             black_hole: None,
             unlinked_gateways: BTreeSet::new(),
             datagram_loss_rate: 0.0,
+            provisional_lead_s: None,
             messages: Vec::new(),
             saved: BTreeMap::new(),
         };
@@ -284,7 +287,10 @@ impl Fleet {
         for (id, pool) in &mut self.pools {
             if now.0.is_multiple_of(750_000) && !self.isolated.contains(id) {
                 let report = RoundReport {
-                    fleet_time: Some(FleetTime(now.0 / 1000)),
+                    fleet_time: Some(FleetTime(
+                        now.0 / 1000 + self.provisional_lead_s.unwrap_or(0) * 1000,
+                    )),
+                    is_time_provisional: self.provisional_lead_s.is_some(),
                     metered_power: Power(-2_160_000),
                     site_count: SITE_COUNT,
                     ..RoundReport::default()

@@ -1,7 +1,10 @@
 //! Gateways whose disk or applied state is not the fleet's newest.
 
 use crate::fleet::{Fleet, INTERVAL_S, OPERATOR, SITE_COUNT, get_gateway_id};
-use crate::{assert_rebuild_is_needed_and_suffices, build_price_list, publish_prices, start_fleet};
+use crate::{
+    assert_rebuild_is_needed_and_suffices, build_price_list, list_headers, publish_prices,
+    start_fleet,
+};
 use nexbridge_log::{State, Storage};
 use nexbridge_settlement::gateway::{MemoryStore, Pool};
 use nexbridge_types::{NodeId, Service, ServiceEvent, Signed};
@@ -282,4 +285,33 @@ fn gateway_with_an_old_manifest_publishes_no_prices_of_a_removed_key() {
     fleet.run_for(3);
     let sequence = (fleet.get_pool(0)).run_query(|queries| Ok(queries.get_price_sequence()));
     assert_eq!(sequence.unwrap(), Some(0));
+}
+
+#[test]
+fn rebooted_gateways_end_no_interval_under_a_provisional_time() {
+    let mut fleet = start_fleet(33);
+    let next_interval = fleet.get_status(0).next_interval;
+    fleet.provisional_lead_s = Some(600);
+    for index in 0..3 {
+        let store = fleet.get_pool(index).get_store().clone();
+        fleet.restart_gateway(index, store);
+    }
+    fleet.run_for(INTERVAL_S);
+    let status = fleet.get_status(0);
+    assert_eq!(
+        (status.next_interval, status.awaits_time),
+        (next_interval, true)
+    );
+    fleet.provisional_lead_s = None;
+    fleet.run_for(2 * INTERVAL_S);
+    fleet.assert_settled();
+    assert_eq!(list_headers(&fleet).last().unwrap().share_index, -1_000);
+}
+
+#[test]
+fn fleet_that_has_never_had_most_of_its_sites_saves_under_a_provisional_time() {
+    let mut fleet = Fleet::new(34);
+    fleet.provisional_lead_s = Some(0);
+    fleet.run_for(2 * INTERVAL_S + 18);
+    fleet.assert_settled();
 }

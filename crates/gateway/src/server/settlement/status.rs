@@ -14,6 +14,9 @@ pub(super) fn describe_status(
         Err(message) => (SettlementState::Failed, message.clone()),
     };
     let status = status.as_ref().ok();
+    if status.is_some_and(|status| status.awaits_time) {
+        description += "; intervals end only once most sites have confirmed the fleet time";
+    }
     if let Some(index) = status.and_then(|status| status.damaged_index) {
         description += &format!(
             "; log entry {index} is unreadable here, and no other gateway has supplied it yet"

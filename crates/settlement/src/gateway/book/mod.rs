@@ -13,8 +13,8 @@ pub(super) use exclusions::{ExclusionList, ExclusionReplica, Exclusions};
 use super::command::{Command, Item, Location};
 use super::store::Store;
 use super::tables::{
-    Cursor, EXCLUSIONS, FIRST_NEW_INTERVAL, HEADERS, PERIODS, PROGRESS, Progress, TIMELY_RECEIPTS,
-    TimelyReceipt,
+    Cursor, EXCLUSIONS, FIRST_NEW_INTERVAL, HAS_ESTABLISHED_TIME, HEADERS, PERIODS, PROGRESS,
+    Progress, TIMELY_RECEIPTS, TimelyReceipt,
 };
 use crate::{Acknowledgement, Header, Interval};
 use nexbridge_log::Position;
@@ -38,6 +38,8 @@ pub(super) struct Book {
     first_new_interval: Option<Interval>,
     /// A copy of `EXCLUSIONS`.
     pub exclusions: Exclusions,
+    /// A copy of `HAS_ESTABLISHED_TIME`.
+    pub has_established_time: bool,
     /// For the caller to take.
     pub decisions: Vec<Decision>,
 }
@@ -52,6 +54,7 @@ impl Book {
                 .collect(),
             first_new_interval: FIRST_NEW_INTERVAL.get(store, [0; 2])?,
             exclusions: EXCLUSIONS.get(store, [0; 2])?.unwrap_or_default(),
+            has_established_time: HAS_ESTABLISHED_TIME.get(store, [0; 2])?.unwrap_or(false),
             decisions: Vec::new(),
         })
     }
@@ -62,6 +65,11 @@ impl Book {
         self.progress
             .cursor
             .is_none_or(|cursor| cursor.weight_revision <= manifest.parameters.revision)
+    }
+
+    /// Whether headers must wait. A fleet that has never had most of its sites has only a provisional time.
+    pub fn awaits_time(&self, is_time_provisional: bool) -> bool {
+        self.has_established_time && is_time_provisional
     }
 
     /// Applies the entry after `progress.applied`. `command` is `None` for one of Raft's own entries.
@@ -94,6 +102,10 @@ impl Book {
             }
             Some(Command::Exclusion(sites)) => self.exclude_sites(store, sites)?,
             Some(Command::Admission(sequence)) => self.admit_sites(store, sequence)?,
+            Some(Command::EstablishTime) => {
+                self.has_established_time = true;
+                HAS_ESTABLISHED_TIME.put(store, [0; 2], &true)?
+            }
             Some(Command::Items(items)) => {
                 for (item_index, item) in items.iter().enumerate() {
                     let location = Location {
