@@ -176,9 +176,20 @@ class Recording:
 
     @cached_property
     def commands(self) -> list[tuple[float, int]]:
-        """The times and powers of the setpoints that were sent, without renewals."""
+        """The times and powers of the setpoints that were sent, without renewals.
+
+        A setpoint for which every gateway refused the connection has reached nobody.
+        """
         commands: list[tuple[float, int]] = []
         for event in self.get_events("setpoint"):
+            refusing_urls = {
+                reply["url"]
+                for reply in self.get_events("http_reply")
+                if 0 <= reply["time_s"] - event["time_s"] < 1
+                and "Connection refused" in str(reply["response"])
+            }
+            if len(refusing_urls) == len(GATEWAYS):
+                continue
             if not commands or commands[-1][1] != event["power_w"]:
                 commands.append((event["time_s"], event["power_w"]))
         return commands
