@@ -135,7 +135,12 @@ impl Roster {
                             start.min(time).0 <= outage.since_ms + MAX_OBSERVATION_DELAY_MS
                         }))
             });
-            let earliest_ms = previous.map_or(self.confirmed_at.0, |outage| outage.since_ms);
+            let earliest_ms = match (previous, state) {
+                // The site's own outage may be older than the loss of contact with it.
+                (Some(outage), Some((true, _))) if !outage.is_reachable => 0,
+                (Some(outage), _) => outage.since_ms,
+                (None, _) => self.confirmed_at.0,
+            };
             let since = reported_at
                 .filter(|start| {
                     earliest_ms <= start.0 && start.0 + MAX_OBSERVATION_DELAY_MS < time.0

@@ -84,3 +84,22 @@ fn an_outage_keeps_its_start_and_its_cause() {
     assert_eq!(messages, ["2 sites are back in service: 1, 2"]);
     assert_eq!(roster.outages, []);
 }
+
+#[test]
+fn drain_keeps_its_start_while_the_gateway_is_cut_off() {
+    let mut roster = Roster::default();
+    let report = SiteReport {
+        since_s: 10,
+        ..build_report(NodeId(0), Drained)
+    };
+    for (report, time_ms) in [
+        (Some(report), 20_000),
+        (None, 30_000),
+        (Some(report), 60_000),
+    ] {
+        let sites = BTreeMap::from_iter(report.map(|report| (NodeId(0), report)));
+        roster.apply_list(&build_manifest(3), &sites, FleetTime(time_ms));
+        roster.confirm_list(FleetTime(time_ms));
+    }
+    assert_eq!(roster.outages[0].since_ms, 10_000);
+}
