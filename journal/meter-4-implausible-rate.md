@@ -28,9 +28,14 @@ Still open, because two histories give the same readings: an unobserved 16-bit r
 and a level that jumps by a rollover. So is the energy before a reset in an outage, or of an outage without registers, which nothing records.
 Two tests that are expected to fail show both kinds. Sites of over 50 MW with 16-bit registers were not examined.
 
+Each of those cases is marked on the bill, now also a rollover that only the level shows, and a count that the power readings contradict while the level is too coarse to decide.
+A window that ended after 8 times the tolerance missed a rate that is 15 or 20% off. It now continues while a count fits only thanks to that constant tolerance.
+A test of that change showed that hours of standby consumption, which the estimates omit, counted as a wrong rate and were not billed. The window now allows that power.
+
 ## Tests
 
-`crates/settlement/src/site/meter/property_tests.rs`: `wrong_scale_factor_that_recovers_changes_nothing`, `register_with_a_wrong_rate_is_billed_by_power`, `random_faults_keep_the_bill_near_the_true_energy`.
+`crates/settlement/src/site/meter/property_tests.rs`: `wrong_scale_factor_that_recovers_changes_nothing`, `register_with_a_wrong_rate_is_billed_by_power`, `random_faults_keep_the_bill_near_the_true_energy`,
+`register_with_a_slightly_wrong_rate_is_billed_by_power`, `standby_consumption_is_billed_exactly`, and the three whose names end in `is_marked`.
 
 ## Cost
 

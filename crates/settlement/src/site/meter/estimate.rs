@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 
 const MS_PER_HOUR: f64 = 3_600_000.0;
 /// Readings that are further apart say nothing about the power between them.
-pub(super) const MAX_READING_GAP_MS: u64 = 3_000;
+pub(in crate::site) const MAX_READING_GAP_MS: u64 = 3_000;
 /// Covers the disagreement between a device's energy registers and its power or charge level.
 pub(super) const RELATIVE_ERROR: f64 = 0.1;
 const ROUNDING_WH: f64 = 2.0;
@@ -42,6 +42,12 @@ impl Estimate {
             likely: likely_wh as f64,
             ..Self::new(None, elapsed_ms, max_power_w)
         }
+    }
+
+    /// Raises the upper bound by `power_w` for `elapsed_ms`.
+    pub fn allow_power(mut self, power_w: i64, elapsed_ms: u64) -> Self {
+        self.high += Self::new(Some([power_w; 2]), elapsed_ms, 0).high;
+        self
     }
 
     /// Returns the upper bound of what is left after `count_wh`.

@@ -14,11 +14,12 @@ mod tests;
 mod window;
 
 pub(super) use charge::ChargeMask;
+pub(super) use estimate::MAX_READING_GAP_MS;
 pub(super) use freeze::FreezeFilter;
 
 use crate::{MaskedCharge, MeterState, Registers, Sample};
 use charge::{ChargeChange, compute_earlier_charge};
-use estimate::{Estimate, MAX_READING_GAP_MS};
+use estimate::Estimate;
 use nexbridge_types::{BatteryReading, Energy, FleetTime, MeterId, MeterSource, Nameplate};
 use register::{Register, share_reset_evidence};
 use step::Step;
@@ -150,6 +151,8 @@ pub(super) struct Meter {
     is_reversed: bool,
     /// Whether the reading at `time` was the first of another meter.
     is_replaced: bool,
+    /// Whether it follows a rollover that only the charge level suggests.
+    has_inferred_rollover: bool,
     time: FleetTime,
     /// The power at `time`, if it is known.
     power_w: Option<i64>,
@@ -184,6 +187,7 @@ impl Meter {
             id: state.id,
             is_reversed: state.is_reversed,
             is_replaced: false,
+            has_inferred_rollover: false,
             last_charge: None,
             last_values: Registers::default(),
             time: baseline.time,
@@ -223,7 +227,12 @@ impl Meter {
         for (register, estimate) in self.registers.iter_mut().zip(estimates) {
             register.advance(elapsed_ms, estimate, limits);
         }
-        self.window.advance(elapsed_ms, estimates);
+        // The registers count an inverter's standby consumption, which the estimates omit.
+        let idle_power_w = Some(reading.power.0).filter(|power_w| limits.is_idle_power(*power_w));
+        let window_estimates = [(0, 1), (1, -1)].map(|(index, sign)| {
+            estimates[index].allow_power(sign * idle_power_w.unwrap_or(0), elapsed_ms)
+        });
+        self.window.advance(elapsed_ms, window_estimates);
         let values = read_registers(reading);
         let mut values_wh = [values.discharged_wh, values.charged_wh];
         values_wh.rotate_left(self.is_reversed.into());
@@ -279,8 +288,9 @@ impl Meter {
             .choose_successors()
             .filter(|_| is_same_meter != Some(false));
         self.is_replaced = successors.is_none();
+        self.has_inferred_rollover = successors.is_some_and(|(_, is_inferred)| is_inferred);
         match successors {
-            Some(successors) => self.registers = successors,
+            Some((successors, _)) => self.registers = successors,
             None => (self.registers.iter_mut().zip(values_wh))
                 .for_each(|(register, value_wh)| register.replace_meter(value_wh)),
         }
@@ -339,6 +349,8 @@ impl Meter {
     /// Whether the newest energy is not only a count of the registers.
     pub fn is_estimating(&self) -> bool {
         self.is_replaced
+            || self.has_inferred_rollover
+            || self.window.is_unconfirmed
             || self.id.source == MeterSource::Integrator
             || self.window.is_miscounting.contains(&true)
             || self.registers.iter().any(Register::is_estimating)

@@ -234,6 +234,66 @@ fn register_with_a_wrong_rate_is_billed_by_power() {
 }
 
 #[test]
+fn register_with_a_slightly_wrong_rate_is_billed_by_power() {
+    for gain in [0.8, 0.85, 1.2] {
+        let mut mock = Mock {
+            gains: [gain, 1.0],
+            ..Mock::new()
+        };
+        mock.run_for(4_000, 0.5);
+        mock.assert_error_below(0.03 * mock.true_wh[0]);
+    }
+}
+
+#[test]
+fn wrong_rate_within_one_step_of_the_level_is_marked() {
+    let mut mock = Mock {
+        gains: [0.5, 1.0],
+        level_step_percent: 5.0,
+        ..Mock::new()
+    };
+    mock.run_for(60, 0.5);
+    assert!(mock.has_estimated);
+}
+
+#[test]
+fn standby_consumption_is_billed_exactly() {
+    let mut mock = Mock::new();
+    for _ in 0..20_000 {
+        mock.advance_battery(0.0);
+        mock.counters_wh[1] += 0.004 * SECOND_WH;
+        mock.read_meter(-0.004);
+    }
+    mock.run_for(100, 1.0);
+    mock.run_for(70, 0.0);
+    let total = mock.meter.unwrap().get_meter().get_total();
+    assert_eq!((total.charged_wh, mock.has_estimated), (39_998, false));
+}
+
+#[test]
+fn energy_before_a_reset_in_an_outage_is_marked() {
+    let mut mock = Mock::new();
+    mock.run_for(30, 1.0);
+    mock.restart_site(3, 1.0);
+    mock.counters_wh = [0.0; 2];
+    mock.run_for(30, 1.0);
+    assert!(mock.has_estimated);
+}
+
+#[test]
+fn rollover_that_only_the_level_shows_is_marked() {
+    let mut mock = Mock {
+        modulus_wh: 1 << 16,
+        ..Mock::new()
+    };
+    mock.run_for(300, 1.0);
+    assert!(!mock.has_estimated);
+    mock.restart_site(300, 1.0);
+    mock.assert_error_below(1.0);
+    assert!(mock.has_estimated);
+}
+
+#[test]
 fn register_that_always_reads_zero_is_billed_by_power() {
     let mut mock = Mock {
         scales: [1.0, 0.0],

@@ -31,8 +31,9 @@ pub(super) struct Step {
 }
 
 impl Step {
-    /// Returns `None` if the charge level shows that the values are those of another meter.
-    pub fn choose_successors(&self) -> Option<[Register; 2]> {
+    /// Returns `None` if the charge level shows that the values are those of another meter. The flag says
+    /// whether the energy includes a rollover that the values and the power readings do not prove.
+    pub fn choose_successors(&self) -> Option<([Register; 2], bool)> {
         let best = (self.list_candidates().into_iter())
             .min_by_key(|candidate| self.compute_score(candidate))
             .expect("every value has an explanation");
@@ -51,7 +52,10 @@ impl Step {
         for (register, margin_wh) in successors.iter_mut().zip(margins_wh.into_iter().flatten()) {
             register.limit_backlog(margin_wh);
         }
-        (is_trusted || !is_refuted).then_some(successors)
+        let has_inferred_rollover = best.iter().any(|explanation| {
+            explanation.cause == Some(Discontinuity::Rollover) && !explanation.is_conclusive
+        });
+        (is_trusted || !is_refuted).then_some((successors, has_inferred_rollover))
     }
 
     fn list_candidates(&self) -> Vec<Candidate> {

@@ -9,8 +9,9 @@ use super::estimate::Estimate;
 use super::register::Register;
 use crate::MaskedCharge;
 
-/// A window ends after this many times the tolerance, which shows a rate that is a quarter off.
+/// A window ends after this many times the tolerance, unless a count fits only thanks to that tolerance.
 const TOLERANCE_COUNT: i64 = 8;
+const MAX_SIZE_FACTOR: i64 = 16;
 /// A verdict is final after this many checks, because a single value may be stale.
 const MIN_FAILED_CHECK_COUNT: u32 = 3;
 
@@ -28,6 +29,8 @@ pub(super) struct Window {
     /// The verdicts before this window, and including it.
     was_miscounting: [bool; 2],
     pub is_miscounting: [bool; 2],
+    /// A billed count does not fit the power readings, and the charge level does not confirm it.
+    pub is_unconfirmed: bool,
 }
 
 impl Window {
@@ -46,6 +49,7 @@ impl Window {
             failed_check_count: 0,
             was_miscounting: is_miscounting,
             is_miscounting,
+            is_unconfirmed: false,
         }
     }
 
@@ -126,8 +130,16 @@ impl Window {
             self.failed_check_count.saturating_add(1)
         };
         let mut is_decided = !(1..MIN_FAILED_CHECK_COUNT).contains(&self.failed_check_count);
+        let is_failure_lasting = self.failed_check_count >= MIN_FAILED_CHECK_COUNT;
+        self.is_unconfirmed = false;
         for index in 0..2 {
             if fits_power[index] {
+                // The tolerance is constant, so a longer window shows a rate that is only a little off.
+                is_decided &= 2 * likely_wh[index] < size_wh
+                    || likely_wh[index] >= MAX_SIZE_FACTOR * size_wh
+                    || self.estimates[index]
+                        .get_range_wh()
+                        .contains(&counts_wh[index]);
                 let has_recovered = !self.was_miscounting[index] || 2 * likely_wh[index] >= size_wh;
                 self.is_miscounting[index] &= !has_recovered;
                 continue;
@@ -144,6 +156,7 @@ impl Window {
             self.is_miscounting[index] |= self.was_miscounting[index]
                 || is_impossible
                 || (is_power_right, is_count_right) == (Some(true), Some(false));
+            self.is_unconfirmed |= is_failure_lasting && is_count_right != Some(true);
             is_decided &= self.is_miscounting[index] || is_power_right == Some(false);
         }
         is_decided
