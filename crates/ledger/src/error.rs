@@ -23,7 +23,9 @@ pub enum ErrorKind {
     CorruptBeforeMigration(String),
     #[error("the ledger has schema version {0}, which needs a newer nexbridge")]
     NewerSchema(i32),
-    #[error("the ledger (of site {0}) differs from the manifest in its site, fleet or schedule")]
+    #[error(
+        "the ledger (of site {0}) differs from the manifest in its site, fleet or schedule; move it out of the data directory"
+    )]
     ForeignIdentity(NodeId),
     #[error(
         "the backup (of site {0}) differs from the data directory's ledger in its site, fleet or schedule"

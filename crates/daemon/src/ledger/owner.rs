@@ -76,6 +76,7 @@ pub struct SignArguments {
 
 pub fn write_statement(arguments: &StatementArguments, mut output: impl Write) -> Result<()> {
     let reader = LedgerReader::open(&arguments.data)?;
+    reader.check_receipt_tables()?;
     let (identity, path) = (reader.get_identity(), arguments.data.display());
     let (first, last) = (reader.find_interval_range()?)
         .with_context(|| format!("{path}: the site has not settled any interval yet"))?
@@ -125,6 +126,7 @@ pub fn write_statement(arguments: &StatementArguments, mut output: impl Write) -
 
 pub fn write_export(arguments: &ExportArguments, output: impl Write) -> Result<()> {
     let reader = LedgerReader::open(&arguments.data)?;
+    reader.check_receipt_tables()?;
     let identity = reader.get_identity();
     let selection = arguments
         .selection

@@ -21,7 +21,8 @@ use serde::{Deserialize, Serialize};
 
 pub const LEDGER_FILE_NAME: &str = "ledger.sqlite";
 /// Version 1 has the tables that [`v1`] reads. Later ones add [`SCHEMA`] and never change those.
-/// Version 2 lacks `replicas`.
+/// Version 2 lacks `replicas`. From version 3 on, `application_id` repeats the number, so that a
+/// damaged one is not taken for a later one.
 const SCHEMA_VERSION: i32 = 3;
 /// This table exists, in a file of any version, while the ledger may lack the newest receipts.
 const RESTORED_TABLE: &str = "restored";
@@ -29,7 +30,8 @@ const CHECKSUM_LENGTH: usize = 8;
 
 /// `saved.interval` is the one in which the entry's records are billed. `gaps` lists the saved entries
 /// whose predecessor is absent, so that neither a start nor a commit scans the history. A commit that
-/// reports an error may still have happened, so this can run twice.
+/// reports an error may still have happened, so this can run twice. [`check_schema`] compares the text of each
+/// definition, so not even its white space may change.
 const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS owner (id INTEGER PRIMARY KEY CHECK (id = 0), bytes BLOB NOT NULL) STRICT;
     CREATE TABLE IF NOT EXISTS saved (
@@ -82,13 +84,23 @@ struct Contents {
 impl Contents {
     fn read(connection: &Connection) -> Result<Self, ErrorKind> {
         let version = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
+        let application_id: i32 =
+            connection.pragma_query_value(None, "application_id", |row| row.get(0))?;
         let owner = match version {
-            0 | 1 => None,
+            0 | 1 if !connection.table_exists(None, "owner")? => None,
             2..=SCHEMA_VERSION => {
+                check_schema(connection, version)?;
                 let owner = query_values(connection, "SELECT bytes FROM owner", [])?.pop();
                 Some(owner.ok_or_else(|| ErrorKind::Corrupt("it has no owner".into()))?)
             }
-            _ => return Err(ErrorKind::NewerSchema(version)),
+            _ if version > SCHEMA_VERSION && version == application_id => {
+                return Err(ErrorKind::NewerSchema(version));
+            }
+            _ => {
+                return Err(ErrorKind::Corrupt(format!(
+                    "its schema version {version} is damaged"
+                )));
+            }
         };
         let v1_summary = v1::read_summary(connection).map_err(|error| match error {
             ErrorKind::Corrupt(reason) if owner.is_none() => {
@@ -112,6 +124,27 @@ impl Contents {
         });
         self.owner.map(|owner| owner.identity).or(v1_identity)
     }
+}
+
+/// Fails if a table or index of [`SCHEMA`] has another definition, on which the queries would fail forever.
+/// `version` is at least 2.
+fn check_schema(connection: &Connection, version: i32) -> Result<(), ErrorKind> {
+    let list_definitions = |connection: &Connection| -> rusqlite::Result<Vec<(Vec<u8>, Vec<u8>)>> {
+        let query =
+            "SELECT CAST(name AS BLOB), CAST(sql AS BLOB) FROM sqlite_schema WHERE sql NOT NULL";
+        let mut statement = connection.prepare(query)?;
+        statement.query_map([], |row| row.try_into())?.collect()
+    };
+    let reference = Connection::open_in_memory()?;
+    reference.execute_batch(SCHEMA)?;
+    let definitions = list_definitions(connection)?;
+    let mut expected = list_definitions(&reference)?
+        .into_iter()
+        .filter(|(name, _)| version > 2 || name != b"replicas");
+    if expected.all(|definition| definitions.contains(&definition)) {
+        return Ok(());
+    }
+    Err(ErrorKind::Corrupt("its schema is damaged".into()))
 }
 
 /// Appends a checksum, because SQLite does not notice a flipped bit in a value.

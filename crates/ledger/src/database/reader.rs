@@ -4,7 +4,7 @@ use super::{Contents, Identity, LEDGER_FILE_NAME, Tail, decode_value, query_valu
 use crate::error::{ErrorKind, LedgerError};
 use crate::receipts::{OpenedEntry, get_billed_interval};
 use crate::v1;
-use nexbridge_settlement::{Entry, Interval, MAX_RECEIPT_INTERVAL_COUNT};
+use nexbridge_settlement::{Entry, Interval, MAX_RECEIPT_INTERVAL_COUNT, StatementKey};
 use nexbridge_types::keys::SignerKey;
 use rusqlite::{Connection, ErrorCode, OpenFlags};
 use std::ops::RangeInclusive;
@@ -46,6 +46,11 @@ fn copy_ledger(path: &Path) -> io::Result<TempDir> {
         }
     }
     Ok(directory)
+}
+
+/// Whether the entry was fetched by a site that had lost every secret which opens it.
+fn lacks_key(entry: &Entry) -> bool {
+    entry.statement_key == StatementKey::default()
 }
 
 impl LedgerReader {
@@ -132,7 +137,7 @@ impl LedgerReader {
     }
 
     /// Whether receipts of `intervals` that the gateways hold may be absent, because the site has not
-    /// finished fetching its history, or has not reached them since a restore.
+    /// finished fetching its history, has not reached them since a restore, or lacks their keys.
     pub fn has_gap(&self, intervals: &RangeInclusive<Interval>) -> Result<bool, LedgerError> {
         if self.contents.is_restored && self.find_saved_interval()? < Some(*intervals.end()) {
             return Ok(true);
@@ -142,14 +147,16 @@ impl LedgerReader {
             AND ?2 > ifnull((SELECT older.interval FROM saved AS older
                 WHERE older.sequence < gaps.sequence ORDER BY older.sequence DESC LIMIT 1), -1)";
         let parameters = [intervals.start(), intervals.end()];
-        self.query(|connection| Ok(connection.prepare(query)?.exists(parameters)?))
+        Ok(
+            self.query(|connection| Ok(connection.prepare(query)?.exists(parameters)?))?
+                || self.read_sealed_entries(intervals)?.iter().any(lacks_key),
+        )
     }
 
-    /// Returns the saved entries that cover any of `intervals` in order, then the pending one if it does.
-    pub fn read_entries(
+    fn read_sealed_entries(
         &self,
         intervals: &RangeInclusive<Interval>,
-    ) -> Result<Vec<OpenedEntry>, LedgerError> {
+    ) -> Result<Vec<Entry>, LedgerError> {
         let query = "SELECT bytes FROM saved WHERE interval BETWEEN ? AND ? ORDER BY sequence";
         let last_interval = intervals.end().saturating_add(MAX_RECEIPT_INTERVAL_COUNT);
         let parameters = [*intervals.start(), last_interval];
@@ -160,6 +167,17 @@ impl LedgerReader {
             get_billed_interval(entry).is_some_and(|interval| intervals.contains(&interval))
                 || (entry.receipt.value.intervals.clone()).any(|other| intervals.contains(&other))
         });
+        Ok(entries)
+    }
+
+    /// Returns the saved entries that cover any of `intervals` in order, then the pending one if it does.
+    /// One whose key is lost counts as a gap.
+    pub fn read_entries(
+        &self,
+        intervals: &RangeInclusive<Interval>,
+    ) -> Result<Vec<OpenedEntry>, LedgerError> {
+        let mut entries = self.read_sealed_entries(intervals)?;
+        entries.retain(|entry| !lacks_key(entry));
         let open_entry = |entry: Entry| {
             let sequence = entry.get_sequence();
             OpenedEntry::new(entry).ok_or_else(|| {
@@ -183,9 +201,27 @@ impl LedgerReader {
 
     /// Checks the structure of every page. Values are checked when they are read.
     pub fn check_integrity(&self) -> Result<(), LedgerError> {
+        self.run_integrity_check("1")
+    }
+
+    /// The same for the tables of receipts and their index, whose damage would hide or repeat rows.
+    pub fn check_receipt_tables(&self) -> Result<(), LedgerError> {
+        let has_receipts = self.contents.owner.is_some();
+        let has_v1_records = self.contents.v1_summary.is_some();
+        let tables = [
+            ("saved", has_receipts),
+            ("gaps", has_receipts),
+            ("entries", has_v1_records),
+        ];
+        (tables.into_iter().filter(|(_, exists)| *exists))
+            .try_for_each(|(table, _)| self.run_integrity_check(table))
+    }
+
+    /// `argument` is a table, or the number of errors to report of all tables.
+    fn run_integrity_check(&self, argument: &str) -> Result<(), LedgerError> {
         let check_pages = || {
-            let query = "PRAGMA integrity_check(1)";
-            let verdict: String = self.connection.query_row(query, [], |row| row.get(0))?;
+            let query = format!("PRAGMA integrity_check({argument})");
+            let verdict: String = self.connection.query_row(&query, [], |row| row.get(0))?;
             if verdict != "ok" {
                 return Err(ErrorKind::Corrupt(verdict.replace('\n', " ")));
             }

@@ -31,7 +31,10 @@ pub fn repair_ledger(directory: &Path, owner: Owner) -> Result<PathBuf, ErrorKin
     source.copy_rows(LedgerWriter::new(&copy_directory, owner), owner)?;
     let mut copy = Connection::open(copy_directory.join(LEDGER_FILE_NAME))?;
     mark_restored(&copy)?;
-    ignore_corruption(source.copy_v1_tables(&mut copy))?;
+    if ignore_corruption(source.copy_v1_tables(&mut copy, &["summary", "entries"]))?.is_some() {
+        // These are the neighbors' copies, on which no record depends.
+        ignore_corruption(source.copy_v1_tables(&mut copy, &["backups"]))?;
+    }
     // Unlike closing, this reports a failure to move the write-ahead log into the file.
     copy.pragma_update(None, "journal_mode", "DELETE")?;
     drop((source, copy));
@@ -156,14 +159,14 @@ impl Source {
         writer.execute_request(&request).map(drop)
     }
 
-    /// Copies the tables of release 0.1.0 completely or not at all, because nothing would show that
+    /// Copies `tables` of release 0.1.0 completely or not at all, because nothing would show that
     /// rows are missing from a month. The corrupt ledger keeps them in either case.
-    fn copy_v1_tables(&self, copy: &mut Connection) -> Result<(), ErrorKind> {
+    fn copy_v1_tables(&self, copy: &mut Connection, tables: &[&str]) -> Result<(), ErrorKind> {
         if v1::read_summary(&self.connection)?.is_none() {
             return Ok(());
         }
         let transaction = copy.transaction()?;
-        for table in ["summary", "entries", "backups"] {
+        for table in tables {
             let query = "SELECT sql FROM sqlite_schema WHERE name = ?";
             let schema: String = (self.connection).query_row(query, [table], |row| row.get(0))?;
             transaction.execute_batch(&schema)?;

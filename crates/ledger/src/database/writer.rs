@@ -11,7 +11,7 @@ use nexbridge_settlement::store::{Gap, MAX_GAP_COUNT, StoreRequest, StoreRespons
 use nexbridge_settlement::{Entry, Price, encode};
 use rusqlite::{Connection, params};
 use std::fs::File;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 /// `synchronous = FULL` makes each commit survive a power loss.
@@ -20,6 +20,10 @@ const SETTINGS: &str = "
     PRAGMA synchronous = FULL;
     PRAGMA cache_size = 8;
     PRAGMA wal_autocheckpoint = 256;";
+
+/// Of SQLite's file header.
+const WRITE_VERSION_OFFSET: u64 = 18;
+const MAX_WRITE_VERSION: u8 = 2;
 
 pub struct LedgerWriter {
     directory: PathBuf,
@@ -54,6 +58,7 @@ impl LedgerWriter {
         if !path.try_exists()? {
             return Ok((writer, state));
         }
+        check_write_version(&path)?;
         let connection = Connection::open(path)?;
         let contents = Contents::read(&connection)?;
         if let Some(foreign) = (contents.get_identity()).filter(|found| *found != owner.identity) {
@@ -92,6 +97,7 @@ impl LedgerWriter {
             File::open(self.directory.join(".."))?.sync_all()?;
             transaction.execute_batch(SCHEMA)?;
             transaction.pragma_update(None, "user_version", SCHEMA_VERSION)?;
+            transaction.pragma_update(None, "application_id", SCHEMA_VERSION)?;
         }
         if self.stored_owner != Some(self.owner) {
             let bytes = encode_value(&self.owner);
@@ -134,6 +140,17 @@ impl LedgerWriter {
             entry,
         })
     }
+}
+
+/// SQLite takes a file with an unknown write version for a read-only one. No connection to `path` may be
+/// open, because closing the file releases the locks of this process.
+fn check_write_version(path: &Path) -> Result<(), ErrorKind> {
+    let mut version = [0];
+    File::open(path)?.read_at(&mut version, WRITE_VERSION_OFFSET)?;
+    if version[0] > MAX_WRITE_VERSION {
+        return Err(ErrorKind::Corrupt("its header is damaged".into()));
+    }
+    Ok(())
 }
 
 /// Only the file's owner can read it, because a ledger's energy per interval reveals the battery's

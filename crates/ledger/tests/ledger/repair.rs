@@ -1,8 +1,9 @@
 //! Damage to a ledger is found, and costs no intact row.
 
-use crate::books::{Books, Clearing};
+use crate::books::{Books, Clearing, build_example};
 use crate::store::build_reading;
 use nexbridge_ledger::{ErrorKind, LEDGER_FILE_NAME, LedgerReader, LedgerWriter, repair_ledger};
+use nexbridge_settlement::store::StoreRequest;
 use nexbridge_settlement::{Price, Sequence, encode};
 use std::fs;
 
@@ -71,4 +72,70 @@ fn zeroed_page_or_truncation_costs_only_the_rows_of_that_page() {
     );
     let lost = list_lost_sequences(|bytes, _| bytes.truncate(bytes.len() - PAGE_LENGTH));
     assert!(lost.contains(&40) && lost.len() <= 5, "{lost:?}");
+}
+
+pub fn find_root_offset(path: &std::path::Path, name: &str) -> usize {
+    let query = "SELECT rootpage FROM sqlite_schema WHERE name = ?";
+    let connection = rusqlite::Connection::open(path).unwrap();
+    let page_number: u32 = connection
+        .query_row(query, [name], |row| row.get(0))
+        .unwrap();
+    (page_number as usize - 1) * PAGE_LENGTH
+}
+
+#[test]
+fn flipped_bit_in_the_header_or_the_schema_never_suspends_the_ledger() {
+    let books = build_example(|_, _| {});
+    drop(books.write_ledger(0, Vec::new()));
+    let bytes = fs::read(books.get_data_path(0).join(LEDGER_FILE_NAME)).unwrap();
+    let owner = books.get_owner(0);
+    let request = StoreRequest {
+        readings: vec![build_reading(2, 7)],
+        entries: books.entries[0].clone(),
+        ..StoreRequest::default()
+    };
+    let schema_offsets = (PAGE_LENGTH - 1_200..PAGE_LENGTH).step_by(7);
+    let mut failures = Vec::new();
+    for offset in (16..108).chain(schema_offsets) {
+        let directory = tempfile::tempdir().unwrap();
+        let mut damaged = bytes.clone();
+        damaged[offset] ^= 4;
+        fs::write(directory.path().join(LEDGER_FILE_NAME), damaged).unwrap();
+        let write_request = || {
+            LedgerWriter::open(directory.path(), owner, Price(0))?
+                .0
+                .execute_request(&request)
+        };
+        let result = match write_request() {
+            Err(ErrorKind::Corrupt(_)) => {
+                repair_ledger(directory.path(), owner).and_then(|_| write_request())
+            }
+            result => result,
+        };
+        failures.extend(
+            result
+                .err()
+                .map(|error| format!("offset {offset}: {error}")),
+        );
+    }
+    assert_eq!(failures, [""; 0]);
+}
+
+#[test]
+fn flipped_bit_in_the_index_is_found_before_a_statement() {
+    let books = build_example(|_, _| {});
+    drop(books.write_ledger(0, Vec::new()));
+    let path = books.get_data_path(0).join(LEDGER_FILE_NAME);
+    let check_tables = || LedgerReader::open(&path)?.check_receipt_tables();
+    check_tables().unwrap();
+    let offset = find_root_offset(&path, "saved_by_interval");
+    let mut bytes = fs::read(&path).unwrap();
+    // The third cell has the lowest offset, and ends with its sequence number.
+    let cell_offset = u16::from_be_bytes([bytes[offset + 12], bytes[offset + 13]]);
+    bytes[offset + usize::from(cell_offset) + 4] ^= 2;
+    fs::write(&path, bytes).unwrap();
+    assert!(matches!(
+        check_tables().unwrap_err().kind,
+        ErrorKind::Corrupt(_)
+    ));
 }

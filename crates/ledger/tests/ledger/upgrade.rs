@@ -531,3 +531,27 @@ fn site_that_never_ran_release_0_1_0_needs_no_old_records() {
         Status::Missing,
     );
 }
+
+#[test]
+fn damaged_copies_of_the_neighbors_cost_no_old_record() {
+    let upgrade = Upgrade::new(|_, _| {});
+    let directory = upgrade.root.path().join("fleet/data/0");
+    let path = directory.join(LEDGER_FILE_NAME);
+    let count_records = || {
+        let view = LedgerReader::open(&path)
+            .unwrap()
+            .read_v1_view(&(0..=u32::MAX))
+            .unwrap();
+        view.map_or(0, |view| view.build_record_rows().len())
+    };
+    let (expected_count, offset) = (
+        count_records(),
+        crate::repair::find_root_offset(&path, "backups"),
+    );
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[offset..][..100].fill(0);
+    fs::write(&path, bytes).unwrap();
+    nexbridge_ledger::repair_ledger(&directory, upgrade.books.get_owner(0)).unwrap();
+    assert!(expected_count > 0);
+    assert_eq!(count_records(), expected_count);
+}
