@@ -22,3 +22,6 @@ The site verifies the certificate as before. If the newest receipt is undecided,
 ## Cost
 
 One message per other gateway and unanswered request, while the log is not current.
+
+Still open: if only one site is emptied, the others count their distances up with delays of up to 8 s, and its requests circle among them. It got its receipts after 33 s.
+`single_emptied_site_reaches_a_gateway_without_a_log` is expected to fail.

@@ -31,3 +31,5 @@ The older test that expected the loss now also erases a neighbor's share.
 All neighbors together can read a site's past receipts, and later ones until its next rekey. So can an authority that rekeys the site to a key of its own, which evicts the owner.
 That is inherent: an owner who has lost everything can prove only what the authority signs. Such a site files nothing until every neighbor has answered.
 A site with one neighboring site has no shares.
+
+[A later fix](key-shares-open-receipts.md) removed that exposure, and replaced the first of those tests.

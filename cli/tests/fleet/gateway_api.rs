@@ -120,7 +120,7 @@ fn setpoint_is_refused_when_altered_or_replayed_after_a_restart() {
         .filter(|(path, item)| item["get"].is_object() && *path != "/v1/events")
     {
         let query = match path.as_str() {
-            "/v1/settlement/last-receipt" => "?site=0",
+            "/v1/settlement/last-receipt" | "/v1/settlement/opening-receipt" => "?site=0",
             "/v1/settlement/receipts" => "?period=0&first_site=0",
             _ => "",
         };

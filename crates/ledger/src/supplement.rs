@@ -6,8 +6,8 @@ use crate::migration::MigrationState;
 use crate::receipts::OpenedEntry;
 use crate::v1::{LinkEnd, MonthlyStatement};
 use nexbridge_settlement::{
-    Acknowledgement, Certified, Header, Interval, LinkRecord, Opening, Period, Registers,
-    merge_weight_ranges,
+    Acknowledgement, Certified, ChainStart, Header, Interval, LinkRecord, Opening, Period,
+    Registers, merge_weight_ranges,
 };
 use nexbridge_types::{FleetTime, Signed};
 use serde::{Deserialize, Serialize};
@@ -61,6 +61,7 @@ pub struct Supplement {
     pub link_records: Vec<Signed<LinkRecord>>,
     /// The lowest and the highest weight in the saved receipts of each period.
     pub weights_kwh: BTreeMap<Period, [u32; 2]>,
+    pub chain_start: Option<ChainStart>,
 }
 
 /// How finely a statement divides the energy that the site has not filed.
@@ -116,6 +117,9 @@ impl Supplement {
             end,
             link_records: list_newest_link_records(entries),
             weights_kwh: list_weight_ranges(entries),
+            chain_start: entries
+                .last()
+                .and_then(|opened| opened.statement.chain_start),
         })
     }
 }

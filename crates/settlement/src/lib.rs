@@ -32,8 +32,10 @@ pub use reading::{MaskedCharge, MeterState, Reading, RegisterOutage, Registers, 
 pub use receipt::{LinkCommitment, LinkRecord, MAX_RECEIPT_INTERVAL_COUNT, Receipt, ReceiptHash};
 pub use schedule::Schedule;
 pub use site::SiteSettlement;
-use statement::StatementRoot;
-pub use statement::{RecordSecret, SealedStatement, Statement, StatementKey, merge_weight_ranges};
+pub use statement::{
+    ChainStart, RecordSecret, SealedStatement, Statement, StatementKey, StatementRoot,
+    merge_weight_ranges,
+};
 
 /// The index of a settlement interval, from 0.
 pub type Interval = u32;

@@ -1,6 +1,6 @@
 //! A member's net amount for a period, which only the treasurer can read.
 
-use crate::{FleetId, Interval, Opening, Period, decode, encode};
+use crate::{ChainStart, FleetId, Interval, Opening, Period, decode, encode};
 use crypto_box::aead::Aead;
 use crypto_box::{ChaChaBox, PublicKey};
 use ed25519_dalek::VerifyingKey;
@@ -18,8 +18,9 @@ pub struct PeriodOpening {
     pub next_interval: Interval,
     /// Opens the sum of `Receipt::sum_commitments` over the site's receipts of `period`.
     pub opening: Opening,
-    /// As in the last of those statements. Release 0.2.0 encoded no byte for it.
+    /// Both as in the last of those statements. Release 0.2.0 encoded no bytes for them.
     pub weights_kwh: Option<[u32; 2]>,
+    pub chain_start: Option<ChainStart>,
 }
 
 impl Signable for PeriodOpening {
@@ -59,7 +60,7 @@ impl SealedPeriodOpening {
         let secret = treasurer_secret.derive_signing_key().to_scalar_bytes();
         let cipher = ChaChaBox::new(&self.ephemeral_key.into(), &secret.into());
         let bytes = (cipher.decrypt(&Default::default(), &*self.ciphertext)).ok()?;
-        decode(&bytes).or_else(|| decode(&[bytes, encode(&None::<[u32; 2]>)].concat()))
+        decode(&bytes).or_else(|| decode(&[bytes, encode(&[None::<()>; 2])].concat()))
     }
 }
 
@@ -77,6 +78,10 @@ mod tests {
             next_interval: Interval::MAX,
             opening: Opening::new(Default::default(), &[4; 16]),
             weights_kwh: Some([u32::MAX; 2]),
+            chain_start: Some(ChainStart {
+                sample_interval: Interval::MAX,
+                filing_interval: Interval::MAX,
+            }),
         };
         let treasurer_key = treasurer.derive_public_keys().signing;
         let sealed = opening.seal(&treasurer_key, [5; 32]).unwrap();

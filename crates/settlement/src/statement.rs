@@ -3,7 +3,9 @@
 //! Each statement has a key of its own and contains its predecessor's. So the newest one opens the
 //! whole history, also across changes of the site's secret, and no key opens a later statement.
 
-use crate::{Amount, BlindingSeed, Opening, Registers, Sample, decode, encode, version_2};
+use crate::{
+    Amount, BlindingSeed, Interval, Opening, Registers, Sample, decode, encode, version_2,
+};
 use chacha20poly1305::aead::Aead;
 use chacha20poly1305::{ChaCha20Poly1305, KeyInit, Nonce};
 use nexbridge_types::{NodeId, SecretKey};
@@ -58,8 +60,19 @@ pub struct Statement {
     pub period_total: Option<Opening>,
     /// The lowest and the highest `weight_kwh` of the same receipts, without the opening receipt.
     pub period_weights_kwh: Option<[u32; 2]>,
+    /// `None` in the opening receipt, and after one of release 0.2.0.
+    pub chain_start: Option<ChainStart>,
     /// The key of the preceding statement.
     pub previous_key: StatementKey,
+}
+
+/// When a site's sequence of receipts began. A rebuilt log accepts a new one if every copy of the old one is lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChainStart {
+    /// That of the opening receipt's sample. No earlier interval has energy.
+    pub sample_interval: Interval,
+    /// The one in which the site built the receipt after the opening receipt.
+    pub filing_interval: Interval,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,11 +85,17 @@ impl fmt::Debug for StatementKey {
 }
 
 /// Yields the keys of all statements that one secret of a site has sealed.
-pub(crate) struct StatementRoot(pub [u8; 32]);
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct StatementRoot([u8; 32]);
 
 impl StatementRoot {
     pub fn from_secret(secret: &SecretKey) -> Self {
         Self(secret.derive_secret("nexbridge v2 statement key"))
+    }
+
+    /// Returns the key of the site's checkpoints and replicated readings, which opens no statement.
+    pub(crate) fn derive_replica_key(&self) -> [u8; 32] {
+        blake3::derive_key("nexbridge v3 replica key", &self.0)
     }
 
     pub fn derive_key(&self, statement: &SealedStatement) -> StatementKey {

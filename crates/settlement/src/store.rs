@@ -48,6 +48,8 @@ pub enum ReplicaSlot {
     Reading(Interval),
     StatementKeys,
     KeyShares,
+    /// By the parity of the sequence number, because the saved or the pending receipt may be the newest.
+    Checkpoint(bool),
 }
 
 /// The neighbor that owns a replica, and its slot.

@@ -61,6 +61,7 @@ pub(crate) fn decode_statement(bytes: &[u8]) -> Option<crate::Statement> {
         period_weights_kwh: (!old.metered.is_empty()).then_some([old.weight_kwh; 2]),
         metered: old.metered,
         estimated_intervals: 0,
+        chain_start: None,
         last_sample: old.last_sample.into(),
         position: old.position,
         links: old.links,

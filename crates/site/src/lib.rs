@@ -4,6 +4,7 @@ pub mod backup;
 pub mod battery_report;
 pub mod capture;
 pub mod control;
+mod history_keys;
 mod owner_service;
 mod privacy_seeds;
 mod process;

@@ -9,7 +9,7 @@ use nexbridge_types::SecretKey;
 use serde::{Deserialize, Serialize};
 use std::path::Path;
 
-const FILE_NAME: &str = "privacy.json";
+pub(crate) const FILE_NAME: &str = "privacy.json";
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct PrivacySeeds {

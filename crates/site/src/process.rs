@@ -2,6 +2,7 @@
 
 use crate::battery_report::BatteryReport;
 use crate::control::{ControlServer, get_device};
+use crate::history_keys::merge_history_keys;
 use crate::owner_service::OwnerService;
 use crate::privacy_seeds::PrivacySeeds;
 use crate::profile::{get_profile_path, load_profile};
@@ -49,6 +50,7 @@ pub fn run_site(options: SiteOptions) -> Result<()> {
     let settings_store = SettingsStore::new(&options.data_directory, &options.key_path);
     let settings = settings_store.load_settings()?;
     let seeds = PrivacySeeds::load_or_create(&secret, &options.key_path, &options.data_directory);
+    let statement_roots = merge_history_keys(&secret, &options.key_path, &options.data_directory);
     let manifest_store = ManifestStore::open_site(installed_manifest, &options.data_directory);
     let manifest = manifest_store.get_node_manifest();
 
@@ -89,6 +91,7 @@ pub fn run_site(options: SiteOptions) -> Result<()> {
     let ledger_options = LedgerOptions {
         wait_for_dispatch: Arc::new(move || ledger_handle.wait_for_dispatch()),
         data_directory: options.data_directory.clone(),
+        statement_roots,
         saved_trace_path: options.saved_trace_path,
         wake: Box::new(build_waker()),
         observe_meter_fault: Box::new(move |fault| meter_observer.set_meter_fault(fault)),

@@ -6,7 +6,8 @@ use anyhow::{Context, Result, ensure};
 use nexbridge_fleet::FleetDirectory;
 use nexbridge_fleet::files::{read_manifest, read_secret_key};
 use nexbridge_ledger::close::{
-    CloseOptions, Closing, Evidence, Invoice, close_month, read_previous_amounts,
+    CloseOptions, Closing, Evidence, Invoice, close_month, list_unproven_joiners,
+    read_previous_amounts,
 };
 use nexbridge_ledger::export::write_rows;
 use nexbridge_ledger::{Cents, FleetKeys, Selection};
@@ -147,7 +148,12 @@ impl Arguments {
         }
         for site in evidence.list_removed_signers(manifest) {
             if let Some(last) = client.fetch_last_receipt(site)? {
-                evidence.add_last_acknowledgement(&last.acknowledgement);
+                evidence.add_acknowledgement(&last.acknowledgement);
+            }
+        }
+        for site in list_unproven_joiners(manifest, evidence, options) {
+            if let Some(opening) = client.fetch_opening_receipt(site)? {
+                evidence.add_acknowledgement(&opening.acknowledgement);
             }
         }
         let mut next_interval = 0;

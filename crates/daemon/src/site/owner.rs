@@ -123,9 +123,9 @@ pub fn run(command: Command) -> Result<ExitCode> {
             site,
             backup_directory,
         } => {
-            restore_site(&backup_directory, &site.data)?;
+            let id = restore_site(&backup_directory, &site.data)?;
             println!(
-                "restored; at its next start the site fetches newer receipts from the gateways"
+                "restored the ledger of site {id}; at its next start the site fetches newer receipts from the gateways"
             );
         }
     }

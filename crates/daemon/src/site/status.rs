@@ -8,9 +8,14 @@ use nexbridge_site::OwnerSettings;
 use nexbridge_site::control::SiteStatus;
 use nexbridge_types::Power;
 use std::path::Path;
+use std::sync::mpsc;
+use std::time::Duration;
+
+/// A disk that hangs returns no error.
+const LEDGER_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub fn print_status(status: &SiteStatus, data_directory: &Path, is_json: bool) -> Result<()> {
-    let settlement = describe_settlement(&status.site_id, data_directory);
+    let settlement = describe_settlement_within(LEDGER_TIMEOUT, &status.site_id, data_directory);
     if is_json {
         let mut object = serde_json::to_value(status)?;
         object["battery"]["causes"] = status.battery.describe_causes().into();
@@ -20,6 +25,14 @@ pub fn print_status(status: &SiteStatus, data_directory: &Path, is_json: bool) -
         print_lines(status, &settlement);
     }
     Ok(())
+}
+
+fn describe_settlement_within(timeout: Duration, site_id: &str, data_directory: &Path) -> String {
+    let (sender, receiver) = mpsc::channel();
+    let (site_id, data_directory) = (site_id.to_owned(), data_directory.to_owned());
+    std::thread::spawn(move || sender.send(describe_settlement(&site_id, &data_directory)));
+    (receiver.recv_timeout(timeout))
+        .unwrap_or_else(|_| format!("SUSPENDED: its disk has not answered within {timeout:?}"))
 }
 
 /// Reads the ledger itself, because a site whose settlement is suspended keeps dispatching.
@@ -127,4 +140,25 @@ fn print_lines(status: &SiteStatus, settlement: &str) {
 
 fn format_power(power: Power) -> String {
     format_quantity(power.0, "W")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ledger_that_never_opens_is_reported() {
+        let directory = tempfile::tempdir().unwrap();
+        // Opening a FIFO without a writer blocks, like a hung disk.
+        let path = directory.path().join(nexbridge_ledger::LEDGER_FILE_NAME);
+        assert!(
+            std::process::Command::new("mkfifo")
+                .arg(path)
+                .status()
+                .unwrap()
+                .success()
+        );
+        let text = describe_settlement_within(Duration::from_millis(100), "1", directory.path());
+        assert_eq!(text, "SUSPENDED: its disk has not answered within 100ms");
+    }
 }

@@ -104,6 +104,14 @@ impl GatewayClient {
         self.fetch_postcard(&format!("v1/settlement/last-receipt?site={}", site.0))
     }
 
+    /// Returns `None` if the log lacks the site's first receipt.
+    pub fn fetch_opening_receipt(
+        &self,
+        site: NodeId,
+    ) -> Result<Option<AcknowledgedReceipt>, ClientError> {
+        self.fetch_postcard(&format!("v1/settlement/opening-receipt?site={}", site.0))
+    }
+
     /// Returns up to 1,000 headers.
     pub fn fetch_headers(
         &self,

@@ -50,6 +50,7 @@ pub(super) type SharedState = State<Arc<GatewayState>>;
         settlement::routes::get_periods,
         settlement::routes::get_period_receipts,
         settlement::routes::get_last_receipt,
+        settlement::routes::get_opening_receipt,
         get_metrics
     )
 )]

@@ -7,6 +7,7 @@ use super::unfiled::{RemainingEnergy, sum_unfiled_energy};
 use super::v1_records::V1Records;
 use nexbridge_settlement::{Amount, Header, Interval, Schedule};
 use nexbridge_types::Manifest;
+use nexbridge_types::manifest::RevisionKind;
 
 /// A meter may count this much more than the enrolled rating, in percent.
 const RATING_TOLERANCE_PERCENT: i128 = 10;
@@ -78,7 +79,7 @@ pub(super) struct PeriodTerms<'a> {
     pub header: &'a Header,
     pub weight_kwh: u64,
     pub migrated_part: Option<&'a MigratedPart<'a>>,
-    /// Whether the treasurer has audited the member, so that neither its rating nor its weight is checked.
+    /// Whether the treasurer has audited the member, so that its statement counts as it is.
     pub is_accepted: bool,
 }
 
@@ -113,6 +114,38 @@ impl PeriodTerms<'_> {
         let mut weights_kwh = claims.iter().flat_map(|claim| claim.weights_kwh).flatten();
         weights_kwh
             .find(|weight_kwh| !self.is_accepted && u64::from(*weight_kwh) != self.weight_kwh)
+    }
+
+    /// Yields the interval of each rebuild of the log after the member joined.
+    fn iterate_rebuild_intervals(&self) -> impl Iterator<Item = Interval> {
+        let schedule = Schedule::new(&self.manifest.parameters);
+        (self.manifest.revisions.iter())
+            .filter(|record| {
+                record.kind == RevisionKind::LogRebuild
+                    && record.revision > self.enrollment.first_revision
+            })
+            .map(move |record| schedule.get_interval(record.time))
+    }
+
+    /// Returns the end of the intervals that `claim` states without energy, if a lost log may have had receipts for them.
+    fn find_lost_receipts(&self, claim: &Claim) -> Option<Interval> {
+        let start = claim.chain_start.filter(|_| !self.is_accepted)?;
+        (self.iterate_rebuild_intervals())
+            .filter(|interval| *interval <= start.filing_interval)
+            .map(|interval| interval.min(start.sample_interval))
+            .max()
+            .filter(|interval| *interval > self.header.totals.first_interval)
+    }
+
+    /// Whether the gateways have shown that no receipt of the period follows `newest`.
+    fn is_newest_in_log(&self, evidence: &Evidence, newest: &Claim) -> bool {
+        let follows_rebuilds = || {
+            let rebuild_interval = self.iterate_rebuild_intervals().max();
+            rebuild_interval.is_some_and(|interval| self.get_next_interval(newest) > interval)
+        };
+        (self.enrollment).is_log_complete(self.manifest, self.header, evidence)
+            || (evidence.has_log
+                && (self.is_accepted || newest.header.is_some() && follows_rebuilds()))
     }
 
     fn find_migrated_amounts(&self, evidence: &Evidence) -> Result<[Amount; 2], Defect> {
@@ -252,7 +285,8 @@ impl Account {
             (Disclosure::Opened, Err(defect)) => Some(defect),
             (Disclosure::Opened, Ok(_)) => (!is_within_rating(terms, opened, stated_share))
                 .then_some(Defect::BeyondRating)
-                .or(terms.find_wrong_weight(&claims).map(Defect::WrongWeight)),
+                .or(terms.find_wrong_weight(&claims).map(Defect::WrongWeight))
+                .or(terms.find_lost_receipts(&claim).map(Defect::LostReceipts)),
         };
         let Some(defect) = rejection.or(remaining.err()) else {
             self.position += opened.into_iter().sum::<Amount>() - (whole_share - stated_share);
@@ -276,7 +310,9 @@ impl Account {
             self.max_unknown_picos += limit_picos.max(-stated_picos.iter().sum::<i128>());
         }
         let unfiled_share = whole_share - filed_share;
-        if evidence.has_log || (stated.is_some() && !terms.has_unknown_receipt(evidence, &newest)) {
+        if terms.is_newest_in_log(evidence, &newest)
+            || (stated.is_some() && !terms.has_unknown_receipt(evidence, &newest))
+        {
             self.unfiled_share += unfiled_share;
         } else {
             self.max_unknown_picos += unfiled_share.money_picos;

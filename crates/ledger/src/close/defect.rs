@@ -44,6 +44,10 @@ pub(super) enum Defect {
         "has computed its position with a weight of {0} kWh, which is not its enrolled one; --accept pays it anyway"
     )]
     WrongWeight(u32),
+    #[error(
+        "has begun its receipts anew after a rebuild of the log, so it may have lost those before interval {0}; --accept bills that time without energy"
+    )]
+    LostReceipts(Interval),
     #[error("states an amount that is not the sum of its receipts")]
     Contradicted,
     #[error("claims more than its rating allows in this time, so its amount is withheld")]
@@ -65,6 +69,7 @@ impl Defect {
             Self::LinkMismatch
             | Self::UnconfirmedV1Records
             | Self::WrongWeight(_)
+            | Self::LostReceipts(_)
             | Self::Contradicted => Status::Disputed,
             Self::BeyondRating | Self::WithheldOnRequest => Status::Withheld,
         }

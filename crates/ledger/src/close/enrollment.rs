@@ -12,7 +12,7 @@ pub(super) struct Enrollment {
     /// The largest that it has had.
     pub rating_w: i128,
     /// Zero if the manifest has never listed it.
-    first_revision: u64,
+    pub first_revision: u64,
     pub is_retiring: bool,
     /// The revision that has removed it.
     pub removal_revision: Option<u64>,
@@ -103,4 +103,35 @@ pub(super) fn list_enrollments(
         .map(build_enrollment)
         .filter(has_line)
         .collect()
+}
+
+/// Returns the members that have joined during a period of the close, and that a rebuilt log may wrongly
+/// show without a receipt in it.
+pub fn list_unproven_joiners(
+    manifest: &Manifest,
+    evidence: &Evidence,
+    options: &CloseOptions,
+) -> Vec<NodeId> {
+    let headers = Vec::from_iter(
+        evidence
+            .headers
+            .values()
+            .filter(|header| options.covers_period(header)),
+    );
+    let is_unproven = |enrollment: &Enrollment| {
+        headers.iter().any(|header| {
+            enrollment.first_revision > header.weight_revision
+                && enrollment.takes_part(manifest, header, evidence)
+                && !evidence
+                    .claims
+                    .contains_key(&(enrollment.site, header.period))
+        })
+    };
+    let enrollments = list_enrollments(manifest, evidence, &headers, options, |_| false);
+    Vec::from_iter(
+        enrollments
+            .into_iter()
+            .filter(is_unproven)
+            .map(|enrollment| enrollment.site),
+    )
 }

@@ -7,8 +7,8 @@ use crate::selection::Selection;
 use crate::supplement::{LedgerEnd, MigrationStatement, Supplement, UnfiledSpan};
 use crate::v1::MonthlyStatement;
 use nexbridge_settlement::{
-    AcknowledgedReceipt, Acknowledgement, Amount, Certified, Commitment, Header, Interval,
-    LinkRecord, Opening, Period, Sequence,
+    AcknowledgedReceipt, Acknowledgement, Amount, Certified, ChainStart, Commitment, Header,
+    Interval, LinkRecord, Opening, Period, Sequence,
 };
 use nexbridge_types::{Manifest, NodeId, SecretKey, Signed};
 use rayon::prelude::*;
@@ -39,6 +39,7 @@ pub(super) struct Claim {
     pub next_weight_kwh: u32,
     /// The lowest and the highest weight with which the member has computed `net`, if it states them.
     pub weights_kwh: Option<[u32; 2]>,
+    pub chain_start: Option<ChainStart>,
     /// The gateways' commitment to `net`, if there is a receipt.
     pub period_sum: Option<Commitment>,
     /// Only in a file of release 0.2.0.
@@ -152,11 +153,21 @@ impl<'a> Evidence<'a> {
             .collect()
     }
 
-    /// Adds a site's newest acknowledgement, if the gateways have signed it. It exposes an outdated
-    /// file even if the close does not cover its period.
-    pub fn add_last_acknowledgement(&mut self, certified: &Certified<Acknowledgement>) {
-        if certified.value.fleet_id == self.keys.fleet_id && self.keys.is_certified(certified) {
-            self.add_next_interval(certified.value.site, certified.value.next_interval);
+    /// Adds an acknowledgement of any period, if the gateways have signed it. A site's newest exposes an
+    /// outdated file, and its first proves that it has no earlier receipt.
+    pub fn add_acknowledgement(&mut self, certified: &Certified<Acknowledgement>) {
+        let Acknowledgement {
+            fleet_id,
+            site,
+            sequence,
+            period,
+            next_interval,
+            ..
+        } = certified.value;
+        if fleet_id == self.keys.fleet_id && self.keys.is_certified(certified) {
+            self.add_next_interval(site, next_interval);
+            self.opening_periods
+                .extend((sequence == 0).then_some((site, period)));
         }
     }
 
@@ -451,6 +462,7 @@ fn build_log_claim(
     let opening = opened.as_ref().map(|opened| opened.opening);
     let claim = Claim {
         is_final: receipt.is_final,
+        chain_start: opened.as_ref().and_then(|opened| opened.chain_start),
         weights_kwh: opened.and_then(|opened| opened.weights_kwh),
         ..build_claim(keys, acknowledgement, saved.headers.last(), opening)?
     };

@@ -99,6 +99,10 @@ fn check_statement(
         }
         let claim = Claim {
             is_final: stated.is_final,
+            chain_start: statement
+                .supplement
+                .as_ref()
+                .and_then(|supplement| supplement.chain_start),
             weights_kwh: statement.supplement.as_ref().and_then(|supplement| {
                 (supplement.weights_kwh.get(&acknowledgement.value.period)).copied()
             }),

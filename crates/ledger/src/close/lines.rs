@@ -141,7 +141,7 @@ pub(super) fn build_closing(
         {
             is_forced = false;
             problems.push(format!(
-                "--final is ignored, because the last receipt of site {site} is unknown; pass --with-gateways"
+                "--final is ignored, because the last receipt of site {site} is unknown; pass --with-gateways, and after a rebuild of the log its file or --accept {site}"
             ));
         }
     }

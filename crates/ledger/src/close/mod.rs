@@ -17,6 +17,7 @@ mod scope;
 mod unfiled;
 mod v1_records;
 
+pub use enrollment::list_unproven_joiners;
 pub use evidence::Evidence;
 pub use invoice::Invoice;
 pub use lines::{CloseOptions, Closing, Line, Status};

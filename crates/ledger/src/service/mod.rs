@@ -8,8 +8,8 @@ mod store;
 
 use crate::database::{Identity, Owner};
 use machine::{Input, MachineThread, TimedEvent};
-use nexbridge_settlement::site::WakeFilter;
-use nexbridge_settlement::{Interval, Price, SiteSettlement};
+use nexbridge_settlement::site::{WakeFilter, is_replaceable_event};
+use nexbridge_settlement::{Interval, Price, SiteSettlement, StatementRoot};
 use nexbridge_types::{
     Channel, FleetTime, Instant, NodeManifest, SecretKey, Service, ServiceEvent, ServiceOutput,
 };
@@ -23,6 +23,8 @@ use store::StoreThread;
 
 /// Beyond this, only the events that no later one repeats are queued.
 const MAX_QUEUED_EVENT_COUNT: usize = 4_096;
+/// Beyond this, no message is. Only a neighbor that floods its link gets there.
+const MAX_QUEUED_MESSAGE_COUNT: usize = 2 * MAX_QUEUED_EVENT_COUNT;
 /// How long a stopping site waits for the disk to store its last reading.
 const STOP_TIMEOUT: Duration = Duration::from_secs(2);
 const NICE_INCREMENT: i32 = 5;
@@ -32,6 +34,8 @@ type WaitForDispatch = Arc<dyn Fn() + Send + Sync>;
 pub struct LedgerOptions {
     /// The caller holds its lock.
     pub data_directory: PathBuf,
+    /// Those of the site's former secrets.
+    pub statement_roots: Vec<StatementRoot>,
     /// For tests: a file to which each entry is appended when it is reported as saved.
     pub saved_trace_path: Option<PathBuf>,
     /// Called by each thread before it works. It blocks while dispatch needs the processor.
@@ -68,8 +72,10 @@ impl LedgerService {
         let deferral_deadline = Arc::new(AtomicU64::new(0));
         let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let wall_time = FleetTime(unix_time.as_millis() as u64);
+        let mut settlement = SiteSettlement::new(secret, manifest, rand::random(), wall_time);
+        settlement.add_statement_roots(&options.statement_roots);
         let machine = MachineThread {
-            settlement: SiteSettlement::new(secret, manifest, rand::random(), wall_time),
+            settlement,
             inputs: input_receiver,
             deferral_deadline: deferral_deadline.clone(),
             outputs: output_sender,
@@ -132,14 +138,11 @@ impl Service for LedgerService {
     }
 
     fn handle_event(&mut self, now: Instant, event: &ServiceEvent) {
-        let is_state_change = matches!(
-            event,
-            ServiceEvent::LinkUp { .. }
-                | ServiceEvent::LinkDown { .. }
-                | ServiceEvent::ManifestChanged(_)
-        );
-        let is_full = self.queued_event_count.load(Ordering::Relaxed) >= MAX_QUEUED_EVENT_COUNT;
-        if is_full && !is_state_change {
+        let queued_count = self.queued_event_count.load(Ordering::Relaxed);
+        if queued_count >= MAX_QUEUED_EVENT_COUNT && is_replaceable_event(event)
+            || queued_count >= MAX_QUEUED_MESSAGE_COUNT
+                && matches!(event, ServiceEvent::Message { .. })
+        {
             return self.machine_thread.unpark();
         }
         self.queued_event_count.fetch_add(1, Ordering::Relaxed);

@@ -6,8 +6,8 @@ use nexbridge_fleet::{FleetSettings, FleetSpecification};
 use nexbridge_ledger::{Identity, LedgerReader, LedgerWriter, Owner};
 use nexbridge_settlement::store::StoreRequest;
 use nexbridge_settlement::{
-    Acknowledgement, Amount, Certified, Entry, Header, LinkCommitment, PeriodOpening, Price,
-    Reading, Receipt, RecordSecret, Registers, Schedule, Statement, merge_weight_ranges,
+    Acknowledgement, Amount, Certified, ChainStart, Entry, Header, LinkCommitment, PeriodOpening,
+    Price, Reading, Receipt, RecordSecret, Registers, Schedule, Statement, merge_weight_ranges,
 };
 use nexbridge_types::signed::Signable;
 use nexbridge_types::{Energy, FleetTime, Nameplate, NodeId, Power, SecretKey, Signed};
@@ -44,6 +44,7 @@ pub struct Clearing {
     pub weight_revision: u64,
     pub next_weight_revision: u64,
     pub final_sites: BTreeSet<u32>,
+    pub chain_starts: BTreeMap<u32, ChainStart>,
 }
 
 pub struct Books {
@@ -167,6 +168,7 @@ impl Books {
             let mut statement = Statement {
                 weight_kwh,
                 metered: vec![metered],
+                chain_start: clearing.chain_starts.get(&site).copied(),
                 ..Statement::default()
             };
             let mut residual = header.compute_position(weight_kwh, metered).amount;
@@ -227,6 +229,7 @@ impl Books {
             next_interval,
             opening: total,
             weights_kwh: statement.period_weights_kwh,
+            chain_start: statement.chain_start,
         };
         let sequence = self.entries[site as usize].len() as u32;
         let receipt = Receipt {

@@ -8,7 +8,7 @@ use crate::close::{
 use crate::store::build_reading;
 use nexbridge_ledger::close::{
     CloseError, CloseOptions, Closing, Evidence, PreviousAmount, Status, close_month,
-    read_previous_amounts,
+    list_unproven_joiners, read_previous_amounts,
 };
 use nexbridge_ledger::export::{Format, write_rows};
 use nexbridge_ledger::member_statement::sign_month;
@@ -43,7 +43,7 @@ pub fn close_with_gateways(
     }
     for site in evidence.list_removed_signers(&books.fleet.manifest) {
         let mut entries = books.entries[site.0 as usize].iter().rev();
-        evidence.add_last_acknowledgement(
+        evidence.add_acknowledgement(
             entries
                 .find_map(|entry| entry.acknowledgement.as_ref())
                 .unwrap(),
@@ -130,6 +130,24 @@ fn rebuilt_log_does_not_prove_that_a_new_member_has_no_receipt() {
     assert_incomplete(
         &close_log(&books, &build_options()),
         "site 4 has no statement",
+    );
+    // Its opening receipt, in a later period, does prove it.
+    let (manifest, keys) = (
+        &books.fleet.manifest,
+        FleetKeys::from_manifest(&books.fleet.manifest),
+    );
+    let mut evidence = Evidence::new(&keys);
+    evidence.add_files(&write_statements(&books, &[0, 1, 2, 3]), get_month());
+    assert_eq!(
+        list_unproven_joiners(manifest, &evidence, &build_options()),
+        [NodeId(4)]
+    );
+    let mut opening = books.entries[0][0].acknowledgement.as_ref().unwrap().value;
+    (opening.site, opening.period) = (NodeId(4), 1);
+    evidence.add_acknowledgement(&books.certify(opening));
+    assert_final(
+        &close_evidence(&books, &evidence, &build_options()),
+        &EXACT_CENTS,
     );
     // A rebuild without a record precedes the first revision that has one.
     let records = [2, 3].map(|revision| RevisionRecord {

@@ -6,8 +6,10 @@ mod completeness;
 mod owner;
 #[cfg(target_os = "linux")]
 mod power_loss;
+mod rebuild;
 mod removal;
 mod repair;
+mod service;
 mod store;
 mod upgrade;
 mod verify;

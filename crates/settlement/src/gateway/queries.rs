@@ -95,6 +95,19 @@ impl<S: Store> Queries<'_, S> {
         }
     }
 
+    /// Returns the first receipt of `site`, if the log has it.
+    pub fn find_opening_receipt(
+        &mut self,
+        site: NodeId,
+    ) -> io::Result<Option<AcknowledgedReceipt>> {
+        match RECEIPTS.get(self.certifier.store, [0, site.0])? {
+            Some(row) => {
+                read_acknowledged_receipt(&mut self.certifier, &mut ReceiptReader::default(), &row)
+            }
+            None => Ok(None),
+        }
+    }
+
     /// Returns both prices of the first interval without a header, and then up to `max_count` later
     /// changes. It is empty until the log has started.
     pub fn list_prices(&self, max_count: usize) -> io::Result<Vec<PriceChange>> {

@@ -1,21 +1,23 @@
 //! A site's durable state: its newest acknowledged receipt, the pending one, and the readings since.
 
+use super::checkpoint::Checkpoint;
 use super::draft::Draft;
-use super::meter::{ChargeMask, Limits, build_sample};
+use super::meter::{ChargeMask, Limits, MAX_READING_GAP_MS, build_sample};
 use super::recorder::Recorder;
 use crate::store::{Gap, Migration, StoreRequest, StoredState};
 use crate::{
-    AcknowledgedReceipt, Acknowledgement, Amount, Certified, Entry, Header, Interval, Opening,
-    Reading, Receipt, Sample, Schedule, SealedStatement, Sequence, Statement, StatementKey,
-    merge_weight_ranges,
+    AcknowledgedReceipt, Acknowledgement, Amount, Certified, ChainStart, Entry, Header, Interval,
+    Opening, Reading, Receipt, Sample, Schedule, SealedStatement, Sequence, Statement,
+    StatementKey, merge_weight_ranges,
 };
 use nexbridge_types::{BatteryReading, FleetTime, MeterSource, Signed};
 
 struct SavedReceipt {
     acknowledgement: Acknowledgement,
     entry: Entry,
-    /// `None` if neither the site nor its neighbors have its key.
-    statement: Option<Statement>,
+    /// `None` if the statement cannot be decrypted, and the neighbors have not returned its checkpoint.
+    checkpoint: Option<Checkpoint>,
+    has_estimate: bool,
 }
 
 impl SavedReceipt {
@@ -23,7 +25,7 @@ impl SavedReceipt {
         let statement = entry.open_statement();
         if statement.is_none() {
             log::error!(
-                "receipt {} was sealed with another key; its period needs a manual close",
+                "receipt {} was sealed with a key that this site lacks, so the ledger cannot show it or any earlier one",
                 entry.get_sequence()
             );
         }
@@ -31,7 +33,10 @@ impl SavedReceipt {
         Self {
             acknowledgement: acknowledgement.expect("the entry is saved").value,
             entry: entry.clone(),
-            statement,
+            checkpoint: statement
+                .as_ref()
+                .map(|statement| Checkpoint::new(entry, statement)),
+            has_estimate: statement.is_some_and(|statement| statement.estimated_intervals != 0),
         }
     }
 }
@@ -42,6 +47,9 @@ pub(super) struct Account {
     charge_mask: ChargeMask,
     saved: Option<SavedReceipt>,
     pending: Option<Entry>,
+    pending_checkpoint: Option<Checkpoint>,
+    /// Whether the store was empty or old, and no receipt has been built since.
+    pub has_lost_readings: bool,
     /// `None` until there is a sample to start from.
     pub recorder: Option<Recorder>,
     /// Whether the meter has been read since it started from a stored sample, and since the last pause.
@@ -62,11 +70,16 @@ impl Account {
         charge_mask: ChargeMask,
     ) -> Self {
         let saved = state.last_saved.as_ref().map(SavedReceipt::new);
-        let pending_sample = (state.pending.as_ref().and_then(Entry::open_statement))
-            .map(|statement| statement.last_sample);
+        let pending_checkpoint = state.pending.as_ref().and_then(Checkpoint::from_entry);
+        let pending_sample = pending_checkpoint.map(|checkpoint| checkpoint.last_sample);
+        // A receipt that the gateways have returned lacks the neighbors' signatures.
+        let is_returned =
+            |entry: &Entry| entry.peer_signatures.len() < entry.receipt.value.links.len();
+        let has_lost_readings = state.pending.is_none()
+            && (state.is_restored || state.last_saved.as_ref().is_some_and(is_returned));
         let start = match &saved {
-            Some(saved) => (saved.statement.as_ref())
-                .map(|statement| statement.last_sample)
+            Some(saved) => (saved.checkpoint)
+                .map(|checkpoint| checkpoint.last_sample)
                 .or(state.readings.first().map(|reading| reading.start))
                 .map(|sample| (sample, saved.acknowledgement.next_interval)),
             None => pending_sample
@@ -79,6 +92,8 @@ impl Account {
             charge_mask,
             saved,
             pending: state.pending,
+            pending_checkpoint,
+            has_lost_readings,
             recorder: start
                 .map(|(sample, interval)| Recorder::new(sample, interval, &state.readings, limits)),
             is_meter_current: false,
@@ -98,7 +113,8 @@ impl Account {
             .saved
             .filter(|saved| self.is_newer(saved.acknowledgement.sequence))
         {
-            self.adopt_entry(saved.entry);
+            self.has_lost_readings = true;
+            self.adopt_entry(saved.entry, saved.checkpoint);
         }
         self.unstored.read_sequence = previous.unstored.read_sequence;
     }
@@ -114,8 +130,36 @@ impl Account {
         Vec::from_iter(saved.chain(&self.pending).map(|entry| entry.statement_key))
     }
 
+    /// Returns those of the saved and of the pending receipt.
+    pub fn get_checkpoints(&self) -> [Option<&Checkpoint>; 2] {
+        let saved = self
+            .saved
+            .as_ref()
+            .and_then(|saved| saved.checkpoint.as_ref());
+        [saved, self.pending_checkpoint.as_ref()]
+    }
+
+    /// Returns the saved entry if the next receipt depends on its checkpoint, which the account lacks.
+    pub fn get_entry_without_checkpoint(&self) -> Option<&Entry> {
+        let saved = self.saved.as_ref().filter(|_| self.pending.is_none())?;
+        saved.checkpoint.is_none().then_some(&saved.entry)
+    }
+
+    /// Returns the first interval whose reading holds later intervals' energy too, because the store
+    /// has lost their readings.
+    pub fn find_undivided_interval(&self) -> Option<Interval> {
+        let recorder = self.recorder.as_ref().filter(|_| self.has_lost_readings)?;
+        (recorder.get_readings().iter())
+            .find(|reading| self.schedule.get_interval(reading.end.time) > reading.interval)
+            .map(|reading| reading.interval)
+    }
+
     pub fn get_acknowledgement(&self) -> Option<&Acknowledgement> {
         self.saved.as_ref().map(|saved| &saved.acknowledgement)
+    }
+
+    pub fn has_final_receipt(&self) -> bool {
+        (self.saved.as_ref()).is_some_and(|saved| saved.entry.receipt.value.is_final)
     }
 
     pub fn get_pending_receipt(&self) -> Option<&Signed<Receipt>> {
@@ -124,9 +168,14 @@ impl Account {
 
     pub fn handle_reading(&mut self, time: FleetTime, reading: &BatteryReading) {
         let charge = self.charge_mask.mask_charge(reading.charge);
-        let limits = self.limits;
-        (self.start_recorder(build_sample(time, reading, charge)))
-            .handle_reading(time, reading, charge, limits);
+        let (limits, schedule) = (self.limits, self.schedule);
+        let recorder = self.start_recorder(build_sample(time, reading, charge));
+        let open = recorder.get_readings()[recorder.get_readings().len() - 1];
+        recorder.handle_reading(time, reading, charge, limits);
+        // The intervals of a long outage are closed without their energy.
+        if open.end.time.0 + MAX_READING_GAP_MS < schedule.get_start_time(open.interval).0 {
+            recorder.mark_as_estimated(open.interval);
+        }
         self.is_meter_current = true;
     }
 
@@ -162,23 +211,19 @@ impl Account {
     pub fn describe_meter_fault(&self) -> Option<&'static str> {
         let readings = self.recorder.as_ref()?.get_readings();
         let state = readings.last()?.end.meter;
-        let statement = self
-            .saved
-            .as_ref()
-            .and_then(|saved| saved.statement.as_ref());
         let is_estimated = readings
             .iter()
             .rev()
             .take(2)
             .any(|reading| reading.is_estimated)
-            || statement.is_some_and(|statement| statement.estimated_intervals != 0);
+            || self.saved.as_ref().is_some_and(|saved| saved.has_estimate);
         if state.is_miscounting.contains(&true) {
             Some(
                 "an energy register counts at a wrong rate, so the bill estimates its energy from the power readings; check its scale factor and sign",
             )
         } else if is_estimated && state.id.source != MeterSource::Integrator {
             Some(
-                "an energy register has stalled, read zero or jumped, so the bill estimates that energy from the power readings",
+                "the energy registers were unreadable, stalled or inconsistent, so the bill estimates that energy or its interval",
             )
         } else {
             state.is_reversed.then_some("the meter counts discharge as charge and vice versa, so the bill exchanges its two energy registers")
@@ -226,11 +271,18 @@ impl Account {
         let balance = (headers.iter().zip(&metered))
             .map(|(header, &metered)| header.value.compute_position(weight_kwh, metered).amount)
             .sum();
-        let previous = saved.statement.as_ref();
+        let previous = saved.checkpoint;
+        let chain_start = match previous {
+            Some(opening) if opening.sequence == 0 => Some(ChainStart {
+                sample_interval: self.schedule.get_interval(opening.last_sample.time),
+                filing_interval: recorder.get_open_interval(),
+            }),
+            _ => previous.and_then(|checkpoint| checkpoint.chain_start),
+        };
         let (period_total, earlier_weights_kwh) = if first_header.period == acknowledgement.period {
             (
-                previous.and_then(|statement| statement.period_total),
-                previous.and_then(|statement| statement.period_weights_kwh),
+                previous.and_then(|checkpoint| checkpoint.period_total),
+                previous.and_then(|checkpoint| checkpoint.period_weights_kwh),
             )
         } else {
             (Some(Opening::default()), None)
@@ -246,7 +298,8 @@ impl Account {
                 metered,
                 estimated_intervals,
                 last_sample,
-                position: previous.map_or(Amount::ZERO, |statement| statement.position),
+                position: previous.map_or(Amount::ZERO, |checkpoint| checkpoint.position),
+                chain_start,
                 period_total,
                 period_weights_kwh: Some(period_weights_kwh),
                 previous_key: saved.entry.statement_key,
@@ -262,12 +315,19 @@ impl Account {
             recorder.store_open_reading();
         }
         self.unstored.entries.push(entry.clone());
+        self.pending_checkpoint = Checkpoint::from_entry(&entry);
+        self.has_lost_readings = false;
         self.pending = Some(entry);
     }
 
-    /// Adopts `saved` even over the site's own pending receipt. `key` is that of its statement. Returns
+    /// Adopts `saved` even over the site's own pending receipt. `key` is that of its statement, or the default. Returns
     /// false if it is not newer than the last one adopted.
-    pub fn adopt_receipt(&mut self, saved: &AcknowledgedReceipt, key: StatementKey) -> bool {
+    pub fn adopt_receipt(
+        &mut self,
+        saved: &AcknowledgedReceipt,
+        key: StatementKey,
+        find_checkpoint: impl FnOnce(&Entry) -> Option<Checkpoint>,
+    ) -> bool {
         if !self.is_newer(saved.acknowledgement.value.sequence) {
             return false;
         }
@@ -276,23 +336,28 @@ impl Account {
         if own.is_none() && saved.headers.len() != saved.receipt.value.intervals.len() {
             return false;
         }
-        self.adopt_entry(match own {
+        self.has_lost_readings |= own.is_none();
+        let entry = match own {
             Some(own) => Entry {
                 receipt: saved.receipt.clone(),
                 acknowledgement: Some(saved.acknowledgement.clone()),
                 ..own
             },
             None => Entry::from_acknowledged(saved.clone(), key),
-        });
+        };
+        let checkpoint = (key == StatementKey::default()).then(|| find_checkpoint(&entry));
+        self.adopt_entry(entry, checkpoint.flatten());
         true
     }
 
-    fn adopt_entry(&mut self, entry: Entry) {
-        self.pending = None;
-        let saved = SavedReceipt::new(&entry);
+    /// `checkpoint` stands in for a statement that cannot be decrypted.
+    pub fn adopt_entry(&mut self, entry: Entry, checkpoint: Option<Checkpoint>) {
+        (self.pending, self.pending_checkpoint) = (None, None);
+        let mut saved = SavedReceipt::new(&entry);
+        saved.checkpoint = saved.checkpoint.or(checkpoint);
         let next_interval = saved.acknowledgement.next_interval;
-        let billed = match &saved.statement {
-            Some(statement) => Some(statement.last_sample),
+        let billed = match &saved.checkpoint {
+            Some(checkpoint) => Some(checkpoint.last_sample),
             None => {
                 (self.recorder.as_ref()).and_then(|recorder| recorder.find_start(next_interval))
             }

@@ -73,6 +73,7 @@ impl Draft {
                     next_interval,
                     opening,
                     weights_kwh: statement.period_weights_kwh,
+                    chain_start: statement.chain_start,
                 };
                 opening.seal(&manifest.parameters.authority_key, rng.random())
             });

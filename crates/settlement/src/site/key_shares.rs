@@ -1,7 +1,7 @@
-//! Splits the root of a site's statement keys among its neighbors, for the loss of both its disk and
-//! its secret.
+//! Splits the key of a site's replicas among its neighbors, for the loss of both its disk and its secret.
 //!
 //! Only all shares together reveal anything, and all neighbors together see the site's positions anyway.
+//! That key opens no statement, because the shares also go to whoever the authority enrolls under the site's id.
 
 use crate::StatementRoot;
 use nexbridge_types::{NodeId, SecretKey};
@@ -19,9 +19,9 @@ fn xor_into(target: &mut [u8; 32], operand: &[u8; 32]) {
     (target.iter_mut().zip(operand)).for_each(|(byte, other)| *byte ^= other);
 }
 
-/// Returns one share for each of `peers`, or none for a single peer, whose share would be the root.
+/// Returns one share for each of `peers`, or none for a single peer, whose share would be the key.
 /// Every process of a site computes the same shares.
-pub(super) fn split_root(secret: &SecretKey, peers: &[NodeId]) -> Vec<KeyShare> {
+pub(super) fn split_replica_key(secret: &SecretKey, peers: &[NodeId]) -> Vec<KeyShare> {
     if peers.len() < 2 {
         return Vec::new();
     }
@@ -30,7 +30,7 @@ pub(super) fn split_root(secret: &SecretKey, peers: &[NodeId]) -> Vec<KeyShare> 
         .finalize_xof();
     let mut last = KeyShare {
         set_id: [0; 8],
-        bytes: StatementRoot::from_secret(secret).0,
+        bytes: StatementRoot::from_secret(secret).derive_replica_key(),
     };
     stream.fill(&mut last.set_id);
     let mut shares = vec![last; peers.len() - 1];
@@ -42,13 +42,13 @@ pub(super) fn split_root(secret: &SecretKey, peers: &[NodeId]) -> Vec<KeyShare> 
     shares
 }
 
-/// Returns one root per set. That of an incomplete or altered set opens no statement.
-pub(super) fn combine_shares<'a>(shares: impl Iterator<Item = &'a KeyShare>) -> Vec<StatementRoot> {
-    let mut roots = BTreeMap::<_, [u8; 32]>::new();
+/// Returns one key per set. That of an incomplete or altered set opens no replica.
+pub(super) fn combine_shares<'a>(shares: impl Iterator<Item = &'a KeyShare>) -> Vec<[u8; 32]> {
+    let mut keys = BTreeMap::<_, [u8; 32]>::new();
     for share in shares {
-        xor_into(roots.entry(share.set_id).or_default(), &share.bytes);
+        xor_into(keys.entry(share.set_id).or_default(), &share.bytes);
     }
-    roots.into_values().map(StatementRoot).collect()
+    keys.into_values().collect()
 }
 
 #[cfg(test)]
@@ -56,15 +56,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_all_shares_of_several_peers_give_the_root() {
+    fn only_all_shares_of_several_peers_give_the_key() {
         let secret = SecretKey::from_bytes([1; 32]);
-        let expected = StatementRoot::from_secret(&secret).0;
-        let shares = split_root(&secret, &[1, 2, 3].map(NodeId));
+        let expected = StatementRoot::from_secret(&secret).derive_replica_key();
+        let shares = split_replica_key(&secret, &[1, 2, 3].map(NodeId));
         for mask in 1..8 {
             let subset = (0..3).filter(|index| mask >> index & 1 == 1);
-            let roots = combine_shares(subset.map(|index| &shares[index]));
-            assert_eq!(roots[0].0 == expected, mask == 7, "mask = {mask}");
+            let keys = combine_shares(subset.map(|index| &shares[index]));
+            assert_eq!(keys[0] == expected, mask == 7, "mask = {mask}");
         }
-        assert!(split_root(&secret, &[NodeId(1)]).is_empty());
+        assert!(split_replica_key(&secret, &[NodeId(1)]).is_empty());
     }
 }

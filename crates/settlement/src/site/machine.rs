@@ -4,7 +4,7 @@ use super::account::Account;
 use super::clearing::{Clearing, SignedLink};
 use super::draft::Draft;
 use super::headers::{HeaderBatch, HeaderBuffer};
-use super::meter::{ChargeMask, Limits};
+use super::meter::{ChargeMask, Limits, MAX_READING_GAP_MS};
 use super::replicas::Replicas;
 use super::retirement::Retirement;
 use super::timer::{Task, Timer};
@@ -12,7 +12,9 @@ use super::undated::UndatedReadings;
 use super::wire::ClearingMessage;
 use crate::store::{Gap, StoreRequest, StoreResponse, StoredState};
 use crate::transport::{Event, Uplink};
-use crate::{AcknowledgedReceipt, Entry, Interval, Receipt, Schedule, Sequence, StatementKey};
+use crate::{
+    AcknowledgedReceipt, Entry, Interval, Receipt, Schedule, Sequence, StatementKey, StatementRoot,
+};
 use ed25519_dalek::SigningKey;
 use nexbridge_types::{
     BatteryReading, Channel, FleetTime, Instant, NodeManifest, SecretKey, Service, ServiceEvent,
@@ -26,12 +28,17 @@ use std::time::Duration;
 /// How long intervals stay open for the meter's first reading, so that the energy of an outage gets
 /// the price of the interval in which it began. A battery may take minutes to start after a power loss.
 const FIRST_READING_TIMEOUT: Duration = Duration::from_hours(1);
+/// The same for the battery of a running site, from the interval's end. A connected site saves within 30 s.
+const BATTERY_OUTAGE_TIMEOUT: Duration = Duration::from_secs(25);
 /// The same for a site that has no earlier reading, and therefore no unread energy.
 const NEW_METER_TIMEOUT: Duration = Duration::from_secs(5);
 /// Battery events come every second, so a longer gap than this is a pause of the process.
 const MAX_BATTERY_EVENT_GAP: Duration = Duration::from_secs(3);
 /// How long a site that has the time waits for its store and for absent neighbors to return its readings.
 const RESTORE_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a site that has lost its readings files nothing while only absent neighbors may have their replicas.
+/// It must save within 30 s of its connection.
+const REPLICA_TIMEOUT: Duration = Duration::from_secs(15);
 /// A site that needs the newest receipt asks again this long after a stale gateway's answer.
 const STALE_ANSWER_DELAY: Duration = Duration::from_secs(2);
 
@@ -71,12 +78,18 @@ pub struct SiteSettlement {
     /// The gateways' newest receipt, while the neighbors may still return the key of its statement,
     /// and `is_newest` of its event.
     unopened_receipt: Option<(AcknowledgedReceipt, bool)>,
+    /// Whether the account has held the gateways' newest receipt. Older checkpoints would replace better ones.
+    has_newest_receipt: bool,
+    /// `REPLICA_TIMEOUT` after the site has got the time, until that passes.
+    replica_deadline: Option<Instant>,
     headers: HeaderBuffer,
     clearing: Option<(Draft, Clearing)>,
     retirement: Retirement,
     undated_readings: UndatedReadings,
     /// Since when the account waits for a reading.
     reading_awaited_since: Option<Instant>,
+    /// Until when an ended interval stays open for a battery that does not answer.
+    outage_deadline: Option<Instant>,
     /// From this time on, the process counts as paused since its last battery event.
     pause_deadline: Option<Instant>,
     /// The newest reading that the account has had.
@@ -131,11 +144,14 @@ impl SiteSettlement {
             account: build_account(StoredState::default(), secret, manifest),
             is_store_open: false,
             unopened_receipt: None,
+            has_newest_receipt: false,
+            replica_deadline: None,
             headers: HeaderBuffer::default(),
             clearing: None,
             retirement: Retirement::default(),
             undated_readings: UndatedReadings::new(ChargeMask::from_secret(secret), wall_time),
             reading_awaited_since: None,
+            outage_deadline: None,
             pause_deadline: None,
             last_reading: None,
             replicas: Replicas::new(secret, manifest),
@@ -151,6 +167,11 @@ impl SiteSettlement {
             is_power_held: None,
             outputs: VecDeque::new(),
         }
+    }
+
+    /// `roots` are those of the site's former secrets, and open the receipts that it has sealed with them.
+    pub fn add_statement_roots(&mut self, roots: &[StatementRoot]) {
+        self.replicas.add_statement_roots(roots);
     }
 
     /// The newest interval whose records the store holds as saved.
@@ -192,6 +213,15 @@ impl SiteSettlement {
         let Some(readings) = self.account.get_unacknowledged_readings() else {
             return;
         };
+        // After a restart, these readings would pass for the lost ones.
+        if self.account.has_lost_readings
+            && !self
+                .replicas
+                .has_returned_reading_from(readings[0].interval)
+            && self.replicas.has_awaited_peer()
+        {
+            return;
+        }
         let list_keys = || self.account.list_statement_keys();
         (self.replicas).send_due_readings(readings, list_keys, &mut self.rng);
         if task == Some(Task::StorePeriodically) {
@@ -264,6 +294,12 @@ impl SiteSettlement {
         let previous = std::mem::replace(&mut self.account, account);
         self.account.merge_previous(previous);
         let newest = state.pending.as_ref().or(state.last_saved.as_ref());
+        (self.uplink).load_acknowledgement(
+            state
+                .last_saved
+                .as_ref()
+                .and_then(|entry| entry.acknowledgement.clone()),
+        );
         self.report_history(now, newest);
         for entry in state.last_saved.iter().chain(&state.pending) {
             self.handle_stored_entry(now, entry);
@@ -380,8 +416,7 @@ impl SiteSettlement {
             .find(|key| statement.open(key).is_some())
             .or_else(|| self.replicas.find_statement_key(statement));
         // A later receipt, which a stale gateway lacks, contains the key too.
-        let may_get_key =
-            !is_newest || !self.is_store_open || !self.replicas.list_awaited_peers().is_empty();
+        let may_get_key = !is_newest || !self.is_store_open || self.replicas.has_awaited_peer();
         if key.is_none() && may_get_key && self.account.is_newer(*sequence) {
             self.unopened_receipt = Some((saved, is_newest));
             return;
@@ -389,6 +424,7 @@ impl SiteSettlement {
         self.handle_acknowledged(now, &saved, key.unwrap_or_default());
         if is_newest {
             self.account.confirm_newest_receipt(*sequence);
+            self.has_newest_receipt = true;
         }
     }
 
@@ -399,7 +435,7 @@ impl SiteSettlement {
         key: StatementKey,
     ) {
         let account = &mut self.account;
-        if account.adopt_receipt(saved, key) {
+        if account.adopt_receipt(saved, key, |entry| self.replicas.restore_checkpoint(entry)) {
             // Its draft would continue an older receipt.
             self.clearing = None;
             // A receipt that waited for the next reading would reveal the time of that reading.
@@ -419,6 +455,7 @@ impl SiteSettlement {
             return false;
         };
         if matches!(self.restoration, Restoration::NotStarted) {
+            self.replica_deadline = Some(now + REPLICA_TIMEOUT);
             self.restoration = Restoration::Waiting {
                 deadline: now + RESTORE_TIMEOUT,
                 battery_readings: Vec::from_iter(self.undated_readings.take_highest_reading()),
@@ -436,8 +473,7 @@ impl SiteSettlement {
             }
             return true;
         };
-        if now < *deadline && !(self.is_store_open && self.replicas.list_awaited_peers().is_empty())
-        {
+        if now < *deadline && (!self.is_store_open || self.replicas.has_awaited_peer()) {
             return false;
         }
         let mut readings = self.replicas.take_restored_readings();
@@ -460,8 +496,20 @@ impl SiteSettlement {
         true
     }
 
+    /// Returns `None` unless the interval in which the battery stopped answering has just ended.
+    fn find_outage_deadline(&self, now: Instant) -> Option<Instant> {
+        let (time, (reading_time, _)) = (self.clock?.read(now), self.last_reading?);
+        let outage_time = FleetTime(reading_time.0 + MAX_READING_GAP_MS);
+        let end_time = self
+            .schedule
+            .get_end_time(self.schedule.get_interval(outage_time));
+        let elapsed = Duration::from_millis(time.0.checked_sub(end_time.0)?);
+        (elapsed < BATTERY_OUTAGE_TIMEOUT).then(|| now + (BATTERY_OUTAGE_TIMEOUT - elapsed))
+    }
+
     /// Returns whether the ended intervals are closed, which takes the time and a reading.
     fn close_intervals(&mut self, now: Instant) -> bool {
+        self.outage_deadline = self.find_outage_deadline(now);
         let (true, account, Some(clock)) =
             (self.advance_restoration(now), &mut self.account, self.clock)
         else {
@@ -485,6 +533,9 @@ impl SiteSettlement {
         } else if now < *self.reading_awaited_since.get_or_insert(now) + timeout {
             return false;
         }
+        if self.outage_deadline.is_some() {
+            return false;
+        }
         if self.uplink.get_newest_interval().is_some() {
             account.start_without_meter(clock.read(now));
         }
@@ -494,13 +545,39 @@ impl SiteSettlement {
         true
     }
 
+    /// Returns whether the next receipt must wait for absent neighbors, which may hold what the store has lost.
+    fn restore_from_replicas(&mut self) -> bool {
+        if let Some(entry) = self.account.get_entry_without_checkpoint() {
+            if let Some(checkpoint) = self.replicas.restore_checkpoint(entry) {
+                self.account.adopt_entry(entry.clone(), Some(checkpoint));
+                return true;
+            }
+            if self.replicas.has_awaited_peer() {
+                return true;
+            }
+        }
+        let Some(interval) = self.account.find_undivided_interval() else {
+            return false;
+        };
+        let has_replicas = self.replicas.has_returned_reading_from(interval);
+        let is_awaited =
+            !has_replicas && self.replicas.has_awaited_peer() && self.replica_deadline.is_some();
+        if !is_awaited
+            && (!has_replicas || self.replicas.has_awaited_peer())
+            && let Some(recorder) = &mut self.account.recorder
+        {
+            recorder.mark_as_estimated(interval);
+        }
+        is_awaited
+    }
+
     fn start_receipt(&mut self, now: Instant) {
+        if self.unopened_receipt.is_some() || self.restore_from_replicas() {
+            return;
+        }
         let is_history_stored = self.is_history_stored();
         let account = &mut self.account;
-        if !self.is_store_open
-            || self.unopened_receipt.is_some()
-            || account.get_pending_receipt().is_some()
-        {
+        if !self.is_store_open || account.get_pending_receipt().is_some() {
             return;
         }
         let Some(next_interval) = account.get_acknowledgement().map(|last| last.next_interval)
@@ -521,7 +598,8 @@ impl SiteSettlement {
         };
         // A final receipt leads to the site's removal, after which it can fetch nothing.
         draft.is_final = is_history_stored
-            && (self.retirement).is_complete_at(self.schedule.get_end_time(last_interval));
+            && ((self.retirement).is_complete_at(self.schedule.get_end_time(last_interval))
+                || account.has_final_receipt() && self.retirement.is_idle());
         // A final receipt has no links, because the site may be removed before it learns which of them matched.
         if !draft.is_final && self.headers.is_clearing_open(now, last_interval) {
             let headers = draft.list_headers();
@@ -554,11 +632,15 @@ impl SiteSettlement {
             self.handle_uplink_event(now, event);
         }
         self.open_newest_receipt(now);
+        self.replica_deadline.take_if(|deadline| now >= *deadline);
         if self.close_intervals(now) && self.clearing.is_none() {
             self.start_receipt(now);
         }
         self.advance_clearing(now);
         self.store_and_replicate_readings(now);
+        if self.has_newest_receipt {
+            (self.replicas).send_checkpoints(self.account.get_checkpoints());
+        }
         if let Some(sample) = (self.undated_readings).take_due_sample(now, self.clock.is_some()) {
             self.account.store_undated_sample(sample);
         }
@@ -621,6 +703,9 @@ impl Service for SiteSettlement {
         [
             clearing_deadline,
             restore_deadline,
+            self.outage_deadline,
+            self.replica_deadline
+                .filter(|_| self.account.has_lost_readings),
             self.replicas.get_store_deadline(),
             self.undated_readings.get_store_deadline(),
             self.get_timer_deadline(),

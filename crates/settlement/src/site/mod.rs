@@ -6,7 +6,7 @@
 //! | `account`, `draft` | Hold the newest receipts, and build the next |
 //! | `headers` | Buffers the headers of unsettled intervals |
 //! | `clearing`, `masks`, `wire` | Mix the balance with the neighbors, and sign the links |
-//! | `replicas`, `key_shares` | Keep unacknowledged readings and statement keys at the neighbors |
+//! | `replicas`, `checkpoint`, `key_shares` | Keep unacknowledged readings, and what continues the newest receipt, at the neighbors |
 //! | `held_replicas` | Holds the same for the neighbors |
 //! | `timer` | Schedules the writes and the replication of readings |
 //! | `retirement` | Decides whether a receipt is final |
@@ -14,6 +14,7 @@
 //! | `machine` | [`SiteSettlement`], which connects them to the store and the gateways |
 
 mod account;
+mod checkpoint;
 mod clearing;
 mod draft;
 mod headers;
@@ -33,5 +34,5 @@ mod wire;
 pub use clearing::EXCHANGE_COUNT;
 pub use machine::SiteSettlement;
 pub use masks::build_mix_settings;
-pub use wake_filter::WakeFilter;
+pub use wake_filter::{WakeFilter, is_replaceable_event};
 pub use wire::{ClearingMessage, ClearingStep};

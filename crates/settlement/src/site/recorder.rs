@@ -235,6 +235,17 @@ impl Recorder {
         }
     }
 
+    /// Marks the reading of `interval`, unless it has no energy.
+    pub fn mark_as_estimated(&mut self, interval: Interval) {
+        if let Some(reading) = self
+            .readings
+            .iter_mut()
+            .rfind(|reading| reading.interval == interval)
+        {
+            reading.is_estimated |= reading.metered != Registers::default();
+        }
+    }
+
     /// Closes the intervals before `interval`.
     pub fn advance_to(&mut self, interval: Interval) {
         if interval > self.get_open_interval() {

@@ -4,13 +4,16 @@
 //! a meter reset. A neighbor returns its replicas at the start of every session, because a site cannot
 //! tell an old disk from a current one. All times and lengths are independent of the energy.
 //!
-//! The neighbors also hold what opens the site's newest statement after a change of its secret.
+//! The neighbors also hold what continues the site's newest statement after a change of its secret.
 
+use super::checkpoint::Checkpoint;
 use super::held_replicas::{HeldReplicas, MAX_READING_COUNT, MAX_REPLICA_LENGTH, MAX_SHARE_COUNT};
-use super::key_shares::{KeyShare, combine_shares, split_root};
+use super::key_shares::{KeyShare, combine_shares, split_replica_key};
 use crate::store::{ReplicaChanges, ReplicaKey, ReplicaSlot};
 use crate::transport::message::{decode_tagged, encode_tagged};
-use crate::{Interval, Reading, SealedStatement, StatementKey, decode, encode};
+use crate::{
+    Entry, Interval, Reading, SealedStatement, StatementKey, StatementRoot, decode, encode,
+};
 use chacha20poly1305::aead::Aead;
 use chacha20poly1305::{KeyInit, XChaCha20Poly1305};
 use nexbridge_types::{Instant, NodeId, NodeManifest, SecretKey, ServiceEvent, ServiceOutput};
@@ -35,6 +38,8 @@ enum Message {
     },
     /// The sender's open reading. It may be lost or late, and waits for the recipient's next write.
     Refresh { interval: Interval, bytes: Vec<u8> },
+    /// It waits for the recipient's next write too.
+    Checkpoint { is_odd: bool, bytes: Vec<u8> },
     /// The recipient's own replicas.
     Restore {
         /// False until the sender's store has opened.
@@ -44,10 +49,10 @@ enum Message {
 }
 
 /// Whether `payload` has no effect before the next write or session.
-pub(super) fn is_refresh_message(payload: &[u8]) -> bool {
+pub(super) fn is_deferrable_message(payload: &[u8]) -> bool {
     matches!(
         decode_tagged(REPLICA_TAG, payload),
-        Some(Message::Refresh { .. })
+        Some(Message::Refresh { .. } | Message::Checkpoint { .. })
     )
 }
 
@@ -68,6 +73,11 @@ struct Peer {
     returned: Returned,
     returned_shares: Vec<KeyShare>,
     returned_keys: Vec<StatementKey>,
+    returned_checkpoints: Vec<Vec<u8>>,
+    /// The returned readings that no known key has opened.
+    encrypted_readings: Vec<Vec<u8>>,
+    /// The salts of the checkpoints that the peer has been sent in this session, by slot.
+    sent_salts: [Option<[u8; 16]>; 2],
     /// In this session, the peer has been sent the closed readings before this interval.
     unsent_interval: Interval,
     /// Whether a `Message::Store` is due.
@@ -86,7 +96,11 @@ impl Peer {
 
 pub(super) struct Replicas {
     secret: SecretKey,
+    /// Those of the current secret, and of the former ones that the owner has kept.
+    statement_roots: Vec<StatementRoot>,
     cipher: XChaCha20Poly1305,
+    /// For the statement keys, which the key shares must not open.
+    key_cipher: XChaCha20Poly1305,
     /// The neighbors that are sites.
     peers: BTreeMap<NodeId, Peer>,
     held: HeldReplicas,
@@ -95,15 +109,21 @@ pub(super) struct Replicas {
     /// The number of calls of `send_to_next_peer`.
     rotation_count: usize,
     restored_readings: BTreeMap<NodeId, Vec<Reading>>,
+    /// That of the newest reading that any neighbor has returned.
+    returned_interval: Option<Interval>,
     outputs: VecDeque<ServiceOutput>,
 }
 
 impl Replicas {
     pub fn new(secret: &SecretKey, manifest: &NodeManifest) -> Self {
         let key = secret.derive_secret("nexbridge v2 reading replica key");
+        let root = StatementRoot::from_secret(secret);
         let mut replicas = Self {
             secret: secret.clone(),
-            cipher: XChaCha20Poly1305::new(&key.into()),
+            statement_roots: vec![root],
+            cipher: XChaCha20Poly1305::new(&root.derive_replica_key().into()),
+            key_cipher: XChaCha20Poly1305::new(&key.into()),
+            returned_interval: None,
             peers: BTreeMap::new(),
             held: HeldReplicas::default(),
             is_store_open: false,
@@ -121,7 +141,7 @@ impl Replicas {
         let ids = Vec::from_iter(neighbor_ids.filter(|id| !id.is_gateway()));
         self.peers.retain(|id, _| ids.contains(id));
         self.held.retain_owners(|id| ids.contains(&id));
-        let mut shares = split_root(&self.secret, &ids).into_iter();
+        let mut shares = split_replica_key(&self.secret, &ids).into_iter();
         for id in ids {
             let (peer, share) = (self.peers.entry(id).or_default(), shares.next());
             if std::mem::replace(&mut peer.share, share) != share {
@@ -150,14 +170,91 @@ impl Replicas {
         readings.into_values().flatten().collect()
     }
 
-    /// Returns the key of `statement`, from the site's secret or from what the neighbors have returned.
+    /// Returns the key of `statement`, from the site's secrets or from what the neighbors have returned.
     pub fn find_statement_key(&self, statement: &SealedStatement) -> Option<StatementKey> {
+        (self
+            .statement_roots
+            .iter()
+            .map(|root| root.derive_key(statement)))
+        .chain(
+            self.peers
+                .values()
+                .flat_map(|peer| peer.returned_keys.iter().copied()),
+        )
+        .find(|key| statement.open(key).is_some())
+    }
+
+    pub fn add_statement_roots(&mut self, roots: &[StatementRoot]) {
+        self.statement_roots.extend(roots);
+    }
+
+    /// Returns the checkpoint of the saved `entry`, if the neighbors have returned it and its key. That
+    /// proves the key, so the readings that it opens are restored too.
+    pub fn restore_checkpoint(&mut self, entry: &Entry) -> Option<Checkpoint> {
         let peers = self.peers.values();
-        let roots = combine_shares(peers.clone().flat_map(|peer| &peer.returned_shares));
-        std::iter::once(statement.derive_key(&self.secret))
-            .chain(peers.flat_map(|peer| peer.returned_keys.iter().copied()))
-            .chain(roots.iter().map(|root| root.derive_key(statement)))
-            .find(|key| statement.open(key).is_some())
+        let mut keys = combine_shares(peers.clone().flat_map(|peer| &peer.returned_shares));
+        keys.extend(
+            self.statement_roots
+                .iter()
+                .map(StatementRoot::derive_replica_key),
+        );
+        let (key, checkpoint) = keys.into_iter().find_map(|key| {
+            let cipher = XChaCha20Poly1305::new(&key.into());
+            let checkpoint = (peers.clone().flat_map(|peer| &peer.returned_checkpoints))
+                .filter_map(|bytes| decrypt_value::<Checkpoint>(&cipher, bytes))
+                .find(|checkpoint| checkpoint.is_proven_by(entry))?;
+            Some((key, checkpoint))
+        })?;
+        self.decrypt_returned_readings(key);
+        Some(checkpoint)
+    }
+
+    fn decrypt_returned_readings(&mut self, key: [u8; 32]) {
+        let cipher = XChaCha20Poly1305::new(&key.into());
+        for (id, peer) in &mut self.peers {
+            peer.encrypted_readings.retain(|bytes| {
+                let reading = decrypt_value::<Reading>(&cipher, bytes);
+                self.returned_interval = self
+                    .returned_interval
+                    .max(reading.map(|reading| reading.interval));
+                self.restored_readings
+                    .entry(*id)
+                    .or_default()
+                    .extend(reading);
+                reading.is_none()
+            });
+        }
+    }
+
+    /// Whether a neighbor has returned a reading of `interval` or a later one.
+    pub fn has_returned_reading_from(&self, interval: Interval) -> bool {
+        self.returned_interval >= Some(interval)
+    }
+
+    pub fn has_awaited_peer(&self) -> bool {
+        (self.peers.values()).any(|peer| peer.returned != Returned::Everything)
+    }
+
+    /// Sends each neighbor those of `checkpoints` that it lacks.
+    pub fn send_checkpoints(&mut self, checkpoints: [Option<&Checkpoint>; 2]) {
+        for (&id, peer) in &mut self.peers {
+            for checkpoint in checkpoints.into_iter().flatten() {
+                let is_odd = checkpoint.sequence % 2 == 1;
+                if peer.is_up
+                    && peer.returned == Returned::Everything
+                    && peer.sent_salts[usize::from(is_odd)].replace(checkpoint.salt)
+                        != Some(checkpoint.salt)
+                {
+                    // A salt belongs to one checkpoint, so it serves as the nonce.
+                    let mut nonce = [0; 24];
+                    nonce[..checkpoint.salt.len()].copy_from_slice(&checkpoint.salt);
+                    let bytes = encrypt_value(&self.cipher, checkpoint, nonce);
+                    let payload =
+                        encode_tagged(REPLICA_TAG, &Message::Checkpoint { is_odd, bytes });
+                    (self.outputs).push_back(ServiceOutput::SendReliable { peer: id, payload });
+                }
+            }
+        }
     }
 
     pub fn handle_event(&mut self, now: Instant, event: &ServiceEvent) {
@@ -188,6 +285,7 @@ impl Replicas {
         peer.is_up = true;
         if is_new_session {
             (peer.unsent_interval, peer.needs_keys) = (0, true);
+            peer.sent_salts = [None; 2];
             (peer.is_store_due, peer.needs_restore) = (true, true);
         }
         self.return_replicas(id);
@@ -230,6 +328,9 @@ impl Replicas {
                 (self.held).insert_replica((id, ReplicaSlot::Reading(interval)), bytes);
                 self.held.evict_readings(id, 0);
             }
+            Message::Checkpoint { is_odd, bytes } => {
+                (self.held).insert_replica((id, ReplicaSlot::Checkpoint(is_odd)), bytes);
+            }
             // Later sessions return only what this process has sent.
             Message::Restore { .. } if peer.returned == Returned::Everything => {}
             Message::Restore {
@@ -242,15 +343,19 @@ impl Replicas {
                     Returned::Memory
                 };
                 peer.is_store_due = true;
-                let mut readings = Vec::new();
+                peer.returned_checkpoints.clear();
+                peer.encrypted_readings.clear();
+                self.restored_readings.remove(&id);
                 for (slot, bytes) in replicas {
                     match slot {
-                        ReplicaSlot::Reading(_) => {
-                            readings.extend(decrypt_value::<Reading>(&self.cipher, &bytes));
-                        }
+                        ReplicaSlot::Reading(_) => peer.encrypted_readings.push(bytes),
                         ReplicaSlot::StatementKeys => {
                             peer.returned_keys =
-                                decrypt_value(&self.cipher, &bytes).unwrap_or_default();
+                                decrypt_value(&self.key_cipher, &bytes).unwrap_or_default();
+                        }
+                        ReplicaSlot::Checkpoint(_) => {
+                            peer.returned_checkpoints.truncate(1);
+                            peer.returned_checkpoints.push(bytes);
                         }
                         ReplicaSlot::KeyShares => {
                             peer.returned_shares = decode(&bytes).unwrap_or_default();
@@ -258,7 +363,9 @@ impl Replicas {
                         }
                     }
                 }
-                self.restored_readings.insert(id, readings);
+                for root in self.statement_roots.clone() {
+                    self.decrypt_returned_readings(root.derive_replica_key());
+                }
             }
         }
     }
@@ -290,14 +397,14 @@ impl Replicas {
             }
             let unsent = (newest.iter()).filter(|reading| reading.interval >= peer.unsent_interval);
             let mut replicas = Vec::from_iter(unsent.map(|reading| {
-                let bytes = encrypt_value(&self.cipher, reading, rng);
+                let bytes = encrypt_value(&self.cipher, reading, rng.random());
                 (ReplicaSlot::Reading(reading.interval), bytes)
             }));
             peer.unsent_interval = readings[readings.len() - 1].interval;
             let has_keys =
                 peer.returned == Returned::Everything && std::mem::take(&mut peer.needs_keys);
             if has_keys {
-                let bytes = encrypt_value(&self.cipher, &list_keys(), rng);
+                let bytes = encrypt_value(&self.key_cipher, &list_keys(), rng.random());
                 replicas.push((ReplicaSlot::StatementKeys, bytes));
             }
             let message = Message::Store {
@@ -317,7 +424,7 @@ impl Replicas {
         if let Some(index) = self.rotation_count.checked_rem(peers.len()) {
             let message = Message::Refresh {
                 interval: reading.interval,
-                bytes: encrypt_value(&self.cipher, reading, rng),
+                bytes: encrypt_value(&self.cipher, reading, rng.random()),
             };
             self.outputs.push_back(ServiceOutput::Send {
                 peer: peers[index],
@@ -352,12 +459,7 @@ impl Replicas {
 }
 
 /// Returns a nonce, followed by the ciphertext.
-fn encrypt_value(
-    cipher: &XChaCha20Poly1305,
-    value: &impl Serialize,
-    rng: &mut impl Rng,
-) -> Vec<u8> {
-    let nonce: [u8; 24] = rng.random();
+fn encrypt_value(cipher: &XChaCha20Poly1305, value: &impl Serialize, nonce: [u8; 24]) -> Vec<u8> {
     let ciphertext = (cipher.encrypt(&nonce.into(), &*encode(value)))
         .expect("encrypting into a Vec is infallible");
     let bytes = [&nonce[..], &ciphertext].concat();

@@ -28,6 +28,10 @@ impl Retirement {
         }
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.idle_since.is_some()
+    }
+
     /// Whether no energy follows an interval that ends at `end_time`.
     pub fn is_complete_at(&self, end_time: FleetTime) -> bool {
         (self.idle_since).is_some_and(|time| time.0 + REGISTER_DELAY_MS <= end_time.0)

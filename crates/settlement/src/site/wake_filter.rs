@@ -1,8 +1,9 @@
-//! Selects the events for which a thread that runs [`super::SiteSettlement`] must be woken.
+//! Selects the events for which a thread that runs [`super::SiteSettlement`] must be woken, and those that it may miss.
 
 use super::meter::has_decreased;
-use super::replicas::is_refresh_message;
+use super::replicas::is_deferrable_message;
 use super::wire::{ClearingMessage, ClearingStep};
+use crate::transport::message::{Message, TRANSPORT_TAG, decode_tagged};
 use nexbridge_types::{BatteryReading, Instant, ServiceEvent};
 
 /// The other events may wait in a queue, if they keep their order and their times.
@@ -22,12 +23,29 @@ impl WakeFilter {
             ServiceEvent::Battery(None)
             | ServiceEvent::Round(_)
             | ServiceEvent::TimeEstimate(_) => now >= deadline,
-            ServiceEvent::Message { payload, .. } if is_refresh_message(payload) => false,
+            ServiceEvent::Message { payload, .. } if is_deferrable_message(payload) => false,
             // A running sum has no effect before the timeout of the next exchange.
             ServiceEvent::Message { payload, .. } => !ClearingMessage::from_payload(payload)
                 .is_some_and(|message| matches!(message.step, ClearingStep::RunningSum { .. })),
             _ => true,
         }
+    }
+}
+
+/// Whether a later event or a retry replaces `event`. A neighbor sends its distance and its replicas only once.
+pub fn is_replaceable_event(event: &ServiceEvent) -> bool {
+    match event {
+        ServiceEvent::Message { payload, .. } => {
+            ClearingMessage::from_payload(payload).is_some()
+                || matches!(
+                    decode_tagged(TRANSPORT_TAG, payload),
+                    Some(Message::Request { .. } | Message::Reply { .. })
+                )
+        }
+        ServiceEvent::LinkUp { .. }
+        | ServiceEvent::LinkDown { .. }
+        | ServiceEvent::ManifestChanged(_) => false,
+        _ => true,
     }
 }
 

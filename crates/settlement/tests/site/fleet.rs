@@ -22,6 +22,8 @@ pub type Rewrite = fn(Vec<u8>) -> Option<Vec<u8>>;
 
 pub struct Site {
     pub secret: SecretKey,
+    /// Those that the owner has kept of former secrets.
+    pub statement_roots: Vec<StatementRoot>,
     /// `None` while the process is dead.
     pub machine: Option<SiteSettlement>,
     pub store: MemoryStore,
@@ -84,6 +86,7 @@ impl Fleet {
         let mut rng = ChaCha8Rng::seed_from_u64(0);
         let sites = Vec::from_iter((1..=SITE_COUNT as i64).map(|number| Site {
             secret: SecretKey::from_bytes(rng.random()),
+            statement_roots: Vec::new(),
             machine: None,
             store: MemoryStore::default(),
             is_store_stuck: false,
@@ -187,6 +190,7 @@ impl Fleet {
         let wall_time = FleetTime(self.now.0 / 1_000 + WALL_CLOCK_ERROR_MS);
         let mut machine =
             SiteSettlement::new(&site.secret, &manifest, self.rng.random(), wall_time);
+        machine.add_statement_roots(&site.statement_roots);
         if !site.is_store_stuck {
             let state = Box::new(site.store.read_state());
             machine.handle_store_response(self.now, StoreResponse::Opened(state));

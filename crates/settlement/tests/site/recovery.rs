@@ -2,6 +2,7 @@
 
 use crate::fleet::{Fleet, SITE_COUNT};
 use crate::{change_key, list_period_amounts};
+use nexbridge_settlement::StatementRoot;
 
 /// Site 1 moves 1,000 Wh per interval and can file nothing from 19 s on. `inject_faults` runs from
 /// then to at most 58 s, and the battery stops at 60 s.
@@ -75,10 +76,11 @@ fn site_whose_store_does_not_open_records_every_interval() {
 }
 
 #[test]
-fn history_survives_the_loss_of_key_and_disk_together() {
+fn history_survives_a_new_key_and_an_empty_disk_with_the_former_root() {
     for is_neighbor_late in [false, true] {
         let mut fleet = Fleet::start();
         fleet.run_until(27.0);
+        fleet.sites[1].statement_roots = vec![StatementRoot::from_secret(&fleet.sites[1].secret)];
         change_key(&mut fleet, 1);
         fleet.sites[2].machine.take_if(|_| is_neighbor_late);
         fleet.wipe_site(1);
@@ -88,6 +90,180 @@ fn history_survives_the_loss_of_key_and_disk_together() {
         fleet.assert_billed_once(1);
         assert_eq!(fleet.sites[1].list_billed_wh()[3..5], [1_000; 2]);
         assert_eq!(list_period_amounts(&fleet, 1).len(), 2);
+    }
+}
+
+/// An owner who has lost every secret is in the position of an authority that enrolls a key of its own.
+#[test]
+fn new_key_alone_continues_the_bill_and_opens_no_earlier_receipt() {
+    // The loss meets a clearing, a pending receipt, an acknowledged one or none.
+    for time_s in [22.0, 24.1, 24.2, 24.3, 27.0] {
+        for is_restarted in [false, true] {
+            let mut fleet = Fleet::start();
+            fleet.run_until(time_s);
+            let old_secret = fleet.sites[1].secret.clone();
+            change_key(&mut fleet, 1);
+            fleet.sites[2].machine = None;
+            fleet.wipe_site(1);
+            fleet.run_until(28.0);
+            fleet.start_site(2);
+            fleet.run_until(29.0);
+            if is_restarted {
+                fleet.start_site(1);
+            }
+            fleet.settle_all_energy();
+            fleet.run_until(89.0);
+            let site = &fleet.sites[1];
+            let mut old_count = 0;
+            for entry in site.store.list_saved_entries() {
+                let sealed = &entry.receipt.value.statement;
+                let is_old = sealed.open(&sealed.derive_key(&old_secret)).is_some();
+                assert_eq!(entry.open_statement().is_none(), is_old);
+                old_count += usize::from(is_old);
+            }
+            assert!(old_count > 0);
+            assert_eq!(
+                list_period_amounts(&fleet, 1).len(),
+                2,
+                "{time_s} {is_restarted}"
+            );
+            fleet.sites[1].statement_roots = vec![StatementRoot::from_secret(&old_secret)];
+            fleet.wipe_site(1);
+            fleet.settle_all_energy();
+            fleet.assert_billed_once(1);
+        }
+    }
+}
+
+/// Site 1 and a neighbor start with empty disks at 51.5 s. One with replicas follows at `return_s`.
+fn run_with_late_replicas(return_s: f64, is_restarted: bool) -> Fleet {
+    let mut fleet = Fleet::start();
+    fleet.run_until(19.0);
+    let pool = fleet.pool.take();
+    fleet.run_until(51.5);
+    (0..SITE_COUNT).for_each(|index| fleet.sites[index].machine = None);
+    fleet.wipe_site(2);
+    fleet.wipe_site(1);
+    fleet.resume_gateway(pool);
+    fleet.run_until(60.0);
+    if is_restarted {
+        fleet.start_site(1);
+    }
+    fleet.run_until(return_s);
+    fleet.start_site(0);
+    fleet.settle_all_energy();
+    fleet.assert_billed_once(1);
+    fleet
+}
+
+#[test]
+fn emptied_site_waits_for_a_neighbor_with_its_replicas() {
+    for is_restarted in [false, true] {
+        let fleet = run_with_late_replicas(66.0, is_restarted);
+        assert_eq!(fleet.sites[1].list_billed_wh()[1..5], [1_000; 4]);
+    }
+}
+
+#[test]
+fn energy_whose_replicas_are_too_late_is_marked() {
+    assert_eq!(
+        list_estimated_intervals(&run_with_late_replicas(90.0, false)),
+        [1]
+    );
+}
+
+/// No absent site may block another for longer than the deadline for saving.
+#[test]
+#[should_panic(expected = "0, 0, 0]")]
+fn energy_whose_replicas_are_too_late_keeps_its_intervals() {
+    let fleet = run_with_late_replicas(90.0, false);
+    assert_eq!(fleet.sites[1].list_billed_wh()[1..5], [1_000; 4]);
+}
+
+/// Returns the intervals of site 1 that its statements mark as estimates.
+fn list_estimated_intervals(fleet: &Fleet) -> Vec<usize> {
+    let statements = fleet.sites[1].list_statements();
+    let marks = (statements.iter()).flat_map(|statement| {
+        (0..statement.metered.len()).map(|index| statement.is_estimated(index))
+    });
+    Vec::from_iter(
+        marks
+            .enumerate()
+            .filter_map(|(interval, is_estimated)| is_estimated.then_some(interval)),
+    )
+}
+
+#[test]
+fn energy_whose_replicas_are_lost_too_is_marked() {
+    let mut fleet = Fleet::start();
+    fleet.run_until(19.0);
+    let pool = fleet.pool.take();
+    fleet.run_until(51.5);
+    (0..SITE_COUNT).for_each(|index| fleet.sites[index].machine = None);
+    (0..SITE_COUNT).for_each(|index| fleet.wipe_site(index));
+    fleet.resume_gateway(pool);
+    fleet.settle_all_energy();
+    fleet.assert_billed_once(1);
+    assert_eq!(list_estimated_intervals(&fleet), [1]);
+}
+
+/// The battery of site 1 does not answer from 22 s to `end_s`, and moves 300 Wh in the first 3 s of that.
+fn run_battery_outage(end_s: f64) -> Fleet {
+    let mut fleet = Fleet::start();
+    fleet.run_until(22.0);
+    fleet.sites[1].is_battery_silent = true;
+    fleet.run_until(25.0);
+    fleet.sites[1].rate_wh = 0;
+    fleet.run_until(end_s);
+    fleet.sites[1].is_battery_silent = false;
+    fleet.settle_all_energy();
+    fleet.assert_billed_once(1);
+    fleet
+}
+
+#[test]
+fn energy_of_a_battery_outage_keeps_its_interval() {
+    let fleet = run_battery_outage(52.0);
+    assert_eq!(fleet.sites[1].list_billed_wh()[2], 500);
+    assert_eq!(list_estimated_intervals(&fleet), []);
+}
+
+#[test]
+fn energy_of_a_long_battery_outage_is_marked() {
+    assert_eq!(list_estimated_intervals(&run_battery_outage(75.0)), [7]);
+}
+
+/// The interval is saved in time, before its energy can be known.
+#[test]
+#[should_panic(expected = "left: 200")]
+fn energy_of_a_long_battery_outage_keeps_its_interval() {
+    assert_eq!(run_battery_outage(75.0).sites[1].list_billed_wh()[2], 500);
+}
+
+#[test]
+fn replicas_survive_a_new_key_and_an_empty_disk() {
+    for has_root in [false, true] {
+        let mut fleet = Fleet::start();
+        fleet.run_until(19.0);
+        let pool = fleet.pool.take();
+        fleet.run_until(51.5);
+        let root = StatementRoot::from_secret(&fleet.sites[1].secret);
+        change_key(&mut fleet, 1);
+        fleet.sites[1]
+            .statement_roots
+            .extend(has_root.then_some(root));
+        fleet.sites[2].machine.take_if(|_| has_root);
+        fleet.wipe_site(1);
+        fleet.start_gateway(pool.unwrap().get_store().clone());
+        fleet.run_until(60.0);
+        fleet.settle_all_energy();
+        let statements = fleet.sites[1]
+            .store
+            .list_saved_entries()
+            .filter(|entry| entry.get_sequence() > 1);
+        let metered = statements.flat_map(|entry| entry.open_statement().unwrap().metered);
+        let billed_wh = Vec::from_iter(metered.map(|registers| registers.discharged_wh));
+        assert_eq!(billed_wh[..4], [1_000; 4], "has_root = {has_root}");
     }
 }
 
@@ -234,4 +410,20 @@ fn statement_marks_only_the_intervals_with_an_estimate_and_the_owner_is_warned()
         .iter()
         .map(|statement| statement.is_estimated(0));
     assert_eq!(Vec::from_iter(marks), [false, false, true, false, false]);
+}
+
+#[test]
+fn retiring_site_stays_final_after_a_restart() {
+    let mut fleet = Fleet::start();
+    fleet.run_until(15.0);
+    fleet.revise_manifest(|manifest| manifest.members[1].is_retiring = true);
+    fleet.settle_all_energy();
+    let first_sequence = fleet.sites[1].get_last_entry().get_sequence();
+    fleet.sites[1].machine = None;
+    fleet.run_until(65.0);
+    fleet.start_site(1);
+    fleet.settle_all_energy();
+    for (sequence, entry) in fleet.sites[1].store.entries.range(first_sequence..) {
+        assert!(entry.receipt.value.is_final, "sequence = {sequence}");
+    }
 }

@@ -40,6 +40,7 @@ pub(in crate::server) fn build_settlement_router() -> Router<Arc<GatewayState>> 
         .route("/v1/settlement/periods", get(get_periods))
         .route("/v1/settlement/receipts", get(get_period_receipts))
         .route("/v1/settlement/last-receipt", get(get_last_receipt))
+        .route("/v1/settlement/opening-receipt", get(get_opening_receipt))
 }
 
 /// Repeats `query` until it has a result whose certificates are complete.
@@ -302,5 +303,20 @@ pub(in crate::server) async fn get_last_receipt(
     let site = NodeId(query?.site);
     Ok(encode(
         &read_rows(&state, move |queries| queries.find_last_receipt(site)).await?,
+    ))
+}
+
+/// Get a site's first receipt if it is acknowledged, for `ledger close`
+#[utoipa::path(get, path = "/v1/settlement/opening-receipt", params(SiteParameters), responses(
+    (status = 200, description = "An optional receipt, encoded with postcard", content_type = "application/octet-stream", body = Vec<u8>),
+    (status = 503, description = "This gateway's log is not current", body = Refusal),
+))]
+pub(in crate::server) async fn get_opening_receipt(
+    State(state): SharedState,
+    query: Result<Query<SiteParameters>, QueryRejection>,
+) -> Result<Vec<u8>, Refusal> {
+    let site = NodeId(query?.site);
+    Ok(encode(
+        &read_rows(&state, move |queries| queries.find_opening_receipt(site)).await?,
     ))
 }

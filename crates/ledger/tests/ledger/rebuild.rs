@@ -1,0 +1,74 @@
+//! The close after a rebuild of the gateways' log, which then has only what the sites have returned.
+
+use crate::books::{Books, build_example};
+use crate::close::{EXACT_CENTS, build_options, close_files, close_log, write_statements};
+use crate::completeness::{
+    assert_final, assert_incomplete, build_forced_options, close_with_gateways,
+};
+use nexbridge_ledger::close::Status;
+use nexbridge_settlement::{ChainStart, Schedule};
+use nexbridge_types::NodeId;
+use nexbridge_types::manifest::{RevisionKind, RevisionRecord};
+
+fn rebuild_log(books: &mut Books, interval: u32) {
+    let manifest = &mut books.fleet.manifest;
+    (
+        manifest.parameters.revision,
+        manifest.parameters.log_generation,
+    ) = (2, 1);
+    manifest.revisions.push(RevisionRecord {
+        revision: 2,
+        time: Schedule::new(&manifest.parameters).get_start_time(interval),
+        kind: RevisionKind::LogRebuild,
+    });
+}
+
+#[test]
+fn receipts_that_begin_anew_after_a_rebuild_are_not_final() {
+    for (sample_interval, filing_interval, is_lost) in
+        [(3, 4, true), (1, 3, true), (1, 2, false), (0, 4, false)]
+    {
+        let chain_start = ChainStart {
+            sample_interval,
+            filing_interval,
+        };
+        let mut books =
+            build_example(|_, clearing| clearing.chain_starts = [(2, chain_start)].into());
+        rebuild_log(&mut books, 3);
+        let (paths, mut options) = (write_statements(&books, &[0, 1, 2, 3]), build_options());
+        if is_lost {
+            for closing in [
+                close_log(&books, &options),
+                close_files(&books, &paths, &options),
+            ] {
+                assert_incomplete(&closing, "site 2 has begun its receipts anew");
+            }
+            options.accepted_sites.insert(NodeId(2));
+        }
+        assert_final(&close_log(&books, &options), &EXACT_CENTS);
+    }
+}
+
+#[test]
+fn forced_close_bills_no_share_for_receipts_that_a_rebuilt_log_may_lack() {
+    for (rebuild_interval, kept_count, is_accepted, expected_status) in [
+        (3, 0, false, Status::Provisional),
+        (1, 2, false, Status::Provisional),
+        (0, 2, false, Status::Final),
+        (3, 0, true, Status::Final),
+    ] {
+        let mut books = build_example(|_, _| {});
+        books.entries[2].truncate(kept_count);
+        rebuild_log(&mut books, rebuild_interval);
+        let mut options = build_forced_options();
+        options
+            .accepted_sites
+            .extend(is_accepted.then_some(NodeId(2)));
+        let closing = close_with_gateways(&books, &[], 0, &options);
+        assert_eq!(
+            closing.lines[0].status, expected_status,
+            "{:?}",
+            closing.problems
+        );
+    }
+}
