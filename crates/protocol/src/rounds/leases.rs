@@ -2,7 +2,7 @@
 
 use super::{Context, EpochTapEvent, Rounds, holds_lease_of_term};
 use crate::wire::announcement::{Announcement, EpochId, EpochResult};
-use nexbridge_dispatch::{Lease, Offer};
+use nexbridge_dispatch::{Lease, Offer, Reservation};
 use nexbridge_types::{GatewaySet, Instant, RoundReport};
 use std::time::Duration;
 
@@ -157,6 +157,28 @@ impl Rounds {
     fn expects_proof(&mut self, result_id: EpochId) -> bool {
         self.pending_leases.is_empty()
             && (self.epochs.find_mut(result_id)).is_some_and(|epoch| epoch.engine.has_reported())
+    }
+
+    /// Returns this node's term of the next reservation. A site that awaits the proof for the newest lease counts as
+    /// following it, since its power would otherwise be reserved although it is not lost.
+    pub(super) fn compute_reservation_term(
+        &mut self,
+        context: &Context,
+        is_initiator: bool,
+    ) -> Reservation {
+        let announced_at = (context.command.get_newest_lease()).map(|held| held.announced_at);
+        if let Some(pending) = self.pending_leases.front()
+            && announced_at <= Some(pending.lease.announced_at)
+            && let Some(epoch) = self.epochs.find_mut(pending.result_id)
+            && epoch.engine.has_reported()
+        {
+            let lease = Lease {
+                offer: epoch.offer,
+                ..pending.lease
+            };
+            return lease.compute_reservation_term(is_initiator);
+        }
+        context.command.compute_reservation_term(is_initiator)
     }
 
     /// Ends the wait for a proof. If that result has lost sites, this one is then presumed to be among them.

@@ -394,7 +394,7 @@ impl Rounds {
                 .is_some_and(|id| self.epochs.is_counted(id) && self.epochs.find_mut(id).is_some()),
             is_idle: followed_id.is_none() || !context.command.is_in_round(),
             age: now - started_at,
-            reservation_term: context.command.compute_reservation_term(is_initiator),
+            reservation_term: self.compute_reservation_term(context, is_initiator),
             membership_tag: *self
                 .membership_tag
                 .get_or_insert_with(|| context.rng.random()),
