@@ -14,6 +14,7 @@ the timeout, and it falls when none is left. Commissioning checks the timeout th
 **Cost and limits.** A slow device holds the power of a crashed site for 3 to 4 s. The first two slow writes can still
 let the timer expire.
 
-**Open.** The tester's case with plain addresses failed in 1 of 9 runs after the fix: the fleet was over 5% short for 2% of
-the time, with a timeout of 3 s. That run has no trace. In the other eight, writes were at most 1.3 s apart. The likely
-cause is that the fast sites' offers move the slow site's assignment by 250 kW between two writes, as they do in 0.2.0.
+**Open.** The tester's case with plain addresses still fails in about 1 of 10 runs, and the timer has no part in it. In a
+trace, the other sites were at their ratings while a fast one ended its balancing at 500 kW/s. The slow site alone took that
+over, by one write every 1.2 s, so the fleet was up to 8% short for a second. A fix needs a lane that tells the fast
+sites how quickly the sites with headroom can follow.

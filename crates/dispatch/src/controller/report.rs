@@ -26,7 +26,7 @@ impl Controller {
             return reading.power.0 as f64;
         }
         let written = meter.compute_mean_write(started_at, |time, target| {
-            let assigned = self.schedule.compute_continuous_power(time, target);
+            let assigned = self.compute_past_power(time, target);
             self.device.predict_power(now, assigned.0 as f64)
         });
         meter.add_deviation(written)
@@ -234,6 +234,40 @@ mod tests {
         }
         let power_w = build_report(&mut controller, Instant(24_000_000));
         assert!((400_000..=525_000).contains(&power_w), "{power_w} W");
+    }
+
+    /// Returns the report of a site with a delay of 1.5 s whose share rises by 20 kW/s, whatever the command is.
+    fn report_slow_handover(new_command: Power) -> f64 {
+        let mut controller = Controller::new(NAMEPLATE);
+        let mut profile = crate::meter::tests::build_profile(0.0, None);
+        (profile.delay_s, profile.settling_time_s) = (1.5, 3.0);
+        controller.device.set_profile(profile);
+        controller.allow_counterflow(false);
+        controller.handle_setpoint(Instant(0));
+        let mut writes = vec![Power::ZERO; 30];
+        for step in 0..=440 {
+            let now = Instant(step * 50_000);
+            if step % 15 == 0 {
+                grant_lease(&mut controller, now, 1_000 * step as i32, step == 0);
+            }
+            let reading = BatteryReading {
+                power: writes[step as usize],
+                ..BatteryReading::default()
+            };
+            controller.handle_reading(now, Some(reading));
+            let write = controller.poll_write(now, if step < 400 { TARGET } else { new_command });
+            writes.push(write.unwrap_or(writes[writes.len() - 1]));
+        }
+        controller.report_power(Instant(22_000_000), Instant(21_500_000))
+    }
+
+    #[test]
+    fn report_after_a_new_command_keeps_the_delay_of_a_handover_without_counterflow() {
+        let [expected_w, actual_w] = [TARGET, TARGET + Power(1)].map(report_slow_handover);
+        assert!(
+            (actual_w - expected_w).abs() < 4_000.0,
+            "{actual_w} W, expected {expected_w} W"
+        );
     }
 
     #[test]

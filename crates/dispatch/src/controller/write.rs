@@ -65,11 +65,9 @@ impl Controller {
         else {
             return Power::ZERO;
         };
-        // A setpoint that is held for a whole write interval is best for the middle of it.
-        let delay = self.device.get_delay() + self.device.get_write_interval() / 2;
         let (lead, known_lead) = match self.schedule.get_newest_lease(now) {
             Some(Lease { timing, start, .. }) => (
-                delay.saturating_sub(NOMINAL_DELAY),
+                self.compute_write_lead(),
                 (*start + timing.period - step_at)
                     .max(timing.get_regular_lead() - timing.get_lead()),
             ),
@@ -90,6 +88,21 @@ impl Controller {
         // The error with which an inverter follows a ramp grows with its lead. It takes a share late and gives one
         // up early by half of that, so a handover is short of the command, never beyond it.
         let [late, early] = [lead / 2, lead * 3 / 2].map(predict_power);
+        std::cmp::min_by_key(late, early, |power| power.0.abs())
+    }
+
+    /// Returns the time by which the site writes a ramp early. A setpoint that is held for a whole write interval is
+    /// best for the middle of it.
+    fn compute_write_lead(&self) -> Duration {
+        (self.device.get_delay() + self.device.get_write_interval() / 2)
+            .saturating_sub(NOMINAL_DELAY)
+    }
+
+    /// Returns the power that the writes for `command` would have caused at `time`, which is in the past.
+    pub(super) fn compute_past_power(&self, time: Instant, command: Power) -> Power {
+        let shift = self.compute_write_lead() / 2 * u32::from(!self.allows_counterflow);
+        let [late, early] = [time - shift, time + shift]
+            .map(|time| self.schedule.compute_continuous_power(time, command));
         std::cmp::min_by_key(late, early, |power| power.0.abs())
     }
 
