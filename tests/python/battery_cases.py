@@ -252,6 +252,19 @@ def check_own_control(fleet: BatteryFleet) -> None:
     )
 
 
+def check_commission_beside_site(fleet: BatteryFleet) -> None:
+    serve_equal_devices(fleet, IDEAL)
+    fleet.start_site(0)
+    fleet.wait_for_text(0, "limits:")
+    process = fleet.start_command(
+        f"site commission {fleet.options[0]}",
+        "commission",
+        {"NEXBRIDGE_SITE_DATA": "data/0"},
+    )
+    assert process.wait(TIMEOUT_S) == 2
+    assert "data/0" in (fleet.directory / "commission.log").read_text()
+
+
 def check_service_manager(fleet: BatteryFleet) -> None:
     serve_equal_devices(fleet, IDEAL)
     with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as listener:
@@ -340,5 +353,6 @@ CASES: dict[str, Callable[[BatteryFleet], None]] = {
     ),
     "fenecon_fems": partial(check_device_file, Fems),
     "start_sequence": check_start_sequence,
+    "commission_beside_site": check_commission_beside_site,
     "service_manager": check_service_manager,
 }

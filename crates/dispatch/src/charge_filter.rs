@@ -28,6 +28,8 @@ const MAX_UNCONFIRMED_CHANGE_PERCENT: f64 = 1.5;
 const MAX_ENERGY_STEP_SHARE: f64 = 5e-5;
 /// Energy registers that keep their values for longer, and for more than two steps of energy, have stalled.
 const MAX_REFRESH_PERIOD: Duration = Duration::from_secs(4);
+/// Twice the disagreement with the power that commissioning accepts of the registers.
+const MAX_REGISTER_ERROR: f64 = 0.2;
 const MIN_ERROR_PERCENT: f64 = 0.015;
 const ERROR_PER_STEP: f64 = 0.1;
 /// After a longer gap between readings, the estimate restarts from the reading.
@@ -65,6 +67,47 @@ struct RegisterStall {
     pending_wh: f64,
 }
 
+/// Compares the discharged and the charged energy of the registers with the integrals of the power, since the
+/// accepted charge reading last changed.
+#[derive(Default)]
+struct RegisterCheck {
+    counts_wh: [f64; 2],
+    integrals_wh: [f64; 2],
+    /// Whether the registers have disagreed, as exchanged or misscaled ones do. The power then replaces them.
+    has_failed: bool,
+}
+
+impl RegisterCheck {
+    fn start_window(&mut self) {
+        (self.counts_wh, self.integrals_wh) = Default::default();
+    }
+
+    /// Returns `counts_wh`, or at a disagreement the energies that correct the window to the integrals.
+    fn correct_counts(
+        &mut self,
+        counts_wh: [f64; 2],
+        integrals_wh: [f64; 2],
+        nameplate: &Nameplate,
+    ) -> [f64; 2] {
+        let lag_wh = get_rating(nameplate) * MAX_REFRESH_PERIOD.as_secs_f64() / 3600.0;
+        let mut corrected_wh = counts_wh;
+        for index in 0..2 {
+            self.counts_wh[index] += counts_wh[index];
+            self.integrals_wh[index] += integrals_wh[index];
+            let (count_wh, integral_wh) = (self.counts_wh[index], self.integrals_wh[index]);
+            corrected_wh[index] += integral_wh - count_wh;
+            self.has_failed |=
+                (integral_wh - count_wh).abs() > lag_wh + MAX_REGISTER_ERROR * integral_wh;
+        }
+        if self.has_failed {
+            self.start_window();
+            corrected_wh
+        } else {
+            counts_wh
+        }
+    }
+}
+
 pub(crate) struct ChargeFilter {
     level_percent: f64,
     step_percent: f64,
@@ -76,6 +119,7 @@ pub(crate) struct ChargeFilter {
     unconfirmed_travel_percent: f64,
     unconfirmed_change: UnconfirmedChange,
     stall: RegisterStall,
+    register_check: RegisterCheck,
     has_seen_step: bool,
     is_zero_trusted: bool,
     previous: BatteryReading,
@@ -93,6 +137,7 @@ impl ChargeFilter {
             unconfirmed_travel_percent: 0.0,
             unconfirmed_change: UnconfirmedChange::default(),
             stall: RegisterStall::default(),
+            register_check: RegisterCheck::default(),
             has_seen_step: false,
             is_zero_trusted: false,
             previous: reading,
@@ -190,6 +235,7 @@ impl ChargeFilter {
         self.accepted_percent = percent;
         let has_changed = difference.abs() > 1e-6;
         if has_changed {
+            self.register_check.start_window();
             (self.unconfirmed_change, self.has_seen_step) = (UnconfirmedChange::default(), true);
             // A difference that the movement since the previous poll does not explain is one step.
             let is_single_step = difference.abs() > 1.5 * change_percent.abs();
@@ -215,7 +261,8 @@ impl ChargeFilter {
     }
 
     /// Returns the change of the level since the previous reading. It comes from the meter registers,
-    /// or from the metered power if a register is coarse, or has stalled, reset, rolled over or glitched.
+    /// or from the metered power if a register is coarse, has stalled, reset, rolled over or glitched, or has
+    /// disagreed with the power.
     fn measure_change_percent(
         &mut self,
         elapsed: Duration,
@@ -225,9 +272,11 @@ impl ChargeFilter {
         let hours = elapsed.as_secs_f64() / 3600.0;
         let rating = nameplate.get_rating().0 as f64;
         let step = reading.energy_step.0 as f64;
-        let is_fine = step <= (MAX_ENERGY_STEP_SHARE * nameplate.capacity.0 as f64).max(1.0);
+        let is_fine = !self.register_check.has_failed
+            && step <= (MAX_ENERGY_STEP_SHARE * nameplate.capacity.0 as f64).max(1.0);
         let max_energy = rating * (hours + 1.0 / 3600.0) + step;
         let mut power = (reading.power.0 as f64).clamp(-rating, rating);
+        let integrals_wh = [power, -power].map(|power| power.max(0.0) * hours);
         let has_stalled =
             self.stall.duration > MAX_REFRESH_PERIOD && self.stall.throughput_wh > 2.0 * step;
         if !is_fine
@@ -259,6 +308,12 @@ impl ChargeFilter {
             power,
         );
         let charged = measure_energy(reading.charged_energy, self.previous.charged_energy, -power);
+        let mut counts_wh = [discharged, charged];
+        // A meter may not count its noise or its offset.
+        if integrals_wh[0] + integrals_wh[1] > MAX_STANDBY_SHARE * rating * hours {
+            counts_wh = (self.register_check).correct_counts(counts_wh, integrals_wh, nameplate);
+        }
+        let [discharged, charged] = counts_wh;
         100.0 * (charged * ONE_WAY_EFFICIENCY - discharged / ONE_WAY_EFFICIENCY)
             / nameplate.capacity.0.max(1) as f64
     }

@@ -78,6 +78,7 @@ pub enum Cause {
     OwnerLimit,
     ChargeLimit,
     FrozenMeter,
+    LevelMovesAgainstPower,
 }
 
 impl fmt::Display for Cause {
@@ -91,6 +92,9 @@ impl fmt::Display for Cause {
             Self::UnreliableCharge => "the charge reading does not follow the metered energy",
             Self::MovesAgainstSetpoint => {
                 "the metered power moves against the setpoint; check the sign of the setpoint and of the meter, and the range of the power register"
+            }
+            Self::LevelMovesAgainstPower => {
+                "the charge level moves against the metered power; reverse both --battery-sign and --meter-sign"
             }
             Self::ReportedLimit => "the device reports a limit below the enrolled rating",
             Self::HiddenLimit => {

@@ -217,3 +217,26 @@ fn coarse_registers_a_full_battery_and_a_blocked_direction_pass() {
     });
     assert_eq!(profile.unwrap().max_charge_w, Some(Power::ZERO));
 }
+
+#[test]
+fn charge_level_tells_a_reversed_meter_from_two_wrong_signs() {
+    for (step_percent, has_wrong_signs) in [(0.01, false), (1.0, false), (0.01, true), (1.0, true)]
+    {
+        let mut model = create_model(Inverter::IDEAL);
+        let outcome = commission_model(&mut model, None, 1, |reading| {
+            std::mem::swap(&mut reading.discharged_energy, &mut reading.charged_energy);
+            let percent = (reading.charge.get_percent() / step_percent).round() * step_percent;
+            reading.charge = nexbridge_types::OffsetCharge::from_percent(if has_wrong_signs {
+                100.0 - percent
+            } else {
+                percent
+            });
+        });
+        let expected = has_wrong_signs.then_some(CheckKind::Sign);
+        assert_eq!(
+            outcome.err().map(|check| check.kind),
+            expected,
+            "steps of {step_percent}"
+        );
+    }
+}

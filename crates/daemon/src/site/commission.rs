@@ -23,6 +23,7 @@ const MAX_PASS_DURATION: Duration = Duration::from_millis(200);
 #[command(
     mut_arg("key", |argument| argument.hide(false).value_name("FILE")
         .help("The site's key file, beside which the profile is stored")),
+    mut_arg("data", |argument| argument.env("NEXBRIDGE_SITE_DATA")),
     mut_arg("manifest", |argument| argument.hide(false).value_name("FILE")
         .help("The site's manifest, with the enrolled ratings [default: the device's ratings]"))
 )]

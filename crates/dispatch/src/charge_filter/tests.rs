@@ -16,6 +16,8 @@ struct Bench {
     reading: BatteryReading,
     read_charge: fn(f64) -> f64,
     has_frozen_energy: bool,
+    /// Converts the discharged and the charged energy to the counts of the two registers.
+    count_energy: fn([i64; 2]) -> [i64; 2],
 }
 
 impl Bench {
@@ -32,6 +34,7 @@ impl Bench {
             reading: BatteryReading::default(),
             read_charge,
             has_frozen_energy: false,
+            count_energy: |energies_wh| energies_wh,
         };
         bench.run_second(0.0);
         bench
@@ -43,8 +46,9 @@ impl Bench {
         let stored_wh = charged_wh * self.efficiency - discharged_wh / self.efficiency;
         self.level_percent += 100.0 * stored_wh / CAPACITY_WH;
         if !self.has_frozen_energy {
-            self.reading.discharged_energy.0 += discharged_wh as i64;
-            self.reading.charged_energy.0 += charged_wh as i64;
+            let counts_wh = (self.count_energy)([discharged_wh as i64, charged_wh as i64]);
+            self.reading.discharged_energy.0 += counts_wh[0];
+            self.reading.charged_energy.0 += counts_wh[1];
         }
         self.reading.power = Power(power_w as i64);
         self.reading.charge = OffsetCharge::from_percent((self.read_charge)(self.level_percent));
@@ -122,4 +126,51 @@ fn level_that_is_rounded_down_or_up_stays_within_the_owner_limits() {
         let distance = (bench.level_percent - 50.0).abs();
         assert!((2.5..=3.0).contains(&distance), "{distance} points");
     }
+}
+
+#[test]
+fn exchanged_or_misscaled_registers_do_not_pass_the_owner_limits() {
+    let faults: [fn([i64; 2]) -> [i64; 2]; 2] = [
+        |[first, second]| [second, first],
+        |counts| counts.map(|wh| wh / 10),
+    ];
+    for count_energy in faults {
+        for power_w in [RATING_W, RATING_W / 3.0, -RATING_W] {
+            let [actual, expected] = [count_energy, |counts_wh| counts_wh].map(|count_energy| {
+                let mut bench = Bench::new(0.9, f64::round);
+                bench.count_energy = count_energy;
+                (0..300).for_each(|_| bench.run_limited_second(power_w));
+                bench.level_percent
+            });
+            assert!(
+                (actual - expected).abs() < 0.1,
+                "{actual}% at {power_w} W, expected {expected}%"
+            );
+        }
+    }
+}
+
+#[test]
+fn battery_whose_level_moves_against_its_power_is_latched_off() {
+    let mirrors: [fn(f64) -> f64; 2] = [|level| 100.0 - level, |level| 100.0 - level.round()];
+    for read_charge in mirrors {
+        let mut bench = Bench::new(0.9, read_charge);
+        while bench.device.get_learned_limits().latch.is_none() {
+            bench.run_second(RATING_W / 2.0);
+            assert!(bench.level_percent > 47.0);
+        }
+    }
+}
+
+#[test]
+fn losses_and_recalibrations_do_not_latch_a_battery_off() {
+    let mut bench = Bench::new(0.7, f64::round);
+    for second in 0..3_000 {
+        bench.run_second(RATING_W * if second % 20 < 9 { 0.1 } else { -0.1 });
+    }
+    for _ in 0..5 {
+        (0..40).for_each(|_| bench.run_second(RATING_W / 2.0));
+        bench.level_percent += 3.0;
+    }
+    assert_eq!(bench.device.get_learned_limits().latch, None);
 }

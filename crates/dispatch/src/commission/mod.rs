@@ -28,6 +28,8 @@ const MAX_STEP_COUNT: usize = 16;
 const MAX_STEP_DURATION_S: f64 = 300.0;
 /// The test power is held at most this long for the sake of coarse energy registers.
 const MAX_ENERGY_HOLD_S: f64 = 60.0;
+/// The charge level confirms the sign at a step that delivers more than this share of its setpoint.
+const MIN_SIGN_TEST_SHARE: f64 = 0.25;
 
 #[derive(Clone, Copy, Debug)]
 pub struct CommissionOptions {
@@ -161,7 +163,7 @@ impl Commissioning {
         let poll_interval_s = (now - std::mem::replace(&mut self.read_at, now)).as_secs_f64();
         let time_s = (now - self.phase_started_at).as_secs_f64();
         self.energy
-            .add_interval(previous.power.0 as f64, poll_interval_s);
+            .add_interval(&previous, &reading, poll_interval_s);
         match self.phase {
             Phase::Finished(_) => {}
             _ if !reading.is_operating => {
@@ -208,7 +210,8 @@ impl Commissioning {
         };
         let (setpoint_w, metered_w) = (step.setpoint_w, self.reading.power.0 as f64);
         let describe = |power_w: f64| format!("commanded {setpoint_w} W, metered {power_w:.0} W");
-        if time_s > MAX_STEP_DURATION_S {
+        let was_settled = self.energy.is_awaiting_level();
+        if time_s > MAX_STEP_DURATION_S && !was_settled {
             let detail = format!(
                 "{}, and still unsettled after {time_s:.0} s",
                 describe(metered_w)
@@ -228,8 +231,13 @@ impl Commissioning {
             let needs_energy = is_last_of_sign
                 && time_s < MAX_ENERGY_HOLD_S
                 && !self.energy.has_enough_energy(setpoint_w);
-            if needs_energy || !step.poll_settled(time_s, &self.register, self.finished_steps.len())
-            {
+            let is_settled = was_settled
+                || !needs_energy
+                    && step.poll_settled(time_s, &self.register, self.finished_steps.len());
+            // A blocked direction would never move the charge level.
+            let shows_sign =
+                was_settled || is_last_of_sign && metered_w / setpoint_w > MIN_SIGN_TEST_SHARE;
+            if !is_settled || shows_sign && !self.energy.poll_sign(&self.reading, time_s)? {
                 return Ok(());
             }
             self.register.onset_s =

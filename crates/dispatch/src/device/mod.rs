@@ -2,6 +2,7 @@
 
 mod condition;
 mod counter_pulse;
+mod direction;
 mod envelope;
 mod estimator;
 mod freeze;
@@ -18,10 +19,11 @@ use crate::charge_filter::ChargeFilter;
 use crate::limits::{OwnerLimits, OwnerLimitsError, PowerRange, get_rating};
 use crate::meter::MeterAligner;
 use crate::timing::MAX_WRITE_INTERVAL;
+use direction::DirectionMonitor;
 use estimator::Estimator;
 use freeze::{FreezeDetector, PowerValidity};
 use nexbridge_types::battery::{LearnedLimits, REVERT_TIMEOUT};
-use nexbridge_types::inverter::InverterProfile;
+use nexbridge_types::inverter::{Cause, InverterProfile};
 use nexbridge_types::{BatteryReading, Instant, Nameplate, Power};
 use overdrive::{Overdrive, Step};
 use ramp::RampModel;
@@ -88,6 +90,7 @@ pub struct Device {
     /// The magnitude of the power when the battery became available, until it falls toward the setpoint of 0 W.
     inherited_power: Option<f64>,
     freeze_detector: FreezeDetector,
+    direction_monitor: DirectionMonitor,
 }
 
 impl Device {
@@ -115,6 +118,7 @@ impl Device {
             uncontrolled: None,
             inherited_power: None,
             freeze_detector: FreezeDetector::default(),
+            direction_monitor: DirectionMonitor::default(),
         }
     }
 
@@ -160,6 +164,7 @@ impl Device {
     /// Forgets the learned limits and the latch, after the owner has corrected the device.
     pub fn clear_latch(&mut self) {
         self.estimator = Estimator::new(&self.nameplate, self.profile);
+        self.direction_monitor = DirectionMonitor::default();
         // The next write then starts a new envelope.
         self.written.time = Instant::default();
     }
@@ -240,6 +245,17 @@ impl Device {
             None => self.charge_filter = Some(ChargeFilter::new(now, reading)),
         }
         self.reading = Some((now, reading));
+        // The power of a battery that ignores its setpoint may be a frozen value.
+        if reading.is_operating
+            && !self.is_drained
+            && !self.is_stuck()
+            && (self.direction_monitor).handle_reading(now, &reading, &self.nameplate)
+        {
+            self.restore_limits(LearnedLimits {
+                latch: Some(Cause::LevelMovesAgainstPower),
+                ..LearnedLimits::default()
+            });
+        }
         self.update_uncontrolled_power(now, &reading);
         if let Some(ramp) = &mut self.ramp {
             ramp.handle_reading(now, metered);

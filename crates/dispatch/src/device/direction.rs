@@ -1,0 +1,69 @@
+//! Detects a charge level that moves against the metered power.
+//!
+//! If the setpoint and the power both have the wrong sign, they agree with each other, and only the level shows that
+//! the battery runs against the command.
+
+use nexbridge_types::{BatteryReading, Instant, Nameplate};
+use std::ops::RangeInclusive;
+
+use super::READING_TIMEOUT;
+use crate::charge_filter::MAX_STEP_PERCENT;
+
+/// Losses cannot reverse a power above this share of the rating.
+const MIN_POWER_SHARE: f64 = 0.05;
+/// A window is mirrored if the level has risen by this multiple of the energy that was metered as discharge, or the
+/// reverse. A recalibration of the level has no such proportion.
+const MIRROR_RATIOS: RangeInclusive<f64> = 0.5..=2.0;
+const MIN_MIRRORED_WINDOW_COUNT: u32 = 2;
+
+/// Consecutive readings of one direction. It ends when the level has changed by its coarsest step.
+#[derive(Clone, Copy)]
+struct Window {
+    start_percent: f64,
+    discharged_wh: f64,
+    read_at: Instant,
+}
+
+#[derive(Default)]
+pub(super) struct DirectionMonitor {
+    window: Option<Window>,
+    mirrored_window_count: u32,
+}
+
+impl DirectionMonitor {
+    /// Returns whether the level has mirrored the power in enough consecutive windows.
+    pub fn handle_reading(
+        &mut self,
+        now: Instant,
+        reading: &BatteryReading,
+        nameplate: &Nameplate,
+    ) -> bool {
+        let (power, percent) = (reading.power.0 as f64, reading.charge.get_percent());
+        let new_window = Window {
+            start_percent: percent,
+            discharged_wh: 0.0,
+            read_at: now,
+        };
+        let is_usable = power.abs() > MIN_POWER_SHARE * nameplate.get_rating().0 as f64;
+        let Some(window) = (self.window.as_mut()).filter(|window| {
+            is_usable
+                && window.discharged_wh * power >= 0.0
+                && now - window.read_at <= READING_TIMEOUT
+        }) else {
+            self.window = Some(new_window);
+            return false;
+        };
+        window.discharged_wh += power * (now - window.read_at).as_secs_f64() / 3_600.0;
+        window.read_at = now;
+        let rise_percent = percent - window.start_percent;
+        // The offset makes the difference between two whole points inexact.
+        if rise_percent.abs() < 0.99 * MAX_STEP_PERCENT {
+            return false;
+        }
+        let rise_wh = rise_percent / 100.0 * nameplate.capacity.0 as f64;
+        let is_mirrored = MIRROR_RATIOS.contains(&(rise_wh / window.discharged_wh));
+        self.mirrored_window_count = u32::from(is_mirrored) * (self.mirrored_window_count + 1);
+        self.window = Some(new_window);
+        self.mirrored_window_count >= MIN_MIRRORED_WINDOW_COUNT
+    }
+}
