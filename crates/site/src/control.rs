@@ -47,7 +47,7 @@ pub struct SiteStatus {
     pub settings: OwnerSettings,
     /// Whether the site has handed its share to the others and can stop.
     pub is_handover_complete: bool,
-    /// Whether, after that, a current reading shows the battery idle.
+    /// Whether, after that, the current readings show the battery idle.
     pub is_drain_complete: bool,
     pub is_in_service: bool,
     /// Whether the site's part of the mesh has the gateway majority that delivers the command.
@@ -201,7 +201,7 @@ fn build_status(
         (node.get_controller_mut()).is_some_and(|controller| controller.is_drained());
     SiteStatus {
         is_handover_complete,
-        is_drain_complete: is_handover_complete && get_device(node).is_idle(now),
+        is_drain_complete: is_handover_complete && get_device(node).has_stayed_idle(now),
         site_id: node.get_manifest().member.id.to_string(),
         manifest_revision: node.get_manifest().parameters.revision,
         settings,

@@ -89,6 +89,8 @@ pub struct Device {
     uncontrolled: Option<UncontrolledPower>,
     /// The magnitude of the power when the battery became available, until it falls toward the setpoint of 0 W.
     inherited_power: Option<f64>,
+    /// The first of the consecutive idle readings.
+    idle_since: Option<Instant>,
     freeze_detector: FreezeDetector,
     direction_monitor: DirectionMonitor,
 }
@@ -117,6 +119,7 @@ impl Device {
             is_drained: false,
             uncontrolled: None,
             inherited_power: None,
+            idle_since: None,
             freeze_detector: FreezeDetector::default(),
             direction_monitor: DirectionMonitor::default(),
         }
@@ -245,6 +248,7 @@ impl Device {
             None => self.charge_filter = Some(ChargeFilter::new(now, reading)),
         }
         self.reading = Some((now, reading));
+        self.idle_since = self.is_idle(now).then(|| self.idle_since.unwrap_or(now));
         // The power of a battery that ignores its setpoint may be a frozen value.
         if reading.is_operating
             && !self.is_drained

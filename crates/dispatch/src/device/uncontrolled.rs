@@ -4,11 +4,14 @@
 use super::Device;
 use crate::limits::get_rating;
 use nexbridge_types::{BatteryReading, Instant};
+use std::time::Duration;
 
 /// A reading within this share of the rating is standby consumption or an error of the meter.
 pub(crate) const MAX_STANDBY_SHARE: f64 = 0.01;
 /// The weight of a reading that is within the noise of the previous ones.
 const READING_WEIGHT: f64 = 0.125;
+/// It spans several polls, and the longest refresh period that commissioning accepts.
+const IDLE_CONFIRMATION_TIME: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Copy)]
 pub(super) struct UncontrolledPower {
@@ -27,6 +30,12 @@ impl Device {
         self.failed_at.is_none()
             && !self.is_power_stale()
             && (self.get_fresh_reading(now)).is_some_and(|reading| self.is_idle_reading(&reading))
+    }
+
+    /// The same for every reading of the last `IDLE_CONFIRMATION_TIME`. A power that only passes through 0 W is not idle.
+    pub fn has_stayed_idle(&self, now: Instant) -> bool {
+        self.is_idle(now)
+            && (self.idle_since).is_some_and(|time| now - time >= IDLE_CONFIRMATION_TIME)
     }
 
     pub(super) fn is_idle_reading(&self, reading: &BatteryReading) -> bool {

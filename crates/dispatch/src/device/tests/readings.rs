@@ -163,3 +163,18 @@ fn cause_ends_with_an_override_during_a_stop() {
     let time_s = bench.measure_time_until(20.0, |bench| bench.get_condition() == IN_SERVICE);
     assert!(time_s < 5.0, "{time_s} s");
 }
+
+#[test]
+fn power_that_passes_through_zero_has_not_stayed_idle() {
+    let mut device = Device::new(build_parameters(Inverter::IDEAL, 1).nameplate);
+    for (time_s, power_kw) in (10..).zip([300, 0, -300, 0, 0, 0, 0, 0]) {
+        let now = Instant(time_s * 1_000_000);
+        let reading = BatteryReading {
+            power: Power(power_kw * 1_000),
+            is_operating: false,
+            ..BatteryReading::default()
+        };
+        device.handle_reading(now, Some(reading));
+        assert_eq!(device.has_stayed_idle(now), time_s == 17, "at {time_s} s");
+    }
+}
