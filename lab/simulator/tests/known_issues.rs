@@ -80,11 +80,11 @@ fn ideal_inverters_stay_within_the_commands_after_faults() {
 #[test]
 #[should_panic(expected = "truthful_status")]
 fn status_states_the_power_of_field_inverters() {
-    assert_rule_holds_in_campaign(
-        Campaign::Inverters,
-        &[710_200, 710_062, 710_127],
-        "truthful_status",
-    );
+    // About one run in eight fails.
+    let scenario = generate_random_scenario(Campaign::Inverters, 710_062).unwrap();
+    for seed in 710_062..710_162 {
+        assert_rule_holds(&scenario, seed, "truthful_status");
+    }
 }
 
 #[test]
