@@ -204,7 +204,7 @@ fn check_key_is_new(manifest: &Manifest, member: &Member) -> Result<()> {
     }
 }
 
-/// Gives the `affected` nodes enough neighbors, and bypasses the cut points that `old` did not have.
+/// Gives the `affected` nodes enough neighbors, or an existing member as many as it can get, and bypasses the cut points that `old` did not have.
 fn restore_links(old: &Manifest, new: &mut Manifest, affected: &[NodeId]) -> Result<()> {
     let build_graph = |manifest: &Manifest| {
         Graph::new(
@@ -221,8 +221,13 @@ fn restore_links(old: &Manifest, new: &mut Manifest, affected: &[NodeId]) -> Res
             continue;
         };
         while !editor.raise_degree(vertex) {
+            let is_split = editor.split_link(vertex);
+            // A member's removal must not depend on the free links of others.
+            if !is_split && old.find_member(id).is_some() {
+                break;
+            }
             ensure!(
-                editor.split_link(vertex),
+                is_split,
                 "site {id} cannot get {} neighbors: too few sites have an address and a free link",
                 editor.graph.get_required_degree()
             );

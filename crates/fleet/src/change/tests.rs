@@ -68,6 +68,20 @@ fn site_joins_a_mesh_without_a_free_link() {
 }
 
 #[test]
+fn site_retires_although_its_neighbors_behind_nat_cannot_get_another_link() {
+    let links = (0..4).flat_map(|a| (a + 1..7).map(move |b| (NodeId(a), NodeId(b))));
+    let get_public_address = |id: NodeId| (id.0 < 4 || id.is_gateway()).then(|| get_address(id));
+    let specification = build_specification(7, Some(links.collect()));
+    let old = specification
+        .generate_fleet(get_public_address)
+        .unwrap()
+        .manifest;
+    let new = Change::Retire(NodeId(0)).derive_manifest(&old).unwrap();
+    let report = TopologyReport::new((1..7).map(NodeId), &new.links).unwrap();
+    assert_eq!(report.site_counts_by_degree, [(3, 3), (5, 3)].into());
+}
+
+#[test]
 fn update_length_does_not_depend_on_the_site_count() {
     let measure_length = |site_count| {
         let mut specification = build_specification(site_count, Some(Vec::new()));
