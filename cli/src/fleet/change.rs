@@ -194,7 +194,8 @@ fn upgrade_manifest(
     throughput_price_micros_per_kwh: Option<i64>,
 ) -> Result<()> {
     let mut authority = Authority::open(directory)?;
-    if is_version_1(&authority.get_manifest().parameters) {
+    let needs_upgrade = is_version_1(&authority.get_manifest().parameters);
+    if needs_upgrade {
         let defaults = FleetSettings::new(FleetTime(0));
         authority.commit_change(&Change::Upgrade {
             throughput_price_micros_per_kwh: throughput_price_micros_per_kwh
@@ -211,10 +212,17 @@ fn upgrade_manifest(
         signed_price as f64 / 1e6
     );
     authority.export_site_manifests()?;
+    let revision = authority.get_manifest().parameters.revision;
+    if needs_upgrade {
+        println!("Signed revision {revision}, which has the current format.");
+    } else {
+        println!(
+            "Nothing was signed: only a manifest of release 0.1.0 needs an upgrade, and revision {revision} is newer."
+        );
+    }
     println!(
-        "Revision {} has the current format. Once the gateways run, `nexbridge fleet publish` sends it \
-         to the nodes that do not start from this directory.",
-        authority.get_manifest().parameters.revision
+        "Once the gateways run, `nexbridge fleet publish` sends any unpublished revision to the nodes \
+         that do not start from this directory."
     );
     Ok(())
 }

@@ -1,6 +1,6 @@
 //! Changes from a restored fleet directory, and through a gateway that has left the fleet.
 
-use crate::harness::{TestFleet, wait_until};
+use crate::harness::{TestFleet, assert_contains, wait_until};
 use std::fs;
 
 /// Copies what the control room needs, without `launch.json`, to the directory `name`.
@@ -86,7 +86,7 @@ fn retired_or_rekeyed_gateway_confirms_no_later_revision() {
 #[test]
 fn repeated_upgrade_refuses_another_price() {
     let fleet = TestFleet::create(5, "--throughput-price-per-kwh 0.02");
-    fleet.run("fleet upgrade");
+    assert_contains(&fleet.run("fleet upgrade"), &["Nothing was signed"]);
     fleet.run("fleet upgrade --throughput-price-per-kwh 0.02");
     fleet.assert_refused("fleet upgrade --throughput-price-per-kwh 0", "prices set");
 }
