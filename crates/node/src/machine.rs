@@ -25,7 +25,7 @@ pub(crate) struct LocalMachine {
     boot_id: u64,
     /// Whether an earlier process has had the fleet time with this data directory.
     pub has_run_before: bool,
-    /// Whether most sites had used that time.
+    /// Whether one has had a time that most sites had used.
     pub had_established_time: bool,
 }
 
@@ -55,7 +55,8 @@ impl LocalMachine {
             setpoint_file,
             offset_path,
             has_run_before: saved_clock.is_some(),
-            had_established_time: saved_clock.is_some_and(|saved| !saved.is_provisional),
+            had_established_time: saved_clock
+                .is_some_and(|saved| saved.get_established().is_some()),
             // With a random id, every start counts as a boot.
             boot_id: read_boot_id().map_or_else(getrandom::u64, Ok)?,
         })

@@ -198,7 +198,7 @@ pub(crate) struct Countersigner {
     pub secret: SecretKey,
     /// False on an empty data directory, whose manifest may list keys that were removed long ago.
     pub has_run_before: bool,
-    /// Whether the previous run had a fleet time that most sites had used.
+    /// Whether an earlier run has had a fleet time that most sites had used.
     pub had_established_time: bool,
 }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 /// Unless a majority of its neighbors agrees with its own clock, a gateway lets the medians settle for
 /// this long after the first hint.
-const VOTE_DURATION: Duration = Duration::from_secs(3);
+pub(super) const VOTE_DURATION: Duration = Duration::from_secs(3);
 /// A gateway whose clock is disputed waits this long for most of its neighbors to start.
 const DISPUTED_VOTE_DURATION: Duration = Duration::from_secs(30);
 /// Clocks this close agree. It covers the delay of a slow link.
@@ -23,7 +23,8 @@ pub enum TimeSource {
     /// The wall clock has been reset or never set, so the time is only a lower bound.
     Saved,
     WallClock,
-    /// A gateway's signature, since the machine booted. Only a part of the fleet has used that time.
+    /// A gateway's signature, since the machine booted. Only a part of the fleet has used that time, so
+    /// nodes vote with their wall clocks instead.
     Provisional,
     /// The same, for a time that most sites have used.
     Fleet,
@@ -119,6 +120,20 @@ impl Hints {
         has_ended.then(|| if agrees(median) { own.time } else { median })
     }
 
+    /// Returns the median of the hints and of `own` if it contradicts the provisional time `current`.
+    pub fn find_correction(
+        &self,
+        now: Instant,
+        own: TimeHint,
+        current: FleetTime,
+    ) -> Option<FleetTime> {
+        let has_vote = |hint: &TimeHint| hint.source != TimeSource::Saved;
+        self.iterate_current(now).find(has_vote)?;
+        let votes = self.iterate_current(now).chain([own]).filter(has_vote);
+        let median = find_median(votes.map(|hint| hint.time).collect(), current);
+        (median.0.abs_diff(current.0) > MIN_STEP_MS).then_some(median)
+    }
+
     /// Returns the established time that at least two neighbors carry, and most of those that carry one.
     pub fn find_established_time(&self, now: Instant, own: FleetTime) -> Option<FleetTime> {
         let carried = (self.iterate_current(now)).filter(|hint| hint.source == TimeSource::Fleet);
@@ -130,14 +145,9 @@ impl Hints {
         (agreeing.count() * 2 > times.len()).then_some(median)
     }
 
-    /// Returns the latest time that a majority of the neighbors has reached, from at least `min_source`.
-    pub fn find_majority_time(
-        &self,
-        now: Instant,
-        neighbor_count: usize,
-        min_source: TimeSource,
-    ) -> Option<FleetTime> {
-        let carried = (self.iterate_current(now)).filter(|hint| hint.source >= min_source);
+    /// Returns the latest time that a majority of the neighbors has reached, as an established one.
+    pub fn find_majority_time(&self, now: Instant, neighbor_count: usize) -> Option<FleetTime> {
+        let carried = (self.iterate_current(now)).filter(|hint| hint.source == TimeSource::Fleet);
         let mut times = Vec::from_iter(carried.map(|hint| hint.time));
         times.sort_unstable();
         times.into_iter().nth_back(neighbor_count / 2)

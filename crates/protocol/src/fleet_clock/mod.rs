@@ -2,8 +2,9 @@
 //!
 //! A step of fleet time books energy to other intervals, so a starting gateway prefers, in this order,
 //! the time that it saved during the same boot, another gateway's, and the median of its neighbors'
-//! clocks. That median is *provisional* until a lease under it has counted most sites, and is then
-//! *established*. A provisional time yields to an established one. See `journal/fleet-time.md`.
+//! clocks. That median is *provisional*, and follows the clocks of nodes that start later, until a lease
+//! under it has counted most sites. It is then *established*. A provisional time yields to an established
+//! one. See `journal/fleet-time.md`.
 
 mod dispute;
 mod hints;
@@ -13,7 +14,7 @@ pub use hints::{TimeHint, TimeSource};
 pub use saved::{ClockReading, SavedClock};
 
 use dispute::Dispute;
-use hints::Hints;
+use hints::{Hints, VOTE_DURATION};
 use nexbridge_dispatch::LeaseTiming;
 use nexbridge_types::{FleetTime, Instant, NodeId};
 use std::time::Duration;
@@ -55,6 +56,8 @@ pub struct FleetClock {
     is_provisional: bool,
     /// The first clock reading under a provisional time.
     provisional_since: Option<Instant>,
+    /// Since when the neighbors' clocks have contradicted the provisional time that this gateway signs.
+    outvoted_since: Option<Instant>,
     dispute: Dispute,
     reading: Option<(Instant, ClockReading)>,
     saved: Option<SavedClock>,
@@ -71,9 +74,9 @@ impl FleetClock {
         self.offset_us.is_some() && !self.is_provisional
     }
 
-    /// For the initiator, once its lease counts most sites.
+    /// For the initiator, once its lease counts most sites. It has no effect while their clocks outvote the time.
     pub fn establish_time(&mut self) {
-        self.is_provisional = false;
+        self.is_provisional &= self.outvoted_since.is_some();
     }
 
     /// Takes a valid announcement from `peer` whose time is outdated or disputed. Returns whether the node
@@ -141,6 +144,9 @@ impl FleetClock {
             fleet_time: self.get_time(now)?,
             reading,
             is_provisional: self.is_provisional,
+            established: (self.saved.and_then(|saved| saved.get_established()))
+                .filter(|_| self.is_provisional)
+                .map(|saved| (saved.fleet_time, saved.reading)),
         };
         let is_due = self.saved.is_none_or(|saved| saved.is_outdated(&current));
         is_due.then(|| *self.saved.insert(current))
@@ -189,11 +195,11 @@ impl FleetClock {
         let sample_us = compute_offset_us(started_at, time);
         let is_step = (self.offset_us)
             .is_none_or(|offset_us| offset_us.abs_diff(sample_us) > MIN_STEP_MS * 1_000);
-        if self.is_provisional && !is_provisional {
+        if self.is_provisional && (!is_provisional || is_step) {
             self.latest_signed = time;
         }
         self.is_provisional = is_provisional && (self.is_provisional || is_step);
-        self.dispute = Dispute::default();
+        (self.dispute, self.outvoted_since) = (Dispute::default(), None);
         self.offset_us = match self.offset_us {
             None => (age <= explained_age).then_some(sample_us),
             Some(_) if is_step => Some(sample_us),
@@ -203,32 +209,39 @@ impl FleetClock {
         started_at
     }
 
-    /// Returns what this node tells its neighbors while no gateway starts epochs.
+    /// Returns what this node tells its neighbors while no gateway announces an established time.
     pub fn build_hint(&self, now: Instant) -> Option<TimeHint> {
-        if let Some(time) = self.get_time(now) {
-            let source = self.get_source();
+        if let Some(time) = self.get_time(now).filter(|_| !self.is_provisional) {
+            let source = TimeSource::Fleet;
             return Some(TimeHint { time, source });
         }
         Some(self.hints.combine_hints(now, self.estimate_time(now)?))
     }
 
-    fn get_source(&self) -> TimeSource {
-        TimeSource::from_signed_time(self.is_provisional)
-    }
-
     /// Returns the fleet time that this node's wall clock suggests.
     fn estimate_time(&self, now: Instant) -> Option<TimeHint> {
         let (read_at, reading) = self.reading?;
-        let (time, source) = match self.saved {
-            None if reading.wall_time < MIN_WALL_TIME => (reading.wall_time, TimeSource::Saved),
-            None => (reading.wall_time, TimeSource::WallClock),
-            Some(saved) => match saved.estimate_time(&reading) {
-                Some(time) => (time, TimeSource::WallClock),
-                None => (saved.fleet_time, TimeSource::Saved),
-            },
+        let estimate = match self.saved.and_then(|saved| saved.get_established()) {
+            Some(saved) => saved.estimate_time(&reading),
+            None => Some(reading.wall_time).filter(|time| *time >= MIN_WALL_TIME),
+        };
+        let lower_bound = (self.get_time(read_at))
+            .or(self.saved.map(|saved| saved.fleet_time))
+            .unwrap_or(reading.wall_time);
+        let (time, source) = match estimate {
+            Some(time) => (time, TimeSource::WallClock),
+            None => (lower_bound, TimeSource::Saved),
         };
         let time = apply_offset(now, compute_offset_us(read_at, time));
         Some(TimeHint { time, source })
+    }
+
+    /// Returns the time that replaces the provisional time `own`, once the medians have settled.
+    fn repeat_vote(&mut self, now: Instant, own: FleetTime) -> Option<FleetTime> {
+        let outvoted_since = self.outvoted_since.take().unwrap_or(now);
+        let time = (self.hints).find_correction(now, self.estimate_time(now)?, own)?;
+        self.outvoted_since = Some(outvoted_since).filter(|since| now - *since < VOTE_DURATION);
+        self.outvoted_since.is_none().then_some(time)
     }
 
     pub fn handle_hint(&mut self, now: Instant, peer: NodeId, hint: TimeHint) {
@@ -243,10 +256,9 @@ impl FleetClock {
                 self.is_provisional = true;
                 (self.hints).decide_time(now, self.estimate_time(now)?, neighbor_count)
             }
-            Some(own) => (self
-                .hints
-                .find_majority_time(now, neighbor_count, self.get_source()))
-            .filter(|time| time.0 > own.0 + MIN_STEP_MS),
+            Some(own) if self.is_provisional => self.repeat_vote(now, own),
+            Some(own) => (self.hints.find_majority_time(now, neighbor_count))
+                .filter(|time| time.0 > own.0 + MIN_STEP_MS),
         };
         if let Some(time) = new_time {
             self.offset_us = Some(compute_offset_us(now, time));
@@ -255,7 +267,7 @@ impl FleetClock {
         if self.is_provisional
             && let Some(time) = self.hints.find_established_time(now, own)
         {
-            self.establish_time();
+            (self.is_provisional, self.outvoted_since) = (false, None);
             if time.0.abs_diff(own.0) > MIN_STEP_MS / 2 {
                 self.offset_us = Some(compute_offset_us(now, time));
             }

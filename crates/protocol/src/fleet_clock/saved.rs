@@ -40,9 +40,25 @@ pub struct SavedClock {
     /// Whether no lease under this time had counted most sites.
     #[serde(default)]
     pub is_provisional: bool,
+    /// Beside a provisional time, the `fleet_time` and `reading` of the last save of an established one.
+    #[serde(default)]
+    pub established: Option<(FleetTime, ClockReading)>,
 }
 
 impl SavedClock {
+    /// Returns the last save of an established time. Only that may correct the wall clock in a vote.
+    pub fn get_established(&self) -> Option<Self> {
+        if !self.is_provisional {
+            return Some(*self);
+        }
+        self.established.map(|(fleet_time, reading)| Self {
+            fleet_time,
+            reading,
+            is_provisional: false,
+            established: None,
+        })
+    }
+
     /// Returns the fleet time at `reading`, if the boot clock has measured the time since the save.
     pub(super) fn continue_time(&self, reading: &ClockReading) -> Option<FleetTime> {
         let elapsed_ms = reading.uptime_ms.checked_sub(self.reading.uptime_ms)?;

@@ -164,9 +164,9 @@ impl Rounds {
         self.clock.handle_reading(now, reading, is_reference)
     }
 
-    /// Returns a hint while no gateway starts epochs, since one may then lack the time.
+    /// Returns a hint while no gateway starts epochs, since one may then lack the time, and while the time is provisional.
     pub fn build_time_hint(&self, now: Instant) -> Option<TimeHint> {
-        if self.election.is_in_gateway_term(now) {
+        if self.election.is_in_gateway_term(now) && self.clock.is_established() {
             return None;
         }
         self.clock.build_hint(now)
@@ -245,6 +245,16 @@ impl Rounds {
         let recency = (statement.get_stated_time()).map_or(Recency::Current, |time| {
             self.clock.classify_time(now, time, timing)
         });
+        // A gateway corrects its provisional time in either direction.
+        let is_correction = recency == Recency::Outdated
+            && !self.clock.is_established()
+            && (self.election.get_rank() == Some(id.rank)
+                || !self.election.is_in_gateway_term(now));
+        let recency = if is_correction {
+            Recency::Current
+        } else {
+            recency
+        };
         let is_accepted =
             recency == Recency::Ahead || self.election.accepts_priority(now, priority);
         // The last leases of a displaced term must reach all of its sites, so that they end together.

@@ -192,6 +192,34 @@ fn one_wrong_clock_of_two_that_start_early_does_not_set_the_time() {
 }
 
 #[test]
+fn nodes_that_start_late_outvote_the_wrong_clock_of_a_gateway_that_has_started_with_one_site() {
+    for (gateway_count, offset_ms) in [
+        (1, DAY_MS),
+        (1, -30_000),
+        (3, DAY_MS),
+        (3, 2_000),
+        (3, -30_000),
+    ] {
+        let (mut network, node_count) =
+            (start_ring(8, gateway_count), 8 + usize::from(gateway_count));
+        network.run_for(1.0);
+        (network.hosts.iter_mut()).for_each(|host| host.is_paused = true);
+        network.run_for(60.0);
+        network.machines[8].wall_offset_ms = offset_ms;
+        // The second reboot follows a save of the provisional time.
+        for _ in 0..2 {
+            reboot_hosts(&mut network, [0, 8]);
+            network.run_for(40.0);
+        }
+        assert_error(&mut network, 1, 0..1, offset_ms);
+        reboot_hosts(&mut network, (1..8).chain(9..node_count));
+        network.run_for(9.0);
+        assert_error(&mut network, 1, 0..node_count, 0);
+        assert!((network.hosts.iter()).all(|host| host.node.has_established_time()));
+    }
+}
+
+#[test]
 fn site_clock_does_not_overrule_the_gateway_however_long_the_two_are_alone() {
     let mut network = start_ring(6, 1);
     network.machines.fill(Default::default());
