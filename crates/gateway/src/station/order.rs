@@ -29,12 +29,20 @@ pub(super) struct Arrival {
 }
 
 impl Arrival {
-    /// Returns when the setpoint was given. It counts as delayed if its N(R) says so, unless its tag contradicts that.
+    /// Returns when the setpoint was given: at its tag, as far as its N(R) bears that out.
     pub fn estimate_given_at(&self) -> Instant {
-        let by_acknowledgement =
+        let latest =
             (self.unacknowledged_since).map_or(self.received_at, |time| time + MAX_FRAME_DELAY);
-        let by_tag = self.tag.map(|tag| tag.given_at).unwrap_or_default();
-        by_acknowledgement.max(by_tag).min(self.received_at)
+        let has_stalled = latest < self.received_at;
+        let given_at = match (self.tag, self.acknowledged_until) {
+            // Without a stall, an impossible tag only shows that the master's clock is slow.
+            (Some(tag), Some(earliest)) if has_stalled || tag.given_at >= earliest => {
+                tag.given_at.max(earliest)
+            }
+            (Some(tag), _) => tag.given_at.max(latest),
+            (None, _) => latest,
+        };
+        given_at.min(self.received_at)
     }
 
     /// Whether it was sent before `executed`, which arrived earlier.
@@ -104,6 +112,22 @@ mod tests {
         ] {
             let given_at = build_arrival(1, tag_ms, unacknowledged_ms).estimate_given_at();
             assert_eq!(given_at, Instant(expected_ms * 1000));
+        }
+    }
+
+    #[test]
+    fn tag_dates_a_setpoint_within_the_bounds_of_its_acknowledgement() {
+        for (tag_ms, acknowledged_ms, unacknowledged_ms, expected_ms) in [
+            (6_020, 6_000, Some(6_500), 6_020),
+            (3_000, 6_000, Some(6_500), 6_000),
+            (9_200, 9_100, Some(9_600), 9_200),
+            (7_000, 9_600, None, 10_000),
+        ] {
+            let arrival = Arrival {
+                acknowledged_until: Some(Instant(acknowledged_ms * 1000)),
+                ..build_arrival(1, Some((0, tag_ms)), unacknowledged_ms)
+            };
+            assert_eq!(arrival.estimate_given_at(), Instant(expected_ms * 1000));
         }
     }
 

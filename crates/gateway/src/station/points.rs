@@ -30,8 +30,6 @@ pub(super) struct Snapshot {
     measurements: BTreeMap<u32, (f64, bool)>,
     /// From the request of the newest poll to its reply.
     pub exchange: Range<Instant>,
-    /// Whether a gateway answered the newest poll.
-    has_gateway: bool,
     holds_command: bool,
     is_stopped: bool,
     /// The number of executions that masters have requested.
@@ -91,7 +89,6 @@ impl Snapshot {
     /// `status` is `None` if no gateway has answered.
     pub fn apply_status(&mut self, status: Option<&Status>, exchange: Range<Instant>) {
         self.exchange = exchange;
-        self.has_gateway = status.is_some();
         self.is_stopped = status.map_or(self.is_stopped, |status| status.stop.is_some());
         // A gateway outside the majority measures only its own component.
         let status = status.filter(|status| status.holds_command);
@@ -127,7 +124,7 @@ impl Snapshot {
         };
         let indications = [
             build_indication(201, self.holds_command && !self.is_stopped, true),
-            build_indication(202, self.is_stopped, self.has_gateway),
+            build_indication(202, self.is_stopped, self.holds_command),
         ];
         MEASUREMENT_ADDRESSES
             .map(build_point)
@@ -206,6 +203,13 @@ mod tests {
                 ))
             );
         }
+    }
+
+    #[test]
+    fn stop_point_is_not_topical_from_a_gateway_without_the_majority() {
+        let mut snapshot = build_snapshot();
+        snapshot.apply_status(Some(&Status::default()), Range::default());
+        assert!((snapshot.list_points(Instant(0))).contains(&build_indication(202, false, false)));
     }
 
     #[test]
