@@ -526,3 +526,27 @@ fn stop_at_a_gateway_with_a_slow_clock_yields_only_to_a_release_after_its_accept
         mesh.assert_stopped(false);
     }
 }
+
+/// A known issue: the release has the date of a stop from a fast clock, and the later stop a correct one.
+#[test]
+#[should_panic(expected = "[false, false, false, false]")]
+fn stop_at_an_isolated_gateway_outlasts_an_older_release_that_is_dated_ahead() {
+    let mut mesh = Mesh::start(&[FIRST]);
+    mesh.submit_order(&ALL[1..], sign_order(&FIRST, true, 900, 900));
+    mesh.submit_order(&ALL[1..], sign_order(&FIRST, false, 901, 900));
+    mesh.submit_order(&[0], sign_order(&FIRST, true, 20, 20));
+    mesh.connect_hosts(&ALL);
+    mesh.assert_stopped(true);
+}
+
+/// A known issue: the removal has no time, so the attestation may be that of a release from before it.
+#[test]
+#[should_panic(expected = "the release has ended the stop")]
+fn one_gateway_and_a_key_that_release_0_2_0_has_removed_release_nothing() {
+    let entries = [
+        build_entry(sign_order(&FIRST, true, 1, 1), 3, 3),
+        build_entry(sign_order(&SECOND, false, 2, 2), 1, 1),
+    ];
+    let sequence = compute_sequence(&entries, 3, &build_history(None, None));
+    assert_eq!(sequence, 1, "the release has ended the stop");
+}
