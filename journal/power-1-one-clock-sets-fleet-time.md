@@ -37,7 +37,7 @@ set back by a replayed announcement, as a node without a time always could.
 
 ## What remains
 
-Sites of a component with a wrong provisional time book their own balancing by that time until it ends. Of two
+A wrong provisional time has [its own entry](provisional-time-misdates-site-readings.md). Of two
 established times the later still wins, so a gateway that misses a manual repair of the time undoes it. After a reboot
 of the whole fleet, a majority of equally wrong clocks still decides.
 

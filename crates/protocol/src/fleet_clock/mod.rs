@@ -48,6 +48,7 @@ pub enum Recency {
 
 #[derive(Default)]
 pub struct FleetClock {
+    is_site: bool,
     /// Fleet time minus monotonic time, in microseconds.
     offset_us: Option<i64>,
     /// The latest time that a gateway has signed, or that the clock was restored to.
@@ -58,6 +59,8 @@ pub struct FleetClock {
     provisional_since: Option<Instant>,
     /// Since when the neighbors' clocks have contradicted the provisional time that this gateway signs.
     outvoted_since: Option<Instant>,
+    /// Whether the newest signed time that the node has taken was provisional, even if its own is not.
+    is_signer_provisional: bool,
     dispute: Dispute,
     reading: Option<(Instant, ClockReading)>,
     saved: Option<SavedClock>,
@@ -65,6 +68,13 @@ pub struct FleetClock {
 }
 
 impl FleetClock {
+    pub fn new(id: NodeId) -> Self {
+        Self {
+            is_site: !id.is_gateway(),
+            ..Self::default()
+        }
+    }
+
     pub fn get_time(&self, instant: Instant) -> Option<FleetTime> {
         self.offset_us
             .map(|offset_us| apply_offset(instant, offset_us))
@@ -72,6 +82,11 @@ impl FleetClock {
 
     pub fn is_established(&self) -> bool {
         self.offset_us.is_some() && !self.is_provisional
+    }
+
+    /// Whether the initiator still needs its neighbors' hints.
+    pub fn is_vote_open(&self) -> bool {
+        !self.is_established() || self.is_signer_provisional
     }
 
     /// For the initiator, once its lease counts most sites. It has no effect while their clocks outvote the time.
@@ -105,7 +120,27 @@ impl FleetClock {
         if time > self.latest_reported || self.latest_reported.0 - time.0 > MIN_STEP_MS {
             self.latest_reported = time;
         }
+        if self.is_site && self.is_provisional {
+            return self.check_provisional_time(now, self.latest_reported);
+        }
         Some(self.latest_reported)
+    }
+
+    /// Returns the time by which a site books its energy. What it has booked to a future interval stays
+    /// there, so its own clocks overrule the provisional `time`.
+    fn check_provisional_time(&self, now: Instant, time: FleetTime) -> Option<FleetTime> {
+        let (read_at, reading) = self.reading?;
+        let established = self.saved.and_then(|saved| saved.get_established());
+        if let Some(carried) = established.and_then(|saved| saved.continue_time(&reading)) {
+            return Some(apply_offset(now, compute_offset_us(read_at, carried)));
+        }
+        let own = self.estimate_time(now)?;
+        if own.source == TimeSource::Saved || time.0 <= own.time.0 + MIN_STEP_MS {
+            return Some(time);
+        }
+        // The wall clock may be the wrong one, which an established time soon shows.
+        let since = self.provisional_since.unwrap_or(now);
+        (now - since >= PROVISIONAL_SAVE_DELAY).then_some(own.time)
     }
 
     /// Takes the clock that an earlier process saved, before the first reading.
@@ -198,6 +233,7 @@ impl FleetClock {
         if self.is_provisional && (!is_provisional || is_step) {
             self.latest_signed = time;
         }
+        self.is_signer_provisional = is_provisional;
         self.is_provisional = is_provisional && (self.is_provisional || is_step);
         (self.dispute, self.outvoted_since) = (Dispute::default(), None);
         self.offset_us = match self.offset_us {
@@ -272,7 +308,7 @@ impl FleetClock {
                 self.offset_us = Some(compute_offset_us(now, time));
             }
         }
-        self.dispute = Dispute::default();
+        (self.dispute, self.is_signer_provisional) = (Dispute::default(), false);
         self.latest_signed = self.get_time(now)?;
         Some(self.latest_signed)
     }

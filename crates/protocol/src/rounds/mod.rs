@@ -105,7 +105,7 @@ impl Rounds {
             epochs: OpenEpochs::default(),
             id,
             election: Election::new(now, id, parameters.get_epoch_period()),
-            clock: FleetClock::default(),
+            clock: FleetClock::new(id),
             mean: MeanConsensus::default(),
             diffusion: Diffusion::default(),
             power_cap: None,
@@ -166,7 +166,7 @@ impl Rounds {
 
     /// Returns a hint while no gateway starts epochs, since one may then lack the time, and while the time is provisional.
     pub fn build_time_hint(&self, now: Instant) -> Option<TimeHint> {
-        if self.election.is_in_gateway_term(now) && self.clock.is_established() {
+        if self.election.is_in_gateway_term(now) && !self.clock.is_vote_open() {
             return None;
         }
         self.clock.build_hint(now)

@@ -220,6 +220,49 @@ fn nodes_that_start_late_outvote_the_wrong_clock_of_a_gateway_that_has_started_w
 }
 
 #[test]
+fn running_sites_keep_outvoting_wall_clocks_while_the_gateways_time_is_provisional() {
+    let mut network = start_ring(12, 1);
+    network.partition(&[11, 0, 1, 2, 3, 12]);
+    network.run_for(1.0);
+    network.machines[1].wall_offset_ms = DAY_MS;
+    network.machines[12].wall_offset_ms = -DAY_MS;
+    network.blocked.extend([(2, 12), (12, 2), (0, 12), (12, 0)]);
+    reboot_hosts(&mut network, [1, 12]);
+    network.run_for(40.0);
+    assert_error(&mut network, 1, 0..4, 0);
+}
+
+#[test]
+fn site_books_no_energy_by_a_provisional_time_that_its_own_clocks_contradict() {
+    for (offset_ms, rebooted_indexes) in [(DAY_MS, &[6][..]), (DAY_MS, &[0, 6]), (-5_000, &[6])] {
+        let mut network = start_ring(6, 1);
+        network.partition(&[0, 6]);
+        network.run_for(10.0);
+        network.machines[6].wall_offset_ms = offset_ms;
+        reboot_hosts(&mut network, rebooted_indexes.iter().copied());
+        let mut last_report_step = 0;
+        for step in 0..600 {
+            network.hosts[0].observer.round = None;
+            network.run_for(0.1);
+            if let Some(time) = network.hosts[0]
+                .observer
+                .round
+                .and_then(|round| round.fleet_time)
+            {
+                let error_ms = time.0 as i64 - WALL_ORIGIN_MS - network.now.0 as i64 / 1000;
+                assert!(
+                    error_ms.abs() < 200,
+                    "the error is {error_ms} ms with {offset_ms} ms"
+                );
+                last_report_step = step;
+            }
+        }
+        assert!(last_report_step > 580);
+        assert_error(&mut network, 1, 0..1, offset_ms);
+    }
+}
+
+#[test]
 fn site_clock_does_not_overrule_the_gateway_however_long_the_two_are_alone() {
     let mut network = start_ring(6, 1);
     network.machines.fill(Default::default());
