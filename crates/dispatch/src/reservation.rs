@@ -25,6 +25,11 @@ impl Reservation {
         }
     }
 
+    /// Whether it reserves nothing at any command.
+    pub fn is_empty(&self) -> bool {
+        (self.lowest_power, self.highest_power) == (Power::ZERO, Power::ZERO)
+    }
+
     /// Returns the reservation for the sites of both, at `self.command`.
     pub fn merge(self, other: &Self) -> Self {
         Self {

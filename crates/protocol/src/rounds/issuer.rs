@@ -284,6 +284,18 @@ impl Issuer {
         !self.keeps_sites(epoch) || self.changes_quorum(epoch) || self.is_merge(epoch)
     }
 
+    /// Whether the sites may no longer sum to the newest lease's target. They do if `epoch` only lacks proofs that
+    /// were late, in which case a quick switch would cause errors for nothing. It depends on charge levels.
+    fn misses_power(&self, epoch: &FinishedEpoch) -> bool {
+        let keeps_power = (self.history.back()).is_some_and(|lease| {
+            lease.has_quorum
+                && epoch.count_lost_sites(lease) == 0
+                && epoch.gathered.idle_site_count == 0
+        }) && epoch.has_quorum
+            && epoch.gathered.reservation.is_empty();
+        !keeps_power || self.is_merge(epoch)
+    }
+
     /// Whether `epoch` can replace the newest lease without waiting for anyone to stop.
     fn loses_nothing(&self, epoch: &FinishedEpoch) -> bool {
         self.keeps_sites(epoch) && (epoch.has_quorum || !self.changes_quorum(epoch))
@@ -416,7 +428,7 @@ impl Issuer {
             let epoch = &candidate.epoch;
             is_takeover |= self.interrupts_lease(epoch);
             if self.interrupts_lease(epoch) || epoch.gathered.has_withholding_site {
-                is_interrupted = true;
+                is_interrupted |= epoch.gathered.has_withholding_site || self.misses_power(epoch);
                 // A site that hears a lease after its start switches on arrival.
                 let latest_start = if previous_end <= now {
                     None
@@ -436,11 +448,13 @@ impl Issuer {
         }
         // A takeover keeps its start. Any other lease starts when the due reservations end.
         let ends = self.reservations.iter().map(|(_, end)| *end);
-        if is_takeover {
-            self.reservations.retain(|(_, end)| start < *end);
-        } else if let Some(end) = ends.filter(|end| *end <= horizon).max() {
-            (start, is_interrupted) = (urgent_start.max(end), true);
-            self.reservations.retain(|(_, end)| start < *end);
+        let due_end = ends.filter(|end| !is_takeover && *end <= horizon).max();
+        start = due_end.map_or(start, |end| urgent_start.max(end));
+        if is_takeover || due_end.is_some() {
+            self.reservations.retain(|(reservation, end)| {
+                is_interrupted |= *end <= start && !reservation.is_empty();
+                start < *end
+            });
         }
         let empty = Reservation {
             command,
