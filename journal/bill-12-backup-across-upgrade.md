@@ -29,3 +29,7 @@ Tests: `backup_from_before_the_last_old_record_is_not_paid_as_complete`,
 
 Still open: the site does not fetch the lost records from its neighbors, which would take the replication protocol of
 0.1.0. I did not build that. `restored_site_regains_its_records_of_release_0_1_0` is expected to fail.
+
+The records themselves are not lost: each neighbor has its copy, and exports it. Fetching them would not complete the bill, because the site's share since
+the backup is only in its statements of 0.1.0, which the neighbors hold encrypted under that release's key ring. The site would have to restore those, rebuild
+that release's summary and hold its opening receipt until every neighbor has answered. A second session judged that riskier than a close that names the member.

@@ -22,3 +22,6 @@ Tests: `old_month_keeps_its_members_and_weights`, `undated_change_of_capacity_is
 ## Cost
 
 None.
+
+A model tester later read that the month of the upgrade used the last capacity without that warning. It now has it too
+(`operator_payment_of_the_upgrade_month_counts_the_time_before_the_upgrade`).

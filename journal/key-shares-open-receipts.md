@@ -31,3 +31,6 @@ The second replaces `history_survives_the_loss_of_key_and_disk_together`: it has
 
 One reliable message of about 260 bytes per link and receipt, and no write of its own. An owner who loses the disk, the key's directory and every backup
 cannot read the earlier receipts, as in 0.2.0. A backup now opens the later receipts of the same key, for a reader who also has a gateway's log.
+
+A model tester read that four added neighbors that never start evict the only complete set of shares. A site now sends a set only once every
+neighbor has answered (`neighbors_that_never_start_evict_no_key_shares`).

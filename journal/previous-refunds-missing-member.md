@@ -16,3 +16,6 @@ A member that is held back keeps its previous amount, so nothing changes hands. 
 beyond that amount. The cost: its `position` shows that amount.
 
 Test: `withheld_member_keeps_what_an_earlier_close_has_settled`.
+
+A model tester later read that `--final` still reset such a member's earlier amount. It now keeps it too
+(`forced_close_keeps_what_an_earlier_one_has_paid_a_missing_member`).

@@ -161,3 +161,31 @@ fn drain_fails_while_the_battery_does_not_answer() {
         "no reading shows that the battery is idle",
     );
 }
+
+#[test]
+fn foreign_backup_leaves_nothing_beside_the_key() {
+    let fleet = TestFleet::create(5, "--gateways 1");
+    fleet.run("fleet up");
+    fleet.wait_for_sites(5);
+    wait_until("site 1 has a ledger", || {
+        fleet
+            .build_command("ledger export --data fleet/data/1")
+            .output()
+            .unwrap()
+            .status
+            .success()
+    });
+    fleet.run("site limits --data fleet/data/1 --max-charge 95");
+    fleet.run("site backup --data fleet/data/1 backup");
+    fleet.run("fleet down");
+    fs::remove_dir_all(fleet.get_path("fleet/data/0")).unwrap();
+    assert_contains(
+        &fleet.run("site restore --data fleet/data/0 backup"),
+        &["of site 1"],
+    );
+    fleet.run("fleet up");
+    fleet.run("site status --data fleet/data/0");
+    for name in ["0.limits.json", "0.privacy.json"] {
+        assert!(!fleet.get_path("fleet/keys").join(name).exists(), "{name}");
+    }
+}

@@ -28,7 +28,7 @@ pub enum ErrorKind {
     )]
     ForeignIdentity(NodeId),
     #[error(
-        "the backup (of site {0}) differs from the data directory's ledger in its site, fleet or schedule"
+        "the backup (of site {0}) differs from the data directory's ledger in its site, fleet or schedule; if that ledger is the wrong one, move it out of the directory"
     )]
     ForeignBackup(NodeId),
     #[error(

@@ -1,6 +1,6 @@
 //! Backups of a site's ledger and settings. Keys and the manifest live outside the data directory.
 
-use crate::{OwnerSettings, history_keys, privacy_seeds};
+use crate::{OwnerSettings, history_keys, privacy_seeds, settings};
 use anyhow::{Context, Result, ensure};
 use nexbridge_fleet::files::replace_file_with_mode;
 use nexbridge_ledger::LedgerReader;
@@ -24,10 +24,18 @@ fn copy_secrets(source_directory: &Path, destination_directory: &Path) -> Result
             0o600,
         )?;
     }
-    // Root may restore the directory of a site that runs as another user.
-    let directory = destination_directory.metadata()?;
-    for name in [history_keys::FILE_NAME, privacy_seeds::FILE_NAME] {
-        let path = destination_directory.join(name);
+    Ok(())
+}
+
+/// Root may restore the directory of a site that runs as another user.
+fn transfer_to_directory_owner(data_directory: &Path) -> Result<()> {
+    let directory = data_directory.metadata()?;
+    for name in [
+        history_keys::FILE_NAME,
+        privacy_seeds::FILE_NAME,
+        settings::FILE_NAME,
+    ] {
+        let path = data_directory.join(name);
         if path
             .metadata()
             .is_ok_and(|file| file.uid() == 0 && directory.uid() != 0)
@@ -54,9 +62,13 @@ pub fn back_up_site(data_directory: &Path, backup_directory: &Path) -> Result<()
             backup_directory.display()
         )
     })?;
-    nexbridge_ledger::back_up_ledger(data_directory, &backup_directory.join(LEDGER_FILE_NAME))?;
-    copy_secrets(data_directory, backup_directory)?;
-    settings.store(backup_directory)
+    let write_files = || {
+        nexbridge_ledger::back_up_ledger(data_directory, &backup_directory.join(LEDGER_FILE_NAME))?;
+        copy_secrets(data_directory, backup_directory)?;
+        settings.store(backup_directory)
+    };
+    // A partial backup would pass for a whole one, and block the retry.
+    write_files().inspect_err(|_| _ = std::fs::remove_dir_all(backup_directory))
 }
 
 /// The site must be stopped. When it starts, it fetches the newer receipts from the gateways. Returns
@@ -75,6 +87,7 @@ pub fn restore_site(backup_directory: &Path, data_directory: &Path) -> Result<No
     nexbridge_ledger::restore_ledger(&ledger_path, data_directory)?;
     copy_secrets(backup_directory, data_directory)?;
     settings.store(data_directory)?;
+    transfer_to_directory_owner(data_directory)?;
     Ok(LedgerReader::open(&ledger_path)?.get_identity().site)
 }
 
@@ -102,5 +115,12 @@ mod tests {
             std::fs::read(second_backup.join(privacy_seeds::FILE_NAME)).unwrap(),
             b"seeds"
         );
+
+        let seeds_path = data.path().join(privacy_seeds::FILE_NAME);
+        std::fs::remove_file(&seeds_path).unwrap();
+        std::fs::create_dir(&seeds_path).unwrap();
+        let failed_backup = backup.path().join("failed");
+        assert!(back_up_site(data.path(), &failed_backup).is_err());
+        assert!(!failed_backup.exists());
     }
 }

@@ -30,12 +30,10 @@ fn add_roots(path: &Path, roots: &BTreeSet<StatementRoot>) -> anyhow::Result<()>
 pub(crate) fn merge_history_keys(
     secret: &SecretKey,
     key_path: &Path,
-    data_directory: &Path,
+    data_directory: Option<&Path>,
 ) -> Vec<StatementRoot> {
-    let paths = [
-        key_path.with_extension(FILE_NAME),
-        data_directory.join(FILE_NAME),
-    ];
+    let mut paths = vec![key_path.with_extension(FILE_NAME)];
+    paths.extend(data_directory.map(|directory| directory.join(FILE_NAME)));
     let mut roots = BTreeSet::from_iter(paths.iter().flat_map(|path| read_roots(path)));
     roots.insert(StatementRoot::from_secret(secret));
     let old_key_path = key_path.with_extension(OLD_KEY_EXTENSION);
@@ -81,7 +79,7 @@ mod tests {
             let directories = [(); 5].map(|()| tempfile::tempdir().unwrap());
             let [keys, data, backup, mut new_keys, new_data] =
                 directories.each_ref().map(|directory| directory.path());
-            merge_history_keys(&old_secret, &keys.join("7.key"), data);
+            merge_history_keys(&old_secret, &keys.join("7.key"), Some(data));
             match kept_item {
                 "key directory" => new_keys = keys,
                 "backup" => {
@@ -91,7 +89,7 @@ mod tests {
                 "old key" => write_secret_key(&new_keys.join("7.old.key"), &old_secret).unwrap(),
                 _ => {}
             }
-            let roots = merge_history_keys(&new_secret, &new_keys.join("7.key"), new_data);
+            let roots = merge_history_keys(&new_secret, &new_keys.join("7.key"), Some(new_data));
             let has_old_root = roots.contains(&StatementRoot::from_secret(&old_secret));
             assert_eq!(has_old_root, kept_item != "nothing", "{kept_item}");
         }

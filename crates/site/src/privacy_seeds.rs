@@ -19,21 +19,29 @@ pub(crate) struct PrivacySeeds {
 
 impl PrivacySeeds {
     /// The copy in `data_directory` outlasts the key. Any later key gets one beside it, which outlasts the directory.
-    pub fn load_or_create(secret: &SecretKey, key_path: &Path, data_directory: &Path) -> Self {
+    pub fn load_or_create(
+        secret: &SecretKey,
+        key_path: &Path,
+        data_directory: Option<&Path>,
+    ) -> Self {
         let derived = Self {
             charge_offset: ChargeOffset::derive_seed(secret),
             status_noise: StatusNoise::derive_seed(secret),
         };
         let paths = [
-            key_path.with_extension(FILE_NAME),
-            data_directory.join(FILE_NAME),
+            Some(key_path.with_extension(FILE_NAME)),
+            data_directory.map(|directory| directory.join(FILE_NAME)),
         ];
         let [key_copy, data_copy] = paths
             .clone()
-            .map(|path| StateFile::<Self>::new(path).read_value());
+            .map(|path| StateFile::<Self>::new(path?).read_value());
         let seeds = key_copy.or(data_copy).unwrap_or(derived);
         let content = serde_json::to_vec(&seeds).expect("the seeds have only string keys");
-        for (path, copy) in paths.iter().zip([key_copy.or(Some(derived)), data_copy]) {
+        for (path, copy) in paths
+            .iter()
+            .flatten()
+            .zip([key_copy.or(Some(derived)), data_copy])
+        {
             if copy != Some(seeds)
                 && let Err(error) = replace_file_with_mode(path, &content, 0o600)
             {
@@ -57,7 +65,7 @@ mod tests {
         let build_secret = |key_byte| SecretKey::from_bytes([key_byte; 32]);
         let load_seeds = |key_byte: u8, data_directory: &Path| {
             let key_path = keys.path().join(format!("{key_byte}.key"));
-            PrivacySeeds::load_or_create(&build_secret(key_byte), &key_path, data_directory)
+            PrivacySeeds::load_or_create(&build_secret(key_byte), &key_path, Some(data_directory))
         };
         let first = load_seeds(1, data.path());
         assert_eq!(

@@ -12,7 +12,7 @@ use nexbridge_audit::AuditService;
 use nexbridge_battery::{BlockingDriver, ChargeOffset, DriverOptions};
 use nexbridge_dispatch::StatusNoise;
 use nexbridge_fleet::update::{ManifestService, ManifestStore};
-use nexbridge_ledger::{LedgerOptions, LedgerService};
+use nexbridge_ledger::{Identity, LedgerOptions, LedgerReader, LedgerService};
 use nexbridge_membership::MembershipService;
 use nexbridge_node::{
     Runtime, RuntimeOptions, build_background_executor, lock_data_directory, read_clock,
@@ -48,9 +48,17 @@ pub fn run_site(options: SiteOptions) -> Result<()> {
     );
     let locked_directory = lock_data_directory(&options.data_directory)?;
     let settings_store = SettingsStore::new(&options.data_directory, &options.key_path);
-    let settings = settings_store.load_settings()?;
-    let seeds = PrivacySeeds::load_or_create(&secret, &options.key_path, &options.data_directory);
-    let statement_roots = merge_history_keys(&secret, &options.key_path, &options.data_directory);
+    // Nothing of another site's backup may be copied beside the key, where it would outlast the mistake.
+    let is_foreign = LedgerReader::open(&options.data_directory)
+        .is_ok_and(|reader| reader.get_identity() != Identity::new(&installed_manifest));
+    let own_directory = (!is_foreign).then_some(options.data_directory.as_path());
+    let settings = if is_foreign {
+        settings_store.read_settings()?
+    } else {
+        settings_store.load_settings()?
+    };
+    let seeds = PrivacySeeds::load_or_create(&secret, &options.key_path, own_directory);
+    let statement_roots = merge_history_keys(&secret, &options.key_path, own_directory);
     let manifest_store = ManifestStore::open_site(installed_manifest, &options.data_directory);
     let manifest = manifest_store.get_node_manifest();
 

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
-const FILE_NAME: &str = "owner.json";
+pub(crate) const FILE_NAME: &str = "owner.json";
 const FORMAT_VERSION: u32 = 1;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -182,6 +182,15 @@ impl SettingsStore {
             log::warn!("{error:#}");
         }
         Ok(settings)
+    }
+
+    /// Like [`Self::load_settings`], but copies nothing from one file to the other.
+    pub fn read_settings(&self) -> Result<OwnerSettings> {
+        let settings = OwnerSettings::load(&self.data_directory)?;
+        Ok(OwnerSettings {
+            is_drained: settings.is_drained,
+            ..OwnerSettings::read_file(&self.limits_path)?.unwrap_or(settings)
+        })
     }
 
     /// Changes nothing if the limits cannot be stored beside the key.

@@ -178,7 +178,10 @@ pub(super) fn build_closing(
             .unwrap_or_default();
         // The earlier close may have had the evidence that this one lacks.
         let is_partial = has_gap
-            || (!is_forced && defects[index].map(Defect::get_status) == Some(Status::Provisional));
+            || match defects[index].map(Defect::get_status) {
+                Some(Status::Provisional) => !is_forced,
+                status => status == Some(Status::Missing),
+            };
         let is_held_back = (is_partial && previous != Cents::ZERO)
             || defects[index].is_some_and(|defect| defect.is_amount_withheld(is_forced));
         let mut unbilled_picos = 0;

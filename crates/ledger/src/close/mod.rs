@@ -117,14 +117,6 @@ pub fn close_month(
         }
     } else if parts.is_empty() {
         parts.push(build_v1_part(&v1_records, &sites, weights_kwh.collect()));
-        let needs_weights = options.operator_payment != Cents::ZERO && !options.is_forced;
-        for &site in sites.iter().filter(|_| needs_weights) {
-            if v1_records.is_weight_unknown(manifest, site, upgrade_revision) {
-                coverage.gaps.push(format!(
-                    "site {site} may have had another capacity in this month, because release 0.1.0 dated no change; --final uses its last one"
-                ));
-            }
-        }
     } else if options.period.is_none()
         && !options.is_forced
         && !v1_records.mirrored_picos.is_empty()
@@ -132,6 +124,20 @@ pub fn close_month(
         coverage.gaps.push(
             "records of release 0.1.0 are left out, because they belong to the month of the upgrade; their sites must migrate and sign both months again".into(),
         );
+    }
+    let has_v1_time = (headers.first()).is_none_or(|header| {
+        !v1_records.mirrored_picos.is_empty()
+            && has_migration
+            && header.totals.first_interval > *options.intervals.start()
+    });
+    let needs_weights =
+        has_v1_time && options.operator_payment != Cents::ZERO && !options.is_forced;
+    for &site in sites.iter().filter(|_| needs_weights) {
+        if v1_records.is_weight_unknown(manifest, site, upgrade_revision) {
+            coverage.gaps.push(format!(
+                "site {site} may have had another capacity in this month, because release 0.1.0 dated no change; --final uses its last one"
+            ));
+        }
     }
     if let Some(header) = headers.first().filter(|header| header.period == 0)
         && !has_migration

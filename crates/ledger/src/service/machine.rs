@@ -166,7 +166,7 @@ impl MachineThread {
         }
         if (progress.store_warning_time.take_if(|time| now >= *time)).is_some() {
             log::error!(
-                "settlement is suspended: the ledger's disk has completed no request for {STORE_WARNING_DELAY:?}"
+                "settlement is suspended: the ledger has completed no request for {STORE_WARNING_DELAY:?}"
             );
         }
         let meter_fault = self.settlement.describe_meter_fault();

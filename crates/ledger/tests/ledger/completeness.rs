@@ -529,3 +529,18 @@ fn previous_output_of_another_month_or_period_is_refused() {
         assert_eq!(refused_scope.as_deref(), expected_scope);
     }
 }
+
+#[test]
+fn forced_close_keeps_what_an_earlier_one_has_paid_a_missing_member() {
+    let mut books = build_example(|_, _| {});
+    books.entries[0].pop();
+    let options = CloseOptions {
+        previous_amounts: [(NodeId(0), build_previous_amount(2400))].into(),
+        ..build_forced_options()
+    };
+    let line = close_log(&books, &options).lines.remove(0);
+    assert_eq!(
+        (line.status, line.amount, line.due),
+        (Status::Missing, Cents(2400), Cents::ZERO)
+    );
+}

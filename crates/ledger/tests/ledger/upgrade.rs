@@ -475,6 +475,19 @@ fn operator_payment_of_the_upgrade_month_counts_the_time_before_the_upgrade() {
         line.operator_share
     });
     assert_eq!(shares, [29_000, 11_000, 33_000, 22_000, 5_500]);
+
+    // Release 0.1.0 has resized site 3 at an unknown time.
+    let mut manifest = manifest.clone();
+    manifest.former_members[0].member.nameplate.capacity = Energy(9_000_000);
+    evidence.add_files(&[upgrade.get_old_statement_path(3)], get_month());
+    let options = CloseOptions {
+        is_forced: false,
+        ..options
+    };
+    assert_incomplete(
+        &close_month(&manifest, &evidence, &options).unwrap(),
+        "site 3 may have had another capacity",
+    );
 }
 
 /// Single intervals stand for the months, because the fixture's records are all in one.

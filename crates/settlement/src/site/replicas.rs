@@ -363,11 +363,19 @@ impl Replicas {
                         }
                     }
                 }
+                if !self.has_awaited_peer() {
+                    self.schedule_keys();
+                }
                 for root in self.statement_roots.clone() {
                     self.decrypt_returned_readings(root.derive_replica_key());
                 }
             }
         }
+    }
+
+    fn schedule_keys(&mut self) {
+        (self.peers.values_mut())
+            .for_each(|peer| (peer.needs_keys, peer.is_store_due) = (true, true));
     }
 
     /// Makes every neighbor receive the readings that it lacks, as soon as its link is up. Call it after
@@ -390,6 +398,8 @@ impl Replicas {
         list_keys: impl Fn() -> Vec<StatementKey>,
         rng: &mut impl Rng,
     ) {
+        // An incomplete set of shares is useless, and would evict a complete one.
+        let has_all_peers = !self.has_awaited_peer();
         let newest = &readings[readings.len().saturating_sub(MAX_READING_COUNT)..];
         for (&id, peer) in &mut self.peers {
             if !peer.accepts_replicas() || !std::mem::take(&mut peer.is_store_due) {
@@ -410,7 +420,7 @@ impl Replicas {
             let message = Message::Store {
                 first_interval: readings[0].interval,
                 replicas,
-                share: peer.share.filter(|_| has_keys),
+                share: peer.share.filter(|_| has_keys && has_all_peers),
             };
             let payload = encode_tagged(REPLICA_TAG, &message);
             (self.outputs).push_back(ServiceOutput::SendReliable { peer: id, payload });

@@ -281,7 +281,8 @@ impl Fleet {
     fn find_service(&mut self, id: NodeId) -> Option<&mut dyn Service> {
         match self.sites.get_mut(id.0 as usize) {
             Some(site) => Some(site.machine.as_mut()?),
-            None => Some(self.pool.as_mut()?),
+            None if id.is_gateway() => Some(self.pool.as_mut()?),
+            None => None,
         }
     }
 

@@ -3,6 +3,7 @@
 use crate::fleet::{Fleet, SITE_COUNT};
 use crate::{change_key, list_period_amounts};
 use nexbridge_settlement::StatementRoot;
+use nexbridge_types::{Member, NodeId};
 
 /// Site 1 moves 1,000 Wh per interval and can file nothing from 19 s on. `inject_faults` runs from
 /// then to at most 58 s, and the battery stops at 60 s.
@@ -426,4 +427,31 @@ fn retiring_site_stays_final_after_a_restart() {
     for (sequence, entry) in fleet.sites[1].store.entries.range(first_sequence..) {
         assert!(entry.receipt.value.is_final, "sequence = {sequence}");
     }
+}
+
+#[test]
+fn neighbors_that_never_start_evict_no_key_shares() {
+    let mut fleet = Fleet::start();
+    for number in 0..5 {
+        fleet.run_until(15.0 + f64::from(number));
+        fleet.revise_manifest(|manifest| {
+            let id = NodeId(SITE_COUNT as u32 + number);
+            let member = Member {
+                id,
+                ..manifest.members[0].clone()
+            };
+            manifest.members.insert(id.0 as usize, member);
+            manifest.links.push((NodeId(1), id));
+        });
+    }
+    fleet.run_until(27.0);
+    fleet.revise_manifest(|manifest| {
+        manifest
+            .links
+            .retain(|link| link.1.is_gateway() || (link.1.0 as usize) < SITE_COUNT)
+    });
+    change_key(&mut fleet, 1);
+    fleet.wipe_site(1);
+    fleet.run_until(60.0);
+    assert_eq!(list_period_amounts(&fleet, 1).len(), 1);
 }
