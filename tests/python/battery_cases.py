@@ -173,6 +173,7 @@ def check_ignored_revert_timer(fleet: BatteryFleet) -> None:
             signal_number != signal.SIGKILL
         )
     fleet.run_command(f"site idle {fleet.build_site_options(0)}")
+    fleet.run_command(f"site idle {fleet.build_site_options(0)} --meter unresolvable")
     assert devices[0].inverter.setpoints[-1][1] == 0
 
 

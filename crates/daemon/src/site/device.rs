@@ -63,6 +63,14 @@ impl DeviceArguments {
         Ok(DriverOptions { battery, meter })
     }
 
+    /// A write needs no meter, whose name or device file could fail.
+    pub fn remove_meter(self) -> Self {
+        Self {
+            meter: None,
+            ..self
+        }
+    }
+
     pub fn open_driver(&self) -> Result<BlockingDriver> {
         let options = self.build_options()?;
         Ok(BlockingDriver::open(options, nexbridge_node::read_clock)?)

@@ -12,7 +12,11 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    arguments.device.open_driver()?.idle_battery()?;
+    arguments
+        .device
+        .remove_meter()
+        .open_driver()?
+        .idle_battery()?;
     println!("wrote 0 W");
     Ok(ExitCode::SUCCESS)
 }
