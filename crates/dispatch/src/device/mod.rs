@@ -241,6 +241,13 @@ impl Device {
             self.is_silent = now >= *self.failed_at.get_or_insert(now) + SILENCE_CONFIRMATION_TIME;
             return self.meter.cancel_poll();
         };
+        if reading.is_operating
+            && self
+                .reading
+                .is_some_and(|(_, previous)| !previous.is_operating)
+        {
+            self.estimator.handle_return(now);
+        }
         self.update_inherited_power(now, &reading);
         (self.failed_at, self.is_silent) = (None, false);
         match &mut self.charge_filter {

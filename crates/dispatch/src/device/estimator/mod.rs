@@ -84,6 +84,10 @@ pub(super) struct Estimator {
     deadband: f64,
     /// Since when the probe of a limit has been so small that a deadband may hide it.
     small_probe_since: Option<Instant>,
+    /// The sign of the newest assignment that was no smaller than a probe.
+    assigned_sign: f64,
+    /// When the battery returned from a fault that it had reported, until it has moved power again.
+    returned_at: Option<Instant>,
     /// The newest reading that moved against its setpoint.
     reversal: Option<Observation>,
     latch: Option<Cause>,
@@ -116,6 +120,8 @@ impl Estimator {
             verdict: None,
             deadband: 0.0,
             small_probe_since: None,
+            assigned_sign: 1.0,
+            returned_at: None,
             reversal: None,
             latch: None,
         }

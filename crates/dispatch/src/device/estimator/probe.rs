@@ -14,6 +14,8 @@ const PULSE_TURN_COUNT: u128 = 32;
 pub(super) const MAX_DEADBAND_SHARE: f64 = 0.02;
 /// A limit within that deadband gets the same pulse in one of this many turns. It has no effect while the limit lasts.
 const LIMIT_PULSE_TURN_COUNT: u128 = 4;
+/// No site covers for the probe of a returning battery, so one that needs a larger share of its rating gets none.
+const MAX_RETURN_PROBE_SHARE: f64 = 0.001;
 /// Covers a poll and its confirmation.
 const PROBE_TURN_MARGIN: Duration = Duration::from_millis(1_500);
 
@@ -26,6 +28,7 @@ impl Estimator {
         if self.is_stuck() {
             return self.invert_power(self.compute_stuck_probe(now));
         }
+        let assigned = self.apply_return_probe(now, assigned);
         let probe = Direction::ALL.into_iter().find_map(|direction| {
             let (sign, first) = (
                 direction.get_sign(),
@@ -49,6 +52,31 @@ impl Estimator {
             power = (PULSE_SHARE * self.rating).copysign(power);
         }
         self.invert_power(power)
+    }
+
+    /// Takes the first reading after a fault that the battery has reported.
+    pub fn handle_return(&mut self, now: Instant) {
+        self.returned_at = Some(now);
+    }
+
+    /// A battery may stay at 0 W after a fault. A probe shows that before the site's offers have grown.
+    fn apply_return_probe(&mut self, now: Instant, assigned: f64) -> f64 {
+        let magnitude = self.deadband + PROBE_MARGIN_COUNT * self.get_margin();
+        let has_ended = |time: Instant| {
+            self.count_turns(now - time) > 1
+                || self.read_at > time && self.read_power.abs() > self.get_margin()
+        };
+        if self.returned_at.is_some_and(has_ended)
+            || magnitude > MAX_RETURN_PROBE_SHARE * self.rating
+        {
+            self.returned_at = None;
+        }
+        if assigned.abs() >= magnitude {
+            self.assigned_sign = assigned.signum();
+        } else if self.returned_at.is_some() {
+            return self.assigned_sign * magnitude;
+        }
+        assigned
     }
 
     /// Returns how many times a stuck battery has had the time to follow a probe.

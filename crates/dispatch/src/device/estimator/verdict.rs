@@ -57,6 +57,7 @@ impl Estimator {
         let is_proven_limit = self.is_stuck()
             || self.is_verdict_recent() && self.verdict.is_some_and(|verdict| verdict.is_proven)
             || yields_no_more
+            || self.returned_at.is_some() && power.abs() <= margin
             || !self.calibration.can_explain(setpoint, power);
         if is_proven_limit || self.is_verdict_recent() || !can_write_more && sign * power > margin {
             self.detect_reversal(reading, setpoints);

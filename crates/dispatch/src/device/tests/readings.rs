@@ -178,3 +178,21 @@ fn power_that_passes_through_zero_has_not_stayed_idle() {
         assert_eq!(device.has_stayed_idle(now), time_s == 17, "at {time_s} s");
     }
 }
+
+#[test]
+fn battery_that_stays_idle_after_a_trip_is_found_before_it_is_assigned_power() {
+    for is_stuck in [false, true] {
+        let mut bench = Bench::commission(Inverter::IDEAL);
+        bench.set_share(0.5);
+        bench.run(5.0);
+        bench.set_misbehavior(Misbehavior::Trip, true);
+        bench.run(3.0);
+        bench.set_share(0.0);
+        bench.run(1.0);
+        bench.set_misbehavior(Misbehavior::IgnoreSetpoint, is_stuck);
+        bench.set_misbehavior(Misbehavior::Trip, false);
+        let is_small = |bench: &Bench| bench.get_power().abs() <= 0.001 * RATING;
+        assert_eq!(bench.measure_time_until(4.0, is_small), 0.0);
+        assert_eq!(bench.get_condition() != IN_SERVICE, is_stuck);
+    }
+}
