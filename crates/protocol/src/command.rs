@@ -146,6 +146,7 @@ impl Command {
             let target = lease.get_target(commanded_power.unwrap_or_default());
             self.unsent_event = Some(ServiceEvent::Round(RoundReport {
                 fleet_time: report.fleet_time,
+                is_time_provisional: report.is_time_provisional,
                 age: report.age,
                 initiator: report.initiator,
                 parent: report.parent,
