@@ -178,3 +178,24 @@ impl Outline {
         noraft::Log::new(ClusterConfig::new(), entries)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use nexbridge_types::service::MAX_RELIABLE_MESSAGE_LENGTH;
+
+    /// A known issue: a `Status` holds the whole outline, and a gateway that cannot send it exits.
+    #[test]
+    #[should_panic(expected = "exceeds a message")]
+    fn outline_fits_a_message_after_any_number_of_elections() {
+        let mut outline = Outline::default();
+        for term in 1..=200_000 {
+            outline.push(Some(Marker::Term(term)));
+        }
+        let length = postcard::to_extend(&outline, Vec::new()).unwrap().len();
+        assert!(
+            length <= MAX_RELIABLE_MESSAGE_LENGTH,
+            "an outline of {length} bytes exceeds a message"
+        );
+    }
+}
