@@ -1,5 +1,5 @@
 //! Keeps the receipts that a close needs at a gateway's neighbors, and fetches them for a rebuilt log
-//! if their site cannot return them: it may be retired, or absent until it is.
+//! if their site cannot return them: it may be retired or absent, or have lost its disk too.
 
 use super::book::Book;
 use super::certificates::Certifier;
@@ -7,7 +7,9 @@ use super::command::ReceiptReader;
 use super::links::Links;
 use super::replies::read_acknowledged_receipt;
 use super::store::Store;
-use super::tables::{HEADERS, PERIOD_RECEIPTS, ReceiptRow, read_decided_receipt};
+use super::tables::{
+    CHAINS, HEADERS, PERIOD_RECEIPTS, ReceiptRow, UNRETURNED_SEQUENCES, read_decided_receipt,
+};
 use crate::transport::log_replicas::{Inventory, LogReplica, LogReplicaKey, MAX_REPLICA_COUNT};
 use crate::transport::message::Message;
 use crate::{Period, Sequence, encode};
@@ -15,7 +17,7 @@ use nexbridge_types::{Manifest, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
-/// Per call and neighbor: the receipts that it gets or returns, and those that are considered.
+/// Per second and neighbor: the receipts that it gets or returns, and those that are considered.
 const MAX_BATCH_COUNT: usize = 8;
 const MAX_SCAN_COUNT: usize = 256;
 /// This many of a gateway's neighbors store a member's receipt. All store a retired site's.
@@ -27,6 +29,9 @@ const MAX_MEMBER_REPLICA_COUNT: usize = MAX_REPLICA_COUNT / 4 * 3;
 struct Comparison {
     /// The first site whose receipt the neighbor may lack, by period.
     unsent: BTreeMap<Period, NodeId>,
+    /// Of this second.
+    scan_count: usize,
+    sent_count: usize,
     /// The first replica that the log may lack.
     unrequested_key: Option<LogReplicaKey>,
     /// The first replica that was requested in this pass. The next pass starts there.
@@ -65,16 +70,26 @@ impl ReceiptReplicas {
         }
     }
 
-    fn take_comparison(&mut self, peer: NodeId, last_period: Period) -> Comparison {
-        self.comparisons
-            .remove(&peer)
-            .unwrap_or_else(|| Comparison {
-                unsent: (0..=last_period)
-                    .map(|period| (period, NodeId(0)))
-                    .collect(),
-                unrequested_key: Some(LogReplicaKey::Prices),
-                requested_key: None,
-            })
+    /// Call it every second with the connected neighbors.
+    pub fn renew_budget(&mut self, peer: NodeId, last_period: Period) {
+        let comparison = self.comparisons.entry(peer).or_insert_with(|| Comparison {
+            unsent: (0..=last_period)
+                .map(|period| (period, NodeId(0)))
+                .collect(),
+            scan_count: 0,
+            sent_count: 0,
+            unrequested_key: Some(LogReplicaKey::Prices),
+            requested_key: None,
+        });
+        (comparison.scan_count, comparison.sent_count) = (0, 0);
+    }
+
+    /// Returns the period and the first site with which `peer` continues, if its budget allows that.
+    fn find_unsent_key(&self, peer: NodeId) -> Option<(Period, NodeId)> {
+        let comparison = self.comparisons.get(&peer)?;
+        let (period, site) = comparison.unsent.last_key_value()?;
+        (comparison.scan_count < MAX_SCAN_COUNT && comparison.sent_count < MAX_BATCH_COUNT)
+            .then_some((*period, *site))
     }
 
     fn is_holder(&self, peer: NodeId, site: NodeId) -> bool {
@@ -83,40 +98,34 @@ impl ReceiptReplicas {
         (candidates.cycle().skip(first_index).take(HOLDER_COUNT)).any(|id| *id == peer)
     }
 
-    /// Sends `peer` some of the receipts that its `inventory` lacks, those of the newest period first.
+    /// Sends `peer` some of the receipts that its `inventory` lacks, those of the newest period first. It
+    /// stops at one whose signatures `certifier` lacks.
     pub fn send_replicas(
         &mut self,
         certifier: &mut Certifier<impl Store>,
         links: &mut Links,
         (peer, inventory): (NodeId, &mut Inventory),
-        last_period: Period,
     ) -> io::Result<()> {
-        let comparison = self.take_comparison(peer, last_period);
-        self.comparisons.insert(peer, comparison);
-        let (mut scan_count, mut sent_count) = (0, 0);
-        while scan_count < MAX_SCAN_COUNT
-            && sent_count < MAX_BATCH_COUNT
-            && let Some((&period, &first_site)) = self.comparisons[&peer].unsent.last_key_value()
-        {
-            scan_count += 1;
+        while let Some((period, first_site)) = self.find_unsent_key(peer) {
             let keys = [period, first_site.0]..=[period, u32::MAX];
             let next = PERIOD_RECEIPTS.scan(certifier.store, keys, 1)?.pop();
-            if let Some((site, _)) = next
-                && let Some(replica) =
-                    self.build_replica(certifier, peer, inventory, site, period)?
-            {
+            let replica = match next {
+                Some((site, _)) => self.build_replica(certifier, peer, inventory, site, period)?,
+                None => None,
+            };
+            let comparison = self.comparisons.get_mut(&peer).expect("it has a key");
+            comparison.scan_count += 1;
+            if let Some(replica) = replica {
                 if !certifier.incomplete_subjects.is_empty() {
-                    (links.requested_subjects).extend(certifier.incomplete_subjects.drain(..));
                     return Ok(());
                 }
                 inventory.insert(replica.key, replica.sequence);
                 links.send_to_site(peer, &Message::Replica(replica));
-                sent_count += 1;
+                comparison.sent_count += 1;
             }
-            let unsent = &mut self.comparisons.get_mut(&peer).expect("inserted").unsent;
             match next {
-                Some((site, _)) => unsent.insert(period, NodeId(site.0 + 1)),
-                None => unsent.remove(&period),
+                Some((site, _)) => comparison.unsent.insert(period, NodeId(site.0 + 1)),
+                None => comparison.unsent.remove(&period),
             };
         }
         Ok(())
@@ -227,10 +236,17 @@ pub(super) fn is_replica_needed(
     else {
         return Ok(false);
     };
-    if book.progress.generation == 0
-        || !(is_retired(manifest, site) || book.lacks_report(store, site)?)
-        || read_decided_receipt(store, site, sequence)?.is_some()
-    {
+    if book.progress.generation == 0 || read_decided_receipt(store, site, sequence)?.is_some() {
+        return Ok(false);
+    }
+    // A site that has lost the receipt too may have filed others with its sequence since the restoration.
+    let last_sequence = CHAINS
+        .get(store, [site.0, 0])?
+        .map(|chain| chain.last_sequence);
+    let is_lost_at_site = (UNRETURNED_SEQUENCES.get(store, [site.0, 0])?)
+        .is_some_and(|unreturned| unreturned < Some(sequence))
+        && (book.progress.is_restoring || last_sequence > Some(sequence));
+    if !(is_lost_at_site || is_retired(manifest, site) || book.lacks_report(store, site)?) {
         return Ok(false);
     }
     Ok(match read_period_receipt(store, site, period)? {

@@ -380,3 +380,19 @@ fn final_receipt_waits_until_its_site_has_returned_the_older_ones() {
     fleet.run_for(2 * INTERVAL_S);
     assert!(has_final_receipt(&mut fleet));
 }
+
+#[test]
+fn site_that_loses_its_disk_with_the_gateways_continues_after_its_last_ended_period() {
+    let (mut fleet, id) = (start_fleet(47), NodeId(3));
+    while !fleet.sites[&id].saved.contains_key(&4) {
+        fleet.run_tick();
+    }
+    let expected = fleet.sites[&id].get_last().copied();
+    empty_gateways(&mut fleet);
+    fleet.wipe_site(id);
+    fleet.sites.get_mut(&id).unwrap().salt = 1;
+    rebuild_log(&mut fleet);
+    assert_eq!(find_period_acknowledgement(&mut fleet, 0, id, 0), expected);
+    let sequences = fleet.sites[&id].saved.keys().copied();
+    assert_eq!(Vec::from_iter(sequences), [4, 5, 6]);
+}

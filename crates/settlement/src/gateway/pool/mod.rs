@@ -323,8 +323,8 @@ impl<S: Store> Pool<S> {
                 .send_to_gateways(&PeerMessage::Revision(self.manifest.parameters.revision));
             self.report_attendance(now);
             self.update_awaited_sites()?;
-            self.replicate_receipts()?;
         }
+        self.replicate_receipts(is_repeat_due)?;
         self.pass_to_leader(now, is_repeat_due)?;
         self.propose_commands(now)?;
         self.publish_newest_header(is_repeat_due)?;

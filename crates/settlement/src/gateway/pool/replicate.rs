@@ -33,22 +33,27 @@ impl<S: Store> Pool<S> {
         Ok(())
     }
 
-    pub(super) fn replicate_receipts(&mut self) -> io::Result<()> {
+    pub(super) fn replicate_receipts(&mut self, is_repeat_due: bool) -> io::Result<()> {
         let Some(cursor) = self.book.progress.cursor.filter(|_| self.is_caught_up()) else {
             return Ok(());
         };
         let (replicas, links) = (&mut self.receipt_replicas, &mut self.links);
+        let mut certifier = Certifier::new(&self.store, &self.manifest.parameters);
         for (&peer, inventory) in &mut self.entry_sites.inventories {
             if links.blocked_sites.contains(&peer) {
                 continue;
             }
-            let mut certifier = Certifier::new(&self.store, &self.manifest.parameters);
-            let outcome =
-                replicas.send_replicas(&mut certifier, links, (peer, inventory), cursor.period);
+            if is_repeat_due {
+                replicas.renew_budget(peer, cursor.period);
+                replicas.request_replicas(links, (peer, inventory), |key, sequence| {
+                    is_replica_needed(&self.store, &self.book, &self.manifest, key, sequence)
+                })?;
+            }
+            let outcome = replicas.send_replicas(&mut certifier, links, (peer, inventory));
             self.replica.repair_damage(outcome)?;
-            replicas.request_replicas(links, (peer, inventory), |key, sequence| {
-                is_replica_needed(&self.store, &self.book, &self.manifest, key, sequence)
-            })?;
+            let subjects = certifier.incomplete_subjects.drain(..);
+            // The other gateways' signatures are normally on their way.
+            (links.requested_subjects).extend(subjects.filter(|_| is_repeat_due));
         }
         Ok(())
     }
