@@ -2,8 +2,8 @@
 
 use nexbridge_scenario::traces::{Counterparty, LedgerRows, RecordState};
 use nexbridge_scenario::{
-    Fault, FaultAction, GeneratorOptions, Scenario, SetpointRow, Settings, Verdict, check_promises,
-    generate_scenario,
+    Fault, FaultAction, GeneratorOptions, Report, Scenario, SetpointRow, Settings, Verdict,
+    check_promises, generate_scenario,
 };
 use nexbridge_simulator::campaign::{Campaign, run_campaign};
 use nexbridge_simulator::{Simulation, SimulationOptions};
@@ -148,4 +148,51 @@ fn quick_seeds_keep_every_guarantee() {
         Ok(())
     });
     assert_eq!(summary.unwrap().failed_seed_count, 0);
+}
+
+/// Yields the reports of several seeds, because a change of the protocol redraws every run.
+fn simulate_seeds(scenario: &Scenario) -> impl Iterator<Item = Report> {
+    (0..40).map(|seed| {
+        let options = SimulationOptions {
+            seed,
+            ..SimulationOptions::default()
+        };
+        let outcome = Simulation::new(scenario, options).unwrap().finish();
+        check_promises(scenario, &outcome.traces)
+    })
+}
+
+/// A known issue: the exchanges of a clearing mix large positions too unevenly.
+#[test]
+#[should_panic(expected = "max_pool_record_wh is")]
+fn pool_records_stay_small_among_a_few_very_large_sites() {
+    let mut scenario = build_scenario(6, 330.0);
+    scenario.settings.settlement_interval_s = 300;
+    for site in &mut scenario.sites[..3] {
+        site.nameplate.capacity.0 *= 500;
+        site.nameplate.max_charge.0 *= 500;
+        site.nameplate.max_discharge.0 *= 500;
+    }
+    for report in simulate_seeds(&scenario) {
+        let record_wh = report.figures.clearings.unwrap().max_pool_record_wh;
+        assert!(record_wh <= 5_000.0, "max_pool_record_wh is {record_wh}");
+    }
+}
+
+/// A known issue: retransmissions make a signature or a receipt miss its deadline.
+#[test]
+#[should_panic(expected = "matched_percent is")]
+fn neighbors_match_their_records_on_slow_and_lossy_links() {
+    let mut scenario = build_scenario(40, 50.0);
+    scenario.settings.settlement_interval_s = 30;
+    scenario.settings.loss_percent = 20.0;
+    scenario.settings.round_trip_ms = 300.0;
+    scenario.settings.jitter_ms = 200.0;
+    for report in simulate_seeds(&scenario) {
+        let matched_percent = report.figures.clearings.unwrap().matched_percent;
+        assert!(
+            matched_percent >= 99.0,
+            "matched_percent is {matched_percent}"
+        );
+    }
 }
