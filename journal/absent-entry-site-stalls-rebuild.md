@@ -10,7 +10,8 @@ The rebuild could not tell such a site from one that had been switched off for w
 
 **Fix.** The log excludes an entry site after 5 s of absence, and the gateways then send it nothing. The other entry sites store that
 list, with the newest header and prices at that time. A returning site is served again only after one of them has stored a list
-without it. A rebuild awaits all entry sites outside the newest list that it has found, so it finds any later one.
+without it. A rebuild awaits all entry sites outside the newest list that it has found, so it finds any later one. The list also
+names all entry sites, so the successors of lost gateways await them too.
 
 | Alternative | Why not |
 |---|---|
@@ -21,7 +22,8 @@ without it. A rebuild awaits all entry sites outside the newest list that it has
 A site that vanishes less than 5 s before the gateways, or after them, still stalls all settlement. The running nodes are then in the
 same state as if it had saved one more interval alone with the gateways.
 
-**Test.** `rebuild_does_not_wait_for_an_entry_site_that_was_absent_before_the_loss` and
+**Test.** `rebuild_does_not_wait_for_an_entry_site_that_was_absent_before_the_loss`,
+`successors_of_all_gateways_wait_for_a_former_entry_site` and
 `excluded_entry_site_gets_no_header_until_another_knows_of_its_return`.
 
 **Cost.** Two log entries, and a write at each entry site, per absence. If only excluded sites reach the gateways, they wait for

@@ -29,5 +29,4 @@ now expects the neighbor.
 ## Cost
 
 An entry site that vanishes together with the gateways delays all settlement after a rebuild, until it returns or is
-retired. One that was absent earlier [does not](absent-entry-site-stalls-rebuild.md). If every gateway is retired and
-replaced, the former entry sites are not awaited.
+retired. One that was absent earlier [does not](absent-entry-site-stalls-rebuild.md).

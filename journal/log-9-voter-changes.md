@@ -23,7 +23,8 @@ retirement was not needed, and would not help if one of two gateways is lost.
 `half_of_the_voters_can_retire_at_once_and_a_majority_blocks_the_log`, and the model check
 `change_of_voters_during_an_election_changes_no_committed_entry`, in which each gateway learns the revision at any time.
 Three voters to two held in one run of 107,410 states, which is too slow for every test run. Two further checks add a
-proposal, a restart or a read during the change, and an empty or old disk with the first manifest after it.
+proposal, a restart or a read during the change, and an empty or old disk with the first manifest after it. With such a disk, one
+voter to three held in one run of 87,922 states.
 
 ## Cost
 

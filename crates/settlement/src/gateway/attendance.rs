@@ -74,6 +74,7 @@ impl Attendance {
         {
             sites.extend(absent);
         }
-        (sites != list.sites).then_some(Command::Exclusion(sites))
+        (sites != list.sites || entry_sites != list.entry_sites)
+            .then_some(Command::Exclusion { sites, entry_sites })
     }
 }

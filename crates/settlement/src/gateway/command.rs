@@ -38,7 +38,10 @@ pub(super) enum Command {
         generation: u32,
     },
     /// Replaces the list of the excluded entry sites.
-    Exclusion(BTreeSet<NodeId>),
+    Exclusion {
+        sites: BTreeSet<NodeId>,
+        entry_sites: BTreeSet<NodeId>,
+    },
     /// An entry site has stored the list with this sequence.
     Admission(u64),
     /// The fleet has had an established time. From here on, no header is issued under a provisional one.

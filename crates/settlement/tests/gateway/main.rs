@@ -521,3 +521,19 @@ fn site_with_an_old_request_saves_soon_after_the_majority_returns() {
         }
     }
 }
+
+/// A known issue: each header waits for the commit of its predecessor.
+#[test]
+#[should_panic(expected = "headers are missing")]
+fn headers_of_a_month_long_outage_are_issued_within_30_seconds() {
+    let mut fleet = start_fleet(14);
+    let interval_count = 31 * 288;
+    fleet.now += std::time::Duration::from_secs(u64::from(interval_count) * INTERVAL_S);
+    fleet.sites.clear();
+    fleet.run_for(30);
+    let next_interval = fleet.get_status(0).next_interval;
+    assert!(
+        next_interval > Some(FIRST_INTERVAL + interval_count),
+        "headers are missing"
+    );
+}

@@ -30,6 +30,18 @@ fn find_period_acknowledgement(
     Some(acknowledgement).filter(|_| acknowledgement.site == site)
 }
 
+/// Stops the gateways. Like their successors, they get other entry sites.
+fn replace_entry_sites(fleet: &mut Fleet) {
+    fleet.pools.clear();
+    fleet.revise_manifest(|manifest| {
+        manifest
+            .links
+            .retain(|(a, b)| a.is_gateway() || !b.is_gateway());
+        let links = [(1, 0), (5, 1), (7, 2)];
+        (manifest.links).extend(links.map(|(id, index)| (NodeId(id), get_gateway_id(index))));
+    });
+}
+
 fn rebuild_log(fleet: &mut Fleet) {
     empty_gateways(fleet);
     fleet.revise_manifest(|manifest| manifest.parameters.log_generation += 1);
@@ -251,15 +263,7 @@ fn former_entry_sites_return_the_receipts_of_a_retired_site() {
     };
     let expected = list_acknowledgements(&mut fleet);
     assert!(expected.iter().all(Option::is_some));
-    // Like the successors of lost gateways, these get other entry sites.
-    fleet.pools.clear();
-    fleet.revise_manifest(|manifest| {
-        manifest
-            .links
-            .retain(|(a, b)| a.is_gateway() || !b.is_gateway());
-        let links = [(1, 0), (5, 1), (7, 2)];
-        (manifest.links).extend(links.map(|(id, index)| (NodeId(id), get_gateway_id(index))));
-    });
+    replace_entry_sites(&mut fleet);
     rebuild_log(&mut fleet);
     assert_eq!(list_acknowledgements(&mut fleet), expected);
 }
@@ -395,4 +399,31 @@ fn site_that_loses_its_disk_with_the_gateways_continues_after_its_last_ended_per
     assert_eq!(find_period_acknowledgement(&mut fleet, 0, id, 0), expected);
     let sequences = fleet.sites[&id].saved.keys().copied();
     assert_eq!(Vec::from_iter(sequences), [4, 5, 6]);
+}
+
+#[test]
+fn successors_of_all_gateways_wait_for_a_former_entry_site() {
+    let mut fleet = start_fleet(48);
+    isolate_sites(&mut fleet, |id| id != 0);
+    fleet.run_for(INTERVAL_S);
+    replace_entry_sites(&mut fleet);
+    isolate_sites(&mut fleet, |id| id == 0);
+    rebuild_log(&mut fleet);
+    assert_eq!(fleet.get_status(1).awaited_sites, [NodeId(0)]);
+    fleet.set_isolated(NodeId(0), false);
+    fleet.run_for(3 * INTERVAL_S);
+    fleet.assert_settled();
+}
+
+/// A known issue: that site may have saved a further interval alone with the gateways.
+#[test]
+#[should_panic(expected = "the restoration has not ended")]
+fn rebuild_does_not_wait_for_an_entry_site_that_vanishes_with_the_gateways() {
+    let mut fleet = start_fleet(49);
+    fleet.set_isolated(NodeId(0), true);
+    rebuild_log(&mut fleet);
+    assert!(
+        !fleet.get_status(0).is_restoring,
+        "the restoration has not ended"
+    );
 }

@@ -19,6 +19,8 @@ pub(in crate::gateway) struct ExclusionList {
     /// Counts the changes, across generations.
     pub sequence: u64,
     pub sites: BTreeSet<NodeId>,
+    /// All of them. A rebuild awaits these even if every gateway has been replaced.
+    pub entry_sites: BTreeSet<NodeId>,
     /// The newest header and the newest prices that `sites` may have received from a gateway.
     header_interval: Option<Interval>,
     price_sequence: u64,
@@ -57,10 +59,12 @@ impl Book {
         &mut self,
         store: &mut impl Store,
         sites: BTreeSet<NodeId>,
+        entry_sites: BTreeSet<NodeId>,
     ) -> io::Result<()> {
         let list = ExclusionList {
             sequence: self.exclusions.list.sequence + 1,
             sites,
+            entry_sites,
             header_interval: self
                 .read_newest_header(store)?
                 .map(|header| header.interval),
@@ -88,7 +92,7 @@ impl Book {
             return Ok(());
         }
         // A log that has run without the list may have given its sites newer headers.
-        self.exclude_sites(store, list.sites.clone())
+        self.exclude_sites(store, list.sites.clone(), list.entry_sites.clone())
     }
 
     /// Whether the log has every header and price that `site` can have received from a gateway.

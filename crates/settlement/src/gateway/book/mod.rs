@@ -100,7 +100,9 @@ impl Book {
             Some(Command::EndRestoration { weight_revision }) => {
                 self.end_restoration(store, weight_revision)?
             }
-            Some(Command::Exclusion(sites)) => self.exclude_sites(store, sites)?,
+            Some(Command::Exclusion { sites, entry_sites }) => {
+                self.exclude_sites(store, sites, entry_sites)?
+            }
             Some(Command::Admission(sequence)) => self.admit_sites(store, sequence)?,
             Some(Command::EstablishTime) => {
                 self.has_established_time = true;

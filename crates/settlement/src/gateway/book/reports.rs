@@ -10,6 +10,7 @@ use crate::gateway::tables::{
 };
 use crate::{Acknowledgement, Interval, Sequence};
 use nexbridge_types::NodeId;
+use std::collections::BTreeSet;
 use std::io;
 
 impl Book {
@@ -118,11 +119,11 @@ impl Book {
     pub fn list_awaited_sites(
         &self,
         store: &impl Store,
-        entry_sites: impl IntoIterator<Item = NodeId>,
+        entry_sites: &BTreeSet<NodeId>,
     ) -> io::Result<Vec<NodeId>> {
         let mut sites = Vec::new();
         if self.progress.is_restoring {
-            for site in entry_sites {
+            for &site in entry_sites.union(&self.exclusions.list.entry_sites) {
                 if self.lacks_report(store, site)? && !self.is_exclusion_covered(store, site)? {
                     sites.push(site);
                 }

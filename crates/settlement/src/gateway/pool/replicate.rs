@@ -145,7 +145,7 @@ impl<S: Store> Pool<S> {
     pub(super) fn update_awaited_sites(&mut self) -> io::Result<()> {
         self.awaited_sites = self
             .book
-            .list_awaited_sites(&self.store, self.entry_sites.ids.iter().copied())?;
+            .list_awaited_sites(&self.store, &self.entry_sites.ids)?;
         if let Some(leader) = &mut self.leader {
             for &site in &self.awaited_sites {
                 if self.manifest.find_member(site).is_none() {
