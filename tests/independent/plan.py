@@ -193,7 +193,7 @@ class Plan:
             *[Fault("partition", third, 60, 90)] * (len(self.host_addresses) % 3 == 0),
             Fault("add", ["2"], 0, 62 + delay_s),
             Fault("rekey", ["4", "5", "g2"], 61 + delay_s, 62 + delay_s),
-            Fault(("kill", "wipe")[self.seed % 2], ["7"], 80 + delay_s, 90),
+            Fault(("kill", "wipe")[self.seed % 2], ["7"], 66 + delay_s, 90),
             Fault("wipe", gateways, 140 + delay_s, 149),
             Fault(actions[0], ["0", "1", *self.sites[11::7]], 140 + delay_s, 149),
             Fault(actions[1], ["3", *self.sites[10::7]], 140 + delay_s, 149),
@@ -215,7 +215,7 @@ class Plan:
 
     @cached_property
     def retirements(self) -> list[Retirement]:
-        """Site 6 has no fault, 7 fails during its last clearing, 8 is in an island, and 9 never returns."""
+        """Site 6 has no fault, 7 fails while it retires, 8 is in an island, and 9 never returns."""
         return [
             Retirement(site, 63 + self.seed % 8, is_forced=site == "9")
             for site in ("6", "7", "8", "9")

@@ -113,8 +113,10 @@ class ControlRoom:
 
     def change_membership(self) -> None:
         """Ends the period after the last retirement, so that the new weights apply."""
-        for index, fault in enumerate(self.plan.enrollments):
-            self.log.sleep_until(fault.end_s)
+        # A directory that is older than a gateway's manifest may not publish.
+        indexes = {fault.end_s: i for i, fault in enumerate(self.plan.enrollments)}
+        for time_s, index in indexes.items():
+            self.log.sleep_until(time_s)
             self.fleet_directory = self.directory / f"fleet-{index}"
             self.run_logged_command("fleet", "publish")
         tasks = []
