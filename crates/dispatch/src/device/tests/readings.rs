@@ -196,3 +196,19 @@ fn battery_that_stays_idle_after_a_trip_is_found_before_it_is_assigned_power() {
         assert_eq!(bench.get_condition() != IN_SERVICE, is_stuck);
     }
 }
+
+/// Until the charge reading moves, the readings equal those of a tripped inverter with a stale power register.
+#[test]
+#[should_panic(expected = "the power is offered after")]
+fn known_issue_local_control_at_the_last_power_without_energy_registers() {
+    let mut bench = build_ideal_bench();
+    bench.set_share(0.5);
+    bench.run(10.0);
+    bench.alter_write = |_| Power(500_000);
+    bench.alter_reading = |reading| {
+        round_charge(reading);
+        (reading.is_operating, reading.meter_id) = (false, MeterSource::Integrator.into());
+    };
+    let time_s = bench.measure_response(30.0, 0.5, 0.001);
+    assert!(time_s < 10.0, "the power is offered after {time_s} s");
+}
