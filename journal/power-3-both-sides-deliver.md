@@ -20,7 +20,7 @@ command's direction before the others have stopped. The times of the announcemen
 **Open.** If an island's balancing flow alone exceeds the command, the fleet exceeds it until the island stops, within 3 s of the cut. Only the
 island then delivers: the majority is at 0 W. The majority cannot tell that island from dead sites, and the fleet's power differs by that flow between
 the two cases, so no power of the majority keeps both between zero and the command. Absorbing the excess until the lease's end would instead reverse the
-fleet's power for up to 3.35 s after a crash, where P1 allows 3 s. `balancing_flow_of_a_large_island_does_not_exceed_the_command` shows it.
+fleet's power for up to 3.35 s after a crash, where P1 allows 3 s. `known_issue_island_whose_balancing_flow_exceeds_the_command_is_not_absorbed` shows it.
 
 **Test.** `sides_of_a_split_never_deliver_more_than_the_command_together` reached 150%.
 

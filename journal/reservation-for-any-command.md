@@ -12,7 +12,7 @@ would need all seven knots of two curves in each announcement.
 
 Another model found a third symptom: in about one of ten runs, an island's return over mobile links left the fleet 28 to 62% short for 2 s. Sites that
 had yet to get the proof for the newest lease counted as lost. With the new lanes 2 of 48 runs were still 1.3 and 3.6% short. Such a site now subtracts the
-power that this lease assigns to it if it counts it.
+power that this lease assigns to it if it counts it. Another change redrew the losses at the same time, so those two runs could not be repeated.
 
 **Tests.** `balancing_island_returns_over_mobile_links_within_the_tolerance`, `exit_of_a_drained_site_moves_no_power` and `setpoint_that_reaches_both_sides_of_a_split_is_delivered_only_once`.
 

@@ -3,8 +3,8 @@
 //! A change of the protocol redraws every run, so each test takes several runs and stops at the first that fails.
 
 use nexbridge_scenario::{
-    Fault, FaultAction, FaultPreset, GeneratorOptions, Scenario, SetpointPattern, Settings,
-    Verdict, check_promises, generate_scenario,
+    FaultPreset, GeneratorOptions, Scenario, SetpointPattern, Settings, Verdict, check_promises,
+    generate_scenario,
 };
 use nexbridge_simulator::campaign::{Campaign, generate_random_scenario};
 use nexbridge_simulator::{Simulation, SimulationOptions};
@@ -129,36 +129,5 @@ fn diffuse_recovers_in_time_from_a_partition() {
         })
         .unwrap();
         assert_rule_holds(&scenario, seed, "power_tolerance");
-    }
-}
-
-#[test]
-#[should_panic(expected = "over_delivery_percent")]
-fn balancing_flow_of_a_large_island_does_not_exceed_the_command() {
-    let mut scenario = generate_scenario(&GeneratorOptions {
-        site_count: 100,
-        settings: Settings {
-            duration_s: 25.0,
-            ..Settings::default()
-        },
-        pattern: SetpointPattern::Constant,
-        ..GeneratorOptions::default()
-    })
-    .unwrap();
-    for (index, site) in scenario.sites.iter_mut().enumerate() {
-        site.initial_soc_percent = if index < 50 { 60.0 } else { 40.0 };
-    }
-    for step in 0..5 {
-        scenario.faults = vec![Fault {
-            time_s: 18.0 + 0.15 * f64::from(step),
-            action: FaultAction::Partition,
-            nodes: (0..50).map(NodeId).collect(),
-            duration_s: None,
-            value: None,
-        }];
-        let simulation = Simulation::new(&scenario, SimulationOptions::default()).unwrap();
-        let figures = check_promises(&scenario, &simulation.finish().traces).figures;
-        let percent = figures.over_delivery_percent.unwrap().max;
-        assert!(percent <= 1.0, "over_delivery_percent is {percent}");
     }
 }
