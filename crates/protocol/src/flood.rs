@@ -172,16 +172,14 @@ impl Flood {
     pub fn submit(
         &mut self,
         now: Instant,
+        time: Option<FleetTime>,
         signed: Signed<Setpoint>,
         parameters: &FleetParameters,
     ) -> Result<(), SetpointError> {
         let sequence = signed.value.sequence;
         if (self.newest.as_ref()).is_none_or(|held| held.id.sequence < sequence) {
             // A site without the fleet time knows only the lifetime that its neighbors state.
-            let age_ms = self.clock.map_or(0, |(time, read_at)| {
-                (time.0 + (now - read_at).as_millis() as u64)
-                    .saturating_sub(signed.value.issued_at.0)
-            });
+            let age_ms = time.map_or(0, |time| time.0.saturating_sub(signed.value.issued_at.0));
             let remaining_ms = u64::from(signed.value.lifetime_ms).saturating_sub(age_ms) as u32;
             self.accept(now, signed.clone(), remaining_ms, parameters)?;
         }
@@ -370,13 +368,10 @@ mod tests {
     #[test]
     fn gateway_states_only_the_lifetime_that_a_submitted_setpoint_has_left() {
         let setpoint = build_setpoint(1, 0);
-        let mut flood = Flood {
-            clock: Some((FleetTime(setpoint.issued_at.0 + 6_000), Instant(0))),
-            ..Flood::default()
-        };
+        let (mut flood, time) = (Flood::default(), FleetTime(setpoint.issued_at.0 + 7_000));
         let (now, signed) = (Instant(1_000_000), Signed::new(setpoint, &OPERATOR_SECRET));
         flood
-            .submit(now, signed, &build_manifest(0).parameters)
+            .submit(now, Some(time), signed, &build_manifest(0).parameters)
             .unwrap();
         let Some(Frame::Setpoint {
             remaining_lifetime_ms,

@@ -193,11 +193,21 @@ impl Node {
         now: Instant,
         setpoint: Signed<Setpoint>,
     ) -> Result<(), SetpointError> {
+        self.submit_setpoint_at(now, self.get_fleet_time(now), setpoint)
+    }
+
+    /// The same at the `time` by which a gateway has admitted it, which it has even if the node lacks the fleet time.
+    pub fn submit_setpoint_at(
+        &mut self,
+        now: Instant,
+        time: Option<FleetTime>,
+        setpoint: Signed<Setpoint>,
+    ) -> Result<(), SetpointError> {
         self.detect_pause(now);
         let outcome = self
             .command
             .flood
-            .submit(now, setpoint, &self.manifest.parameters);
+            .submit(now, time, setpoint, &self.manifest.parameters);
         match outcome {
             Ok(()) => self.handle_new_setpoint(now),
             Err(_) => self.counters.rejected_setpoints += 1,
