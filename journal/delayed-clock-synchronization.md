@@ -10,3 +10,5 @@
 - **Second fix.** If the stalled synchronization was the first of a master whose clock is off, a setpoint that stalled with it passed the age check.
   A setpoint's own N(R) now decides how much of that bound adds to its age. The test has the case, in place of an expected failure that required one
   estimate for all later commands, which would refuse the fresh ones of a master that had only read late.
+  A model tester found that it also refused such a master with a correct clock. A synchronization that agrees with the previous estimate now adds nothing
+  (`master_that_reads_late_and_confirms_its_clock_sends_current_setpoints`).

@@ -8,3 +8,4 @@
 - **Cost.** One gateway can revive an old stop. As the initiator it could already idle the fleet.
 - **Conflict.** A fast clock dates the stop ahead, so a release that is given before the links return does not end it. Moving a date back would let one gateway void a stop, so the stop wins, and the operator repeats the release.
 - **Remains.** The true date is unknown if the gateway loses its disk, or reboots again with a stepped wall clock, before its links return.
+- **Regression.** A model tester found that a reboot with an earlier wall clock dated a released stop at that reboot, and revived it. The gateway now corrects nothing if its wall clock is before the acceptance (`reboot_with_an_earlier_wall_clock_revives_no_released_stop`). A smaller step back can still revive it.

@@ -7,3 +7,4 @@
 - **Test.** `removal_of_a_key_frees_the_sequences_ahead_of_the_fleet_time_and_no_superseded_hold` replaces the part of a test that expected the cleared sequence.
 - **Cost.** A client that numbers its commands with a counter must continue above `highest_sequence` after a removal too.
 - **Remains.** A gateway that was down or cut off from the superseding setpoint until its key's removal still accepts the renewal.
+- **Regression.** A model tester found that a removed key's setpoint at a cut-off gateway then made it refuse a valid hold for good. Only a sequence that the gateway has had with the majority now stays (`setpoint_of_a_removed_key_at_an_isolated_gateway_supersedes_no_hold`).

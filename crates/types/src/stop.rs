@@ -67,6 +67,8 @@ pub struct KeyHistory {
     pub removals: Vec<(SignerKey, Option<FleetTime>)>,
     /// The time of the newest revision that may have changed the gateways or their keys.
     pub gateways_changed_at: Option<FleetTime>,
+    /// Whether a neighbor has announced a revision that the node lacks.
+    pub is_incomplete: bool,
 }
 
 impl KeyHistory {

@@ -245,6 +245,10 @@ impl Replicator {
         output
     }
 
+    pub fn is_behind(&self) -> bool {
+        self.select_source().is_some()
+    }
+
     /// Returns the peer that is ahead and has gone longest without a penalty.
     fn select_source(&self) -> Option<(NodeId, Instant)> {
         (self

@@ -24,8 +24,8 @@ pub struct ManifestService {
     writer: Option<JoinHandle<()>>,
     /// When to start that again, while an update is not stored.
     retry_deadline: Option<Instant>,
-    /// The revision up to which the other services know the operator keys.
-    key_history_revision: u64,
+    /// The revision up to which the other services know the operator keys, and whether a later one is known.
+    key_history_version: (u64, bool),
     /// The log revision that the node has last been given.
     published_revision: u64,
 }
@@ -44,7 +44,7 @@ impl ManifestService {
             transfer_jobs: sync_channel(1),
             writer: None,
             retry_deadline: None,
-            key_history_revision: 0,
+            key_history_version: (0, false),
             published_revision: 0,
         }
     }
@@ -142,8 +142,10 @@ impl Service for ManifestService {
         }
         self.start_writer(now);
         let revision = self.store.get_log_revision();
-        if std::mem::replace(&mut self.key_history_revision, revision) != revision {
-            let keys = self.store.get_operator_key_history();
+        let version = (revision, self.replicator.is_behind());
+        if std::mem::replace(&mut self.key_history_version, version) != version {
+            let mut keys = self.store.get_operator_key_history();
+            keys.is_incomplete = version.1;
             return Some(ServiceOutput::PublishOperatorKeyHistory(keys));
         }
         if std::mem::replace(&mut self.published_revision, revision) != revision {
@@ -152,6 +154,7 @@ impl Service for ManifestService {
         if revision > self.replicator.get_revision() {
             self.replicator
                 .handle_stored_revision(now, revision, self.store.get_node_manifest());
+            return self.poll_output(now);
         }
         let output = (self.replicator.poll_output(now))
             .or_else(|| self.sealed_transfer.poll_output(now, &self.replicator));

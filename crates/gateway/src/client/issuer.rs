@@ -23,7 +23,7 @@ const STRIDE_GROWTH: u64 = 8;
 /// Keeps a step near 1 s of fleet time, which the gateways accept.
 const MAX_STRIDE_EXPONENT: u32 = 3;
 /// Commands that are closer than this are concurrent, because clients know the fleet time no better.
-const CONCURRENCY_WINDOW_US: u64 = 200_000;
+pub(super) const CONCURRENCY_WINDOW_US: u64 = 200_000;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Command {
@@ -42,6 +42,7 @@ pub(super) struct SignedRequest {
     pub issued_by: Instant,
     /// Whether a gateway that holds the command has supplied the time.
     pub uses_majority_time: bool,
+    pub is_confirmed: bool,
 }
 
 /// What another attempt needs in order to overcome a refusal.
@@ -179,6 +180,7 @@ impl Issuer {
             sequence,
             gateways,
             issued_by: now + clock.get_uncertainty(),
+            is_confirmed: false,
             uses_majority_time: self.reports.has_majority(now)
                 && self.reports.find_clock(now) == Some(clock),
         }
@@ -195,7 +197,7 @@ impl Issuer {
         let mut request: StopRequest = serde_json::from_slice(&stop.body).ok()?;
         let uses_majority_time = stop.uses_majority_time;
         let is_date_kept = uses_majority_time || request.issued_at_ms > gateway_time.0;
-        if request.confirmation.is_some() || !is_date_kept {
+        if stop.is_confirmed || !is_date_kept {
             return None;
         }
         let confirmation = StopConfirmation {
@@ -210,6 +212,7 @@ impl Issuer {
         });
         Some(SignedRequest {
             body: serde_json::to_vec(&request).ok()?,
+            is_confirmed: true,
             ..stop.clone()
         })
     }

@@ -411,3 +411,20 @@ fn stop_is_not_dated_by_the_wrong_clock_of_a_gateway_that_is_cut_off() {
     let wall_time_ms = nexbridge_node::read_wall_clock(None).0;
     assert!(submit_stop(false)[0].issued_at_ms >= wall_time_ms);
 }
+
+#[test]
+fn retry_outranks_no_command_that_was_given_during_a_slow_reply() {
+    let runtime = Runtime::new().unwrap();
+    let refuse_late: Script = |_| (Duration::from_millis(700), Err(RefusalCode::StaleSequence));
+    let (operator, requests) = start_gateways(&runtime, &[refuse_late]);
+    let mut submission = operator.submit_setpoint(Power(3), LIFETIME);
+    let max_sequence = read_clock().0 + 250_000;
+    submission.wait_for_all_replies();
+    let requests = requests.lock().unwrap();
+    assert!(
+        requests
+            .iter()
+            .all(|request| request.sequence < max_sequence),
+        "{requests:?}"
+    );
+}

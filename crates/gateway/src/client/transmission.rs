@@ -1,6 +1,9 @@
 //! The task that sends one command or renewal to all gateways, and signs it again after a refusal.
 
-use super::issuer::{Command, Correction, Issuer, SignedRequest, advance_sequence, build_sample};
+use super::issuer::{
+    CONCURRENCY_WINDOW_US, Command, Correction, Issuer, SignedRequest, advance_sequence,
+    build_sample,
+};
 use super::{ClientError, Endpoint, Outcome, Receipt, send_request, spawn_requests};
 use crate::api::{Acknowledgement, RefusalCode, Status};
 use crate::view::MAX_COMMAND_AGE;
@@ -169,9 +172,13 @@ impl Transmission {
         !self.is_renewal
             && now - self.origin.given_at < MAX_COMMAND_AGE
             && self.check_current(now, issuer).is_ok()
-            && issuer.reports.find_clock(now).is_some_and(|clock| {
-                !issuer.is_superseded(clock.compute_min_time_us(self.origin.given_at))
-            })
+            && !self.is_superseded(now, issuer)
+    }
+
+    fn is_superseded(&self, now: Instant, issuer: &Issuer) -> bool {
+        (issuer.reports.find_clock(now)).is_none_or(|clock| {
+            issuer.is_superseded(clock.compute_min_time_us(self.origin.given_at))
+        })
     }
 
     /// Fails with the reason if the command must not be signed any more. Only a release supersedes a stop.
@@ -213,7 +220,16 @@ impl Transmission {
         ) {
             (0, _, true) => overtake(0).max(given_at_us),
             (0, _, false) => self.origin.min_sequence.max(given_at_us),
-            (_, Some(loss_count), true) => overtake(loss_count).max(clock.estimate_time_us(now)),
+            (_, Some(loss_count), true) => {
+                let now_us = clock.estimate_time_us(now);
+                let sequence = overtake(loss_count).max(now_us);
+                // It must not outrank a later command that no reply has reported yet.
+                if issuer.get_highest_sequence() > now_us + CONCURRENCY_WINDOW_US {
+                    sequence
+                } else {
+                    (sequence.min(given_at_us + CONCURRENCY_WINDOW_US)).max(overtake(0))
+                }
+            }
             _ => previous_sequence.saturating_add(1),
         };
         (self.receipts).send_modify(|receipt| receipt.sequence = sequence);
@@ -282,6 +298,7 @@ impl Transmission {
                 && !self.receipts.borrow().is_delivered()
                 && self.check_current(now, &issuer).is_ok()
                 && (correction != Correction::RaiseSequence || self.may_overtake(now, &issuer))
+                && !(matches!(self.command, Command::Release) && self.is_superseded(now, &issuer))
             {
                 return Some(correction);
             }
@@ -327,10 +344,13 @@ impl Transmission {
         // Once the majority has the stop, a higher sequence there may be that of its release.
         let is_delivered =
             refusal.holds_command == Some(true) && self.receipts.borrow().is_delivered();
+        // A gateway with the fleet time ignores a confirmation, which must not use up the last attempt.
+        let is_late = now - self.origin.given_at >= MAJORITY_CLOCK_TIMEOUT + COMMAND_TIMEOUT
+            && !request.is_confirmed;
         if !matches!(
             refusal.code,
             RefusalCode::StaleSequence | RefusalCode::StaleTime
-        ) || now - self.origin.given_at >= MAJORITY_CLOCK_TIMEOUT + COMMAND_TIMEOUT
+        ) || is_late
             || is_delivered
         {
             return None;

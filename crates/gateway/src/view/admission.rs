@@ -47,6 +47,8 @@ const REMOVED_KEY: [u8; 32] = [0; 32];
 
 pub(super) struct Admission {
     pub watermark: Option<Watermark>,
+    /// The watermark as of when the gateway last held the command.
+    pub confirmed_watermark: Option<Watermark>,
     pub stop: StopState,
     /// The `issued_at` of the stop in force.
     pub stopped_at: Option<FleetTime>,
@@ -61,6 +63,7 @@ impl Admission {
     pub fn new(watermark: Option<Watermark>, now: Instant) -> Self {
         Self {
             watermark,
+            confirmed_watermark: watermark,
             stop: StopState::default(),
             stopped_at: None,
             newest_command: (0, None),
@@ -105,9 +108,18 @@ impl Admission {
         parameters: &FleetParameters,
         time: FleetTime,
     ) {
-        if let Some(watermark) = &mut self.watermark
-            && watermark.operator_key != REMOVED_KEY
-            && !(parameters.operator_keys).contains(&SignerKey(watermark.operator_key))
+        let is_revoked = |watermark: &Watermark| {
+            watermark.operator_key != REMOVED_KEY
+                && !(parameters.operator_keys).contains(&SignerKey(watermark.operator_key))
+        };
+        // What a gateway has taken while it was cut off has superseded nothing.
+        if self.watermark.as_ref().is_some_and(is_revoked) {
+            self.watermark = self.confirmed_watermark;
+        }
+        if let Some(watermark) = self
+            .watermark
+            .as_mut()
+            .filter(|watermark| is_revoked(watermark))
         {
             let time_us = time.0.saturating_mul(1000);
             // After a stop order with a lead, every hold has one.
@@ -396,6 +408,7 @@ mod tests {
                 &parameters,
                 TIME,
             );
+            admission.confirmed_watermark = admission.watermark;
             parameters.operator_keys.clear();
             admission.update_watermark(None, &parameters, TIME);
             let refusals = [lowest_accepted_sequence - 1, lowest_accepted_sequence]
@@ -424,6 +437,16 @@ mod tests {
                 Some(FleetTime(expected_ms))
             );
         }
+    }
+
+    #[test]
+    fn setpoint_of_a_removed_key_at_an_isolated_gateway_supersedes_no_hold() {
+        let mut parameters = build_manifest(0).parameters;
+        let mut admission = Admission::new(None, Instant(0));
+        admission.update_watermark(Some(&build_setpoint(9, 0)), &parameters, TIME);
+        parameters.operator_keys.clear();
+        admission.update_watermark(None, &parameters, TIME);
+        assert_eq!(find_refusal(&mut admission, 0, 5, TIME.0), None);
     }
 
     #[test]

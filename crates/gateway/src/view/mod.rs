@@ -238,6 +238,12 @@ impl FleetView {
             &self.parameters,
             self.clock.0,
         );
+        if self
+            .get_fresh_report(now)
+            .is_some_and(|report| report.holds_command)
+        {
+            self.admission.confirmed_watermark = self.admission.watermark;
+        }
         self.set_setpoint(now, newest);
     }
 

@@ -100,6 +100,17 @@ impl Entry {
         self.count_claims(Claim::Countersigned) * 2 > parameters.gateway_keys.len()
     }
 
+    pub fn has_all_gateways(&self, parameters: &FleetParameters) -> bool {
+        self.count_claims(Claim::Countersigned) == parameters.gateway_keys.len()
+    }
+
+    /// Whether no removal of its key can void the order any more.
+    pub fn is_final(&self, parameters: &FleetParameters) -> bool {
+        self.is_certified
+            && (self.count_claims(Claim::Witnessed) > 0
+                || !(parameters.operator_keys).contains(&self.order.value.operator_key))
+    }
+
     pub fn is_authentic(&self, parameters: &FleetParameters) -> bool {
         let order = &self.order.value;
         order.fleet_id == parameters.fleet_id && self.order.is_signed_by(&order.operator_key)

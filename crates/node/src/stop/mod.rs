@@ -139,7 +139,11 @@ impl StopHandle {
         let Some(time) = established_time else {
             return false;
         };
-        let age_ms = read_clocks().measure_ms_since(&reading);
+        let Some(age_ms) = read_clocks().measure_ms_since(&reading) else {
+            state.register.undated_stop = None;
+            state.is_review_due = true;
+            return true;
+        };
         let accepted_at = FleetTime(time.0.saturating_sub(age_ms));
         let lag_ms = accepted_at.0.saturating_sub(stop.value.issued_at.0);
         let mut entry = Entry::from(stop.clone());
@@ -255,11 +259,12 @@ impl StopService {
             if entry.is_certified && !is_stop {
                 entry.endorse_order(Claim::Attested, secret, parameters);
             }
-            // A stop that a majority has is delivered. Emptied gateways may have missed any revision.
-            let is_delivered_stop = is_stop
-                && entry.has_gateway_majority(parameters)
+            // A stop that a majority has is delivered, and a release that all gateways have precedes every
+            // published removal. Emptied gateways may have missed any revision.
+            let is_delivered = (is_stop && entry.has_gateway_majority(parameters)
+                || entry.has_all_gateways(parameters))
                 && (self.has_reached_most_sites || signer.had_established_time);
-            if (self.is_reaching_most_sites || is_delivered_stop)
+            if (self.is_reaching_most_sites && !state.key_history.is_incomplete || is_delivered)
                 && parameters.operator_keys.contains(&key)
                 && !state.key_history.is_removed(&key)
             {

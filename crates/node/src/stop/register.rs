@@ -81,7 +81,7 @@ impl Register {
         self.entries.retain(|entry| {
             let key = entry.order.value.operator_key;
             !valid.find_successors(entry).any(|successor| {
-                successor.is_certified
+                successor.is_final(parameters)
                     || !entry.is_certified && successor.order.value.operator_key == key
             })
         });

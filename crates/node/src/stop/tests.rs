@@ -42,6 +42,7 @@ fn build_history(removed_at_ms: Option<u64>, gateways_changed_at_ms: Option<u64>
     KeyHistory {
         removals: vec![(get_key(&SECOND), removed_at_ms.map(FleetTime))],
         gateways_changed_at: gateways_changed_at_ms.map(FleetTime),
+        is_incomplete: false,
     }
 }
 
@@ -549,4 +550,63 @@ fn one_gateway_and_a_key_that_release_0_2_0_has_removed_release_nothing() {
     ];
     let sequence = compute_sequence(&entries, 3, &build_history(None, None));
     assert_eq!(sequence, 1, "the release has ended the stop");
+}
+
+#[test]
+fn voided_order_of_a_removed_key_erases_no_valid_stop() {
+    let mut mesh = Mesh::start(&[FIRST, SECOND]);
+    mesh.expire_rounds(&[0]);
+    mesh.update_manifests(&ALL[1..], &[FIRST]);
+    mesh.submit_order(&[0], sign_order(&FIRST, true, 1, REMOVAL_TIME_MS + 1));
+    mesh.submit_order(&[0], sign_order(&SECOND, true, 2, REMOVAL_TIME_MS + 2));
+    mesh.connect_hosts(&ALL);
+    mesh.update_manifests(&ALL, &[FIRST]);
+    mesh.assert_stopped(true);
+}
+
+#[test]
+fn release_of_all_gateways_outlasts_an_unpublished_removal_without_most_sites() {
+    let mut mesh = Mesh::start(&[FIRST, SECOND]);
+    mesh.submit_order(&ALL, sign_order(&FIRST, true, 1, 1));
+    mesh.expire_rounds(&ALL);
+    mesh.submit_order(
+        &ALL[..SITE],
+        sign_order(&SECOND, false, 2, REMOVAL_TIME_MS + 1),
+    );
+    mesh.update_manifests(&ALL[..SITE], &[FIRST]);
+    mesh.connect_hosts(&ALL);
+    mesh.update_manifests(&ALL, &[FIRST]);
+    mesh.assert_stopped(false);
+}
+
+#[test]
+fn gateway_that_is_catching_up_witnesses_nothing() {
+    let mut mesh = Mesh::start(&[FIRST, SECOND]);
+    mesh.update_manifests(&ALL[1..], &[FIRST]);
+    mesh.0[0].handle_event(ServiceEvent::OperatorKeyHistory(KeyHistory {
+        is_incomplete: true,
+        ..KeyHistory::default()
+    }));
+    mesh.submit_order(&ALL, sign_order(&SECOND, true, 1, REMOVAL_TIME_MS + 1));
+    mesh.update_manifests(&ALL, &[FIRST]);
+    mesh.assert_stopped(false);
+}
+
+#[test]
+fn reboot_with_an_earlier_wall_clock_revives_no_released_stop() {
+    let (mut mesh, secret) = (Mesh::start(&[FIRST]), build_gateway_secret(0));
+    let handle = mesh.0[0].service.handle.clone();
+    let build_reading = |boot_id, wall_time_ms| ClockReading {
+        wall_time: FleetTime(wall_time_ms),
+        boot_id,
+        uptime_ms: 1_000,
+    };
+    handle.merge_undated_stop(sign_order(&FIRST, true, 10, 10_000));
+    handle.date_stop(None, &secret, || build_reading(1, 10_000));
+    mesh.submit_order(&[1, 0, 2, SITE], sign_order(&FIRST, false, 50, 50_000));
+    handle.date_stop(Some(FleetTime(100_000)), &secret, || {
+        build_reading(2, 5_000)
+    });
+    mesh.exchange_messages(&ALL);
+    mesh.assert_stopped(false);
 }

@@ -22,12 +22,12 @@ pub struct ClockReading {
 }
 
 impl ClockReading {
-    /// Across a reboot, only the wall clock has measured the time before the boot.
-    pub fn measure_ms_since(&self, earlier: &Self) -> u64 {
+    /// Across a reboot, only the wall clock has measured the time. Returns `None` if it has gone back.
+    pub fn measure_ms_since(&self, earlier: &Self) -> Option<u64> {
         if self.boot_id == earlier.boot_id {
-            self.uptime_ms.saturating_sub(earlier.uptime_ms)
+            self.uptime_ms.checked_sub(earlier.uptime_ms)
         } else {
-            (self.wall_time.0.saturating_sub(earlier.wall_time.0)).max(self.uptime_ms)
+            self.wall_time.0.checked_sub(earlier.wall_time.0)
         }
     }
 }

@@ -10,6 +10,8 @@ pub(super) struct MasterClock {
     reference: Option<(i64, Instant)>,
     /// How far the master's clock may be ahead of the estimate, because that synchronization was delayed.
     pub max_lead_ms: i64,
+    /// Whether that synchronization has agreed with the previous estimate.
+    is_confirmed: bool,
 }
 
 impl MasterClock {
@@ -30,7 +32,10 @@ impl MasterClock {
         stall: Duration,
     ) -> i64 {
         let age_ms = self.estimate_time_ms(now, wall_time_ms) - time_ms;
-        match stall.checked_sub(MAX_FRAME_DELAY) {
+        match stall
+            .checked_sub(MAX_FRAME_DELAY)
+            .filter(|_| !self.is_confirmed)
+        {
             Some(delay) => (delay.as_millis() as i64).clamp(age_ms, age_ms + self.max_lead_ms),
             None => age_ms,
         }
@@ -51,7 +56,10 @@ impl MasterClock {
             Duration::ZERO
         };
         let latest_ms = time_ms + max_delay.as_millis() as i64;
-        let estimate_ms = Some(self.estimate_time_ms(now, wall_time_ms))
+        let previous_ms = self.estimate_time_ms(now, wall_time_ms);
+        self.is_confirmed =
+            (time_ms - MAX_FRAME_DELAY.as_millis() as i64..=latest_ms).contains(&previous_ms);
+        let estimate_ms = Some(previous_ms)
             .filter(|estimate_ms| (time_ms..=latest_ms).contains(estimate_ms))
             .unwrap_or(time_ms);
         self.reference = Some((estimate_ms, now));

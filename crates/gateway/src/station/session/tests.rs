@@ -246,3 +246,13 @@ fn random_requests_never_panic_and_execute_only_at_the_command_addresses() {
     }
     assert!(execution_count > 0);
 }
+
+#[test]
+fn master_that_reads_late_and_confirms_its_clock_sends_current_setpoints() {
+    let (mut clock, stall) = (MasterClock::default(), Duration::from_secs(7));
+    clock.apply_synchronization(Instant(0), WALL_TIME_MS, WALL_TIME_MS, stall);
+    assert_eq!(
+        clock.estimate_age_ms(Instant(0), WALL_TIME_MS, WALL_TIME_MS, stall),
+        0
+    );
+}
