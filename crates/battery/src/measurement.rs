@@ -104,7 +104,7 @@ pub(crate) fn list_points(description: &DeviceDescription) -> Vec<(Point, Schedu
         add_point(point, Schedule::Periodic);
     }
     if points.iter().any(|(point, _)| point.model.is_some()) {
-        points.extend(get_identity_points().map(|point| (point, Schedule::Once)));
+        points.extend(get_identity_points().map(|point| (point, Schedule::Identity)));
     }
     points
 }

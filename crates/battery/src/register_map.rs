@@ -10,6 +10,8 @@ use std::time::Duration;
 
 /// A block without measurements is read again once it is this old, one block per poll.
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
+/// The same for a block with the identity, which can change behind a gateway that keeps the connection.
+const IDENTITY_REFRESH_INTERVAL: Duration = Duration::from_secs(60);
 
 /// When a point is read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -17,7 +19,8 @@ pub(crate) enum Schedule {
     EveryPoll,
     BeforeWrite,
     Periodic,
-    Once,
+    /// Rarely, and before the first measurement after refused ones.
+    Identity,
 }
 
 /// The registers of one point.
@@ -173,11 +176,16 @@ impl RegisterMap {
     /// The measurements, the blocks that were never read, and the oldest of the others.
     pub fn select_poll_blocks(&self, now: Instant) -> impl Iterator<Item = usize> {
         let oldest_index = (self.blocks.iter().enumerate())
-            .filter(|(_, block)| {
-                !block.has_schedule(Schedule::EveryPoll) && !block.has_schedule(Schedule::Once)
+            .filter(|(_, block)| !block.has_schedule(Schedule::EveryPoll))
+            .filter_map(|(index, block)| {
+                let interval = if block.has_schedule(Schedule::Identity) {
+                    IDENTITY_REFRESH_INTERVAL
+                } else {
+                    MIN_REFRESH_INTERVAL
+                };
+                let read_at = block.read_at.filter(|time| now - *time >= interval)?;
+                Some((read_at, index))
             })
-            .filter_map(|(index, block)| Some((block.read_at?, index)))
-            .filter(|&(read_at, _)| now - read_at >= MIN_REFRESH_INTERVAL)
             .min()
             .map(|(_, index)| index);
         (0..self.blocks.len()).filter(move |&index| {
@@ -221,9 +229,19 @@ impl RegisterMap {
             block.read_at = None;
             return false;
         }
+        let has_recovered = block.has_schedule(Schedule::EveryPoll)
+            && block.registers.is_empty()
+            && previous_exception.is_some()
+            && exception.is_none();
         block.registers = response.unwrap_or_default();
         block.read_at = Some(now);
-        true
+        let mut is_complete = true;
+        for block in &mut self.blocks {
+            if has_recovered && block.has_schedule(Schedule::Identity) {
+                (block.read_at, is_complete) = (None, false);
+            }
+        }
+        is_complete
     }
 
     /// Stores the values of `points` for [`Self::get_latest_value`].

@@ -211,6 +211,27 @@ fn revert_timeout_is_rounded_up_to_the_step_of_its_register() {
 }
 
 #[test]
+fn meter_that_is_replaced_behind_an_open_connection_has_another_id() {
+    for has_outage in [true, false] {
+        let mut bench = build_bench(DEFAULT_BATTERY_DEVICE, true);
+        let serial_address = get_address("1.SN") - 15;
+        bench.meter.set_registers(serial_address, &[0x4131]);
+        let old_id = bench.collect_readings(3).pop().unwrap().meter_id;
+        if has_outage {
+            bench.meter.filter_request = Box::new(|_| Some(DEVICE_FAILURE));
+            bench.collect_readings(5);
+            bench.meter.filter_request = Box::new(|_| None);
+        }
+        bench.meter.set_registers(serial_address, &[0x4232]);
+        if !has_outage {
+            bench.collect_readings(61);
+        }
+        let new_id = bench.collect_readings(3)[0].meter_id;
+        assert_eq!(old_id.compare_meters(new_id), Some(false));
+    }
+}
+
+#[test]
 fn grid_meter_needs_no_energy_registers() {
     let mut meter = MockDevice::new();
     meter.set_point("203.W", 500);
