@@ -45,10 +45,20 @@ pub struct MeterState {
     pub id: MeterId,
     /// The device's charge register counts discharge and vice versa, so a sample holds them exchanged.
     pub is_reversed: bool,
+    /// Whether the charge level has confirmed `is_reversed`.
+    pub is_orientation_confirmed: bool,
+    /// Until then, the counted discharge minus the counted charge, which an exchange corrects.
+    #[serde(with = "postcard::fixint::le")]
+    pub unconfirmed_net_wh: i32,
     /// The register has not changed although the battery has moved.
     pub is_stalled: [bool; 2],
     /// The register counts at a wrong rate.
     pub is_miscounting: [bool; 2],
+    /// The billed energy beyond the count that later evidence can revoke, as a little-endian `i32`.
+    pub disputed_wh: [[u8; 4]; 2],
+    /// The longest time after which a register has caught up. It is zero while the registers are prompt.
+    #[serde(with = "postcard::fixint::le")]
+    pub refresh_period_s: u16,
 }
 
 /// The state of the meter at `time`.

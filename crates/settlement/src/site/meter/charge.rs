@@ -33,7 +33,7 @@ impl ChargeMask {
 }
 
 /// Returns the decrease of the stored energy for `increases_wh` of the discharge and charge registers.
-fn compute_decrease_wh(increases_wh: [i64; 2]) -> f64 {
+pub(super) fn compute_decrease_wh(increases_wh: [i64; 2]) -> f64 {
     increases_wh[0] as f64 / ONE_WAY_EFFICIENCY - increases_wh[1] as f64 * ONE_WAY_EFFICIENCY
 }
 
@@ -54,7 +54,7 @@ fn compute_efficiency_error_wh(increases_wh: [i64; 2]) -> f64 {
 /// The change of the charge level between two readings.
 pub(super) struct ChargeChange {
     /// The decrease of the stored energy.
-    decrease_wh: f64,
+    pub decrease_wh: f64,
     /// The level's last step, and one percentage point.
     step_wh: f64,
     point_wh: f64,
@@ -112,21 +112,21 @@ impl ChargeChange {
             .then(|| [residual_wh, -residual_wh].map(|wh| wh.max(0.0) + error_wh))
     }
 
-    /// Whether the level has moved by less than half of `energy_wh`, beyond its step. That is a whole
-    /// point until it has shown one.
-    pub fn is_far_below(&self, energy_wh: i64, limits: Limits) -> bool {
-        let step_wh = if self.step_wh > 0.0 {
-            self.step_wh
+    /// Returns the level's step, which is a whole point until it has shown one.
+    pub fn get_step_wh(step: u32, limits: Limits) -> i64 {
+        let points = if step > 0 {
+            f64::from(step) / UNITS_PER_POINT
         } else {
-            self.point_wh
+            1.0
         };
-        energy_wh.abs() as f64
-            > 2.0 * (self.decrease_wh.abs() + step_wh) + limits.get_tolerance_wh() as f64
+        (points * limits.capacity_wh as f64 / 100.0).ceil() as i64
     }
 
-    /// Whether the level has moved in the other direction than `increases_wh` imply.
-    pub fn opposes_increases(&self, increases_wh: [i64; 2]) -> bool {
-        self.decrease_wh * compute_decrease_wh(increases_wh) < 0.0
+    /// Whether the level has moved by less than half of `energy_wh`, beyond its step.
+    pub fn is_far_below(&self, energy_wh: i64, limits: Limits) -> bool {
+        energy_wh.abs() as f64
+            > 2.0 * (self.decrease_wh.abs() + limits.level_step_wh as f64)
+                + limits.get_tolerance_wh() as f64
     }
 
     /// Includes the unknown efficiency, so that large increases do not fit by cancelling each other.
@@ -147,7 +147,7 @@ impl ChargeChange {
         } else {
             (1, -residual_wh / ONE_WAY_EFFICIENCY)
         };
-        if registers[index].may_hide_rollover(values_wh[index]) {
+        if registers[index].may_hide_rollover(values_wh[index], values_wh[1 - index]) {
             let target_wh = increases_wh[index] + missing_wh as i64;
             increases_wh[index] =
                 registers[index].unwrap_increase_wh(values_wh[index], BINARY_MODULUS_WH, target_wh);

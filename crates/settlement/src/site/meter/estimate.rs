@@ -4,7 +4,7 @@ use super::Limits;
 use derive_more::AddAssign;
 use std::ops::RangeInclusive;
 
-const MS_PER_HOUR: f64 = 3_600_000.0;
+pub(super) const MS_PER_HOUR: f64 = 3_600_000.0;
 /// Readings that are further apart say nothing about the power between them.
 pub(in crate::site) const MAX_READING_GAP_MS: u64 = 3_000;
 /// Covers the disagreement between a device's energy registers and its power or charge level.
@@ -44,9 +44,10 @@ impl Estimate {
         }
     }
 
-    /// Raises the upper bound by `power_w` for `elapsed_ms`.
-    pub fn allow_power(mut self, power_w: i64, elapsed_ms: u64) -> Self {
-        self.high += Self::new(Some([power_w; 2]), elapsed_ms, 0).high;
+    /// Moves both bounds to at least `error_wh` from the likely energy.
+    pub fn widen_range(mut self, error_wh: f64) -> Self {
+        self.low = self.low.min(self.likely - error_wh).max(0.0);
+        self.high = self.high.max(self.likely + error_wh);
         self
     }
 
@@ -65,15 +66,15 @@ impl Estimate {
             .min(self.likely * (1.0 + RELATIVE_ERROR) + margin_wh);
     }
 
+    /// Raises the upper bound to at least that of the known power of `other`.
+    pub fn allow_integral(&mut self, other: Self) {
+        self.high = self.high.max(other.likely * (1.0 + RELATIVE_ERROR));
+    }
+
     /// Keeps only the upper bound.
     pub fn assume_zero(&mut self) {
         self.likely = 0.0;
         self.low = 0.0;
-    }
-
-    /// Whether consecutive readings agree on much of the energy, as they do not on noise around 0 W.
-    pub fn is_sustained(self) -> bool {
-        4.0 * self.low > self.likely
     }
 
     /// Returns how far `count_wh` is above or below this range and the tolerance of `limits`.
@@ -84,6 +85,10 @@ impl Estimate {
                 range_wh.start() - tolerance_wh,
                 range_wh.end() + tolerance_wh,
             )
+    }
+
+    pub fn get_exact_wh(self) -> f64 {
+        self.likely
     }
 
     pub fn get_likely_wh(self) -> i64 {

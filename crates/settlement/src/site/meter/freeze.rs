@@ -65,6 +65,7 @@ impl FreezeFilter {
             .handle_reading(time, &without_power, charge, limits);
         let elapsed_s = (time.0.saturating_sub(self.first_time.0) / 1_000) as i64;
         let energy_wh = self.meter.power_w.unwrap_or(0).saturating_mul(elapsed_s) / 3_600;
+        let limits = self.meter.limits;
         let change = ChargeChange::new(self.first_charge, charge, self.meter.charge_step, limits);
         self.is_frozen = self.meter.is_estimating()
             && change.is_some_and(|change| change.is_far_below(energy_wh, limits));

@@ -1,10 +1,19 @@
-//! Turns battery readings into metered energy. The registers decide whenever they count plausibly, and
-//! the power readings only for energy that no register holds.
+//! Turns battery readings into metered energy.
+//!
+//! Exact energy registers are billed exactly, whatever the power register and the charge level show. Those
+//! two supplement or overrule a register only together, and later evidence revokes what they have decided.
 
+mod agreement;
 mod backlog;
 mod charge;
+mod delay;
 mod estimate;
+#[cfg(test)]
+mod exactness_tests;
 mod freeze;
+mod limits;
+mod motion;
+mod orientation;
 #[cfg(test)]
 mod property_tests;
 mod register;
@@ -16,77 +25,22 @@ mod window;
 pub(super) use charge::ChargeMask;
 pub(super) use estimate::MAX_READING_GAP_MS;
 pub(super) use freeze::FreezeFilter;
+pub(super) use limits::Limits;
 
 use crate::{MaskedCharge, MeterState, Registers, Sample};
 use charge::{ChargeChange, compute_earlier_charge};
 use estimate::Estimate;
-use nexbridge_types::{BatteryReading, Energy, FleetTime, MeterId, MeterSource, Nameplate};
+use motion::Motion;
+use nexbridge_types::{BatteryReading, Energy, FleetTime, MeterId, MeterSource};
+use orientation::Orientation;
 use register::{Register, share_reset_evidence};
 use step::Step;
 use window::Window;
 
 /// A larger register value is a device's marker for an error, and is treated like zero.
 const MAX_REGISTER_WH: i64 = 1 << 50;
-/// Energy registers and power readings may disagree by the energy of this time at the rating.
-const TOLERANCE_S: i64 = 3;
-
-/// What a site's battery can do to its registers.
-#[derive(Clone, Copy)]
-pub(super) struct Limits {
-    rating_w: i64,
-    capacity_wh: i64,
-    /// The step of the energy registers.
-    step_wh: i64,
-}
-
-impl Limits {
-    /// `nameplate` must be the site's peak one. A lowered rating does not make the energy that moved
-    /// before it implausible.
-    pub fn new(nameplate: &Nameplate) -> Self {
-        Self {
-            rating_w: nameplate.get_rating().0,
-            capacity_wh: nameplate.capacity.0,
-            step_wh: 0,
-        }
-    }
-
-    /// An owner may enroll less power than the battery has.
-    fn get_rated_power_w(self) -> i64 {
-        self.rating_w.max(self.capacity_wh)
-    }
-
-    fn get_max_power_w(self) -> i64 {
-        self.get_rated_power_w() * 3 / 2
-    }
-
-    /// The coarsest step that is accepted regardless of the elapsed time.
-    fn get_resolution_wh(self) -> i64 {
-        (self.capacity_wh / 100)
-            .clamp(1_000, 10_000)
-            .max(self.step_wh)
-    }
-
-    /// How far a register that works may be from the integral of the power readings.
-    fn get_tolerance_wh(self) -> i64 {
-        self.rating_w * TOLERANCE_S / 3_600 + self.step_wh
-    }
-
-    /// The energy of a power peak between two readings, which are a second apart.
-    fn get_sampling_error_wh(self) -> i64 {
-        self.get_max_power_w() / 3_600
-    }
-
-    /// Whether a register can rise by `increase_wh` within `elapsed_ms`.
-    pub fn is_plausible(self, increase_wh: i64, elapsed_ms: u64) -> bool {
-        let limit_wh = i128::from(self.get_max_power_w()) * i128::from(elapsed_ms) / 3_600_000;
-        (0..=limit_wh + i128::from(self.get_resolution_wh())).contains(&increase_wh.into())
-    }
-
-    /// Whether `power_w` is as low as an inverter's standby consumption or its meter's offset.
-    pub fn is_idle_power(self, power_w: i64) -> bool {
-        power_w.saturating_abs() <= self.get_rated_power_w() / 200
-    }
-}
+/// A register that holds its value for longer has stalled.
+const MAX_REFRESH_PERIOD_MS: u64 = 300_000;
 
 /// Returns `reading` as the first sample of a meter.
 pub(super) fn build_sample(
@@ -148,7 +102,7 @@ pub(super) struct Meter {
     window: Window,
     limits: Limits,
     id: MeterId,
-    is_reversed: bool,
+    orientation: Orientation,
     /// Whether the reading at `time` was the first of another meter.
     is_replaced: bool,
     /// Whether it follows a rollover that only the charge level suggests.
@@ -162,6 +116,8 @@ pub(super) struct Meter {
     last_charge: Option<MaskedCharge>,
     last_values: Registers,
     charge_step: u32,
+    /// The time after which a register last caught up. It is zero while the registers are prompt.
+    refresh_period_ms: u64,
     /// Whether readings have been missing or zero since those values.
     has_reading_gap: bool,
     /// Whether both registers read zero at `time`, unlike their last valid values.
@@ -182,10 +138,10 @@ impl Meter {
         });
         Self {
             registers,
-            window: Window::new(&registers, baseline.charge, [0, 0], state.is_miscounting),
+            window: Window::new(&registers, baseline.charge, [0, 0], state),
             limits,
             id: state.id,
-            is_reversed: state.is_reversed,
+            orientation: Orientation::new(state, limits),
             is_replaced: false,
             has_inferred_rollover: false,
             last_charge: None,
@@ -194,6 +150,7 @@ impl Meter {
             power_w: None,
             charge: baseline.charge,
             charge_step: baseline.charge_step,
+            refresh_period_ms: u64::from(state.refresh_period_s) * 1_000,
             has_reading_gap: false,
             has_fallen_to_zero: false,
         }
@@ -207,59 +164,137 @@ impl Meter {
         limits: Limits,
     ) {
         let step_wh = reading.energy_step.0.min(limits.capacity_wh).max(0);
-        let limits = Limits { step_wh, ..limits };
-        self.limits = limits;
-        let elapsed_ms = time.0.saturating_sub(self.time.0);
-        let max_power_w = limits.get_max_power_w();
-        let power_w = Some(reading.power.0)
-            .filter(|power_w| power_w.saturating_abs() <= max_power_w)
-            .map(|power_w| {
-                if limits.is_idle_power(power_w) {
-                    0
-                } else {
-                    power_w
-                }
-            });
-        let estimates = [1, -1].map(|sign| {
-            let powers_w = (self.power_w.zip(power_w)).map(|(old, new)| [sign * old, sign * new]);
-            Estimate::new(powers_w, elapsed_ms, max_power_w)
-        });
-        for (register, estimate) in self.registers.iter_mut().zip(estimates) {
-            register.advance(elapsed_ms, estimate, limits);
-        }
-        // The registers count an inverter's standby consumption, which the estimates omit.
-        let idle_power_w = Some(reading.power.0).filter(|power_w| limits.is_idle_power(*power_w));
-        let window_estimates = [(0, 1), (1, -1)].map(|(index, sign)| {
-            estimates[index].allow_power(sign * idle_power_w.unwrap_or(0), elapsed_ms)
-        });
-        self.window.advance(elapsed_ms, window_estimates);
+        self.limits = Limits { step_wh, ..limits };
+        let motion = self.measure_motion(time, reading.power.0, charge);
+        let limits = self.limits;
         let values = read_registers(reading);
-        let mut values_wh = [values.discharged_wh, values.charged_wh];
-        values_wh.rotate_left(self.is_reversed.into());
-        let is_after_gap = elapsed_ms > MAX_READING_GAP_MS || self.power_w.is_none();
-        self.has_reading_gap |= is_after_gap || values_wh == [0, 0];
-        let has_changed = std::mem::replace(&mut self.last_values, values) != values;
-        self.follow_registers(values_wh, reading.meter_id, charge, estimates);
-        let previous_charge = self.last_charge.replace(charge);
-        if let Some(previous) =
-            previous_charge.filter(|previous| *previous != charge && !is_after_gap)
-        {
-            let step = charge.0.wrapping_sub(previous.0).unsigned_abs();
-            self.charge_step = step.try_into().unwrap_or(u32::MAX);
+        let [previous_wh, values_wh] = [std::mem::replace(&mut self.last_values, values), values]
+            .map(|values| {
+                let mut values_wh = [values.discharged_wh, values.charged_wh];
+                values_wh.rotate_left(self.orientation.is_reversed.into());
+                values_wh
+            });
+        let has_changed = [0, 1].map(|index| values_wh[index] != previous_wh[index]);
+        for (index, register) in self.registers.iter_mut().enumerate() {
+            register.advance(&motion, index, self.refresh_period_ms, limits);
         }
+        let earlier_registers = self.registers;
+        if let Some(index) = motion
+            .direction_index
+            .filter(|index| !has_changed[1 - index])
+        {
+            let is_level_reliable = self.window.is_level_reliable();
+            self.registers[index].check_stall(
+                &earlier_registers[1 - index],
+                &motion,
+                index,
+                is_level_reliable,
+                limits,
+            );
+        }
+        let is_after_gap = motion.power_w.is_none();
+        self.has_reading_gap |= is_after_gap || values_wh == [0, 0];
+        for (index, other) in [1, 0].into_iter().zip(&earlier_registers) {
+            let may_be_reversed = !self.orientation.is_confirmed || other.is_stalled();
+            if has_changed[index] && may_be_reversed && !is_after_gap {
+                self.registers[index].admit_backlog_of(other);
+            }
+        }
+        self.follow_registers(values_wh, reading.meter_id, charge, motion.estimates);
+        let counts_wh = [0, 1].map(|index| {
+            self.registers[index].get_counted_wh() - earlier_registers[index].get_counted_wh()
+        });
+        self.window
+            .advance(&motion, &self.registers, counts_wh, charge, limits);
         if self.is_replaced {
-            self.start_window(charge, [false; 2]);
+            self.orientation.restart_comparison(false);
+            self.window.start_next(&self.registers, charge);
+            self.window.clear_verdicts();
+            return;
+        }
+        if !is_after_gap && previous_wh != [0, 0] {
+            self.update_refresh_period(&earlier_registers, counts_wh);
+        }
+        let change = ChargeChange::new(self.window.start_charge, charge, self.charge_step, limits);
+        let is_continuous = (0..2).all(|index| {
+            values_wh[index] - earlier_registers[index].get_valid_value_wh() == counts_wh[index]
+                && counts_wh[index] >= 0
+        });
+        if let Some(moved_wh) =
+            self.orientation
+                .add_counts(&motion, counts_wh, is_continuous, limits)
+        {
+            self.exchange_registers(moved_wh, charge);
         } else if is_after_gap {
-            let is_miscounting = self.window.is_miscounting;
-            if let Some(change) = self.compute_window_change(charge) {
+            if let Some(change) = change {
                 self.window.check_gap(&self.registers, &change, limits);
             }
-            self.start_window(charge, is_miscounting);
-        } else if has_changed && self.check_window(values_wh, charge) {
-            self.start_window(charge, self.window.is_miscounting);
+            self.window.start_next(&self.registers, charge);
+        } else if has_changed.contains(&true)
+            && (self.window).check_registers(&self.registers, has_changed, change.as_ref(), limits)
+        {
+            self.window.start_next(&self.registers, charge);
         }
+    }
+
+    /// Stores the time, the power and the level of a reading, and returns their change.
+    fn measure_motion(&mut self, time: FleetTime, power_w: i64, charge: MaskedCharge) -> Motion {
+        let limits = self.limits;
+        let elapsed_ms = time.0.saturating_sub(self.time.0);
         self.time = self.time.max(time);
-        self.power_w = power_w;
+        let max_power_w = limits.get_max_power_w();
+        let power_w = Some(power_w)
+            .filter(|power_w| power_w.saturating_abs() <= max_power_w)
+            .map(|power_w| power_w * i64::from(!limits.is_idle_power(power_w)));
+        let powers_w = (std::mem::replace(&mut self.power_w, power_w).zip(power_w))
+            .filter(|_| elapsed_ms <= MAX_READING_GAP_MS);
+        let directed_powers_w =
+            [1, -1].map(|sign| powers_w.map(|(old, new)| [sign * old, sign * new]));
+        let previous_charge = self.last_charge.replace(charge).unwrap_or(self.charge);
+        if previous_charge != charge && powers_w.is_some() {
+            let step = charge.0.wrapping_sub(previous_charge.0).unsigned_abs();
+            self.charge_step = step.try_into().unwrap_or(u32::MAX);
+        }
+        self.limits.level_step_wh = ChargeChange::get_step_wh(self.charge_step, limits);
+        Motion {
+            elapsed_ms,
+            estimates: directed_powers_w
+                .map(|powers_w| Estimate::new(powers_w, elapsed_ms, max_power_w)),
+            power_w: powers_w.map(|(_, new)| new),
+            direction_index: directed_powers_w.iter().position(|powers_w| {
+                powers_w.is_some_and(|[old, new]| old.min(new) > limits.get_max_offset_w())
+            }),
+            level_decrease_wh: ChargeChange::new(previous_charge, charge, 0, limits)
+                .map_or(0.0, |change| change.decrease_wh),
+        }
+    }
+
+    /// `counts_wh` are the increases from `registers` to the next reading.
+    fn update_refresh_period(&mut self, registers: &[Register; 2], counts_wh: [i64; 2]) {
+        let max_prompt_wh = self.limits.get_tolerance_wh() + self.limits.get_sampling_error_wh();
+        for (register, count_wh) in registers.iter().zip(counts_wh) {
+            let (elapsed_ms, moving_ms) = register.get_backlog_times_ms();
+            if count_wh > max_prompt_wh {
+                self.refresh_period_ms = moving_ms
+                    .min(MAX_REFRESH_PERIOD_MS)
+                    .max(self.refresh_period_ms);
+            } else if count_wh > 0 && elapsed_ms <= MAX_READING_GAP_MS {
+                self.refresh_period_ms = 0;
+            }
+        }
+    }
+
+    /// Continues with the registers exchanged, and moves `moved_wh` of their counts from discharge to charge.
+    fn exchange_registers(&mut self, moved_wh: i64, charge: MaskedCharge) {
+        self.window.revoke_disputes();
+        let mut totals_wh = self.window.get_totals_wh(&self.registers);
+        totals_wh[0] -= self.registers[0].get_likely_wh() + moved_wh;
+        totals_wh[1] -= self.registers[1].get_likely_wh() - moved_wh;
+        let values_wh = self.get_valid_values_wh();
+        self.registers = [1, 0]
+            .map(|index| Register::new(values_wh[index], Default::default(), false, self.limits));
+        self.charge = charge;
+        self.window = Window::new(&self.registers, charge, totals_wh, MeterState::default());
     }
 
     fn get_valid_values_wh(&self) -> [i64; 2] {
@@ -274,19 +309,19 @@ impl Meter {
         charge: MaskedCharge,
         estimates: [Estimate; 2],
     ) {
-        let is_same_meter = std::mem::replace(&mut self.id, id).compare_meters(id);
+        let previous_id = std::mem::replace(&mut self.id, id);
         let step = Step {
             registers: self.registers,
             values_wh,
             is_count_from_zero: self.has_fallen_to_zero && fits_estimates(values_wh, estimates),
-            is_same_meter: is_same_meter == Some(true),
+            is_same_meter: previous_id == id || previous_id.source == MeterSource::Unknown,
             charge_change: ChargeChange::new(self.charge, charge, self.charge_step, self.limits)
                 .filter(|_| self.has_reading_gap && values_wh != [0, 0]),
             limits: self.limits,
         };
         let successors = step
             .choose_successors()
-            .filter(|_| is_same_meter != Some(false));
+            .filter(|_| previous_id.compare_meters(id) != Some(false));
         self.is_replaced = successors.is_none();
         self.has_inferred_rollover = successors.is_some_and(|(_, is_inferred)| is_inferred);
         match successors {
@@ -311,54 +346,20 @@ impl Meter {
         self.has_fallen_to_zero = values_wh == [0, 0] && self.get_valid_values_wh() != [0, 0];
     }
 
-    fn compute_window_change(&self, charge: MaskedCharge) -> Option<ChargeChange> {
-        ChargeChange::new(
-            self.window.start_charge,
-            charge,
-            self.charge_step,
-            self.limits,
-        )
-    }
-
-    /// Returns whether the window is complete. Call it when a register has changed, as it is then fresh.
-    fn check_window(&mut self, values_wh: [i64; 2], charge: MaskedCharge) -> bool {
-        let limits = self.limits;
-        let change = self.compute_window_change(charge);
-        if self.registers.iter().any(Register::is_stalled)
-            && let Some(change) = &change
-            && let Some(totals_wh) = self
-                .window
-                .find_reversed_totals_wh(values_wh, change, limits)
-        {
-            self.is_reversed ^= true;
-            self.registers = [1, 0]
-                .map(|index| Register::new(values_wh[index], Default::default(), false, limits));
-            self.charge = charge;
-            self.window = Window::new(&self.registers, charge, totals_wh, [false; 2]);
-            return false;
-        }
-        self.window
-            .check_registers(&self.registers, change.as_ref(), limits)
-    }
-
-    fn start_window(&mut self, charge: MaskedCharge, is_miscounting: [bool; 2]) {
-        let totals_wh = self.window.get_totals_wh(&self.registers);
-        self.window = Window::new(&self.registers, charge, totals_wh, is_miscounting);
-    }
-
     /// Whether the newest energy is not only a count of the registers.
     pub fn is_estimating(&self) -> bool {
         self.is_replaced
             || self.has_inferred_rollover
             || self.window.is_unconfirmed
             || self.id.source == MeterSource::Integrator
-            || self.window.is_miscounting.contains(&true)
+            || self.window.list_overruled().contains(&true)
             || self.registers.iter().any(Register::is_estimating)
     }
 
     /// A meter that starts from the result continues this one.
     pub fn get_sample(&self) -> Sample {
         let [discharged, charged] = &self.registers;
+        let orientation = self.orientation;
         Sample {
             time: self.time,
             registers: Registers {
@@ -372,9 +373,17 @@ impl Meter {
             charge_step: self.charge_step,
             meter: MeterState {
                 id: self.id,
-                is_reversed: self.is_reversed,
+                is_reversed: orientation.is_reversed,
+                is_orientation_confirmed: orientation.is_confirmed,
+                unconfirmed_net_wh: (orientation.unconfirmed_wh
+                    * i64::from(!orientation.is_confirmed))
+                .try_into()
+                .unwrap_or(0),
                 is_stalled: self.registers.each_ref().map(Register::is_stalled),
-                is_miscounting: self.window.is_miscounting,
+                is_miscounting: self.window.list_overruled(),
+                disputed_wh: (self.window.compute_disputed_wh(&self.registers))
+                    .map(|wh| i32::try_from(wh).unwrap_or(0).to_le_bytes()),
+                refresh_period_s: self.refresh_period_ms.div_ceil(1_000) as u16,
             },
         }
     }

@@ -1,7 +1,7 @@
 //! Compares the billed energy with a mock battery's true energy, under random combinations of faults.
 
 use super::*;
-use nexbridge_types::{OffsetCharge, Power, SecretKey};
+use nexbridge_types::{Nameplate, OffsetCharge, Power, SecretKey};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;

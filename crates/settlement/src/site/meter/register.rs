@@ -3,6 +3,7 @@
 use super::Limits;
 use super::backlog::Backlog;
 use super::estimate::{Estimate, MAX_READING_GAP_MS};
+use super::motion::Motion;
 use crate::RegisterOutage;
 use std::ops::RangeInclusive;
 
@@ -155,11 +156,7 @@ impl Register {
         let estimate =
             Estimate::from_stored(outage.estimated_wh, elapsed_ms, limits.get_max_power_w());
         Self {
-            backlog: Backlog {
-                estimate,
-                moving_ms: 0,
-                is_stalled,
-            },
+            backlog: Backlog::new(estimate, elapsed_ms, is_stalled),
             accepted: Anchor {
                 value_wh,
                 total_wh: -outage.estimated_wh,
@@ -185,8 +182,18 @@ impl Register {
         }
     }
 
+    /// Admits a count of the energy that `other` lacks, which a reversed meter adds to this register.
+    pub fn admit_backlog_of(&mut self, other: &Self) {
+        self.backlog.estimate.allow_integral(other.backlog.estimate);
+    }
+
     pub fn is_stalled(&self) -> bool {
-        self.backlog.is_stalled
+        self.backlog.is_billed()
+    }
+
+    /// Returns the time since the register last changed, and the part of it since the battery began to move.
+    pub fn get_backlog_times_ms(&self) -> (u64, u64) {
+        (self.backlog.elapsed_ms, self.backlog.moving_ms)
     }
 
     /// Whether the energy since the accepted value is not only a count of this register.
@@ -200,6 +207,11 @@ impl Register {
         let billed_wh = self.get_total_wh() - self.accepted.total_wh;
         let range_wh = self.backlog.estimate.get_range_wh();
         (range_wh.start() - billed_wh).min(0)..=(range_wh.end() - billed_wh).max(0)
+    }
+
+    /// Returns the most that the register can lack at this time.
+    pub fn compute_max_backlog_wh(&self, limits: Limits) -> i64 {
+        self.backlog.compute_max_wh(limits.level_step_wh, limits)
     }
 
     /// During an interruption this follows the likely explanation, which a later value may correct.
@@ -218,39 +230,74 @@ impl Register {
 
     /// Whether `value_wh` may hide a 16-bit rollover. The charge level alone does not refute the
     /// increase of a wider register, because it drifts and is recalibrated.
-    pub fn may_hide_rollover(&self, value_wh: i64) -> bool {
+    pub fn may_hide_rollover(&self, value_wh: i64, other_value_wh: i64) -> bool {
         let anchor = self.get_current_anchor();
         let difference_wh = value_wh - anchor.value_wh;
         let is_below_estimate = difference_wh < *anchor.estimate.get_range_wh().start();
-        difference_wh != 0 && (anchor.value_wh < BINARY_MODULUS_WH || is_below_estimate)
+        // The two registers of a meter have the same width.
+        let may_be_narrow = anchor.value_wh < BINARY_MODULUS_WH
+            && (other_value_wh < BINARY_MODULUS_WH || difference_wh < 0);
+        difference_wh != 0 && (may_be_narrow || is_below_estimate)
     }
 
     pub fn get_value_wh(&self) -> i64 {
         self.get_current_anchor().value_wh + self.get_likely_wh()
     }
 
+    /// Returns the energy from the baseline to the last valid value.
+    pub fn get_counted_wh(&self) -> i64 {
+        self.get_current_anchor().total_wh
+    }
+
     /// Returns the energy since the baseline.
     pub fn get_total_wh(&self) -> i64 {
-        self.get_current_anchor().total_wh + self.get_likely_wh()
+        self.get_counted_wh() + self.get_likely_wh()
     }
 
     pub fn get_outage(&self, limits: Limits) -> RegisterOutage {
         let anchor = self.get_current_anchor();
-        let max_wh = *anchor.estimate.get_range_wh().end();
+        // A register may have stalled without proof, and catch up after a restart.
+        let backlog_wh = self.backlog.compute_max_wh(0, limits);
+        let (elapsed_ms, max_wh) =
+            if self.suspect_run.is_none() && backlog_wh > limits.get_tolerance_wh() {
+                (self.backlog.elapsed_ms, backlog_wh)
+            } else {
+                (anchor.elapsed_ms, *anchor.estimate.get_range_wh().end())
+            };
         let duration_ms = max_wh.saturating_mul(3_600_000) / limits.get_max_power_w().max(1);
-        let duration_s = anchor
-            .elapsed_ms
-            .min(duration_ms as u64 + 1)
-            .div_ceil(1_000);
+        let duration_s = elapsed_ms.min(duration_ms as u64 + 1).div_ceil(1_000);
         RegisterOutage {
             duration_s: duration_s.try_into().unwrap_or(u32::MAX),
             estimated_wh: anchor.estimate.get_likely_wh(),
         }
     }
 
-    /// The next value follows the previous one by `elapsed_ms`, in which the battery moved `estimate`.
-    pub fn advance(&mut self, elapsed_ms: u64, estimate: Estimate, limits: Limits) {
-        self.backlog.advance(elapsed_ms, estimate, limits);
+    /// Call it for a `motion` with power in the direction `index`, in which `other` has not counted.
+    pub fn check_stall(
+        &mut self,
+        other: &Self,
+        motion: &Motion,
+        index: usize,
+        is_level_reliable: bool,
+        limits: Limits,
+    ) {
+        let constant_ms = ([&*self, other].iter())
+            .filter(|register| register.accepted.value_wh != 0)
+            .fold(u64::MAX, |ms, register| ms.min(register.backlog.elapsed_ms));
+        (self.backlog).check_stall(motion, index, constant_ms, is_level_reliable, limits);
+    }
+
+    /// The next value follows the previous one by `motion`, in which `index` is this register's direction.
+    pub fn advance(
+        &mut self,
+        motion: &Motion,
+        index: usize,
+        refresh_period_ms: u64,
+        limits: Limits,
+    ) {
+        let (elapsed_ms, estimate) = (motion.elapsed_ms, motion.estimates[index]);
+        self.backlog
+            .advance(motion, index, refresh_period_ms, limits);
         self.accepted.advance(elapsed_ms, estimate);
         if let Some(run) = &mut self.suspect_run {
             run.first.advance(elapsed_ms, estimate);
@@ -365,6 +412,10 @@ impl Register {
         let difference_wh = value_wh - anchor.value_wh;
         let increase_wh = self.unwrap_increase_wh(value_wh, modulus_wh, self.get_likely_wh());
         let span_wh = increase_wh - difference_wh;
+        if span_wh != 0 && value_wh > modulus_wh.max(increase_wh) {
+            // A register that wraps continues from zero.
+            return None;
+        }
         let is_usual_span = span_wh > anchor.value_wh
             && (span_wh.count_ones() == 1 && span_wh.ilog2().is_multiple_of(16)
                 || 10_i64.pow(span_wh.ilog10()) == span_wh);
@@ -454,11 +505,8 @@ impl Register {
     /// A stalled register bills its backlog, which its next value replaces.
     fn accept_value(&mut self, value_wh: i64) {
         if value_wh != self.accepted.value_wh {
-            let Backlog {
-                estimate,
-                is_stalled: was_stalled,
-                ..
-            } = std::mem::take(&mut self.backlog);
+            let was_stalled = self.is_stalled();
+            let estimate = std::mem::take(&mut self.backlog).estimate;
             // The first value after missing ones may be stale.
             if self.is_interrupted || self.accepted.elapsed_ms > MAX_READING_GAP_MS && !was_stalled
             {
@@ -468,7 +516,7 @@ impl Register {
         }
         if self.is_stalled() {
             self.accepted.estimate = self.backlog.estimate;
-            self.accepted.elapsed_ms = self.accepted.elapsed_ms.max(self.backlog.moving_ms);
+            self.accepted.elapsed_ms = self.accepted.elapsed_ms.max(self.backlog.elapsed_ms);
         } else {
             self.accepted.count_to(value_wh);
         }
@@ -479,13 +527,7 @@ impl Register {
         // The value may be stale.
         let estimate =
             (self.backlog.estimate).compute_remainder(anchor.total_wh - self.accepted.total_wh);
-        (self.accepted, self.backlog) = (
-            anchor,
-            Backlog {
-                estimate,
-                ..Backlog::default()
-            },
-        );
+        (self.accepted, self.backlog) = (anchor, Backlog::new(estimate, 0, false));
         self.end_interruption();
     }
 
@@ -505,8 +547,8 @@ impl Register {
             > range_wh.end() + limits.get_sampling_error_wh() + limits.get_resolution_wh();
         let continues_run = (self.suspect_run)
             .is_some_and(|run| run.latest.can_count(value_wh - run.latest.value_wh, limits));
-        let is_catching_up =
-            increase_wh >= 0 && self.backlog.estimate.compute_excess_wh(increase_wh, limits) <= 0;
+        let is_catching_up = (0..=self.compute_max_backlog_wh(limits) + limits.get_tolerance_wh())
+            .contains(&increase_wh);
         (is_catching_up || self.accepted.can_reach(value_wh, limits))
             && !(self.is_interrupted && (is_reset || is_jump && !is_catching_up || continues_run))
     }

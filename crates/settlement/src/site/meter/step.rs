@@ -23,7 +23,7 @@ pub(super) struct Step {
     /// Whether the registers had fallen to zero, and the power since that reading explains `values_wh`.
     /// Zeros that stand for no value would end at this moment only by chance.
     pub is_count_from_zero: bool,
-    /// Whether a serial number proves that the meter has not been replaced.
+    /// Whether nothing in the meter's identity suggests a replacement.
     pub is_same_meter: bool,
     /// Present after a gap in the readings.
     pub charge_change: Option<ChargeChange>,
@@ -39,11 +39,12 @@ impl Step {
             .expect("every value has an explanation");
         let counts_wh = best.map(|explanation| explanation.increase_wh);
         let likely_wh = self.registers.each_ref().map(Register::get_likely_wh);
+        // The level may be late, stuck or recalibrated, so it does not refute registers that continue.
+        let has_baseline =
+            (self.registers.iter()).any(|register| register.get_valid_value_wh() != 0);
         let is_trusted = self.is_same_meter
-            && (0..2).all(|index| {
-                let has_baseline = self.registers[index].get_valid_value_wh() != 0;
-                best[index].cause.is_none() && (has_baseline || self.values_wh[index] == 0)
-            });
+            && has_baseline
+            && best.iter().all(|explanation| explanation.cause.is_none());
         let is_refuted = (self.charge_change.as_ref())
             .is_some_and(|change| change.refutes_counts(counts_wh, likely_wh));
         let mut successors = best.map(|explanation| explanation.successor);

@@ -1,5 +1,5 @@
 use super::*;
-use nexbridge_types::{Energy, OffsetCharge, Power, SecretKey};
+use nexbridge_types::{Energy, Nameplate, OffsetCharge, Power, SecretKey};
 
 /// The register counts 200 Wh a second at this power.
 const POWER_W: i64 = 720_000;

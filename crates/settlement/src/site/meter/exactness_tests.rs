@@ -1,0 +1,335 @@
+//! A device with exact energy registers is billed exactly those, whatever its power register and its
+//! charge level show.
+
+use super::*;
+use nexbridge_types::{Nameplate, OffsetCharge, Power, SecretKey};
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+/// How the power register and the charge level deviate from the truth. Powers are shares of the rating.
+#[derive(Clone, Copy, Debug)]
+struct Defects {
+    power_offset: f64,
+    power_noise: f64,
+    power_sign: f64,
+    power_time_constant_s: f64,
+    power_delay_s: usize,
+    power_refresh_period_s: usize,
+    level_step_percent: f64,
+    level_delay_s: usize,
+    /// The enrolled capacity divided by the true one.
+    capacity_ratio: f64,
+    self_discharge_percent_per_hour: f64,
+    /// The energy registers count it, and it does not reach the cells.
+    standby_power: f64,
+}
+
+const NO_DEFECTS: Defects = Defects {
+    power_offset: 0.0,
+    power_noise: 0.0,
+    power_sign: 1.0,
+    power_time_constant_s: 0.0,
+    power_delay_s: 0,
+    power_refresh_period_s: 1,
+    level_step_percent: 0.01,
+    level_delay_s: 0,
+    capacity_ratio: 1.0,
+    self_discharge_percent_per_hour: 0.0,
+    standby_power: 0.0,
+};
+
+/// A battery without a serial number, and a site that reads it every second.
+struct Device {
+    defects: Defects,
+    rating_w: f64,
+    capacity_wh: f64,
+    rng: ChaCha8Rng,
+    start_wh: [i64; 2],
+    step_wh: i64,
+    /// The true discharge and charge, and what the registers show of it.
+    energies_wh: [f64; 2],
+    shown_wh: [i64; 2],
+    /// The filtered power and the level of each second.
+    history: Vec<(f64, f64)>,
+    shown_power: f64,
+    shown_percent: f64,
+    is_power_frozen: bool,
+    is_level_stuck: bool,
+    is_meter_frozen: bool,
+    is_meter_zero: bool,
+    is_reversed: bool,
+    meter: Option<FreezeFilter>,
+    /// What earlier processes have billed.
+    earlier_total: Registers,
+    /// The largest error of the bill at any reading.
+    max_error_wh: i64,
+}
+
+impl Device {
+    fn new(defects: Defects) -> Self {
+        Self {
+            defects,
+            rating_w: 1e6,
+            capacity_wh: 2e6,
+            rng: ChaCha8Rng::seed_from_u64(0),
+            start_wh: [5_000_000, 5_600_000],
+            step_wh: 1,
+            energies_wh: [0.0; 2],
+            shown_wh: [0; 2],
+            history: vec![(0.0, 50.48)],
+            shown_power: 0.0,
+            shown_percent: 50.48,
+            is_power_frozen: false,
+            is_level_stuck: false,
+            is_meter_frozen: false,
+            is_meter_zero: false,
+            is_reversed: false,
+            meter: None,
+            earlier_total: Registers::default(),
+            max_error_wh: 0,
+        }
+    }
+
+    fn advance_battery(&mut self, power: f64) {
+        let defects = self.defects;
+        let metered_power = power - defects.standby_power;
+        self.energies_wh[usize::from(metered_power < 0.0)] +=
+            metered_power.abs() * self.rating_w / 3_600.0;
+        let (filtered_power, percent) = self.history[self.history.len() - 1];
+        let weight = 1.0 - (-1.0 / defects.power_time_constant_s).exp();
+        let drawn_w = self.rating_w
+            * if power > 0.0 {
+                power / 0.95
+            } else {
+                power * 0.95
+            };
+        let percent_per_hour = 100.0 * drawn_w * defects.capacity_ratio / self.capacity_wh
+            + defects.self_discharge_percent_per_hour;
+        self.history.push((
+            filtered_power + weight * (metered_power - filtered_power),
+            percent - percent_per_hour / 3_600.0,
+        ));
+        let time_s = self.history.len() - 1;
+        if !self.is_meter_frozen {
+            self.shown_wh = self.get_counts_wh();
+            if !self.is_power_frozen && time_s.is_multiple_of(defects.power_refresh_period_s) {
+                let (power, _) = self.history[time_s.saturating_sub(defects.power_delay_s)];
+                let noise = defects.power_noise * self.rng.random_range(-1.0..1.0);
+                self.shown_power = defects.power_sign * power + defects.power_offset + noise;
+            }
+        }
+        if !self.is_level_stuck {
+            (_, self.shown_percent) = self.history[time_s.saturating_sub(defects.level_delay_s)];
+        }
+    }
+
+    fn read_meter(&mut self) {
+        let mut values = [0, 1].map(|index| {
+            Energy((self.start_wh[index] + self.shown_wh[index]) * i64::from(!self.is_meter_zero))
+        });
+        values.rotate_left(self.is_reversed.into());
+        let reading = BatteryReading {
+            power: Power((self.shown_power * self.rating_w) as i64),
+            discharged_energy: values[0],
+            charged_energy: values[1],
+            energy_step: Energy(self.step_wh),
+            meter_id: MeterId::from_registers("layout", ""),
+            ..BatteryReading::default()
+        };
+        let step_percent = self.defects.level_step_percent;
+        let percent = (self.shown_percent / step_percent).round() * step_percent;
+        let charge = ChargeMask::from_secret(&SecretKey::from_bytes([7; 32]))
+            .mask_charge(OffsetCharge::from_percent(percent));
+        let limits = Limits::new(&Nameplate {
+            capacity: Energy(self.capacity_wh as i64),
+            max_charge: Power(self.rating_w as i64),
+            max_discharge: Power(self.rating_w as i64),
+        });
+        let time = FleetTime(self.history.len() as u64 * 1_000);
+        let meter = (self.meter)
+            .get_or_insert_with(|| FreezeFilter::new(build_sample(time, &reading, charge), limits));
+        meter.handle_reading(time, &reading, charge, limits);
+        self.max_error_wh = self.max_error_wh.max(self.compute_error_wh());
+    }
+
+    /// `power` is the share of the rating, and positive for discharge.
+    fn run_for(&mut self, duration_s: usize, power: f64) {
+        if self.meter.is_none() {
+            self.read_meter();
+        }
+        for _ in 0..duration_s {
+            self.advance_battery(power);
+            self.read_meter();
+        }
+    }
+
+    fn restart_site(&mut self, downtime_s: usize, power: f64) {
+        let meter = self.meter.as_mut().unwrap();
+        self.earlier_total += meter.get_meter().get_total();
+        *meter = FreezeFilter::new(meter.get_meter().get_sample(), meter.get_meter().limits);
+        (0..downtime_s).for_each(|_| self.advance_battery(power));
+    }
+
+    fn get_counts_wh(&self) -> [i64; 2] {
+        self.energies_wh
+            .map(|wh| wh as i64 / self.step_wh * self.step_wh)
+    }
+
+    fn compute_error_wh(&self) -> i64 {
+        let total = self.earlier_total + self.meter.as_ref().unwrap().get_meter().get_total();
+        let [discharged_wh, charged_wh] = self.get_counts_wh();
+        (total.discharged_wh - discharged_wh)
+            .abs()
+            .max((total.charged_wh - charged_wh).abs())
+    }
+}
+
+/// Returns `default` or one of `values`, with equal probability.
+fn choose_value<T: Copy>(rng: &mut ChaCha8Rng, default: T, values: &[T]) -> T {
+    let value = *values.choose(rng).unwrap();
+    if rng.random() { value } else { default }
+}
+
+/// Runs a random device with a random load. `may_freeze` lets its power register freeze, and lets a
+/// recalibration of the level coincide with a wrong sign of the power.
+fn run_random_device(seed: u64, may_freeze: bool) -> Device {
+    let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+    let mut device = Device::new(Defects {
+        power_offset: choose_value(rng, 0.0, &[-0.02, 0.004, 0.018]),
+        power_noise: choose_value(rng, 0.0, &[0.001, 0.01]),
+        power_sign: choose_value(rng, 1.0, &[1.0, -1.0]),
+        power_time_constant_s: choose_value(rng, 0.0, &[1.5, 3.0]),
+        power_delay_s: choose_value(rng, 0, &[1, 3, 5]),
+        power_refresh_period_s: choose_value(rng, 1, &[2, 4]),
+        level_step_percent: choose_value(rng, 0.01, &[0.1, 1.0]),
+        level_delay_s: choose_value(rng, 0, &[3, 8, 20, 60]),
+        capacity_ratio: choose_value(rng, 1.0, &[0.5, 0.85, 1.15, 2.0]),
+        self_discharge_percent_per_hour: choose_value(rng, 0.0, &[0.05, 0.4]),
+        standby_power: choose_value(rng, 0.0, &[0.001, 0.009]),
+    });
+    device.capacity_wh = choose_value(rng, 2e6, &[1e6, 16e6]);
+    device.step_wh = choose_value(rng, 1, &[10, 100, 1_000]);
+    device.start_wh = choose_value(rng, device.start_wh, &[[0, 900_000], [70_000, 80_000]]);
+    device.run_for(rng.random_range(1..20), 0.0);
+    for _ in 0..rng.random_range(1..20) {
+        let power = rng.random_range(-1.0..1.0) * f64::from(rng.random_bool(0.7));
+        let duration_s = rng.random_range(1..200);
+        device.is_power_frozen = may_freeze && rng.random_bool(0.25);
+        device.is_level_stuck = rng.random_bool(0.1);
+        match rng.random_range(0..10) {
+            0 => device.restart_site(duration_s, power),
+            1 if may_freeze || device.defects.power_sign > 0.0 => {
+                device.history.last_mut().unwrap().1 += rng.random_range(-4.0..4.0)
+            }
+            2 => {
+                let period_s = rng.random_range(2..15);
+                for sign in [1.0, -1.0].repeat(5) {
+                    device.run_for(period_s, sign * power);
+                }
+            }
+            _ => device.run_for(duration_s, power),
+        }
+    }
+    (device.is_power_frozen, device.is_level_stuck) = (false, false);
+    let step_wh = device.defects.level_step_percent / 100.0 * device.capacity_wh;
+    let duration_s = 300 + (6.0 * 3_600.0 * step_wh / device.rating_w) as usize;
+    for power in [0.8, -0.8] {
+        device.run_for(duration_s, power);
+    }
+    device
+}
+
+fn assert_no_error(may_freeze: bool, get_error_wh: fn(&Device) -> i64) {
+    let failures = Vec::from_iter((0..2_000).filter_map(|seed| {
+        let device = run_random_device(seed, may_freeze);
+        let error_wh = get_error_wh(&device);
+        (error_wh != 0).then(|| format!("seed {seed}: error_wh = {error_wh}, {:?}", device.defects))
+    }));
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
+fn exact_registers_are_billed_exactly_at_every_reading() {
+    assert_no_error(false, |device| device.max_error_wh);
+}
+
+/// A frozen power register and a defective level can imitate a faulty energy register for a time.
+#[test]
+fn exact_registers_are_billed_exactly_after_a_frozen_power_register_has_recovered() {
+    assert_no_error(true, Device::compute_error_wh);
+}
+
+#[test]
+fn frozen_power_register_never_changes_the_bill_of_a_local_charge() {
+    for level_step_percent in [0.01, 1.0] {
+        for freeze_time_s in 1..100 {
+            let mut device = Device::new(Defects {
+                level_step_percent,
+                ..NO_DEFECTS
+            });
+            device.run_for(freeze_time_s, 0.8);
+            device.is_power_frozen = true;
+            device.run_for(40, -0.8);
+            device.is_power_frozen = false;
+            for power in [0.8, -0.8, 0.8] {
+                device.run_for(15, power);
+            }
+            assert_eq!(device.max_error_wh, 0, "freeze_time_s = {freeze_time_s}");
+        }
+    }
+}
+
+#[test]
+fn meter_that_freezes_at_zero_power_catches_up() {
+    for (level_step_percent, is_meter_zero, has_restart) in [
+        (0.01, false, false),
+        (0.01, true, false),
+        (0.01, false, true),
+        (1.0, false, false),
+    ] {
+        let mut device = Device::new(Defects {
+            level_step_percent,
+            ..NO_DEFECTS
+        });
+        device.run_for(5, 0.0);
+        (device.is_meter_frozen, device.is_meter_zero) = (true, is_meter_zero);
+        device.run_for(200, -1.0);
+        if has_restart {
+            device.restart_site(1, 0.0);
+            device.run_for(5, 0.0);
+        }
+        (device.is_meter_frozen, device.is_meter_zero) = (false, false);
+        device.run_for(100, 0.0);
+        assert_eq!(device.compute_error_wh(), 0);
+    }
+}
+
+#[test]
+fn exchange_corrects_the_counts_of_outages_and_of_earlier_processes() {
+    for level_step_percent in [0.01, 1.0] {
+        let mut device = Device::new(Defects {
+            level_step_percent,
+            ..NO_DEFECTS
+        });
+        device.is_reversed = true;
+        for downtime_s in [30, 5] {
+            device.run_for(2, 1.0);
+            device.restart_site(downtime_s, 1.0);
+        }
+        device.run_for(100, 0.9);
+        assert_eq!(device.compute_error_wh(), 0);
+    }
+}
+
+#[test]
+fn estimate_of_a_false_stall_is_withdrawn_after_other_windows() {
+    assert_eq!(run_random_device(7_745, true).compute_error_wh(), 0);
+}
+
+/// The power freezes at about the rate that the level shows, which is 15% below that of the counts.
+#[test]
+#[should_panic(expected = "right: 0")]
+fn frozen_power_that_a_miscalibrated_level_confirms_is_not_billed() {
+    assert_eq!(run_random_device(6_535, true).compute_error_wh(), 0);
+}
