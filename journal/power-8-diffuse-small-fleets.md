@@ -19,6 +19,8 @@ its own count of vetoes, so a site that has just joined does not deliver beside 
 **Tests.** `diffuse_delivers_on_a_ring`, `diffuse_recovers_in_time_from_two_faults_within_four_seconds` and the single site were expected failures.
 `diffuse_follows_the_gathered_totals_where_it_cannot_converge` replaces a test that asserted 0 W.
 
+A single site always falls back: an instance that seemed to have converged was 1.06% off.
+
 My first version also let islands fall back. A returning one then delivered its share beside the majority's totals: 182% of the command.
 `island_that_returns_does_not_deliver_beside_totals_that_omit_it` guards that.
 

@@ -122,7 +122,9 @@ impl OpenInstance {
     fn has_converged(&self, context: &Context) -> bool {
         let (parameters, is_gateway) = (context.parameters, context.command.controller.is_none());
         let sums = self.estimate_sums(parameters);
-        self.instance.mixer.get_mass()[WEIGHT_LANE] > 0
+        // A single site's tolerance is at the resolution of the sums, and it has nothing to balance.
+        parameters.site_count > 1
+            && self.instance.mixer.get_mass()[WEIGHT_LANE] > 0
             && estimate_diffusion_error(&sums, sums[CHECK_LANE], parameters) <= compute_max_diffusion_error(&sums, parameters, is_gateway)
             // The whole fleet's weight saturates the links of a small island.
             && !self.instance.mixer.is_saturated()
