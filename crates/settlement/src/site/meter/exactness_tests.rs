@@ -333,3 +333,35 @@ fn estimate_of_a_false_stall_is_withdrawn_after_other_windows() {
 fn frozen_power_that_a_miscalibrated_level_confirms_is_not_billed() {
     assert_eq!(run_random_device(6_535, true).compute_error_wh(), 0);
 }
+
+#[test]
+fn power_offset_is_not_billed_before_the_first_count_of_a_new_meter() {
+    let mut device = Device::new(Defects {
+        power_offset: 0.018,
+        power_noise: 0.001,
+        ..NO_DEFECTS
+    });
+    device.start_wh = [0, 0];
+    for power in [0.0, -0.5, 0.0, 0.5] {
+        device.run_for(600, power);
+    }
+    assert_eq!(device.max_error_wh, 0);
+}
+
+#[test]
+fn correct_meter_that_replaces_a_reversed_one_is_not_exchanged() {
+    for level_step_percent in [0.01, 1.0] {
+        let mut device = Device::new(Defects {
+            level_step_percent,
+            ..NO_DEFECTS
+        });
+        device.is_reversed = true;
+        device.run_for(400, 1.0);
+        device.restart_site(100, 0.0);
+        (device.is_reversed, device.start_wh) = (false, [90_000_000, 1_000_000]);
+        device.run_for(5, 0.0);
+        device.run_for(500, -1.0);
+        // The power readings bridge the jump, with an error of half a second.
+        assert!(device.compute_error_wh() <= 139);
+    }
+}

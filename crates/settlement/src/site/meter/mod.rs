@@ -243,9 +243,13 @@ impl Meter {
         let elapsed_ms = time.0.saturating_sub(self.time.0);
         self.time = self.time.max(time);
         let max_power_w = limits.get_max_power_w();
+        // Two zeros are billed by the power alone, but may be the exact registers of a new meter.
+        let is_offset = self.get_valid_values_wh() == [0, 0]
+            && !self.registers.iter().any(Register::is_stalled)
+            && power_w.saturating_abs() <= limits.get_max_offset_w();
         let power_w = Some(power_w)
             .filter(|power_w| power_w.saturating_abs() <= max_power_w)
-            .map(|power_w| power_w * i64::from(!limits.is_idle_power(power_w)));
+            .map(|power_w| power_w * i64::from(!is_offset && !limits.is_idle_power(power_w)));
         let powers_w = (std::mem::replace(&mut self.power_w, power_w).zip(power_w))
             .filter(|_| elapsed_ms <= MAX_READING_GAP_MS);
         let directed_powers_w =
